@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256 as X25519;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 
+use crate::kem::DhKem;
 use crate::{
     Action, Breach, CheckedAction, Encoded, Format, Leg, Rules, hex_display, hidden_debug,
 };
@@ -18,7 +18,7 @@ pub struct SealingKey(pub [u8; 32]);
 
 /// The secret half of a [`SealingKey`]. Gateways hold it.
 #[derive(Clone)]
-pub struct UnsealingKey(<X25519 as Kem>::PrivateKey);
+pub struct UnsealingKey(<DhKem as Kem>::PrivateKey);
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedLeg {
@@ -54,7 +54,7 @@ impl SealingKey {
         let (encapsulated, ciphertext) = hpke::single_shot_seal::<
             ChaCha20Poly1305,
             HkdfSha256,
-            X25519,
+            DhKem,
         >(
             &OpModeS::Base, &recipient, INFO, &leg.encode(), &[]
         )
@@ -65,11 +65,11 @@ impl SealingKey {
 
 impl UnsealingKey {
     pub fn from_bytes(bytes: &[u8; 32]) -> Self {
-        Self(X25519::derive_keypair(bytes).0)
+        Self(DhKem::derive_keypair(bytes).0)
     }
 
     pub fn public(&self) -> SealingKey {
-        SealingKey(X25519::sk_to_pk(&self.0).to_bytes().into())
+        SealingKey(DhKem::sk_to_pk(&self.0).to_bytes().into())
     }
 
     /// Unseals and checks each submission, as [`Action::check_all`] does.
@@ -101,7 +101,7 @@ impl UnsealingKey {
 
     fn unseal(&self, sealed: &SealedLeg) -> Option<Leg> {
         let encapsulated = Deserializable::from_bytes(&sealed.encapsulated).ok()?;
-        let plain = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519>(
+        let plain = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, DhKem>(
             &OpModeR::Base,
             &self.0,
             &encapsulated,

@@ -12,6 +12,7 @@ pub mod field;
 mod genesis;
 mod half_aggregation;
 mod inbox;
+mod kem;
 mod keys;
 mod leg;
 mod note;

@@ -1,7 +1,11 @@
 //! Ed25519 under the rules of ZIP 215, with weak and non-canonical keys ruled out.
+//!
+//! `ed25519-zebra` decides which signatures are valid. AWS-LC makes keys and signatures, which are
+//! the same bytes in any library, in under half the time.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
 
@@ -22,18 +26,23 @@ pub struct Signature {
 }
 
 #[derive(Clone)]
-pub struct SigningKey(ed25519_zebra::SigningKey);
+pub struct SigningKey {
+    pair: Arc<Ed25519KeyPair>,
+    public: PublicKey,
+}
 
 hex_display!(PublicKey);
 hidden_debug!(SigningKey);
 
 impl SigningKey {
     pub fn from_bytes(bytes: &[u8; 32]) -> Self {
-        Self(ed25519_zebra::SigningKey::from_bytes(bytes))
+        let pair = Ed25519KeyPair::from_seed_unchecked(bytes).expect("any 32 bytes are a key");
+        let public = pair.public_key().as_ref().try_into().expect("a public key has 32 bytes");
+        Self { pair: Arc::new(pair), public: PublicKey(public) }
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.verification_key().into())
+        self.public
     }
 
     /// Signs `value`. The domain keeps a signature from being used for another purpose.
@@ -42,8 +51,8 @@ impl SigningKey {
     }
 
     pub(crate) fn sign_bytes(&self, message: &[u8]) -> Signature {
-        let signature = self.0.sign(message);
-        Signature { point: *signature.r_bytes(), scalar: *signature.s_bytes() }
+        let signature = self.pair.sign(message);
+        borsh::from_slice(signature.as_ref()).expect("a signature has 64 bytes")
     }
 }
 
@@ -83,4 +92,20 @@ impl Signature {
 fn y_coordinate(mut point: [u8; 32]) -> [u8; 32] {
     point[31] &= 0x7f;
     point
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_and_signatures_are_those_of_the_library_that_checks_them() {
+        for byte in 0..=u8::MAX {
+            let (secret, message) = (blake3::hash(&[byte]).into(), vec![byte; byte.into()]);
+            let ours = SigningKey::from_bytes(&secret);
+            let theirs = ed25519_zebra::SigningKey::from_bytes(&secret);
+            assert_eq!(ours.public().0, <[u8; 32]>::from(theirs.verification_key()));
+            assert_eq!(ours.sign_bytes(&message).to_library(), theirs.sign(&message));
+        }
+    }
 }

@@ -38,6 +38,7 @@ const LIMITS: Limits = Limits {
     outage_cause: Unavailable::Unreachable,
     silence: Duration::from_secs(7),
     give_up: None,
+    sheds: false,
 };
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
 const DIAL_PAUSE: Duration = Duration::from_millis(20);

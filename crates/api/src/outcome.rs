@@ -54,7 +54,7 @@ impl<T: Encoded> Outcome<T> {
             }
             Self::Unknown => None,
         };
-        ActionAnswer { id, outcome }
+        ActionAnswer { id, outcome, set_aside: false }
     }
 
     /// An answer that cannot be read tells nothing, so it counts as unknown.

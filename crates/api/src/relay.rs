@@ -13,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 use veil_protocol::{Encoded, Unavailable};
+use veil_rpc::Valve;
 
 use crate::gateway::{MESSAGE_ITEMS_MAX, proto};
 use crate::outcome::Outcome;
@@ -31,6 +32,8 @@ pub(crate) struct Limits {
     pub silence: Duration,
     /// Actions older than this are handed back. `None` resends while anyone waits.
     pub give_up: Option<Duration>,
+    /// Whether to turn actions away while more come than the other side answers.
+    pub sheds: bool,
 }
 
 /// One open submit call.
@@ -116,6 +119,9 @@ struct Task<T> {
     to_send: BTreeSet<u64>,
     /// Answered "unknown". They wait for the next sweep, so that resends cannot spin.
     resting: Vec<u64>,
+    /// Those that the other side has neither answered nor set aside: the queue behind the valve.
+    in_line: BTreeSet<u64>,
+    valve: Valve,
 }
 
 enum Traffic {
@@ -135,6 +141,8 @@ impl<T: Encoded> Task<T> {
             unanswered: BTreeMap::new(),
             to_send: BTreeSet::new(),
             resting: Vec::new(),
+            in_line: BTreeSet::new(),
+            valve: Valve::new(Instant::now().into_std()),
         }
     }
 
@@ -169,11 +177,16 @@ impl<T: Encoded> Task<T> {
     }
 
     fn queue(&mut self, entry: Entry<T>) {
+        if self.limits.sheds && !self.valve.admits(self.in_line.len(), entry.since.into_std()) {
+            let _ = entry.reply.send(Outcome::turned_away(Unavailable::Overloaded, entry.resend));
+            return;
+        }
         if self.link.is_some() && self.unanswered.is_empty() {
             self.last_progress = Instant::now();
         }
         self.unanswered.insert(self.next_id, entry);
         self.to_send.insert(self.next_id);
+        self.in_line.insert(self.next_id);
         self.next_id += 1;
     }
 
@@ -185,6 +198,7 @@ impl<T: Encoded> Task<T> {
         self.set_outage(false);
         self.resting.clear();
         self.to_send = self.unanswered.keys().copied().collect();
+        self.in_line = self.to_send.clone();
     }
 
     fn set_outage(&self, now: bool) {
@@ -205,20 +219,28 @@ impl<T: Encoded> Task<T> {
     }
 
     fn deliver(&mut self, reply: proto::SubmitReply) {
-        self.last_progress = Instant::now();
+        let (now, were_in_line) = (Instant::now(), self.in_line.len());
+        self.last_progress = now;
         for answer in reply.answers {
+            let was_in_line = self.in_line.remove(&answer.id);
             match Outcome::of_answer(&answer) {
+                Outcome::Unknown if answer.set_aside => {}
                 Outcome::Unknown => self.resting.push(answer.id),
                 outcome => {
-                    if let Some(entry) = self.unanswered.remove(&answer.id) {
-                        let _ = entry.reply.send(outcome);
+                    let Some(entry) = self.unanswered.remove(&answer.id) else { continue };
+                    // Refusals and retries skip the log, so they would make the way seem shorter.
+                    if was_in_line && matches!(outcome, Outcome::Receipted(_)) {
+                        self.valve.took(now - entry.since, now.into_std());
                     }
+                    let _ = entry.reply.send(outcome);
                 }
             }
         }
+        self.valve.served(were_in_line - self.in_line.len(), self.in_line.len(), now.into_std());
     }
 
     fn sweep(&mut self) {
+        self.in_line.extend(&self.resting);
         self.to_send.extend(self.resting.drain(..));
         let Limits { outage, outage_cause, silence, give_up, .. } = self.limits;
         let now = Instant::now();
@@ -231,9 +253,11 @@ impl<T: Encoded> Task<T> {
             (if entry.resend { entry.reply.is_closed() } else { in_outage })
                 || give_up.is_some_and(|limit| now - entry.since > limit)
         };
+        let cause = if self.link.is_some() { Unavailable::Overloaded } else { outage_cause };
         for (id, entry) in self.unanswered.extract_if(.., is_over) {
             self.to_send.remove(&id);
-            let _ = entry.reply.send(Outcome::turned_away(outage_cause, entry.resend));
+            self.in_line.remove(&id);
+            let _ = entry.reply.send(Outcome::turned_away(cause, entry.resend));
         }
         self.set_outage(in_outage);
     }

@@ -43,6 +43,7 @@ const LIMITS: Limits = Limits {
     outage_cause: Unavailable::NoQuorum,
     silence: Duration::from_secs(10),
     give_up: Some(Duration::from_secs(5)),
+    sheds: true,
 };
 const DIAL_PAUSE: Duration = Duration::from_millis(25);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

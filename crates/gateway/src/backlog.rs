@@ -1,49 +1,34 @@
-//! The queue of actions that wait for a core. It absorbs bursts, but does not let a delay stand.
+//! The queue of actions that wait for a core.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
+
+use veil_rpc::Valve;
 
 /// About 30 MB, and two seconds' work for two cores.
 const ACTIONS_MAX: usize = 24_576;
-/// A queue that has not been empty for this long is overloaded, not just catching up.
-const STANDING_TIME: Duration = Duration::from_secs(1);
-/// The delay that an overloaded queue is held to.
-const DELAY_MAX: Duration = Duration::from_millis(50);
 
 /// Jobs of any type, each of a known number of actions.
 pub struct Backlog<J> {
     jobs: VecDeque<(usize, J)>,
     actions: usize,
-    last_empty: Instant,
-    /// The shares taken in the last [`DELAY_MAX`], and their sum: as many actions as may then wait.
-    taken: VecDeque<(Instant, usize)>,
-    taken_actions: usize,
+    valve: Valve,
 }
 
 impl<J> Backlog<J> {
     pub fn new(now: Instant) -> Self {
-        Self {
-            jobs: VecDeque::new(),
-            actions: 0,
-            last_empty: now,
-            taken: VecDeque::new(),
-            taken_actions: 0,
-        }
+        Self { jobs: VecDeque::new(), actions: 0, valve: Valve::new(now) }
     }
 
     pub fn actions(&self) -> usize {
         self.actions
     }
 
-    pub fn has_room(&self, now: Instant) -> bool {
-        let standing = now.saturating_duration_since(self.last_empty) > STANDING_TIME;
-        self.actions < ACTIONS_MAX && (!standing || self.actions <= self.taken_actions)
+    pub fn has_room(&mut self, now: Instant) -> bool {
+        self.actions < ACTIONS_MAX && self.valve.admits(self.actions, now)
     }
 
-    pub fn push(&mut self, job: J, actions: usize, now: Instant) {
-        if self.jobs.is_empty() {
-            self.last_empty = now;
-        }
+    pub fn push(&mut self, job: J, actions: usize) {
         self.actions += actions;
         self.jobs.push_back((actions, job));
     }
@@ -58,17 +43,15 @@ impl<J> Backlog<J> {
             jobs.push(job);
         }
         self.actions -= count;
-        self.taken_actions += count;
-        self.taken.push_back((now, count));
-        while let Some((_, old)) = self.taken.pop_front_if(|(at, _)| *at + DELAY_MAX <= now) {
-            self.taken_actions -= old;
-        }
+        self.valve.served(count, self.actions, now);
         jobs
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// Offers and serves this many actions each millisecond. Returns the refusals, and the last wait.
@@ -78,7 +61,7 @@ mod tests {
         for milli in 0..millis {
             let now = start + Duration::from_millis(milli);
             for _ in 0..offered(milli) {
-                if backlog.has_room(now) { backlog.push(now, 1, now) } else { refused += 1 }
+                if backlog.has_room(now) { backlog.push(now, 1) } else { refused += 1 }
             }
             assert!(backlog.actions() <= ACTIONS_MAX);
             wait = backlog.take(served, now).pop().map_or(wait, |since| now - since);
@@ -101,6 +84,9 @@ mod tests {
     #[test]
     fn a_lasting_overload_leaves_only_a_short_delay() {
         let (refused, wait) = simulate(6000, |_| 13, 10);
-        assert!(refused > 0 && wait <= 2 * DELAY_MAX, "{refused} refused, waiting {wait:?}");
+        assert!(
+            refused > 0 && wait <= Duration::from_millis(100),
+            "{refused} refused, waiting {wait:?}"
+        );
     }
 }

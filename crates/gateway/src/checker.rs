@@ -62,7 +62,7 @@ impl Checker {
         while waiting.len() > 0 && work.backlog.has_room(now) {
             let job: Vec<_> = waiting.by_ref().take(JOB_ACTIONS).collect();
             let (count, (verdicts, checking)) = (job.len(), oneshot::channel());
-            work.backlog.push((job, verdicts), count, now);
+            work.backlog.push((job, verdicts), count);
             started.push(checking);
         }
         let new_workers = started.len().min(self.cores - work.workers);

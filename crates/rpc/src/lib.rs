@@ -15,6 +15,7 @@ mod role;
 mod server;
 pub mod testing;
 mod url;
+mod valve;
 
 pub use authority::{Authority, AuthorityKey, Identity};
 pub use client::{answers, channel};
@@ -26,6 +27,7 @@ pub use role::{Role, caller_role, require_role};
 pub use server::{bind, serve, serve_on};
 pub use tonic::transport::Channel;
 pub use url::NodeUrl;
+pub use valve::Valve;
 
 use std::time::Duration;
 

@@ -1,11 +1,11 @@
 //! Every trader's purse, and the actions that tie purses together until they are answered.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use veil_protocol::{Breach, Height, Submission};
+use veil_protocol::{Breach, Height, Refusal, Submission};
 use veil_wallet::{
     BadAnswer, GenuineReceipt, Outgoing, Prepared, Purse, PurseError, Rollup, Swap, Ticket,
 };
@@ -18,6 +18,8 @@ pub(super) struct Flight {
     tickets: Vec<(Trader, Ticket)>,
     /// Signals that it builds on a refused action, and so can never get a receipt.
     pub undone: Notify,
+    /// Set before that signal, if the operator was unavailable to the action that it builds on.
+    pub inherited: OnceLock<Refusal>,
 }
 
 /// A trade's actions, each with the `A` that sending it gave.
@@ -102,13 +104,16 @@ impl Desk {
     ///
     /// Waiting for each of those to be refused would be too slow: meanwhile their traders would build
     /// more trades on them, with yet more traders.
-    pub fn undo(&self, flight: &Flight) -> Result<(), BadAnswer> {
+    pub fn undo(&self, flight: &Flight, unavailable: Option<&Refusal>) -> Result<(), BadAnswer> {
         let mut tickets = flight.tickets.clone();
         while let Some((trader, ticket)) = tickets.pop() {
             let mut seat = self.seat(trader).lock();
             for undone in seat.purse.refuse(ticket)? {
                 if let Some(heir) = seat.flights.remove(&undone) {
                     tickets.extend(heir.tickets.iter().filter(|(other, _)| *other != trader));
+                    if let Some(refusal) = unavailable {
+                        heir.inherited.get_or_init(|| refusal.clone());
+                    }
                     heir.undone.notify_one();
                 }
             }
@@ -123,6 +128,6 @@ impl Desk {
 
 impl Flight {
     fn new(tickets: Vec<(Trader, Ticket)>) -> Arc<Self> {
-        Arc::new(Self { tickets, undone: Notify::new() })
+        Arc::new(Self { tickets, undone: Notify::new(), inherited: OnceLock::new() })
     }
 }

@@ -28,8 +28,9 @@ const REPLAN_PATIENCE: Duration = Duration::from_secs(60);
 /// and signing every such trade again would only multiply the load.
 const OWN_ANSWER_WAIT: Duration = Duration::from_millis(20);
 
-/// Keeps a trade that is refused at once from spinning.
-const REPLAN_PAUSE: Duration = Duration::from_millis(5);
+/// The pause before a trade is signed again doubles, so that retries cannot keep a queue full.
+const REPLAN_PAUSE_MIN: Duration = Duration::from_millis(5);
+const REPLAN_PAUSE_MAX: Duration = Duration::from_secs(2);
 
 pub(super) struct Sender<O> {
     pub operator: O,
@@ -70,12 +71,13 @@ impl<O: Operator> Sender<O> {
     }
 
     async fn see_through(self: Arc<Self>, turn: Turn, trade: Trade) {
-        let began = Instant::now();
+        let (began, mut pause) = (Instant::now(), REPLAN_PAUSE_MIN);
         let answer = loop {
             match self.attempt(turn, &trade).await {
                 Err(reason) if deserves_replan(&reason) && began.elapsed() < REPLAN_PATIENCE => {
                     self.events.send(Event::Replanned);
-                    sleep(REPLAN_PAUSE).await;
+                    sleep(pause).await;
+                    pause = REPLAN_PAUSE_MAX.min(2 * pause);
                 }
                 answer => break answer,
             }
@@ -124,10 +126,13 @@ impl<O: Operator> Sender<O> {
     async fn resolve(&self, flight: &Flight, mut answer: O::Answer) -> Result<Receipt, Reason> {
         let answer = tokio::select! {
             biased;
-            () = flight.undone.notified() => match timeout(OWN_ANSWER_WAIT, answer).await {
-                Ok(Ok(receipt)) => Ok(receipt),
-                Ok(Err(refusal @ Refusal::Unavailable { .. })) => Err(Reason::Operator(refusal)),
-                _ => Err(Reason::Undone),
+            () = flight.undone.notified() => match flight.inherited.get() {
+                Some(refusal) => Err(Reason::Operator(refusal.clone())),
+                None => match timeout(OWN_ANSWER_WAIT, answer).await {
+                    Ok(Ok(receipt)) => Ok(receipt),
+                    Ok(Err(refusal @ Refusal::Unavailable { .. })) => Err(Reason::Operator(refusal)),
+                    _ => Err(Reason::Undone),
+                },
             },
             answer = &mut answer => answer.map_err(Reason::Operator),
         };
@@ -150,7 +155,9 @@ impl<O: Operator> Sender<O> {
     }
 
     fn roll_back(&self, flight: &Flight, reason: &Reason) {
+        let mut unavailable = None;
         match reason {
+            Reason::Operator(refusal @ Refusal::Unavailable { .. }) => unavailable = Some(refusal),
             Reason::Operator(Refusal::Expired { height }) => {
                 self.final_height.fetch_max(*height, Ordering::Relaxed);
             }
@@ -162,7 +169,7 @@ impl<O: Operator> Sender<O> {
             }
             _ => {}
         }
-        if let Err(bad) = self.desk.undo(flight) {
+        if let Err(bad) = self.desk.undo(flight, unavailable) {
             self.events.send(Event::Broken(bad.to_string()));
         }
     }

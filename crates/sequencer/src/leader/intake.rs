@@ -30,15 +30,21 @@ const RETRIES_MAX: usize = 1 << 16;
 const PARKING_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Where the answer to one action goes.
+#[derive(Clone)]
 pub struct Asker {
     pub id: u64,
-    /// It holds at most one answer for each action that the gateway has sent.
+    /// It holds at most a few messages for each action that the gateway has sent.
     pub answers: mpsc::UnboundedSender<ActionAnswer>,
 }
 
 impl Asker {
     pub fn answer(self, outcome: Outcome<Placement>) {
         let _ = self.answers.send(outcome.to_answer(self.id));
+    }
+
+    /// Keeps the gateway from taking a wait that is this action's own for a sign of overload.
+    fn set_aside(&self) {
+        let _ = self.answers.send(ActionAnswer { id: self.id, outcome: None, set_aside: true });
     }
 }
 
@@ -102,11 +108,13 @@ impl Intake {
 
     fn answer(&mut self) {
         while self.retries.try_join_next().is_some() {}
+        self.triage.newly_parked.drain(..).for_each(|asker| asker.set_aside());
         for (Ticket { posted, asker }, verdict) in self.triage.decided.drain(..) {
             match verdict {
                 Verdict::Placed(placement) => asker.answer(Outcome::Receipted(placement)),
                 Verdict::Refused(refusal) => asker.answer(Outcome::Refused(refusal)),
                 Verdict::SpentTogether(place) if self.retries.len() < RETRIES_MAX => {
+                    asker.set_aside();
                     let node = self.node.clone();
                     let retry =
                         async move { asker.answer(node.archive.retry(&posted, place).await) };

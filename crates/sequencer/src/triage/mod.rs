@@ -7,7 +7,7 @@ mod parking;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -47,12 +47,15 @@ pub struct Triage<A> {
     expected: HashMap<Commitment, usize>,
     admitted: usize,
     /// The successors of lately refused actions, in two generations. Nothing waits for these.
-    doomed: [HashSet<Commitment>; 2],
+    /// A refusal that says when to retry is kept, for the actions built on them.
+    doomed: [HashMap<Commitment, Option<Refusal>>; 2],
     doomed_since: Instant,
     /// For the log, in order. Each must come back through [`Self::logged`].
     pub for_log: VecDeque<(Entry, Logged<A>)>,
     /// Ready to be answered.
     pub decided: Vec<(Ticket<A>, Verdict)>,
+    /// To be told that their wait is no longer the queue's.
+    pub newly_parked: Vec<A>,
 }
 
 /// The ticket of an action in the log.
@@ -61,7 +64,7 @@ pub struct Logged<A> {
     admitted: bool,
 }
 
-impl<A> Triage<A> {
+impl<A: Clone> Triage<A> {
     pub fn new(now: Instant) -> Self {
         Self {
             arrivals: 0,
@@ -73,6 +76,7 @@ impl<A> Triage<A> {
             doomed_since: now,
             for_log: VecDeque::new(),
             decided: Vec::new(),
+            newly_parked: Vec::new(),
         }
     }
 
@@ -126,12 +130,18 @@ impl<A> Triage<A> {
         match (admit(self.admitted), missing) {
             (Err(refusal), _) => self.decline(book, request, refusal),
             (Ok(()), None) => self.admit(request),
-            (Ok(()), Some((leg, note))) => match may_wait.filter(|_| !self.is_doomed(&note)) {
-                None => self.decline(book, request, Refusal::UnknownNote { leg }),
-                Some(_) if self.parking.len() >= PARKED_MAX => {
+            (Ok(()), Some((leg, note))) => match (self.doom_of(&note), may_wait) {
+                (Some(Some(inherited)), _) => self.decline(book, request, inherited),
+                (Some(None), _) | (_, None) => {
+                    self.decline(book, request, Refusal::UnknownNote { leg });
+                }
+                _ if self.parking.len() >= PARKED_MAX => {
                     self.decline(book, request, Unavailable::Overloaded.retry_after(PARKING_TIME));
                 }
-                Some(deadline) => self.parking.park(note, deadline, (deadline, request)),
+                (None, Some(deadline)) => {
+                    self.newly_parked.push(request.asker.clone());
+                    self.parking.park(note, deadline, (deadline, request));
+                }
             },
         }
         Ok(())
@@ -166,9 +176,10 @@ impl<A> Triage<A> {
     }
 
     fn decide(&mut self, ticket: Ticket<A>, verdict: Verdict) {
-        if matches!(verdict, Verdict::Refused(_)) {
+        if let Verdict::Refused(refusal) = &verdict {
+            let passing = matches!(refusal, Refusal::Unavailable { .. }).then_some(refusal);
             for leg in ticket.posted.legs() {
-                self.doomed[0].insert(leg.commitment);
+                self.doomed[0].insert(leg.commitment, passing.cloned());
                 self.wake(&leg.commitment);
             }
         }
@@ -179,8 +190,8 @@ impl<A> Triage<A> {
         self.to_sort.extend(self.parking.release(note));
     }
 
-    fn is_doomed(&self, note: &Commitment) -> bool {
-        self.doomed.iter().any(|generation| generation.contains(note))
+    fn doom_of(&self, note: &Commitment) -> Option<Option<Refusal>> {
+        self.doomed.iter().find_map(|generation| generation.get(note)).cloned()
     }
 }
 

@@ -87,9 +87,19 @@ fn an_action_whose_input_never_comes_is_refused_after_the_parking_time() {
     let chain = leader.chain(2);
     leader.send(1, &chain[1], false);
     leader.wait(PARKING_TIME / 2);
-    assert_eq!(leader.answers(), []);
+    assert_eq!((leader.answers(), &leader.triage.newly_parked), (vec![], &vec![1]));
     leader.wait(PARKING_TIME / 2);
     assert_eq!(leader.answers(), [(1, unknown_note())]);
+
+    let child = leader.chain(3);
+    leader.send(1, &child[1], false);
+    leader.wait(PARKING_TIME);
+    leader.send(2, &child[2], false);
+    assert_eq!(
+        leader.answers(),
+        [(1, unknown_note()), (2, unknown_note())],
+        "its child need not wait"
+    );
 }
 
 #[test]
@@ -102,8 +112,8 @@ fn the_descendants_of_a_refused_action_are_refused_without_waiting() {
     leader.admission = Ok(());
     leader.send(1, &chain[1], false);
     leader.send(3, &chain[3], false);
-    let refusals = [Verdict::Refused(busy()), unknown_note(), unknown_note(), unknown_note()];
-    assert_eq!(leader.answers(), (0..).zip(refusals).collect::<Vec<_>>());
+    let when_to_retry = (0..4).map(|link| (link, Verdict::Refused(busy())));
+    assert_eq!(leader.answers(), when_to_retry.collect::<Vec<_>>());
     assert!(leader.triage.for_log.is_empty(), "first copies are refused without the log");
 
     (0..4).for_each(|link| leader.send(link, &chain[link], false));

@@ -1,0 +1,213 @@
+//! Decides when a queue takes more work, so that it absorbs bursts and stalls but lets no delay stand.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// The wait that an overloaded queue is held to, on top of the least time that service takes.
+const DELAY_MAX: Duration = Duration::from_millis(40);
+/// So few may always wait: turning work away would not make them much quicker.
+const WAITING_MIN: usize = 256;
+/// A queue with too long a delay is looked at this often. One stall makes it grow once, and a burst
+/// leaves it shrinking, so it is overloaded if it grows twice running or stands for a second.
+const PERIOD: Duration = Duration::from_millis(125);
+const GROWING_PERIODS: u32 = 2;
+const STANDING_PERIODS: u32 = 8;
+/// An overload is over when nothing has been turned away for this long.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+/// The least service time is remembered for one to two of these, so that it follows a longer route.
+const BASE_MEMORY: Duration = Duration::from_secs(30);
+/// Keeps a queue that never drains from passing off its own delay as distance.
+const BASE_MAX: Duration = Duration::from_millis(200);
+
+/// The door of one queue.
+///
+/// It shuts and opens in stretches, and turns away only the newest work. Actions build on each other,
+/// so refusing one here and there would doom nearly all of those that were let in.
+pub struct Valve {
+    /// What left the queue within the allowed delay, and its sum: as much as may wait.
+    served: VecDeque<(Instant, usize)>,
+    served_sum: usize,
+    /// The least service time in this generation and the one before.
+    base: [Duration; 2],
+    base_since: Instant,
+    excess: Option<Excess>,
+    overloaded_until: Instant,
+    shut: bool,
+}
+
+/// How a queue has gone since it was last short enough.
+struct Excess {
+    looked: Instant,
+    waiting: usize,
+    periods: u32,
+    growing_periods: u32,
+}
+
+impl Valve {
+    /// An open valve.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            served: VecDeque::new(),
+            served_sum: 0,
+            base: [Duration::MAX; 2],
+            base_since: now,
+            excess: None,
+            overloaded_until: now,
+            shut: false,
+        }
+    }
+
+    /// Whether one more may join those `waiting`.
+    pub fn admits(&mut self, waiting: usize, now: Instant) -> bool {
+        self.shut = match self.shut {
+            true => waiting > self.allowance() / 4,
+            false => now < self.overloaded_until && waiting > self.allowance(),
+        };
+        if self.shut {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
+        !self.shut
+    }
+
+    /// Records that `count` have left the queue, and that `waiting` remain.
+    pub fn served(&mut self, count: usize, waiting: usize, now: Instant) {
+        self.served.push_back((now, count));
+        self.served_sum += count;
+        let horizon = DELAY_MAX + self.base();
+        while let Some((_, old)) = self.served.pop_front_if(|(at, _)| *at + horizon <= now) {
+            self.served_sum -= old;
+        }
+        if waiting <= self.allowance() {
+            self.excess = None;
+        } else if self.excess.get_or_insert(Excess::new(waiting, now)).is_overload(waiting, now) {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
+    }
+
+    /// Records how long a whole service took. Only a queue whose server is far away needs this.
+    pub fn took(&mut self, time: Duration, now: Instant) {
+        if now >= self.base_since + BASE_MEMORY {
+            (self.base, self.base_since) = ([time, self.base[0]], now);
+        }
+        self.base[0] = self.base[0].min(time);
+    }
+
+    fn base(&self) -> Duration {
+        match self.base[0].min(self.base[1]) {
+            Duration::MAX => Duration::ZERO,
+            least => least.min(BASE_MAX),
+        }
+    }
+
+    fn allowance(&self) -> usize {
+        self.served_sum.max(WAITING_MIN)
+    }
+}
+
+impl Excess {
+    fn new(waiting: usize, now: Instant) -> Self {
+        Self { looked: now, waiting, periods: 0, growing_periods: 0 }
+    }
+
+    fn is_overload(&mut self, waiting: usize, now: Instant) -> bool {
+        if now >= self.looked + PERIOD {
+            let growing_periods = if waiting > self.waiting { self.growing_periods + 1 } else { 0 };
+            *self = Self { looked: now, waiting, periods: self.periods + 1, growing_periods };
+        }
+        self.growing_periods >= GROWING_PERIODS || self.periods >= STANDING_PERIODS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, Default)]
+    struct Run {
+        served: usize,
+        refused: usize,
+        /// How often the valve shut.
+        stretches: usize,
+        /// The longest wait of those served in the last second.
+        last_wait_ms: u64,
+    }
+
+    /// Ten seconds of offering and serving so many each millisecond, none sooner than `distance_ms`.
+    fn simulate(
+        offered: impl Fn(u64) -> usize,
+        capacity: impl Fn(u64) -> usize,
+        distance_ms: u64,
+    ) -> Run {
+        let start = Instant::now();
+        let (mut valve, mut queue, mut run) = (Valve::new(start), VecDeque::new(), Run::default());
+        for milli in 0..10_000 {
+            let now = start + Duration::from_millis(milli);
+            for _ in 0..offered(milli) {
+                let was_shut = valve.shut;
+                if valve.admits(queue.len(), now) {
+                    queue.push_back(milli);
+                } else {
+                    run.refused += 1;
+                    run.stretches += usize::from(!was_shut);
+                }
+            }
+            for _ in 0..capacity(milli) {
+                let Some(since) = queue.pop_front_if(|since| *since + distance_ms <= milli) else {
+                    break;
+                };
+                valve.took(Duration::from_millis(milli - since), now);
+                valve.served(1, queue.len(), now);
+                run.served += 1;
+                if milli >= 9000 {
+                    run.last_wait_ms = run.last_wait_ms.max(milli - since);
+                }
+            }
+        }
+        run
+    }
+
+    #[test]
+    fn a_burst_that_drains_within_a_second_is_not_refused() {
+        let run = simulate(|milli| if milli % 2000 == 0 { 8000 } else { 1 }, |_| 10, 0);
+        assert_eq!((run.refused, run.last_wait_ms), (0, 0), "{run:?}");
+    }
+
+    #[test]
+    fn a_stall_as_long_as_an_election_is_not_refused() {
+        let run = simulate(|_| 10, |milli| if milli % 3000 < 2300 { 20 } else { 0 }, 4);
+        assert_eq!(run.refused, 0, "{run:?}");
+    }
+
+    #[test]
+    fn distance_is_not_taken_for_a_queue() {
+        let run = simulate(|milli| if milli / 1000 == 5 { 30 } else { 10 }, |_| 40, 80);
+        assert_eq!((run.refused, run.last_wait_ms), (0, 80), "{run:?}");
+    }
+
+    #[test]
+    fn a_lasting_overload_uses_all_the_capacity_and_leaves_only_a_short_delay() {
+        for offered in [11, 13, 20, 100] {
+            let run = simulate(|_| offered, |_| 10, 4);
+            assert!(run.refused > 0 && run.served >= 99_000, "{offered}: {run:?}");
+            assert!(run.last_wait_ms <= 50, "{offered}: {run:?}");
+            assert!(run.refused / run.stretches > 300, "{offered} flickers: {run:?}");
+        }
+    }
+
+    #[test]
+    fn a_server_that_works_in_fits_is_seen_to_be_overloaded() {
+        let run = simulate(|_| 20, |milli| if milli % 200 < 20 { 50 } else { 0 }, 0);
+        assert!(run.refused >= 145_000 && run.last_wait_ms <= 400, "{run:?}");
+    }
+
+    #[test]
+    fn bursts_are_absorbed_again_once_an_overload_is_over() {
+        let overload = |milli| if milli < 3000 { 30 } else { 1 };
+        let then_a_burst = |milli| if milli == 6000 { 5000 } else { overload(milli) };
+        let refused = |run: Run| run.refused;
+        assert_eq!(
+            refused(simulate(then_a_burst, |_| 10, 0)),
+            refused(simulate(overload, |_| 10, 0))
+        );
+    }
+}

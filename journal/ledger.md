@@ -79,6 +79,21 @@ price exits out. The price is linear in the queue, because the limit of 73,728 e
 protects the operator: it is 18 batches, under a third of what it posts at peak. The surcharge is burned,
 since an operator that received it could flood for free.
 
+## A full pool lets in the exits that work
+
+A refusal costs nothing, so 16,384 invalid exits a block kept a real one out. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Check an exit's path and signature on arrival | One valid exit, sent from 16,384 accounts, passes and is still refused for free |
+| Also allow one waiting exit a nullifier | An account that cannot pay takes the place of the owner's own exit |
+| Charge for refusals | Blocks would hold failed transactions, and the free faucet would pay for them |
+| Reserve room for exits that work, and keep the order of arrival | An earlier call can break a sender's first exit, and all its later ones then fail for their nonces |
+| **When the pool is full, execute the exit on the head and put it first** | |
+
+What runs first meets exactly the state that it was tried on. A pool with room behaves as before, so it
+does no extra work, and older logs build the same blocks unless their pool of exits was full.
+
 ## Wrong guesses
 
 - A test that a proof from another chain is rejected used a batch of deposits alone. Such a batch later

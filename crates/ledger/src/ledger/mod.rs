@@ -109,7 +109,8 @@ impl Ledger {
         let checked = check_signatures(transactions, &head);
         let mut admit = |(transaction, signed): (&Transaction, Result<Signed, Refusal>)| {
             let (id, limits) = (transaction.id(), &self.controls.settings.limits);
-            let admitted = signed.and_then(|signed| self.pool.admit(signed, &head, limits));
+            let admitted =
+                signed.and_then(|signed| self.pool.admit(signed, &head, limits, &self.verifier));
             if admitted.is_ok() {
                 self.refused.forget(&id);
             }

@@ -1,9 +1,16 @@
 //! Transactions that wait for a block. The pool is replicated state: the same log fills it alike.
 
+mod front;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
 use veil_chain::{Call, ChainState, Hash, Limits, OpenBlock, Piece, Refusal, Signed, Verifier};
 use veil_protocol::AccountId;
+
+use self::front::Front;
+
+/// With those that went to the front, remedies may fill this many times their room.
+const OVERFLOW: u64 = 2;
 
 /// Each kind of transaction has its own room, so that a flood of one cannot keep another out.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,8 +47,10 @@ impl Lane {
 
 #[derive(Default)]
 pub struct Pool {
-    /// All but pieces, oldest first.
+    /// All but pieces, in the order that a block tries them.
     calls: VecDeque<Signed>,
+    /// Worked out when a remedy first finds no room, and good until the next block.
+    front: Option<Front>,
     /// By batch, then by arrival.
     pieces: BTreeMap<(u64, u64), Signed>,
     arrivals: u64,
@@ -76,6 +85,7 @@ impl Pool {
         transaction: Signed,
         head: &ChainState,
         limits: &Limits,
+        verifier: &Verifier,
     ) -> Result<(), Refusal> {
         head.screen(&transaction, limits)?;
         if self.contains(&transaction.id()) {
@@ -85,15 +95,21 @@ impl Pool {
             Some(piece) => self.evict_pieces_after(piece.batch, &transaction),
             None => self.check_nonce(&transaction, head)?,
         }
-        if !self.has_room_for(&transaction) {
-            return Err(Refusal::Busy);
-        }
-        self.insert(transaction);
+        let place = match self.has_room_for(&transaction, 1) {
+            true => self.calls.len(),
+            false => self.place_at_front(&transaction, head, verifier).ok_or(Refusal::Busy)?,
+        };
+        self.insert_at(place, transaction);
         Ok(())
     }
 
     /// Adds a transaction that was admitted before, whatever the room.
     pub fn insert(&mut self, transaction: Signed) {
+        self.insert_at(self.calls.len(), transaction);
+    }
+
+    /// `place` is in the queue of calls. Pieces have an order of their own.
+    fn insert_at(&mut self, place: usize, transaction: Signed) {
         if !self.ids.insert(transaction.id()) {
             return;
         }
@@ -105,7 +121,7 @@ impl Pool {
             self.pieces.insert((piece.batch, self.arrivals), transaction);
         } else {
             self.nonces.insert((transaction.sender(), transaction.nonce()));
-            self.calls.push_back(transaction);
+            self.calls.insert(place, transaction);
         }
     }
 
@@ -119,6 +135,7 @@ impl Pool {
         limits: &Limits,
         verifier: &Verifier,
     ) -> Vec<(Hash, Refusal)> {
+        self.front = None;
         let mut filling = Filling {
             block,
             verifier,
@@ -166,9 +183,22 @@ impl Pool {
         }
     }
 
+    fn place_at_front(
+        &mut self,
+        transaction: &Signed,
+        head: &ChainState,
+        verifier: &Verifier,
+    ) -> Option<usize> {
+        if Lane::of(transaction) != Lane::Remedies || !self.has_room_for(transaction, OVERFLOW) {
+            return None;
+        }
+        let front = self.front.get_or_insert_with(|| Front::new(head));
+        front.place_for(transaction, &self.calls, verifier)
+    }
+
     /// Later batches cannot settle before this one, so they must never be what keeps it out.
     fn evict_pieces_after(&mut self, batch: u64, arriving: &Signed) {
-        while !self.has_room_for(arriving)
+        while !self.has_room_for(arriving, 1)
             && let Some(last) = self.pieces.last_entry().filter(|last| last.key().0 > batch)
         {
             let evicted = last.remove();
@@ -176,10 +206,11 @@ impl Pool {
         }
     }
 
-    fn has_room_for(&self, transaction: &Signed) -> bool {
+    /// Whether `transaction` fits in its lane, were that `times` as large.
+    fn has_room_for(&self, transaction: &Signed, times: u64) -> bool {
         let lane = Lane::of(transaction);
         let (load, room) = (self.loads[lane as usize], lane.room());
-        load.count < room.count && load.bytes + transaction.size() <= room.bytes
+        load.count < times * room.count && load.bytes + transaction.size() <= times * room.bytes
     }
 
     /// Undoes the bookkeeping of [`Self::insert`] for a transaction that has left its queue.

@@ -1,6 +1,6 @@
-use veil_chain::testing::{self, key};
-use veil_chain::{DEPOSIT_NOTES_MAX, NewNote, Transaction};
-use veil_protocol::{Asset, Balances, Digest, Lock};
+use veil_chain::testing::{self, TestRollup, key};
+use veil_chain::{DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Transaction};
+use veil_protocol::{Asset, Balances, Digest, Exit, Lock};
 
 use super::*;
 
@@ -8,18 +8,24 @@ struct Fixture {
     pool: Pool,
     head: ChainState,
     limits: Limits,
+    verifier: Verifier,
 }
 
 impl Fixture {
     fn new() -> Self {
         let head = ChainState::genesis(&testing::genesis());
-        Self { pool: Pool::default(), head, limits: Limits::default() }
+        Self {
+            pool: Pool::default(),
+            head,
+            limits: Limits::default(),
+            verifier: Verifier::new().unwrap(),
+        }
     }
 
     fn admit(&mut self, who: &str, nonce: u64, call: Call) -> Result<(), Refusal> {
         let chain = self.head.rules().chain;
         let signed = Transaction::sign(&key(who), &chain, nonce, call).check_signature(&chain)?;
-        self.pool.admit(signed, &self.head, &self.limits)
+        self.pool.admit(signed, &self.head, &self.limits, &self.verifier)
     }
 
     /// The first `bytes` bytes of a batch that never ends.
@@ -33,11 +39,37 @@ impl Fixture {
     }
 
     fn block(&mut self) -> Vec<Signed> {
+        let (effects, refused) = self.block_with_refusals();
+        assert_eq!(refused, []);
+        effects.transactions
+    }
+
+    fn block_with_refusals(&mut self) -> (veil_chain::Effects, Vec<(Hash, Refusal)>) {
         let mut block = OpenBlock::new(&self.head, self.limits, 0);
-        assert_eq!(self.pool.fill(&mut block, &self.limits, &Verifier::new().unwrap()), []);
+        let refused = self.pool.fill(&mut block, &self.limits, &self.verifier);
         let (head, effects) = block.seal();
         self.head = head;
-        effects.transactions
+        (effects, refused)
+    }
+
+    /// Settles `N` deposits, and returns an exit of each.
+    fn exits<const N: usize>(&mut self) -> [Box<Exit>; N] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut rollup = TestRollup::new(dir.path(), &testing::genesis());
+        let (notes, deposits) = rollup.deposit(N);
+        self.insert(&deposits);
+        let inbox = self.block_with_refusals().0.arrivals.iter().map(|each| each.entry).collect();
+        (0..FINALITY_DEPTH).for_each(|_| drop(self.block()));
+        let posted = testing::prove(&rollup.build(1, inbox, Vec::new()));
+        self.insert(&testing::pieces(&self.head.rules().chain, &posted, 1 << 20));
+        self.block();
+        std::array::from_fn(|at| rollup.exit(&notes[at], key("ann").public()))
+    }
+
+    fn insert(&mut self, transactions: &[Transaction]) {
+        for transaction in transactions {
+            self.pool.insert(transaction.check_signature(&self.head.rules().chain).unwrap());
+        }
     }
 }
 
@@ -83,4 +115,33 @@ fn i4_deposits_past_a_blocks_room_wait_with_their_accounts_later_calls() {
     assert_eq!(fixture.block().iter().map(|each| each.nonce()).collect::<Vec<_>>(), [257, 258]);
     let Pool { ids, nonces, loads, .. } = &fixture.pool;
     assert!(ids.is_empty() && nonces.is_empty() && loads.iter().all(|load| load.bytes == 0));
+}
+
+#[test]
+fn k4_a_pool_full_of_invalid_exits_keeps_out_only_those_that_would_fail() {
+    let mut fixture = Fixture::new();
+    for who in ["flood", "ann", "bob"] {
+        fixture.admit(who, 0, Call::Faucet(Vec::new())).unwrap();
+    }
+    let [first, second, third] = fixture.exits();
+    let forged = Call::Exit(Exit { payee: key("flood").public(), ..*first.clone() }.into());
+    let [first, second, third] = [first, second, third].map(Call::Exit);
+    let flood = (1..).take_while(|&n| fixture.admit("flood", n, forged.clone()).is_ok()).count();
+    assert_eq!(flood as u64, Lane::Remedies.room().count);
+
+    assert_eq!(fixture.admit("bob", 1, forged), Err(Refusal::Busy));
+    assert_eq!(fixture.admit("penniless", 0, first.clone()), Err(Refusal::Busy));
+    fixture.admit("ann", 1, first.clone()).unwrap();
+    fixture.admit("ann", 2, second.clone()).unwrap();
+    assert_eq!(fixture.admit("bob", 1, first), Err(Refusal::Busy));
+
+    // As a replica that starts from a snapshot here would have it.
+    let saved = std::mem::take(&mut fixture.pool);
+    saved.iter().for_each(|transaction| fixture.pool.insert(transaction.clone()));
+    assert_eq!(fixture.admit("bob", 1, second), Err(Refusal::Busy));
+    fixture.admit("ann", 3, third).unwrap();
+
+    let (effects, refused) = fixture.block_with_refusals();
+    assert_eq!((effects.arrivals.len(), refused.len()), (3, flood));
+    assert!(fixture.pool.ids.is_empty() && fixture.pool.front.is_none());
 }

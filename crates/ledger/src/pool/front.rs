@@ -1,0 +1,44 @@
+//! The way past a pool that is full of remedies which will fail (rule K4).
+//!
+//! A refusal is free, so anyone can fill the pool with invalid exits. A remedy that finds it full is
+//! tried against the head, and goes to the front of the queue if it works. It is then sure to take
+//! effect and to pay, so each place at the front costs a real note or a really broken receipt.
+
+use std::collections::VecDeque;
+
+use veil_chain::{ChainState, Limits, OpenBlock, Signed, Verifier};
+
+use super::Lane;
+
+/// The longest run of remedies at the front of the queue that all take effect, already executed.
+///
+/// It follows from the head and the queue alone, so a replica that restarts makes the same choices.
+pub struct Front {
+    trial: OpenBlock,
+    length: usize,
+}
+
+impl Front {
+    /// The trial has fixed limits, so that an admin's order cannot make it out of date.
+    pub fn new(head: &ChainState) -> Self {
+        Self { trial: OpenBlock::new(head, Limits::default(), 0), length: 0 }
+    }
+
+    /// Where in `queue` the caller must insert `remedy`, if it would take effect there.
+    pub fn place_for(
+        &mut self,
+        remedy: &Signed,
+        queue: &VecDeque<Signed>,
+        verifier: &Verifier,
+    ) -> Option<usize> {
+        while queue.get(self.length).is_some_and(|waiting| self.take(waiting, verifier)) {}
+        let place = self.length;
+        self.take(remedy, verifier).then_some(place)
+    }
+
+    fn take(&mut self, call: &Signed, verifier: &Verifier) -> bool {
+        let works = Lane::of(call) == Lane::Remedies && self.trial.push(call, verifier).is_ok();
+        self.length += usize::from(works);
+        works
+    }
+}

@@ -29,9 +29,9 @@ would mint. Each is made once and spent once, so the totals still balance. Rule 
 |---|---|
 | Medium | The operator can void an exit by first filling any order on that note, even an expired one if it holds the batch height back and pays for that in bond. A chain of 32 orders allows 32 such rounds, each up to the exit delay. The owner loses time, and trades only on terms that they signed |
 | Medium | A receipt deters little. The penalty is once a batch whatever the harm, and the operator chooses the batch and the deadline that it signs. A receipt for a batch that is already punished, or over a day old, cannot be challenged. The wallet does not refuse such a receipt |
-| Low | Refused transactions cost nothing, so invalid exits can keep the ledger's pool for exits full. Blocks have no gas limit. Both belong to the simulated ledger |
+| Low | The faucet is free and blocks have no gas limit, so a flood of valid exits can delay another. Both belong to the simulated ledger. Invalid exits could too, until [rule K4](ledger.md#a-full-pool-lets-in-the-exits-that-work) |
 | Low | The ceiling is checked before the fee. An order chain that buys the fee token drops below its ceiling again with each fee, so its remaining links can be filled for their fees. The floor and the greatest fee still bound the loss |
-| Low | Nothing checks genesis. Its state, which must have no spendable note, and its fee, which must not be negative, are trusted |
+| Low | Nodes and wallets take the two roots of an aged genesis on trust, and only the auditor rebuilds them. The rest of genesis is now [checked by all](../docs/protocol.md#genesis) |
 | Note | Security is 100 bits conjectured and about 60 proven. Every commitment rests on Poseidon2 in compression mode, which is young |
 
 ## What was checked

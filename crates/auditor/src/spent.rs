@@ -1,15 +1,13 @@
 //! The second check on the proofs: every nullifier, kept and compared directly.
 
-use veil_protocol::{Genesis, Nullifier, RollupState, Statement};
+use veil_protocol::{BadGenesis, Genesis, Nullifier, RollupState, Statement};
 use veil_store::{Location, NullifierSet, aged};
 
 /// What the chain claims and the nullifiers themselves contradict.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Contradiction {
-    #[error(
-        "its state does not follow from its aged seed, so it could hide notes that nobody paid for"
-    )]
-    Genesis,
+    #[error(transparent)]
+    Genesis(BadGenesis),
     #[error("it spends nullifier {0} a second time, yet its proof was accepted")]
     SpentTwice(Nullifier),
     #[error("it voids the exit of unspent nullifier {0}, yet its proof was accepted")]
@@ -26,8 +24,8 @@ pub struct Spent(pub NullifierSet);
 impl Spent {
     /// Expands the aged history, and checks that genesis holds nothing else.
     pub fn at_genesis(genesis: &Genesis, scratch: &Location) -> Checked<Self> {
-        if genesis.state.nullifiers != genesis.aged.count {
-            return Ok(Err(Contradiction::Genesis));
+        if let Err(fault) = genesis.check() {
+            return Ok(Err(Contradiction::Genesis(fault)));
         }
         let set = NullifierSet::temporary(scratch, &genesis.aged)?;
         let expected = RollupState {
@@ -36,7 +34,8 @@ impl Spent {
             nullifier_root: set.root(),
             ..RollupState::empty()
         };
-        Ok(if genesis.state == expected { Ok(Self(set)) } else { Err(Contradiction::Genesis) })
+        let follows = genesis.state == expected;
+        Ok(follows.then_some(Self(set)).ok_or(Contradiction::Genesis(BadGenesis::State)))
     }
 
     /// Takes in the next batch.

@@ -8,7 +8,9 @@ use veil_chain::{
     Block, Call, ChainState, FINALITY_DEPTH, Limits, OpenBlock, Transaction, Verifier, export,
     final_height,
 };
-use veil_protocol::{Aged, Balances, Digest, Exit, Genesis, InboxEntry, PostedAction, PostedBatch};
+use veil_protocol::{
+    Aged, Balances, Digest, Exit, Fee, Genesis, InboxEntry, PostedAction, PostedBatch,
+};
 use veil_store::{Location, aged};
 
 const AGED: Aged = Aged { seed: [3; 32], count: 1_000 };
@@ -182,8 +184,10 @@ fn k1_a_missing_block_or_a_false_header_is_named() {
 }
 
 #[test]
-fn a_genesis_that_hides_a_note_or_a_nullifier_is_named() {
-    let changes: [fn(&mut Genesis); 3] = [
+fn a_genesis_that_hides_a_note_or_a_nullifier_or_mints_fees_is_named() {
+    let changes: [fn(&mut Genesis); 5] = [
+        |genesis| genesis.state.notes = aged::note_frontier(&Aged { seed: [4; 32], ..AGED }),
+        |genesis| genesis.fee = Fee::new(-1).unwrap(),
         |genesis| genesis.state.notes.push(Digest::ZERO),
         |genesis| genesis.state.nullifier_root = Digest::ZERO,
         |genesis| genesis.aged.count = u64::MAX,

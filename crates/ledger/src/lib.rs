@@ -18,20 +18,16 @@ pub mod testing;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_monitor::Monitor;
-use veil_protocol::Genesis;
 use veil_replication::Replica;
 use veil_rpc::Identity;
 
 pub use crate::limits::ClientLimits;
 use crate::machine::Machine;
-
-const BLOCK_TIME_MIN: Duration = Duration::from_millis(10);
 
 /// Everything that one replica needs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -59,8 +55,6 @@ pub struct Config {
 pub enum Error {
     #[error(transparent)]
     GenesisFile(#[from] veil_api::GenesisFileError),
-    #[error("genesis is unusable: {0}; make a new one with `veil cluster init`")]
-    Genesis(&'static str),
     #[error("cannot start the verifier's threads: {0}")]
     Threads(#[from] rayon::ThreadPoolBuildError),
     #[error(transparent)]
@@ -72,7 +66,6 @@ pub enum Error {
 /// Runs a replica until `shutdown`, or until it can no longer store what it must.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
-    check(&genesis)?;
     let listener = veil_rpc::bind(config.listen).await?;
     let monitor = Monitor::start(config.monitor, &shutdown);
     let machine = Machine::new(genesis.clone(), config.archive_dir)?;
@@ -109,19 +102,4 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (served, replicated) = tokio::join!(serving, replicating);
     replicated?;
     Ok(served?)
-}
-
-fn check(genesis: &Genesis) -> Result<(), Error> {
-    let fault = if genesis.block_time() < BLOCK_TIME_MIN {
-        "its block time is under 10 ms"
-    } else if genesis.fee.units() < 0 {
-        "its fee is negative"
-    } else if genesis.tokens.is_empty() {
-        "it lists no fee token"
-    } else if genesis.state.batches > 0 || genesis.state.inbox_cursor > 0 {
-        "its state counts batches or inbox entries that no block holds"
-    } else {
-        return Ok(());
-    };
-    Err(Error::Genesis(fault))
 }

@@ -48,6 +48,11 @@ impl Encoded for Leg {
 }
 
 impl SealingKey {
+    /// Clamping clears the cofactor, so only a key of small order gives the shared secret zero.
+    pub(crate) fn is_strong(&self) -> bool {
+        curve25519_dalek::MontgomeryPoint(self.0).mul_clamped([1; 32]).0 != [0; 32]
+    }
+
     /// `None` if this is not a usable X25519 key.
     pub fn seal(&self, leg: &Leg) -> Option<SealedLeg> {
         let recipient = Deserializable::from_bytes(&self.0).ok()?;

@@ -33,7 +33,7 @@ pub use change::{Change, Ciphertext, Fee, Pad};
 pub use encoding::{DecodeError, Encoded, Format, hash_of};
 pub use envelope::{Envelope, SealedLeg, SealingKey, Submission, UnsealingKey};
 pub use field::{Digest, Element, Elements};
-pub use genesis::{Aged, ChainId, Genesis, LedgerParams, Rules, Token};
+pub use genesis::{Aged, BadGenesis, ChainId, Genesis, LedgerParams, Rules, Token};
 pub use half_aggregation::{SignatureSum, SignedItem};
 pub use inbox::{Deposit, Exit, ExitError, InboxEntry, QueuedExit};
 pub use keys::{NoteKeys, Seed};

@@ -81,6 +81,10 @@ impl PublicKey {
         let reduced = y[0] < 0xed || y[1..31] != [0xff; 30] || y[31] != 0x7f;
         reduced && !SMALL_ORDER.contains(&y)
     }
+
+    pub(crate) fn is_on_curve(&self) -> bool {
+        ed25519_zebra::VerificationKey::try_from(self.0).is_ok()
+    }
 }
 
 impl Signature {

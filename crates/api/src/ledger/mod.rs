@@ -21,7 +21,7 @@ use bytes::Bytes;
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 use veil_chain::{Header, encode};
-use veil_protocol::{AccountId, Encoded, Genesis, Nullifier};
+use veil_protocol::{AccountId, BadGenesis, Encoded, Genesis, Nullifier};
 use veil_rpc::{Failover, Identity, NodeUrl};
 
 /// Code generated from `ledger.proto`.
@@ -54,6 +54,8 @@ pub enum LedgerError {
     Rejected(String),
     #[error("the ledger's reply is malformed: {0}; check that it runs this version of veil")]
     Malformed(#[from] io::Error),
+    #[error("the ledger's genesis is invalid: {0}; do not use this chain")]
+    Genesis(#[from] BadGenesis),
 }
 
 impl From<Status> for LedgerError {
@@ -90,7 +92,9 @@ impl LedgerClient {
     pub async fn genesis(&self) -> Result<Genesis, LedgerError> {
         let ask = |mut stub: Stub| async move { stub.get_genesis(proto::GenesisRequest {}).await };
         let reply = self.outwait_limit(|| self.replicas.call_hedged(self.patience, ask));
-        Genesis::decode(&reply.await?.genesis).map_err(malformed)
+        let genesis = Genesis::decode(&reply.await?.genesis).map_err(malformed)?;
+        genesis.check()?;
+        Ok(genesis)
     }
 
     pub async fn status(&self) -> Result<LedgerStatus, LedgerError> {

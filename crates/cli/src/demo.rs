@@ -86,6 +86,7 @@ async fn demonstrate(up: &Up, scratch: &Path) -> anyhow::Result<Results> {
         gateways: cluster.urls(Role::Gateway),
         out: cluster.path().join("load"),
         patience: DEFAULT_PATIENCE,
+        start_at: None,
     };
     let progress = watch::Sender::default();
     let (load, ()) = tokio::try_join!(

@@ -25,6 +25,9 @@ pub struct Command {
     /// Give up, and fail, when nothing has advanced for this long.
     #[arg(long, default_value_t = DEFAULT_PATIENCE.into())]
     patience: humantime::Duration,
+    /// Fund the traders now, but trade no sooner than this time in UTC, such as 2027-01-31T14:30:00Z.
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<humantime::Timestamp>,
     #[command(flatten)]
     traffic: Traffic,
 }
@@ -66,6 +69,7 @@ impl Command {
             gateways: self.target.gateway_urls()?,
             out: self.out,
             patience: self.patience.into(),
+            start_at: self.start_at.map(Into::into),
         };
         let summary = run_showing_progress(&options, workload, &watch::Sender::default()).await?;
         output.print(&summary, &summary)?;

@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rayon::prelude::*;
 use tokio::sync::watch;
@@ -39,6 +39,8 @@ pub struct Options {
     /// How long to go on waiting while nothing advances. What is unanswered or not final by then is
     /// reported as a broken promise.
     pub patience: Duration,
+    /// Trading starts no sooner, so that several runs can keep in step.
+    pub start_at: Option<SystemTime>,
 }
 
 /// Sends `workload` and checks the results. The run is good if [`Summary::broken`] is empty.
@@ -54,6 +56,9 @@ pub async fn run(
     let began = Instant::now();
     let purses = run.fund(&workload).await?;
     let funding_s = began.elapsed().as_secs_f64();
+    if let Some(Ok(wait)) = options.start_at.map(|at| at.duration_since(SystemTime::now())) {
+        tokio::time::sleep(wait).await;
+    }
 
     let (traders, names) = (purses.len(), workload.traders.clone());
     let (summary, model) = run.trade(workload, purses).await?;

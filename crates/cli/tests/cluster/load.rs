@@ -1,6 +1,7 @@
 //! `veil load`, and the wallets that it leaves behind.
 
 use std::fs;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::harness::{Cluster, sentence, stderr};
 
@@ -24,7 +25,12 @@ fn a_trace_settles_and_its_phrases_restore_the_traders() {
     assert!(stderr(&mistaken).contains("trades.csv, line 3: taker_amount is \"five\""));
 
     fs::write(cluster.path("trace/trades.csv"), TRADES).unwrap();
-    let summary = cluster.json(load);
+    // Later than funding takes on an idle machine.
+    let start = SystemTime::now() + Duration::from_secs(20);
+    let summary = cluster.json(&format!("{load} --start-at {}", humantime::format_rfc3339(start)));
+    let started = fs::read_to_string(cluster.path("out/started")).unwrap();
+    let started = UNIX_EPOCH + Duration::from_millis(started.trim().parse::<u64>().unwrap() + 1);
+    assert!(started >= start, "trading waits for its time");
     let counts = ["offered", "receipted", "refused", "final", "late", "recovered_exactly"];
     assert_eq!(counts.map(|field| summary[field].as_u64().unwrap()), [3, 2, 1, 2, 0, 3]);
     let audit = cluster.json("audit");

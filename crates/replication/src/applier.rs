@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
@@ -11,8 +11,11 @@ use openraft::{EntryPayload, SnapshotMeta, StoredMembership};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::SnapshotJob;
+use crate::compaction::Growth;
 use crate::machine::{AnyMachine, MachineThread};
+use crate::node::Node;
 use crate::snapshot::{Snapshot, Snapshots, blocking};
+use crate::timing::Timers;
 use crate::types::{LogId, Position, Types, membership};
 
 pub(crate) type RaftSnapshot = SnapshotOf<Types, Arc<Snapshot>>;
@@ -22,21 +25,24 @@ pub(crate) struct Applier {
     snapshots: Arc<Snapshots>,
     size: usize,
     applied: Option<Position>,
-    bytes_since_snapshot: Arc<AtomicU64>,
+    growth: Arc<Growth>,
+    timers: Arc<Timers>,
     /// Held while a snapshot is built or installed, because both work on the growing files.
     snapshotting: Arc<Mutex<()>>,
 }
 
 impl Applier {
-    /// `machine` must have been restored from the current snapshot.
-    pub fn new(
-        machine: MachineThread,
-        snapshots: Arc<Snapshots>,
-        size: usize,
-        bytes_since_snapshot: Arc<AtomicU64>,
-    ) -> Self {
-        let (applied, snapshotting) = (snapshots.last(), Arc::default());
-        Self { machine, snapshots, size, applied, bytes_since_snapshot, snapshotting }
+    /// The node's machine must have been restored from the current snapshot.
+    pub fn new(node: &Node) -> Self {
+        Self {
+            machine: node.disk.machine.clone(),
+            snapshots: node.disk.snapshots.clone(),
+            size: node.size(),
+            applied: node.disk.snapshots.last(),
+            growth: node.growth.clone(),
+            timers: node.disk.timers.clone(),
+            snapshotting: Arc::default(),
+        }
     }
 }
 
@@ -82,20 +88,24 @@ impl RaftStateMachine<Types> for Applier {
     {
         let entries: Vec<_> = entries.try_collect().await?;
         let last = entries.last().map(|(entry, _)| entry.log_id.into());
+        let started = Instant::now();
         let bytes = self.machine.run(|machine| apply_all(machine, entries)).await?;
-        self.bytes_since_snapshot.fetch_add(bytes, Relaxed);
+        self.timers.apply.record_since(started);
+        self.growth.add(bytes);
         self.applied = last.or(self.applied);
         Ok(())
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         let guard = self.snapshotting.clone().lock_owned().await;
-        self.bytes_since_snapshot.store(0, Relaxed);
+        self.growth.reset();
         Builder {
             job: Some(self.machine.run(|machine| machine.snapshot()).await).into(),
             last: self.applied.unwrap_or_default(),
             snapshots: self.snapshots.clone(),
             size: self.size,
+            growth: self.growth.clone(),
+            timers: self.timers.clone(),
             _snapshotting: guard,
         }
     }
@@ -113,7 +123,7 @@ impl RaftStateMachine<Types> for Applier {
         };
         self.machine.run(install).await?;
         self.applied = Some(last);
-        self.bytes_since_snapshot.store(0, Relaxed);
+        self.growth.reset();
         tracing::info!(index = last.index, "installed a snapshot from the leader");
         Ok(())
     }
@@ -130,6 +140,8 @@ pub(crate) struct Builder {
     last: Position,
     snapshots: Arc<Snapshots>,
     size: usize,
+    growth: Arc<Growth>,
+    timers: Arc<Timers>,
     _snapshotting: OwnedMutexGuard<()>,
 }
 
@@ -138,7 +150,10 @@ impl RaftSnapshotBuilder<Types> for Builder {
 
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
         let job = self.job.lock().take().expect("a builder is used once")?;
-        let (snapshots, last) = (self.snapshots.clone(), self.last);
-        Ok(for_raft(blocking(move || snapshots.build(last, job)).await?, self.size))
+        let (snapshots, growth, last) = (self.snapshots.clone(), self.growth.clone(), self.last);
+        let started = Instant::now();
+        let snapshot = blocking(move || snapshots.build(last, job, &growth)).await?;
+        self.timers.snapshot.record_since(started);
+        Ok(for_raft(snapshot, self.size))
     }
 }

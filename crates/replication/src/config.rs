@@ -47,8 +47,8 @@ impl Default for Tuning {
         Self {
             lease: Duration::from_millis(400),
             snapshot_every_bytes: 512 << 20,
-            log_bytes_max: 1 << 30,
-            transfer_bytes_per_s: 100_000_000,
+            log_bytes_max: 4 << 30,
+            transfer_bytes_per_s: 64_000_000,
         }
     }
 }
@@ -110,7 +110,7 @@ impl Config {
             enable_leader_restore: Some(false),
             // Safe only because a member that lost entries cannot vote them away; see `survey`.
             allow_log_reversion: Some(true),
-            // The library counts entries. `monitor` counts bytes, and triggers both of these.
+            // The library counts entries. `compaction` counts bytes, and triggers both of these.
             snapshot_policy: SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: u64::MAX,
             install_snapshot_timeout: Duration::from_hours(24).as_millis() as u64,

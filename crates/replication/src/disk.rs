@@ -15,6 +15,7 @@ use crate::log::{Extent, Log};
 use crate::machine::MachineThread;
 use crate::snapshot::{Snapshots, blocking, remove_tree};
 use crate::survey::Condition;
+use crate::timing::Timers;
 use crate::types::{Ballot, Payload, Position};
 use crate::{Config, Error, record};
 
@@ -43,6 +44,7 @@ pub(crate) struct Disk {
     owner: Owner,
     pub machine: MachineThread,
     pub snapshots: Arc<Snapshots>,
+    pub timers: Arc<Timers>,
     /// `None` while the directory is damaged.
     log: Mutex<Option<Log>>,
     lock: File,
@@ -65,7 +67,8 @@ impl Disk {
             size: config.members.len(),
         };
         let snapshots = Arc::new(Snapshots::new(dir.join("snapshots"), growing));
-        Ok(Self { dir, owner, machine, snapshots, log: Mutex::default(), lock })
+        let timers = Arc::new(Timers::new());
+        Ok(Self { dir, owner, machine, snapshots, timers, log: Mutex::default(), lock })
     }
 
     /// Opens the log and restores the machine. A damaged directory is left as it is, because it
@@ -117,7 +120,8 @@ impl Disk {
         if expected && !dir.exists() {
             return Err(damage("the log is missing"));
         }
-        let log = blocking(move || Log::open(&dir)).await?;
+        let timer = self.timers.log_sync.clone();
+        let log = blocking(move || Log::open(&dir, timer)).await?;
         let extent = log.extent()?;
         if extent.purged > self.snapshots.last() {
             return Err(damage("the snapshot that the log starts from is missing"));

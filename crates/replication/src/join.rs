@@ -47,9 +47,7 @@ impl<'a> Join<'a> {
         // Before the first vote, or a power cut just after founding would look like lost disks.
         self.reach(floor.last).await?;
 
-        let (size, unsnapshotted) = (self.node.size(), self.node.bytes_since_snapshot.clone());
-        let applier =
-            Applier::new(disk.machine.clone(), disk.snapshots.clone(), size, unsnapshotted);
+        let applier = Applier::new(self.node);
         let network = Network::new(self.node);
         let settings = Arc::new(config.for_raft().validate().map_err(Error::halted)?);
         let raft = Raft::new(config.member, settings, network, disk.log()?, applier).await;

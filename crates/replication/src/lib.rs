@@ -9,6 +9,7 @@
 //! emptied, damaged or replaced by an old copy.
 
 mod applier;
+mod compaction;
 mod config;
 mod disk;
 mod error;
@@ -25,6 +26,7 @@ mod service;
 mod snapshot;
 mod status;
 mod survey;
+mod timing;
 mod types;
 mod wire;
 

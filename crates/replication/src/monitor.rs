@@ -1,6 +1,6 @@
-//! A running replica's housekeeping: who leads, when to snapshot, what to purge, and handing over.
+//! A running replica's housekeeping: who leads, and handing over.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
@@ -22,29 +22,32 @@ pub(crate) struct Monitor<'a> {
     node: &'a Node,
     raft: &'a Raft,
     spell: Option<Spell>,
-    /// The indexes of the snapshot before the latest, and of the latest.
-    snapshots: (Option<u64>, Option<u64>),
     /// While it leads and has commands to apply: the last one applied, and since when.
     applying: Option<(Option<LogId>, time::Instant)>,
 }
 
 impl<'a> Monitor<'a> {
     pub fn new(node: &'a Node, raft: &'a Raft) -> Self {
-        Self { node, raft, spell: None, snapshots: (None, None), applying: None }
+        Self { node, raft, spell: None, applying: None }
     }
 
     /// Runs until Raft fails, or until `leaving` and the hand-over that follows it.
     pub async fn run(mut self, leaving: &CancellationToken) -> Result<(), Error> {
-        while leaving.run_until_cancelled(sleep(TICK)).await.is_some() {
+        while leaving.run_until_cancelled(self.tick()).await.is_some() {
             // Read first: a command that was no longer in flight is then in the metrics' log.
             let idle = self.node.proposer.is_idle();
             let metrics = self.metrics();
             metrics.running_state.as_ref().map_err(Error::halted)?;
             self.publish_leadership(&metrics, idle);
-            self.compact(&metrics).await?;
             self.resign_if_hung(&metrics).await?;
         }
         self.hand_over().await
+    }
+
+    async fn tick(&self) {
+        let due = time::Instant::now() + TICK;
+        time::sleep_until(due).await;
+        self.node.disk.timers.pause.record_since(due.into_std());
     }
 
     fn metrics(&self) -> Metrics {
@@ -91,31 +94,6 @@ impl<'a> Monitor<'a> {
             let now = Leadership { leader, leading, ready: shown.ready || leading.is_some() };
             std::mem::replace(shown, now) != now
         });
-    }
-
-    /// The log is kept back to the snapshot before the latest, so that a member that is a little
-    /// behind can still catch up from it if the leader changes.
-    async fn compact(&mut self, metrics: &Metrics) -> Result<(), Error> {
-        let tuning = &self.node.config.tuning;
-        if self.node.bytes_since_snapshot.load(Relaxed) >= self.node.config.snapshot_interval() {
-            self.raft.trigger().snapshot().await.map_err(Error::halted)?;
-        }
-        let latest = metrics.snapshot.map(|id| id.index);
-        if latest == self.snapshots.1 {
-            return Ok(());
-        }
-        self.snapshots = (self.snapshots.1, latest);
-        let mut through = self.snapshots.0;
-        // A member that is being sent a snapshot needs the log that grows meanwhile.
-        if self.node.disk.extent()?.bytes < tuning.log_bytes_max {
-            for matched in metrics.replication.iter().flat_map(|members| members.values()) {
-                through = through.min(matched.map(|id| id.index));
-            }
-        }
-        match through {
-            Some(index) => self.raft.trigger().purge_log(index).await.map_err(Error::halted),
-            None => Ok(()),
-        }
     }
 
     /// Heartbeats go on while the machine hangs on its disk, so the others would never elect anyone.

@@ -1,7 +1,6 @@
 //! What the tasks of one replica share.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::compaction::Growth;
 use crate::disk::Disk;
 use crate::network::Peers;
 use crate::proposal::Proposer;
@@ -29,7 +29,7 @@ pub(crate) struct Node {
     pub raft: OnceLock<Raft>,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,
-    pub bytes_since_snapshot: Arc<AtomicU64>,
+    pub growth: Arc<Growth>,
 }
 
 /// How far the member has come since it started.

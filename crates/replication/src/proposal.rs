@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use futures::future::BoxFuture;
 use openraft::errors::ClientWriteError;
@@ -10,6 +11,7 @@ use openraft::raft::{ClientWriteResult, responder::Responder};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
+use crate::timing::Timer;
 use crate::types::{Command, LeaderId, Raft, Types};
 use crate::{COMMAND_BYTES_MAX, Error, Leadership, ProposeError};
 
@@ -31,12 +33,15 @@ impl<O> Future for Proposal<O> {
 pub(crate) struct Reply<T> {
     sender: oneshot::Sender<T>,
     room: OwnedSemaphorePermit,
+    proposed: Instant,
+    timer: Timer,
 }
 
 impl<T: Send + 'static> Responder<Types, T> for Reply<T> {
     fn on_complete(self, result: T) {
         drop(self.room);
         let _ = self.sender.send(result);
+        self.timer.record_since(self.proposed);
     }
 }
 
@@ -60,13 +65,14 @@ pub(crate) struct Proposer {
     room: Arc<Semaphore>,
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<Queued>,
+    timer: Timer,
 }
 
 impl Proposer {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<Queued>) {
+    pub fn new(timer: Timer) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, queued) = mpsc::unbounded_channel();
         let room = Arc::new(Semaphore::new(IN_FLIGHT_BYTES_MAX));
-        (Self { open: Mutex::default(), room, queue }, queued)
+        (Self { open: Mutex::default(), room, queue, timer }, queued)
     }
 
     pub fn admit(&self, spell: Option<Spell>) {
@@ -111,7 +117,8 @@ impl Proposer {
         let spell = spell.ok_or(not_leader)?;
         let room = self.room.clone().try_acquire_many_owned(command.cost() as u32);
         let (sender, result) = oneshot::channel();
-        let reply = Reply { sender, room: room.map_err(|_| ProposeError::Busy)? };
+        let room = room.map_err(|_| ProposeError::Busy)?;
+        let reply = Reply { sender, room, proposed: Instant::now(), timer: self.timer.clone() };
         self.queue.send(Queued { command, leader: spell.leader, reply }).map_err(|_| not_leader)?;
         Ok((spell.term, result))
     }

@@ -1,7 +1,6 @@
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +10,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::service::Routes;
 use veil_rpc::Identity;
 
+use crate::compaction::{self, Growth};
 use crate::disk::{Damage, Disk};
 use crate::join::Join;
 use crate::machine::MachineThread;
@@ -101,8 +101,13 @@ impl<O: Send + Sync + 'static> Replica<O> {
 
     /// Has a snapshot taken soon, however little the log has grown.
     pub fn request_snapshot(&self) {
-        let node = &self.shared.node;
-        node.bytes_since_snapshot.fetch_max(node.config.tuning.snapshot_every_bytes, Relaxed);
+        self.shared.node.growth.request_snapshot();
+    }
+
+    /// The log applied since the start, in units of what sets off a snapshot. So while it rises by
+    /// one, a snapshot is taken without a request.
+    pub fn log_growth(&self) -> f64 {
+        self.shared.node.growth.intervals()
     }
 
     /// The positions of the other members.
@@ -133,6 +138,7 @@ impl<O: Send + Sync + 'static> Replica<O> {
         monitor.ready_when(move || replica.status().readiness());
         let replica = self.clone();
         monitor.sample(move |samples| replica.status().report(samples));
+        self.shared.node.disk.timers.report_to(monitor);
     }
 
     /// Returns only if the replica stops by itself, as after a failed write. The node should exit.
@@ -196,7 +202,7 @@ impl Life {
             );
             condition = Condition::Vouched;
         }
-        let (proposer, queued) = Proposer::new();
+        let (proposer, queued) = Proposer::new(disk.timers.commit.clone());
         let waiting_for = Some("the other members' first answers".into());
         let node = Node {
             config: self.config.clone(),
@@ -206,7 +212,7 @@ impl Life {
             raft: Default::default(),
             standing: Mutex::new(Standing { condition, floor: None, waiting_for }),
             leadership: Default::default(),
-            bytes_since_snapshot: Default::default(),
+            growth: Arc::new(Growth::new(self.config.snapshot_interval())),
         };
         Ok((Arc::new(node), found.err(), queued))
     }
@@ -222,8 +228,10 @@ impl Life {
             return Ok(());
         };
         let raft = raft?;
-        let background =
-            async { tokio::try_join!(join.catch_up(raft), proposal::forward(queued, raft)) };
+        let background = async {
+            let forwarding = proposal::forward(queued, raft);
+            tokio::try_join!(join.catch_up(raft), forwarding, compaction::run(node, raft))
+        };
         tokio::select! {
             outcome = Monitor::new(node, raft).run(&self.leaving) => outcome,
             Err(error) = background => Err(error),

@@ -22,8 +22,6 @@ use crate::shared::Shared;
 const SHORT_WAIT: Duration = Duration::from_secs(1);
 const LONG_WAIT: Duration = Duration::from_secs(60);
 const PURGE_BLOCKS: u32 = 10;
-/// This many spends write about half of the log that sets off a snapshot.
-const BUSY_NULLIFIERS: u64 = 400_000;
 
 /// What the service and the leader's tasks work with.
 pub struct Node {
@@ -76,16 +74,15 @@ impl Node {
     /// The log and the last snapshot still hold the private data of settled batches. Load replaces
     /// them soon, and this does so on a quiet replica. The log is cut one snapshot late, so it takes two.
     pub async fn purge_settled(&self) -> Infallible {
-        let (mut earlier, mut spent) = ([0, 0], 0);
+        let (mut earlier, mut grown) = ([0, 0], 0.0);
         loop {
             tokio::time::sleep(self.block_time * PURGE_BLOCKS).await;
-            let (now, nullifiers) = match self.shared.book() {
-                Some(book) => (book.state().final_batches, book.state().nullifiers),
-                None => continue,
+            let Some(now) = self.shared.book().map(|book| book.state().final_batches) else {
+                continue;
             };
-            let lately = nullifiers.saturating_sub(std::mem::replace(&mut spent, nullifiers));
-            // Under load this would only add snapshots, on every replica at the same moment.
-            if lately > BUSY_NULLIFIERS {
+            let before = std::mem::replace(&mut grown, self.replica.log_growth());
+            // Load has just set one off. Another would come on every replica at the same moment.
+            if grown - before >= 1.0 {
                 continue;
             }
             if now > earlier[0] {

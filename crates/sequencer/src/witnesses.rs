@@ -1,6 +1,7 @@
 //! The witnesses of batches that are not final yet, one encrypted file each.
 //!
-//! The folder is derived from the last snapshot and the log, so its files are never synced.
+//! The folder is derived from the last snapshot and the log, so its files are never synced. They
+//! are kept out of the page cache, because a snapshot lets go of hundreds at once.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -8,8 +9,11 @@ use std::{fs, io};
 
 use veil_protocol::{Encoded, Statement, Witness};
 use veil_settlement::WitnessSource;
-use veil_store::DataKey;
 use veil_store::durable::{self, at};
+use veil_store::{DataKey, uncached};
+
+/// By the time that this many more are written, a witness has reached the disk.
+const WRITE_BACK_BATCHES: u64 = 8;
 
 /// The folder of witnesses.
 pub struct Witnesses {
@@ -26,7 +30,16 @@ impl Witnesses {
         let name = file_name(witness.statement.batch.number);
         let (draft, path) = (self.dir.join("draft"), self.dir.join(&name));
         fs::write(&draft, self.key.seal(name.as_bytes(), &witness.encode())).map_err(at(&draft))?;
-        fs::rename(&draft, &path).map_err(at(&path))
+        fs::rename(&draft, &path).map_err(at(&path))?;
+        self.write_back(witness.statement.batch.number);
+        Ok(())
+    }
+
+    /// Starts `batch` on its way to the disk, and drops an earlier one that has arrived.
+    fn write_back(&self, batch: u64) {
+        for batch in [batch, batch.saturating_sub(WRITE_BACK_BATCHES)] {
+            uncached::release(&self.dir.join(file_name(batch)));
+        }
     }
 
     pub fn delete(&self, batch: u64) -> io::Result<()> {
@@ -58,7 +71,8 @@ impl Witnesses {
 impl WitnessSource for Witnesses {
     fn witness(&self, batch: u64) -> io::Result<Vec<u8>> {
         let name = file_name(batch);
-        self.key.read_file(&self.dir.join(&name), name.as_bytes())
+        let path = self.dir.join(&name);
+        self.key.read_file(&path, name.as_bytes()).inspect(|_| uncached::release(&path))
     }
 }
 

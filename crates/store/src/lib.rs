@@ -12,6 +12,7 @@ mod notes;
 mod nullifiers;
 pub mod sample;
 mod trees;
+pub mod uncached;
 
 pub use data_key::{DataKey, OpenError};
 pub use error::Error;

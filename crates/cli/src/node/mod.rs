@@ -5,6 +5,7 @@ pub(crate) mod pid_file;
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -40,8 +41,12 @@ impl Command {
             .with_context(|| format!("cannot read {}", path.display()))?;
         let config: NodeConfig =
             crate::settings::from_text(&text).with_context(|| format!("in {}", path.display()))?;
-        if matches!(config, NodeConfig::Prover(_) | NodeConfig::Sequencer(_)) {
-            keep_freed_memory();
+        match config {
+            NodeConfig::Prover(_) => keep_freed_memory(Duration::from_mins(1)),
+            NodeConfig::Sequencer(_) | NodeConfig::Gateway(_) | NodeConfig::Exchange(_) => {
+                keep_freed_memory(Duration::from_hours(1));
+            }
+            NodeConfig::Ledger(_) => {}
         }
         let folder = path.parent().context("the configuration is in no folder")?;
         std::env::set_current_dir(folder)?;
@@ -64,18 +69,19 @@ impl Command {
     }
 }
 
-/// Starts this program afresh with the allocator told to hold on to freed memory for a minute.
-/// Otherwise each proof spends seconds faulting gigabytes back in, and receipts wait while a
-/// sequencer does the same for witnesses. The allocator reads its options before `main`, and has no
-/// safe call to change them.
-fn keep_freed_memory() {
+/// Starts this program afresh with the allocator told to hold on to freed memory for `delay`.
+/// Otherwise each proof spends seconds faulting gigabytes back in, and receipts wait whenever a
+/// virtual machine trades memory with its host. The allocator reads its options before `main`, and
+/// has no safe call to change them.
+fn keep_freed_memory(delay: Duration) {
     const PURGE_DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
     if std::env::var_os(PURGE_DELAY_MS).is_none()
         && let Ok(program) = std::env::current_exe()
     {
         let mut command = std::process::Command::new(program);
+        command.env(PURGE_DELAY_MS, delay.as_millis().to_string());
         // It returns only if it fails, and then the node is merely slower.
-        let _ = command.args(std::env::args_os().skip(1)).env(PURGE_DELAY_MS, "60000").exec();
+        let _ = command.args(std::env::args_os().skip(1)).exec();
     }
 }
 

@@ -8,25 +8,38 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use futures::Stream;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::RwLock;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use tokio::sync::oneshot;
+use veil_store::uncached;
 
 use self::recovery::SyncedMark;
 use self::wal::{OnSynced, Wal};
+use crate::timing::Timer;
 use crate::types::{Ballot, Entry, LogId, Position, Types, Vote, from_entry, to_entry};
 
 /// Reads for replication stop after this many bytes. openraft itself limits only the count.
 pub(crate) const READ_BYTES: usize = 2 << 20;
+/// Old entries come from the disk while appends wait, and then share the links with new ones. So a
+/// member that is far behind gets them in smaller reads, with a pause before each.
+const OLD_READ_BYTES: usize = 512 << 10;
+const OLD_READ_PAUSE: Duration = Duration::from_millis(1);
+/// The closed files that stay in the page cache.
+const RECENT_FILES: usize = 2;
 
 /// A handle on the log. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Log {
     wal: Arc<RwLock<Option<Wal>>>,
     mark: Arc<SyncedMark>,
+    /// Entries before this index have left the page cache.
+    recent_from: Arc<AtomicU64>,
+    sync_timer: Timer,
 }
 
 /// Where the log stands, counting what is not synced yet.
@@ -40,9 +53,10 @@ pub(crate) struct Extent {
 
 impl Log {
     /// Opens or creates the log in `dir`. Fails with `InvalidData` if anything synced is lost.
-    pub fn open(dir: &Path) -> io::Result<Self> {
+    pub fn open(dir: &Path, sync_timer: Timer) -> io::Result<Self> {
         let (wal, mark) = recovery::open(dir)?;
-        Ok(Self { wal: Arc::new(RwLock::new(Some(wal))), mark: Arc::new(mark) })
+        let (wal, mark) = (Arc::new(RwLock::new(Some(wal))), Arc::new(mark));
+        Ok(Self { wal, mark, recent_from: Arc::default(), sync_timer })
     }
 
     /// Releases the files, whatever handles are left.
@@ -61,6 +75,35 @@ impl Log {
             last: state.last().copied(),
             bytes: wal.on_disk_size(),
         })
+    }
+
+    /// The last index in the first closed file that has an entry after `index`.
+    pub fn end_of_file_after(&self, index: Option<u64>) -> io::Result<Option<u64>> {
+        Ok(self
+            .closed_files()?
+            .into_iter()
+            .map(|(_, last)| last)
+            .find(|last| *last > index)
+            .flatten())
+    }
+
+    /// Drops all but the recent files from the page cache, so that deleting them frees no memory.
+    pub fn uncache_old_files(&self) -> io::Result<()> {
+        for (path, last) in self.closed_files()?.into_iter().rev().skip(RECENT_FILES) {
+            self.recent_from.fetch_max(last.map_or(0, |last| last + 1), Relaxed);
+            uncached::release(path.as_ref());
+        }
+        Ok(())
+    }
+
+    /// Each one's path and last index, oldest first.
+    fn closed_files(&self) -> io::Result<Vec<(String, Option<u64>)>> {
+        let wal = self.wal.read();
+        let wal = wal.as_ref().ok_or_else(closed)?;
+        let files = wal.stat().closed_chunks.into_iter().map(|chunk| {
+            (wal.config().wal.chunk_path(chunk.chunk_id), chunk.log_state.last().map(|at| at.index))
+        });
+        Ok(files.collect())
     }
 
     /// Makes a change, and returns once it and everything before it is synced.
@@ -83,11 +126,15 @@ impl Log {
         change: impl FnOnce(&mut Wal) -> io::Result<raft_log::Segment>,
         done: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
+        let started = Instant::now();
         let mut wal = self.wal.write();
         let wal = wal.as_mut().ok_or_else(closed)?;
         let end = wal::end_of(change(wal)?);
-        let mark = self.mark.clone();
-        let on_synced = move |result: io::Result<()>| done(result.and_then(|()| mark.raise(end)));
+        let (mark, timer) = (self.mark.clone(), self.sync_timer.clone());
+        let on_synced = move |result: io::Result<()>| {
+            done(result.and_then(|()| mark.raise(end)));
+            timer.record_since(started);
+        };
         wal.flush(true, Some(OnSynced(Box::new(on_synced))))
     }
 
@@ -149,7 +196,11 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        self.read(start..end, READ_BYTES)
+        if start >= self.recent_from.load(Relaxed) {
+            return self.read(start..end, READ_BYTES);
+        }
+        tokio::time::sleep(OLD_READ_PAUSE).await;
+        self.read(start..end, OLD_READ_BYTES)
     }
 
     /// Only committed entries are read this way, so the read need not be atomic.

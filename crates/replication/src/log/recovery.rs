@@ -116,13 +116,18 @@ fn chunks(dir: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 mod tests {
     use super::*;
     use crate::log::Log;
+    use crate::timing::Timer;
     use crate::types::{Command, Payload, Position};
 
     const ENTRIES: u64 = 4;
 
+    fn open_log(dir: &Path) -> io::Result<Log> {
+        Log::open(dir, Timer::new("sync"))
+    }
+
     /// Writes a synced log, and returns its one chunk file.
     async fn write_log(dir: &Path) -> PathBuf {
-        let log = Log::open(dir).unwrap();
+        let log = open_log(dir).unwrap();
         let entries = (0..ENTRIES).map(|index| {
             let command = Command(vec![index as u8; 8].into());
             (Position { term: 1, leader: 0, index }, Payload::Command(command))
@@ -133,7 +138,7 @@ mod tests {
     }
 
     fn last_index(dir: &Path) -> io::Result<u64> {
-        Ok(Log::open(dir)?.extent()?.last.unwrap().index)
+        Ok(open_log(dir)?.extent()?.last.unwrap().index)
     }
 
     #[tokio::test]
@@ -174,7 +179,7 @@ mod tests {
     #[tokio::test]
     async fn a_later_chunk_shows_damage_even_if_a_power_cut_has_taken_the_mark() {
         let dir = tempfile::tempdir().unwrap();
-        let log = Log::open(dir.path()).unwrap();
+        let log = open_log(dir.path()).unwrap();
         let entries = (0..40).map(|index| {
             let command = Command(vec![1; 1 << 20].into());
             (Position { term: 1, leader: 0, index }, Payload::Command(command))

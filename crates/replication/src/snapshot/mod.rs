@@ -4,11 +4,13 @@
 //! The record `current` holds its manifest, and replacing that record is what makes it count.
 
 pub(crate) mod excerpt;
+mod pace;
 pub(crate) mod receive;
 pub(crate) mod send;
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,6 +20,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use veil_store::durable::{self, at};
 
+use self::pace::Pace;
+use crate::compaction::Growth;
 use crate::error::damage;
 use crate::types::Position;
 use crate::{GrowingFile, SnapshotJob, record};
@@ -26,9 +30,8 @@ const CURRENT: &str = "current";
 /// Holds what has arrived of a transfer, beside the snapshots and beside the growing files.
 const INCOMING: &str = ".incoming";
 const CHUNK_BYTES: u64 = 2 << 20;
-/// Together, at most 200 MB/s.
-const WRITE_BACK_BYTES: u64 = 1 << 20;
-const WRITE_BACK_PAUSE: Duration = Duration::from_millis(5);
+/// Between the files of a replaced snapshot.
+const DELETE_PAUSE: Duration = Duration::from_millis(2);
 const PACED_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -52,7 +55,11 @@ impl FixedFile {
         let mut hasher = blake3::Hasher::new();
         let path = dir.join(name);
         File::open(&path).and_then(|file| hasher.update_reader(file)).map_err(at(&path))?;
-        Ok(Self { name: name.into(), length: hasher.count(), hash: hasher.finalize().into() })
+        Ok(Self::new(name, &hasher))
+    }
+
+    fn new(name: &str, hasher: &blake3::Hasher) -> Self {
+        Self { name: name.into(), length: hasher.count(), hash: hasher.finalize().into() }
     }
 }
 
@@ -97,15 +104,35 @@ impl Snapshot {
     fn new(manifest: Manifest, root: &Path) -> Arc<Self> {
         Arc::new(Self { dir: manifest.dir_in(root), manifest, replaced: AtomicBool::new(false) })
     }
+
+    /// This snapshot's entry for the file at `path`, if it holds a link to that same file.
+    fn entry_for(&self, name: &str, path: &Path) -> Option<FixedFile> {
+        let inode = |path: &Path| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
+        let entry = self.manifest.fixed.iter().find(|file| file.name == name)?;
+        (inode(path)? == inode(&self.dir.join(name))?).then(|| entry.clone())
+    }
 }
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
         if self.replaced.load(Relaxed) {
-            // Whatever is left is swept at the next start.
-            let _ = fs::remove_dir_all(&self.dir);
+            let dir = self.dir.clone();
+            // The last user may be a consensus task, which must not wait for the disk.
+            match tokio::runtime::Handle::try_current() {
+                Ok(runtime) => drop(runtime.spawn_blocking(move || delete_gently(&dir))),
+                Err(_) => delete_gently(&dir),
+            }
         }
     }
+}
+
+/// Whatever is left is swept at the next start.
+fn delete_gently(dir: &Path) {
+    for path in list(dir).unwrap_or_default() {
+        let _ = fs::remove_file(path);
+        std::thread::sleep(DELETE_PAUSE);
+    }
+    let _ = fs::remove_dir(dir);
 }
 
 /// A member's snapshots. Every method but `current` blocks on the disk.
@@ -149,24 +176,34 @@ impl Snapshots {
     }
 
     /// Runs `job`, which captured the state at `last`, and makes its result current.
-    pub fn build(&self, last: Position, job: SnapshotJob) -> io::Result<Arc<Snapshot>> {
+    pub fn build(
+        &self,
+        last: Position,
+        job: SnapshotJob,
+        growth: &Growth,
+    ) -> io::Result<Arc<Snapshot>> {
         let mut manifest = Manifest { id: rand::random(), last, fixed: vec![], growing: vec![] };
         let dir = manifest.dir_in(&self.root);
         durable::create_dir(&dir)?;
         manifest.growing = job(&dir)?;
+        let (previous, pace) = (self.current(), Pace::start(growth));
         for path in list(&dir)? {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            manifest.fixed.push(FixedFile::measure(&dir, &name)?);
-            sync_gently(&path, 0)?;
+            let file = match previous.as_ref().and_then(|it| it.entry_for(&name, &path)) {
+                // Only its count of links is new.
+                Some(known) => pace.sync(&path, known.length).map(|()| known)?,
+                None => FixedFile::new(&name, &pace.hash_and_sync(&path)?),
+            };
+            manifest.fixed.push(file);
         }
         manifest.check_names()?;
-        let previous = self.current().map(|snapshot| snapshot.manifest.growing.clone());
+        let previous = previous.map(|snapshot| snapshot.manifest.growing.clone());
         for file in manifest.growing.iter().filter(|file| file.length > 0) {
             let synced = previous.iter().flatten().find(|earlier| earlier.name == file.name);
             // What the machine made at its first start, however large, is not worth pacing.
             let recent = file.length.saturating_sub(PACED_BYTES_MAX);
             let from = synced.map_or(0, |earlier| earlier.length).max(recent);
-            sync_gently(&self.growing_dir.join(&file.name), from)?;
+            pace.sync(&self.growing_dir.join(&file.name), from)?;
         }
         durable::sync_dir(&dir)?;
         self.publish(manifest)
@@ -235,19 +272,4 @@ fn length_of(path: &Path) -> io::Result<u64> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
         metadata => Ok(metadata.map_err(at(path))?.len()),
     }
-}
-
-/// Syncs a file whose bytes before `from` are on disk already.
-///
-/// One plain sync would put all of its dirty pages in the disk's queue, ahead of the log's syncs.
-/// So they are first written back a little at a time, which is what this advice does on Linux.
-fn sync_gently(path: &Path, from: u64) -> io::Result<()> {
-    let file = File::open(path).map_err(at(path))?;
-    #[cfg(target_os = "linux")]
-    for offset in (from..length_of(path)?).step_by(WRITE_BACK_BYTES as usize) {
-        let length = std::num::NonZeroU64::new(WRITE_BACK_BYTES);
-        let _ = rustix::fs::fadvise(&file, offset, length, rustix::fs::Advice::DontNeed);
-        std::thread::sleep(WRITE_BACK_PAUSE);
-    }
-    file.sync_all().map_err(at(path))
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 use veil_store::durable::at;
+use veil_store::uncached;
 
 use super::{CHUNK_BYTES, Snapshot, Snapshots, blocking};
 use crate::network::Client;
@@ -38,6 +39,9 @@ pub(crate) async fn send(
                 .await?;
             offset += length;
             sleep_until(next_due).await;
+        }
+        if file < manifest.fixed.len() {
+            tokio::task::spawn_blocking(move || uncached::release(&path));
         }
     }
     let install = Install { ballot, snapshot: manifest.id };

@@ -111,12 +111,8 @@ fn old_log_and_old_snapshots_are_deleted() {
     let (group, mut client) = (Group::running(1, tuning), Client::new(MIB as usize));
     (0..25).for_each(|_| client.write(&group, 4));
     let dir = &group.configs[0].data_dir;
-    // Snapshots are written back at a fixed pace, which writing without a pause would outrun.
     eventually("the log to shrink", || {
-        let status = || group.replica(0).status();
-        let before = status().last_index;
         client.write(&group, 4);
-        eventually("a snapshot", || (status().snapshot_index > before).then_some(()));
         (bytes_under(dir) < 50 * MIB).then_some(())
     });
     eventually("one snapshot", || (files_under(&dir.join("snapshots")).len() == 2).then_some(()));

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use veil_protocol::{Encoded, Format, Genesis, RollupState, Rules};
 use veil_replication::{SnapshotJob, StateMachine};
-use veil_store::{DataKey, Location, NoteTree, Trees};
+use veil_store::{DataKey, Location, NoteTree, Trees, uncached};
 
 use crate::book::{Book, State, Verdict};
 use crate::builder::{Builder, Job, Outputs};
@@ -110,7 +110,9 @@ impl StateMachine for Machine {
         Ok(Box::new(move |dir| {
             let trees =
                 trees.recv().map_err(|_| io::Error::other("the tree builder has failed"))?;
-            let write = |name: &str, bytes| key.write_file(&dir.join(name), name.as_bytes(), bytes);
+            let write = |name: &str, bytes| {
+                uncached::write(&dir.join(name), &key.seal(name.as_bytes(), bytes))
+            };
             witnesses.save(book.final_batches..trees.state.batches, dir)?;
             let book = SavedBook { rules, sealed: trees.state, book }.encode();
             write(BOOK_FILE, &book)?;

@@ -84,6 +84,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let rules = veil_api::read_genesis(&config.genesis)?.rules();
     let key = DataKey::new(*keyfile::read(&config.data_key)?);
     let listener = veil_rpc::bind(config.listen).await?;
+    let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
     let gateway = GatewayClient::new(&config.gateways)?;
     let opened = spawn_blocking(move || Journal::open(config.data_dir, key, rules)).await;
@@ -100,7 +101,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let checkers = Arc::new(Semaphore::new(cores.div_ceil(2)));
     let service = Service { rules, clients, checkers, operator, desk: inputs.clone() };
-    let serving = veil_rpc::serve_on(listener, &config.identity, service.routes(), shutdown);
+    let serving = veil_rpc::serve_on(port, &config.identity, service.routes(), shutdown);
     let (served, saved) = tokio::select! {
         served = serving => {
             let _ = inputs.send(Input::Stop).await;

@@ -69,10 +69,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         shutdown: shutdown.clone(),
     };
     let listener = veil_rpc::bind(config.listen).await?;
+    let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = start_monitor(&config, genesis, &service)?;
     let readiness = become_ready(&monitor, service.sequencer.clone(), service.forwarder.outage());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
-    let serving = veil_rpc::serve_on(listener, &config.identity, service.routes(), shutdown);
+    let serving = veil_rpc::serve_on(port, &config.identity, service.routes(), shutdown);
     tokio::select! {
         served = serving => Ok(served?),
         never = readiness => match never {},

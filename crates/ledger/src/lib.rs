@@ -67,6 +67,7 @@ pub enum Error {
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
     let listener = veil_rpc::bind(config.listen).await?;
+    let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
     let machine = Machine::new(genesis.clone(), config.archive_dir)?;
     let shared = machine.shared();
@@ -82,8 +83,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     // The server outlives the replica, which needs it to hand over leadership.
     let stop_serving = CancellationToken::new();
     let serving = async {
-        let served =
-            veil_rpc::serve_on(listener, &config.identity, routes, stop_serving.clone()).await;
+        let served = veil_rpc::serve_on(port, &config.identity, routes, stop_serving.clone()).await;
         stop_serving.cancel();
         served
     };

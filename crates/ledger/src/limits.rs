@@ -1,6 +1,6 @@
 //! What each request costs a client, against an allowance for its network address.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
@@ -21,12 +21,17 @@ const UNIT_BYTES: usize = 1024;
 pub struct ClientLimits {
     /// A second's worth may be used at once.
     pub units_per_second: NonZeroU32,
+    /// Connections open at once.
+    pub connections: NonZeroU16,
 }
 
 impl Default for ClientLimits {
     /// Room for one load generator to fund 400,000 traders.
     fn default() -> Self {
-        Self { units_per_second: const { NonZeroU32::new(200_000).unwrap() } }
+        Self {
+            units_per_second: const { NonZeroU32::new(200_000).unwrap() },
+            connections: veil_rpc::CONNECTIONS_PER_CLIENT,
+        }
     }
 }
 

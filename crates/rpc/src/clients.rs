@@ -27,6 +27,8 @@ pub struct ClientLimits {
     pub actions_per_second: NonZeroU32,
     /// Streams open at once.
     pub streams: NonZeroU16,
+    /// Connections open at once.
+    pub connections: NonZeroU16,
 }
 
 impl Default for ClientLimits {
@@ -35,6 +37,7 @@ impl Default for ClientLimits {
         Self {
             actions_per_second: const { NonZeroU32::new(200_000).unwrap() },
             streams: const { NonZeroU16::new(256).unwrap() },
+            connections: crate::CONNECTIONS_PER_CLIENT,
         }
     }
 }

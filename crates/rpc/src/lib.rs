@@ -17,6 +17,7 @@ pub mod testing;
 mod url;
 mod valve;
 
+pub use accept::{CONNECTIONS_PER_CLIENT, Port};
 pub use authority::{Authority, AuthorityKey, Identity};
 pub use client::{answers, channel};
 pub use clients::{Client, ClientLimits, Clients};

@@ -5,7 +5,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::transport::{Certificate, Server, ServerTlsConfig};
 
-use crate::{Error, Identity, accept, keyfile};
+use crate::{Error, Identity, Port, accept, keyfile};
 
 /// Calls in progress on one connection. Further calls wait at the client.
 const STREAMS_MAX: u32 = 1024;
@@ -32,7 +32,7 @@ pub async fn serve(
 
 /// [`serve`] on a listener that is already bound.
 pub async fn serve_on(
-    listener: TcpListener,
+    port: impl Into<Port>,
     identity: &Identity,
     routes: Routes,
     shutdown: CancellationToken,
@@ -54,7 +54,7 @@ pub async fn serve_on(
         // of those close the connection.
         .http2_max_pending_accept_reset_streams(Some(STREAMS_MAX as usize))
         .add_routes(routes)
-        .serve_with_incoming_shutdown(accept::connections(listener), shutdown.cancelled());
+        .serve_with_incoming_shutdown(accept::connections(port.into()), shutdown.cancelled());
     let drained = async {
         shutdown.cancelled().await;
         tokio::time::sleep(DRAIN_TIME).await;

@@ -12,6 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::dir::{ClusterDir, Node};
 use crate::node::{CONFIG, pid_file};
 
+const FIRST_AFTER_STDERR: i32 = 3;
 const POLL: Duration = Duration::from_millis(20);
 const GRACE: Duration = Duration::from_secs(10);
 const KILL_PATIENCE: Duration = Duration::from_secs(30);
@@ -40,6 +41,8 @@ impl ClusterDir {
         if detach {
             command.process_group(0);
         }
+        // A lock or a pipe that our caller left open would otherwise be held for the node's life.
+        close_fds::set_fds_cloexec_threadsafe(FIRST_AFTER_STDERR, &[]);
         let mut child = tokio::process::Command::from(command)
             .spawn()
             .with_context(|| format!("cannot run {}", veil.display()))?;

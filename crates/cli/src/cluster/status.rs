@@ -23,7 +23,7 @@ pub struct Status {
     /// Why trades are being refused.
     pub refusing: Option<String>,
     pub batches: Batches,
-    pub nullifiers: u64,
+    pub nullifiers: Option<u64>,
     /// The ledger's head, if it answers.
     pub height: Option<u32>,
     /// The web page, on a gateway that is up.
@@ -45,13 +45,14 @@ pub struct NodeStatus {
     pub monitor: String,
 }
 
+/// The counts are unknown if neither a sequencer nor the ledger answers.
 #[derive(Default, Serialize)]
 pub struct Batches {
-    pub sealed: u64,
-    pub proven: u64,
-    pub included: u64,
+    pub sealed: Option<u64>,
+    pub proven: Option<u64>,
+    pub included: Option<u64>,
     #[serde(rename = "final")]
-    pub finalized: u64,
+    pub finalized: Option<u64>,
 }
 
 impl Status {
@@ -77,24 +78,28 @@ impl Status {
             accepting,
             refusing,
             batches: Batches::default(),
-            nullifiers: 0,
+            nullifiers: None,
             height: None,
             page,
         };
         if let Ok(sequencer) = sequencer {
             let counts = sequencer.batches;
-            let (sealed, proven, included, finalized) =
-                (counts.sealed, counts.proven, counts.included, counts.finalized);
+            let [sealed, proven, included, finalized] =
+                [counts.sealed, counts.proven, counts.included, counts.finalized].map(Some);
             status.batches = Batches { sealed, proven, included, finalized };
-            status.nullifiers = sequencer.nullifiers;
+            status.nullifiers = Some(sequencer.nullifiers);
         }
         // What has settled is still known when every sequencer is down.
         if let Ok(Ok(ledger)) = ledger {
-            let (batches, included) = (&status.batches, ledger.head.rollup.batches);
+            let (batches, included) = (&status.batches, Some(ledger.head.rollup.batches));
             let (sealed, proven) = (batches.sealed.max(included), batches.proven.max(included));
-            status.batches =
-                Batches { sealed, proven, included, finalized: ledger.finalized.rollup.batches };
-            status.nullifiers = status.nullifiers.max(ledger.head.rollup.nullifiers);
+            status.batches = Batches {
+                sealed,
+                proven,
+                included,
+                finalized: Some(ledger.finalized.rollup.batches),
+            };
+            status.nullifiers = status.nullifiers.max(Some(ledger.head.rollup.nullifiers));
             status.height = Some(ledger.head.height);
         }
         Ok(status)
@@ -142,11 +147,16 @@ impl fmt::Display for Status {
             writeln!(f, "{:<13} {pid:>8}  {address:<22} {state}", node.name)?;
         }
         let Batches { sealed, proven, included, finalized } = self.batches;
-        writeln!(
-            f,
-            "\nBatches: {sealed} sealed, {proven} proven, {included} included, {finalized} final"
-        )?;
-        writeln!(f, "Nullifiers: {}", self.nullifiers)?;
+        match [sealed, proven, included, finalized, self.nullifiers] {
+            [Some(sealed), Some(proven), Some(included), Some(finalized), Some(nullifiers)] => {
+                writeln!(
+                    f,
+                    "\nBatches: {sealed} sealed, {proven} proven, {included} included, \
+                     {finalized} final\nNullifiers: {nullifiers}"
+                )?;
+            }
+            _ => writeln!(f, "\nBatches: unknown\nNullifiers: unknown")?,
+        }
         if let Some(page) = &self.page {
             writeln!(f, "Web page: {page}")?;
         }

@@ -13,4 +13,5 @@ mod ledger;
 mod load;
 mod operating;
 mod privacy;
+mod processes;
 mod trading;

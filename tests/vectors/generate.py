@@ -1,4 +1,4 @@
-"""Prints vectors.json: a trade, a split, a withdrawal and an exit, with every value on the way.
+"""Prints vectors.json: a genesis, a trade, a split, a withdrawal and an exit, with every value.
 
 This program shares no code with the Rust implementation, and was written from docs/protocol.md.
 crates/protocol/tests/vectors.rs takes the inputs from the file and must reach the same results.
@@ -7,11 +7,12 @@ crates/protocol/tests/vectors.rs takes the inputs from the file and must reach t
 import json
 from dataclasses import asdict, dataclass
 
+from nacl.public import PrivateKey
 from nacl.signing import SigningKey
 
 import protocol
 from poseidon2 import P, compress
-from protocol import Fill, Note, NoteKeys, Owner, Slot, Terms, limbs, packed, uint
+from protocol import Fill, Genesis, Note, NoteKeys, Owner, Slot, State, Terms, limbs, packed, uint
 
 CHAIN = bytes(range(32))
 RECEIPT_KEY = bytes(range(100, 132))
@@ -20,6 +21,22 @@ PAYEE = bytes(range(200, 232))
 FLAT_FEE, BATCH, HEIGHT = 24, 2**32 + 7, 1_000
 MOST = 2**64 - 1
 EMPTY: Slot = (0, 0)
+
+EMPTY_STATE = State(0, 0, 0, 0, [], [])
+GENESIS = Genesis(
+    flat_fee=FLAT_FEE,
+    operator_key=bytes(SigningKey(bytes(range(32))).verify_key),
+    receipt_key=bytes(SigningKey(RECEIPT_KEY).verify_key),
+    sealing_key=bytes(PrivateKey(bytes(range(1, 33))).public_key),
+    tokens=[("FEE", 4), ("USDC", 6), ("T0", 0)],
+    aged_seed=bytes(range(2, 34)),
+    aged_count=0,
+    block_time_ms=12_000,
+    admin_key=bytes(SigningKey(bytes(range(3, 35))).verify_key),
+    bond=2**40 + 1,
+    operator_funds=2**41 + 2,
+    exit_delay=21_600,
+)
 
 Json = dict[str, object]
 
@@ -46,6 +63,7 @@ class Batch:
         self.deposits: list[Json] = []
         self.actions: list[Json] = []
         self.leaves: list[list[int]] = []
+        self.nullifiers: list[bytes] = []
         self.signed: list[tuple[bytes, bytes, bytes]] = []
 
     def deposit(self, entropy: bytes, nonce: int, index: int, slots: list[Slot]) -> Note:
@@ -69,6 +87,7 @@ class Batch:
         signature = keys.signer.sign(message).signature
         ciphertext = leg.fill.encrypted(leg.terms, pad)
         posted = packed(digest + successor.commitment() + ciphertext)
+        self.nullifiers.append(keys.nullifier)
         self.signed.append((keys.key, signature, message))
         self.leaves.append(successor.commitment())
         return {
@@ -146,6 +165,9 @@ def story() -> Batch:
 
 def vectors() -> Json:
     batch = story()
+    genesis = GENESIS.encoded(EMPTY_STATE)
+    counts = (BATCH + 1, len(batch.actions), HEIGHT, len(batch.deposits))
+    states = [EMPTY_STATE, State(*counts, batch.leaves, batch.nullifiers)]
     inputs = [[0] * 16, list(range(16)), [P - 1] * 16]
     return {
         "chain": CHAIN,
@@ -163,6 +185,9 @@ def vectors() -> Json:
             packed(protocol.tree_root(batch.leaves[: last + 1]))
             for last in range(len(batch.leaves))
         ],
+        "states": [{"encoding": state.encoded(), "root": state.root()} for state in states],
+        "genesis": asdict(GENESIS)
+        | {"file": protocol.VERSION + genesis, "chain": protocol.hashed("veil/genesis", genesis)},
     }
 
 

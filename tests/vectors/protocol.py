@@ -1,6 +1,7 @@
-"""Keys, notes, orders, signatures and receipts, as docs/protocol.md defines them."""
+"""Keys, notes, orders, signatures, receipts, states and genesis, as docs/protocol.md defines them."""
 
 from dataclasses import dataclass
+from itertools import pairwise
 
 from blake3 import blake3
 from nacl.signing import SigningKey
@@ -182,3 +183,78 @@ def tree_root(leaves: list[Elements]) -> Elements:
 
 def receipt(signer: SigningKey, chain: bytes, promise: bytes) -> bytes:
     return VERSION + promise + signer.sign(tagged("veil/receipt", chain, promise)).signature
+
+
+def nullifier_root(inserted: list[bytes]) -> Elements:
+    members = [bytes(28), *inserted]
+    ordered = [*sorted(members), b"\xff" * 28]
+    following = dict(pairwise(ordered))
+    return tree_root([compress(limbs(each) + limbs(following[each])) for each in members])
+
+
+def full_subtrees(leaves: list[Elements]) -> list[Elements]:
+    """Their roots, the largest first."""
+    if not leaves:
+        return []
+    size = 1 << (len(leaves).bit_length() - 1)
+    return [tree_root(leaves[:size]) if size > 1 else leaves[0], *full_subtrees(leaves[size:])]
+
+
+@dataclass
+class State:
+    batches: int
+    actions: int
+    height: int
+    inbox_cursor: int
+    notes: list[Elements]
+    nullifiers: list[bytes]
+
+    def encoded(self) -> bytes:
+        return b"".join(
+            [
+                uint(self.batches, 64),
+                uint(self.actions, 64),
+                uint(self.height, 32),
+                uint(self.inbox_cursor, 64),
+                uint(len(self.notes), 64),
+                item_list([packed(root) for root in full_subtrees(self.notes)]),
+                uint(len(self.nullifiers), 64),
+                packed(nullifier_root(self.nullifiers)),
+            ]
+        )
+
+    def root(self) -> bytes:
+        return hashed("veil/state", self.encoded())
+
+
+@dataclass
+class Genesis:
+    flat_fee: int
+    operator_key: bytes
+    receipt_key: bytes
+    sealing_key: bytes
+    tokens: list[tuple[str, int]]
+    aged_seed: bytes
+    aged_count: int
+    block_time_ms: int
+    admin_key: bytes
+    bond: int
+    operator_funds: int
+    exit_delay: int
+
+    def encoded(self, state: State) -> bytes:
+        tokens = [byte_list(symbol.encode()) + uint(places, 8) for symbol, places in self.tokens]
+        return b"".join(
+            [
+                uint(self.flat_fee, 32),
+                self.operator_key + self.receipt_key + self.sealing_key,
+                item_list(tokens),
+                self.aged_seed + uint(self.aged_count, 64),
+                state.encoded(),
+                uint(self.block_time_ms, 32),
+                self.admin_key,
+                uint(self.bond, 64),
+                uint(self.operator_funds, 64),
+                uint(self.exit_delay, 32),
+            ]
+        )

@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::{Value, json};
 use veil_protocol::field::compress;
 use veil_protocol::{
-    Action, Asset, Balances, ChainId, CheckedAction, Fee, Fill, Frontier, Leg, Note, NoteKeys,
-    Nullifier, Price, Promise, PublicKey, Rules, Seed, SignatureSum, SigningKey, Slot, SlotIndex,
-    Terms, Withdrawal,
+    Action, Aged, Asset, Balances, ChainId, CheckedAction, Digest, Encoded, Fee, Fill, Frontier,
+    Genesis, IndexedLeaf, LedgerParams, Leg, Note, NoteKeys, Nullifier, Price, Promise, PublicKey,
+    RollupState, Rules, SealingKey, Seed, SignatureSum, SigningKey, Slot, SlotIndex, Terms, Token,
+    Withdrawal,
 };
 
 fn vectors() -> Value {
@@ -69,6 +70,19 @@ fn describe(note: &Note) -> Value {
         "id": encoded(&note.head.id()),
         "commitment": encoded(&note.commitment()),
     })
+}
+
+fn describe_state(state: &RollupState) -> Value {
+    json!({"encoding": encoded(state), "root": encoded(&state.root())})
+}
+
+fn nullifier_root(inserted: &[Nullifier]) -> Digest {
+    let mut tree = Frontier::default();
+    for &key in [Nullifier::MIN].iter().chain(inserted) {
+        let next = inserted.iter().copied().filter(|other| *other > key).min();
+        tree.push(IndexedLeaf { key, next: next.unwrap_or(Nullifier::MAX) }.hash());
+    }
+    tree.root()
 }
 
 /// Plays the file's deposits and actions from their inputs, and compares every result.
@@ -183,4 +197,47 @@ fn keys_notes_orders_ciphertexts_signatures_and_receipts_match_the_vectors() {
         .collect();
     assert_eq!(encoded(&SignatureSum::of_actions(&rules, &actions)), vectors["signature_sum"]);
     assert_eq!(replay.tree.leaves() as usize, list(&vectors["note_roots"]).len());
+
+    let legs = actions.iter().flat_map(|action| action.posted().legs());
+    let spent: Vec<_> = legs.map(|leg| leg.nullifier()).collect();
+    let state = RollupState {
+        batches: number::<u64>(&vectors["batch"]) + 1,
+        actions: actions.len() as u64,
+        height: number(&vectors["height"]),
+        inbox_cursor: list(&vectors["deposits"]).len() as u64,
+        notes: replay.tree,
+        nullifiers: spent.len() as u64,
+        nullifier_root: nullifier_root(&spent),
+    };
+    assert_eq!(describe_state(&state), vectors["states"][1]);
+}
+
+#[test]
+fn genesis_its_state_root_and_the_chain_id_match_the_vectors() {
+    let vectors = vectors();
+    let vector = &vectors["genesis"];
+    let token = |token: &Value| Token {
+        symbol: token[0].as_str().unwrap().into(),
+        decimals: number(&token[1]),
+    };
+    let genesis = Genesis {
+        fee: fee(&vector["flat_fee"]),
+        operator: decoded(&vector["operator_key"]),
+        receipt_key: decoded(&vector["receipt_key"]),
+        sealing_key: SealingKey(decoded(&vector["sealing_key"])),
+        tokens: list(&vector["tokens"]).iter().map(token).collect(),
+        aged: Aged { seed: decoded(&vector["aged_seed"]), count: number(&vector["aged_count"]) },
+        state: RollupState::empty(),
+        ledger: LedgerParams {
+            block_time_ms: number(&vector["block_time_ms"]),
+            admin: decoded(&vector["admin_key"]),
+            bond: number(&vector["bond"]),
+            operator_funds: number(&vector["operator_funds"]),
+            exit_delay: number(&vector["exit_delay"]),
+        },
+    };
+    assert_eq!(genesis.check(), Ok(()));
+    assert_eq!(genesis.encode(), bytes(&vector["file"]));
+    assert_eq!(describe_state(&genesis.state), vectors["states"][0]);
+    assert_eq!(encoded(&genesis.rules().chain), vector["chain"]);
 }

@@ -102,7 +102,7 @@ impl TestRollup {
     ) -> Witness {
         let checked = Action::check_all(actions, self.trees.rules());
         let checked = checked.into_iter().map(|action| action.expect("the action is valid"));
-        self.trees.build(height, inbox, checked.collect()).expect("the batch is valid")
+        self.trees.build(height, inbox, &Vec::from_iter(checked)).expect("the batch is valid")
     }
 
     /// A forced exit of a live note, under the latest batch.

@@ -55,12 +55,12 @@ impl Run {
     fn post(self) -> PostedBatch {
         let (dir, genesis) = (tempfile::tempdir().unwrap(), self.rollup.genesis());
         let mut trees = Trees::at_genesis(&Location::new(dir.path()), genesis).unwrap();
-        trees.build(1, self.deposits, Vec::new()).unwrap();
+        trees.build(1, self.deposits, &[]).unwrap();
         let unsealing = UnsealingKey::from_bytes(&[7; 32]);
         let open = |sent: &Outgoing| unsealing.open(sent.submission.clone()).unwrap();
         let actions = self.sent[..ACTIONS].iter().map(open).collect();
         let checked = Action::check_all(actions, &genesis.rules()).into_iter().map(Result::unwrap);
-        testing::prove(&trees.build(2, Vec::new(), checked.collect()).unwrap())
+        testing::prove(&trees.build(2, Vec::new(), &Vec::from_iter(checked)).unwrap())
     }
 }
 

@@ -25,9 +25,15 @@ pub trait Encoded: BorshSerialize + BorshDeserialize {
     const FORMAT: Format;
 
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = vec![Self::FORMAT.version];
-        self.serialize(&mut bytes).expect("writing to memory cannot fail");
+        let mut bytes = Vec::new();
+        self.encode_onto(&mut bytes);
         bytes
+    }
+
+    /// Appends the encoding to `bytes`.
+    fn encode_onto(&self, bytes: &mut Vec<u8>) {
+        bytes.push(Self::FORMAT.version);
+        self.serialize(bytes).expect("writing to memory cannot fail");
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

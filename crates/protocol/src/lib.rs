@@ -14,6 +14,7 @@ mod half_aggregation;
 mod inbox;
 mod kem;
 mod keys;
+pub mod lanes;
 mod leg;
 mod note;
 mod nullifier;

@@ -113,7 +113,7 @@ impl RollupState {
             self.notes.leaves() + new_notes.len() as u64 <= LEAVES_MAX && nullifiers < LEAVES_MAX;
         ensure(fits, Violation::WrongSize)?;
         let mut notes = self.notes.clone();
-        new_notes.iter().for_each(|note| notes.push(*note));
+        notes.extend(&new_notes);
 
         let next = Self {
             batches: self.batches + 1,

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::invalid;
 use crate::field::compress;
+use crate::lanes::parents;
 use crate::{Digest, hidden_debug};
 
 pub const DEPTH_MAX: u32 = 40;
@@ -60,19 +61,27 @@ impl Frontier {
     }
 
     pub fn push(&mut self, leaf: Digest) {
-        self.push_with(leaf, |_, _, _| ());
+        self.extend(&[leaf]);
     }
 
-    /// Appends `leaf`, and shows `completed` the level, index and root of each subtree that it fills.
-    pub fn push_with(&mut self, leaf: Digest, mut completed: impl FnMut(u32, u64, &Digest)) {
-        let mut node = leaf;
-        completed(0, self.leaves, &node);
-        for level in 1..=self.leaves.trailing_ones() {
-            node = compress(&self.peaks.pop().expect("one peak for each set bit"), &node);
-            completed(level, self.leaves >> level, &node);
+    /// Appends `leaves`, hashing a level at a time so that the vector lanes are full.
+    pub fn extend(&mut self, leaves: &[Digest]) -> Growth {
+        let mut levels: Vec<Vec<Digest>> = Vec::new();
+        let (before, after) = (self.leaves, self.leaves + leaves.len() as u64);
+        for level in (0..=DEPTH_MAX).take_while(|level| after >> level > 0) {
+            let peak = (before >> level & 1 == 1)
+                .then(|| self.peaks.pop().expect("one peak for each set bit"));
+            let mut nodes = Vec::from_iter(peak);
+            match levels.last() {
+                Some(below) => nodes.extend(parents(below)),
+                None => nodes.extend(leaves),
+            }
+            levels.push(nodes);
         }
-        self.peaks.push(node);
-        self.leaves += 1;
+        let unpaired = levels.iter().rev().flat_map(|nodes| nodes.chunks_exact(2).remainder());
+        self.peaks.extend(unpaired);
+        self.leaves = after;
+        Growth { before, levels }
     }
 
     /// The node at `level` that holds the first unused leaf.
@@ -86,6 +95,21 @@ impl Frontier {
 
     pub fn root(&self) -> Digest {
         if self.leaves == 1 << self.depth() { self.peaks[0] } else { self.open_node(self.depth()) }
+    }
+}
+
+/// The subtrees that [`Frontier::extend`] filled, and the peaks that it started from.
+pub struct Growth {
+    before: u64,
+    /// Each level starts with a left child.
+    levels: Vec<Vec<Digest>>,
+}
+
+impl Growth {
+    /// The root of the subtree at `level` and `index`, if it is one of these.
+    pub fn node(&self, level: u32, index: u64) -> Option<Digest> {
+        let nth = index.checked_sub(self.before >> level & !1)?;
+        self.levels.get(level as usize)?.get(nth as usize).copied()
     }
 }
 

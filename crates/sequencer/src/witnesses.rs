@@ -26,10 +26,12 @@ impl Witnesses {
         Self { dir, key }
     }
 
-    pub fn write(&self, witness: &Witness) -> io::Result<()> {
+    /// `buffer` is scratch space, which is worth keeping from one witness to the next.
+    pub fn write(&self, witness: &Witness, buffer: &mut Vec<u8>) -> io::Result<()> {
         let name = file_name(witness.statement.batch.number);
         let (draft, path) = (self.dir.join("draft"), self.dir.join(&name));
-        fs::write(&draft, self.key.seal(name.as_bytes(), &witness.encode())).map_err(at(&draft))?;
+        self.key.seal_into(buffer, name.as_bytes(), |plain| witness.encode_onto(plain));
+        fs::write(&draft, buffer).map_err(at(&draft))?;
         fs::rename(&draft, &path).map_err(at(&path))?;
         self.write_back(witness.statement.batch.number);
         Ok(())

@@ -1,4 +1,4 @@
-//! Measures the note tree under trading, and a whole batch through [`veil_store::Trees`].
+//! Measures the note tree under trading.
 //!
 //!     cargo run --release -p veil-store --example notes
 
@@ -10,7 +10,6 @@ use p3_field::PrimeCharacteristicRing;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{Aged, Commitment, Element, Elements, Encoded};
-use veil_store::sample::{Mix, Sample};
 use veil_store::{NoteTree, aged};
 
 // The allocator that `veil` uses.
@@ -45,19 +44,13 @@ fn main() -> anyhow::Result<()> {
     let start = Instant::now();
     let _decoded = NoteTree::decode(&bytes)?;
     println!("decode: {:.0?}", start.elapsed());
-
-    let mut sample = Sample::new(1, args.aged.min(10_000_000), LEGS)?;
-    let (inbox, actions) = sample.draw(Mix::swaps(LEGS / 2));
-    let start = Instant::now();
-    let witness = sample.trees.build(1, inbox, actions)?;
-    println!("a whole batch: {:.0?}, witness {} bytes", start.elapsed(), witness.encode().len());
     Ok(())
 }
 
 fn trade(tree: &mut NoteTree, args: &Args) -> anyhow::Result<()> {
     let mut rng = StdRng::seed_from_u64(1);
     let mut live: Vec<_> = (0..args.notes).map(|_| random_note(&mut rng)).collect();
-    live.iter().for_each(|note| tree.push(*note, true));
+    tree.extend(&live, |_| true);
 
     let (mut total, mut slowest, mut siblings) = (Duration::ZERO, Duration::ZERO, 0);
     for _ in 0..args.batches {
@@ -71,8 +64,8 @@ fn trade(tree: &mut NoteTree, args: &Args) -> anyhow::Result<()> {
         let start = Instant::now();
         let under_parent = legs.iter().filter_map(|(input, _)| tree.position(input));
         siblings += tree.paths(under_parent).context("inputs are live")?.siblings.len();
-        legs.iter().for_each(|(_, successor)| tree.push(*successor, true));
-        legs.iter().for_each(|(input, _)| tree.forget(input));
+        tree.extend(&Vec::from_iter(legs.iter().map(|(_, successor)| *successor)), |_| true);
+        tree.forget(legs.iter().map(|(input, _)| input));
         total += start.elapsed();
         slowest = slowest.max(start.elapsed());
     }

@@ -2,6 +2,8 @@
 //!
 //!     cargo run --release -p veil-store --example nullifiers -- --aged 200000000 DIR
 
+mod common;
+
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -10,13 +12,10 @@ use std::{fs, thread};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
-use rustix::time::{ClockId, clock_gettime};
 use veil_protocol::{Aged, Nullifier, RollupState};
 use veil_store::{Location, NullifierReader, NullifierSet, aged};
 
-// The allocator that `veil` uses.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use self::common::cpu_seconds;
 
 /// The nullifiers in a full batch.
 const BATCH: usize = 4_000;
@@ -58,7 +57,7 @@ fn main() -> anyhow::Result<()> {
     })?;
     println!("resident: {}", memory("VmRSS:"));
 
-    set.sync()?;
+    fs::File::open(set.key_file().0)?.sync_data()?;
     let state = RollupState { nullifiers: set.count(), nullifier_root: set.root(), ..state };
     drop((set, reader));
     // Linux forgets the peak so far, which includes making the genesis state with the default budget.
@@ -107,12 +106,6 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
         cpu_seconds() - cpu_before
     );
     result
-}
-
-/// Unlike the wall clock, this says something on a machine that is busy with other work.
-fn cpu_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 fn print_latency(what: &str, nanos: &Histogram<u64>, per_unit: f64, unit: &str) {

@@ -44,17 +44,29 @@ impl DataKey {
 
     /// Encrypts and authenticates `plaintext`.
     pub fn seal(&self, context: &[u8], plaintext: &[u8]) -> Vec<u8> {
-        let nonce: [u8; NONCE_BYTES] = rand::random();
         let mut sealed = Vec::with_capacity(plaintext.len() + Self::OVERHEAD);
+        self.seal_into(&mut sealed, context, |sealed| sealed.extend_from_slice(plaintext));
+        sealed
+    }
+
+    /// As [`Self::seal`] with no copy: replaces the contents of `sealed`, whose allocation is worth
+    /// reusing. `append` adds the plaintext to it.
+    pub fn seal_into(
+        &self,
+        sealed: &mut Vec<u8>,
+        context: &[u8],
+        append: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let nonce: [u8; NONCE_BYTES] = rand::random();
+        sealed.clear();
         sealed.push(VERSION);
         sealed.extend_from_slice(&nonce);
-        sealed.extend_from_slice(plaintext);
+        append(sealed);
         let tag = self
             .0
             .encrypt_inout_detached(&nonce.into(), context, (&mut sealed[HEADER_BYTES..]).into())
             .expect("the cipher takes up to 256 GiB");
         sealed.extend_from_slice(&tag);
-        sealed
     }
 
     /// Undoes [`Self::seal`], given the same context.

@@ -3,6 +3,7 @@
 //! [`Trees`] puts the first two together, and turns inbox entries and actions into provable batches.
 
 pub mod aged;
+pub mod background;
 mod data_key;
 pub mod durable;
 mod error;
@@ -17,6 +18,6 @@ pub mod uncached;
 pub use data_key::{DataKey, OpenError};
 pub use error::Error;
 pub use machine::{Memory, free_disk_bytes};
-pub use notes::NoteTree;
+pub use notes::{NoteSnapshot, NoteTree};
 pub use nullifiers::{Location, NullifierReader, NullifierSet};
 pub use trees::Trees;

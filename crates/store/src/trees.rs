@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use veil_protocol::{
-    Batch, CheckedAction, Digest, Genesis, Height, InboxEntry, InputSource, RollupState, Rules,
-    SignatureSum, Statement, Witness,
+    Batch, CheckedAction, Digest, Genesis, Height, InboxEntry, InputSource, MultiProof,
+    RollupState, Rules, SignatureSum, Statement, Witness,
 };
 
 use crate::{Error, Location, NoteTree, NullifierSet};
@@ -24,8 +24,8 @@ impl Trees {
         Self::open(location, genesis, genesis.state.clone(), notes)
     }
 
-    /// The trees as they were when [`Self::state`] and [`Self::notes`] were saved, which must have
-    /// been after a [`NullifierSet::sync`]. Any later nullifiers are dropped.
+    /// The trees as they were when [`Self::state`] and [`Self::notes`] were saved, and the
+    /// [`NullifierSet::key_file`] synced. Any later nullifiers are dropped.
     pub fn open(
         location: &Location,
         genesis: &Genesis,
@@ -70,37 +70,44 @@ impl Trees {
         &mut self,
         height: Height,
         inbox: Vec<InboxEntry>,
-        actions: Vec<CheckedAction>,
+        actions: &[CheckedAction],
     ) -> Result<Witness, Error> {
         if actions.iter().any(|action| action.action().expiry() < height) {
             return Err(Error::Expired);
         }
-        let batch = self.draft(height, &inbox, &actions)?;
+        let batch = self.draft(height, &inbox, actions)?;
         let mut statement = self.state.advance(&self.rules, inbox, batch)?;
-        let inputs = self.find_inputs(&statement, &actions)?;
-        let under_parent = inputs.iter().filter_map(|input| match input {
-            InputSource::Parent(position) => Some(*position),
-            InputSource::Empty | InputSource::Batch(_) => None,
-        });
-        let note_paths = self.notes.paths(under_parent).ok_or(Error::UnknownInput)?;
 
-        // This is the last step that can fail, and the first that changes anything.
-        let nullifiers =
-            self.nullifiers.insert_with_witness(&statement.inserted, &statement.void)?;
+        // Everything that can refuse the batch comes before anything changes.
+        let (insertion, opened) = rayon::join(
+            || self.nullifiers.prepare(&statement.inserted, &statement.void),
+            || self.open_inputs(&statement, actions),
+        );
+        let ((inputs, note_paths), insertion) = (opened?, insertion?);
+
+        let spent = actions.iter().flat_map(CheckedAction::spends).flat_map(|spend| &spend.input);
+        let update_notes = || {
+            self.notes.extend(&statement.new_notes, |_| true);
+            self.notes.forget(spent.chain(statement.exits().map(|(exit, _)| &exit.commitment)));
+        };
+        let take_actions = || {
+            let private = actions.iter().map(|action| action.action().clone()).collect();
+            (private, SignatureSum::of_actions(&self.rules, actions))
+        };
+        let (nullifiers, ((), (actions, signature_sum))) = rayon::join(
+            || self.nullifiers.apply(insertion),
+            || rayon::join(update_notes, take_actions),
+        );
+        let nullifiers = nullifiers?;
+
+        statement.batch.signature_sum = signature_sum;
         statement.batch.nullifier_root = self.nullifiers.root();
         statement.next.nullifier_root = self.nullifiers.root();
-
-        statement.new_notes.iter().for_each(|note| self.notes.push(*note, true));
-        let spent = actions.iter().flat_map(CheckedAction::spends).filter_map(|spend| spend.input);
-        let exited = statement.exits().map(|(exit, _)| exit.commitment);
-        spent.chain(exited).for_each(|note| self.notes.forget(&note));
         self.state = statement.next.clone();
-
-        let actions = actions.into_iter().map(CheckedAction::into_action).collect();
         Ok(Witness { statement, actions, inputs, note_paths, nullifiers })
     }
 
-    /// The batch, all but its nullifier root.
+    /// The batch, all but its signature sum and its nullifier root.
     fn draft(
         &self,
         height: Height,
@@ -117,9 +124,24 @@ impl Trees {
             inbox_entries: inbox.len().try_into().unwrap_or(u32::MAX),
             exits_paid: exits_paid.collect::<Result<_, Error>>()?,
             actions: actions.iter().map(|action| *action.posted()).collect(),
-            signature_sum: SignatureSum::of_actions(&self.rules, actions),
+            signature_sum: SignatureSum([0; 32]),
             nullifier_root: Digest::ZERO,
         })
+    }
+
+    /// Where each leg's input is, and the paths of those under the parent's root.
+    fn open_inputs(
+        &self,
+        statement: &Statement,
+        actions: &[CheckedAction],
+    ) -> Result<(Vec<InputSource>, MultiProof), Error> {
+        let inputs = self.find_inputs(statement, actions)?;
+        let under_parent = inputs.iter().filter_map(|input| match input {
+            InputSource::Parent(position) => Some(*position),
+            InputSource::Empty | InputSource::Batch(_) => None,
+        });
+        let paths = self.notes.paths(under_parent).ok_or(Error::UnknownInput)?;
+        Ok((inputs, paths))
     }
 
     /// Rule L1, for each leg.

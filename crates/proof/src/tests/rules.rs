@@ -44,7 +44,7 @@ fn with_edited_action(
     let mut sample = sample();
     let (rules, held) = (*sample.trees.rules(), sample.take_note());
     let action = if split { sample.owner.split(&held).0 } else { sample.owner.withdraw(&held).0 };
-    let witness = sample.trees.build(1, Vec::new(), vec![action.check(&rules).unwrap()]).unwrap();
+    let witness = sample.trees.build(1, Vec::new(), &[action.check(&rules).unwrap()]).unwrap();
     let mut operator = Operator { key: sample.operator, witness };
     edit(&mut operator.witness.actions[0], &held.keys, &rules.chain);
     let set = Model::of(&[]);

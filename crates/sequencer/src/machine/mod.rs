@@ -115,8 +115,9 @@ impl StateMachine for Machine {
             };
             witnesses.save(book.final_batches..trees.state.batches, dir)?;
             let book = SavedBook { rules, sealed: trees.state, book }.encode();
+            let notes = trees.notes.encode();
             write(BOOK_FILE, &book)?;
-            write(NOTES_FILE, &trees.notes)?;
+            write(NOTES_FILE, &notes)?;
             Ok(vec![trees.nullifiers])
         }))
     }

@@ -64,6 +64,25 @@ impl Blob {
         Ok(())
     }
 
+    /// Shows `look` up to `MAX` bytes from `offset`, with no copy if they are in memory. They must
+    /// lie in one chunk.
+    pub fn view<const MAX: usize>(
+        &self,
+        offset: usize,
+        look: impl FnOnce(&[u8]),
+    ) -> io::Result<()> {
+        let len = MAX.min(self.len() - offset);
+        match self.chunks.get(offset / CHUNK_BYTES).map_or(Some(&self.tail[..]), Chunk::resident) {
+            Some(bytes) => look(&bytes[offset % CHUNK_BYTES..][..len]),
+            None => {
+                let buffer = &mut [0; MAX][..len];
+                self.read(offset, buffer)?;
+                look(buffer);
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the contents of `out`, whose allocation is worth reusing, with the whole blob.
     pub fn read_all(&self, out: &mut Vec<u8>) -> io::Result<()> {
         out.resize(self.len(), 0);

@@ -114,7 +114,7 @@ impl KeyFile {
         self.file.set_len(Self::bytes_for(count)).map_err(durable::at(&self.path))
     }
 
-    pub fn sync(&self) -> io::Result<()> {
+    fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(durable::at(&self.path))
     }
 }

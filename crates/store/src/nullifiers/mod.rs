@@ -4,6 +4,8 @@
 //! tree's hashes from them, in memory as far as a budget allows and in scratch files beyond it.
 
 mod blob;
+mod block;
+mod insertion;
 mod key_file;
 mod merkle;
 mod order;
@@ -14,15 +16,12 @@ mod shard;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use veil_protocol::{
-    AbsenceProof, Aged, Digest, IndexedLeaf, Nullifier, NullifierWitness, RollupState,
-};
+use veil_protocol::{Aged, Digest, Nullifier, RollupState};
 
 use self::key_file::KeyFile;
 use self::merkle::Merkle;
@@ -30,7 +29,6 @@ use self::order::Order;
 use self::pager::Pager;
 use self::rebuild::rebuild;
 pub use self::room::Location;
-use crate::hashing::compress_each;
 use crate::{Error, durable};
 
 pub(crate) const KEY_BYTES: usize = Nullifier::BYTES;
@@ -47,7 +45,7 @@ pub struct NullifierSet {
     merkle: Merkle,
 }
 
-/// Looks nullifiers up from any thread, while the writer works. Clones are cheap.
+/// Looks nullifiers up from any thread, and never waits for the writer. Clones are cheap.
 ///
 /// It sees all of an insertion once that has returned, and may see any part of it before.
 #[derive(Clone)]
@@ -56,9 +54,6 @@ pub struct NullifierReader {
     pager: Arc<Pager>,
     location: Arc<Location>,
 }
-
-/// A leaf of the tree and its position.
-type Placed = (u64, IndexedLeaf);
 
 impl NullifierSet {
     /// Rebuilds the set that `state` describes, on every core, and checks it against the state's root.
@@ -135,92 +130,14 @@ impl NullifierSet {
         self.merkle.root()
     }
 
-    /// Appends `nullifiers`, or none of them if one is already spent or repeats.
-    pub fn insert(&mut self, nullifiers: &[Nullifier]) -> Result<(), Error> {
-        let low_leaves = self.leaves_excluding(nullifiers)?;
-        self.link(nullifiers, &low_leaves)
-    }
-
-    /// As [`Self::insert`], and opens the tree as it was for a prover, who must also show that the
-    /// `void` nullifiers were in it.
-    pub fn insert_with_witness(
-        &mut self,
-        nullifiers: &[Nullifier],
-        void: &[Nullifier],
-    ) -> Result<NullifierWitness, Error> {
-        let low_leaves = self.leaves_excluding(nullifiers)?;
-        let last = Nullifier(self.keys().key(self.count())?);
-        let mut opened: BTreeMap<_, _> = low_leaves.iter().copied().collect();
-        for member in void.iter().chain([&last]) {
-            let (position, leaf) = self.leaf_at(member)?;
-            if leaf.key != *member {
-                return Err(Error::NotSpent(*member));
-            }
-            opened.insert(position, leaf);
-        }
-        let paths = self.merkle.paths(&opened.keys().copied().collect::<Vec<_>>())?;
-        self.link(nullifiers, &low_leaves)?;
-        Ok(NullifierWitness { opened: opened.into_iter().collect(), paths })
-    }
-
-    /// Shows that `nullifier` is not under the current root, as an exit from a frozen rollup must.
-    pub fn prove_absent(&self, nullifier: &Nullifier) -> Result<AbsenceProof, Error> {
-        let (index, leaf) = self.leaf_excluding(nullifier)?;
-        Ok(AbsenceProof { index, leaf, path: self.merkle.paths(&[index])? })
-    }
-
-    /// Makes every nullifier so far durable. Returns the key file and how many of its bytes hold
-    /// them: all that a copy of the set needs. Later insertions leave those bytes alone.
-    pub fn sync(&self) -> io::Result<(PathBuf, u64)> {
-        self.keys().sync()?;
-        Ok((self.keys().path().to_owned(), KeyFile::bytes_for(self.merkle.len())))
+    /// The key file and how many of its bytes hold the nullifiers so far: all that a copy of the set
+    /// needs. Later insertions leave those bytes alone. Making them durable is up to the caller.
+    pub fn key_file(&self) -> (PathBuf, u64) {
+        (self.keys().path().to_owned(), KeyFile::bytes_for(self.merkle.len()))
     }
 
     fn keys(&self) -> &KeyFile {
         &self.reader.order.keys
-    }
-
-    fn leaves_excluding(&self, nullifiers: &[Nullifier]) -> Result<Vec<Placed>, Error> {
-        nullifiers
-            .par_iter()
-            .with_min_len(256)
-            .map(|nullifier| self.leaf_excluding(nullifier))
-            .collect()
-    }
-
-    /// The key file may have been damaged since it was opened, and a wrong key would give a wrong root.
-    fn leaf_at(&self, nullifier: &Nullifier) -> Result<Placed, Error> {
-        let (position, leaf) = self.reader.order.leaf_at(&nullifier.0)?;
-        if leaf.hash() != self.merkle.leaf(position)? {
-            return Err(Error::DamagedKeyFile { path: self.keys().path().to_owned() });
-        }
-        Ok((position, leaf))
-    }
-
-    fn leaf_excluding(&self, nullifier: &Nullifier) -> Result<Placed, Error> {
-        let (position, leaf) = self.leaf_at(nullifier)?;
-        if leaf.excludes(nullifier) {
-            Ok((position, leaf))
-        } else {
-            Err(Error::AlreadySpent(*nullifier))
-        }
-    }
-
-    /// Inserts `nullifiers`, given the leaf that excludes each.
-    fn link(&mut self, nullifiers: &[Nullifier], low_leaves: &[Placed]) -> Result<(), Error> {
-        let first = self.merkle.len();
-        let changed = changed_leaves(nullifiers, low_leaves, first)?;
-        let blocks: Vec<_> =
-            changed.values().map(|leaf| [leaf.key.block(), leaf.next.block()]).collect();
-        let hashes = compress_each(blocks.len(), |i| blocks[i].each_ref());
-
-        // The keys go first: a reader that finds an index entry then reads its key.
-        let keys: Vec<_> = nullifiers.iter().map(|nullifier| nullifier.0).collect();
-        self.keys().write(first, &keys)?;
-        for (key, position) in keys.iter().zip(first..) {
-            self.reader.order.insert(key, position)?;
-        }
-        Ok(self.merkle.update(&changed.into_keys().zip(hashes).collect::<Vec<_>>())?)
     }
 }
 
@@ -236,30 +153,6 @@ impl NullifierReader {
     pub fn room(&self) -> io::Result<u64> {
         self.location.room(&self.pager)
     }
-}
-
-/// The new contents of each leaf that changes, when `nullifiers` are appended from position `first`.
-fn changed_leaves(
-    nullifiers: &[Nullifier],
-    low_leaves: &[Placed],
-    first: u64,
-) -> Result<BTreeMap<u64, IndexedLeaf>, Error> {
-    let mut sorted: Vec<_> = nullifiers.iter().zip(first..).zip(low_leaves).collect();
-    sorted.sort_unstable_by_key(|((nullifier, _), _)| *nullifier);
-
-    let mut changed = BTreeMap::new();
-    for gap in sorted.chunk_by(|(_, a), (_, b)| a.0 == b.0) {
-        let (_, &(mut position, IndexedLeaf { mut key, next: end })) = gap[0];
-        for &((&next, next_position), _) in gap {
-            if next == key {
-                return Err(Error::AlreadySpent(key));
-            }
-            changed.insert(position, IndexedLeaf { key, next });
-            (position, key) = (next_position, next);
-        }
-        changed.insert(position, IndexedLeaf { key, next: end });
-    }
-    Ok(changed)
 }
 
 /// The root over the first `count` keys of `source`.

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use arc_swap::ArcSwap;
 use veil_protocol::{IndexedLeaf, Nullifier};
 
 use super::Key;
@@ -27,16 +27,18 @@ pub fn locate(key: &Key) -> (usize, u32) {
     ((prefix >> (64 - SHARD_BITS)) as usize, (prefix << SHARD_BITS >> (64 - TAG_BITS)) as u32)
 }
 
-/// Any number of threads may read while one inserts.
+/// Any number of threads may read while one inserts. They take no lock, because the writer runs at
+/// a low priority and could be left waiting while it held one.
 pub struct Order {
     pub keys: KeyFile,
     pager: Arc<Pager>,
-    shards: Vec<RwLock<Shard>>,
+    shards: Vec<ArcSwap<Shard>>,
 }
 
 impl Order {
     pub fn new(keys: KeyFile, pager: Arc<Pager>, shards: Vec<Shard>) -> Self {
-        Self { keys, pager, shards: shards.into_iter().map(RwLock::new).collect() }
+        let shards = shards.into_iter().map(ArcSwap::from_pointee).collect();
+        Self { keys, pager, shards }
     }
 
     pub fn position_of(&self, key: &Key) -> io::Result<Option<u64>> {
@@ -51,7 +53,7 @@ impl Order {
     /// The position and contents of the leaf that holds `key`, or else of the one that excludes it.
     pub fn leaf_at(&self, key: &Key) -> io::Result<(u64, IndexedLeaf)> {
         let (shard, tag) = locate(key);
-        let probe = self.shards[shard].read().probe(tag)?;
+        let probe = self.shards[shard].load().probe(tag)?;
         let mut near = self.with_keys(probe.positions)?;
 
         if near.iter().all(|(other, _)| other > key) {
@@ -79,15 +81,13 @@ impl Order {
     /// Files a key that the key file already holds at `position`.
     pub fn insert(&self, key: &Key, position: u64) -> io::Result<()> {
         let (number, tag) = locate(key);
-        let lock = &self.shards[number];
-        lock.write().insert(Entry::new(tag, position));
-
-        // Readers carry on during a merge, and nobody else inserts, so the copy stays current.
-        let shard = lock.read();
-        if shard.wants_merge(LEAST_MERGE_RATIO + number % LEAST_MERGE_RATIO) {
-            let mut merged = shard.merged(&self.pager)?;
-            drop(shard);
-            std::mem::swap(&mut *lock.write(), &mut merged);
+        let shard = self.shards[number].load();
+        shard.insert(Entry::new(tag, position));
+        if shard.is_full() {
+            // Readers carry on with the old one, and nobody else inserts, so the copy stays current.
+            let successor =
+                shard.successor(&self.pager, LEAST_MERGE_RATIO + number % LEAST_MERGE_RATIO)?;
+            self.shards[number].store(Arc::new(successor));
         }
         Ok(())
     }
@@ -98,12 +98,12 @@ impl Order {
         mut shards: impl Iterator<Item = usize>,
         end: impl Fn(&Shard) -> Option<u32>,
     ) -> io::Result<Vec<(Key, u64)>> {
-        let found = shards.find_map(|shard| Some((shard, end(&self.shards[shard].read())?)));
+        let found = shards.find_map(|shard| Some((shard, end(&self.shards[shard].load())?)));
         found.map_or(Ok(Vec::new()), |(shard, tag)| self.filed_under(shard, tag))
     }
 
     fn filed_under(&self, shard: usize, tag: u32) -> io::Result<Vec<(Key, u64)>> {
-        let probe = self.shards[shard].read().probe(tag)?;
+        let probe = self.shards[shard].load().probe(tag)?;
         self.with_keys(probe.positions)
     }
 

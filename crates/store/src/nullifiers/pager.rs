@@ -112,6 +112,14 @@ impl Chunk {
         Ok(chunk)
     }
 
+    /// The bytes, if they are in memory.
+    pub fn resident(&self) -> Option<&[u8]> {
+        match &self.place {
+            Place::Memory(bytes) => Some(bytes),
+            Place::Disk { .. } => None,
+        }
+    }
+
     /// Fills `out` from `offset`. The range must not cut through a patch.
     pub fn read(&self, offset: usize, out: &mut [u8]) -> io::Result<()> {
         let range = offset..offset + out.len();

@@ -13,15 +13,17 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use veil_protocol::lanes::compress_each;
 use veil_protocol::{Digest, Nullifier};
 
 use super::blob::Blob;
-use super::merkle::{LEAF_BYTES, Merkle, block_roots};
+use super::block::{LEAF_BYTES, block_roots};
+use super::merkle::Merkle;
 use super::order::{SHARDS, locate};
 use super::pager::Pager;
 use super::shard::{Entry, POSITION_BITS, Shard};
 use super::{KEY_BYTES, Key, KeySource, key_ranges};
-use crate::hashing::{compress_each, to_bytes};
+use crate::hashing::to_bytes;
 
 /// Tests use small segments, so that small sets have several.
 const SEGMENT_LEAVES: u64 = if cfg!(test) { 1 << 12 } else { 1 << 19 };

@@ -1,7 +1,11 @@
 //! One range of the ordered index: a large immutable run, and the few entries added since.
+//!
+//! Only the very latest entries are added in place. Any other change makes a new shard.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use super::blob::Blob;
 use super::pager::Pager;
@@ -9,9 +13,13 @@ use super::pager::Pager;
 pub const TAG_BITS: u32 = 24;
 pub const POSITION_BITS: u32 = 64 - TAG_BITS;
 
+const TAGS: Range<u32> = 0..1 << TAG_BITS;
 const ENTRY_BYTES: usize = 8;
 /// A look-up reads this many entries of the run: 1 KiB, from one disk page.
 const BLOCK_ENTRIES: usize = 128;
+const BLOCK_BYTES: usize = BLOCK_ENTRIES * ENTRY_BYTES;
+/// A shard takes this many entries in place. Every look-up scans them.
+const LATEST_ENTRIES: usize = 16;
 
 /// A leaf's position, under a tag made of a few bits of its key. Entries are sorted by tag, and
 /// those with equal tags are in no particular order.
@@ -43,14 +51,24 @@ pub struct Probe {
 }
 
 impl Probe {
-    fn search<T>(&mut self, sorted: &[T], tag: u32, entry: impl Fn(&T) -> Entry) {
-        let (lower, rest) = sorted.split_at(sorted.partition_point(|item| entry(item).tag() < tag));
-        self.below = self.below.max(lower.last().map(|item| entry(item).tag()));
-        for entry in rest.iter().map(entry) {
+    /// The tags in `sorted` are spread over `span`.
+    fn search<T>(&mut self, sorted: &[T], span: Range<u32>, tag: u32, entry: impl Fn(&T) -> Entry) {
+        let lower = count_below(sorted, span, tag, |item| entry(item).tag());
+        for entry in sorted[lower.saturating_sub(1)..].iter().map(entry) {
+            self.see(entry, tag);
             if entry.tag() > tag {
-                return self.see_above(entry.tag());
+                break;
             }
+        }
+    }
+
+    fn see(&mut self, entry: Entry, tag: u32) {
+        if entry.tag() == tag {
             self.positions.push(entry.position());
+        }
+        self.below = self.below.max((entry.tag() < tag).then_some(entry.tag()));
+        if entry.tag() > tag {
+            self.see_above(entry.tag());
         }
     }
 
@@ -59,77 +77,115 @@ impl Probe {
     }
 }
 
+/// How many of `sorted` have a tag below `tag`. Tags are hashes, so the answer is close to where
+/// `tag` falls in their `span`. Galloping from there touches few cache lines, and is still
+/// logarithmic for keys that were ground to be uneven.
+fn count_below<T>(sorted: &[T], span: Range<u32>, tag: u32, tag_of: impl Fn(&T) -> u32) -> usize {
+    let guess = sorted.len() * (tag - span.start) as usize / (span.len() + 1);
+    let (mut from, mut to, mut step) = (guess, guess, 4);
+    while from > 0 && tag_of(&sorted[from - 1]) >= tag {
+        (from, to, step) = (from.saturating_sub(step), from, 2 * step);
+    }
+    while to < sorted.len() && tag_of(&sorted[to]) < tag {
+        (from, to, step) = (to, sorted.len().min(to + step), 2 * step);
+    }
+    from + sorted[from..to].partition_point(|item| tag_of(item) < tag)
+}
+
 pub struct Shard {
-    run: Blob,
-    /// The first tag of each block of the run.
-    fences: Vec<u32>,
-    last_in_run: Option<u32>,
+    run: Arc<Run>,
+    /// Sorted.
     recent: Vec<Entry>,
+    /// In the order of insertion.
+    latest: [AtomicU64; LATEST_ENTRIES],
+    latest_len: AtomicUsize,
+}
+
+struct Run {
+    entries: Blob,
+    /// The first tag of each block.
+    fences: Vec<u32>,
+    last_tag: Option<u32>,
 }
 
 impl Shard {
     pub fn new(pager: &Arc<Pager>, sorted: &[Entry]) -> io::Result<Self> {
         let bytes: Vec<_> = sorted.iter().map(|entry| entry.0.to_le_bytes()).collect();
-        Ok(Self {
-            run: Blob::from_bytes(pager, bytes.as_flattened())?,
+        let run = Run {
+            entries: Blob::from_bytes(pager, bytes.as_flattened())?,
             fences: sorted.iter().step_by(BLOCK_ENTRIES).map(|entry| entry.tag()).collect(),
-            last_in_run: sorted.last().map(|entry| entry.tag()),
-            recent: Vec::new(),
-        })
+            last_tag: sorted.last().map(|entry| entry.tag()),
+        };
+        Ok(Self::of(Arc::new(run), Vec::new()))
+    }
+
+    fn of(run: Arc<Run>, recent: Vec<Entry>) -> Self {
+        Self { run, recent, latest: Default::default(), latest_len: AtomicUsize::new(0) }
     }
 
     pub fn first_tag(&self) -> Option<u32> {
-        self.fences
-            .first()
-            .copied()
-            .into_iter()
-            .chain(self.recent.first().map(|entry| entry.tag()))
-            .min()
+        let added = self.latest().chain(self.recent.first().copied());
+        added.map(Entry::tag).chain(self.run.fences.first().copied()).min()
     }
 
     pub fn last_tag(&self) -> Option<u32> {
-        self.last_in_run.max(self.recent.last().map(|entry| entry.tag()))
+        let added = self.latest().chain(self.recent.last().copied());
+        added.map(Entry::tag).chain(self.run.last_tag).max()
     }
 
     pub fn probe(&self, tag: u32) -> io::Result<Probe> {
         let mut probe = Probe::default();
-        probe.search(&self.recent, tag, |entry| *entry);
+        self.latest().for_each(|entry| probe.see(entry, tag));
+        probe.search(&self.recent, TAGS, tag, |entry| *entry);
 
-        let first = self.fences.partition_point(|&fence| fence < tag).saturating_sub(1);
-        for (block, &fence) in self.fences.iter().enumerate().skip(first) {
+        let Run { entries, fences, .. } = &*self.run;
+        let first = count_below(fences, TAGS, tag, |fence| *fence).saturating_sub(1);
+        for (block, &fence) in fences.iter().enumerate().skip(first) {
             if fence > tag {
                 probe.see_above(fence);
                 break;
             }
-            let mut buffer = [0; BLOCK_ENTRIES * ENTRY_BYTES];
-            let offset = block * buffer.len();
-            let len = buffer.len().min(self.run.len() - offset);
-            self.run.read(offset, &mut buffer[..len])?;
-            probe.search(buffer[..len].as_chunks().0, tag, decode);
+            let span = fence..fences.get(block + 1).copied().unwrap_or(TAGS.end);
+            let search = |bytes: &[u8]| probe.search(bytes.as_chunks().0, span, tag, decode);
+            entries.view::<BLOCK_BYTES>(block * BLOCK_BYTES, search)?;
         }
         Ok(probe)
     }
 
-    pub fn insert(&mut self, entry: Entry) {
-        let at = self.recent.partition_point(|other| other.tag() < entry.tag());
-        self.recent.insert(at, entry);
+    /// Only one thread may insert, and not into a shard that [is full](Self::is_full).
+    pub fn insert(&self, entry: Entry) {
+        let len = self.latest_len.load(Ordering::Relaxed);
+        self.latest[len].store(entry.0, Ordering::Relaxed);
+        self.latest_len.store(len + 1, Ordering::Release);
     }
 
-    /// Whether the recent entries have outgrown one `ratio`th of the run.
-    pub fn wants_merge(&self, ratio: usize) -> bool {
-        self.recent.len() > BLOCK_ENTRIES + self.run.len() / ENTRY_BYTES / ratio
+    pub fn is_full(&self) -> bool {
+        self.latest_len.load(Ordering::Relaxed) == LATEST_ENTRIES
     }
 
-    /// The same entries, all in the run.
-    pub fn merged(&self, pager: &Arc<Pager>) -> io::Result<Self> {
+    /// The same entries, with room for more. The run is rewritten if the rest has outgrown one
+    /// `ratio`th of it.
+    pub fn successor(&self, pager: &Arc<Pager>, ratio: usize) -> io::Result<Self> {
+        let recent = sorted(self.recent.iter().copied().chain(self.latest()));
+        if recent.len() <= BLOCK_ENTRIES + self.run.entries.len() / ENTRY_BYTES / ratio {
+            return Ok(Self::of(self.run.clone(), recent));
+        }
         let mut bytes = Vec::new();
-        self.run.read_all(&mut bytes)?;
-        let mut entries: Vec<_> =
-            bytes.as_chunks().0.iter().map(decode).chain(self.recent.iter().copied()).collect();
-        // The stable sort finds the two sorted halves and merges them in one pass.
-        entries.sort_by_key(|entry| entry.tag());
-        Self::new(pager, &entries)
+        self.run.entries.read_all(&mut bytes)?;
+        Self::new(pager, &sorted(bytes.as_chunks().0.iter().map(decode).chain(recent)))
     }
+
+    fn latest(&self) -> impl Iterator<Item = Entry> {
+        let filled = &self.latest[..self.latest_len.load(Ordering::Acquire)];
+        filled.iter().map(|entry| Entry(entry.load(Ordering::Relaxed)))
+    }
+}
+
+/// The stable sort finds the stretches that are sorted already, and merges them in one pass.
+fn sorted(entries: impl Iterator<Item = Entry>) -> Vec<Entry> {
+    let mut entries: Vec<_> = entries.collect();
+    entries.sort_by_key(|entry| entry.tag());
+    entries
 }
 
 fn decode(bytes: &[u8; ENTRY_BYTES]) -> Entry {

@@ -7,9 +7,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
-use veil_protocol::Frontier;
 use veil_protocol::tree::depth_for;
+use veil_protocol::{Frontier, IndexedLeaf};
 
+use super::insertion::Placed;
 use super::*;
 use crate::aged;
 
@@ -174,7 +175,7 @@ fn reopening_drops_later_nullifiers_and_a_torn_tail() {
     let mut fixture = Fixture::new(100, 1 << 30);
     let (kept, dropped) = (fixture.fresh(10, 0), fixture.fresh(10, 0));
     fixture.insert_and_check(&kept);
-    let (saved, (path, bytes)) = (fixture.state(), fixture.set.sync().unwrap());
+    let (saved, (path, bytes)) = (fixture.state(), fixture.set.key_file());
     fixture.set.insert(&dropped).unwrap();
     fixture.edit_file(|bytes| bytes.extend([1, 2, 3]));
 

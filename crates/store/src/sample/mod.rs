@@ -143,7 +143,7 @@ impl Sample {
     /// If there are too few notes for `mix`.
     pub fn batch(&mut self, mix: Mix) -> Result<Witness, Error> {
         let (inbox, actions) = self.draw(mix);
-        self.trees.build(self.trees.state().height + 1, inbox, actions)
+        self.trees.build(self.trees.state().height + 1, inbox, &actions)
     }
 
     /// Takes a live note out of the sample's hands, for an action of the caller's own.

@@ -84,7 +84,7 @@ fn a_batch_that_could_not_be_proven_is_refused_and_changes_nothing() {
     let before = (sample.trees.state().clone(), sample.trees.notes().clone());
     let mut build = |height, inbox: &[InboxEntry], actions: &[&Action]| {
         let actions = actions.iter().map(|action| (*action).clone().check(&rules).unwrap());
-        sample.trees.build(height, inbox.to_vec(), actions.collect())
+        sample.trees.build(height, inbox.to_vec(), &Vec::from_iter(actions))
     };
     assert!(matches!(build(1, &[], &[&second, &first]), Err(Error::UnknownInput)));
     assert!(matches!(
@@ -100,6 +100,6 @@ fn a_batch_that_could_not_be_proven_is_refused_and_changes_nothing() {
     assert_eq!((sample.trees.state(), sample.trees.notes()), (&before.0, &before.1));
 
     let actions = [first, second].map(|action| action.check(&rules).unwrap());
-    let witness = sample.trees.build(1, Vec::new(), actions.into()).unwrap();
+    let witness = sample.trees.build(1, Vec::new(), &actions).unwrap();
     assert_valid(&sample, &witness);
 }

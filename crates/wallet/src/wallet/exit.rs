@@ -133,9 +133,7 @@ impl Trees {
     fn take(&mut self, batch: &ScanBatch) -> Result<(), veil_store::Error> {
         let deposits = batch.deposits.iter().map(Deposit::commitment);
         let leaves = deposits.chain(batch.legs().map(|leg| leg.commitment));
-        for (leaf, position) in leaves.zip(batch.first_position..) {
-            self.notes.push(leaf, self.positions.contains(&position));
-        }
+        self.notes.extend(&Vec::from_iter(leaves), |position| self.positions.contains(&position));
         if let Some(spent) = &mut self.nullifiers {
             let exits =
                 batch.exits.iter().filter(|(_, paid)| *paid).map(|(exit, _)| exit.nullifier);

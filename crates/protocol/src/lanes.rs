@@ -1,0 +1,51 @@
+//! Many tree hashes at once, one in each vector lane.
+
+use std::array::from_fn;
+
+use p3_field::{Field, PackedValue, PrimeCharacteristicRing};
+
+use crate::field::compress_lanes;
+use crate::{Digest, Element, Elements};
+
+pub type Lanes = <Element as Field>::Packing;
+
+/// Compresses the pairs that `pair` gives for `0..count`.
+pub fn compress_each<'a>(count: usize, pair: impl Fn(usize) -> [&'a Digest; 2]) -> Vec<Digest> {
+    let mut digests = Vec::with_capacity(count);
+    for start in (0..count).step_by(Lanes::WIDTH) {
+        let used = Lanes::WIDTH.min(count - start);
+        let mut sides = [[Lanes::ZERO; 8]; 2];
+        for lane in 0..used {
+            for (side, digest) in sides.iter_mut().zip(pair(start + lane)) {
+                for (lanes, element) in side.iter_mut().zip(digest.0) {
+                    lanes.as_slice_mut()[lane] = element;
+                }
+            }
+        }
+        let output = compress_lanes(&sides[0], &sides[1]);
+        digests.extend((0..used).map(|lane| Elements(from_fn(|i| output[i].as_slice()[lane]))));
+    }
+    digests
+}
+
+/// The level above `nodes`. A last node with no sibling is left out.
+pub fn parents(nodes: &[Digest]) -> Vec<Digest> {
+    compress_each(nodes.len() / 2, |i| [&nodes[2 * i], &nodes[2 * i + 1]])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::field::compress;
+
+    #[test]
+    fn packed_hashing_agrees_with_the_protocol_for_any_number_of_nodes() {
+        let mut stream = blake3::Hasher::new().finalize_xof();
+        let nodes: Vec<_> = (0..70).map(|_| Digest::from_stream(&mut stream)).collect();
+        for len in 0..nodes.len() {
+            let pairs = nodes[..len].chunks_exact(2);
+            let expected: Vec<_> = pairs.map(|pair| compress(&pair[0], &pair[1])).collect();
+            assert_eq!(parents(&nodes[..len]), expected);
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use veil_protocol::{Breach, Height, Refusal, Submission};
+use veil_protocol::{Height, Refusal, Submission};
 use veil_wallet::{
     BadAnswer, GenuineReceipt, Outgoing, Prepared, Purse, PurseError, Rollup, Swap, Ticket,
 };
@@ -46,7 +46,7 @@ impl Desk {
 
     /// Makes a direct swap between two different traders, and sends it after any moves that it needs.
     ///
-    /// Both purses stay locked until both have signed. Otherwise two trades between them could each build on the other.
+    /// Both purses stay locked until both have drafted their legs. Otherwise two trades between them could each build on the other.
     pub fn trade<A>(
         &self,
         [maker, taker]: [Trader; 2],
@@ -55,17 +55,18 @@ impl Desk {
         send: impl Fn(&Submission) -> A,
     ) -> Result<Sent<A>, PurseError> {
         // Locks are taken in the traders' order. Where that allows, the taker is left free while the
-        // maker signs.
+        // maker drafts.
         let taking = (taker < maker).then(|| self.seat(taker).lock());
         let mut making = self.seat(maker).lock();
         let Prepared { moves: maker_moves, then: (offered, offer) } =
-            making.purse.offer_with(&self.rollup, swap, expiry, Some)?;
+            making.purse.draft_offer(&self.rollup, swap, expiry)?;
         let mut taking = taking.unwrap_or_else(|| self.seat(taker).lock());
-        let accepted = taking.purse.accept(&self.rollup, &offer, expiry).inspect_err(|_| {
-            for ticket in maker_moves.iter().map(|unsent| unsent.ticket).chain([offered]) {
-                making.purse.refuse(ticket).expect("nothing builds on an unsent action");
-            }
-        })?;
+        let accepted =
+            taking.purse.draft_acceptance(&self.rollup, &offer, expiry).inspect_err(|_| {
+                for ticket in maker_moves.iter().map(|unsent| unsent.ticket).chain([offered]) {
+                    making.purse.refuse(ticket).expect("nothing builds on an unsent action");
+                }
+            })?;
 
         let mut moves = Vec::new();
         for (trader, seat, own) in
@@ -82,13 +83,11 @@ impl Desk {
         taking.flights.insert(accepted.then.ticket, flight.clone());
         drop((making, taking));
 
-        // Under the locks, sealing would cap the rate of the busiest traders, and so of the whole run.
-        let mut submission = accepted.then.submission;
-        if let Submission::Swap { legs: [_, makers_leg], .. } = &mut submission {
-            let sealed = self.rollup.genesis().sealing_key.seal(&offer.leg);
-            *makers_leg = sealed.ok_or(Breach::BadSeal)?.into();
-        }
-        Ok(Sent { moves, trade: (flight, send(&submission)) })
+        // Under the locks, this would cap the rate of the busiest traders, and so of the whole run.
+        let offer = offer.seal(&self.rollup).inspect_err(|_| {
+            self.undo(&flight, None).expect("an unsent action has no receipted heirs");
+        })?;
+        Ok(Sent { moves, trade: (flight, send(&accepted.then.sign(offer).submission)) })
     }
 
     pub fn confirm(&self, flight: &Flight, receipt: &GenuineReceipt) -> Result<(), BadAnswer> {

@@ -1,10 +1,11 @@
 //! Orders that leave the operator no choice of amounts.
 
 use veil_protocol::{
-    Asset, Balances, Breach, ChainId, Fee, Fill, Height, Leg, Nullifier, Price, Salt, Seed, Slot,
+    Asset, Balances, Breach, ChainId, Fee, Fill, Height, Nullifier, Price, Salt, Seed, Slot,
     SlotIndex, Terms, Withdrawal,
 };
 
+use super::Draft;
 use crate::OwnedNote;
 
 /// Exactly what one leg is to do.
@@ -18,9 +19,9 @@ pub(super) struct Exact {
     pub withdrawal: Option<Withdrawal>,
 }
 
-/// A signed leg, and the note that it will make.
-pub(super) struct SignedLeg {
-    pub leg: Leg,
+/// A leg, and the note that it will make.
+pub(super) struct Drafted {
+    pub draft: Draft,
     pub fill: Fill,
     pub successor: OwnedNote,
 }
@@ -32,13 +33,8 @@ pub fn slot_for(balances: &Balances, asset: Asset) -> Option<SlotIndex> {
 }
 
 impl Exact {
-    /// Signs for `note`. An empty one is taken to be in no tree.
-    pub fn sign(
-        &self,
-        seed: &Seed,
-        chain: &ChainId,
-        note: &OwnedNote,
-    ) -> Result<SignedLeg, Breach> {
+    /// Drafts a leg on `note`. An empty one is taken to be in no tree.
+    pub fn draft(&self, seed: &Seed, chain: &ChainId, note: &OwnedNote) -> Result<Drafted, Breach> {
         let amount = |funds: Option<Slot>| funds.map_or(0, |funds| funds.amount);
         let fill = Fill { give: amount(self.give), get: amount(self.get), fee: self.fee };
         let terms = self.terms(note, fill)?;
@@ -46,9 +42,14 @@ impl Exact {
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
         let salt = Salt(rand::random());
         let (order, keys) = seed.order(chain, note.keys.head(note.origin), terms, salt);
-        let signed = note.keys.sign(chain, order, self.withdrawal.as_ref());
+        let draft = Draft {
+            keys: note.keys.clone(),
+            order,
+            balances: note.balances,
+            withdrawal: self.withdrawal,
+        };
         let successor = OwnedNote { keys, origin: note.nullifier(), balances };
-        Ok(SignedLeg { leg: Leg { signed, balances: note.balances }, fill, successor })
+        Ok(Drafted { draft, fill, successor })
     }
 
     fn terms(&self, note: &OwnedNote, fill: Fill) -> Result<Terms, Breach> {

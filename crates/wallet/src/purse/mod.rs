@@ -1,5 +1,6 @@
 //! The in-memory core of a wallet: it turns wishes into signed actions, with no I/O.
 
+mod draft;
 mod exact;
 mod orders;
 mod pending;
@@ -8,12 +9,13 @@ mod tests;
 
 use veil_api::exchange::Flaw;
 use veil_protocol::{
-    Action, Asset, Balances, Breach, Envelope, Fee, Height, Leg, NoteKeys, Nullifier, PublicKey,
-    Seed, Slot, Submission, Withdrawal,
+    Action, Asset, Balances, Breach, Fee, Fill, Height, NoteKeys, Nullifier, PublicKey, Seed, Slot,
+    Submission, Withdrawal,
 };
 
-use self::exact::Exact;
+pub use self::draft::{Acceptance, Draft};
 pub use self::exact::slot_for;
+use self::exact::{Drafted, Exact};
 pub(crate) use self::orders::LINKS_WANTED;
 use self::pending::Ahead;
 pub use self::pending::Ticket;
@@ -22,7 +24,7 @@ use crate::{BadAnswer, GenuineReceipt, Offer, OwnedNote, Rollup, Swap, Totals, t
 
 /// One owner's notes.
 ///
-/// Every action takes effect in the purse as soon as it is signed, so the next can spend its
+/// Every action takes effect in the purse as soon as it is signed or drafted, so the next can spend its
 /// proceeds without waiting. Send actions in the order in which they are returned, and answer each
 /// ticket once, with [`Self::confirm`] or [`Self::refuse`]. A timeout is not an answer.
 pub struct Purse {
@@ -117,45 +119,52 @@ impl Purse {
         swap: Swap,
         expiry: Height,
     ) -> Result<Prepared<(Ticket, Offer)>, PurseError> {
-        self.offer_with(rollup, swap, expiry, |leg| rollup.genesis().sealing_key.seal(&leg))
+        let Prepared { moves, then: (ticket, draft) } = self.draft_offer(rollup, swap, expiry)?;
+        let offer = draft.seal(rollup).inspect_err(|_| {
+            self.take_back(moves.iter().map(|unsent| unsent.ticket).chain([ticket]));
+        })?;
+        Ok(Prepared { moves, then: (ticket, offer) })
     }
 
-    /// [`Self::offer`], with the leg in whatever form `wrap` gives it. Sealing is most of the work,
-    /// so a program that holds both purses can leave it until it has let go of them.
-    pub fn offer_with<L>(
+    /// The part of [`Self::offer`] that needs the purse. [`Offer::seal`] does the rest.
+    pub fn draft_offer(
         &mut self,
         rollup: &Rollup,
         swap: Swap,
         expiry: Height,
-        wrap: impl Fn(Leg) -> Option<L>,
-    ) -> Result<Prepared<(Ticket, Offer<L>)>, PurseError> {
+    ) -> Result<Prepared<(Ticket, Offer<Draft>)>, PurseError> {
         let exact = swap_leg(swap, rollup.maker_fee(), expiry, None)?;
-        self.prepare(rollup, need_of(&exact), expiry, |purse, index| {
-            let note = &purse.notes()[index];
-            let signed = exact.sign(&purse.seed, rollup.chain(), note)?;
-            let leg = wrap(signed.leg).ok_or(Breach::BadSeal)?;
-            let nullifier = signed.successor.origin;
-            let offer = Offer { chain: *rollup.chain(), swap, expiry, nullifier, leg };
-            Ok((purse.ahead.spend([(note.key(), signed.successor)]), offer))
-        })
+        Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, leg, _)| {
+            let nullifier = leg.order.head.nullifier();
+            (ticket, Offer { chain: *rollup.chain(), swap, expiry, nullifier, leg })
+        }))
     }
 
     /// Signs the other half of `offer`.
     pub fn accept(
         &mut self,
         rollup: &Rollup,
-        offer: &Offer<impl Clone + Into<Envelope>>,
+        offer: &Offer,
         expiry: Height,
     ) -> Result<Prepared<Outgoing>, PurseError> {
+        Ok(self.draft_acceptance(rollup, offer, expiry)?.map(|draft| draft.sign(offer.clone())))
+    }
+
+    /// The part of [`Self::accept`] that needs the purse. [`Acceptance::sign`] does the rest.
+    /// It reads only the public terms, so `offer` need not be sealed yet.
+    pub fn draft_acceptance<L>(
+        &mut self,
+        rollup: &Rollup,
+        offer: &Offer<L>,
+        expiry: Height,
+    ) -> Result<Prepared<Acceptance>, PurseError> {
         if offer.chain != *rollup.chain() {
             return Err(PurseError::WrongChain);
         }
         let (swap, maker) = (offer.swap.mirrored(), Some(offer.nullifier));
         let exact = swap_leg(swap, rollup.taker_fee(), expiry.min(offer.expiry), maker)?;
-        self.spend_one(rollup, exact, expiry, |signed| Action::Swap {
-            legs: [signed.0, offer.leg.clone().into()],
-            first: signed.1,
-        })
+        let prepared = self.spend_one(rollup, exact, expiry)?;
+        Ok(prepared.map(|(ticket, draft, fill)| Acceptance { ticket, draft, fill }))
     }
 
     /// Signs a payment to a ledger account.
@@ -176,7 +185,11 @@ impl Purse {
             counterparty: None,
             withdrawal: Some(withdrawal),
         };
-        self.spend_one(rollup, exact, expiry, |(leg, _)| Action::Withdrawal { leg, withdrawal })
+        Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, draft, _)| {
+            let spends = vec![draft.order.head.nullifier()];
+            let leg = draft.sign(rollup.chain()).into();
+            Outgoing { ticket, submission: Action::Withdrawal { leg, withdrawal }, spends }
+        }))
     }
 
     /// Makes a note that holds just what `need` takes, for an order that will stay open, and returns
@@ -246,20 +259,24 @@ impl Purse {
         self.ahead.refuse(ticket)
     }
 
-    /// Prepares a note for `exact`, and lets `wrap` make an action of its leg.
+    fn take_back(&mut self, unsent: impl Iterator<Item = Ticket>) {
+        for ticket in unsent {
+            self.refuse(ticket).expect("an unsent action has no receipted heirs");
+        }
+    }
+
+    /// Prepares a note for `exact`, and spends it.
     fn spend_one(
         &mut self,
         rollup: &Rollup,
         exact: Exact,
         expiry: Height,
-        wrap: impl FnOnce((Envelope, veil_protocol::Fill)) -> Submission,
-    ) -> Result<Prepared<Outgoing>, PurseError> {
+    ) -> Result<Prepared<(Ticket, Draft, Fill)>, PurseError> {
         self.prepare(rollup, need_of(&exact), expiry, |purse, index| {
             let note = &purse.notes()[index];
-            let signed = exact.sign(&purse.seed, rollup.chain(), note)?;
-            let spends = vec![signed.successor.origin];
-            let ticket = purse.ahead.spend([(note.key(), signed.successor)]);
-            Ok(Outgoing { ticket, submission: wrap((signed.leg.into(), signed.fill)), spends })
+            let Drafted { draft, fill, successor } =
+                exact.draft(&purse.seed, rollup.chain(), note)?;
+            Ok((purse.ahead.spend([(note.key(), successor)]), draft, fill))
         })
     }
 
@@ -283,9 +300,7 @@ impl Purse {
         match attempt() {
             Ok(then) => Ok(Prepared { moves, then }),
             Err(error) => {
-                for unsent in moves {
-                    self.refuse(unsent.ticket).expect("an unsent move has no receipted heirs");
-                }
+                self.take_back(moves.iter().map(|unsent| unsent.ticket));
                 Err(error)
             }
         }
@@ -304,19 +319,26 @@ impl Purse {
         let to_pays = from_pays.rest_of(rollup.genesis().fee).ok_or(Breach::FeeTooHigh)?;
         let send = step.send.map(|(asset, amount)| Slot { asset, amount });
         // Each leg names the other, or anyone could take what it gives for nothing.
-        let sign = |note, give, get, fee, other: &OwnedNote| {
+        let draft = |note, give, get, fee, other: &OwnedNote| {
             let counterparty = Some(other.nullifier());
             let exact = Exact { give, get, fee, expiry, counterparty, withdrawal: None };
-            exact.sign(&self.seed, rollup.chain(), note)
+            exact.draft(&self.seed, rollup.chain(), note)
         };
-        let first = sign(from, send, None, from_pays, to)?;
-        let second = sign(to, None, send, to_pays, from)?;
+        let first = draft(from, send, None, from_pays, to)?;
+        let second = draft(to, None, send, to_pays, from)?;
         let (spends, made) =
             (vec![first.successor.origin, second.successor.origin], second.successor.key());
         let ticket =
             self.ahead.spend([(from.key(), first.successor), (to.key(), second.successor)]);
-        let submission = Action::Swap { legs: [first.leg, second.leg], first: first.fill }.into();
+        let legs = [first.draft, second.draft].map(|draft| draft.sign(rollup.chain()).into());
+        let submission = Action::Swap { legs, first: first.fill };
         Ok((Outgoing { ticket, submission, spends }, made))
+    }
+}
+
+impl<T> Prepared<T> {
+    fn map<U>(self, map: impl FnOnce(T) -> U) -> Prepared<U> {
+        Prepared { moves: self.moves, then: map(self.then) }
     }
 }
 

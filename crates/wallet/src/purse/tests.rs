@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use veil_protocol::{Fill, Refusal};
+use veil_protocol::{Envelope, Refusal};
 
 use super::*;
 use crate::testing::{EXPIRY, Operator, seed, swap};

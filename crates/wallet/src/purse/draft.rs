@@ -1,0 +1,57 @@
+//! Legs that have taken effect in a purse and only lack their signatures.
+//!
+//! Signing and sealing are three quarters of a trade's work and need nothing from the purse. A bot
+//! that shares one purse among threads does them after letting go of it.
+
+use veil_protocol::{
+    Action, Balances, Breach, ChainId, Fill, Leg, NoteKeys, Order, SealedLeg, Withdrawal,
+};
+
+use super::{Outgoing, PurseError, Ticket};
+use crate::{Offer, Rollup};
+
+/// One leg, with the key that is to sign it.
+#[derive(Debug)]
+pub struct Draft {
+    pub(super) keys: NoteKeys,
+    pub(super) order: Order,
+    pub(super) balances: Balances,
+    pub(super) withdrawal: Option<Withdrawal>,
+}
+
+/// The taker's half of a swap, not yet signed.
+#[derive(Debug)]
+pub struct Acceptance {
+    /// How to tell the purse what became of it.
+    pub ticket: Ticket,
+    pub(super) draft: Draft,
+    pub(super) fill: Fill,
+}
+
+impl Draft {
+    pub(super) fn sign(self, chain: &ChainId) -> Leg {
+        let signed = self.keys.sign(chain, self.order, self.withdrawal.as_ref());
+        Leg { signed, balances: self.balances }
+    }
+}
+
+impl Offer<Draft> {
+    /// Signs the maker's leg and seals it to the operator.
+    ///
+    /// It fails only on a chain whose sealing key is unusable. Refuse the offer's ticket then.
+    pub fn seal(self, rollup: &Rollup) -> Result<Offer<SealedLeg>, PurseError> {
+        let Self { chain, swap, expiry, nullifier, leg } = self;
+        let leg = rollup.genesis().sealing_key.seal(&leg.sign(&chain)).ok_or(Breach::BadSeal)?;
+        Ok(Offer { chain, swap, expiry, nullifier, leg })
+    }
+}
+
+impl Acceptance {
+    /// Signs the taker's leg and joins it to `offer`, the one that it was drafted for.
+    pub fn sign(self, offer: Offer) -> Outgoing {
+        let Self { ticket, draft, fill } = self;
+        let spends = vec![draft.order.head.nullifier()];
+        let legs = [draft.sign(&offer.chain).into(), offer.leg.into()];
+        Outgoing { ticket, submission: Action::Swap { legs, first: fill }, spends }
+    }
+}

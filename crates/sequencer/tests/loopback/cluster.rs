@@ -23,10 +23,11 @@ pub struct Process(Option<Runtime>);
 
 impl Process {
     fn spawn<E: std::fmt::Display>(
+        name: &str,
         node: impl Future<Output = Result<(), E>> + Send + 'static,
     ) -> Self {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(2).enable_all().build().unwrap();
+        let runtime = builder.worker_threads(2).thread_name(name).enable_all().build().unwrap();
         runtime.spawn(async {
             node.await.unwrap_or_else(|error| eprintln!("a node failed: {error}"))
         });
@@ -73,8 +74,13 @@ impl Cluster {
     }
 
     pub fn with_block_time(block_time: Duration) -> Self {
+        Self::aged(1000, block_time)
+    }
+
+    /// A chain that starts with this many nullifiers.
+    pub fn aged(count: u64, block_time: Duration) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let mut genesis = sample::genesis(Aged { seed: [3; 32], count: 1000 }, dir.path()).unwrap();
+        let mut genesis = sample::genesis(Aged { seed: [3; 32], count }, dir.path()).unwrap();
         genesis.ledger.block_time_ms = block_time.as_millis() as u32;
         std::fs::write(dir.path().join("genesis"), genesis.encode()).unwrap();
         keyfile::write(&dir.path().join("key"), &sample::SECRET).unwrap();
@@ -109,7 +115,10 @@ impl Cluster {
     pub fn started(mut self) -> Self {
         (0..3).for_each(|replica| self.start_sequencer(replica));
         for (gateway, config) in self.gateways.iter_mut().zip(self.gateway_configs.clone()) {
-            *gateway = Some(Process::spawn(veil_gateway::run(config, CancellationToken::new())));
+            *gateway = Some(Process::spawn(
+                "gateway",
+                veil_gateway::run(config, CancellationToken::new()),
+            ));
         }
         self.start_prover();
         self
@@ -124,21 +133,23 @@ impl Cluster {
             name: "prover".into(),
             monitor: None,
         };
-        self.prover = Some(Process::spawn(veil_prover::run(config, CancellationToken::new())));
+        self.prover =
+            Some(Process::spawn("prover", veil_prover::run(config, CancellationToken::new())));
     }
 
     /// Tries again while the replica's last run is still letting go of its port and files.
     pub fn start_sequencer(&mut self, replica: usize) {
         let config = self.sequencer_configs[replica].clone();
-        self.sequencers[replica] = Some(Process::spawn(async move {
-            while let Err(error) =
-                veil_sequencer::run(config.clone(), CancellationToken::new()).await
-            {
-                eprintln!("sequencer {replica}: {error}");
-                tokio::time::sleep(Duration::from_millis(200)).await;
-            }
-            Ok::<_, String>(())
-        }));
+        self.sequencers[replica] =
+            Some(Process::spawn(&format!("sequencer-{replica}"), async move {
+                while let Err(error) =
+                    veil_sequencer::run(config.clone(), CancellationToken::new()).await
+                {
+                    eprintln!("sequencer {replica}: {error}");
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                }
+                Ok::<_, String>(())
+            }));
     }
 
     pub fn sequencer_urls(&self) -> &[NodeUrl] {

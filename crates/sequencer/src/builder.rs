@@ -17,14 +17,15 @@ use veil_replication::GrowingFile;
 use veil_store::{NoteSnapshot, Trees, background};
 
 use crate::book::Draft;
+use crate::resources::unbuilt_batches_max;
 use crate::shared::Shared;
 use crate::witnesses::Witnesses;
 
 /// The witnesses that may wait to be written, so that a slow write does not hold up the trees.
 const UNWRITTEN_MAX: usize = 4;
 
-/// The leader refuses new actions while this many batches wait to be built: about 200 MB.
-pub const UNBUILT_MAX: usize = 64;
+/// Is told of each batch that starts to wait for the builder.
+pub type Queued = Arc<dyn Fn(&Draft) + Send + Sync>;
 
 /// Takes each built batch, in order, to be proven and posted.
 pub type Settle = Arc<dyn Fn(Arc<Statement>) + Send + Sync>;
@@ -49,6 +50,7 @@ pub struct SavedTrees {
 pub struct Outputs {
     pub shared: Arc<Shared>,
     pub witnesses: Arc<Witnesses>,
+    pub queued: Queued,
     pub settle: Settle,
 }
 
@@ -70,7 +72,7 @@ pub struct Builder {
 impl Builder {
     pub fn start(trees: Trees, outputs: Outputs) -> io::Result<Self> {
         // Longer than the leader lets it grow, so that only a replica that is catching up waits.
-        let (jobs, queue) = mpsc::sync_channel(2 * UNBUILT_MAX);
+        let (jobs, queue) = mpsc::sync_channel(unbuilt_batches_max() * 5 / 4 + 64);
         let (steps, built) = mpsc::sync_channel(UNWRITTEN_MAX);
         let stopping = Arc::<AtomicBool>::default();
         let stopped = stopping.clone();

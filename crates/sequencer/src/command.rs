@@ -23,7 +23,8 @@ pub enum Command {
 /// An action, and what the leader wants done with it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Entry {
-    pub action: CheckedAction,
+    /// Boxed, because it is over a kilobyte and passes through several queues.
+    pub action: Box<CheckedAction>,
     /// Other copies may exist, so a refusal must rule them out too.
     pub resend: bool,
     /// Refuse it like this, unless an earlier copy has been accepted.

@@ -36,13 +36,14 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::ledger::LedgerClient;
 use veil_monitor::Monitor;
-use veil_protocol::SigningKey;
+use veil_protocol::{BATCH_ACTIONS_MAX, SigningKey};
 use veil_replication::Replica;
 use veil_rpc::keyfile;
 use veil_settlement::{Pipeline, Setup};
 use veil_store::{DataKey, durable};
 
 use crate::archive::Archive;
+use crate::book::Draft;
 use crate::builder::Outputs;
 pub use crate::config::{Cache, Config, Reserves};
 use crate::machine::Machine;
@@ -135,11 +136,14 @@ async fn start(
         ledger: ledger.clone(),
         witnesses: witnesses.clone(),
         leading,
+        unbuilt_max: resources::unbuilt_batches_max() * BATCH_ACTIONS_MAX,
     };
     let pipeline = Pipeline::start(setup, stop.clone());
-    let settler = pipeline.clone();
+    let (tracker, settler) = (pipeline.clone(), pipeline.clone());
+    let queued =
+        Arc::new(move |it: &Draft| tracker.queued(it.number, it.actions.len(), it.inbox.len()));
     let settle = Arc::new(move |statement| settler.sealed(statement));
-    let outputs = Outputs { shared: shared.clone(), witnesses, settle };
+    let outputs = Outputs { shared: shared.clone(), witnesses, queued, settle };
 
     let nullifiers = config.nullifier_location();
     durable::create_dir(&nullifiers.dir)?;

@@ -37,6 +37,10 @@ fn report_settlement(progress: &Progress, samples: &mut Samples) {
     samples.seconds("oldest_batch_age_seconds", "Of sealed batches that are not final", oldest_age);
     samples.counter("late_batches", "Batches that became final after their deadline", late);
     samples.gauge("pool_slots", "Batches that the provers can work on at once", provers as u64);
+    let trusted = progress.trusted_provers as u64;
+    samples.gauge("pool_trusted_slots", "The slots that admission counts on", trusted);
+    samples.gauge("unbuilt_batches", "Batches waiting for the builder", progress.unbuilt as u64);
+    samples.seconds("full_build_seconds", "Time to build a full batch", progress.full_build());
     samples.gauge("pool_proving", "Batches being proven", proving as u64);
     samples.seconds("full_proof_seconds", "Time to prove a full batch", progress.full_proof());
     samples.counter("proofs_out_of_order", "Proofs that overtook an earlier one", out_of_order);

@@ -14,7 +14,6 @@ use veil_store::DataKey;
 
 use crate::archive::Archive;
 use crate::book::{Book, Verdict};
-use crate::builder::UNBUILT_MAX;
 use crate::command::Command;
 use crate::follower::Sighting;
 use crate::shared::Shared;
@@ -64,8 +63,6 @@ impl Node {
             Err(Unavailable::LedgerStalled.retry_after(self.block_time))
         } else if *self.short_of_room.borrow() {
             Err(Unavailable::NoRoom.retry_after(LONG_WAIT))
-        } else if book.unbuilt_batches() >= UNBUILT_MAX {
-            Err(Unavailable::Overloaded.retry_after(SHORT_WAIT))
         } else {
             Ok(())
         }

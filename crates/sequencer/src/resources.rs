@@ -11,8 +11,18 @@ use crate::Reserves;
 use crate::shared::Shared;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Several times what can be accepted between two checks, or be waiting to be built.
+/// Several times what can be accepted between two checks.
 const NULLIFIER_ROOM_MIN: u64 = 1 << 20;
+/// The memory of a full batch that is not built yet, with its nullifiers in the book.
+const UNBUILT_BATCH_BYTES: u64 = 3_400_000;
+/// The disk that an action's part of a witness may take.
+const WITNESS_BYTES_PER_ACTION: u64 = 4096;
+
+/// How many full batches may wait for the builder: as many as fit in an eighth of the memory.
+pub fn unbuilt_batches_max() -> usize {
+    let budget = Memory::now().map_or(0, |memory| memory.total_bytes / 8);
+    (budget / UNBUILT_BATCH_BYTES).max(64) as usize
+}
 
 /// Starts a thread that reports whether a reserve has been eaten into, until nobody listens.
 pub fn watch_shortage(
@@ -21,12 +31,15 @@ pub fn watch_shortage(
     shared: Arc<Shared>,
 ) -> watch::Receiver<bool> {
     let shortage = move || {
+        // What has been promised but not built has yet to take its room.
+        let unbuilt = shared.book().map_or(0, |book| book.unbuilt_actions() as u64);
         // A disk that cannot even be measured is not one to promise anything on.
-        if dirs.iter().any(|dir| free_disk_bytes(dir).unwrap_or(0) >> 20 < reserves.disk_mib) {
+        let free = dirs.iter().map(|dir| free_disk_bytes(dir).unwrap_or(0)).min().unwrap_or(0);
+        if free.saturating_sub(unbuilt * WITNESS_BYTES_PER_ACTION) >> 20 < reserves.disk_mib {
             Some("disk")
         } else if Memory::available() >> 20 < reserves.memory_mib {
             Some("memory")
-        } else if nullifier_room(&shared) < NULLIFIER_ROOM_MIN {
+        } else if nullifier_room(&shared) < NULLIFIER_ROOM_MIN + 2 * unbuilt {
             Some("room for nullifiers")
         } else {
             None

@@ -122,7 +122,8 @@ async fn pass_on(
 ) {
     let decode = |SubmittedAction { id, action, resend }| {
         let asker = Asker { id, answers: answers.clone() };
-        CheckedAction::decode(&action).map(|action| triage::Request { action, resend, asker })
+        let action = CheckedAction::decode(&action).map(Box::new);
+        action.map(|action| triage::Request { action, resend, asker })
     };
     loop {
         let message = tokio::select! {

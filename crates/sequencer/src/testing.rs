@@ -41,6 +41,7 @@ impl Bench {
         let outputs = Outputs {
             shared: shared.clone(),
             witnesses: witnesses.clone(),
+            queued: Arc::new(|_| {}),
             settle: Arc::new(move |statement| sink.lock().push(statement)),
         };
         let nullifiers = Location::new(dir.path().join("nullifiers"));
@@ -93,7 +94,7 @@ impl Bench {
         resend: bool,
         decline: Option<Refusal>,
     ) -> Verdict {
-        let entries = vec![Entry { action: action.clone(), resend, decline }];
+        let entries = vec![Entry { action: action.clone().into(), resend, decline }];
         self.apply(&Command::Actions { height: 0, entries }).remove(0)
     }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use veil_protocol::{BATCH_ACTIONS_MAX, DEADLINE_BLOCKS, Refusal, Unavailable};
 
 use crate::dispatch::Pool;
-use crate::speed::Work;
+use crate::speed::{Pace, Work};
 
 /// A trade is admitted if it would be final within this many block times. It is a little under half
 /// the deadline, as losing half the provers doubles the wait and a reorg then adds four blocks.
@@ -36,14 +36,64 @@ pub struct Posting {
 #[derive(Debug, Clone, Copy)]
 pub struct Outlook {
     pub block_time: Duration,
+    pub build_pace: Pace,
     pub pool: Pool,
     /// `None` until the ledger has answered.
     pub posting: Option<Posting>,
 }
 
+/// Decides on each action. Once a backlog has shut it, it stays shut until there is room for a
+/// stretch of them: actions come in chains, and one refusal dooms all that is in flight behind it.
+pub struct Gate {
+    /// The most actions that may wait for the builder.
+    unbuilt_max: usize,
+    shut: bool,
+}
+
+impl Gate {
+    pub fn new(unbuilt_max: usize) -> Self {
+        Self { unbuilt_max, shut: false }
+    }
+
+    /// Decides on one more action, after `unbuilt` that are admitted but in no built batch.
+    pub fn admit(
+        &mut self,
+        outlook: &Outlook,
+        now: Instant,
+        unbuilt: usize,
+    ) -> Result<(), Refusal> {
+        outlook.check_health(now)?;
+        let room = self.check_room(outlook, unbuilt);
+        self.shut = room.is_err();
+        room
+    }
+
+    /// Building and proving overlap, so the longer of the two queues sets the wait.
+    fn check_room(&self, outlook: &Outlook, unbuilt: usize) -> Result<(), Refusal> {
+        let Outlook { block_time: block, build_pace, pool, .. } = *outlook;
+        let (allowed, full_proof) = (outlook.allowed(), pool.pace.time_for(Work::FULL));
+        let own_proof = pool.pace.time_for(Work::of(unbuilt % BATCH_ACTIONS_MAX + 1, 0));
+        // Where a proof takes most of the budget, waiting for that much room would idle the pool.
+        let reopen_at = allowed.saturating_sub(full_proof + block / 2).max(allowed / 2);
+        let check = |wait: Duration, cause: Unavailable| {
+            if wait + own_proof > allowed || (self.shut && wait > reopen_at) {
+                return Err(cause.retry_after(wait.saturating_sub(reopen_at).max(block / 4)));
+            }
+            Ok(())
+        };
+        let batches = (unbuilt / BATCH_ACTIONS_MAX) as u32;
+        let for_slot = (pool.backlog + full_proof * batches) / pool.trusted_slots as u32;
+        check(for_slot, Unavailable::ProvingBacklog)?;
+        check(build_pace.time_for(Work::FULL) * batches, Unavailable::Overloaded)?;
+        if unbuilt >= self.unbuilt_max - if self.shut { self.unbuilt_max / 16 } else { 0 } {
+            return Err(Unavailable::Overloaded.retry_after(block / 4));
+        }
+        Ok(())
+    }
+}
+
 impl Outlook {
-    /// Decides on one more action, after `unsealed` that are admitted but in no sealed batch.
-    pub fn admit(&self, now: Instant, unsealed: usize) -> Result<(), Refusal> {
+    fn check_health(&self, now: Instant) -> Result<(), Refusal> {
         let block = self.block_time;
         let refuse = |cause: Unavailable| Err(cause.retry_after(block));
         // The extra second keeps very short block times from reading an election as a stall.
@@ -61,11 +111,10 @@ impl Outlook {
         if !posting.funded {
             return refuse(Unavailable::NoFundsForPosts);
         }
-        if self.pool.slots == 0 {
+        if self.pool.trusted_slots == 0 {
             return refuse(Unavailable::NoProvers);
         }
-        let allowed = block * (BUDGET_BLOCKS - FIXED_BLOCKS);
-        if block * posting.blocks_to_fill > allowed
+        if block * posting.blocks_to_fill > self.allowed()
             || posting.next_waited > block * POSTING_PATIENCE_BLOCKS
         {
             return refuse(Unavailable::PostingBacklog);
@@ -74,17 +123,11 @@ impl Outlook {
         if posting.oldest_age > block * (DEADLINE_BLOCKS / 2) {
             return refuse(Unavailable::ProvingBacklog);
         }
-        match self.proving_time(unsealed).checked_sub(allowed) {
-            Some(excess) => Err(Unavailable::ProvingBacklog.retry_after(excess.max(block / 4))),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
-    /// The wait for a slot, and then the proof of the action's own batch.
-    fn proving_time(&self, unsealed: usize) -> Duration {
-        let Pool { slots, pace, backlog, .. } = self.pool;
-        let full_batches = (unsealed / BATCH_ACTIONS_MAX) as u32;
-        let ahead = backlog + pace.time_for(Work::FULL) * full_batches;
-        ahead / slots as u32 + pace.time_for(Work::of(unsealed % BATCH_ACTIONS_MAX + 1, 0))
+    /// The time for an action's batch to be built and proven.
+    fn allowed(&self) -> Duration {
+        self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)
     }
 }

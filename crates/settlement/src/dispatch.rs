@@ -34,8 +34,10 @@ pub struct Instructions {
 /// The state of the pool, for admission and for operators.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Pool {
-    /// Slots that admission can count on: answering, not stuck, and mostly seen to deliver.
+    /// The slots of the workers that answer.
     pub slots: usize,
+    /// Those that admission can count on: not stuck, and mostly seen to deliver.
+    pub trusted_slots: usize,
     /// Batches being proven now.
     pub proving: usize,
     pub pace: Pace,
@@ -55,6 +57,8 @@ struct Worker {
     seen: Instant,
     /// It has returned a proof, and no later worker has beaten it to one since.
     delivers: bool,
+    /// It has had a job, or can take none.
+    tried: bool,
 }
 
 pub struct Dispatcher {
@@ -110,8 +114,13 @@ impl Dispatcher {
         if self.barred_until.contains_key(&worker) {
             return Instructions { abandon: report.working.clone(), ..Instructions::default() };
         }
-        let delivers = self.workers.get(&worker).is_some_and(|known| known.delivers);
-        self.workers.insert(worker, Worker { slots, proof_cost, seen: now, delivers });
+        let known = self.workers.get(&worker);
+        let delivers = known.is_some_and(|known| known.delivers);
+        let tried = known.is_some_and(|known| known.tried)
+            || delivers
+            || !report.working.is_empty()
+            || slots == 0;
+        self.workers.insert(worker, Worker { slots, proof_cost, seen: now, delivers, tried });
         for job in self.jobs.values_mut() {
             let claimed = report.working.contains(&job.id) || report.finished.contains(&job.id);
             match (claimed, job.held_since(worker)) {
@@ -165,24 +174,48 @@ impl Dispatcher {
     pub fn pool(&mut self, now: Instant, first: u64) -> Pool {
         self.expire(now);
         let pace = self.pace(now);
-        let mut pool = Pool { pace, ..Pool::default() };
+        let jobs = || self.jobs.range(first..).map(|(_, job)| job);
+        Pool {
+            slots: self.slots(),
+            trusted_slots: self.trusted_slots(now, pace, jobs()),
+            proving: jobs().filter(|job| !job.holders.is_empty()).count(),
+            pace,
+            backlog: self.backlog(now, pace, jobs()),
+        }
+    }
+
+    /// A job's time so far counts only while it is on schedule, with a worker that is believed.
+    fn backlog<'a>(
+        &self,
+        now: Instant,
+        pace: Pace,
+        jobs: impl Iterator<Item = &'a Job>,
+    ) -> Duration {
+        let any_delivers = self.any_delivers();
+        let left = |job: &Job| {
+            let needs = pace.time_for(job.work);
+            let believed = job.holders.iter().filter(|(holder, since)| {
+                !is_overdue(now - *since, needs) && (self.workers[holder].delivers || !any_delivers)
+            });
+            needs.saturating_sub(believed.map(|(_, since)| now - *since).max().unwrap_or_default())
+        };
+        jobs.map(left).sum()
+    }
+
+    fn trusted_slots<'a>(
+        &self,
+        now: Instant,
+        pace: Pace,
+        jobs: impl Iterator<Item = &'a Job>,
+    ) -> usize {
         let mut working: HashMap<_, _> =
             self.workers.iter().map(|(id, worker)| (*id, worker.slots)).collect();
-        let any_delivers = self.workers.values().any(|worker| worker.delivers);
-        for job in self.jobs.range(first..).map(|(_, job)| job) {
-            let (needs, mut head_start) = (pace.time_for(job.work), Duration::ZERO);
-            for &(holder, since) in &job.holders {
-                let ran = now - since;
-                if is_stuck(ran, needs) {
-                    working.entry(holder).and_modify(|slots| *slots = slots.saturating_sub(1));
-                } else if !is_overdue(ran, needs)
-                    && (self.workers[&holder].delivers || !any_delivers)
-                {
-                    head_start = head_start.max(ran);
-                }
+        for job in jobs {
+            let needs = pace.time_for(job.work);
+            for (holder, _) in job.holders.iter().filter(|(_, since)| is_stuck(now - *since, needs))
+            {
+                working.entry(*holder).and_modify(|slots| *slots = slots.saturating_sub(1));
             }
-            pool.proving += usize::from(!job.holders.is_empty());
-            pool.backlog += needs.saturating_sub(head_start);
         }
         let slots_where = |delivers| -> usize {
             let chosen = working.iter().filter(|(id, _)| self.workers[id].delivers == delivers);
@@ -191,13 +224,19 @@ impl Dispatcher {
         // Slots are only a claim until a proof comes. Counting no more than this keeps the loss within
         // the deadline's slack if every such claim is false. A new pool has nothing else to go by.
         let (shown, claimed) = (slots_where(true), slots_where(false));
-        pool.slots = if any_delivers { shown + claimed.min(shown / 2) } else { claimed };
-        pool
+        if self.any_delivers() { shown + claimed.min(shown / 2) } else { claimed }
     }
 
-    /// The oldest first, since settlement is in order.
+    fn any_delivers(&self) -> bool {
+        self.workers.values().any(|worker| worker.delivers)
+    }
+
+    /// The oldest first, since settlement is in order. One job is left for each worker that has had
+    /// none, or under light load most of the pool would never earn the trust that a burst needs.
     fn grant(&mut self, now: Instant, worker: WorkerId, first: u64, free: usize) -> Vec<JobId> {
         let (pace, overtaken_before) = (self.pace(now), self.newest_finished_lease);
+        let untried = self.workers.values().filter(|other| !other.tried).count();
+        let left = if self.workers[&worker].tried { untried } else { 0 };
         let jobs = self.jobs.range_mut(first..).map(|(_, job)| job).enumerate();
         let open = jobs.filter_map(|(place, job)| {
             // When the whole pool is slow, proving jobs twice only makes it slower.
@@ -210,12 +249,11 @@ impl Dispatcher {
                 && job.holders.iter().all(|(_, since)| lags(*since));
             open.then_some(job)
         });
-        open.take(free)
-            .map(|job| {
-                job.holders.push((worker, now));
-                job.id
-            })
-            .collect()
+        let mut granted: Vec<_> = open.take(free + left).collect();
+        granted.truncate(granted.len().saturating_sub(left));
+        granted.iter_mut().for_each(|job| job.holders.push((worker, now)));
+        self.workers.entry(worker).and_modify(|worker| worker.tried |= !granted.is_empty());
+        granted.iter().map(|job| job.id).collect()
     }
 
     fn pace(&self, now: Instant) -> Pace {

@@ -5,6 +5,7 @@
 //! sequencer hands its batches over again, the provers their proofs, and the ledger says what is next.
 
 mod admission;
+mod building;
 mod dispatch;
 mod overview;
 mod pipeline;

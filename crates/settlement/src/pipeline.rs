@@ -14,7 +14,8 @@ use veil_api::proving::JobId;
 use veil_api::proving::proto::proving_server::ProvingServer;
 use veil_protocol::{BATCH_ACTIONS_MAX, Genesis, Refusal, SigningKey, Statement};
 
-use crate::admission::Outlook;
+use crate::admission::{Gate, Outlook};
+use crate::building::Unbuilt;
 use crate::roster::Roster;
 use crate::service::Service;
 use crate::settler::{self, Post, postage};
@@ -36,6 +37,8 @@ pub struct Setup {
     pub witnesses: Arc<dyn WitnessSource>,
     /// Whether this replica leads.
     pub leading: watch::Receiver<bool>,
+    /// The most actions that may wait for the tree builder.
+    pub unbuilt_max: usize,
 }
 
 pub(crate) enum Stage {
@@ -50,7 +53,7 @@ pub(crate) struct Shared {
     pub roster: Mutex<Roster>,
     /// Wakes the settler for a new proof or news from the ledger.
     pub news: Notify,
-    outlook: Mutex<Outlook>,
+    admission: Mutex<(Outlook, Gate)>,
 }
 
 /// One replica's view of proving and posting. Clones share it.
@@ -63,13 +66,13 @@ impl Pipeline {
         let now = Instant::now();
         let full = postage(BATCH_ACTIONS_MAX);
         let mut tracker = Tracker::new(now, setup.genesis.block_time(), full);
-        let outlook = Mutex::new(tracker.outlook(now));
+        let admission = Mutex::new((tracker.outlook(now), Gate::new(setup.unbuilt_max)));
         let pipeline = Self(Arc::new(Shared {
             setup,
             tracker: Mutex::new(tracker),
             roster: Mutex::default(),
             news: Notify::new(),
-            outlook,
+            admission,
         }));
         let running = pipeline.clone();
         tokio::spawn(shutdown.run_until_cancelled_owned(async move {
@@ -78,7 +81,13 @@ impl Pipeline {
         pipeline
     }
 
-    /// Takes a sealed batch. Call it in order, and again after a restart for batches not yet final.
+    /// Takes note of a sealed batch whose trees are yet to be built.
+    pub fn queued(&self, number: u64, actions: usize, inbox_entries: usize) {
+        let (work, postage) = (Work::of(actions, inbox_entries), postage(actions));
+        self.0.tracker.lock().queue(number, Unbuilt { work, postage, since: Instant::now() });
+    }
+
+    /// Takes a built batch. Call it in order, and again after a restart for batches not yet final.
     pub fn sealed(&self, statement: Arc<Statement>) {
         let actions = statement.batch.actions.len();
         let work = Work::of(actions, statement.inbox.len());
@@ -92,14 +101,15 @@ impl Pipeline {
             contents: Stage::Sealed(statement),
         };
         self.0.tracker.lock().seal(batch, work);
-        // The caller is about to stop counting these actions as unsealed.
+        // The caller is about to stop counting these actions as unbuilt.
         self.update_outlook();
     }
 
-    /// Whether one more action would be final in time, after `unsealed_actions` that are admitted
+    /// Whether one more action would be final in time, after `unbuilt_actions` that are admitted
     /// but not yet in a batch given to [`Self::sealed`].
-    pub fn admit(&self, unsealed_actions: usize) -> Result<(), Refusal> {
-        self.0.outlook.lock().admit(Instant::now(), unsealed_actions)
+    pub fn admit(&self, unbuilt_actions: usize) -> Result<(), Refusal> {
+        let (outlook, gate) = &mut *self.0.admission.lock();
+        gate.admit(outlook, Instant::now(), unbuilt_actions)
     }
 
     pub fn status(&self) -> Progress {
@@ -118,7 +128,7 @@ impl Pipeline {
 
     fn update_outlook(&self) {
         let mut tracker = self.0.tracker.lock();
-        *self.0.outlook.lock() = tracker.outlook(Instant::now());
+        self.0.admission.lock().0 = tracker.outlook(Instant::now());
     }
 
     async fn refresh_outlook(&self) {

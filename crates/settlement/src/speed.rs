@@ -22,7 +22,15 @@ impl Work {
     }
 }
 
-/// Wall time for each unit of [`Work`], on one slot.
+impl std::ops::Add for Work {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
+/// Wall time for each unit of [`Work`], on one slot or in the builder.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pace(Duration);
 

@@ -7,6 +7,7 @@ use veil_api::proving::JobId;
 use veil_protocol::{DEADLINE_BLOCKS, Height};
 
 use crate::admission::{Outlook, Posting};
+use crate::building::{Building, Unbuilt};
 use crate::dispatch::{Dispatcher, Instructions, Report, WorkerId};
 use crate::speed::{Pace, Work};
 
@@ -22,6 +23,10 @@ pub struct Progress {
     pub finalized: u64,
     /// Batches that the pool can prove at once.
     pub provers: usize,
+    /// The part of that which admission counts on.
+    pub trusted_provers: usize,
+    /// Sealed batches whose trees are not built yet.
+    pub unbuilt: usize,
     /// Batches being proven now.
     pub proving: usize,
     /// Proofs that arrived before an earlier batch's, since this replica started.
@@ -31,12 +36,18 @@ pub struct Progress {
     /// Batches seen to become final after their deadline, since this replica started.
     pub late: u64,
     pub(crate) pace: Pace,
+    build_pace: Pace,
 }
 
 impl Progress {
     /// What a full batch takes to prove, as measured.
     pub fn full_proof(&self) -> Duration {
         self.pace.time_for(Work::FULL)
+    }
+
+    /// What a full batch takes to build, as measured.
+    pub fn full_build(&self) -> Duration {
+        self.build_pace.time_for(Work::FULL)
     }
 }
 
@@ -74,6 +85,7 @@ pub struct Tracker<C> {
     block_time: Duration,
     full_postage: Postage,
     batches: BTreeMap<u64, Unsettled<C>>,
+    building: Building,
     dispatcher: Dispatcher,
     ledger: Option<LedgerView>,
     last_block: Instant,
@@ -89,6 +101,7 @@ impl<C> Tracker<C> {
             block_time,
             full_postage,
             batches: BTreeMap::new(),
+            building: Building::default(),
             dispatcher: Dispatcher::new(block_time * DEADLINE_BLOCKS),
             ledger: None,
             last_block: now,
@@ -98,7 +111,15 @@ impl<C> Tracker<C> {
         }
     }
 
-    pub fn seal(&mut self, batch: Unsettled<C>, work: Work) {
+    /// Takes note of a batch that the builder has been given.
+    pub fn queue(&mut self, number: u64, batch: Unbuilt) {
+        self.building.add(number, batch);
+    }
+
+    /// Takes a batch that was built at its `sealed_at`. Its age includes its wait for the builder.
+    pub fn seal(&mut self, mut batch: Unsettled<C>, work: Work) {
+        let queued_at = self.building.built(batch.sealed_at, batch.id.batch);
+        batch.sealed_at = queued_at.unwrap_or(batch.sealed_at);
         if batch.id.batch >= self.finalized() && !self.batches.contains_key(&batch.id.batch) {
             self.dispatcher.add(batch.id, work);
             self.batches.insert(batch.id.batch, batch);
@@ -117,6 +138,7 @@ impl<C> Tracker<C> {
         for batch in std::mem::replace(&mut self.batches, unsettled).values() {
             self.late += u64::from(now - batch.sealed_at > self.block_time * DEADLINE_BLOCKS);
         }
+        self.building.finalized(view.finalized);
         self.dispatcher.finalized(view.finalized);
     }
 
@@ -167,7 +189,7 @@ impl<C> Tracker<C> {
     pub fn outlook(&mut self, now: Instant) -> Outlook {
         let pool = self.dispatcher.pool(now, self.included());
         let posting = self.ledger.map(|ledger| self.posting(now, &ledger));
-        Outlook { block_time: self.block_time, pool, posting }
+        Outlook { block_time: self.block_time, build_pace: self.building.pace(now), pool, posting }
     }
 
     pub fn progress(&mut self, now: Instant) -> Progress {
@@ -181,11 +203,14 @@ impl<C> Tracker<C> {
             included,
             finalized,
             provers: pool.slots,
+            trusted_provers: pool.trusted_slots,
+            unbuilt: self.building.waiting(0).count(),
             proving: pool.proving,
             out_of_order: self.out_of_order,
             oldest_age: self.oldest_age(now),
             late: self.late,
             pace: pool.pace,
+            build_pace: self.building.pace(now),
         }
     }
 
@@ -210,8 +235,12 @@ impl<C> Tracker<C> {
     }
 
     fn posting(&self, now: Instant, ledger: &LedgerView) -> Posting {
-        let bytes: u64 = self.waiting().map(|batch| batch.postage.bytes).sum();
-        let owed: u128 = self.waiting().map(|batch| batch.postage.fee_tokens).sum();
+        let postages = || {
+            let unbuilt = self.building.waiting(ledger.included).map(|batch| batch.postage);
+            self.waiting().map(|batch| batch.postage).chain(unbuilt)
+        };
+        let bytes: u64 = postages().map(|postage| postage.bytes).sum();
+        let owed: u128 = postages().map(|postage| postage.fee_tokens).sum();
         let ready_since = self.postable().next().and_then(|next| next.proven_at);
         Posting {
             last_block: self.last_block,
@@ -227,7 +256,9 @@ impl<C> Tracker<C> {
 
     /// By ledger height, which survives a restart, and by the clock, which runs while the ledger stalls.
     fn oldest_age(&self, now: Instant) -> Duration {
-        let Some((_, oldest)) = self.batches.first_key_value() else { return Duration::ZERO };
+        let Some((_, oldest)) = self.batches.first_key_value() else {
+            return self.building.waiting(0).next().map_or(Duration::ZERO, |it| now - it.since);
+        };
         let final_height = self.ledger.map_or(0, |ledger| ledger.final_height);
         let blocks = final_height.saturating_sub(oldest.height.into());
         (self.block_time * blocks.try_into().unwrap_or(u32::MAX)).max(now - oldest.sealed_at)

@@ -4,10 +4,11 @@
 
 mod spent;
 mod state;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use veil_store::NullifierReader;
 
 pub use self::spent::SpentIn;
 pub use self::state::{Draft, State};
+use self::table::Table;
 use crate::command::{Command, Entry};
 
 /// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
@@ -44,8 +46,10 @@ pub struct Book {
     history: NullifierReader,
     /// The index of each later nullifier. A batch leaves here only after it has entered `history`,
     /// so no verdict depends on how far the builder has come.
-    recent: HashMap<Nullifier, u64>,
+    recent: Table<Nullifier, u64>,
     unbuilt: VecDeque<Arc<Draft>>,
+    /// The actions in `unbuilt`.
+    queued_actions: usize,
     /// Sealed, and not yet taken for the builder.
     newly_sealed: Vec<Arc<Draft>>,
 }
@@ -62,7 +66,14 @@ impl Book {
         }
         spent.extend(open.actions.iter().flat_map(CheckedAction::spends).map(|it| it.nullifier));
         let recent = spent.into_iter().zip(state.sealed_nullifiers()..).collect();
-        Ok(Self { state, history, recent, unbuilt: VecDeque::new(), newly_sealed: Vec::new() })
+        Ok(Self {
+            state,
+            history,
+            recent,
+            unbuilt: VecDeque::new(),
+            queued_actions: 0,
+            newly_sealed: Vec::new(),
+        })
     }
 
     pub fn state(&self) -> &State {
@@ -73,14 +84,14 @@ impl Book {
         &self.history
     }
 
-    /// The sealed batches whose trees are not built yet.
-    pub fn unbuilt_batches(&self) -> usize {
-        self.unbuilt.len()
+    /// The logged inbox entries that are in no built batch yet.
+    pub fn unbuilt_inbox_entries(&self) -> usize {
+        self.state.inbox.len() + self.drafts().map(|draft| draft.inbox.len()).sum::<usize>()
     }
 
     /// The accepted actions that are in no built batch yet.
     pub fn unbuilt_actions(&self) -> usize {
-        self.drafts().map(|draft| draft.actions.len()).sum()
+        self.queued_actions + self.state.open.actions.len()
     }
 
     /// Returns one verdict for each action in `command`.
@@ -111,7 +122,7 @@ impl Book {
 
     /// Lets go of the oldest unbuilt batch, whose `nullifiers` are now in the history.
     pub fn mark_built(&mut self, nullifiers: &[Nullifier]) {
-        self.unbuilt.pop_front();
+        self.queued_actions -= self.unbuilt.pop_front().map_or(0, |draft| draft.actions.len());
         for nullifier in nullifiers {
             self.recent.remove(nullifier);
         }
@@ -120,8 +131,11 @@ impl Book {
     /// The verdict that `action` will get whatever is logged from now on, if there is one. It can be
     /// given without the log, to a resend too.
     pub fn lasting_verdict(&self, action: &CheckedAction) -> io::Result<Option<Verdict>> {
-        let spends = action.spends().iter().map(|spend| self.index_of(&spend.nullifier));
-        let spent = spends.collect::<io::Result<Vec<_>>>()?;
+        let mut spent = [None; 2];
+        let spent = &mut spent[..action.spends().len()];
+        for (index, spend) in spent.iter_mut().zip(action.spends()) {
+            *index = self.index_of(&spend.nullifier)?;
+        }
         if let Some(first) = spent[0]
             && spent.iter().zip(first..).all(|(index, next)| *index == Some(next))
             && let Some(place) = self.place_of(first)
@@ -174,7 +188,7 @@ impl Book {
 
     fn index_of(&self, nullifier: &Nullifier) -> io::Result<Option<u64>> {
         match self.recent.get(nullifier) {
-            Some(index) => Ok(Some(*index)),
+            Some(index) => Ok(Some(index)),
             None => self.history.index_of(nullifier),
         }
     }
@@ -205,10 +219,11 @@ impl Book {
         Ok(Verdict::Refused(refusal))
     }
 
-    fn accept(&mut self, action: CheckedAction) -> io::Result<Placement> {
+    fn accept(&mut self, action: Box<CheckedAction>) -> io::Result<Placement> {
         let State { open, height, notes, .. } = &mut self.state;
         if open.actions.is_empty() {
             (open.height, open.first_leg_position) = (*height, *notes);
+            open.actions.reserve_exact(BATCH_ACTIONS_MAX);
         }
         let index = open.actions.len() as u32;
         let placement =
@@ -217,7 +232,7 @@ impl Book {
             self.spend(spend.nullifier, spend.input);
             self.create(leg.commitment);
         }
-        self.state.open.actions.push(action);
+        self.state.open.actions.push(*action);
         if self.state.open.actions.len() == BATCH_ACTIONS_MAX {
             self.next_batch()?;
         }
@@ -233,7 +248,7 @@ impl Book {
     }
 
     fn create(&mut self, note: Commitment) {
-        self.state.live.insert(note);
+        self.state.live.insert(note, ());
         self.state.notes += 1;
     }
 
@@ -276,6 +291,8 @@ impl Book {
         if open.actions.is_empty() {
             open.height = *height;
         }
+        open.actions.shrink_to_fit();
+        self.queued_actions += open.actions.len();
         let next = Draft { number: open.number + 1, ..Draft::default() };
         let sealed = Arc::new(std::mem::replace(open, next));
         nullifiers_before.push_back(*nullifiers);

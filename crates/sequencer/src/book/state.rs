@@ -6,11 +6,13 @@ use std::io::{Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{CheckedAction, Commitment, Height, InboxEntry, RollupState};
 
+use super::table::Table;
+
 /// Names a refused action. The expiry comes first, so that the oldest are found quickly.
 pub type Tombstone = (Height, [u8; 32]);
 
 /// The large collections share structure between clones, so a snapshot starts without a pause.
-/// Nor do they ever stop to rehash.
+/// Nor do they ever stop for long to rehash.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct State {
     /// The greatest final ledger height in the log.
@@ -27,8 +29,7 @@ pub struct State {
     #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
     pub nullifiers_before: imbl::Vector<u64>,
     /// The notes that exist and are not spent.
-    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
-    pub live: imbl::HashSet<Commitment>,
+    pub live: Table<Commitment>,
     /// Resends that were refused for a cause that may pass, until their orders expire.
     #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
     pub tombstones: imbl::OrdSet<Tombstone>,
@@ -57,7 +58,7 @@ impl State {
             inbox: VecDeque::new(),
             open: Draft::default(),
             nullifiers_before: imbl::Vector::unit(genesis.nullifiers),
-            live: imbl::HashSet::new(),
+            live: Table::default(),
             tombstones: imbl::OrdSet::new(),
         }
     }
@@ -71,6 +72,18 @@ impl State {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         self.inbox.is_empty() && self.actions.is_empty()
+    }
+}
+
+impl BorshSerialize for Table<Commitment> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        write_items(self.keys(), writer)
+    }
+}
+
+impl BorshDeserialize for Table<Commitment> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        Ok(Vec::deserialize_reader(reader)?.into_iter().map(|note| (note, ())).collect())
     }
 }
 

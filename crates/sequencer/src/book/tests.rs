@@ -59,7 +59,7 @@ fn each_placement_is_the_promise_that_the_built_batch_keeps() {
     assert_eq!(given.collect::<Vec<_>>(), kept);
     assert_eq!(built.batch.height, 5);
     assert_eq!(bench.book().state().nullifiers, built.next.nullifiers);
-    assert!(bench.book().recent.is_empty());
+    assert_eq!(bench.book().recent.keys().count(), 0);
 }
 
 #[test]
@@ -230,7 +230,7 @@ fn a_receipt_never_gets_the_deadline_of_a_batch_left_open_through_an_outage() {
     let mut place_at = |height| {
         let action;
         (action, notes) = bench.swap(&notes[0], &notes[1]);
-        let entries = vec![Entry { action, resend: false, decline: None }];
+        let entries = vec![Entry { action: action.into(), resend: false, decline: None }];
         let placement = placed(bench.apply(&Command::Actions { height, entries }).remove(0));
         (placement.batch, placement.height)
     };

@@ -8,7 +8,6 @@ use veil_api::ledger::LedgerError;
 use veil_protocol::BATCH_INBOX_MAX;
 use veil_settlement::seal_wait;
 
-use crate::builder::UNBUILT_MAX;
 use crate::command::Command;
 use crate::follower::Sighting;
 use crate::node::Node;
@@ -16,6 +15,9 @@ use crate::node::Node;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Applying a deposit hashes it, and receipts wait meanwhile. So entries are logged a few at a time.
 const INBOX_CHUNK: usize = 512;
+/// A flood of deposits must leave the builder room for actions. Actions do not count here, so that
+/// a flood of them cannot keep exits out.
+const UNBUILT_INBOX_MAX: usize = 16 * BATCH_INBOX_MAX;
 
 /// Seals each batch [`seal_wait`] after this leader first sees something in it. Under load batches
 /// fill sooner, so the timer adds no partial ones.
@@ -64,8 +66,7 @@ async fn log_news(node: &Node, term: u64, sighting: Sighting) -> Result<bool, Le
     let Some((is_news, inbox_from, has_room)) = node.shared.book().map(|book| {
         let state = book.state();
         let is_news = height > state.height || final_batches > state.final_batches;
-        // A flood of deposits must leave the builder room for actions.
-        (is_news, state.inbox_logged, book.unbuilt_batches() < UNBUILT_MAX / 4)
+        (is_news, state.inbox_logged, book.unbuilt_inbox_entries() < UNBUILT_INBOX_MAX)
     }) else {
         return Ok(false);
     };

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
@@ -58,12 +59,15 @@ pub struct Intake {
     triage: Triage<Asker>,
     in_flight: FuturesOrdered<BoxFuture<'static, Group>>,
     retries: JoinSet<()>,
+    /// Where retries are looked up, away from the intake's thread.
+    workers: Handle,
 }
 
 impl Intake {
     pub fn new(node: Arc<Node>, term: u64) -> Self {
         let triage = Triage::new(Instant::now());
-        Self { node, term, triage, in_flight: FuturesOrdered::new(), retries: JoinSet::new() }
+        let (in_flight, retries) = (FuturesOrdered::new(), JoinSet::new());
+        Self { node, term, triage, in_flight, retries, workers: Handle::current() }
     }
 
     /// Returns if the replica gives up its state, and fails if the nullifier set cannot be read.
@@ -118,7 +122,7 @@ impl Intake {
                     let node = self.node.clone();
                     let retry =
                         async move { asker.answer(node.archive.retry(&posted, place).await) };
-                    self.retries.spawn(retry);
+                    self.retries.spawn_on(retry, &self.workers);
                 }
                 Verdict::SpentTogether(_) | Verdict::Undecided => asker.answer(Outcome::Unknown),
             }

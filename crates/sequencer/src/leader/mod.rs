@@ -6,8 +6,8 @@ mod intake;
 use std::io;
 use std::sync::Arc;
 
-use tokio::sync::{mpsc, watch};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::runtime::Builder;
+use tokio::sync::{mpsc, oneshot, watch};
 use veil_replication::Leadership;
 
 pub use self::intake::Asker;
@@ -35,13 +35,12 @@ pub async fn lead_when_elected(
     while let Some(term) = next_term(&mut leadership).await {
         tracing::info!(term, "leading");
         let (requests, queue) = mpsc::channel(QUEUED_MESSAGES);
-        let intake =
-            AbortOnDropHandle::new(tokio::spawn(Intake::new(node.clone(), term).run(queue)));
+        let intake = on_own_thread("intake", Intake::new(node.clone(), term).run(queue))?;
         desk.send_replace(Some(Desk { term, requests }));
         leading.send_replace(true);
         tokio::select! {
             _ = leadership.wait_for(|now| now.leading != Some(term)) => {}
-            ended = intake => ended??,
+            ended = intake => ended.map_err(|_| io::Error::other("the intake crashed"))??,
             never = chores::seal_in_time(&node, term) => match never {},
             never = chores::log_the_ledger(&node, term) => match never {},
         }
@@ -50,6 +49,28 @@ pub async fn lead_when_elected(
         tracing::info!(term, "no longer leading");
     }
     std::future::pending().await
+}
+
+/// Runs `work` until it ends or its result is no longer awaited. The intake computes and waits for
+/// the book for milliseconds at a time, which on a shared worker would hold up the log's messages.
+fn on_own_thread<T: Send + 'static>(
+    name: &str,
+    work: impl Future<Output = T> + Send + 'static,
+) -> io::Result<oneshot::Receiver<T>> {
+    let (mut done, result) = oneshot::channel();
+    let work = async move {
+        tokio::select! {
+            biased;
+            () = done.closed() => {}
+            output = work => drop(done.send(output)),
+        }
+    };
+    let run = move || match Builder::new_current_thread().enable_time().build() {
+        Ok(runtime) => runtime.block_on(work),
+        Err(error) => tracing::error!("cannot start a runtime: {error}"),
+    };
+    std::thread::Builder::new().name(name.into()).spawn(run)?;
+    Ok(result)
 }
 
 async fn next_term(leadership: &mut watch::Receiver<Leadership>) -> Option<u64> {

@@ -92,6 +92,7 @@ impl StateMachine for Machine {
         // The builder needs the book too, and may be waited for below.
         drop(book);
 
+        sealed.iter().for_each(|draft| (self.outputs.queued)(draft));
         let builder = self.builder()?;
         sealed.into_iter().for_each(|draft| builder.send(Job::Build(draft)));
         if now_final > was_final {

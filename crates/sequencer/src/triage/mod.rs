@@ -7,10 +7,11 @@ mod parking;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use veil_protocol::{CheckedAction, Commitment, PostedAction, Refusal, Unavailable};
 
 use self::parking::{Deadline, Parking};
@@ -24,7 +25,7 @@ const PARKED_MAX: usize = if cfg!(test) { 64 } else { 1 << 16 };
 
 /// An action from a gateway. `A` is where its answer goes.
 pub struct Request<A> {
-    pub action: CheckedAction,
+    pub action: Box<CheckedAction>,
     pub resend: bool,
     pub asker: A,
 }
@@ -70,7 +71,7 @@ impl<A: Clone> Triage<A> {
             arrivals: 0,
             to_sort: VecDeque::new(),
             parking: Parking::new(),
-            expected: HashMap::new(),
+            expected: HashMap::default(),
             admitted: 0,
             doomed: Default::default(),
             doomed_since: now,

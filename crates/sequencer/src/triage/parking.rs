@@ -1,8 +1,9 @@
 //! Requests that wait for an input to be created.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
+use foldhash::HashMap;
 use veil_protocol::Commitment;
 
 /// When a request stops waiting. The number tells apart those that arrived together.
@@ -17,7 +18,7 @@ pub struct Parking<T> {
 
 impl<T> Parking<T> {
     pub fn new() -> Self {
-        Self { by_deadline: BTreeMap::new(), by_note: HashMap::new() }
+        Self { by_deadline: BTreeMap::new(), by_note: HashMap::default() }
     }
 
     pub fn len(&self) -> usize {

@@ -1,6 +1,8 @@
 //! Admission, dispatch and settlement against a model pool and ledger, one second at a time.
 
-use std::collections::BTreeMap;
+mod burst;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -8,6 +10,8 @@ use rand::prelude::*;
 use veil_api::proving::JobId;
 use veil_protocol::BATCH_ACTIONS_MAX;
 
+use crate::admission::Gate;
+use crate::building::Unbuilt;
 use crate::dispatch::Report;
 use crate::sealing::seal_wait;
 use crate::settler::postage;
@@ -18,10 +22,19 @@ const BLOCK_S: u64 = 12;
 const DEADLINE_S: u64 = 600;
 const OUTAGE_S: u64 = 180;
 const TRAFFIC_S: u64 = 1500;
-const WORKERS: u64 = 4;
-const SLOTS: usize = 2;
+const SMALL: Machines = Machines { workers: 4, slots: 2, builds: 12_000, unbuilt_max: 128_000 };
 /// Eight slots prove 533 trades a second.
 const CAPACITY: usize = 533;
+
+#[derive(Debug, Clone, Copy)]
+struct Machines {
+    workers: u64,
+    /// Of each worker.
+    slots: usize,
+    /// The actions that the tree builder takes a second.
+    builds: usize,
+    unbuilt_max: usize,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fault {
@@ -36,20 +49,28 @@ enum Fault {
     WorkerBoasts,
     /// Every proof takes twice as long, as when something else needs the provers' cores.
     PoolSlows,
+    BuilderSlows,
 }
 
 struct World {
+    machines: Machines,
     rng: StdRng,
     start: Instant,
     second: u64,
     fault: Fault,
     outage: Range<u64>,
     tracker: Tracker<()>,
+    gate: Gate,
     /// Each worker's jobs, with the second at which they finish.
     workers: Vec<BTreeMap<JobId, u64>>,
     /// Each sealed batch's size, and the second of its first receipt.
     batches: Vec<(usize, u64)>,
     open: (usize, u64),
+    /// The height of each sealed batch that is not built, and the actions in them all.
+    unbuilt: (VecDeque<u32>, usize),
+    most_unbuilt: usize,
+    /// What the builder can still do in this second.
+    build_credit: usize,
     /// The count of batches included, at each block.
     chain: Vec<u64>,
     longest_wait_s: u64,
@@ -59,18 +80,27 @@ struct World {
 
 impl World {
     fn new(seed: u64, fault: Fault) -> Self {
+        Self::with(SMALL, seed, fault)
+    }
+
+    fn with(machines: Machines, seed: u64, fault: Fault) -> Self {
         let (mut rng, start) = (StdRng::seed_from_u64(seed), Instant::now());
         let begins = rng.random_range(60..600);
         Self {
+            machines,
             rng,
             start,
             second: 0,
             fault,
             outage: begins..begins + OUTAGE_S,
             tracker: Tracker::new(start, Duration::from_secs(BLOCK_S), postage(BATCH_ACTIONS_MAX)),
-            workers: vec![BTreeMap::new(); WORKERS as usize + 1],
+            gate: Gate::new(machines.unbuilt_max),
+            workers: vec![BTreeMap::new(); machines.workers as usize + 1],
             batches: Vec::new(),
             open: (0, 0),
+            unbuilt: Default::default(),
+            most_unbuilt: 0,
+            build_credit: 0,
             chain: vec![0; 4],
             longest_wait_s: 0,
             refused_at: Vec::new(),
@@ -78,17 +108,23 @@ impl World {
         }
     }
 
-    fn run(mut self, rate: usize) -> Self {
+    fn run(self, rate: usize) -> Self {
+        self.run_with(|second| if second < TRAFFIC_S { rate } else { 0 }, TRAFFIC_S)
+    }
+
+    /// Offers `rate(second)` trades in each second, and goes on for a deadline after `seconds`.
+    fn run_with(mut self, rate: impl Fn(u64) -> usize, seconds: u64) -> Self {
         let reorg_at = self.outage.start + self.rng.random_range(0..500);
-        while self.second < TRAFFIC_S + DEADLINE_S {
+        while self.second < seconds + DEADLINE_S {
             let stalled = self.fault == Fault::LedgerStalls && self.outage.contains(&self.second);
             if self.second.is_multiple_of(BLOCK_S) && !stalled {
                 let reorg = self.fault != Fault::None
                     && (reorg_at..reorg_at + BLOCK_S).contains(&self.second);
                 self.make_block(reorg);
             }
-            (0..=WORKERS).rev().for_each(|worker| self.run_worker(worker));
-            self.offer(if self.second < TRAFFIC_S { rate } else { 0 });
+            (0..=self.machines.workers).rev().for_each(|worker| self.run_worker(worker));
+            self.offer(rate(self.second));
+            self.build();
             self.second += 1;
         }
         assert_eq!(self.tracker.finalized(), self.batches.len() as u64, "every batch settles");
@@ -130,12 +166,13 @@ impl World {
 
     fn run_worker(&mut self, worker: u64) {
         let (now, second, struck) = (self.now(), self.second, self.second >= self.outage.start);
-        let boasts = worker == WORKERS;
+        let Machines { workers, slots, .. } = self.machines;
+        let boasts = worker == workers;
         if boasts && !(self.fault == Fault::WorkerBoasts && struck) {
             return;
         }
         let jobs = &mut self.workers[worker as usize];
-        if self.fault == Fault::HalfThePoolLost && struck && worker < WORKERS / 2
+        if self.fault == Fault::HalfThePoolLost && struck && worker < workers / 2
             || self.fault == Fault::PoolStops && self.outage.contains(&second)
         {
             return jobs.clear();
@@ -152,7 +189,7 @@ impl World {
         let working = jobs.keys().copied().collect();
         let report = Report {
             worker,
-            slots: if boasts { 4 * WORKERS as usize * SLOTS } else { SLOTS },
+            slots: if boasts { 4 * workers as usize * slots } else { slots },
             proof_cost: Duration::from_secs(30),
             working,
             finished: vec![],
@@ -170,8 +207,9 @@ impl World {
     }
 
     fn offer(&mut self, mut trades: usize) {
+        let outlook = self.tracker.outlook(self.now());
         while trades > 0 {
-            if self.tracker.outlook(self.now()).admit(self.now(), self.open.0).is_err() {
+            if self.gate.admit(&outlook, self.now(), self.unbuilt.1 + self.open.0).is_err() {
                 self.refused_at.push(self.second);
                 break;
             }
@@ -191,17 +229,36 @@ impl World {
 
     fn seal(&mut self) {
         let (actions, _) = self.open;
-        let batch = Unsettled {
-            id: JobId { batch: self.batches.len() as u64, digest: [0; 32] },
-            height: self.chain.len() as u32 - 4,
-            actions: actions as u32,
-            postage: postage(actions),
-            sealed_at: self.now(),
-            proven_at: None,
-            contents: (),
-        };
-        self.tracker.seal(batch, Work::of(actions, 0));
+        let (work, postage) = (Work::of(actions, 0), postage(actions));
+        self.tracker.queue(self.batches.len() as u64, Unbuilt { work, postage, since: self.now() });
+        self.unbuilt.0.push_back(self.chain.len() as u32 - 4);
+        self.unbuilt.1 += actions;
+        self.most_unbuilt = self.most_unbuilt.max(self.unbuilt.1);
         self.batches.push(std::mem::take(&mut self.open));
+    }
+
+    fn build(&mut self) {
+        let slow = self.fault == Fault::BuilderSlows && self.second >= self.outage.start;
+        self.build_credit += self.machines.builds / if slow { 2 } else { 1 };
+        while let Some(&height) = self.unbuilt.0.front() {
+            let number = self.batches.len() - self.unbuilt.0.len();
+            let (actions, _) = self.batches[number];
+            let Some(left) = self.build_credit.checked_sub(actions) else { return };
+            self.build_credit = left;
+            self.unbuilt.0.pop_front();
+            self.unbuilt.1 -= actions;
+            let batch = Unsettled {
+                id: JobId { batch: number as u64, digest: [0; 32] },
+                height,
+                actions: actions as u32,
+                postage: postage(actions),
+                sealed_at: self.now(),
+                proven_at: None,
+                contents: (),
+            };
+            self.tracker.seal(batch, Work::of(actions, 0));
+        }
+        self.build_credit = 0;
     }
 }
 

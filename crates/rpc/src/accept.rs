@@ -19,8 +19,8 @@ use tonic::transport::server::{Connected, TcpConnectInfo};
 
 use crate::{Client, Clients};
 
-/// The default for one client. The exchange's benchmark opens about half as many.
-pub const CONNECTIONS_PER_CLIENT: NonZeroU16 = NonZeroU16::new(4096).unwrap();
+/// The default for one client. A load generator needs a few dozen, and an office behind one address more.
+pub const CONNECTIONS_PER_CLIENT: NonZeroU16 = NonZeroU16::new(1024).unwrap();
 
 /// Whatever the setting, it takes this many clients to use up a node's connections.
 const CLIENTS_TO_FILL: u64 = 4;

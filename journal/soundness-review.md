@@ -27,12 +27,21 @@ would mint. Each is made once and spent once, so the totals still balance. Rule 
 
 | Severity | Weakness |
 |---|---|
-| Medium | The operator can void an exit by first filling any order on that note, even an expired one if it holds the batch height back and pays for that in bond. A chain of 32 orders allows 32 such rounds, each up to the exit delay. The owner loses time, and trades only on terms that they signed |
+| Medium | The operator can void an exit by first filling any order on that note, even an expired one if it holds the batch height back and pays for that in bond. A chain of 256 orders, the wallet's most by default, allows 256 such rounds, each up to the exit delay. The owner loses time, and trades only on terms that they signed |
 | Medium | A receipt deters little. The penalty is once a batch whatever the harm, and the operator chooses the batch and the deadline that it signs. A receipt for a batch that is already punished, or over a day old, cannot be challenged. The wallet does not refuse such a receipt |
 | Low | The faucet is free and blocks have no gas limit, so a flood of valid exits can delay another. Both belong to the simulated ledger. Invalid exits could too, until [rule K4](ledger.md#a-full-pool-lets-in-the-exits-that-work) |
 | Low | The ceiling is checked before the fee. An order chain that buys the fee token drops below its ceiling again with each fee, so its remaining links can be filled for their fees. The floor and the greatest fee still bound the loss |
 | Low | Nodes and wallets take the two roots of an aged genesis on trust, and only the auditor rebuilds them. The rest of genesis is now [checked by all](../docs/protocol.md#genesis) |
 | Note | Security is 100 bits conjectured and about 60 proven. Every commitment rests on Poseidon2 in compression mode, which is young |
+
+We looked for a small fix to each of the first two, built none, and state the limits in [security.md](../docs/security.md).
+
+| Idea | Why not |
+|---|---|
+| A penalty for each receipt | One honest outage breaks over 100,000 receipts, which would end the chain |
+| Punish a deadline that is too far off | The operator would pay once, and then name the punished batch in every false receipt |
+| Refuse a batch that spends a note whose exit is waiting | An honest operator may have receipted that spend before the exit arrived. Exempting batches of an earlier height leaves the gap open at one penalty a round |
+| A shorter delay for the exit of a voided exit's successor | Anyone can make such an exit, so a short outage would freeze the rollup for good |
 
 ## What was checked
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use veil_api::ledger::{LedgerClient, LedgerError, LedgerStatus, Progress};
@@ -16,6 +17,8 @@ use crate::pipeline::{Setup, Shared, Stage};
 use crate::tracker::{LedgerView, Postage};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// One at a time, a full block would need each post replicated and synced within 90 ms.
+const POSTS_AT_ONCE: usize = 4;
 /// Upper bounds on what is posted, for estimates made before a proof exists.
 const PROOF_BYTES: u64 = 600_000;
 const ACTION_BYTES: u64 = 310;
@@ -95,22 +98,24 @@ async fn post_while_leading(shared: &Shared, latest: watch::Receiver<Option<Ledg
         let status = latest.borrow().clone();
         let Some(status) = status.filter(|_| *shared.setup.leading.borrow()) else { continue };
         let limit = status.settings.limits.max_post_bytes;
-        for post in postable(shared) {
-            if *post.sent_under.lock() == Some(status.revision) {
-                continue;
-            }
-            if let Err(error) = send(ledger, operator_key, &chain, &post, limit).await {
-                tracing::warn!(batch = post.number, %error, "could not post");
-                break;
-            }
-            *post.sent_under.lock() = Some(status.revision);
+        let (chain, revision) = (&chain, Some(status.revision));
+        let mut posts = to_post(shared);
+        posts.retain(|post| *post.sent_under.lock() != revision);
+        let sending =
+            stream::iter(posts).map(Ok).try_for_each_concurrent(POSTS_AT_ONCE, |post| async move {
+                let sent = send(ledger, operator_key, chain, &post, limit).await;
+                sent.map(|()| *post.sent_under.lock() = revision)
+                    .map_err(|error| (post.number, error))
+            });
+        if let Err((batch, error)) = sending.await {
+            tracing::warn!(batch, %error, "could not post");
         }
     }
 }
 
-fn postable(shared: &Shared) -> Vec<Arc<Post>> {
+fn to_post(shared: &Shared) -> Vec<Arc<Post>> {
     let tracker = shared.tracker.lock();
-    let posts = tracker.postable().map_while(|batch| match &batch.contents {
+    let posts = tracker.to_post().map_while(|batch| match &batch.contents {
         Stage::Proven(post) => Some(post.clone()),
         Stage::Sealed(_) => None,
     });
@@ -121,10 +126,14 @@ async fn send(
     ledger: &LedgerClient,
     operator: &SigningKey,
     chain: &ChainId,
-    post: &Post,
+    post: &Arc<Post>,
     limit: u32,
 ) -> Result<(), LedgerError> {
-    let pieces = Transaction::pieces(operator, chain, post.number, &post.encoded, limit);
+    // Hashing a megabyte twice would hold up the receipts that share this thread.
+    let (operator, chain, whole) = (operator.clone(), *chain, post.clone());
+    let cut = move || Transaction::pieces(&operator, &chain, whole.number, &whole.encoded, limit);
+    let stopping = |_| LedgerError::Unavailable("this process is stopping".into());
+    let pieces = tokio::task::spawn_blocking(cut).await.map_err(stopping)?;
     let ids: Vec<_> = pieces.iter().map(Transaction::id).collect();
     let known = ledger.progress(&ids).await?;
     // The ledger keeps only a few half-posted proofs of a batch, so even a final piece may be gone.
@@ -161,7 +170,8 @@ mod tests {
         let inbox = ledger.inbox(0).await.unwrap().iter().map(|arrival| arrival.entry).collect();
         let swap = rollup.owner.swap(&notes[0], &notes[1]).0;
         let witness = rollup.build(1, inbox, vec![swap]);
-        let post = Post::new(&witness.statement, testing::prove(&witness).proof, &operator);
+        let post =
+            Arc::new(Post::new(&witness.statement, testing::prove(&witness).proof, &operator));
 
         let limit = post.encoded.len() as u32 / 2 + 500;
         let others = (0..4).map(|variant| vec![variant; post.encoded.len()]);

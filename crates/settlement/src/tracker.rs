@@ -177,7 +177,20 @@ impl<C> Tracker<C> {
 
     /// The proven batches that follow the ledger's head without a gap, up to about a block's worth.
     pub fn postable(&self) -> impl Iterator<Item = &Unsettled<C>> {
-        let mut room = self.ledger.map_or(0, |ledger| ledger.block_bytes);
+        self.ready_within(self.block_bytes())
+    }
+
+    /// [`Self::postable`], and half as much again. Postage overstates a batch's size, so a block's
+    /// worth would leave the block short, and the next one's posts need not wait for this one.
+    pub fn to_post(&self) -> impl Iterator<Item = &Unsettled<C>> {
+        self.ready_within(self.block_bytes() * 3 / 2)
+    }
+
+    fn block_bytes(&self) -> u64 {
+        self.ledger.map_or(0, |ledger| ledger.block_bytes)
+    }
+
+    fn ready_within(&self, mut room: u64) -> impl Iterator<Item = &Unsettled<C>> {
         let in_line = self.waiting().zip(self.included()..);
         in_line.map_while(move |(batch, number)| {
             let ready = batch.id.batch == number && batch.proven_at.is_some() && room > 0;
@@ -262,5 +275,43 @@ impl<C> Tracker<C> {
         let final_height = self.ledger.map_or(0, |ledger| ledger.final_height);
         let blocks = final_height.saturating_sub(oldest.height.into());
         (self.block_time * blocks.try_into().unwrap_or(u32::MAX)).max(now - oldest.sealed_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_protocol::BATCH_ACTIONS_MAX;
+
+    use super::*;
+
+    #[test]
+    fn posting_runs_half_a_block_ahead_and_stops_at_a_batch_with_no_proof() {
+        let (now, postage) = (Instant::now(), Postage { bytes: 100, fee_tokens: 1 });
+        let mut tracker = Tracker::new(now, Duration::from_secs(12), postage);
+        let view = LedgerView {
+            final_height: 0,
+            included: 0,
+            finalized: 0,
+            block_bytes: 1000,
+            funds: 0,
+            stalled: false,
+            winding_down: false,
+        };
+        tracker.observe(now, view);
+        for batch in 0..30 {
+            let unsettled = Unsettled {
+                id: JobId { batch, digest: [0; 32] },
+                height: 0,
+                actions: BATCH_ACTIONS_MAX as u32,
+                postage,
+                sealed_at: now,
+                proven_at: (batch != 20).then_some(now),
+                contents: (),
+            };
+            tracker.seal(unsettled, Work::FULL);
+        }
+        assert!(tracker.to_post().map(|batch| batch.id.batch).eq(0..15));
+        tracker.observe(now, LedgerView { included: 10, ..view });
+        assert!(tracker.to_post().map(|batch| batch.id.batch).eq(10..20));
     }
 }

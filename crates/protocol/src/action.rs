@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::leg::ensure;
+use crate::signature::all_signed;
 use crate::{
     Breach, Commitment, Encoded, Fee, Fill, FilledLeg, Format, Height, Leg, Nullifier,
     PostedAction, Rules, Signature, SignedItem, Withdrawal, hidden_debug,
@@ -178,14 +179,8 @@ impl CheckedAction {
         checked: Vec<Result<Self, Breach>>,
         rules: &Rules,
     ) -> Vec<Result<Self, Breach>> {
-        let mut verifier = ed25519_zebra::batch::Verifier::new();
-        for (item, signature) in
-            checked.iter().flatten().flat_map(|action| action.signatures(rules))
-        {
-            let key = ed25519_zebra::VerificationKeyBytes::from(item.key.0);
-            verifier.queue((key, signature.to_library(), &item.message));
-        }
-        if verifier.verify(rand::rng()).is_ok() {
+        let signatures = checked.iter().flatten().flat_map(|action| action.signatures(rules));
+        if all_signed(signatures.map(|(item, signature)| (item.key, item.message, signature))) {
             return checked;
         }
         checked.into_iter().map(|action| action?.confirm_signed(rules)).collect()

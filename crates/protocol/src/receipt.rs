@@ -4,6 +4,8 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::tagged;
+use crate::signature::all_signed;
 use crate::{
     Batch, ChainId, Commitment, DecodeError, Encoded, Format, Height, Nullifier, PostedAction,
     PublicKey, Signature, SigningKey,
@@ -80,6 +82,13 @@ impl Promise {
 impl Receipt {
     pub fn is_signed(&self, chain: &ChainId, receipt_key: &PublicKey) -> bool {
         receipt_key.has_signed(RECEIPT_DOMAIN, &(chain, &self.promise), &self.signature)
+    }
+
+    /// Whether [`Self::is_signed`] holds for every one, at about a third of the cost.
+    pub fn are_signed(receipts: &[Self], chain: &ChainId, receipt_key: &PublicKey) -> bool {
+        all_signed(receipts.iter().map(|Self { promise, signature }| {
+            (*receipt_key, tagged(RECEIPT_DOMAIN, &(chain, promise)), *signature)
+        }))
     }
 }
 

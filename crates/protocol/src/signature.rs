@@ -87,8 +87,22 @@ impl PublicKey {
     }
 }
 
+/// Whether each key has signed its message. ZIP 215 makes this agree with checking one at a time,
+/// which costs two or three times as much.
+pub(crate) fn all_signed(items: impl IntoIterator<Item = (PublicKey, Vec<u8>, Signature)>) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    for (key, message, signature) in items {
+        if !key.is_strong() {
+            return false;
+        }
+        let key = ed25519_zebra::VerificationKeyBytes::from(key.0);
+        verifier.queue((key, signature.to_library(), &message));
+    }
+    verifier.verify(rand::rng()).is_ok()
+}
+
 impl Signature {
-    pub(crate) fn to_library(self) -> ed25519_zebra::Signature {
+    fn to_library(self) -> ed25519_zebra::Signature {
         ed25519_zebra::Signature::from_components(self.point, self.scalar)
     }
 }

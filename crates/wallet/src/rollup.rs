@@ -90,6 +90,15 @@ impl Rollup {
         signed.then_some(GenuineReceipt(receipt)).ok_or(BadAnswer::Unsigned)
     }
 
+    /// [`Self::verify`] for each receipt, at about a third of the cost when all are good.
+    pub fn verify_all(&self, receipts: Vec<Receipt>) -> Vec<Result<GenuineReceipt, BadAnswer>> {
+        let all_good = receipts.len() > 1
+            && Receipt::are_signed(&receipts, &self.chain, &self.genesis.receipt_key);
+        let verify =
+            |receipt| if all_good { Ok(GenuineReceipt(receipt)) } else { self.verify(receipt) };
+        receipts.into_iter().map(verify).collect()
+    }
+
     /// The asset with this symbol, in any case.
     pub fn asset(&self, symbol: &str) -> Result<Asset, FundsError> {
         const SHOWN: usize = 12;
@@ -140,5 +149,47 @@ impl std::ops::Deref for GenuineReceipt {
 
     fn deref(&self) -> &Receipt {
         &self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_chain::testing::{genesis, key};
+    use veil_protocol::{Promise, PublicKey, Signature};
+
+    use super::*;
+
+    fn receipts(rollup: &Rollup) -> Vec<Receipt> {
+        let promise = |batch| Promise { batch, index: 0, deadline: 50, legs: Vec::new() };
+        (0..5).map(|batch| promise(batch).sign(rollup.chain(), &key("receipts"))).collect()
+    }
+
+    fn verdicts(rollup: &Rollup, receipts: Vec<Receipt>) -> Vec<bool> {
+        rollup.verify_all(receipts).iter().map(Result::is_ok).collect()
+    }
+
+    #[test]
+    fn checking_receipts_together_refuses_just_the_forged_ones() {
+        let rollup = Rollup::new(genesis());
+        assert_eq!(verdicts(&rollup, receipts(&rollup)), [true; 5]);
+        let mut altered = receipts(&rollup);
+        altered[3].promise.deadline += 1;
+        assert_eq!(verdicts(&rollup, altered), [true, true, true, false, true]);
+
+        // A plain sum of the signatures would not change.
+        let mut swapped = receipts(&rollup);
+        let [first, .., last] = &mut swapped[..] else { unreachable!() };
+        std::mem::swap(&mut first.signature.scalar, &mut last.signature.scalar);
+        assert_eq!(verdicts(&rollup, swapped), [false, true, true, true, false]);
+    }
+
+    #[test]
+    fn a_weak_receipt_key_signs_nothing_in_a_batch_either() {
+        // Under ZIP 215 alone, this signature by the identity is good for any message.
+        let identity = std::array::from_fn(|at| u8::from(at == 0));
+        let rollup = Rollup::new(Genesis { receipt_key: PublicKey(identity), ..genesis() });
+        let signature = Signature { point: identity, scalar: [0; 32] };
+        let forged = receipts(&rollup).into_iter().map(|real| Receipt { signature, ..real });
+        assert_eq!(verdicts(&rollup, forged.collect()), [false; 5]);
     }
 }

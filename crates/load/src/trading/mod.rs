@@ -3,6 +3,7 @@
 mod desk;
 mod gate;
 mod gateways;
+mod receipts;
 mod sender;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use veil_wallet::{Purse, Rollup};
 use self::desk::Desk;
 use self::gate::Gate;
 pub(crate) use self::gateways::Gateways;
+use self::receipts::Receipts;
 use self::sender::Sender;
 use crate::events::{Event, Events, Received, Turn};
 use crate::tokens::Tokens;
@@ -69,6 +71,7 @@ impl<O: Operator> Floor<O> {
             desk,
             tokens,
             gate,
+            receipts: Receipts::default(),
             final_height,
             events: events.clone(),
             tasks,

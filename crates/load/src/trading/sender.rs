@@ -14,6 +14,7 @@ use veil_wallet::Swap;
 use super::Operator;
 use super::desk::{Desk, Flight};
 use super::gate::{Gate, Release};
+use super::receipts::Receipts;
 use crate::events::{Event, Events, Reason, Turn};
 use crate::tokens::Tokens;
 use crate::workload::{Trade, Trader};
@@ -37,6 +38,7 @@ pub(super) struct Sender<O> {
     pub desk: Desk,
     pub tokens: Tokens,
     pub gate: Mutex<Gate>,
+    pub receipts: Receipts,
     pub final_height: Arc<AtomicU32>,
     pub events: Events,
     pub tasks: TaskTracker,
@@ -136,15 +138,18 @@ impl<O: Operator> Sender<O> {
             },
             answer = &mut answer => answer.map_err(Reason::Operator),
         };
-        let outcome = answer.and_then(|receipt| self.accept(flight, receipt));
+        let outcome = match answer {
+            Ok(receipt) => self.accept(flight, receipt).await,
+            refused => refused,
+        };
         if let Err(reason) = &outcome {
             self.roll_back(flight, reason);
         }
         outcome
     }
 
-    fn accept(&self, flight: &Flight, receipt: Receipt) -> Result<Receipt, Reason> {
-        let genuine = self.desk.rollup.verify(receipt.clone());
+    async fn accept(&self, flight: &Flight, receipt: Receipt) -> Result<Receipt, Reason> {
+        let genuine = self.receipts.verify(&self.desk.rollup, receipt.clone()).await;
         match genuine.and_then(|genuine| self.desk.confirm(flight, &genuine)) {
             Ok(()) => Ok(receipt),
             Err(bad) => {

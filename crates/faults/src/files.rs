@@ -40,6 +40,10 @@ impl RunDir {
         self.0.join("probes.jsonl")
     }
 
+    pub(crate) fn orders(&self) -> PathBuf {
+        self.0.join("orders.jsonl")
+    }
+
     pub(crate) fn probe_phrases(&self) -> PathBuf {
         self.0.join("probe-phrases.csv")
     }

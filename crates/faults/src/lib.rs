@@ -8,6 +8,7 @@ pub mod campaign;
 mod check;
 mod cluster;
 mod files;
+mod orders;
 mod probes;
 pub mod record;
 mod run;

@@ -1,6 +1,6 @@
 //! Traders who do what `veil load` never does: spend a note twice, resend, and withdraw.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::join3;
@@ -13,6 +13,7 @@ use veil_chain::{Call, NewNote, Transaction};
 use veil_protocol::{
     Asset, Balances, Height, Receipt, Seed, SigningKey, Slot, Submission, Withdrawal,
 };
+use veil_rpc::Role;
 use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, Swap};
 
 use crate::cluster::{Cluster, Held, POLL};
@@ -43,7 +44,7 @@ pub(crate) struct ProbeRow {
 }
 
 pub(crate) struct Probes {
-    rollup: Rollup,
+    pub rollup: Rollup,
     ledger: LedgerClient,
     /// Each starts at another gateway.
     gateways: [GatewayClient; 2],
@@ -54,9 +55,9 @@ pub(crate) struct Probes {
 
 /// The owner of one note.
 pub(crate) struct Holder {
-    owner: Owner,
-    seed: Seed,
-    note: OwnedNote,
+    pub owner: Owner,
+    pub seed: Seed,
+    pub note: OwnedNote,
 }
 
 struct Signed {
@@ -81,7 +82,7 @@ impl Holder {
 
 impl Probes {
     pub fn connect(cluster: &Cluster) -> Result<Self> {
-        let urls = cluster.gateway_urls();
+        let urls = cluster.public_urls(Role::Gateway);
         let reversed: Vec<_> = urls.iter().rev().cloned().collect();
         Ok(Self {
             rollup: Rollup::new(cluster.genesis.clone()),
@@ -167,6 +168,20 @@ impl Probes {
         Ok(Holder { owner, seed, note })
     }
 
+    /// Withdraws all that the note holds of `asset`, and tries again for as long as that is refused.
+    pub async fn cash_out(&self, holder: &Holder, asset: Asset) -> Result<()> {
+        let funds = holder.note.balances.held().find(|slot| slot.asset == asset);
+        let (funds, since) = (funds.context("nothing is left to withdraw")?, Instant::now());
+        loop {
+            let withdrawal = self.withdrawal(holder.owner, &mut holder.purse(), funds).await?;
+            let receipt = self.send(0, &withdrawal, Sending::First).await;
+            if receipt.is_some() || since.elapsed() > self.patience / 2 {
+                return Ok(());
+            }
+            sleep(self.rollup.genesis().block_time()).await;
+        }
+    }
+
     /// Waits until every receipt so far should be final.
     pub async fn settle(&self) -> Result<()> {
         let receipts: Vec<_> =
@@ -204,7 +219,7 @@ impl Probes {
         trader
     }
 
-    async fn expiry(&self) -> Result<Height> {
+    pub async fn expiry(&self) -> Result<Height> {
         Ok(self.ledger.status().await?.finalized.height + ORDER_BLOCKS)
     }
 

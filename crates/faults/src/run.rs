@@ -14,8 +14,9 @@ use veil_rpc::Role;
 use crate::cluster::disk::SmallDisk;
 use crate::cluster::{Cluster, Held, Node, POLL, list};
 use crate::files::{now_ms, write_csv, write_lines};
+use crate::orders::Flow;
 use crate::probes::Probes;
-use crate::record::{Fault, FaultKind};
+use crate::record::{Fault, FaultKind, Order};
 use crate::schedule::STORM;
 use crate::{RunDir, Scenario, Schedule, scenarios, trace, watcher};
 
@@ -63,10 +64,11 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     let cluster = Cluster::create(options, schedule, dir).await?;
     cluster.nodes.iter().for_each(Node::start);
     let (probes, faults, seen) = (Probes::connect(&cluster)?, Mutex::default(), Mutex::default());
-    let run = Run { options, schedule, dir, cluster: &cluster, probes: &probes, faults: &faults };
+    let (cluster, orders) = (&cluster, &Mutex::default());
+    let run = Run { options, schedule, dir, cluster, probes: &probes, faults: &faults, orders };
     let played = tokio::select! {
         played = run.play() => played,
-        Err(error) = watcher::watch(&cluster, &seen) => Err(error),
+        Err(error) = watcher::watch(cluster, &seen) => Err(error),
         () = sleep(cluster.patience() * DEADLINES_MAX) => Err(anyhow::anyhow!("the run is stuck")),
     };
     let exported = run.export().await;
@@ -77,6 +79,7 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     write_csv(&dir.faults(), &faults)?;
     write_lines(&dir.sightings(), &seen.lock())?;
     write_lines(&dir.nodes(), &nodes)?;
+    write_lines(&dir.orders(), &orders.lock())?;
     probes.save(dir)?;
     played.and(exported)
 }
@@ -88,6 +91,7 @@ struct Run<'a> {
     cluster: &'a Cluster,
     probes: &'a Probes,
     faults: &'a Mutex<Vec<Fault>>,
+    orders: &'a Mutex<Vec<Order<String>>>,
 }
 
 impl Run<'_> {
@@ -105,8 +109,9 @@ impl Run<'_> {
             sleep_until(first_trade + self.options.block_time * round).await;
             self.probes.race(round).await
         });
-        let (storm, races) = tokio::join!(try_join_all(storm), join_all(races));
-        storm?;
+        let (storm, races, flow) =
+            tokio::join!(try_join_all(storm), join_all(races), self.send_orders(first_trade));
+        storm.and(flow)?;
         let load = load.wait().await?;
         self.probes.settle().await?;
         if self.schedule.has(Scenario::LoneTrade) {
@@ -122,15 +127,24 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// If there is an exchange, for as long as the load trades.
+    async fn send_orders(&self, first_trade: Instant) -> Result<()> {
+        let Some(exchange) = self.cluster.public_urls(Role::Exchange).pop() else { return Ok(()) };
+        let until = first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks());
+        let (probes, patience, orders) = (self.probes, self.cluster.patience(), self.orders);
+        Flow { exchange, probes, patience, until, orders }.run(self.schedule.seed).await
+    }
+
     fn kill_sequencers(&self) -> Held<'_> {
         let (now, what) = (now_ms(), format!("{}: every sequencer is killed", Scenario::LoneTrade));
-        self.faults.lock().push(Fault { start_ms: now, end_ms: now, kind: FaultKind::Fault, what });
+        let (kind, capacity) = (FaultKind::Fault, None);
+        self.faults.lock().push(Fault { start_ms: now, end_ms: now, kind, what, capacity });
         self.cluster.with_role(Role::Sequencer).into_iter().map(Node::kill).collect()
     }
 
     fn start_load(&self) -> Result<Child> {
         let mut load = self.cluster.command(&["load"], "load.log")?;
-        load.args(["--gateway", &list(&self.cluster.gateway_urls())]);
+        load.args(["--gateway", &list(&self.cluster.public_urls(Role::Gateway))]);
         load.args(["--patience", &format!("{}s", self.cluster.patience().as_secs())]);
         Ok(load.arg("--trace").arg(self.dir.trace()).arg("--out").arg(self.dir.load()).spawn()?)
     }

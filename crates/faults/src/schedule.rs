@@ -20,6 +20,17 @@ const TRADING_BLOCKS: f64 = 36.0;
 const TRADING_BLOCKS_WITH_BACKLOG: f64 = 72.0;
 /// An overload starts first, so that other faults meet a full backlog.
 const OVERLOAD: Range<f64> = 3.0..13.0;
+/// Trades a second that a slowed receipt path carries: room for [`RATE`], and cheap to offer ten times over.
+pub(crate) const SLOW_CAPACITY: u32 = 150;
+/// When that is offered. The path is slow for the whole storm, so the end of the burst must be enough.
+const BURST: Range<f64> = 7.0..14.0;
+/// Seeds draw from the scenarios up to this one, so that a new scenario changes no seed's schedule.
+const LAST_DRAWN: Scenario = Scenario::LoneTrade;
+/// The exception: these seeds play the scenarios after that one.
+const LATER_SEEDS: Range<u64> = 200..240;
+/// What those meet. Each makes clients or gateways resend.
+const LATER_PARTNERS: [Scenario; 4] =
+    [Scenario::KillLeader, Scenario::DropReplies, Scenario::LoseGateway, Scenario::PauseLeader];
 
 /// One way to break a cluster. `docs/testing.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -50,6 +61,9 @@ pub enum Scenario {
     DryAccount,
     Overload,
     LoneTrade,
+    SlowLink,
+    SlowLog,
+    KillExchange,
 }
 
 /// A scenario's place in a schedule.
@@ -73,6 +87,11 @@ pub struct Schedule {
 }
 
 impl Scenario {
+    /// Whether it makes the receipt path slow, and then overloads it.
+    pub(crate) fn congests(self) -> bool {
+        matches!(self, Self::SlowLink | Self::SlowLog)
+    }
+
     /// Whether the promises still apply when the two overlap, and each still tests what it should.
     fn goes_with(self, other: Self) -> bool {
         use Scenario::*;
@@ -91,6 +110,7 @@ impl Scenario {
         match self {
             Self::StopPool | Self::StallLedger | Self::FrozenProver | Self::DryAccount => STORM,
             Self::Overload => OVERLOAD,
+            Self::SlowLink | Self::SlowLog => BURST,
             _ => {
                 let start = STORM.start + rng.random_range(0.0..4.0);
                 start..rng.random_range(start + 7.0..STORM.end)
@@ -102,7 +122,10 @@ impl Scenario {
 impl Schedule {
     /// Consecutive seeds go through every scenario alone, then with one other, then with two.
     pub fn of_seed(seed: u64) -> Self {
-        let all = Scenario::value_variants();
+        let (all, later) = Scenario::value_variants().split_at(LAST_DRAWN as usize + 1);
+        if LATER_SEEDS.contains(&seed) {
+            return Self::of_later_seed(seed, later);
+        }
         let (round, first) = (seed / all.len() as u64, seed as usize % all.len());
         let mut rng = StdRng::seed_from_u64(!seed);
         let mut scenarios = vec![all[first]];
@@ -118,6 +141,14 @@ impl Schedule {
                 vec![Scenario::Overload, scenarios[usize::from(all[first] == Scenario::Overload)]];
         }
         Self::with(seed, &scenarios)
+    }
+
+    /// Each of `later` alone, and then with each partner in turn.
+    fn of_later_seed(seed: u64, later: &[Scenario]) -> Self {
+        let turn = (seed - LATER_SEEDS.start) as usize;
+        let round = turn / later.len() % (LATER_PARTNERS.len() + 1);
+        let partner = round.checked_sub(1).map(|at| LATER_PARTNERS[at]);
+        Self::with(seed, &Vec::from_iter([later[turn % later.len()]].into_iter().chain(partner)))
     }
 
     /// These scenarios, overlapping. The seed decides the rest.
@@ -136,12 +167,8 @@ impl Schedule {
         self.episodes.iter().map(|episode| episode.scenario)
     }
 
-    pub(crate) fn episode(&self, scenario: Scenario) -> Option<&Episode> {
-        self.episodes.iter().find(|episode| episode.scenario == scenario)
-    }
-
     pub(crate) fn has(&self, scenario: Scenario) -> bool {
-        self.episode(scenario).is_some()
+        self.scenarios().any(|each| each == scenario)
     }
 
     pub(crate) fn trading_blocks(&self) -> f64 {
@@ -177,7 +204,25 @@ mod tests {
     fn two_hundred_seeds_play_every_scenario_alone_and_overlapping() {
         let schedules: Vec<_> = (0..200).map(Schedule::of_seed).collect();
         assert_eq!(schedules[77], Schedule::of_seed(77));
-        for &scenario in Scenario::value_variants() {
+        play_alone_and_overlapping(&schedules, |scenario| scenario <= LAST_DRAWN);
+    }
+
+    #[test]
+    fn the_next_forty_seeds_play_every_later_scenario_alone_and_overlapping() {
+        let schedules: Vec<_> = LATER_SEEDS.map(Schedule::of_seed).collect();
+        play_alone_and_overlapping(&schedules, |scenario| scenario > LAST_DRAWN);
+    }
+
+    /// Results are quoted by seed, so a seed must go on meaning the same.
+    #[test]
+    fn the_first_two_hundred_seeds_keep_their_schedules() {
+        let text = format!("{:?}", Vec::from_iter((0..200).map(Schedule::of_seed)));
+        let digest = hex::encode(veil_protocol::hash_of("veil/faults/schedules", &text));
+        assert_eq!(&digest[..16], "5589eb529e009332");
+    }
+
+    fn play_alone_and_overlapping(schedules: &[Schedule], is_due: fn(Scenario) -> bool) {
+        for &scenario in Scenario::value_variants().iter().filter(|each| is_due(**each)) {
             let with = schedules.iter().filter(|schedule| schedule.has(scenario));
             let (alone, overlapping): (Vec<_>, Vec<_>) =
                 with.partition(|schedule| schedule.episodes.len() == 1);

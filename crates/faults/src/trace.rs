@@ -10,7 +10,7 @@ use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::schedule::{RATE, Scenario, Schedule};
+use crate::schedule::{RATE, SLOW_CAPACITY, Scenario, Schedule};
 
 const TRADERS: u32 = 100;
 /// More than a note holds, so that wallets split and merge.
@@ -46,9 +46,10 @@ pub(crate) fn write(folder: &Path, schedule: &Schedule, block_time: Duration) ->
 
 fn rate(schedule: &Schedule, block: f64) -> f64 {
     let (provers, proof_cost_s) = schedule.pool();
-    match schedule.episode(Scenario::Overload) {
-        Some(overload) if overload.blocks.contains(&block) => 10 * provers * 2000 / proof_cost_s,
-        _ => RATE,
-    }
-    .into()
+    let playing = schedule.episodes.iter().filter(|episode| episode.blocks.contains(&block));
+    let overloads = playing.filter_map(|episode| match episode.scenario {
+        Scenario::Overload => Some(10 * provers * 2000 / proof_cost_s),
+        scenario => scenario.congests().then_some(10 * SLOW_CAPACITY),
+    });
+    overloads.max().unwrap_or(RATE).into()
 }

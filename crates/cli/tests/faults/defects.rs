@@ -3,7 +3,7 @@
 use std::fs;
 
 use veil_faults::Promise::{self, *};
-use veil_faults::record::{Action, Answer, Fault, FaultKind, Intent, Receipt, Request};
+use veil_faults::record::{Action, Answer, Fault, FaultKind, Intent, Order, Receipt, Request};
 use veil_faults::{Record, RunDir, check};
 
 type Defect = fn(&mut Record);
@@ -37,6 +37,13 @@ const IN_THE_RECORD: &[(Promise, Defect)] = &[
         record.requests.push(retry);
     }),
     (RefusalsAreFinal, |record| first_trade(record).answer = refusal()),
+    // A trade that was undone and signed again settles in both forms, and its sender hears of one.
+    (RefusalsAreFinal, |record| {
+        let Receipt { batch, index, .. } = *first_receipt(record);
+        let mut undone = record.chain.batches[batch as usize].actions[index as usize].clone();
+        undone.legs.iter_mut().for_each(|leg| leg.nullifier[0] ^= 1);
+        record.chain.batches.last_mut().unwrap().actions.push(undone);
+    }),
     (UnknownsResolve, |record| first_trade(record).answer = Answer::Unknown),
     (NullifiersSettleOnce, |record| {
         let spent = first_receipt(record).legs[0].nullifier;
@@ -78,15 +85,71 @@ const IN_THE_RECORD: &[(Promise, Defect)] = &[
     (NodesComeBack, |record| record.nodes[0].troubles.push("stopped by itself".into())),
 ];
 
-pub fn plant_each(run: &RunDir) {
-    let read = || Record::read(run.sources().unwrap()).unwrap();
-    let good = read();
+/// For a run that overloads the receipt path, and has no other fault.
+pub const IN_A_BURST: &[(Promise, Defect)] = &[
+    (NoQueueStands, |record| {
+        let receipted = around_burst(record, 0).filter(|trade| has_receipt(trade));
+        receipted.for_each(|trade| trade.answered_ms += 3000);
+    }),
+    (NoQueueStands, |record| {
+        let refused = around_burst(record, 0).filter(|trade| !has_receipt(trade));
+        refused.step_by(5).for_each(|trade| trade.answered_ms += 3000);
+    }),
+    (OverloadIsNamed, |record| {
+        let no_quorum = Answer::Refused("the sequencer has no quorum".into());
+        around_burst(record, 0).step_by(50).for_each(|trade| trade.answer = no_quorum.clone());
+    }),
+    (CapacityIsUsed, |record| {
+        let receipted = around_burst(record, 0).filter(|trade| has_receipt(trade));
+        let most = receipted.enumerate().filter(|(at, _)| at % 6 > 0);
+        most.for_each(|(_, trade)| trade.answer = refusal());
+    }),
+    (ServiceReturns, |record| {
+        around_burst(record, 5500).for_each(|trade| trade.answer = refusal());
+    }),
+    (ServiceReturns, |record| {
+        around_burst(record, 5500).for_each(|trade| trade.answered_ms += 3000);
+    }),
+];
+
+/// For a run with an exchange.
+pub const IN_ORDERS: &[(Promise, Defect)] = &[
+    (FillsAddUp, |record| filled_order(record).filled += 1),
+    (FillsAddUp, |record| filled_order(record).size = 0),
+    (FillsAddUp, |record| filled_order(record).price = 0),
+    (FillsAddUp, |record| filled_order(record).announced[0].receipt.index += 1),
+    // One side never hears of a match.
+    (FillsAddUp, |record| {
+        let order = filled_order(record);
+        (order.filled, order.fills, order.announced) = Default::default();
+    }),
+    // One side hears of it twice.
+    (FillsAddUp, |record| {
+        let again = filled_order(record).clone();
+        record.orders.push(again);
+    }),
+    (FillsAddUp, |record| record.faults.push(all_along(FaultKind::Fault))),
+    (FundsAreFree, |record| filled_order(record).trouble = Some("it never ended".into())),
+    (FundsAreFree, |record| {
+        record.requests.retain(|request| !matches!(request.intent, Intent::Withdrawal(_)));
+    }),
+];
+
+/// Plants each of `defects` in a copy of the run's record, and returns that record unspoiled.
+pub fn plant(defects: &[(Promise, Defect)], run: &RunDir) -> Record {
+    let good = read(run);
     assert!(check(&good).broken.is_empty());
-    for (number, (promise, plant)) in IN_THE_RECORD.iter().enumerate() {
+    for (number, (promise, plant)) in defects.iter().enumerate() {
         let mut record = good.clone();
         plant(&mut record);
         assert!(check(&record).broken.contains_key(promise), "defect {number} in {promise:?}");
     }
+    good
+}
+
+/// For any run. It spoils the run's files as well.
+pub fn plant_each(run: &RunDir) {
+    let good = plant(IN_THE_RECORD, run);
 
     // Nearly all of an export is proofs.
     let mut export = fs::read(run.export()).unwrap();
@@ -97,16 +160,35 @@ pub fn plant_each(run: &RunDir) {
     swapped_amount(first_trade(&mut good.clone()), |amount| {
         fs::write(&log, amount.to_string()).unwrap()
     });
-    let (broken, in_files) = (check(&read()).broken, [ProofsVerify, NothingLeaks]);
+    let (broken, in_files) = (check(&read(run)).broken, [ProofsVerify, NothingLeaks]);
     assert!(in_files.iter().all(|promise| broken.contains_key(promise)), "{:?}", broken.keys());
 
-    let planted: Vec<_> =
-        IN_THE_RECORD.iter().map(|(promise, _)| *promise).chain(in_files).collect();
+    let in_records = [IN_THE_RECORD, IN_A_BURST, IN_ORDERS].concat();
+    let planted: Vec<_> = in_records.iter().map(|(promise, _)| *promise).chain(in_files).collect();
     assert!(Promise::all().all(|promise| planted.contains(&promise)));
 }
 
+fn read(run: &RunDir) -> Record {
+    Record::read(run.sources().unwrap()).unwrap()
+}
+
+fn has_receipt(request: &Request) -> bool {
+    matches!(request.answer, Answer::Receipt(_))
+}
+
 fn first_trade(record: &mut Record) -> &mut Request {
-    record.requests.iter_mut().find(|each| matches!(each.answer, Answer::Receipt(_))).unwrap()
+    record.requests.iter_mut().find(|each| has_receipt(each)).unwrap()
+}
+
+/// What was sent from the start of the burst until `after_ms` past its end.
+fn around_burst(record: &mut Record, after_ms: u64) -> impl Iterator<Item = &mut Request> {
+    let time = record.faults[0].start_ms..record.faults[0].end_ms + after_ms;
+    record.requests.iter_mut().filter(move |request| time.contains(&request.sent_ms))
+}
+
+/// A buyer's.
+fn filled_order(record: &mut Record) -> &mut Order {
+    record.orders.iter_mut().find(|order| !order.sells && !order.announced.is_empty()).unwrap()
 }
 
 fn first_receipt(record: &mut Record) -> &mut Receipt {
@@ -124,5 +206,5 @@ fn refusal() -> Answer {
 }
 
 fn all_along(kind: FaultKind) -> Fault {
-    Fault { start_ms: 0, end_ms: u64::MAX / 2, kind, what: "planted".into() }
+    Fault { start_ms: 0, end_ms: u64::MAX / 2, kind, what: "planted".into(), capacity: None }
 }

@@ -42,3 +42,15 @@ fn promises_hold_through_failovers_and_reorgs_and_each_planted_defect_is_caught(
     let dir = play(3, &[KillLeader, Reorgs, WrongProof, LoneTrade]);
     defects::plant_each(&RunDir(dir.path().into()));
 }
+
+#[test]
+fn a_receipt_path_that_is_offered_ten_times_its_capacity_sheds_the_rest_and_keeps_working() {
+    let dir = play(200, &[SlowLink]);
+    defects::plant(defects::IN_A_BURST, &RunDir(dir.path().into()));
+}
+
+#[test]
+fn no_fill_is_lost_or_doubled_when_the_exchange_and_the_leader_die() {
+    let dir = play(202, &[KillExchange]);
+    defects::plant(defects::IN_ORDERS, &RunDir(dir.path().into()));
+}

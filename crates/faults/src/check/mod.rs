@@ -1,6 +1,8 @@
 //! Judges a record against each promise. Nothing in this module uses the product's code.
 
 mod chain;
+mod congestion;
+mod exchange;
 mod model;
 mod receipts;
 mod service;
@@ -25,10 +27,16 @@ pub enum Promise {
     ProofsVerify,
     FinalIsFinal,
     OwnersRecover,
+    FillsAddUp,
+    FundsAreFree,
     NothingLeaks,
     HealthyTradesPass,
     RefusesInDoubt,
     RefusalsArePrompt,
+    NoQueueStands,
+    OverloadIsNamed,
+    CapacityIsUsed,
+    ServiceReturns,
     MemoryIsBounded,
     NodesComeBack,
 }
@@ -36,7 +44,7 @@ pub enum Promise {
 /// Gives a line for each breach.
 type Check = fn(&Record) -> Vec<String>;
 
-const CHECKS: [(Promise, Check); 18] = [
+const CHECKS: [(Promise, Check); 24] = [
     (Promise::ReceiptsSettle, receipts::lost),
     (Promise::OnTime, receipts::late),
     (Promise::OneReceiptPerNote, receipts::double_spends),
@@ -49,10 +57,16 @@ const CHECKS: [(Promise, Check); 18] = [
     (Promise::ProofsVerify, |record| record.chain.rejected.iter().cloned().collect()),
     (Promise::FinalIsFinal, chain::undone_blocks),
     (Promise::OwnersRecover, model::wrong_balances),
+    (Promise::FillsAddUp, exchange::wrong_fills),
+    (Promise::FundsAreFree, exchange::stuck_funds),
     (Promise::NothingLeaks, |record| record.leaks.clone()),
     (Promise::HealthyTradesPass, service::needless_refusals),
     (Promise::RefusesInDoubt, service::rash_receipts),
     (Promise::RefusalsArePrompt, service::slow_refusals),
+    (Promise::NoQueueStands, congestion::standing_queues),
+    (Promise::OverloadIsNamed, congestion::misnamed_refusals),
+    (Promise::CapacityIsUsed, congestion::wasted_capacity),
+    (Promise::ServiceReturns, congestion::slow_returns),
     (Promise::MemoryIsBounded, service::swollen_nodes),
     (Promise::NodesComeBack, service::troubled_nodes),
 ];
@@ -81,10 +95,15 @@ impl Promise {
             Self::RetriesAgree => {
                 record.requests.iter().any(|each| matches!(each.action, Action::Probe(_)))
             }
+            Self::FillsAddUp | Self::FundsAreFree => !record.orders.is_empty(),
             Self::FinalIsFinal => !record.sightings.is_empty(),
             Self::RefusesInDoubt => {
                 record.faults.iter().any(|fault| fault.kind == FaultKind::Closed)
             }
+            Self::NoQueueStands
+            | Self::OverloadIsNamed
+            | Self::CapacityIsUsed
+            | Self::ServiceReturns => congestion::bursts(record).next().is_some(),
             Self::MemoryIsBounded | Self::NodesComeBack => !record.nodes.is_empty(),
             _ => true,
         }

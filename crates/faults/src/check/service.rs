@@ -20,11 +20,11 @@ const PROMPT_MS: u64 = 5000;
 /// For a ledger, sequencer or gateway. A prover's memory depends only on its batch.
 const MEMORY_MIB_MAX: u64 = 1024;
 
-fn trades(record: &Record) -> impl Iterator<Item = &Request> + Clone {
+pub(super) fn trades(record: &Record) -> impl Iterator<Item = &Request> + Clone {
     record.requests.iter().filter(|request| matches!(request.action, Action::Row(_)))
 }
 
-fn reaction_ms(record: &Record) -> u64 {
+pub(super) fn reaction_ms(record: &Record) -> u64 {
     NOTICE_MS + REACTION_BLOCKS * record.block_ms
 }
 
@@ -89,15 +89,20 @@ pub(super) fn needless_refusals(record: &Record) -> Vec<String> {
         breaches.push(format!("only {healthy} trades met a healthy cluster"));
     }
     if passed * 100 < healthy * 99 {
-        let mut reasons: BTreeMap<&str, u64> = BTreeMap::new();
-        for trade in healthy_trades(record) {
-            if let Answer::Refused(reason) = &trade.answer {
-                *reasons.entry(reason).or_default() += 1;
-            }
-        }
-        breaches.push(format!("a healthy cluster refused {reasons:?}"));
+        breaches.push(format!("a healthy cluster refused {:?}", reasons(healthy_trades(record))));
     }
     breaches
+}
+
+/// How many of `trades` were refused for each reason.
+pub(super) fn reasons<'a>(trades: impl Iterator<Item = &'a Request>) -> BTreeMap<&'a str, usize> {
+    let mut reasons = BTreeMap::new();
+    for trade in trades {
+        if let Answer::Refused(reason) = &trade.answer {
+            *reasons.entry(reason.as_str()).or_default() += 1;
+        }
+    }
+    reasons
 }
 
 pub(super) fn rash_receipts(record: &Record) -> Vec<String> {

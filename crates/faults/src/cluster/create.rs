@@ -52,7 +52,7 @@ impl Cluster {
         }
         let genesis = veil_api::read_genesis(&dir.join("genesis.bin"))?;
         let mut cluster = Self { nodes, links: Vec::new(), disks: Vec::new(), dir, genesis };
-        cluster.links = cluster.open_links(ip).await?;
+        cluster.links = cluster.open_links(ip, schedule).await?;
         for node in &cluster.nodes {
             cluster.configure(node, schedule)?;
         }
@@ -63,13 +63,14 @@ impl Cluster {
         Ok(cluster)
     }
 
-    async fn open_links(&self, ip: IpAddr) -> Result<Vec<Link>> {
+    async fn open_links(&self, ip: IpAddr, schedule: &Schedule) -> Result<Vec<Link>> {
         let mut links = Vec::new();
         for to in &self.nodes {
             let Some(url) = &to.url else { continue };
+            let narrow = to.role == Role::Sequencer && schedule.scenarios().any(Scenario::congests);
             let callers = self.nodes.iter().map(|node| node.name.as_str()).chain([CLIENT]);
             for from in callers.filter(|from| *from != to.name) {
-                links.push(Link::open(ip, from, &to.name, url.address().parse()?).await?);
+                links.push(Link::open(ip, from, &to.name, url.address().parse()?, narrow).await?);
             }
         }
         Ok(links)
@@ -105,7 +106,8 @@ impl Cluster {
 
 fn init(options: &Options, schedule: &Schedule, run: &RunDir, ip: IpAddr) -> Result<()> {
     let (provers, proof_cost_s) = schedule.pool();
-    let listeners = [("ledger", 3), ("sequencer", schedule.sequencers), ("gateway", 2)];
+    let exchanges = ("exchange", schedule.has(Scenario::KillExchange).into());
+    let listeners = [("ledger", 3), ("sequencer", schedule.sequencers), ("gateway", 2), exchanges];
     let roles = listeners.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
     let ports = (10_000..32_000).filter(|port| TcpListener::bind((ip, *port)).is_ok());
     let mut hosts: String =

@@ -74,9 +74,9 @@ impl Cluster {
         self.with_role(role).iter().filter_map(|node| node.url.clone()).collect()
     }
 
-    /// The gateways, behind the traders' links.
-    pub fn gateway_urls(&self) -> Vec<NodeUrl> {
-        self.with_role(Role::Gateway).iter().filter_map(|node| self.route(CLIENT, node)).collect()
+    /// Addresses behind the traders' links.
+    pub fn public_urls(&self, role: Role) -> Vec<NodeUrl> {
+        self.with_role(role).iter().filter_map(|node| self.route(CLIENT, node)).collect()
     }
 
     /// A URL pins the authority and not the host, so it can name a proxy.

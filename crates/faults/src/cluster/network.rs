@@ -1,17 +1,25 @@
-//! A loopback proxy on every link between nodes, which can hold its bytes or break its connections.
+//! A loopback proxy on every link between nodes, which can hold or slow its bytes, or break its connections.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use veil_rpc::Role;
 
 use super::Held;
+
+const PACKET_BYTES: usize = 1500;
+const NARROW_BUFFER_BYTES: usize = 16 << 10;
+/// A slow link may make up for this much lost time, so that a busy machine does not slow it further.
+const CATCH_UP: Duration = Duration::from_millis(50);
 
 /// One direction of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +33,8 @@ struct State {
     /// How many faults hold each [`Flow`].
     holds: [u32; 2],
     resets: u64,
+    /// The most that each connection carries in each direction.
+    bytes_per_s: Option<u32>,
 }
 
 /// The connections that `from` opens to `to`.
@@ -37,8 +47,21 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub async fn open(ip: IpAddr, from: &str, to: &str, target: SocketAddr) -> io::Result<Self> {
+    /// A link that may be throttled must be `narrow`. Loopback's sockets otherwise hold megabytes,
+    /// which no real slow link does, and keepalives would time out behind them.
+    pub async fn open(
+        ip: IpAddr,
+        from: &str,
+        to: &str,
+        target: SocketAddr,
+        narrow: bool,
+    ) -> io::Result<Self> {
         let listener = TcpListener::bind((ip, 0)).await?;
+        if narrow {
+            // The caller's kernel sizes its own buffer by the packet.
+            SockRef::from(&listener).set_tcp_mss(PACKET_BYTES as u32)?;
+            SockRef::from(&listener).set_recv_buffer_size(NARROW_BUFFER_BYTES)?;
+        }
         let (state, watcher) = watch::channel(State::default());
         Ok(Self {
             from: from.into(),
@@ -62,6 +85,12 @@ impl Link {
     pub fn hold(&self, flow: Flow) -> Held<'_> {
         self.state.send_modify(|state| state.holds[flow as usize] += 1);
         Held::until(move || self.state.send_modify(|state| state.holds[flow as usize] -= 1))
+    }
+
+    /// Slows each connection on its own. What it cannot carry queues in the sockets before it.
+    pub fn throttle(&self, bytes_per_s: u32) -> Held<'_> {
+        self.state.send_modify(|state| state.bytes_per_s = Some(bytes_per_s));
+        Held::until(|| self.state.send_modify(|state| state.bytes_per_s = None))
     }
 
     /// Breaks every connection, and loses the bytes that are held.
@@ -107,9 +136,18 @@ async fn pump(
     flow: Flow,
     mut state: watch::Receiver<State>,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; 64 << 10];
+    let (mut buffer, mut sent_at) = (vec![0; 64 << 10], Instant::now());
     loop {
-        let length = from.read(&mut buffer).await.unwrap_or(0);
+        let most = state.borrow().bytes_per_s.map_or(buffer.len(), |_| PACKET_BYTES);
+        let length = from.read(&mut buffer[..most]).await.unwrap_or(0);
+        let bytes_per_s = state.borrow().bytes_per_s;
+        if let Some(bytes_per_s) = bytes_per_s {
+            sent_at = sent_at.max(Instant::now() - CATCH_UP);
+            sent_at += Duration::from_secs(length as u64) / bytes_per_s;
+            if sent_at > Instant::now() {
+                sleep_until(sent_at).await;
+            }
+        }
         let open = state.wait_for(|state| state.holds[flow as usize] == 0).await.is_ok();
         if length == 0 || !open {
             return to.shutdown().await;

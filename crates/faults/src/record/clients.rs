@@ -32,7 +32,7 @@ struct HistoryRow {
 }
 
 /// Checks receipts' signatures.
-struct Signer(ChainId, PublicKey);
+pub(super) struct Signer(ChainId, PublicKey);
 
 impl PhraseRow {
     pub fn owner(&self) -> Result<(Owner, Seed)> {
@@ -89,14 +89,18 @@ pub(super) fn read_probes(genesis: &Genesis, run: &RunDir) -> Result<Vec<Request
 }
 
 impl Signer {
-    fn of(genesis: &Genesis) -> Self {
+    pub fn of(genesis: &Genesis) -> Self {
         Self(genesis.rules().chain, genesis.receipt_key)
     }
 
     fn answer(&self, receipt: Option<String>, reason: Option<String>) -> Result<Answer> {
-        let Some(text) = receipt else {
-            return Ok(reason.map_or(Answer::Unknown, Answer::Refused));
-        };
+        match receipt {
+            Some(text) => self.receipt(&text).map(Answer::Receipt),
+            None => Ok(reason.map_or(Answer::Unknown, Answer::Refused)),
+        }
+    }
+
+    pub fn receipt(&self, text: &str) -> Result<Receipt> {
         let receipt: veil_protocol::Receipt = text.parse()?;
         let (signed, promise) = (receipt.is_signed(&self.0, &self.1), receipt.promise);
         let legs = promise.legs.iter().map(|leg| Leg {
@@ -105,6 +109,6 @@ impl Signer {
             position: leg.position,
         });
         let veil_protocol::Promise { batch, index, deadline, .. } = promise;
-        Ok(Answer::Receipt(Receipt { batch, index, deadline, legs: legs.collect(), signed }))
+        Ok(Receipt { batch, index, deadline, legs: legs.collect(), signed })
     }
 }

@@ -6,6 +6,7 @@
 mod chain;
 mod clients;
 mod leaks;
+mod orders;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use veil_load::workload::Workload;
 
 pub(crate) use self::clients::PhraseRow;
 use self::leaks::Secrets;
+pub use self::orders::{Fill, Order};
 use crate::RunDir;
 use crate::files::{open, read_csv, read_lines};
 
@@ -37,7 +39,7 @@ pub struct Sources {
     pub faults: Option<PathBuf>,
     /// Logs and data to search for secrets.
     pub node_files: Option<PathBuf>,
-    /// What only this crate's own runs have: probes, sightings and reports on nodes.
+    /// What only this crate's own runs have: probes, orders, sightings and reports on nodes.
     pub harness: Option<RunDir>,
 }
 
@@ -48,6 +50,7 @@ pub struct Record {
     /// The flat fee of an action.
     pub fee: u64,
     pub requests: Vec<Request>,
+    pub orders: Vec<Order>,
     pub chain: Chain,
     pub sightings: Vec<Sighting>,
     pub faults: Vec<Fault>,
@@ -75,6 +78,8 @@ pub enum Action {
     /// A row of the workload.
     Row(u64),
     Probe(u64),
+    /// A match that an exchange made, by its batch and index.
+    Match(u64, u32),
 }
 
 /// What its sender meant an action to do.
@@ -183,6 +188,9 @@ pub struct Fault {
     pub kind: FaultKind,
     #[serde(default)]
     pub what: String,
+    /// For an overload of the receipt path: the trades a second that the path can carry.
+    #[serde(default)]
+    pub capacity: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,9 +221,11 @@ impl Record {
         let (genesis, blocks) = export::Reader::new(open(&export)?)?;
         let mut requests = clients::read_history(&genesis, workload, &load)?;
         let mut phrases: Vec<PhraseRow> = read_csv(&load.join("phrases.csv"))?;
-        let (mut sightings, mut nodes) = Default::default();
+        let (mut sightings, mut nodes, mut orders) = Default::default();
         if let Some(run) = harness {
             requests.extend(clients::read_probes(&genesis, &run)?);
+            orders = orders::read(&genesis, &run)?;
+            requests.extend(orders::matches(&orders));
             phrases.extend(read_csv(&run.probe_phrases())?);
             (sightings, nodes) = (read_lines(&run.sightings())?, read_lines(&run.nodes())?);
         }
@@ -227,6 +237,7 @@ impl Record {
             block_ms: genesis.ledger.block_time_ms.into(),
             fee: genesis.fee.units().unsigned_abs(),
             requests,
+            orders,
             chain,
             sightings,
             faults: faults.map_or(Ok(Vec::new()), |path| read_csv(&path))?,

@@ -1,6 +1,8 @@
 //! Plays each scenario of a schedule on a cluster, and notes what it did and when.
 
+mod congestion;
 mod disks;
+mod exchange;
 mod ledger;
 mod mock_prover;
 mod processes;
@@ -20,7 +22,7 @@ use crate::Scenario;
 use crate::cluster::{Cluster, Node, POLL};
 use crate::files::now_ms;
 use crate::record::{Fault, FaultKind};
-use crate::schedule::Episode;
+use crate::schedule::{Episode, SLOW_CAPACITY, STORM};
 
 /// Longer than an election.
 const LEADER_PATIENCE: Duration = Duration::from_secs(2);
@@ -46,8 +48,8 @@ pub(crate) async fn play(
     log: &Mutex<Vec<Fault>>,
 ) -> Result<()> {
     let Episode { scenario, ref blocks, seed } = *episode;
-    let [start, end] =
-        [blocks.start, blocks.end].map(|at| first_trade + cluster.genesis.block_time().mul_f64(at));
+    let at = |block| first_trade + cluster.genesis.block_time().mul_f64(block);
+    let (start, end) = (at(blocks.start), at(blocks.end));
     // The lone trade comes after all other traffic.
     if scenario == Scenario::LoneTrade {
         return Ok(());
@@ -55,10 +57,15 @@ pub(crate) async fn play(
     sleep_until(start).await;
     let mut stage =
         Stage { cluster, scenario, alone, rng: StdRng::seed_from_u64(seed), start, end, log };
-    let since = now_ms();
+    let (since, _slowed) = (now_ms(), congestion::slow_path(cluster, scenario));
     stage.act().await.with_context(|| format!("cannot play {scenario}"))?;
-    let kind = if scenario == Scenario::Overload { FaultKind::Overload } else { FaultKind::Fault };
+    let overloads = scenario == Scenario::Overload || scenario.congests();
+    let kind = if overloads { FaultKind::Overload } else { FaultKind::Fault };
     stage.record(since, kind, "from start to end");
+    // The burst is over, and the path stays slow.
+    if scenario.congests() {
+        sleep_until(at(STORM.end)).await;
+    }
     Ok(())
 }
 
@@ -70,6 +77,7 @@ impl<'a> Stage<'a> {
             KillBeforeApply => self.kill_before_apply().await,
             DropReplies => self.drop_replies().await,
             LoseGateway => self.lose_gateway().await,
+            KillExchange => self.kill_exchange().await,
             KillAll => self.kill_all().await,
             WipeDisk | OldDisk | FlipBit => self.damage_disk().await?,
             FullDisk => self.fill_disk().await?,
@@ -84,7 +92,7 @@ impl<'a> Stage<'a> {
             StallLedger => self.stall_ledger().await?,
             DryAccount => self.dry_account().await?,
             // The traffic does the work.
-            Overload | LoneTrade => self.until(1.0).await,
+            Overload | SlowLink | SlowLog | LoneTrade => self.until(1.0).await,
         }
         Ok(())
     }
@@ -123,6 +131,7 @@ impl<'a> Stage<'a> {
 
     fn record(&self, start_ms: u64, kind: FaultKind, what: &str) {
         let what = format!("{}: {what}", self.scenario);
-        self.log.lock().push(Fault { start_ms, end_ms: now_ms(), kind, what });
+        let capacity = self.scenario.congests().then_some(SLOW_CAPACITY);
+        self.log.lock().push(Fault { start_ms, end_ms: now_ms(), kind, what, capacity });
     }
 }

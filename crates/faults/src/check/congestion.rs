@@ -1,0 +1,100 @@
+//! Whether a receipt path that is offered more than it can carry sheds the rest, and keeps working.
+//!
+//! The limits lie far from what a sound cluster does and from what a collapsed one does, so that a
+//! busy machine cannot tip them.
+
+use std::ops::Range;
+
+use super::service::{reaction_ms, reasons, trades};
+use crate::record::{Answer, Fault, Record, Request};
+
+/// A receipt or a refusal that takes longer has stood in a queue.
+const WAIT_MS_MAX: u64 = 2500;
+/// The share of trades that must be served within that time.
+const SERVED_PERCENT_MIN: usize = 90;
+/// The least share of the capacity that must go to receipts.
+const USED_PERCENT_MIN: u64 = 25;
+/// When service must be back, counted from the end of the burst.
+const RETURNED_MS: Range<u64> = 4000..10_000;
+/// How the refusals for a full queue and for a backlog of batches begin.
+const OVERLOADED: &str = "too many ";
+
+/// The overloads of the receipt path that no other fault disturbed.
+pub(super) fn bursts(record: &Record) -> impl Iterator<Item = &Fault> {
+    let disturbs = |other: &Fault, burst: &Fault| {
+        other.capacity.is_none()
+            && other.start_ms <= burst.end_ms + RETURNED_MS.end
+            && burst.start_ms <= other.end_ms + reaction_ms(record)
+    };
+    record.faults.iter().filter(move |burst| {
+        burst.capacity.is_some() && !record.faults.iter().any(|other| disturbs(other, burst))
+    })
+}
+
+/// The first half is left for noticing the overload. A collapse is at its worst in the second.
+fn second_half(burst: &Fault) -> Range<u64> {
+    burst.start_ms.midpoint(burst.end_ms)..burst.end_ms
+}
+
+fn sent_in(record: &Record, time: Range<u64>) -> impl Iterator<Item = &Request> + Clone {
+    trades(record).filter(move |trade| time.contains(&trade.sent_ms))
+}
+
+fn has_receipt(trade: &&Request) -> bool {
+    matches!(trade.answer, Answer::Receipt(_))
+}
+
+/// How many of `trades` were not served as `is_served` asks and in time, if too many were not.
+fn ill_served<'a>(
+    trades: impl Iterator<Item = &'a Request> + Clone,
+    is_served: fn(&&Request) -> bool,
+) -> Option<String> {
+    let in_time = |trade: &&Request| trade.answered_ms <= trade.sent_ms + WAIT_MS_MAX;
+    let (served, all) = (trades.clone().filter(is_served).filter(in_time).count(), trades.count());
+    (served * 100 < all * SERVED_PERCENT_MIN).then(|| format!("{} of {all}", all - served))
+}
+
+/// Receipts are counted apart, or quick refusals would hide a queue in front of the few that pass.
+pub(super) fn standing_queues(record: &Record) -> Vec<String> {
+    let slow = |(burst, receipted): (&Fault, bool)| {
+        let sent = sent_in(record, second_half(burst));
+        let alike = sent.filter(|trade| has_receipt(trade) == receipted);
+        let count = ill_served(alike, |trade| trade.answer != Answer::Unknown)?;
+        let answers = if receipted { "receipts" } else { "refusals" };
+        Some(format!("{count} {answers} took over {WAIT_MS_MAX} ms"))
+    };
+    bursts(record).flat_map(|burst| [(burst, true), (burst, false)]).filter_map(slow).collect()
+}
+
+/// Any other reason sends the trader, or the operator, after the wrong cause.
+pub(super) fn misnamed_refusals(record: &Record) -> Vec<String> {
+    let misnamed = |burst: &Fault| {
+        let mut reasons = reasons(sent_in(record, burst.start_ms..burst.end_ms));
+        let all: usize = reasons.values().sum();
+        reasons.retain(|reason, _| !reason.starts_with(OVERLOADED));
+        let too_many = reasons.values().sum::<usize>() * 100 > all;
+        too_many.then(|| format!("of {all} refusals, these name no overload: {reasons:?}"))
+    };
+    bursts(record).filter_map(misnamed).collect()
+}
+
+pub(super) fn wasted_capacity(record: &Record) -> Vec<String> {
+    let wasted = |burst: &Fault| {
+        let time = second_half(burst);
+        let room = u64::from(burst.capacity?) * (time.end - time.start) / 1000;
+        let receipts = trades(record).filter(has_receipt);
+        let given = receipts.filter(|trade| time.contains(&trade.answered_ms)).count() as u64;
+        (given * 100 < room * USED_PERCENT_MIN)
+            .then(|| format!("{given} trades got receipts while there was room for {room}"))
+    };
+    bursts(record).filter_map(wasted).collect()
+}
+
+pub(super) fn slow_returns(record: &Record) -> Vec<String> {
+    let slow = |burst: &Fault| {
+        let after = burst.end_ms + RETURNED_MS.start..burst.end_ms + RETURNED_MS.end;
+        let count = ill_served(sent_in(record, after), has_receipt)?;
+        Some(format!("{count} trades after the burst had no receipt within {WAIT_MS_MAX} ms"))
+    };
+    bursts(record).filter_map(slow).collect()
+}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 /// The wait that an overloaded queue is held to, on top of the least time that service takes.
 const DELAY_MAX: Duration = Duration::from_millis(40);
 /// So few may always wait: turning work away would not make them much quicker.
-const WAITING_MIN: usize = 256;
+const WAITING_MIN: usize = 32;
 /// A queue with too long a delay is looked at this often. One stall makes it grow once, and a burst
 /// leaves it shrinking, so it is overloaded if it grows twice running or stands for a second.
 const PERIOD: Duration = Duration::from_millis(125);

@@ -38,7 +38,7 @@ receiver's machine may still be appending to that file. 2,000 MiB reached a wipe
 
 **Keeping log for a transfer.** By estimate, two snapshots' worth of log lasts about a minute at 5,000 trades/s,
 which is less than a transfer and a restore of 200 million nullifiers. The member would be behind again each time.
-So the leader keeps up to 1 GiB for members that lag.
+So the leader keeps log for members that lag: 1 GiB at first, and [now 4](receipt-tail.md).
 
 ## Commit latency
 

@@ -74,7 +74,8 @@ async fn take_snapshots(node: &Node, raft: &Raft) -> Result<(), Error> {
 /// The log is kept back to the snapshot before the latest, so that a member that is a little behind
 /// can still catch up from it if the leader changes.
 async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
-    let (log, mut previous, mut latest) = (node.disk.log()?, None, None);
+    let log = node.disk.log()?;
+    let (mut previous, mut latest, mut purged) = (None, None, None);
     loop {
         sleep(TICK).await;
         let metrics = raft.metrics().borrow_watched().clone();
@@ -87,11 +88,13 @@ async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
         if log.extent()?.bytes < node.config.tuning.log_bytes_max {
             through = through.min(held_by_all(&metrics));
         }
-        let purged = metrics.purged.map(|id| id.index);
+        // A step that openraft has put off counts too, or a hung member could hold up each in turn.
+        purged = purged.max(metrics.purged.map(|id| id.index));
         let Some(through) = through.filter(|_| through > purged) else { continue };
         let step = log.end_of_file_after(purged)?.map_or(through, |end| end.min(through));
         raft.trigger().purge_log(step).await.map_err(Error::halted)?;
-        if Some(step) != previous {
+        purged = Some(step);
+        if purged != previous {
             sleep(PURGE_PAUSE).await;
         }
     }
@@ -108,5 +111,32 @@ async fn uncache(node: &Node) -> Result<(), Error> {
         sleep(UNCACHE_INTERVAL).await;
         let log = node.disk.log()?;
         blocking(move || log.uncache_old_files()).await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_wait_for_one_snapshot_makes_only_one_more_due() {
+        let growth = Growth::new(100);
+        growth.add(99);
+        assert!(!growth.snapshot_is_due());
+        growth.add(401);
+        assert!(growth.snapshot_is_due());
+        growth.reset();
+        assert!(!growth.snapshot_is_due());
+        assert_eq!(growth.intervals(), 5.0);
+    }
+
+    #[test]
+    fn a_requested_snapshot_does_not_count_as_growth() {
+        let growth = Growth::new(100);
+        growth.request_snapshot();
+        assert!(growth.snapshot_is_due());
+        growth.reset();
+        assert!(!growth.snapshot_is_due());
+        assert_eq!(growth.intervals(), 0.0);
     }
 }

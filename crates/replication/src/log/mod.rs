@@ -1,6 +1,8 @@
 //! The log on disk: raft-log, adapted to openraft.
 
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod wal;
 
 use std::fmt::Debug;

@@ -7,6 +7,8 @@ pub(crate) mod excerpt;
 mod pace;
 pub(crate) mod receive;
 pub(crate) mod send;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{self, File};
 use std::io;

@@ -1,0 +1,55 @@
+use super::*;
+use crate::error::is_damage;
+
+/// Snapshots that each link `kept` and write `state` afresh.
+struct Fixture {
+    dir: tempfile::TempDir,
+    snapshots: Snapshots,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("kept"), vec![7; (2 << 20) + 1]).unwrap();
+        let snapshots = Snapshots::new(dir.path().join("snapshots"), dir.path().join("growing"));
+        snapshots.load().unwrap();
+        Self { dir, snapshots }
+    }
+
+    fn build(&self, state: &'static str) -> Arc<Snapshot> {
+        let kept = self.dir.path().join("kept");
+        let job = move |dir: &Path| {
+            fs::hard_link(kept, dir.join("kept"))?;
+            fs::write(dir.join("state"), state).map(|()| Vec::new())
+        };
+        self.snapshots.build(Position::default(), Box::new(job), &Growth::new(1)).unwrap()
+    }
+}
+
+#[test]
+fn a_file_with_the_name_and_length_of_an_earlier_one_gets_its_own_hash() {
+    let fixture = Fixture::new();
+    fixture.build("one");
+    fixture.build("two");
+    fixture.snapshots.load().unwrap();
+}
+
+#[test]
+fn a_linked_file_that_rots_between_two_snapshots_is_not_given_a_new_hash() {
+    let fixture = Fixture::new();
+    fixture.build("one");
+    fs::write(fixture.dir.path().join("kept"), vec![8; (2 << 20) + 1]).unwrap();
+    fixture.build("two");
+    assert!(is_damage(&fixture.snapshots.load().unwrap_err()));
+}
+
+#[test]
+fn a_replaced_snapshot_is_deleted_only_when_its_last_user_lets_go() {
+    let fixture = Fixture::new();
+    let first = fixture.build("one");
+    let (second, dir) = (fixture.build("two"), first.dir.clone());
+    first.manifest.check_fixed(&dir).unwrap();
+    drop(first);
+    assert!(!dir.exists());
+    second.manifest.check_fixed(&second.dir).unwrap();
+}

@@ -2,7 +2,6 @@
 
 use p3_challenger::{HashChallenger, SerializingChallenger32};
 use p3_commit::ExtensionMmcs;
-use p3_dft::Radix2DFTSmallBatch;
 use p3_field::extension::BinomialExtensionField;
 use p3_fri::{FriParameters, HidingFriPcs, TwoAdicFriPcs};
 use p3_keccak::Keccak256Hash;
@@ -12,7 +11,9 @@ use p3_uni_stark::StarkConfig;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::dft::Dft;
 use super::merkle_hash::{DIGEST_BYTES, MerkleHash};
+use super::pcs::WithPackedRows;
 use super::{F, Table};
 
 /// Every table has at least 2^7 rows. A column is masked by one random value a row, and hiding
@@ -48,7 +49,6 @@ impl Mode {
 pub(super) type Challenge = BinomialExtensionField<F, CHALLENGE_DEGREE>;
 pub(super) type Challenger = SerializingChallenger32<F, HashChallenger<u8, Keccak256Hash, 32>>;
 
-type Dft = Radix2DFTSmallBatch<F>;
 type LeafHash = SerializingHasher<MerkleHash>;
 type NodeHash = CompressionFunctionFromHasher<MerkleHash, 2, DIGEST_BYTES>;
 type PlainTree = MerkleTreeMmcs<F, u8, LeafHash, NodeHash, 2, DIGEST_BYTES>;
@@ -57,7 +57,7 @@ type SaltedTree =
 type PlainPcs = TwoAdicFriPcs<F, Dft, PlainTree, ExtensionMmcs<F, Challenge, PlainTree>>;
 type HidingPcs = HidingFriPcs<F, Dft, SaltedTree, ExtensionMmcs<F, Challenge, SaltedTree>, StdRng>;
 
-pub(super) type Config<Pcs> = StarkConfig<Pcs, Challenge, Challenger>;
+pub(super) type Config<Pcs> = StarkConfig<WithPackedRows<Pcs>, Challenge, Challenger>;
 
 /// The base-2 logarithms of the heights of a proof's shortest and tallest tables.
 #[derive(Clone, Copy)]
@@ -121,7 +121,7 @@ pub(super) use with_config;
 pub(super) fn plain(statement: [u8; 32], heights: Heights) -> Config<PlainPcs> {
     let tree = PlainTree::new(LeafHash::new(MerkleHash), NodeHash::new(MerkleHash), 0);
     let fri = fri_parameters(Mode::Plain, heights, ExtensionMmcs::new(tree.clone()));
-    with_transcript(PlainPcs::new(Dft::default(), tree, fri), statement)
+    with_transcript(PlainPcs::new(Dft, tree, fri), statement)
 }
 
 /// The configuration of a hiding proof. All masks and salts come from `rng`.
@@ -132,11 +132,11 @@ pub(super) fn hiding(statement: [u8; 32], heights: Heights, mut rng: StdRng) -> 
     };
     let tree = salted_tree();
     let fri = fri_parameters(Mode::Hiding, heights, ExtensionMmcs::new(salted_tree()));
-    with_transcript(HidingPcs::new(Dft::default(), tree, fri, RANDOM_CODEWORDS, rng), statement)
+    with_transcript(HidingPcs::new(Dft, tree, fri, RANDOM_CODEWORDS, rng), statement)
 }
 
 fn with_transcript<Pcs: Clone>(pcs: Pcs, statement: [u8; 32]) -> Config<Pcs> {
-    Config::new(pcs, Challenger::from_hasher(statement.to_vec(), Keccak256Hash))
+    Config::new(WithPackedRows(pcs), Challenger::from_hasher(statement.to_vec(), Keccak256Hash))
         .with_lookup_proof_of_work_bits(CHALLENGE_GRINDING_BITS)
         .with_ood_proof_of_work_bits(CHALLENGE_GRINDING_BITS)
 }

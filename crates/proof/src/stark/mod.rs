@@ -7,9 +7,12 @@
 pub(crate) mod audit;
 pub(crate) mod check;
 mod config;
+mod dft;
 mod encoding;
 mod merkle_hash;
+mod pcs;
 pub mod poseidon;
+mod rows;
 mod security;
 mod system;
 mod table;
@@ -27,3 +30,7 @@ pub use table::{Builder, Table, Trace, log_height_for};
 
 /// The field of every trace cell.
 pub type F = p3_koala_bear::KoalaBear;
+
+/// As many cells as the processor computes on at once.
+type Packed = <F as p3_field::Field>::Packing;
+const LANES: usize = <Packed as p3_field::PackedValue>::WIDTH;

@@ -25,6 +25,19 @@ pages, so that the two overlap. Three things changed at once, and the gain canno
 A block with no proof left to check still costs about 12 ms a batch on the apply thread: assembling,
 hashing, `advance` and the archive write. That is the next thing to move if blocks get in the way.
 
+## Full blocks
+
+A burst leaves a backlog, so we read the path from the settler to the archive for what would stop a block
+from filling, and ran the benchmark with 140 batches. The three replicas shared 4 cores of a machine at a
+load of 40. By `perf`, each spent 9.8 s verifying, and 5.3 s on its apply thread for taking the pieces,
+making the block and making it again in a reorg. A block's work fits its 12 s on 4 cores, so we left the
+ledger alone. Blocks were again not filled back to back.
+
+The limits were in the settler, and were found by reading. It posted a block's worth by an estimate of
+1.22 MB a batch, where these took 0.99 MB, so no block could hold more than 111 batches: 18,500 trades/s.
+It also sent one at a time, which leaves about 90 ms for each to be replicated and synced. It now runs
+half a block ahead, four at a time. No run has yet had a real settler fill a block.
+
 ## Transactions in the log, blocks as one small entry
 
 A leader that built blocks from a pool of its own would replicate up to 128 MiB in a burst every 12 s,

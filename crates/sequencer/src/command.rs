@@ -7,6 +7,8 @@ use bytes::Bytes;
 use veil_protocol::{CheckedAction, Encoded, Format, Height, InboxEntry, Refusal};
 use veil_store::DataKey;
 
+use crate::book::{Clearance, History};
+
 const CONTEXT: &[u8] = b"sequencer command";
 
 /// One step of the state machine. It carries all that the leader knew of clocks and the ledger.
@@ -29,6 +31,19 @@ pub struct Entry {
     pub resend: bool,
     /// Refuse it like this, unless an earlier copy has been accepted.
     pub decline: Option<Refusal>,
+    /// Each replica works out its own. It saves time, and changes no verdict.
+    #[borsh(skip)]
+    pub clearance: Clearance,
+}
+
+impl Entry {
+    pub fn new(
+        action: impl Into<Box<CheckedAction>>,
+        resend: bool,
+        decline: Option<Refusal>,
+    ) -> Self {
+        Self { action: action.into(), resend, decline, clearance: Clearance::default() }
+    }
 }
 
 impl Encoded for Command {
@@ -38,7 +53,19 @@ impl Encoded for Command {
 
 impl Command {
     pub fn seal(&self, key: &DataKey) -> Bytes {
-        key.seal(CONTEXT, &self.encode()).into()
+        let length = borsh::object_length(self).expect("a command's length fits in memory");
+        let mut sealed = Vec::with_capacity(1 + length + DataKey::OVERHEAD);
+        key.seal_into(&mut sealed, CONTEXT, |plain| self.encode_onto(plain));
+        sealed.into()
+    }
+
+    /// Does the slow look-ups for each action.
+    pub fn clear(&mut self, history: &History) -> io::Result<()> {
+        let Self::Actions { entries, .. } = self else { return Ok(()) };
+        for entry in entries {
+            entry.clearance = history.clear(&entry.action)?;
+        }
+        Ok(())
     }
 
     pub fn open(key: &DataKey, sealed: &[u8]) -> io::Result<Self> {

@@ -1,5 +1,6 @@
 //! The internal gRPC service, for gateways and administrators.
 
+use std::io;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -21,6 +22,7 @@ use veil_protocol::{CheckedAction, Encoded};
 use veil_rpc::{Role, require_role};
 
 use crate::archive::loading;
+use crate::book::History;
 use crate::leader::{Asker, Desk};
 use crate::node::Node;
 use crate::triage;
@@ -62,9 +64,10 @@ impl Sequencer for Service {
         let desk = desks.wait_for(is_open).await.ok().and_then(|desk| desk.clone());
         let desk = desk.ok_or_else(|| Status::unavailable("this sequencer is stopping"))?;
         let term = desk.term;
+        let history = self.node.shared.book().ok_or_else(loading)?.history().clone();
 
         let (answers, answer_stream) = mpsc::unbounded_channel();
-        let reading = tokio::spawn(pass_on(request.into_inner(), desk, answers));
+        let reading = tokio::spawn(pass_on(request.into_inner(), desk, history, answers));
         let replies = UnboundedReceiverStream::new(answer_stream)
             .ready_chunks(MESSAGE_ITEMS_MAX)
             .map(|answers| Ok(SubmitReply { answers }))
@@ -114,16 +117,18 @@ impl Sequencer for Service {
     }
 }
 
-/// Decodes a gateway's actions for the intake, until the gateway leaves or the term ends.
+/// Prepares a gateway's actions for the intake, until the gateway leaves or the term ends. Each
+/// stream has a task, so this work is spread over the cores.
 async fn pass_on(
     mut messages: Streaming<SubmitRequest>,
     desk: Desk,
+    history: History,
     answers: mpsc::UnboundedSender<ActionAnswer>,
 ) {
-    let decode = |SubmittedAction { id, action, resend }| {
+    let prepare = |SubmittedAction { id, action, resend }| -> io::Result<_> {
         let asker = Asker { id, answers: answers.clone() };
-        let action = CheckedAction::decode(&action).map(Box::new);
-        action.map(|action| triage::Request { action, resend, asker })
+        let action = Box::new(CheckedAction::decode(&action).map_err(io::Error::other)?);
+        Ok(triage::Request { clearance: history.clear(&action)?, action, resend, asker })
     };
     loop {
         let message = tokio::select! {
@@ -131,7 +136,7 @@ async fn pass_on(
             () = desk.requests.closed() => return,
         };
         let Ok(Some(message)) = message else { return };
-        match message.actions.into_iter().map(decode).collect() {
+        match message.actions.into_iter().map(prepare).collect() {
             Ok(requests) => drop(desk.requests.send(requests).await),
             Err(error) => return tracing::error!("dropping a gateway's stream: {error}"),
         }

@@ -94,7 +94,7 @@ impl Bench {
         resend: bool,
         decline: Option<Refusal>,
     ) -> Verdict {
-        let entries = vec![Entry { action: action.clone().into(), resend, decline }];
+        let entries = vec![Entry::new(action.clone(), resend, decline)];
         self.apply(&Command::Actions { height: 0, entries }).remove(0)
     }
 

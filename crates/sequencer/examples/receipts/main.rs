@@ -13,6 +13,7 @@ mod cluster;
 mod threads;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use clap::Parser;
 use futures::FutureExt;
 use hdrhistogram::Histogram;
 use rayon::prelude::*;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use veil_api::gateway::Outcome;
 use veil_api::ledger::Until;
@@ -64,6 +66,9 @@ struct Args {
     /// Leaves the gateways out.
     #[arg(long)]
     direct: bool,
+    /// The most actions without an answer. One refusal ends a chain, so set it to find the top rate.
+    #[arg(long, default_value_t = 1 << 20)]
+    window: usize,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -96,7 +101,7 @@ async fn main() {
                 Outcome::Unknown => Err("unknown"),
             })
         };
-        measure(&mut cluster, chains, args.rate, forward).await;
+        measure(&mut cluster, chains, &args, forward).await;
     } else {
         let seal = |chain: Vec<_>| chain.into_iter().map(|it| seal(&cluster.genesis, it)).collect();
         let chains = chains.map(seal).collect();
@@ -104,14 +109,14 @@ async fn main() {
         let submit = |gateway: usize, action: &Submission| {
             clients[gateway].submit(action).map(|it| it.map(drop).map_err(|it| it.kind()))
         };
-        measure(&mut cluster, chains, args.rate, submit).await;
+        measure(&mut cluster, chains, &args, submit).await;
     }
 }
 
 async fn measure<A, F: Future<Output = Answer> + Send + 'static>(
     cluster: &mut Cluster,
     chains: Vec<Vec<A>>,
-    rate: u32,
+    args: &Args,
     submit: impl Fn(usize, &A) -> F,
 ) {
     let is_settled = |it: &SequencerStatus| it.batches.included == it.batches.sealed;
@@ -124,9 +129,10 @@ async fn measure<A, F: Future<Output = Answer> + Send + 'static>(
 
     let links = chains[0].len();
     let in_turn = (0..links).flat_map(|link| chains.iter().map(move |chain| &chain[link]));
-    let before = CpuTimes::now();
-    let waits = tokio::task::block_in_place(|| send(in_turn, rate, submit));
+    let (start, before) = (Instant::now(), CpuTimes::now());
+    let waits = tokio::task::block_in_place(|| send(in_turn, args, submit));
     let receipts = print_summary(waits.join_all().await);
+    println!("{:.0} receipts a second", receipts as f64 / start.elapsed().as_secs_f64());
     CpuTimes::now().print_since(&before, receipts);
 }
 
@@ -182,15 +188,20 @@ fn report_idle_provers(cluster: &Cluster) -> JoinSet<()> {
 /// Sends open-loop. The number of chains is odd, so each link takes the other gateway than its parent.
 fn send<'a, A: 'a, F: Future<Output = Answer> + Send + 'static>(
     actions: impl Iterator<Item = &'a A>,
-    rate: u32,
+    args: &Args,
     submit: impl Fn(usize, &A) -> F,
 ) -> JoinSet<Answer<Duration>> {
     let (start, mut waits) = (Instant::now(), JoinSet::new());
+    let window = Arc::new(Semaphore::new(args.window));
     for (action, turn) in actions.zip(0..) {
-        let due = start + Duration::from_secs(1) * turn / rate;
+        let due = start + Duration::from_secs(1) * turn / args.rate;
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        let room = futures::executor::block_on(window.clone().acquire_owned());
         let pending = submit(turn as usize % 2, action);
-        waits.spawn(async move { pending.await.map(|()| due.elapsed()) });
+        waits.spawn(async move {
+            let _room = room;
+            pending.await.map(|()| due.elapsed())
+        });
     }
     waits
 }

@@ -2,6 +2,7 @@
 //!
 //! It is deterministic. It has no clock, and knows of the ledger only what the log says.
 
+mod history;
 mod spent;
 mod state;
 mod table;
@@ -9,6 +10,7 @@ mod table;
 mod tests;
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::io;
 use std::sync::Arc;
 
@@ -20,6 +22,7 @@ use veil_protocol::{
 };
 use veil_store::NullifierReader;
 
+pub use self::history::{Clearance, History};
 pub use self::spent::SpentIn;
 pub use self::state::{Draft, State};
 use self::table::Table;
@@ -43,7 +46,7 @@ pub enum Verdict {
 pub struct Book {
     state: State,
     /// The nullifiers of built batches.
-    history: NullifierReader,
+    history: History,
     /// The index of each later nullifier. A batch leaves here only after it has entered `history`,
     /// so no verdict depends on how far the builder has come.
     recent: Table<Nullifier, u64>,
@@ -66,6 +69,7 @@ impl Book {
         }
         spent.extend(open.actions.iter().flat_map(CheckedAction::spends).map(|it| it.nullifier));
         let recent = spent.into_iter().zip(state.sealed_nullifiers()..).collect();
+        let history = History::new(history, state.sealed_nullifiers());
         Ok(Self {
             state,
             history,
@@ -80,7 +84,13 @@ impl Book {
         &self.state
     }
 
-    pub fn history(&self) -> &NullifierReader {
+    /// A copy of the state that takes about a millisecond to make, whatever its size.
+    pub fn snapshot(&mut self) -> State {
+        self.state.live.share();
+        self.state.clone()
+    }
+
+    pub fn history(&self) -> &History {
         &self.history
     }
 
@@ -99,6 +109,7 @@ impl Book {
         match command {
             Command::Actions { height, entries } => {
                 self.reach(height)?;
+                self.prefetch(entries.iter().map(|entry| &*entry.action));
                 return entries.into_iter().map(|entry| self.decide(entry)).collect();
             }
             Command::Observe { height, final_batches, inbox_from, inbox } => {
@@ -123,18 +134,33 @@ impl Book {
     /// Lets go of the oldest unbuilt batch, whose `nullifiers` are now in the history.
     pub fn mark_built(&mut self, nullifiers: &[Nullifier]) {
         self.queued_actions -= self.unbuilt.pop_front().map_or(0, |draft| draft.actions.len());
+        self.history.extend(nullifiers.len());
         for nullifier in nullifiers {
             self.recent.remove(nullifier);
         }
     }
 
+    /// Brings what the verdicts on `actions` need into the processor's cache. Here the misses overlap,
+    /// while each verdict would wait for its own.
+    pub fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a CheckedAction> + Clone) {
+        let spends = actions.clone().flat_map(CheckedAction::spends);
+        let successors = actions.flat_map(|it| it.posted().legs()).map(|leg| &leg.commitment);
+        let notes = spends.clone().filter_map(|spend| spend.input.as_ref()).chain(successors);
+        black_box(spends.filter(|spend| self.recent.contains(&spend.nullifier)).count());
+        black_box(notes.filter(|note| self.state.live.contains(note)).count());
+    }
+
     /// The verdict that `action` will get whatever is logged from now on, if there is one. It can be
     /// given without the log, to a resend too.
-    pub fn lasting_verdict(&self, action: &CheckedAction) -> io::Result<Option<Verdict>> {
+    pub fn lasting_verdict(
+        &self,
+        action: &CheckedAction,
+        clearance: Clearance,
+    ) -> io::Result<Option<Verdict>> {
         let mut spent = [None; 2];
         let spent = &mut spent[..action.spends().len()];
         for (index, spend) in spent.iter_mut().zip(action.spends()) {
-            *index = self.index_of(&spend.nullifier)?;
+            *index = self.index_of(&spend.nullifier, clearance)?;
         }
         if let Some(first) = spent[0]
             && spent.iter().zip(first..).all(|(index, next)| *index == Some(next))
@@ -172,7 +198,7 @@ impl Book {
 
     /// Whether `nullifier` is spent, and if so where, unless that was before the first batch.
     pub fn find(&self, nullifier: &Nullifier) -> io::Result<Option<Option<SpentIn>>> {
-        Ok(self.index_of(nullifier)?.map(|index| self.place_of(index)))
+        Ok(self.index_of(nullifier, Clearance::default())?.map(|index| self.place_of(index)))
     }
 
     /// What is at `place`, if that is in a batch that is not built yet.
@@ -186,10 +212,10 @@ impl Book {
         self.unbuilt.iter().map(Arc::as_ref).chain([&self.state.open])
     }
 
-    fn index_of(&self, nullifier: &Nullifier) -> io::Result<Option<u64>> {
+    fn index_of(&self, nullifier: &Nullifier, clearance: Clearance) -> io::Result<Option<u64>> {
         match self.recent.get(nullifier) {
             Some(index) => Ok(Some(index)),
-            None => self.history.index_of(nullifier),
+            None => self.history.index_of(nullifier, clearance),
         }
     }
 
@@ -201,8 +227,9 @@ impl Book {
         Some(SpentIn { batch: batch as u64, nullifier: index - starts[batch] })
     }
 
-    fn decide(&mut self, Entry { action, resend, decline }: Entry) -> io::Result<Verdict> {
-        if let Some(verdict) = self.lasting_verdict(&action)? {
+    fn decide(&mut self, entry: Entry) -> io::Result<Verdict> {
+        let Entry { action, resend, decline, clearance } = entry;
+        if let Some(verdict) = self.lasting_verdict(&action, clearance)? {
             return Ok(verdict);
         }
         let missing = || self.missing_input(&action, |_| false);
@@ -310,15 +337,17 @@ impl Book {
             }
             match entry {
                 InboxEntry::Deposit(deposit) => self.create(deposit.commitment()),
-                InboxEntry::Exit(exit) => match self.index_of(&exit.nullifier)? {
-                    None => {
-                        self.spend(exit.nullifier, Some(exit.commitment));
-                        self.state.open.paid_exits += 1;
+                InboxEntry::Exit(exit) => {
+                    match self.index_of(&exit.nullifier, Clearance::default())? {
+                        None => {
+                            self.spend(exit.nullifier, Some(exit.commitment));
+                            self.state.open.paid_exits += 1;
+                        }
+                        // A void exit is proven against the parent state, which must hold its nullifier.
+                        Some(index) if index >= self.state.sealed_nullifiers() => self.seal(),
+                        Some(_) => {}
                     }
-                    // A void exit is proven against the parent state, which must hold its nullifier.
-                    Some(index) if index >= self.state.sealed_nullifiers() => self.seal(),
-                    Some(_) => {}
-                },
+                }
             }
             self.state.open.inbox.push(entry);
         }

@@ -1,27 +1,35 @@
 //! A hash table for millions of entries that never stops for long, neither to grow nor to be cloned.
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use foldhash::fast::RandomState;
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
 
 /// With a few million entries, a shard is some kilobytes.
 const SHARDS: usize = 1 << 14;
 
-/// Many small tables. Each grows by itself, and clones share it until one of them changes it.
+/// Many small tables, each of which grows by itself.
 ///
-/// The hashers are fast rather than strong. They are seeded, and every key is itself the output of
-/// a cryptographic hash, which nobody can give a chosen form.
+/// The hasher is fast rather than strong. It is seeded, and every key is itself the output of a
+/// cryptographic hash, which nobody can give a chosen form.
 #[derive(Clone)]
 pub struct Table<K, V = ()> {
-    shards: Vec<Arc<HashMap<K, V, RandomState>>>,
-    spread: RandomState,
+    shards: Vec<Shard<(K, V)>>,
+    hasher: RandomState,
+}
+
+/// Not always an `Arc`: its atomic check makes each change wait for the cache misses of the last.
+#[derive(Clone)]
+enum Shard<T> {
+    Own(HashTable<T>),
+    Shared(Arc<HashTable<T>>),
 }
 
 impl<K: Copy + Eq + Hash, V: Copy> Table<K, V> {
     pub fn get(&self, key: &K) -> Option<V> {
-        self.shards[self.shard_of(key)].get(key).copied()
+        let (shard, hash) = self.locate(key);
+        self.shards[shard].entries().find(hash, |(other, _)| other == key).map(|(_, value)| *value)
     }
 
     pub fn contains(&self, key: &K) -> bool {
@@ -29,31 +37,62 @@ impl<K: Copy + Eq + Hash, V: Copy> Table<K, V> {
     }
 
     pub fn insert(&mut self, key: K, value: V) {
-        self.shard_mut(&key).insert(key, value);
+        let (shard, hash) = self.locate(&key);
+        let rehash = |(key, _): &(K, V)| self.hasher.hash_one(key);
+        let entries = self.shards[shard].entries_mut();
+        entries.entry(hash, |(other, _)| *other == key, rehash).insert((key, value));
     }
 
     pub fn remove(&mut self, key: &K) {
-        self.shard_mut(key).remove(key);
+        let (shard, hash) = self.locate(key);
+        let entries = self.shards[shard].entries_mut();
+        if let Ok(entry) = entries.find_entry(hash, |(other, _)| other == key) {
+            entry.remove();
+        }
     }
 
     /// In an order that differs between replicas.
     pub fn keys(&self) -> impl Iterator<Item = &K> {
-        self.shards.iter().flat_map(|shard| shard.keys())
+        self.shards.iter().flat_map(Shard::entries).map(|(key, _)| key)
     }
 
-    fn shard_of(&self, key: &K) -> usize {
-        self.spread.hash_one(key) as usize % SHARDS
+    /// Makes the next clone quick. Each shard is then copied when it first changes.
+    pub fn share(&mut self) {
+        for shard in &mut self.shards {
+            if let Shard::Own(entries) = shard {
+                *shard = Shard::Shared(Arc::new(std::mem::take(entries)));
+            }
+        }
     }
 
-    fn shard_mut(&mut self, key: &K) -> &mut HashMap<K, V, RandomState> {
-        let shard = self.shard_of(key);
-        Arc::make_mut(&mut self.shards[shard])
+    /// A shard uses the lowest and the highest bits of the hash, so it is chosen by the middle ones.
+    fn locate(&self, key: &K) -> (usize, u64) {
+        let hash = self.hasher.hash_one(key);
+        ((hash >> 32) as usize % SHARDS, hash)
+    }
+}
+
+impl<T: Clone> Shard<T> {
+    fn entries(&self) -> &HashTable<T> {
+        match self {
+            Self::Own(entries) => entries,
+            Self::Shared(entries) => entries,
+        }
+    }
+
+    fn entries_mut(&mut self) -> &mut HashTable<T> {
+        if let Self::Shared(shared) = self {
+            *self = Self::Own(std::mem::take(Arc::make_mut(shared)));
+        }
+        let Self::Own(entries) = self else { unreachable!("it was made so above") };
+        entries
     }
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { shards: vec![Arc::default(); SHARDS], spread: RandomState::default() }
+        let shards = (0..SHARDS).map(|_| Shard::Own(HashTable::new())).collect();
+        Self { shards, hasher: RandomState::default() }
     }
 }
 
@@ -88,6 +127,7 @@ mod tests {
                 model.remove(&key);
             }
             if step % 40_000 == 0 {
+                table.share();
                 clones.push((table.clone(), model.clone()));
             }
         }

@@ -81,6 +81,26 @@ fn n1_refuses_another_action_on_a_spent_note_before_and_after_its_batch_is_built
 }
 
 #[test]
+fn n1_a_clearance_does_not_hide_a_spend_that_came_after_it_built_or_not() {
+    let mut bench = Bench::new();
+    let [a, b, c] = bench.deposit();
+    let (first, _) = bench.swap(&a, &b);
+    let (second, _) = bench.swap(&c, &a);
+    let mut clearances = vec![bench.book().history().clear(&second).unwrap()];
+    assert_eq!(bench.book().lasting_verdict(&second, clearances[0]).unwrap(), None);
+    placed(bench.submit(&first));
+    for _ in 0..2 {
+        clearances.push(bench.book().history().clear(&second).unwrap());
+        for clearance in &clearances {
+            let verdict = bench.book().lasting_verdict(&second, *clearance).unwrap();
+            assert_eq!(verdict, Some(Verdict::Refused(Refusal::Spent { leg: 1 })));
+        }
+        bench.seal();
+        bench.built();
+    }
+}
+
+#[test]
 fn n1_refuses_a_note_that_was_spent_before_genesis() {
     let mut bench = Bench::new();
     let [live] = bench.deposit();
@@ -230,7 +250,7 @@ fn a_receipt_never_gets_the_deadline_of_a_batch_left_open_through_an_outage() {
     let mut place_at = |height| {
         let action;
         (action, notes) = bench.swap(&notes[0], &notes[1]);
-        let entries = vec![Entry { action: action.into(), resend: false, decline: None }];
+        let entries = vec![Entry::new(action, false, None)];
         let placement = placed(bench.apply(&Command::Actions { height, entries }).remove(0));
         (placement.batch, placement.height)
     };

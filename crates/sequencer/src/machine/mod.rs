@@ -13,7 +13,7 @@ use veil_protocol::{Encoded, Format, Genesis, RollupState, Rules};
 use veil_replication::{SnapshotJob, StateMachine};
 use veil_store::{DataKey, Location, NoteTree, Trees, uncached};
 
-use crate::book::{Book, State, Verdict};
+use crate::book::{Book, History, State, Verdict};
 use crate::builder::{Builder, Job, Outputs};
 use crate::command::Command;
 
@@ -40,6 +40,7 @@ pub struct Machine {
     nullifiers: Location,
     outputs: Outputs,
     builder: Option<Builder>,
+    history: Option<History>,
 }
 
 impl Machine {
@@ -49,7 +50,7 @@ impl Machine {
         nullifiers: Location,
         outputs: Outputs,
     ) -> Self {
-        Self { genesis, key, nullifiers, outputs, builder: None }
+        Self { genesis, key, nullifiers, outputs, builder: None, history: None }
     }
 
     /// The builder, or the failure that has ended it.
@@ -84,7 +85,8 @@ impl StateMachine for Machine {
     type Output = Vec<Verdict>;
 
     fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Vec<Verdict>> {
-        let command = Command::open(&self.key, &command)?;
+        let mut command = Command::open(&self.key, &command)?;
+        command.clear(self.history.as_ref().ok_or_else(not_restored)?)?;
         let mut book = self.outputs.shared.book().ok_or_else(not_restored)?;
         let was_final = book.state().final_batches;
         let verdicts = book.apply(command)?;
@@ -103,7 +105,7 @@ impl StateMachine for Machine {
 
     /// The trees are saved when the builder reaches this point of the log, so receipts do not wait.
     fn snapshot(&mut self) -> io::Result<SnapshotJob> {
-        let book = self.outputs.shared.book().ok_or_else(not_restored)?.state().clone();
+        let book = self.outputs.shared.book().ok_or_else(not_restored)?.snapshot();
         let (saved, trees) = mpsc::channel();
         self.builder()?.send(Job::Save(saved));
         let (key, witnesses) = (self.key.clone(), self.outputs.witnesses.clone());
@@ -138,7 +140,9 @@ impl StateMachine for Machine {
             nullifiers = state.nullifiers,
             "loaded the state"
         );
-        self.outputs.shared.set_book(Some(Book::new(state, trees.nullifiers().reader())?));
+        let book = Book::new(state, trees.nullifiers().reader())?;
+        self.history = Some(book.history().clone());
+        self.outputs.shared.set_book(Some(book));
         self.builder = Some(Builder::start(trees, self.outputs.clone())?);
         Ok(())
     }
@@ -151,6 +155,7 @@ impl StateMachine for Machine {
         if let Some(Err(error)) = self.builder.take().map(Builder::stop) {
             tracing::warn!("the tree builder had failed: {error}");
         }
+        self.history = None;
         self.outputs.shared.set_book(None);
         self.outputs.shared.unsettled.lock().clear();
     }

@@ -37,11 +37,7 @@ fn random_log(bench: &mut Bench, rng: &mut StdRng) -> Vec<Command> {
                 actions.push(bench.check(action));
                 let again =
                     if kind == 3 { rng.random_range(0..actions.len()) } else { actions.len() - 1 };
-                let entry = Entry {
-                    action: actions[again].clone().into(),
-                    resend: rng.random(),
-                    decline: None,
-                };
+                let entry = Entry::new(actions[again].clone(), rng.random(), None);
                 log.push(Command::Actions { height, entries: vec![entry] });
             }
         }

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use veil_protocol::{CheckedAction, Commitment, PostedAction, Refusal, Unavailable};
 
 use self::parking::{Deadline, Parking};
-use crate::book::{Book, Verdict};
+use crate::book::{Book, Clearance, Verdict};
 use crate::command::Entry;
 
 /// How long an action waits for its input, which may be coming through a slower gateway.
@@ -27,6 +27,7 @@ const PARKED_MAX: usize = if cfg!(test) { 64 } else { 1 << 16 };
 pub struct Request<A> {
     pub action: Box<CheckedAction>,
     pub resend: bool,
+    pub clearance: Clearance,
     pub asker: A,
 }
 
@@ -107,6 +108,7 @@ impl<A: Clone> Triage<A> {
             self.doomed[0].clear();
             self.doomed_since = now;
         }
+        book.prefetch(self.to_sort.iter().map(|(_, request)| &*request.action));
         while let Some((deadline, request)) =
             self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now))
         {
@@ -123,7 +125,7 @@ impl<A: Clone> Triage<A> {
         may_wait: Option<Deadline>,
     ) -> io::Result<()> {
         // This comes before admission, so that a retry gets its receipt even while all else is refused.
-        if let Some(verdict) = book.lasting_verdict(&request.action)? {
+        if let Some(verdict) = book.lasting_verdict(&request.action, request.clearance)? {
             self.decide(request.into_ticket(), verdict);
             return Ok(());
         }
@@ -170,10 +172,11 @@ impl<A: Clone> Triage<A> {
         }
     }
 
-    fn log(&mut self, Request { action, resend, asker }: Request<A>, decline: Option<Refusal>) {
+    fn log(&mut self, request: Request<A>, decline: Option<Refusal>) {
+        let Request { action, resend, asker, .. } = request;
         let ticket = Ticket { posted: *action.posted(), asker };
         let logged = Logged { ticket, admitted: decline.is_none() };
-        self.for_log.push_back((Entry { action, resend, decline }, logged));
+        self.for_log.push_back((Entry::new(action, resend, decline), logged));
     }
 
     fn decide(&mut self, ticket: Ticket<A>, verdict: Verdict) {

@@ -38,7 +38,15 @@ impl Leader {
     }
 
     fn send(&mut self, asker: usize, action: &CheckedAction, resend: bool) {
-        self.triage.arrive(Request { action: action.clone().into(), resend, asker }, self.now);
+        self.triage.arrive(
+            Request {
+                action: action.clone().into(),
+                resend,
+                clearance: Clearance::default(),
+                asker,
+            },
+            self.now,
+        );
         self.wait(Duration::ZERO);
     }
 
@@ -170,7 +178,15 @@ fn of_two_spends_of_a_note_in_one_group_the_second_and_its_child_are_refused() {
 fn admission_counts_the_actions_that_the_log_has_not_applied() {
     let mut leader = Leader::new();
     for (asker, action) in leader.chain(3).into_iter().enumerate() {
-        leader.triage.arrive(Request { action: action.into(), resend: false, asker }, leader.now);
+        leader.triage.arrive(
+            Request {
+                action: action.into(),
+                resend: false,
+                clearance: Clearance::default(),
+                asker,
+            },
+            leader.now,
+        );
     }
     let room_for_two = |in_flight| if in_flight < 2 { Ok(()) } else { Err(busy()) };
     leader.triage.sort(&leader.bench.book(), &room_for_two, leader.now).unwrap();

@@ -97,3 +97,67 @@ Seed 118 was a real fault in admission, which trusted the slots that a frozen pr
 has the fix. The seed, its limits and its workload were left alone.
 
 The run with real power cuts used the code of the first campaign.
+
+## Overloading the receipt path
+
+The [burst of 50,000 trades a second](scale.md) collapsed a cluster that had passed every schedule, because `overload`
+exceeds only the provers. Two cores cannot offer ten times what the real path carries, so `slow-link` and `slow-log`
+throttle it to 150 trades a second in the proxies, and offer 1,500. The path stays slow for 14 s after the burst, or
+lifting the throttle would drain any queue and hide a collapse that feeds itself. Pausing the leader in a duty cycle
+was not tried: what it then carries depends on the machine, and the checks need to know.
+
+Single runs of seeds 200 and 201. Waits and rates are for the second half of the burst.
+
+| Code | Scenario | Receipts a second, of 150 | Median wait for a receipt | Checks that failed |
+|---|---|---|---|---|
+| `12409df` | `slow-link` | 0 | All over 2.5 s | All four on bursts, `RefusalsArePrompt`, `HealthyTradesPass` |
+| `12409df` | `slow-log` | 0 | All over 2.5 s | The same six |
+| Shedding, and 256 actions may always wait | `slow-link`, with large buffers | 18 to 147 | 1.3 to 2.5 s | `NoQueueStands` |
+| The same | `slow-log` | 0 to 189 | 4.5 s | `NoQueueStands` |
+| Shedding, and 32 may always wait | `slow-link` | 133 to 141 | 0.3 s | None |
+| The same | `slow-log` | 141 to 144 | 0.4 s | None |
+| The same, with everything on two cores | `slow-link` | 129 to 134 | 0.3 s | None |
+
+So the test reproduces the collapse, "no quorum" included, and it found one fault in the fix: a floor that is nothing
+at 28,000 a second is a standing queue on a slow path. The limits of 2.5 s and a quarter of the capacity lie between the
+two kinds of result, far from both. The first half of a burst is not judged, because a gateway takes a quarter of a
+second to tell an overload from a stall, and what it admits until then waits for up to 4 s.
+
+**The first throttle was unfair.** With shedding in place, `slow-log` still gave no receipt for 26 s. Loopback sockets
+buffer megabytes, which is many seconds at this speed. With 1,500-byte packets and a 16 KB receive buffer, the same
+build never paused for more than a few seconds. Our reading, not confirmed, is that keepalives timed out behind the
+buffered log, and that each new connection sent the same backlog again. A real link that buffers over 4 s could do the
+same.
+
+## Can a trade that is signed again be made twice?
+
+In the collapse, one gateway gave 9,764 refusals as spent. By the code, they are harmless:
+
+- The load undoes an action only when it, or one that it builds on, has a final refusal. It then spends a note that
+  only the refused action would have made. Signing again draws a new salt, so the new successor is another note, and
+  the old action's input never exists.
+- Its other leg is on a good note, which the trade signed again then spends. The sequencer looks for spent notes before
+  missing ones, so the old action, if it is still queued, is refused as spent.
+- An accepted action's nullifiers are consecutive in the set. A copy therefore finds the place of the original, and
+  gets its receipt. If that batch cannot be read, the answer is "unknown" and never "spent".
+
+Either fault would leave a settled trade for which the load holds no receipt, which `RefusalsAreFinal` and
+`OwnersRecover` both report. The first pair of runs that passed had 51 and 45 refusals as spent in the gateways'
+metrics. No run of `12409df` broke either check, even while it collapsed. A build that was made to
+refuse resends when overloaded, so that its refusals were not final, broke both in seed 206: 508 trades settled
+with no receipt.
+
+The receipts of the collapsed run itself were never checked, and cannot be now.
+
+## Killing an exchange
+
+Twelve traders keep one order open each, repeat every request until it is answered, and withdraw at the end. The two
+sides' fills are paired into trades, so the checks on receipts and balances cover them too.
+
+The first version held the leader's replication for 250 ms and then killed the exchange. It passed, and so did an
+exchange that was made to forget one match in flight when it restarts. No match had been in flight, probably because
+orders were waiting for their notes to be looked up. The scenario now holds the exchange's replies, then its requests,
+then its replies again, which lets one step through at a time. The forgetful exchange then failed `OwnersRecover` and
+`FundsAreFree`. It passed `FillsAddUp`, which since then also asks whether each receipt names the fill's own note.
+
+No fault was found in the real exchange.

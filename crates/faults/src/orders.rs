@@ -153,6 +153,7 @@ fn limit_order(order: &Order<String>, rests: bool, expiry: Height) -> LimitOrder
 }
 
 fn plain(fill: &exchange::Fill) -> Fill<String> {
-    let exchange::Fill { index, size, value, fee, ref receipt, .. } = *fill;
-    Fill { index, size, value, fee: fee.units(), receipt: receipt.to_string(), heard_ms: now_ms() }
+    let exchange::Fill { index, size, value, fee, ref receipt, leg, .. } = *fill;
+    let (nullifier, receipt) = (leg.nullifier().0, receipt.to_string());
+    Fill { index, size, value, fee: fee.units(), nullifier, receipt, heard_ms: now_ms() }
 }

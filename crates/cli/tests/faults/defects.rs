@@ -118,6 +118,7 @@ pub const IN_ORDERS: &[(Promise, Defect)] = &[
     (FillsAddUp, |record| filled_order(record).size = 0),
     (FillsAddUp, |record| filled_order(record).price = 0),
     (FillsAddUp, |record| filled_order(record).announced[0].receipt.index += 1),
+    (FillsAddUp, |record| filled_order(record).fills[0].nullifier[0] ^= 1),
     // One side never hears of a match.
     (FillsAddUp, |record| {
         let order = filled_order(record);

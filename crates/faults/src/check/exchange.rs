@@ -32,10 +32,14 @@ fn order_flaw(order: &Order) -> Option<&'static str> {
         true => fill.value >= fill.size * order.price,
         false => fill.value <= fill.size * order.price,
     };
+    let is_promised =
+        |fill: &Fill| fill.receipt.legs.iter().any(|leg| leg.nullifier == fill.nullifier);
     if order.fills.iter().map(|fill| fill.size).sum::<u64>() != order.filled {
         Some("has fills that do not add up to its report")
     } else if order.filled > order.size || !order.fills.iter().all(keeps_price) {
         Some("was filled beyond its size or price")
+    } else if !order.fills.iter().all(is_promised) {
+        Some("was given the receipt of another match")
     } else if !order.announced.iter().all(is_listed) {
         Some("lost or changed a fill that was announced")
     } else {

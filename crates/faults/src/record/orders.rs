@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use veil_protocol::Genesis;
 
 use super::clients::Signer;
-use super::{Action, Answer, Intent, Owner, Receipt, Request, Side};
+use super::{Action, Answer, Intent, Nullifier, Owner, Receipt, Request, Side};
 use crate::RunDir;
 use crate::files::read_lines;
 use crate::orders::MARKET;
@@ -36,14 +36,24 @@ pub struct Fill<R = Receipt> {
     pub size: u64,
     pub value: u64,
     pub fee: i64,
+    /// Of the note that it spent.
+    pub nullifier: Nullifier,
     pub receipt: R,
     pub heard_ms: u64,
 }
 
 pub(super) fn read(genesis: &Genesis, run: &RunDir) -> Result<Vec<Order>> {
     let signer = Signer::of(genesis);
-    let fill = |Fill::<String> { index, size, value, fee, receipt, heard_ms }| {
-        Ok(Fill { index, size, value, fee, receipt: signer.receipt(&receipt)?, heard_ms })
+    let fill = |Fill::<String> { index, size, value, fee, nullifier, receipt, heard_ms }| {
+        Ok(Fill {
+            index,
+            size,
+            value,
+            fee,
+            nullifier,
+            receipt: signer.receipt(&receipt)?,
+            heard_ms,
+        })
     };
     let fills = |fills: Vec<_>| fills.into_iter().map(fill).collect::<Result<_>>();
     let order = |order: Order<String>| {

@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use veil_protocol::{Height, Refusal, Submission};
 use veil_wallet::{
@@ -11,6 +12,9 @@ use veil_wallet::{
 };
 
 use crate::workload::Trader;
+
+/// How long a thread waits for a seat before it sleeps.
+const STAY_AWAKE: Duration = Duration::from_micros(500);
 
 /// An action that has been sent and not answered.
 pub(super) struct Flight {
@@ -54,19 +58,25 @@ impl Desk {
         expiry: Height,
         send: impl Fn(&Submission) -> A,
     ) -> Result<Sent<A>, PurseError> {
-        // Locks are taken in the traders' order. Where that allows, the taker is left free while the
-        // maker drafts.
-        let taking = (taker < maker).then(|| self.seat(taker).lock());
-        let mut making = self.seat(maker).lock();
-        let Prepared { moves: maker_moves, then: (offered, offer) } =
-            making.purse.draft_offer(&self.rollup, swap, expiry)?;
-        let mut taking = taking.unwrap_or_else(|| self.seat(taker).lock());
-        let accepted =
-            taking.purse.draft_acceptance(&self.rollup, &offer, expiry).inspect_err(|_| {
-                for ticket in maker_moves.iter().map(|unsent| unsent.ticket).chain([offered]) {
-                    making.purse.refuse(ticket).expect("nothing builds on an unsent action");
-                }
-            })?;
+        let offer = |purse: &mut Purse| purse.draft_offer(&self.rollup, swap, expiry);
+        let accept = |purse: &mut Purse| purse.draft_acceptance(&self.rollup, swap, expiry);
+        // Locks are taken from the highest number down, so the busiest traders, who have the lowest,
+        // are held only for their own legs.
+        let (mut making, offered, mut taking, accepted);
+        if maker > taker {
+            making = self.seat(maker);
+            offered = offer(&mut making.purse)?;
+            taking = self.seat(taker);
+            accepted = accept(&mut taking.purse)
+                .inspect_err(|_| making.take_back(&offered.moves, offered.then.0))?;
+        } else {
+            taking = self.seat(taker);
+            accepted = accept(&mut taking.purse)?;
+            making = self.seat(maker);
+            offered = offer(&mut making.purse)
+                .inspect_err(|_| taking.take_back(&accepted.moves, accepted.then.ticket))?;
+        }
+        let Prepared { moves: maker_moves, then: (offered, offer) } = offered;
 
         let mut moves = Vec::new();
         for (trader, seat, own) in
@@ -87,12 +97,15 @@ impl Desk {
         let offer = offer.seal(&self.rollup).inspect_err(|_| {
             self.undo(&flight, None).expect("an unsent action has no receipted heirs");
         })?;
-        Ok(Sent { moves, trade: (flight, send(&accepted.then.sign(offer).submission)) })
+        Ok(Sent {
+            moves,
+            trade: (flight, send(&accepted.then.sign(&self.rollup, offer).submission)),
+        })
     }
 
     pub fn confirm(&self, flight: &Flight, receipt: &GenuineReceipt) -> Result<(), BadAnswer> {
         flight.tickets.iter().try_for_each(|&(trader, ticket)| {
-            let mut seat = self.seat(trader).lock();
+            let mut seat = self.seat(trader);
             seat.purse.confirm(ticket, receipt)?;
             seat.flights.remove(&ticket);
             Ok(())
@@ -106,7 +119,7 @@ impl Desk {
     pub fn undo(&self, flight: &Flight, unavailable: Option<&Refusal>) -> Result<(), BadAnswer> {
         let mut tickets = flight.tickets.clone();
         while let Some((trader, ticket)) = tickets.pop() {
-            let mut seat = self.seat(trader).lock();
+            let mut seat = self.seat(trader);
             for undone in seat.purse.refuse(ticket)? {
                 if let Some(heir) = seat.flights.remove(&undone) {
                     tickets.extend(heir.tickets.iter().filter(|(other, _)| *other != trader));
@@ -120,8 +133,25 @@ impl Desk {
         Ok(())
     }
 
-    fn seat(&self, trader: Trader) -> &Mutex<Seat> {
-        &self.seats[trader as usize]
+    /// Locks a trader's seat. A thread that sleeps takes longer to wake than a seat is ever held, and
+    /// a busy trader's seat would stand idle meanwhile.
+    fn seat(&self, trader: Trader) -> MutexGuard<'_, Seat> {
+        let (seat, began) = (&self.seats[trader as usize], Instant::now());
+        loop {
+            match seat.try_lock() {
+                Some(locked) => return locked,
+                None if began.elapsed() > STAY_AWAKE => return seat.lock(),
+                None => std::thread::yield_now(),
+            }
+        }
+    }
+}
+
+impl Seat {
+    fn take_back(&mut self, moves: &[Outgoing], leg: Ticket) {
+        for ticket in moves.iter().map(|unsent| unsent.ticket).chain([leg]) {
+            self.purse.refuse(ticket).expect("nothing builds on an unsent action");
+        }
     }
 }
 

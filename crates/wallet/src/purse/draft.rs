@@ -47,11 +47,13 @@ impl Offer<Draft> {
 }
 
 impl Acceptance {
-    /// Signs the taker's leg and joins it to `offer`, the one that it was drafted for.
-    pub fn sign(self, offer: Offer) -> Outgoing {
-        let Self { ticket, draft, fill } = self;
+    /// Signs the taker's leg for `offer` alone, and joins the two. If the offer is not of the swap
+    /// that was drafted for, the operator refuses them.
+    pub fn sign(self, rollup: &Rollup, offer: Offer) -> Outgoing {
+        let Self { ticket, mut draft, fill } = self;
+        draft.order.terms.counterparty = Some(offer.nullifier);
         let spends = vec![draft.order.head.nullifier()];
-        let legs = [draft.sign(&offer.chain).into(), offer.leg.into()];
+        let legs = [draft.sign(rollup.chain()).into(), offer.leg.into()];
         Outgoing { ticket, submission: Action::Swap { legs, first: fill }, spends }
     }
 }

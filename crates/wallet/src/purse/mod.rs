@@ -133,7 +133,7 @@ impl Purse {
         swap: Swap,
         expiry: Height,
     ) -> Result<Prepared<(Ticket, Offer<Draft>)>, PurseError> {
-        let exact = swap_leg(swap, rollup.maker_fee(), expiry, None)?;
+        let exact = swap_leg(swap, rollup.maker_fee(), expiry)?;
         Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, leg, _)| {
             let nullifier = leg.order.head.nullifier();
             (ticket, Offer { chain: *rollup.chain(), swap, expiry, nullifier, leg })
@@ -147,22 +147,22 @@ impl Purse {
         offer: &Offer,
         expiry: Height,
     ) -> Result<Prepared<Outgoing>, PurseError> {
-        Ok(self.draft_acceptance(rollup, offer, expiry)?.map(|draft| draft.sign(offer.clone())))
-    }
-
-    /// The part of [`Self::accept`] that needs the purse. [`Acceptance::sign`] does the rest.
-    /// It reads only the public terms, so `offer` need not be sealed yet.
-    pub fn draft_acceptance<L>(
-        &mut self,
-        rollup: &Rollup,
-        offer: &Offer<L>,
-        expiry: Height,
-    ) -> Result<Prepared<Acceptance>, PurseError> {
         if offer.chain != *rollup.chain() {
             return Err(PurseError::WrongChain);
         }
-        let (swap, maker) = (offer.swap.mirrored(), Some(offer.nullifier));
-        let exact = swap_leg(swap, rollup.taker_fee(), expiry.min(offer.expiry), maker)?;
+        let drafted = self.draft_acceptance(rollup, offer.swap, expiry.min(offer.expiry))?;
+        Ok(drafted.map(|acceptance| acceptance.sign(rollup, offer.clone())))
+    }
+
+    /// The part of [`Self::accept`] that needs the purse, for an offer of `swap` that need not be at
+    /// hand yet. [`Acceptance::sign`] does the rest.
+    pub fn draft_acceptance(
+        &mut self,
+        rollup: &Rollup,
+        swap: Swap,
+        expiry: Height,
+    ) -> Result<Prepared<Acceptance>, PurseError> {
+        let exact = swap_leg(swap.mirrored(), rollup.taker_fee(), expiry)?;
         let prepared = self.spend_one(rollup, exact, expiry)?;
         Ok(prepared.map(|(ticket, draft, fill)| Acceptance { ticket, draft, fill }))
     }
@@ -359,23 +359,25 @@ fn empty_note() -> OwnedNote {
 impl Swap {
     /// What a leg that makes this swap and pays `fee` asks of its note.
     pub fn need(self, fee: Fee) -> Result<Need, PurseError> {
-        swap_leg(self, fee, 0, None).map(|exact| need_of(&exact))
+        swap_leg(self, fee, 0).map(|exact| need_of(&exact))
     }
 }
 
-fn swap_leg(
-    Swap { give, get }: Swap,
-    fee: Fee,
-    expiry: Height,
-    counterparty: Option<Nullifier>,
-) -> Result<Exact, PurseError> {
+fn swap_leg(Swap { give, get }: Swap, fee: Fee, expiry: Height) -> Result<Exact, PurseError> {
     if give.amount == 0 || get.amount == 0 {
         return Err(PurseError::ZeroAmount);
     }
     if give.asset == get.asset {
         return Err(PurseError::SameAsset);
     }
-    Ok(Exact { give: Some(give), get: Some(get), fee, expiry, counterparty, withdrawal: None })
+    Ok(Exact {
+        give: Some(give),
+        get: Some(get),
+        fee,
+        expiry,
+        counterparty: None,
+        withdrawal: None,
+    })
 }
 
 fn need_of(exact: &Exact) -> Need {

@@ -33,5 +33,5 @@ pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
     Accepted, Awaiting, Balance, Cancelled, Connection, Entry, Error, ExitRound, Limit, Notice,
-    OrderRequest, Placed, Status, Wallet, WithdrawRequest, Withdrawn,
+    OrderRequest, Placed, Status, Unreported, Wallet, WithdrawRequest, Withdrawn,
 };

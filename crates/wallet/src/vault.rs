@@ -72,6 +72,13 @@ pub struct Vault {
     _lock: File,
 }
 
+/// A file that one process has taken charge of. The claim outlasts the directory's lock, and ends
+/// when it is dropped or the process dies.
+pub(crate) struct Claim {
+    path: PathBuf,
+    _lock: File,
+}
+
 impl Vault {
     /// How long to wait for another process to finish with the directory.
     const PATIENCE: Duration = Duration::from_secs(60);
@@ -141,9 +148,46 @@ impl Vault {
         self.load(name)?.ok_or_else(|| VaultError::Damaged(self.dir.join(name)))
     }
 
+    /// The names of the saved files that start with `prefix`.
+    pub(crate) fn names(&self, prefix: &str) -> Result<Vec<String>, VaultError> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.dir).map_err(durable::at(&self.dir))? {
+            let name = entry?.file_name().into_string().unwrap_or_default();
+            // One with an extension is a draft that a kill left behind.
+            if name.starts_with(prefix) && !name.contains('.') {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// Claims and reads the file `name`, unless it is gone or someone else has a claim on it.
+    pub(crate) fn claim<T: BorshDeserialize>(
+        &self,
+        name: &str,
+    ) -> Result<Option<(Claim, T)>, VaultError> {
+        let path = self.dir.join(name);
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened.map_err(durable::at(&path))?,
+        };
+        match file.try_lock() {
+            Ok(()) => Ok(self.load(name)?.map(|value| (Claim { path, _lock: file }, value))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(durable::at(&path)(error).into()),
+        }
+    }
+
     /// The directory, for scratch files that are too large for memory.
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+}
+
+impl Claim {
+    /// Deletes the file, durably.
+    pub fn delete(self) -> Result<(), VaultError> {
+        Ok(durable::remove(&self.path)?)
     }
 }
 

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use serde_json::json;
 use veil_protocol::{AccountId, PublicKey, Slot};
-use veil_wallet::{Awaiting, Rollup, Totals, Wallet, WithdrawRequest};
+use veil_wallet::{Awaiting, Error, Rollup, Totals, Wallet, WithdrawRequest};
 
 use super::Session;
 use super::session::Funds;
@@ -105,7 +105,10 @@ impl Withdraw {
 
         let done = wallet.withdraw(request).await?;
         if done.repeated {
-            eprintln!("that was this same withdrawal, so it is not made a second time");
+            eprintln!(
+                "an interrupted command made this same withdrawal, so it is not made again; for \
+                 another, run the command once more"
+            );
         }
         if done.left_behind > 0 {
             let left = rollup.show(asset, done.left_behind);
@@ -118,7 +121,13 @@ impl Withdraw {
                 "the withdrawal has its receipt, and goes through even if this command is stopped"
             );
         }
-        close(wallet, self.wait.then_some(done.payment)).await?;
+        if let Err(error) = close(wallet, self.wait.then_some(done.payment)).await {
+            // Only this failure means that nothing was paid, so that a rerun should pay.
+            if matches!(error.downcast_ref(), Some(Error::BrokenReceipt)) {
+                done.unreported.reported()?;
+            }
+            return Err(error);
+        }
 
         let funds = Funds::new(&rollup, asset, done.units);
         let receipts: Vec<_> = done.receipts.iter().map(ToString::to_string).collect();
@@ -128,7 +137,8 @@ impl Withdraw {
             receipts.join("\nReceipt: ")
         );
         let report = json!({ "funds": [funds], "receipts": receipts, "usable": self.wait, "repeated": done.repeated });
-        session.output.print(&report, text)
+        session.output.print(&report, text)?;
+        Ok(done.unreported.reported()?)
     }
 }
 

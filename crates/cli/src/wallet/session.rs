@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
+use veil_api::exchange::{ExchangeError, Rejection};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::{Asset, Slot};
@@ -82,6 +83,9 @@ impl Session {
             }
             Some(&Error::AccountShort { asset, missing }) => {
                 vec![format!("faucet {}", rollup.show(asset, missing))]
+            }
+            Some(Error::Exchange(ExchangeError::Rejected(Rejection::NoSuchOrder))) => {
+                vec!["orders --all".into()]
             }
             _ => return error,
         };

@@ -52,6 +52,7 @@ fn orders_rest_fill_and_are_cancelled_or_replaced_for_free() {
     assert_eq!(bob.json("prices ETH/USDC")["ask"], "2010");
     assert_eq!(alice.json(&format!("cancel {}", text(&replaced, "id")))["status"], "cancelled");
     assert!(open_orders(&alice).is_empty());
+    bob.fails(&format!("cancel {}", text(&replaced, "id")), "veil wallet orders --all");
     let sold = alice.json("sell 1 ETH/USDC --price 2000");
     assert_eq!(alice.history("move").len(), 1);
 
@@ -119,6 +120,7 @@ fn a_killed_exchange_restores_its_book_and_a_hard_cancel_needs_no_exchange() {
 
     // The exchange never hears of this cancel, and comes back with the order on its book.
     cluster.json("cluster stop exchange-0");
+    bob.fails(&format!("cancel {sold}"), "check --exchange and try again");
     let cancelled = alice.json(&format!("cancel {sold}"));
     assert_eq!(
         (outcome(&cancelled), &cancelled["hard"]),

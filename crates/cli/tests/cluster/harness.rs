@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::UdpSocket;
 use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -55,13 +55,17 @@ impl Cluster {
         self.root.path().join(name)
     }
 
-    pub fn run(&self, line: &str, input: &str) -> Output {
+    pub fn spawn(&self, line: &str) -> Child {
         let mut command = Command::new(env!("CARGO_BIN_EXE_veil"));
         command.args(line.split_whitespace()).current_dir(&self.root);
         command.env("VEIL_PASSPHRASE", PASSPHRASE).env("VEIL_CLUSTER", "cluster");
         command.envs(self.log_filter.map(|filter| ("RUST_LOG", filter)));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = command.spawn().unwrap();
+        command.spawn().unwrap()
+    }
+
+    pub fn run(&self, line: &str, input: &str) -> Output {
+        let mut child = self.spawn(line);
         child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
         child.wait_with_output().unwrap()
     }
@@ -85,8 +89,7 @@ impl Cluster {
     /// Sends a signal to one of this cluster's nodes.
     pub fn signal(&self, name: &str, signal: &str) {
         let node = self.nodes().into_iter().find(|node| node["name"] == name).unwrap();
-        let kill = format!("kill -{signal} {}", node["pid"].as_u64().unwrap());
-        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        send_signal(node["pid"].as_u64().unwrap(), signal);
     }
 
     /// A new wallet that has deposited `funds`, and its phrase.
@@ -182,6 +185,11 @@ impl Trader<'_> {
         let vault = Vault::open(&self.cluster.path(self.name), PASSPHRASE).unwrap();
         Wallet::open(vault, connection).await.unwrap()
     }
+}
+
+pub fn send_signal(pid: u64, signal: &str) {
+    let kill = format!("kill -{signal} {pid}");
+    assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
 }
 
 pub fn await_deposits(traders: &[&Trader]) {

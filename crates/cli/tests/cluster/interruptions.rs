@@ -1,10 +1,13 @@
 use std::future::poll_fn;
+use std::io::{BufRead, BufReader};
 use std::pin::pin;
 use std::task::Poll;
 
-use veil_wallet::{Offer, Wallet, WithdrawRequest};
+use veil_wallet::{Offer, Wallet, WithdrawRequest, Withdrawn};
 
-use crate::harness::{Cluster, Trader, await_deposits, block_on, eventually, sentence};
+use crate::harness::{
+    Cluster, Trader, await_deposits, block_on, eventually, send_signal, sentence,
+};
 
 /// Less than any saved action, and more than the state grows by in catching up.
 const ACTION_BYTES: u64 = 350;
@@ -35,6 +38,12 @@ fn interrupt(trader: &Trader, observer: Option<&Trader>, command: impl AsyncFnOn
     }
 }
 
+async fn withdraw_seven(wallet: &mut Wallet) -> Withdrawn {
+    let funds = wallet.rollup().funds("7", "USDC").unwrap();
+    let (asset, amount, payee) = (funds.asset, Some(funds.amount), wallet.account());
+    wallet.withdraw(WithdrawRequest { asset, amount, payee }).await.unwrap()
+}
+
 #[test]
 fn a_wallet_that_is_cut_off_finishes_its_action_and_pays_once() {
     let cluster = Cluster::up("--block-time 1s");
@@ -45,9 +54,7 @@ fn a_wallet_that_is_cut_off_finishes_its_action_and_pays_once() {
 
     for (observer, file) in [(None, "first"), (Some(&watcher), "second")] {
         interrupt(&alice, observer, async |wallet| {
-            let funds = wallet.rollup().funds("7", "USDC").unwrap();
-            let (asset, amount, payee) = (funds.asset, Some(funds.amount), wallet.account());
-            wallet.withdraw(WithdrawRequest { asset, amount, payee }).await.unwrap();
+            withdraw_seven(wallet).await;
         });
         assert_eq!(alice.json("withdraw 7 USDC")["repeated"], true);
 
@@ -60,6 +67,36 @@ fn a_wallet_that_is_cut_off_finishes_its_action_and_pays_once() {
     }
     assert_eq!(alice.holds(), "0.9928 FEE, 66 USDC, 2 ETH");
     assert_eq!((alice.history("withdrawal").len(), alice.history("trade").len()), (2, 2));
+}
+
+#[test]
+fn a_withdrawal_that_is_killed_after_its_receipt_is_not_paid_again() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    let repeated = |line| alice.json(line)["repeated"].as_bool().unwrap();
+
+    let mut waiting = cluster.spawn("wallet withdraw 7 USDC --wait --wallet alice");
+    let mut lines = BufReader::new(waiting.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("waiting for the batch")));
+    send_signal(waiting.id().into(), "STOP");
+    // While it lives, the same request is a new one.
+    let beside = alice.run("withdraw 7 USDC --json");
+    waiting.kill().unwrap();
+    waiting.wait().unwrap();
+    assert!(String::from_utf8_lossy(&beside.stdout).contains(r#""repeated":false"#));
+
+    alice.await_final();
+    assert!(!repeated("withdraw 1 USDC"));
+    assert!(repeated("withdraw 7 USDC"));
+    assert_eq!(alice.holds(), "0.9928 FEE, 85 USDC");
+    assert!(!repeated("withdraw 7 USDC"));
+
+    // Here another command is the one to get the receipt.
+    interrupt(&alice, None, async |wallet| drop(withdraw_seven(wallet).await));
+    assert_eq!(alice.holds(), "0.988 FEE, 71 USDC");
+    assert!(repeated("withdraw 7 USDC"));
+    assert_eq!(alice.holds(), "0.988 FEE, 71 USDC");
 }
 
 #[test]

@@ -75,6 +75,11 @@ pub enum Error {
          again, which cannot place it twice, or see `veil wallet orders`"
     )]
     OrderUnknown(OrderId),
+    #[error(
+        "{0}, and this directory does not know the order, so it cannot spend its note; check \
+         --exchange and try again, or cancel from the directory that placed it"
+    )]
+    CannotCancel(ExchangeError),
     #[error("the order has filled or ended; see `veil wallet orders --all`")]
     OrderNotOpen,
     #[error(

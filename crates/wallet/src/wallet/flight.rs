@@ -27,6 +27,7 @@ pub(super) struct Flight {
 }
 
 /// A flight with a receipt for every action.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Landed {
     pub flight: Flight,
     pub receipts: Vec<Receipt>,
@@ -62,18 +63,15 @@ impl Wallet {
     }
 
     /// Gets the answers that an interrupted command did not, if the operator gives them.
-    pub(super) async fn resume(&mut self, view: &mut View) -> Result<Option<Landed>, Error> {
-        let Some(flight) = self.state.flight.clone() else { return Ok(None) };
+    pub(super) async fn resume(&mut self, view: &mut View) -> Result<(), Error> {
+        let Some(flight) = self.state.flight.clone() else { return Ok(()) };
         match self.fly(view, flight, true).await {
-            Ok(landed) => {
-                self.connection.notify(Notice::Completed);
-                return Ok(Some(landed));
-            }
+            Ok(_) => self.connection.notify(Notice::Completed),
             Err(Error::Refused(refusal)) => self.connection.notify(Notice::Abandoned(refusal)),
             Err(Error::Unknown) => {}
             Err(error) => return Err(error),
         }
-        Ok(None)
+        Ok(())
     }
 
     async fn fly(&mut self, view: &mut View, flight: Flight, again: bool) -> Result<Landed, Error> {
@@ -90,10 +88,14 @@ impl Wallet {
                 self.record(view, receipt.clone(), legs, withdrawal_in(action))?;
             }
         }
+        let receipts: Result<_, Refusal> = answers.into_iter().collect();
+        let landed = receipts.map(|receipts| Landed { flight, receipts });
+        if let Ok(landed @ Landed { flight: Flight { request: Some(_), .. }, .. }) = &landed {
+            self.save_unreported(landed)?;
+        }
         self.state.flight = None;
         self.save()?;
-        let receipts: Result<_, Refusal> = answers.into_iter().collect();
-        Ok(Landed { flight, receipts: receipts.map_err(Error::Refused)? })
+        landed.map_err(Error::Refused)
     }
 
     /// Checks `receipt` against `legs` and applies them. Returns whether they were news.

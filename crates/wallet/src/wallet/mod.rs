@@ -15,6 +15,7 @@ mod orders;
 mod placing;
 mod sync;
 mod trading;
+mod unreported;
 mod withdraw;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,6 +35,7 @@ pub use self::orders::Cancelled;
 use self::orders::Tracked;
 pub use self::placing::{Limit, OrderRequest, Placed};
 pub use self::trading::Accepted;
+pub use self::unreported::Unreported;
 pub use self::withdraw::{WithdrawRequest, Withdrawn};
 use crate::{Checkpoint, Offer, Phrase, Rollup, Scanner, Vault};
 

@@ -138,6 +138,9 @@ impl Wallet {
                 self.adopt(&exchange, report);
                 true
             }
+            (Err(error @ ExchangeError::Unreachable(_)), None) => {
+                return Err(Error::CannotCancel(error));
+            }
             (Err(error), None) => return Err(error.into()),
             (Err(ExchangeError::Rejected(Rejection::NoSuchOrder)), Some(_)) => hard,
             (Err(_), Some(order)) => hard || order.is_open(),

@@ -10,7 +10,6 @@ use veil_api::sequencer::SequencerStatus;
 use veil_protocol::{Change, Height, Nullifier, PostedAction, PostedLeg, Receipt};
 
 use super::connection::{OPERATOR_PATIENCE, ask};
-use super::flight::Landed;
 use super::{Error, Notice, Wallet};
 use crate::recovery::add_unsettled;
 use crate::{Activity, BadAnswer, Event, OwnedNote, Scanner};
@@ -32,8 +31,6 @@ pub(super) struct View {
     pub ahead: Scanner,
     /// Deposits and exits that wait in the inbox, or the claims paid since a freeze.
     pub unsettled: Vec<Event>,
-    /// What an interrupted command had sent, if it has only now got its receipts.
-    pub landed: Option<Landed>,
 }
 
 impl View {
@@ -138,11 +135,11 @@ impl Wallet {
         for receipted in &self.state.receipted {
             ahead.action(&receipted.legs, receipted.withdrawal.as_ref(), None, &mut |_, _| ());
         }
-        Ok(View { ledger, operator: Err(Error::NoGateway), ahead, unsettled, landed: None })
+        Ok(View { ledger, operator: Err(Error::NoGateway), ahead, unsettled })
     }
 
     async fn sync_with_operator(&mut self, view: &mut View) -> Result<(), Error> {
-        view.landed = self.resume(view).await?;
+        self.resume(view).await?;
         self.follow_operator(view).await
     }
 

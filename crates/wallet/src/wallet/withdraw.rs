@@ -6,7 +6,7 @@ use veil_protocol::{AccountId, Asset, Height, Receipt, Withdrawal};
 use super::awaiting::Goal;
 use super::flight::{Landed, withdrawal_in};
 use super::trading::explain_own;
-use super::{Awaiting, Error, Wallet};
+use super::{Awaiting, Error, Unreported, Wallet};
 use crate::planner::Shortfall;
 use crate::{Outgoing, Purse, PurseError, Rollup, totals};
 
@@ -33,14 +33,19 @@ pub struct Withdrawn {
     pub left_behind: u128,
     /// Waits until the payment is final.
     pub payment: Awaiting,
+    /// Guards against paying twice until the result has reached whoever asked for it.
+    pub unreported: Unreported,
 }
 
 impl Wallet {
     /// Pays out of as many notes as it takes, and returns with the receipts.
+    ///
+    /// If an earlier call for the same request was cut off before [`Unreported::reported`], this
+    /// returns that withdrawal and pays nothing.
     pub async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         let mut view = self.sync_to_act().await?;
-        if let Some(landed) = view.landed.take_if(|landed| landed.flight.request == Some(request)) {
-            return Ok(Withdrawn { repeated: true, ..self.withdrawn(landed) });
+        if let Some((unreported, landed)) = self.claim_abandoned(request)? {
+            return Ok(Withdrawn { repeated: true, ..self.withdrawn(unreported, landed) });
         }
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         let notes = self.spendable(&view).await?;
@@ -51,11 +56,11 @@ impl Wallet {
         let left_behind = busy.get(&request.asset).filter(|_| request.amount.is_none());
         Ok(Withdrawn {
             left_behind: left_behind.map_or(0, |units| *units),
-            ..self.withdrawn(landed)
+            ..self.withdrawn(self.claim_own(&landed)?, landed)
         })
     }
 
-    fn withdrawn(&self, Landed { flight, receipts }: Landed) -> Withdrawn {
+    fn withdrawn(&self, unreported: Unreported, Landed { flight, receipts }: Landed) -> Withdrawn {
         let actions = flight.actions.iter().zip(receipts);
         let paying =
             actions.filter_map(|(action, receipt)| Some((withdrawal_in(action)?, receipt)));
@@ -66,6 +71,7 @@ impl Wallet {
             receipts,
             repeated: false,
             left_behind: 0,
+            unreported,
         }
     }
 }

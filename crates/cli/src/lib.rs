@@ -15,6 +15,6 @@ mod target;
 mod vectors;
 pub mod wallet;
 
-pub use output::Output;
+pub use output::{Output, describe};
 pub use target::Target;
 pub use vectors::version;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use veil::Output;
+use veil::{Output, describe};
 
 // Proving allocates and frees gigabytes, and the system allocator faults all of it in each time.
 #[global_allocator]
@@ -61,15 +61,7 @@ async fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {}", describe(&error));
-            ExitCode::FAILURE
+            veil::wallet::exit_code(&error)
         }
     }
-}
-
-/// An error and its causes, leaving out a cause that the message already quotes.
-fn describe(error: &anyhow::Error) -> String {
-    let causes = error.chain().skip(1).map(ToString::to_string);
-    causes.fold(error.to_string(), |message, cause| {
-        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
-    })
 }

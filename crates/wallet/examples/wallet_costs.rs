@@ -8,7 +8,7 @@ use std::time::Instant;
 use veil_api::ledger::{ScanAction, ScanBatch, ScanLeg};
 use veil_protocol::{
     Action, Asset, Balances, Change, Deposit, Elements, Envelope, Frontier, NoteKeys, Promise,
-    PublicKey, Salt, Seed, Slot, Withdrawal,
+    PublicKey, Salt, Seed, Slot, UnsealingKey, Withdrawal,
 };
 use veil_wallet::{Checkpoint, Outgoing, OwnedNote, Purse, Rollup, Scanner, Swap};
 
@@ -34,6 +34,8 @@ fn time_purse(rollup: &Rollup) {
     };
     report("offer, sealed", CHAINED, || (), |()| chained(&|purse| drop(offer(purse))));
     report("accept", CHAINED, || (), |()| chained(&|purse| drop(accept(purse))));
+    let draft = |maker: &mut Purse| drop(maker.draft_offer(rollup, Swap { give, get }, EXPIRY));
+    report("the part of either that needs the purse", CHAINED, || (), |()| chained(&draft));
 
     let ahead = || {
         let mut purse = purse(rollup);
@@ -43,8 +45,16 @@ fn time_purse(rollup: &Rollup) {
     report("undo one of 2,000 chained", CHAINED, ahead, |(mut purse, first)| purse.refuse(first));
 
     let promise = Promise { batch: 0, index: 0, deadline: 50, legs: Vec::new() };
-    let receipt = promise.sign(rollup.chain(), &veil_chain::testing::key("receipts"));
+    let key = veil_chain::testing::key("receipts");
+    let receipt = promise.sign(rollup.chain(), &key);
     repeat("check a receipt", 500, || rollup.verify(receipt.clone()).unwrap());
+    let together = || vec![receipt.clone(); 24];
+    report("check one of 24 receipts together", 24, together, |all| rollup.verify_all(all));
+
+    let operator = UnsealingKey::from_bytes(&[7; 32]);
+    let trade = accept(&mut purse(rollup)).submission;
+    repeat("gateway: unseal a leg", 500, || operator.open(trade.clone()).unwrap());
+    repeat("gateway: sign a receipt", 500, || receipt.promise.clone().sign(rollup.chain(), &key));
 }
 
 fn time_scan(rollup: &Rollup) {

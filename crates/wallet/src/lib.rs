@@ -32,6 +32,6 @@ pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, recover_
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
-    Accepted, Awaiting, Balance, Cancelled, Connection, Entry, Error, ExitRound, Limit, Notice,
-    OrderRequest, Placed, Status, Unreported, Wallet, WithdrawRequest, Withdrawn,
+    Accepted, Awaiting, Balance, Cancelled, Connection, Entry, Error, ExitRound, Failure, Limit,
+    Notice, OrderRequest, Paid, Placed, Status, Unreported, Wallet, WithdrawRequest, Withdrawn,
 };

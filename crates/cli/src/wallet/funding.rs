@@ -138,7 +138,10 @@ impl Withdraw {
         );
         let report = json!({ "funds": [funds], "receipts": receipts, "usable": self.wait, "repeated": done.repeated });
         session.output.print(&report, text)?;
-        Ok(done.unreported.reported()?)
+        if let Err(error) = done.unreported.reported() {
+            eprintln!("the next such withdrawal will be taken for a repeat of this one: {error}");
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! `veil wallet`: one owner's funds.
 
 mod balance;
+mod failure;
 mod funding;
 mod history;
 mod keys;
@@ -13,6 +14,7 @@ use std::path::PathBuf;
 
 use veil_api::exchange::Side;
 
+pub use self::failure::exit_code;
 use self::session::Session;
 use crate::{Output, Target};
 
@@ -68,6 +70,15 @@ enum Verb {
 
 impl Command {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        self.run_verb(output).await.inspect_err(|error| {
+            if output.json {
+                // The error goes to standard error too, so it is not lost if this fails.
+                let _ = output.print(&failure::report(error), "");
+            }
+        })
+    }
+
+    async fn run_verb(self, output: Output) -> anyhow::Result<()> {
         let session = &Session::new(self.wallet, self.target, output)?;
         let result = match self.verb {
             Verb::New => keys::new(session),

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use serde::Serialize;
 use veil_api::exchange::{ExchangeError, Rejection};
 use veil_api::gateway::GatewayClient;
@@ -90,7 +90,8 @@ impl Session {
             _ => return error,
         };
         let lines: String = commands.iter().map(|c| format!("\n  {}", self.command(c))).collect();
-        anyhow!("{error}; run{lines}")
+        let advice = format!("{error}; run{lines}");
+        error.context(advice)
     }
 
     /// A `veil wallet` command line for the same wallet and cluster.

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
+use veil_protocol::{Asset, Receipt};
 use veil_store::durable;
-use veil_wallet::{Rollup, Swap};
+use veil_wallet::{Paid, Rollup, Swap};
 
 use super::Session;
 use super::balance::OpenOffer;
@@ -58,13 +59,12 @@ impl Offer {
             get: funds(&self.get).context("--get")?,
         };
 
-        let offer = wallet.offer(swap, self.expires).await?;
+        let Paid { result: offer, receipts } = wallet.offer(swap, self.expires).await?;
         durable::write(&self.out, offer.to_text(wallet.rollup()).as_bytes())
             .context("cannot write the offer; free its funds with `veil wallet revoke`")?;
         let terms = OpenOffer::of(&wallet, &offer);
-        session
-            .output
-            .print(&terms, format!("Offered {terms}. Send {} to the taker.", self.out.display()))
+        let text = format!("Offered {terms}. Send {} to the taker.", self.out.display());
+        print_paid(session, wallet.rollup(), serde_json::to_value(terms)?, text, &receipts)
     }
 }
 
@@ -89,13 +89,31 @@ impl Revoke {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let mut wallet = session.open().await?;
         let offer = self.file.map(|file| read_offer(&file, wallet.rollup())).transpose()?;
-        let revoked = wallet.revoke(offer.as_ref()).await?;
+        let Paid { result: revoked, receipts } = wallet.revoke(offer.as_ref()).await?;
         let revoked: Vec<_> = revoked.iter().map(|offer| OpenOffer::of(&wallet, offer)).collect();
         let lines: Vec<_> =
             revoked.iter().map(|o| format!("Revoked {} for {}.", o.give, o.get)).collect();
         let text = if lines.is_empty() { "No offer is open.".into() } else { lines.join("\n") };
-        session.output.print(&json!({ "revoked": revoked }), text)
+        print_paid(session, wallet.rollup(), json!({ "revoked": revoked }), text, &receipts)
     }
+}
+
+/// Prints a result with the fee and the receipts of the moves that it took.
+fn print_paid(
+    session: &Session,
+    rollup: &Rollup,
+    mut report: Value,
+    mut text: String,
+    receipts: &[Receipt],
+) -> anyhow::Result<()> {
+    let fee = Funds::new(rollup, Asset::FEE, receipts.len() as u128 * u128::from(rollup.fee()));
+    if !receipts.is_empty() {
+        text += &format!("\nThat cost {fee}.");
+    }
+    text.extend(receipts.iter().map(|receipt| format!("\nReceipt: {receipt}")));
+    report["fee"] = serde_json::to_value(fee)?;
+    report["receipts"] = receipts.iter().map(ToString::to_string).collect();
+    session.output.print(&report, text)
 }
 
 fn read_offer(path: &Path, rollup: &Rollup) -> anyhow::Result<veil_wallet::Offer> {

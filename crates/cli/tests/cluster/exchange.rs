@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, Trader, await_deposits, eventually, sentence, stderr};
+use crate::harness::{Cluster, Trader, await_deposits, eventually, sentence, stderr, success};
 
 fn text(value: &Value, field: &str) -> String {
     value[field].as_str().unwrap().to_owned()
@@ -112,9 +112,8 @@ fn a_killed_exchange_restores_its_book_and_a_hard_cancel_needs_no_exchange() {
         buying.join().unwrap();
     });
     eventually("every fill", || (bob.history("trade").len() >= TAKES).then_some(()));
-    let order = eventually("the exchange", || {
-        serde_json::from_slice::<Value>(&alice.run(&format!("orders {sold} --json")).stdout).ok()
-    });
+    let order =
+        eventually("the exchange", || success(&alice.run(&format!("orders {sold} --json"))));
     assert_eq!(outcome(&order), "open 0.12 for 240");
     assert_eq!(receipts(order["fills"].as_array().unwrap()), receipts(&bob.history("trade")));
 
@@ -127,9 +126,7 @@ fn a_killed_exchange_restores_its_book_and_a_hard_cancel_needs_no_exchange() {
         ("cancelled 0.12 for 240".into(), &true.into())
     );
     start();
-    let late = eventually("an order", || {
-        serde_json::from_slice::<Value>(&bob.run("buy 1 ETH/USDC --price 2500 --json").stdout).ok()
-    });
+    let late = eventually("an order", || success(&bob.run("buy 1 ETH/USDC --price 2500 --json")));
     assert_eq!(outcome(&late), "open 0 for 0");
     let elsewhere = take(&bob, "buy 1 ETH/USDC --price 2500 --exchange exchange-1");
     assert_eq!(outcome(&elsewhere), "filled 1 for 2500");

@@ -172,7 +172,7 @@ impl Trader<'_> {
             let accepted = self.run(&format!("accept {offer} --json"));
             let next = if accepted.status.success() { "KILL" } else { "CONT" };
             self.cluster.signal("prover-0", next);
-            serde_json::from_slice(&accepted.stdout).ok()
+            success(&accepted)
         });
         accepted["receipt"].as_str().unwrap().into()
     }
@@ -223,6 +223,11 @@ pub fn ask(node: &Value, path: &str) -> Option<(u16, String)> {
 
 pub fn await_ready(node: &Value) {
     eventually("readiness", || ask(node, "/ready").filter(|(status, _)| *status == 200));
+}
+
+/// What a command printed with `--json`, unless it failed.
+pub fn success(output: &Output) -> Option<Value> {
+    output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())
 }
 
 pub fn stderr(output: &Output) -> String {

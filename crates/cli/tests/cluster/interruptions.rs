@@ -1,12 +1,15 @@
 use std::future::poll_fn;
 use std::io::{BufRead, BufReader};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
-use veil_wallet::{Offer, Wallet, WithdrawRequest, Withdrawn};
+use veil_wallet::{Connection, Notice, Offer, Vault, Wallet, WithdrawRequest, Withdrawn};
 
 use crate::harness::{
-    Cluster, Trader, await_deposits, block_on, eventually, send_signal, sentence,
+    Cluster, PASSPHRASE, Trader, await_deposits, block_on, eventually, send_signal, sentence,
+    success,
 };
 
 /// Less than any saved action, and more than the state grows by in catching up.
@@ -30,7 +33,7 @@ fn interrupt(trader: &Trader, observer: Option<&Trader>, command: impl AsyncFnOn
         })
         .await;
         if observer.is_some() {
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
     });
     if let Some(observer) = observer {
@@ -84,7 +87,7 @@ fn a_withdrawal_that_is_killed_after_its_receipt_is_not_paid_again() {
     let beside = alice.run("withdraw 7 USDC --json");
     waiting.kill().unwrap();
     waiting.wait().unwrap();
-    assert!(String::from_utf8_lossy(&beside.stdout).contains(r#""repeated":false"#));
+    assert_eq!(success(&beside).unwrap()["repeated"], false);
 
     alice.await_final();
     assert!(!repeated("withdraw 1 USDC"));
@@ -97,6 +100,43 @@ fn a_withdrawal_that_is_killed_after_its_receipt_is_not_paid_again() {
     assert_eq!(alice.holds(), "0.988 FEE, 71 USDC");
     assert!(repeated("withdraw 7 USDC"));
     assert_eq!(alice.holds(), "0.988 FEE, 71 USDC");
+}
+
+/// Scans until the place is first saved, stops dead there, and returns how many batches that covers.
+/// `None` if there was nothing left to scan.
+fn scan_one_step(cluster: &Cluster, wallet: &str) -> Option<u64> {
+    let die = |notice| {
+        if let Notice::Scanning { batch, .. } = notice {
+            resume_unwind(Box::new(batch));
+        }
+    };
+    let scan = async {
+        let connection = Connection::open(cluster.ledger(), None, die).await.unwrap();
+        let vault = Vault::open(&cluster.path(wallet), PASSPHRASE).unwrap();
+        let connection = connection.with_checkpoints_every(Duration::ZERO);
+        Wallet::open(vault, connection).await.unwrap().balance().await.unwrap();
+    };
+    let death = catch_unwind(AssertUnwindSafe(|| block_on(scan))).err()?;
+    Some(*death.downcast().expect("only the listener unwinds"))
+}
+
+#[test]
+fn a_restore_that_is_cut_off_goes_on_from_where_it_was() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, phrase) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    for amount in 1..=3 {
+        alice.json(&format!("withdraw {amount} USDC --wait"));
+    }
+
+    drop(Vault::create(&cluster.path("copy"), PASSPHRASE, &phrase).unwrap());
+    let steps = [(); 2].map(|()| scan_one_step(&cluster, "copy"));
+    assert_eq!(steps, [Some(1), Some(2)]);
+    let (copy, restored) = cluster.restore("copy", &phrase);
+    assert_eq!(sentence(&restored["balances"]), "0.9928 FEE, 94 USDC");
+    for kind in ["deposit", "withdrawal"] {
+        assert_eq!(copy.history(kind), alice.history(kind));
+    }
 }
 
 #[test]

@@ -14,7 +14,11 @@ fn a_trader_deposits_swaps_withdraws_and_recovers_from_the_phrase() {
     for line in advice.lines().filter_map(|line| line.strip_prefix("  veil ")) {
         cluster.json(line);
     }
-    alice.json(offer);
+    let offered = alice.json(offer);
+    // One move brings the fee tokens over, and one splits the offer's note off.
+    let moves = alice.history("move");
+    assert_eq!(offered["fee"]["amount"], "0.0048");
+    assert_eq!(offered["receipts"], serde_json::json!([moves[0]["receipt"], moves[1]["receipt"]]));
     let balance = alice.json("balance");
     assert_eq!(sentence(&balance["balances"]), "2.3952 FEE, 1000.5 USDC");
     assert_eq!(balance["balances"][1]["units"], "1000500000");
@@ -59,7 +63,12 @@ fn offers_end_cleanly_and_two_devices_share_one_phrase() {
     bob.json("accept taken");
     carol.fails("accept taken", "taken by someone else");
     laptop.fails("revoke taken", "not open");
-    laptop.json("revoke revoked");
+    let revoked = laptop.json("revoke revoked");
+    assert_eq!(revoked["fee"]["amount"], "0.0024");
+    assert!(laptop.history("move").iter().any(|row| row["receipt"] == revoked["receipts"][0]));
+    let refused = carol.run("accept revoked --json");
+    let report: serde_json::Value = serde_json::from_slice(&refused.stdout).unwrap();
+    assert_eq!((refused.status.code(), &report["error"]["kind"]), (Some(1), &"refused".into()));
     carol.fails("accept revoked", "or revoked");
     eventually("expiry", || {
         (laptop.json("balance")["offers"] == serde_json::json!([])).then_some(())

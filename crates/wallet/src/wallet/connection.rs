@@ -17,12 +17,14 @@ use crate::{BadAnswer, Rollup};
 /// How long one question to the operator may take. Reading a wallet must not hang on a dead one.
 pub(super) const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
 
 /// Clients for one chain. Clones share them.
 #[derive(Clone)]
 pub struct Connection {
     pub(super) ledger: LedgerClient,
     pub(super) rollup: Arc<Rollup>,
+    pub(super) checkpoint_every: Duration,
     gateway: Option<GatewayClient>,
     listener: Arc<dyn Fn(Notice) + Send + Sync>,
 }
@@ -64,7 +66,14 @@ impl Connection {
         listener: impl Fn(Notice) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
         let rollup = Arc::new(Rollup::new(ledger.genesis().await?));
-        Ok(Self { ledger, rollup, gateway, listener: Arc::new(listener) })
+        let (checkpoint_every, listener) = (CHECKPOINT_EVERY, Arc::new(listener));
+        Ok(Self { ledger, rollup, checkpoint_every, gateway, listener })
+    }
+
+    /// Sets how often a long scan saves its place and reports. An interruption loses no more than
+    /// this much of it. The default is 2 seconds.
+    pub fn with_checkpoints_every(self, checkpoint_every: Duration) -> Self {
+        Self { checkpoint_every, ..self }
     }
 
     /// The chain behind the connection.

@@ -113,3 +113,52 @@ pub enum Error {
     )]
     BrokenReceipt,
 }
+
+/// What an error says about whether the command took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// The wallet or a node said no. Only fees for moves that prepared it may have been paid.
+    Refused,
+    /// It was sent and has no answer, so it may still take effect.
+    Unknown,
+    /// Anything else, which says nothing either way.
+    Failed,
+}
+
+impl Error {
+    /// Sorts the error for a program that must decide what to do next.
+    pub fn failure(&self) -> Failure {
+        match self {
+            Self::Unknown | Self::OrderUnknown(_) | Self::LedgerStalled => Failure::Unknown,
+            Self::Purse(_)
+            | Self::Refused(_)
+            | Self::SpentElsewhere
+            | Self::NoFeeTokens
+            | Self::NoFunds
+            | Self::DepositArriving
+            | Self::SetAside
+            | Self::Exiting
+            | Self::OfferGone
+            | Self::OfferExpired
+            | Self::OfferUnsound
+            | Self::OwnOffer
+            | Self::NotOpen
+            | Self::Exchange(ExchangeError::Rejected(_))
+            | Self::OrderNotOpen
+            | Self::NoPrice
+            | Self::AccountShort { .. }
+            | Self::DepositTooLarge
+            | Self::LedgerRefused(_) => Failure::Refused,
+            _ => Failure::Failed,
+        }
+    }
+
+    /// How long the operator asked to be left, if its refusal was for a cause that passes.
+    pub fn retry_after_ms(&self) -> Option<u32> {
+        match self {
+            Self::Refused(Refusal::Unavailable { retry_after_ms, .. }) => Some(*retry_after_ms),
+            _ => None,
+        }
+    }
+}

@@ -14,8 +14,6 @@ use super::{Error, Notice, Wallet};
 use crate::recovery::add_unsettled;
 use crate::{Activity, BadAnswer, Event, OwnedNote, Scanner};
 
-/// How often a long scan saves its place and reports.
-const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
 /// Another device may trade faster than one lookup a step can follow.
 const FOLLOW_FOR: Duration = Duration::from_secs(20);
 
@@ -148,7 +146,7 @@ impl Wallet {
         let mut saved = Instant::now();
         while let Some(batch) = stream.try_next().await? {
             self.take_batch(&batch);
-            if saved.elapsed() >= CHECKPOINT_EVERY {
+            if saved.elapsed() >= self.connection.checkpoint_every {
                 self.save()?;
                 let batch = batch.number + 1;
                 self.connection.notify(Notice::Scanning { batch, batches: batches.max(batch) });

@@ -21,22 +21,30 @@ pub struct Accepted {
     pub repeated: bool,
 }
 
+/// A result, and what it cost.
+pub struct Paid<T> {
+    /// What the command made or did.
+    pub result: T,
+    /// Of the moves between the wallet's own notes that it took, at one fee each.
+    pub receipts: Vec<Receipt>,
+}
+
 impl Wallet {
     /// Makes an offer that stays open for `lifetime`, on a note of its own.
-    pub async fn offer(&mut self, swap: Swap, lifetime: Duration) -> Result<Offer, Error> {
+    pub async fn offer(&mut self, swap: Swap, lifetime: Duration) -> Result<Paid<Offer>, Error> {
         let mut view = self.sync_to_act().await?;
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         let need = swap.need(rollup.maker_fee())?;
         let notes = self.spendable(&view).await?;
         let isolated = self.plan(&notes, |purse| purse.isolate(&rollup, need, soon))?;
-        self.send(&mut view, isolated.moves, None).await.map_err(explain_own)?;
+        let moves = self.send(&mut view, isolated.moves, None).await.map_err(explain_own)?;
 
         let note = view.notes().filter(|note| note.key() == isolated.then).cloned();
         let mut purse = Purse::new(self.seed.clone(), note);
         let (_, offer) = purse.offer(&rollup, swap, rollup.expiry(view.height(), lifetime))?.then;
         self.state.offers.push(offer.clone());
         self.save()?;
-        Ok(offer)
+        Ok(Paid { result: offer, receipts: moves.receipts })
     }
 
     /// Takes `offer`, and returns with the receipt. Taking it again gives the same receipt.
@@ -62,7 +70,7 @@ impl Wallet {
     }
 
     /// Makes `offer`, or else every open offer, impossible to take. Returns those that it revoked.
-    pub async fn revoke(&mut self, offer: Option<&Offer>) -> Result<Vec<Offer>, Error> {
+    pub async fn revoke(&mut self, offer: Option<&Offer>) -> Result<Paid<Vec<Offer>>, Error> {
         let mut view = self.sync_to_act().await?;
         let mut revoked = offer.map_or_else(|| self.state.offers.clone(), |one| vec![one.clone()]);
         revoked.retain(|offer| view.holds(&offer.nullifier));
@@ -81,11 +89,11 @@ impl Wallet {
             }
             Ok(actions)
         })?;
-        self.send(&mut view, actions, None).await.map_err(|error| match error {
+        let moves = self.send(&mut view, actions, None).await.map_err(|error| match error {
             Error::Refused(Refusal::Spent { leg: 0 }) => Error::NotOpen,
             other => explain_own(other),
         })?;
-        Ok(revoked)
+        Ok(Paid { result: revoked, receipts: moves.receipts })
     }
 
     pub(super) fn action_expiry(&self, view: &View) -> Height {

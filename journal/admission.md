@@ -78,3 +78,42 @@ before the change.
 
 It has two costs. A pool in which few workers have yet had a job admits less than it could, until
 their first proofs arrive. And while no worker has delivered, all claims are believed.
+
+## A burst waits in front of the builder
+
+A burst of 50,000 trades a second for 30 s is 1.5 million actions. The tree builder is slower than that, and its
+queue held 128,000. The queue may now take an eighth of the memory, so admission has to count it. Building and proving
+overlap, so the wait is the longer of the two queues, not their sum. Unbuilt batches also count towards the fees, the
+block space and the disk that are already promised.
+
+The simulation got a builder, and a pool of 14 provers with 8 slots each. These are the fewest trades admitted from
+the burst in 20 seeds, with a builder that takes 12,000 a second:
+
+| Background, trades/s | 0 | 1 | 100 | 1,000 | 5,000 |
+|---|---|---|---|---|---|
+| At first | 1,450,000 | **147,005** | **147,500** | **417,500** | 1,365,500 |
+| With a job left for each untried prover | 1,450,000 | 1,347,502 | 1,425,500 | 1,435,500 | 1,417,500 |
+
+We had planned to test only the first and last columns. Under light load one prover got every job, so the other 13 had
+never delivered and were hardly trusted. The simulation's fixed order of check-ins makes that as bad as it can be.
+
+The longest waits in such a burst, from a background of 5,000 a second, over 40 seeds for each cell:
+
+| Builder, actions/s | Half the pool lost | Pool stops 3 min | Ledger stalls 3 min | Proofs take twice as long | Builder at half speed |
+|---|---|---|---|---|---|
+| 3,000 | 307 s | 482 s | 445 s | 338 s | 468 s |
+| 7,500 | 443 s | 478 s | 440 s | 467 s | 430 s |
+| 12,000 | 440 s | 478 s | 439 s | 469 s | 295 s |
+
+Exits used to wait while 16 batches of any kind were unbuilt. With a long queue that would have kept them out for a
+whole overload, so only unbuilt inbox entries count now.
+
+## Shutting in stretches
+
+Actions come in chains, so each refusal dooms all that is in flight behind it. Admission that opens for every freed
+place would refuse far more than it had to. Once shut, it now waits until a full batch and half a block's work would
+fit. At 10,000 trades a second on 112 slots, one simulated run was shut for 7 to 21 s at a time, and open for 16 s or more
+in between.
+
+One needless closure is left. A pool that starts cold under heavy load is trusted least just after its first proof,
+and one simulated run then refused for 2 s.

@@ -13,6 +13,7 @@ mod cluster;
 mod threads;
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,7 +37,7 @@ use veil_protocol::{
 use veil_rpc::Role;
 use veil_store::sample::{Held, Owner};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
 use crate::threads::CpuTimes;
 
 #[global_allocator]
@@ -110,6 +111,12 @@ async fn main() {
             clients[gateway].submit(action).map(|it| it.map(drop).map_err(|it| it.kind()))
         };
         measure(&mut cluster, chains, &args, submit).await;
+    }
+    cluster.sequencers = Default::default();
+    // The builders write on for a while, which can make a deletion fail.
+    for config in cluster.sequencer_configs.clone() {
+        let deleted = async || fs::remove_dir_all(&config.data_dir).ok();
+        eventually("a replica's files to go", deleted).await;
     }
 }
 

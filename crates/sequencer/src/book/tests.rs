@@ -233,6 +233,24 @@ fn b4_seals_a_batch_that_is_full_of_actions_or_of_inbox_entries() {
 }
 
 #[test]
+fn actions_and_inbox_entries_count_as_unbuilt_until_their_batch_is_built() {
+    let mut bench = Bench::new();
+    let unbuilt = |book: &Book| (book.unbuilt_actions(), book.unbuilt_inbox_entries());
+    let [a, b] = bench.deposit();
+    let (action, _) = bench.swap(&a, &b);
+    placed(bench.submit(&action));
+    let [_] = bench.deposit();
+    assert_eq!(unbuilt(&bench.book()), (1, 3));
+
+    // Straight to the book, so that no builder takes the batch.
+    let mut book = bench.book();
+    book.apply(Command::Seal { batch: 0 }).unwrap();
+    assert_eq!(unbuilt(&book), (1, 3));
+    book.mark_built(&[]);
+    assert_eq!(unbuilt(&book), (0, 1));
+}
+
+#[test]
 fn a_seal_closes_only_the_batch_that_it_names_and_never_an_empty_one() {
     let mut bench = Bench::new();
     bench.seal();

@@ -62,10 +62,7 @@ impl Command {
     /// Does the slow look-ups for each action.
     pub fn clear(&mut self, history: &History) -> io::Result<()> {
         let Self::Actions { entries, .. } = self else { return Ok(()) };
-        for entry in entries {
-            entry.clearance = history.clear(&entry.action)?;
-        }
-        Ok(())
+        history.clear_all(entries, |entry| (&entry.action, &mut entry.clearance))
     }
 
     pub fn open(key: &DataKey, sealed: &[u8]) -> io::Result<Self> {

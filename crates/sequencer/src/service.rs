@@ -22,7 +22,7 @@ use veil_protocol::{CheckedAction, Encoded};
 use veil_rpc::{Role, require_role};
 
 use crate::archive::loading;
-use crate::book::History;
+use crate::book::{Clearance, History};
 use crate::leader::{Asker, Desk};
 use crate::node::Node;
 use crate::triage;
@@ -125,20 +125,30 @@ async fn pass_on(
     history: History,
     answers: mpsc::UnboundedSender<ActionAnswer>,
 ) {
-    let prepare = |SubmittedAction { id, action, resend }| -> io::Result<_> {
-        let asker = Asker { id, answers: answers.clone() };
-        let action = Box::new(CheckedAction::decode(&action).map_err(io::Error::other)?);
-        Ok(triage::Request { clearance: history.clear(&action)?, action, resend, asker })
-    };
     loop {
         let message = tokio::select! {
             message = messages.message() => message,
             () = desk.requests.closed() => return,
         };
         let Ok(Some(message)) = message else { return };
-        match message.actions.into_iter().map(prepare).collect() {
+        match prepare(message, &history, &answers) {
             Ok(requests) => drop(desk.requests.send(requests).await),
             Err(error) => return tracing::error!("dropping a gateway's stream: {error}"),
         }
     }
+}
+
+fn prepare(
+    message: SubmitRequest,
+    history: &History,
+    answers: &mpsc::UnboundedSender<ActionAnswer>,
+) -> io::Result<Vec<triage::Request<Asker>>> {
+    let decode = |SubmittedAction { id, action, resend }| {
+        let action = Box::new(CheckedAction::decode(&action).map_err(io::Error::other)?);
+        let asker = Asker { id, answers: answers.clone() };
+        Ok(triage::Request { action, resend, clearance: Clearance::default(), asker })
+    };
+    let mut requests = message.actions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
+    history.clear_all(&mut requests, |request| (&request.action, &mut request.clearance))?;
+    Ok(requests)
 }

@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use veil_protocol::{CheckedAction, Nullifier};
 use veil_store::NullifierReader;
 
+use super::PREFETCHED_ACTIONS;
+
 /// Can be read from any thread. Clones are cheap.
 #[derive(Clone)]
 pub struct History {
@@ -25,7 +27,23 @@ impl History {
         Self { set, length: Arc::new(length.into()) }
     }
 
-    pub fn clear(&self, action: &CheckedAction) -> io::Result<Clearance> {
+    /// Works out the clearance of each item's action. `parts` says where an item keeps the two.
+    pub fn clear_all<T>(
+        &self,
+        items: &mut [T],
+        parts: impl Fn(&mut T) -> (&CheckedAction, &mut Clearance),
+    ) -> io::Result<()> {
+        for items in items.chunks_mut(PREFETCHED_ACTIONS) {
+            let spends = items.iter_mut().flat_map(|item| parts(item).0.spends());
+            self.set.prefetch(spends.map(|spend| &spend.nullifier));
+            for (action, clearance) in items.iter_mut().map(&parts) {
+                *clearance = self.clear(action)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn clear(&self, action: &CheckedAction) -> io::Result<Clearance> {
         // Read first, so that the look-ups see all that it counts.
         let length = self.length.load(Ordering::Acquire);
         for spend in action.spends() {

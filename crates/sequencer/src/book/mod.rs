@@ -31,6 +31,9 @@ use crate::command::{Command, Entry};
 /// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
 const TOMBSTONES_MAX: usize = if cfg!(test) { 64 } else { 1 << 20 };
 
+/// What this many verdicts need fits well in a core's own cache.
+pub const PREFETCHED_ACTIONS: usize = 32;
+
 /// What the book says of one action.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Verdict {
@@ -109,8 +112,7 @@ impl Book {
         match command {
             Command::Actions { height, entries } => {
                 self.reach(height)?;
-                self.prefetch(entries.iter().map(|entry| &*entry.action));
-                return entries.into_iter().map(|entry| self.decide(entry)).collect();
+                return self.decide_all(entries);
             }
             Command::Observe { height, final_batches, inbox_from, inbox } => {
                 self.reach(height)?;
@@ -140,9 +142,10 @@ impl Book {
         }
     }
 
-    /// Brings what the verdicts on `actions` need into the processor's cache. Here the misses overlap,
+    /// Brings what the next few verdicts need into the processor's cache. Here the misses overlap,
     /// while each verdict would wait for its own.
     pub fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a CheckedAction> + Clone) {
+        let actions = actions.take(PREFETCHED_ACTIONS);
         let spends = actions.clone().flat_map(CheckedAction::spends);
         let successors = actions.flat_map(|it| it.posted().legs()).map(|leg| &leg.commitment);
         let notes = spends.clone().filter_map(|spend| spend.input.as_ref()).chain(successors);
@@ -225,6 +228,17 @@ impl Book {
             starts.binary_search_by(|start| start.cmp(&index).then(std::cmp::Ordering::Less));
         let batch = next.checked_sub(1)?;
         Some(SpentIn { batch: batch as u64, nullifier: index - starts[batch] })
+    }
+
+    fn decide_all(&mut self, entries: Vec<Entry>) -> io::Result<Vec<Verdict>> {
+        let (mut verdicts, mut entries) = (Vec::with_capacity(entries.len()), entries.into_iter());
+        while entries.len() > 0 {
+            self.prefetch(entries.as_slice().iter().map(|entry| &*entry.action));
+            for entry in entries.by_ref().take(PREFETCHED_ACTIONS) {
+                verdicts.push(self.decide(entry)?);
+            }
+        }
+        Ok(verdicts)
     }
 
     fn decide(&mut self, entry: Entry) -> io::Result<Verdict> {

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use veil_protocol::{CheckedAction, Commitment, PostedAction, Refusal, Unavailable};
 
 use self::parking::{Deadline, Parking};
-use crate::book::{Book, Clearance, Verdict};
+use crate::book::{Book, Clearance, PREFETCHED_ACTIONS, Verdict};
 use crate::command::Entry;
 
 /// How long an action waits for its input, which may be coming through a slower gateway.
@@ -108,13 +108,14 @@ impl<A: Clone> Triage<A> {
             self.doomed[0].clear();
             self.doomed_since = now;
         }
-        book.prefetch(self.to_sort.iter().map(|(_, request)| &*request.action));
-        while let Some((deadline, request)) =
-            self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now))
-        {
-            self.sort_one(book, admit, request, (deadline.0 > now).then_some(deadline))?;
+        loop {
+            book.prefetch(self.to_sort.iter().map(|(_, request)| &*request.action));
+            for _ in 0..self.to_sort.len().clamp(1, PREFETCHED_ACTIONS) {
+                let next = self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now));
+                let Some((deadline, request)) = next else { return Ok(()) };
+                self.sort_one(book, admit, request, (deadline.0 > now).then_some(deadline))?;
+            }
         }
-        Ok(())
     }
 
     fn sort_one(

@@ -72,8 +72,8 @@ impl Blob {
         look: impl FnOnce(&[u8]),
     ) -> io::Result<()> {
         let len = MAX.min(self.len() - offset);
-        match self.chunks.get(offset / CHUNK_BYTES).map_or(Some(&self.tail[..]), Chunk::resident) {
-            Some(bytes) => look(&bytes[offset % CHUNK_BYTES..][..len]),
+        match self.resident(offset) {
+            Some(bytes) => look(&bytes[..len]),
             None => {
                 let buffer = &mut [0; MAX][..len];
                 self.read(offset, buffer)?;
@@ -81,6 +81,12 @@ impl Blob {
             }
         }
         Ok(())
+    }
+
+    /// The bytes from `offset` to the end of their chunk, if they are in memory.
+    pub fn resident(&self, offset: usize) -> Option<&[u8]> {
+        let chunk = self.chunks.get(offset / CHUNK_BYTES);
+        chunk.map_or(Some(&self.tail[..]), Chunk::resident)?.get(offset % CHUNK_BYTES..)
     }
 
     /// Replaces the contents of `out`, whose allocation is worth reusing, with the whole blob.

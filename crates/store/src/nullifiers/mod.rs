@@ -148,6 +148,11 @@ impl NullifierReader {
         Ok(self.order.position_of(&nullifier.0)?.and_then(|position| position.checked_sub(1)))
     }
 
+    /// Makes [`Self::index_of`] quicker for `nullifiers`, while they stay in the processor's cache.
+    pub fn prefetch<'a>(&self, nullifiers: impl Iterator<Item = &'a Nullifier>) {
+        self.order.prefetch(nullifiers.map(|nullifier| &nullifier.0));
+    }
+
     /// About how many more nullifiers the disks and the memory have room for, if nothing else grows.
     /// It asks the system, so call it once a batch rather than once a trade.
     pub fn room(&self) -> io::Result<u64> {

@@ -21,6 +21,9 @@ pub const SHARDS: usize = 1 << SHARD_BITS;
 /// rate, so with one threshold they would all be rewritten at the same moment.
 const LEAST_MERGE_RATIO: usize = 32;
 
+/// `ArcSwap` lends a thread this many values cheaply.
+const PREFETCHED_KEYS: usize = 8;
+
 /// The shard that holds `key`, and its tag there.
 pub fn locate(key: &Key) -> (usize, u32) {
     let prefix = u64::from_be_bytes(*key.first_chunk().expect("a key has more than 8 bytes"));
@@ -39,6 +42,20 @@ impl Order {
     pub fn new(keys: KeyFile, pager: Arc<Pager>, shards: Vec<Shard>) -> Self {
         let shards = shards.into_iter().map(ArcSwap::from_pointee).collect();
         Self { keys, pager, shards }
+    }
+
+    /// A look-up is a chain of cache misses. Taking each step for several keys overlaps theirs.
+    pub fn prefetch<'a>(&self, mut keys: impl Iterator<Item = &'a Key>) {
+        loop {
+            let load = |(shard, tag): (usize, u32)| (self.shards[shard].load(), tag);
+            let group: [_; PREFETCHED_KEYS] =
+                std::array::from_fn(|_| keys.next().map(locate).map(load));
+            group.iter().flatten().for_each(|(shard, tag)| shard.prefetch_tables(*tag));
+            group.iter().flatten().for_each(|(shard, tag)| shard.prefetch_block(*tag));
+            if group.iter().any(Option::is_none) {
+                return;
+            }
+        }
     }
 
     pub fn position_of(&self, key: &Key) -> io::Result<Option<u64>> {

@@ -2,6 +2,7 @@
 //!
 //! Only the very latest entries are added in place. Any other change makes a new shard.
 
+use std::hint::black_box;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -81,7 +82,7 @@ impl Probe {
 /// `tag` falls in their `span`. Galloping from there touches few cache lines, and is still
 /// logarithmic for keys that were ground to be uneven.
 fn count_below<T>(sorted: &[T], span: Range<u32>, tag: u32, tag_of: impl Fn(&T) -> u32) -> usize {
-    let guess = sorted.len() * (tag - span.start) as usize / (span.len() + 1);
+    let guess = guess(sorted.len(), span, tag);
     let (mut from, mut to, mut step) = (guess, guess, 4);
     while from > 0 && tag_of(&sorted[from - 1]) >= tag {
         (from, to, step) = (from.saturating_sub(step), from, 2 * step);
@@ -90,6 +91,18 @@ fn count_below<T>(sorted: &[T], span: Range<u32>, tag: u32, tag_of: impl Fn(&T) 
         (from, to, step) = (to, sorted.len().min(to + step), 2 * step);
     }
     from + sorted[from..to].partition_point(|item| tag_of(item) < tag)
+}
+
+fn guess(len: usize, span: Range<u32>, tag: u32) -> usize {
+    len * (tag - span.start) as usize / (span.len() + 1)
+}
+
+/// Reads the cache lines at and beside the place where a search of `sorted` will start.
+fn touch<T: Copy>(sorted: &[T], span: Range<u32>, tag: u32) {
+    let (middle, line) = (guess(sorted.len(), span, tag), 64 / size_of::<T>());
+    for at in [middle.saturating_sub(line), middle, middle + line] {
+        black_box(sorted.get(at).copied());
+    }
 }
 
 pub struct Shard {
@@ -106,6 +119,18 @@ struct Run {
     /// The first tag of each block.
     fences: Vec<u32>,
     last_tag: Option<u32>,
+}
+
+impl Run {
+    /// The first block that may hold `tag`.
+    fn first_block(&self, tag: u32) -> usize {
+        count_below(&self.fences, TAGS, tag, |fence| *fence).saturating_sub(1)
+    }
+
+    /// From the first tag of `block` to that of the next.
+    fn span(&self, block: usize) -> Option<Range<u32>> {
+        Some(*self.fences.get(block)?..self.fences.get(block + 1).copied().unwrap_or(TAGS.end))
+    }
 }
 
 impl Shard {
@@ -133,21 +158,36 @@ impl Shard {
         added.map(Entry::tag).chain(self.run.last_tag).max()
     }
 
+    /// Brings what a probe reads first into the processor's cache, without waiting for it.
+    pub fn prefetch_tables(&self, tag: u32) {
+        black_box(self.latest[LATEST_ENTRIES / 2].load(Ordering::Relaxed));
+        touch(&self.recent, TAGS, tag);
+        touch(&self.run.fences, TAGS, tag);
+    }
+
+    /// The same for the block that the tables point to, unless it is on disk.
+    pub fn prefetch_block(&self, tag: u32) {
+        let block = self.run.first_block(tag);
+        let bytes = self.run.entries.resident(block * BLOCK_BYTES).unwrap_or_default();
+        let entries = bytes[..bytes.len().min(BLOCK_BYTES)].as_chunks::<ENTRY_BYTES>().0;
+        if let Some(span) = self.run.span(block).filter(|span| span.start <= tag) {
+            touch(entries, span, tag);
+        }
+    }
+
     pub fn probe(&self, tag: u32) -> io::Result<Probe> {
         let mut probe = Probe::default();
         self.latest().for_each(|entry| probe.see(entry, tag));
         probe.search(&self.recent, TAGS, tag, |entry| *entry);
 
-        let Run { entries, fences, .. } = &*self.run;
-        let first = count_below(fences, TAGS, tag, |fence| *fence).saturating_sub(1);
-        for (block, &fence) in fences.iter().enumerate().skip(first) {
-            if fence > tag {
-                probe.see_above(fence);
+        for block in self.run.first_block(tag).. {
+            let Some(span) = self.run.span(block) else { break };
+            if span.start > tag {
+                probe.see_above(span.start);
                 break;
             }
-            let span = fence..fences.get(block + 1).copied().unwrap_or(TAGS.end);
             let search = |bytes: &[u8]| probe.search(bytes.as_chunks().0, span, tag, decode);
-            entries.view::<BLOCK_BYTES>(block * BLOCK_BYTES, search)?;
+            self.run.entries.view::<BLOCK_BYTES>(block * BLOCK_BYTES, search)?;
         }
         Ok(probe)
     }

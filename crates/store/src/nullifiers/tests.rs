@@ -78,6 +78,7 @@ impl Fixture {
 
         self.keys.extend(nullifiers);
         assert_eq!(self.set.root(), self.model_root());
+        self.set.reader.prefetch(self.keys.iter().chain([&Nullifier::MAX]));
         for (key, index) in self.keys[1..].iter().zip(0..) {
             assert_eq!(self.set.reader.index_of(key).unwrap(), Some(index));
         }

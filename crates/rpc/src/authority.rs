@@ -70,9 +70,13 @@ impl Authority {
     ///
     /// Certificates do not expire, so that a wrong clock cannot cut a node off.
     pub fn issue(&self, role: Role, name: &str, dir: &Path) -> Result<Identity, Error> {
-        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+        // Not Ed25519: gRPC's C library, which Python's uses, refuses that in a handshake, and
+        // OpenSSL 3.0 cannot load such a key as rcgen writes it.
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let mut params = CertificateParams::new([role.certificate_name()])?;
         params.distinguished_name = common_name(name);
+        // Strict verifiers need it.
+        params.use_authority_key_identifier_extension = true;
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let certificate = params.signed_by(&key, &self.issuer)?;
@@ -116,5 +120,22 @@ impl Identity {
     pub(crate) fn load(&self) -> Result<tonic::transport::Identity, Error> {
         let key = keyfile::read_private(&self.key)?;
         Ok(tonic::transport::Identity::from_pem(keyfile::read_bytes(&self.certificate)?, &*key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::pki_types::PrivatePkcs8KeyDer;
+    use rustls::pki_types::pem::PemObject;
+
+    use super::*;
+
+    #[test]
+    fn a_nodes_key_is_of_the_kind_that_common_tls_libraries_accept() {
+        let (authority, dir) =
+            (Authority::from_seed(&[1; 32]).unwrap(), tempfile::tempdir().unwrap());
+        let identity = authority.issue(Role::Admin, "admin", dir.path()).unwrap();
+        let key = PrivatePkcs8KeyDer::from_pem_file(identity.key).unwrap();
+        assert!(KeyPair::try_from(&key).unwrap().is_compatible(&rcgen::PKCS_ECDSA_P256_SHA256));
     }
 }

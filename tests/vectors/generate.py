@@ -1,21 +1,37 @@
 """Prints vectors.json: a genesis, a trade, a split, a withdrawal and an exit, with every value.
 
-This program shares no code with the Rust implementation, and was written from docs/protocol.md.
-crates/protocol/tests/vectors.rs takes the inputs from the file and must reach the same results.
+This program shares no code with the Rust implementation, and follows docs/protocol.md
+and docs/wire.md. tests/vectors.rs in crates/protocol and crates/api must reach the same results.
 """
 
 import json
+import struct
 from dataclasses import asdict, dataclass
 
-from nacl.public import PrivateKey
 from nacl.signing import SigningKey
 
 import protocol
+import wire
 from poseidon2 import P, compress
-from protocol import Fill, Genesis, Note, NoteKeys, Owner, Slot, State, Terms, limbs, packed, uint
+from protocol import (
+    Fill,
+    Genesis,
+    Note,
+    NoteKeys,
+    Owner,
+    Slot,
+    State,
+    Terms,
+    item_list,
+    limbs,
+    packed,
+    uint,
+)
+from wire import numbers
 
 CHAIN = bytes(range(32))
 RECEIPT_KEY = bytes(range(100, 132))
+UNSEALING_KEY = bytes(range(1, 33))
 SPLIT_MATERIAL = bytes(range(150, 182))
 PAYEE = bytes(range(200, 232))
 FLAT_FEE, BATCH, HEIGHT = 24, 2**32 + 7, 1_000
@@ -27,7 +43,7 @@ GENESIS = Genesis(
     flat_fee=FLAT_FEE,
     operator_key=bytes(SigningKey(bytes(range(32))).verify_key),
     receipt_key=bytes(SigningKey(RECEIPT_KEY).verify_key),
-    sealing_key=bytes(PrivateKey(bytes(range(1, 33))).public_key),
+    sealing_key=wire.sealing_key(UNSEALING_KEY),
     tokens=[("FEE", 4), ("USDC", 6), ("T0", 0)],
     aged_seed=bytes(range(2, 34)),
     aged_count=0,
@@ -63,6 +79,10 @@ class Batch:
         self.deposits: list[Json] = []
         self.actions: list[Json] = []
         self.leaves: list[list[int]] = []
+        self.deposited: list[Note] = []
+        self.encoded_legs: list[bytes] = []
+        self.posted_legs: list[bytes] = []
+        self.receipts: list[bytes] = []
         self.nullifiers: list[bytes] = []
         self.signed: list[tuple[bytes, bytes, bytes]] = []
 
@@ -70,11 +90,11 @@ class Batch:
         owner = Owner(entropy, CHAIN)
         origin = protocol.deposit_origin(owner.account, nonce, index)
         note = Note(owner.deposit_keys(origin), origin, slots)
-        message = protocol.tagged("veil/exit", CHAIN, packed(note.commitment()), PAYEE)
         self.leaves.append(note.commitment())
+        self.deposited.append(note)
         self.deposits.append(
             {"entropy": entropy, "nonce": nonce, "index": index, "account": owner.account}
-            | {"note": describe(note), "exit_signature": note.keys.signer.sign(message).signature}
+            | {"note": describe(note), "exit_signature": exit_signature(note)}
         )
         return note
 
@@ -87,6 +107,10 @@ class Batch:
         signature = keys.signer.sign(message).signature
         ciphertext = leg.fill.encrypted(leg.terms, pad)
         posted = packed(digest + successor.commitment() + ciphertext)
+        order = leg.note.head() + leg.terms.encoded(leg.from_empty, leg.counterparty)
+        order += packed(successor.keys.lock + pad) + leg.salt
+        self.encoded_legs.append(order + signature + leg.note.balances())
+        self.posted_legs.append(keys.key + leg.salt + posted + signature[:32])
         self.nullifiers.append(keys.nullifier)
         self.signed.append((keys.key, signature, message))
         self.leaves.append(successor.commitment())
@@ -101,7 +125,7 @@ class Batch:
             "signature": signature,
             "ciphertext": packed(ciphertext),
             "successor": describe(successor),
-            "posted": keys.key + leg.salt + posted + signature[:32],
+            "posted": self.posted_legs[-1],
         }
 
     def action(self, legs: list[Leg], withdrawn: Slot | None = None) -> None:
@@ -111,14 +135,24 @@ class Batch:
             for position, leg in enumerate(legs, len(self.leaves))
         ]
         place = uint(BATCH, 64) + uint(len(self.actions), 32) + uint(HEIGHT + 50, 32)
-        promise = place + protocol.item_list(promised)
+        promise = place + item_list(promised)
+        self.receipts.append(protocol.receipt(SigningKey(RECEIPT_KEY), CHAIN, promise))
+        described = [self.leg(leg, withdrawal) for leg in legs]
+        envelopes = b"".join(b"\x00" + leg for leg in self.encoded_legs[-len(legs) :])
+        variant, rest = (b"\x01", withdrawal) if withdrawal else (b"\x00", legs[0].fill.encoded())
         self.actions.append(
             {
                 "withdrawal": withdrawal,
-                "legs": [self.leg(leg, withdrawal) for leg in legs],
-                "receipt": protocol.receipt(SigningKey(RECEIPT_KEY), CHAIN, promise),
+                "legs": described,
+                "receipt": self.receipts[-1],
+                "submission": protocol.VERSION + variant + envelopes + rest,
             }
         )
+
+
+def exit_signature(note: Note) -> bytes:
+    message = protocol.tagged("veil/exit", CHAIN, packed(note.commitment()), PAYEE)
+    return note.keys.signer.sign(message).signature
 
 
 def describe(note: Note) -> Json:
@@ -163,6 +197,41 @@ def story() -> Batch:
     return batch
 
 
+def transactions(batch: Batch) -> list[dict[str, bytes]]:
+    """One of each kind. They show the encoding, and a ledger would refuse most."""
+    note, receipt = batch.deposited[1], batch.receipts[0][1:]
+    path = item_list([packed(batch.leaves[0])])
+    leaving = note.head() + note.balances() + PAYEE + exit_signature(note)
+    leaving += uint(5, 64) + uint(1, 64) + path
+    calls = [
+        item_list([numbers(1, 16, 64)]),
+        PAYEE + numbers(3, 16, 128),
+        item_list([packed(note.keys.lock) + note.balances()]),
+        leaving,
+        leaving + uint(6, 64) + bytes(28) + b"\xff" * 28 + path,
+        receipt + b"\x01" + receipt[:-64] + item_list([bytes([9] * 32)]),
+    ]
+    signer, whole = SigningKey(bytes([1] * 32)), protocol.byte_list(b"a batch")
+    piece = uint(8, 64) + protocol.hashed("veil/ledger/batch", whole) + uint(7, 32) + uint(0, 32)
+    signed = [wire.transaction(signer, CHAIN, 7, uint(n, 8) + call) for n, call in enumerate(calls)]
+    return [*signed, wire.transaction(signer, CHAIN, 0, b"\x06" + piece + whole)]
+
+
+def wire_vectors(batch: Batch) -> Json:
+    head, final = (wire.sample_header(height, EMPTY_STATE.encoded()) for height in (103, 100))
+    settings = numbers(21, 32, 32) + struct.pack("<d", 0.5) + uint(23, 64) + b"\x01"
+    leg, swap = protocol.VERSION + batch.encoded_legs[0], b"\x00" + b"".join(batch.posted_legs[:2])
+    return {
+        "unsealing_key": UNSEALING_KEY,
+        "sealed_first_leg": wire.sealed(GENESIS.sealing_key, bytes(range(4, 36)), leg),
+        "spend": protocol.VERSION + b"\x00" + batch.receipts[0][1:] + swap,
+        "refusal": protocol.VERSION + b"\x07\x02" + uint(12_000, 32),
+        "transactions": transactions(batch),
+        "status": uint(20, 64) + head + final + settings + numbers(24, 64, 64, 128),
+        "head_hash": protocol.hashed("veil/ledger/header", head),
+    }
+
+
 def vectors() -> Json:
     batch = story()
     genesis = GENESIS.encoded(EMPTY_STATE)
@@ -185,6 +254,7 @@ def vectors() -> Json:
             packed(protocol.tree_root(batch.leaves[: last + 1]))
             for last in range(len(batch.leaves))
         ],
+        "wire": wire_vectors(batch),
         "states": [{"encoding": state.encoded(), "root": state.root()} for state in states],
         "genesis": asdict(GENESIS)
         | {"file": protocol.VERSION + genesis, "chain": protocol.hashed("veil/genesis", genesis)},

@@ -102,6 +102,12 @@ class Note:
     def id(self) -> Elements:
         return compress(self.keys.lock + limbs(self.origin))
 
+    def head(self) -> bytes:
+        return self.keys.key + packed(self.keys.secret) + self.origin
+
+    def balances(self) -> bytes:
+        return b"".join(uint(asset, 16) + uint(held, 64) for asset, held in self.slots)
+
     def commitment(self) -> Elements:
         return compress(self.id() + [x for asset, held in self.slots for x in amount(held, asset)])
 
@@ -119,6 +125,19 @@ class Terms:
     ceiling: int
     max_fee: int
     expiry: int
+
+    def encoded(self, from_empty: bool, counterparty: bytes) -> bytes:
+        amounts = [self.price_give, self.price_get, self.least_get, self.floor, self.ceiling]
+        return b"".join(
+            [
+                uint(from_empty, 8),
+                uint(self.give_slot, 8) + uint(self.give_asset, 16),
+                uint(self.get_slot, 8) + uint(self.get_asset, 16),
+                *(uint(each, 64) for each in amounts),
+                uint(self.max_fee % 2**32, 32) + uint(self.expiry, 32),
+                b"\x01" + counterparty if any(counterparty) else b"\x00",
+            ]
+        )
 
     def elements(self, from_empty: bool) -> Elements:
         flags = self.give_slot + 8 * self.get_slot + 64 * from_empty
@@ -138,6 +157,9 @@ class Fill:
     give: int
     get: int
     fee: int
+
+    def encoded(self) -> bytes:
+        return uint(self.give, 64) + uint(self.get, 64) + uint(self.fee % 2**32, 32)
 
     def applied(self, terms: Terms, before: list[Slot]) -> list[Slot]:
         """Rule L4."""

@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::{Value, json};
 use veil_protocol::field::compress;
 use veil_protocol::{
-    Action, Aged, Asset, Balances, ChainId, CheckedAction, Digest, Encoded, Fee, Fill, Frontier,
-    Genesis, IndexedLeaf, LedgerParams, Leg, Note, NoteKeys, Nullifier, Price, Promise, PublicKey,
-    RollupState, Rules, SealingKey, Seed, SignatureSum, SigningKey, Slot, SlotIndex, Terms, Token,
-    Withdrawal,
+    Action, Aged, Asset, Balances, ChainId, CheckedAction, Digest, Encoded, Envelope, Fee, Fill,
+    Frontier, Genesis, IndexedLeaf, LedgerParams, Leg, Note, NoteKeys, Nullifier, Price, Promise,
+    PublicKey, RollupState, Rules, SealingKey, Seed, SignatureSum, SigningKey, Slot, SlotIndex,
+    Submission, Terms, Token, UnsealingKey, Withdrawal,
 };
 
 fn vectors() -> Value {
@@ -123,6 +123,7 @@ impl Replay {
             Some(withdrawal) => Action::Withdrawal { leg, withdrawal },
             None => Action::Swap { legs: [leg, legs.remove(0).0], first },
         };
+        assert_eq!(Submission::from(action.clone()).encode(), bytes(&vector["submission"]));
         let checked = action.check(&self.rules).unwrap();
         let posted = checked.posted().legs().iter().map(encoded);
         assert!(posted.eq(list(&vector["legs"]).iter().map(|leg| leg["posted"].clone())));
@@ -240,4 +241,16 @@ fn genesis_its_state_root_and_the_chain_id_match_the_vectors() {
     assert_eq!(genesis.encode(), bytes(&vector["file"]));
     assert_eq!(describe_state(&genesis.state), vectors["states"][0]);
     assert_eq!(encoded(&genesis.rules().chain), vector["chain"]);
+}
+
+#[test]
+fn the_sealed_leg_in_the_vectors_opens_to_the_first_leg() {
+    let vectors = vectors();
+    let key = UnsealingKey::from_bytes(&decoded(&vectors["wire"]["unsealing_key"]));
+    assert_eq!(encoded(&key.public()), vectors["genesis"]["sealing_key"]);
+    let open = Submission::decode(&bytes(&vectors["actions"][0]["submission"])).unwrap();
+    let mut sealed = open.clone();
+    let Action::Swap { legs: [first, _], .. } = &mut sealed else { panic!("it is a swap") };
+    *first = Envelope::Sealed(decoded(&vectors["wire"]["sealed_first_leg"]));
+    assert_eq!(Submission::from(key.open(sealed).unwrap()), open);
 }

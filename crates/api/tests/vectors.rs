@@ -1,0 +1,140 @@
+//! Holds `docs/wire.md` true: its variant numbers, and the vectors of `tests/vectors`.
+
+use std::fmt::Debug;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_json::{Value, json};
+use veil_api::gateway::Spend;
+use veil_api::ledger::{LedgerStatus, Progress, Settings};
+use veil_chain::{Call, Challenge, Evidence, Hash, Header, Limits, NewNote, Transaction, encode};
+use veil_protocol::{
+    AbsenceProof, Asset, Balances, Breach, Encoded, Exit, ExitError, IndexedLeaf, Lock, MultiProof,
+    Note, NoteHead, Nullifier, PostedAction, Receipt, Refusal, RollupState, SigningKey,
+    Unavailable, Violation,
+};
+
+fn vectors() -> Value {
+    serde_json::from_str(include_str!("../../../tests/vectors/vectors.json")).unwrap()
+}
+
+fn decoded<T: BorshDeserialize>(value: &Value) -> T {
+    borsh::from_slice(&hex::decode(value.as_str().unwrap()).unwrap()).unwrap()
+}
+
+fn encoded(value: &impl BorshSerialize) -> Value {
+    hex::encode(encode(value)).into()
+}
+
+fn receipt(vectors: &Value) -> Receipt {
+    vectors["actions"][0]["receipt"].as_str().unwrap().parse().unwrap()
+}
+
+/// One call of each kind but a piece, about the second deposit.
+fn calls(vectors: &Value) -> [Call; 6] {
+    let (deposit, payee) = (&vectors["deposits"][1], decoded(&vectors["payee"]));
+    let (note, receipt) = (&deposit["note"], receipt(vectors));
+    let balances = Balances::of(12, &[(Asset(40), 1)]).unwrap();
+    let head = NoteHead {
+        key: decoded(&note["key"]),
+        secret: decoded(&note["secret"]),
+        origin: decoded(&note["origin"]),
+    };
+    let path =
+        MultiProof { siblings: vec![decoded(&vectors["deposits"][0]["note"]["commitment"])] };
+    let exit = Box::new(Exit {
+        note: Note { head, balances },
+        payee,
+        signature: decoded(&deposit["exit_signature"]),
+        anchor: 5,
+        position: 1,
+        path: path.clone(),
+    });
+    let leaf = IndexedLeaf { key: Nullifier::MIN, next: Nullifier::MAX };
+    let evidence = Evidence { settled: receipt.promise.clone(), path: vec![Hash([9; 32])] };
+    [
+        Call::Faucet(vec![(Asset(1), 2)]),
+        Call::Transfer { to: payee, asset: Asset(3), amount: 4 },
+        Call::Deposit(vec![NewNote { lock: Lock(decoded(&note["lock"])), balances }]),
+        Call::Exit(exit.clone()),
+        Call::Claim(exit, AbsenceProof { index: 6, leaf, path }),
+        Call::Challenge(Box::new(Challenge { receipt, evidence: Some(evidence) })),
+    ]
+}
+
+fn header(height: u32) -> Header {
+    Header {
+        height,
+        parent: Hash([2; 32]),
+        fork: 3,
+        limits: Limits { max_post_bytes: 4, max_block_bytes: 5 },
+        transactions: 6,
+        transactions_hash: Hash([7; 32]),
+        bytes: 8,
+        gas: 9,
+        rollup: RollupState::empty(),
+        inbox_entries: 10,
+        bond: 11,
+        frozen: true,
+        posted_bytes: 12,
+        posting_gas: 13,
+    }
+}
+
+/// The page must give each variant's number and name, in the row for `name`, and no others.
+fn assert_listed<T: BorshDeserialize + Debug>(name: &str) {
+    let page = include_str!("../../../docs/wire.md");
+    let row = page.lines().find(|line| line.starts_with(&format!("| {name} | 0 "))).unwrap();
+    let variant = |tag: u8| T::deserialize(&mut &[&[tag], &[0; 64][..]].concat()[..]).ok();
+    let variants: Vec<_> = (0..).map_while(variant).map(|it| format!("{it:?}")).collect();
+    for (tag, variant) in variants.iter().enumerate() {
+        let listed = format!(" {tag} `{}`", variant.split([' ', '(']).next().unwrap());
+        assert!(row.contains(&listed), "the row for {name} lacks{listed}");
+    }
+    assert!(!row.contains(&format!(" {} `", variants.len())), "{name} has too many");
+}
+
+#[test]
+fn every_kind_of_transaction_matches_the_vectors() {
+    let vectors = vectors();
+    let (key, chain) = (SigningKey::from_bytes(&[1; 32]), decoded(&vectors["chain"]));
+    let signed = calls(&vectors).map(|call| Transaction::sign(&key, &chain, 7, call));
+    let pieces = Transaction::pieces(&key, &chain, 8, b"a batch", 4096);
+    let describe = |it: &Transaction| json!({"encoding": encoded(it), "id": encoded(&it.id())});
+    let all: Value = signed.iter().chain(&pieces).map(describe).collect();
+    assert_eq!(all, vectors["wire"]["transactions"]);
+}
+
+#[test]
+fn a_status_a_block_hash_a_spend_and_a_refusal_match_the_vectors() {
+    let vectors = vectors();
+    let wire = &vectors["wire"];
+    let limits = Limits { max_post_bytes: 21, max_block_bytes: 22 };
+    let status = LedgerStatus {
+        revision: 20,
+        head: header(103),
+        finalized: header(100),
+        settings: Settings { limits, reorg_rate: 0.5, reorg_seed: 23, stalled: true },
+        reorgs: 24,
+        admin_orders: 25,
+        operator_funds: 26,
+    };
+    assert_eq!(encoded(&status), wire["status"]);
+    assert_eq!(encoded(&status.head.hash()), wire["head_hash"]);
+
+    let legs = [0, 1].map(|leg| decoded(&vectors["actions"][0]["legs"][leg]["posted"]));
+    let spend = Spend::Action { receipt: receipt(&vectors), posted: PostedAction::Swap(legs) };
+    assert_eq!(hex::encode(spend.encode()), wire["spend"]);
+    let refusal = Refusal::Unavailable { cause: Unavailable::NoProvers, retry_after_ms: 12_000 };
+    assert_eq!(hex::encode(refusal.encode()), wire["refusal"]);
+}
+
+#[test]
+fn the_page_numbers_every_refusal_as_the_code_does() {
+    assert_listed::<Refusal>("Refusal");
+    assert_listed::<Breach>("Breach");
+    assert_listed::<Unavailable>("Cause");
+    assert_listed::<Progress>("Progress");
+    assert_listed::<veil_chain::Refusal>("Ledger refusal");
+    assert_listed::<ExitError>("Exit fault");
+    assert_listed::<Violation>("Violation");
+}

@@ -139,22 +139,35 @@ fn butterflies<P: PackedField<Scalar = F>, const PARTS: usize>(
     for (index, part) in parts.iter_mut().enumerate() {
         *part = *P::from_slice(&cells[at + index * step..][..P::WIDTH]);
     }
-    // Written out, because the compiler leaves a loop rolled and the parts in memory.
     layer(&mut parts, twiddles, 1);
     layer(&mut parts, twiddles, 2);
     layer(&mut parts, twiddles, 4);
     parts
 }
 
-/// Splits each of `blocks` blocks in two, unless they are single parts already.
+/// Splits each of `blocks` blocks in two, unless they are single parts already. The compiler would
+/// leave loops over layers and pairs rolled, and so the parts in memory.
 #[inline(always)]
 fn layer<P: PackedField, const PARTS: usize>(
     parts: &mut [P; PARTS],
     twiddles: &[P; PARTS],
     blocks: usize,
 ) {
+    butterfly(parts, twiddles, blocks, 0);
+    butterfly(parts, twiddles, blocks, 1);
+    butterfly(parts, twiddles, blocks, 2);
+    butterfly(parts, twiddles, blocks, 3);
+}
+
+#[inline(always)]
+fn butterfly<P: PackedField, const PARTS: usize>(
+    parts: &mut [P; PARTS],
+    twiddles: &[P; PARTS],
+    blocks: usize,
+    pair: usize,
+) {
     let half = PARTS / blocks / 2;
-    for pair in 0..half * blocks {
+    if pair < half * blocks {
         let (block, low) = (pair / half, pair / half * half + pair);
         let product = parts[low + half] * twiddles[blocks + block];
         (parts[low], parts[low + half]) = (parts[low] + product, parts[low] - product);

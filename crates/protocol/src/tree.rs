@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::invalid;
 use crate::field::compress;
-use crate::lanes::parents;
+use crate::lanes::{compress_each, parents};
 use crate::{Digest, hidden_debug};
 
 pub const DEPTH_MAX: u32 = 40;
@@ -171,8 +171,13 @@ impl MultiProof {
                     [(index, left)] if index & 1 == 0 => [left, siblings.next()?],
                     _ => [siblings.next()?, family[0].1],
                 };
-                let digest = compress(&children[0], &children[1]);
-                nodes.push(PathNode { level, index: family[0].0 >> 1, children, digest });
+                let index = family[0].0 >> 1;
+                nodes.push(PathNode { level, index, children, digest: Digest::ZERO });
+            }
+            let digests =
+                compress_each(nodes.len() - start, |i| nodes[start + i].children.each_ref());
+            for (node, digest) in nodes[start..].iter_mut().zip(digests) {
+                node.digest = digest;
             }
             known = nodes[start..].iter().map(|node| (node.index, node.digest)).collect();
         }

@@ -29,6 +29,21 @@ is recovered at once: 18 million legs would take 11 minutes on one core (estimat
 deals the seeds out to one scanner a core, and all of them read the same batches. Each probes every leg,
 which is cheap, and none needs a lock. The busiest single owner bounds the speed-up.
 
+## The rate by the clock
+
+A restore of 689,000 legs took 0.80 to 0.92 s, which looked like a miss of the target. But that chain also had 400,000
+deposits. Restores on one core of a local cluster, five runs each at a load average of 30, set the parts apart:
+
+| Chain | Restore | The same again, with nothing to scan |
+|---|---|---|
+| 182,000 legs, 27,000 traders' deposits | 0.19 to 0.27 s | 0.14 s |
+| 150,000 more traders' deposits | 0.30 to 0.39 s | 0.10 s |
+
+So unlocking and connecting take 0.1 s, a deposit about 1 µs, and legs go by at about 1.8 million a second or more.
+By those rates the deposits were about half of the slow restore (an estimate). The clock runs ahead of the CPU time
+probably because a client has one page on request at a time, and the ledger builds it from the posted pieces. Asking
+for several was not tried. These chains are short, so the rate is a difference of small numbers.
+
 ## Paths for exits
 
 | Option | Cost |

@@ -22,7 +22,8 @@ is undone the same way, which spared a dry run before every trade.
 The second costs 237 MB for 400,000 traders, which is cheap beside a third of the signing time. The aim
 was 40 µs a leg, and it is missed: a leg needs a new key and a signature, two curve multiplications.
 Sealing the maker's leg brings an offer to 139 µs. That is more than the rest of the trade, and was kept
-because without it every taker reads the maker's whole note. One core still makes 7,200 offers a second.
+because without it every taker reads the maker's whole note. One core still made 7,200 offers a second.
+[Later work](cheap-trades.md) halved these times.
 
 Every order is exact. Its floor, ceiling, price and least fill allow one pair of amounts, and the two
 legs' fee limits add up to the flat fee, so the operator cannot make a successor differ from the one that
@@ -45,8 +46,15 @@ run again. Twelve had not saved the action, 11 had it in flight, 15 had its rece
 Both wallets ended with exactly one trade an offer.
 
 A withdrawal has no counterparty to make it unique, so the flight records what was asked for, and the
-same request as the next command finishes it instead of repeating it. A kill between saving the receipt
-and printing it still leaves the user to look at the history.
+same request finishes it instead of repeating it. At first that ended with the flight, so a command that was
+killed after its receipt, at any time during `--wait` for example, paid again when it was rerun. So did one
+whose flight a `balance` had finished.
+
+A withdrawal now keeps a file from its receipt until its result is printed. A field in the state file would have
+changed a frozen format, and `--wait` lets go of the directory, so it could not have cleared one without unlocking it
+again. A live command holds a lock on its file, which keeps a second, deliberate withdrawal from being taken for a
+repeat. The price is that after a kill, the next equal request is answered as a repeat however late it comes. It says
+so, and paying too little is the mistake that can be mended.
 
 ## Offers
 

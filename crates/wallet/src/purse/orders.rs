@@ -7,7 +7,7 @@ use super::{Prepared, Purse, PurseError, slot_for};
 use crate::planner::Need;
 use crate::{OwnedNote, Rollup, totals};
 
-/// How often an order may fill unless told otherwise. Signing this many links takes about 10 ms.
+/// How often an order may fill unless told otherwise. Signing this many links takes a few milliseconds.
 pub(crate) const LINKS_WANTED: u64 = 256;
 /// The fees of all its fills are set aside with an order. It takes at most this part of the richest
 /// note's fee tokens, unless that leaves it fewer than [`LINKS_FEW`] fills.

@@ -19,7 +19,7 @@ The alternatives in this table were ruled out on paper, not built.
 | The receipt of a settled action | Nullifier index, then batch number, then the batch from the ledger | A stored record for each action | 8 bytes a batch, against hundreds an action for ever. The cost is that such a retry is "unknown" while the ledger is down |
 | Finding the leader | A waiting call at every replica, which is answered with the term | Polling, or redirects | A paused leader breaks no connection. A higher term replaces it without any timeout at the gateway |
 | Grouping actions | At most four groups in the log; the rest gather | A timer | No wait when idle, and larger groups under load |
-| Snapshots | Persistent collections for the book; the builder saves the trees when it reaches the same point | Copying under a lock | Receipts do not wait for either |
+| Snapshots | Collections that share structure for the book; the builder saves the trees when it reaches the same point | Copying under a lock | Receipts do not wait for either |
 
 `final-refusals.md` covers resends.
 
@@ -60,6 +60,40 @@ replicas take a snapshot on the same disk, so snapshots are a suspect that a qui
 
 One, two, four and sixteen groups in flight gave p50s of 7, 10, 19 and 19 ms at load average 30. Four gave 3.6 ms a
 minute later, so the noise is larger than any effect, and four stayed.
+
+## The serial stages
+
+Two stages take every action in turn: the leader's intake, and each replica's state machine. Both probed the nullifier
+set under the book's lock, so their times added up, and a leader on 8 cores stopped near 28,000 actions a second.
+
+The figures are CPU microseconds a swap on the busiest thread, from the `receipts` example with `--direct` and a
+`--window` of 1,024 to 4,096. Each is one run, with the data on a memory disk. The machine was oversubscribed, which
+inflates cache misses, so only rows D and E were run side by side.
+
+| | Change | Nullifiers, live notes | Load average | Intake | State machine |
+|---|---|---|---|---|---|
+| A | None. 30,000/s with no window, so smaller groups | 50M, 500,000 | 19 | Not on its own thread | 14.2 |
+| B | Sharded tables, boxed actions, an intake thread, interpolated probes | 50M, 500,000 | 45 | 11.6 | 9.6 |
+| C | Probes before the lock; tables prefetched, and changed without atomics | 50M, 500,000 | 36 | 7.3 | 8.5 |
+| D | As C | 50M, 250,000 | 42 | 7.6 | 9.2 |
+| E | Probes prefetched eight at a time; all prefetching 32 actions at a time | 50M, 250,000 | 42 | 7.0 | 7.1 |
+| F | As E | 200M, 1,000,000 | 30 | 6.4 | 6.7 |
+
+Row F allows about 150,000 swaps a second for each stage. That rate is computed, not reached: the run offered 50,000 a
+second for 12 s, with all three replicas on the one machine, and had a p50 of 17 ms and a p99 of 134 ms.
+
+- **Cache misses were the cost, not hashing.** In row B, probes and the book's tables took over half of both threads.
+  An `Arc` for each shard was a mistake: `make_mut` alone took 9% of the state machine.
+- **A probe made before the lock can go stale**, if the builder moves a batch from the book to the set meanwhile. So it
+  carries the set's length, and the book probes again when that has changed. No verdict depends on the timing.
+- **Triage could skip the probe** when an action's inputs are live, and leave it to the book. We did not build that:
+  a spent key on a live note would then buy room in the log for nothing.
+- **Not tried:** encrypting on another thread (12% of the intake), other numbers of groups in flight, and leaving out of
+  log entries the 144 bytes that a swap holds twice, which needs a new format.
+
+At 15,000 a second with a million live notes, starting a snapshot took 1.4 to 2.4 ms. In 30 s on three replicas, four
+steps took 10 to 17 ms of CPU. Where the profile covered such slow steps, they were the kernel clearing fresh memory, 5
+to 7 ms at a time on this virtual machine. A burst needs fresh memory all along, so that may show in its tail.
 
 ## What went wrong
 

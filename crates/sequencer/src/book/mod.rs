@@ -87,7 +87,7 @@ impl Book {
         &self.state
     }
 
-    /// A copy of the state that takes about a millisecond to make, whatever its size.
+    /// A copy of the state that takes about two milliseconds to make, whatever its size.
     pub fn snapshot(&mut self) -> State {
         self.state.live.share();
         self.state.clone()

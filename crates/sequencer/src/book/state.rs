@@ -11,7 +11,7 @@ use super::table::Table;
 /// Names a refused action. The expiry comes first, so that the oldest are found quickly.
 pub type Tombstone = (Height, [u8; 32]);
 
-/// The large collections share structure between clones, so a snapshot starts without a pause.
+/// The large collections can share structure between clones, so a snapshot starts without a pause.
 /// Nor do they ever stop for long to rehash.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct State {

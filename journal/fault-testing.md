@@ -117,6 +117,7 @@ Single runs of seeds 200 and 201. Waits and rates are for the second half of the
 | Shedding, and 32 may always wait | `slow-link` | 133 to 141 | 0.3 s | None |
 | The same | `slow-log` | 141 to 144 | 0.4 s | None |
 | The same, with everything on two cores | `slow-link` | 129 to 134 | 0.3 s | None |
+| Later code, and a second schedule on those two cores | `slow-link` | 77 to 105 | 0.9 to 1.3 s | None |
 
 So the test reproduces the collapse, "no quorum" included, and it found one fault in the fix: a floor that is nothing
 at 28,000 a second is a standing queue on a slow path. The limits of 2.5 s and a quarter of the capacity lie between the
@@ -158,6 +159,9 @@ The first version held the leader's replication for 250 ms and then killed the e
 exchange that was made to forget one match in flight when it restarts. No match had been in flight, probably because
 orders were waiting for their notes to be looked up. The scenario now holds the exchange's replies, then its requests,
 then its replies again, which lets one step through at a time. The forgetful exchange then failed `OwnersRecover` and
-`FundsAreFree`. It passed `FillsAddUp`, which since then also asks whether each receipt names the fill's own note.
+`FundsAreFree`. It passed `FillsAddUp`, which since then also asks whether each receipt names the fill's own note,
+and fails it too.
 
 No fault was found in the real exchange.
+
+Seeds 200 to 239, and 0 to 7, all passed at `492c0c7`, four at a time.

@@ -195,6 +195,19 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_server_has_no_long_queue_either() {
+        let run = simulate(|_| 1, |milli| usize::from(milli % 10 == 0), 0);
+        assert!(run.served >= 990 && run.last_wait_ms <= 500, "{run:?}");
+    }
+
+    #[test]
+    fn light_traffic_is_not_refused_for_a_stall_or_a_distance() {
+        let light = |milli| usize::from(milli % 5 == 0);
+        let stalls = simulate(light, |milli| if milli % 3000 < 2300 { 20 } else { 0 }, 4);
+        assert_eq!((stalls.refused, simulate(light, |_| 20, 180).refused), (0, 0));
+    }
+
+    #[test]
     fn a_server_that_works_in_fits_is_seen_to_be_overloaded() {
         let run = simulate(|_| 20, |milli| if milli % 200 < 20 { 50 } else { 0 }, 0);
         assert!(run.refused >= 145_000 && run.last_wait_ms <= 400, "{run:?}");

@@ -61,7 +61,12 @@ impl Frontier {
     }
 
     pub fn push(&mut self, leaf: Digest) {
-        self.extend(&[leaf]);
+        let mut node = leaf;
+        for _ in 0..self.leaves.trailing_ones() {
+            node = compress(&self.peaks.pop().expect("one peak for each set bit"), &node);
+        }
+        self.peaks.push(node);
+        self.leaves += 1;
     }
 
     /// Appends `leaves`, hashing a level at a time so that the vector lanes are full.

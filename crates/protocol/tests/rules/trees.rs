@@ -57,3 +57,14 @@ fn a_leaf_shows_only_what_lies_strictly_inside_its_gap_absent() {
     );
     assert!(!proof.shows_absent(&inside, &Digest::ZERO, 1));
 }
+
+#[test]
+fn appending_many_leaves_at_once_agrees_with_appending_each() {
+    let (mut at_once, mut each) = (Frontier::default(), Frontier::default());
+    for count in [0, 1, 1, 2, 0, 3, 1, 8, 47, 1, 64, 131] {
+        let leaves: Vec<_> = (each.leaves()..).take(count).map(leaf).collect();
+        at_once.extend(&leaves);
+        leaves.into_iter().for_each(|leaf| each.push(leaf));
+        assert_eq!(at_once, each);
+    }
+}

@@ -231,3 +231,27 @@ fn sorted(entries: impl Iterator<Item = Entry>) -> Vec<Entry> {
 fn decode(bytes: &[u8; ENTRY_BYTES]) -> Entry {
     Entry(u64::from_le_bytes(*bytes))
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn galloping_agrees_with_a_binary_search_however_uneven_the_tags() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for crowded in [0..1_000, 0..3, 480..520, 990..1_000] {
+            for len in [0, 1, 2, 5, 128, 700] {
+                let mut tags: Vec<u32> =
+                    (0..len).map(|_| rng.random_range(crowded.clone())).collect();
+                tags.sort_unstable();
+                for tag in 0..=1_000 {
+                    let expected = tags.partition_point(|other| *other < tag);
+                    assert_eq!(count_below(&tags, 0..1_000, tag, |tag| *tag), expected);
+                }
+            }
+        }
+    }
+}

@@ -43,6 +43,70 @@ than the first table suggests. Seven seconds alone is still a fifth away. The ne
 library: the transforms, and a horizontal sum for every row of every narrow matrix that it opens. We did not try to
 avoid its copies of the traces.
 
+## Proving, a second time
+
+**Problem.** With no top-up, provers alone settled 134 trades a CPU-second on a full machine, which is the aim for the
+whole cluster. They needed to be 25 to 30% cheaper, with no change to the proof or the verifier.
+
+All figures are from a shared Zen 4 machine at a load of 20 to 60, on one batch of 2,000 trades at 200 million
+nullifiers, with freed memory kept. It has no cycle counters, so we compared builds side by side, and each step by its
+samples in a profile of three proofs. "AVX2" is a build for Zen 3, run on the same machine.
+
+| Step | CPU-s a proof, before | After | What changed |
+|---|---|---|---|
+| Transforms, with their bit reversals | about 1.9 | about 1.4 | Our own: depth first, three layers a pass, ending in the committed order |
+| Reading rows for the quotient | 0.9 | 0.35 | Each row is copied whole, and transposed in registers |
+| BLAKE3 | 0.97 | 0.34 | `p3-blake3` 0.9.0-rc.2, which vectorizes a message's last, partial block too |
+| Hashing the witness's paths | 0.19 | under 0.07 | A level at a time, in vector lanes |
+
+Then two processes of each build ran at once. Each made 17 proofs, and we dropped its first. For the AVX2 rows, BLAKE3's
+choice of AVX-512 at run time was turned off too.
+
+| Build | CPU-s: mean (range) | Of which grinding | Peak |
+|---|---|---|---|
+| AVX-512, before | 7.80 (7.1 to 10.3) | 0.60 | 2.06 GB |
+| **AVX-512, after** | **5.87 (5.3 to 7.4)** | 0.55 | 1.98 GB |
+| AVX2, before | 7.74 (6.9 to 11.6) | 1.04 | 2.15 GB |
+| **AVX2, after** | **6.67 (5.7 to 9.2)** | 1.09 | 2.06 GB |
+
+That is 25% with AVX-512, and 14% with AVX2, which misses the aim. A shorter run at a higher load gave 22% and 14%. We did
+not run a proof on every vCPU of this machine. The earlier build verified the new proofs.
+
+With AVX-512, one run each of `veil bench proof` gave 6.99 s and 1.84 GB before, and 5.44 s and 1.82 GB after. The
+largest batch, with exits, went from 15.3 to 11.4 user seconds, and still peaks at 2.6 GB.
+
+- AVX-512 had gained nothing because of the row reads. Rows that are neighbours in the trace lie a large power of two
+  apart. With 16 lanes the library fetches them a cell at a time, and we believe that they evict each other from one
+  cache set. With 8 lanes that costs less, so there was less to gain.
+- [proof-parameters.md](proof-parameters.md) deleted a transform of our own for a gain of 0.4 s. This one gains little
+  more, but that is now a twelfth of a proof. It is no faster than the library's on matrices of up to 12 columns with
+  AVX-512. A test compares it with the library's at every small shape.
+- Our first two transforms gained little, because the compiler left the butterflies' loops rolled: 1.7 s of
+  butterflies against 1.1 with AVX-512, and 2.4 against 1.6 with AVX2.
+- The release candidate only builds the prover's trees. A fault in it could spoil a proof, but not get one accepted.
+  It can go when Plonky3 0.9 is adopted as a whole.
+
+Tried and dropped:
+
+| Option | Result |
+|---|---|
+| `Radix2DitParallel`, AVX2 | Extending 2^16 rows of 173 columns took 272 ms against 243 for `Radix2DFTSmallBatch`, and 2^18 rows of 8 took 131 against 78 |
+| Two layers a pass | 188 ms against 193 on the wide matrix with AVX2, and 148 against 139 with AVX-512. Three make fewer passes over memory |
+| Slicing each part once, to save bounds checks | 200 ms against 193 |
+| Touching every cache line of 16 rows before copying them | About 0.08 s a proof |
+| Transposing straight from the rows, with no copy | Quotients took 1.14 s against 1.11 |
+| Copying the narrow lookup matrices into natural order | Quotients and their extension took 2.05 s either way |
+| Flat byte keys for counting bus messages | Under 0.1 s |
+| `p3-keccak` 0.9.0-rc.2 for grinding | 76 ns a try against 78 with AVX-512, and its AVX2 permutation is the same code |
+| Never returning freed memory, against after a minute | 5.8 s in the kernel over 24 proofs, against 3.7 |
+
+Huge pages were in use already. A process's first proof still takes up to 5 s longer while the kernel clears them, and
+`veil bench proof` measures only first proofs.
+
+Two costs remain that the proof's format or the library fixes. Grinding is a sixth of a proof with AVX2. Opening is
+about 0.9 s, because the library combines the columns on every extended row. Combining them on a quarter of the rows and
+extending the result would save an estimated 0.6 s, but it means replacing the hiding scheme's own opening.
+
 ## Small batches
 
 One swap's proofs are over 200 KB, but the ledger's flat 6 million gas for checking a proof is more than their

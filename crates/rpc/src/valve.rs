@@ -1,5 +1,6 @@
 //! Decides when a queue takes more work, so that it absorbs bursts and stalls but lets no delay stand.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,9 @@ const GROWING_PERIODS: u32 = 2;
 const STANDING_PERIODS: u32 = 8;
 /// An overload is over when nothing has been turned away for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+/// What can be served is judged by the best of one to two of these. The latest figure would fall with
+/// each hiccup and each time that the valve shut, and so keep it shutting.
+const PEAK_MEMORY: Duration = Duration::from_millis(500);
 /// The least service time is remembered for one to two of these, so that it follows a longer route.
 const BASE_MEMORY: Duration = Duration::from_secs(30);
 /// Keeps a queue that never drains from passing off its own delay as distance.
@@ -24,12 +28,13 @@ const BASE_MAX: Duration = Duration::from_millis(200);
 /// It shuts and opens in stretches, and turns away only the newest work. Actions build on each other,
 /// so refusing one here and there would doom nearly all of those that were let in.
 pub struct Valve {
-    /// What left the queue within the allowed delay, and its sum: as much as may wait.
+    /// What left the queue within the allowed delay, and its sum.
     served: VecDeque<(Instant, usize)>,
     served_sum: usize,
-    /// The least service time in this generation and the one before.
-    base: [Duration; 2],
-    base_since: Instant,
+    /// The greatest such sum: as much as may wait.
+    peak: Greatest<usize>,
+    /// The least service time.
+    base: Greatest<Reverse<Duration>>,
     excess: Option<Excess>,
     overloaded_until: Instant,
     shut: bool,
@@ -43,14 +48,21 @@ struct Excess {
     growing_periods: u32,
 }
 
+/// The greatest value seen in this generation and the one before.
+struct Greatest<T> {
+    generations: [Option<T>; 2],
+    since: Instant,
+    memory: Duration,
+}
+
 impl Valve {
     /// An open valve.
     pub fn new(now: Instant) -> Self {
         Self {
             served: VecDeque::new(),
             served_sum: 0,
-            base: [Duration::MAX; 2],
-            base_since: now,
+            peak: Greatest::new(PEAK_MEMORY, now),
+            base: Greatest::new(BASE_MEMORY, now),
             excess: None,
             overloaded_until: now,
             shut: false,
@@ -73,10 +85,11 @@ impl Valve {
     pub fn served(&mut self, count: usize, waiting: usize, now: Instant) {
         self.served.push_back((now, count));
         self.served_sum += count;
-        let horizon = DELAY_MAX + self.base();
+        let horizon = DELAY_MAX + self.base.get().unwrap_or_default().0.min(BASE_MAX);
         while let Some((_, old)) = self.served.pop_front_if(|(at, _)| *at + horizon <= now) {
             self.served_sum -= old;
         }
+        self.peak.see(self.served_sum, now);
         if waiting <= self.allowance() {
             self.excess = None;
         } else if self.excess.get_or_insert(Excess::new(waiting, now)).is_overload(waiting, now) {
@@ -86,21 +99,28 @@ impl Valve {
 
     /// Records how long a whole service took. Only a queue whose server is far away needs this.
     pub fn took(&mut self, time: Duration, now: Instant) {
-        if now >= self.base_since + BASE_MEMORY {
-            (self.base, self.base_since) = ([time, self.base[0]], now);
-        }
-        self.base[0] = self.base[0].min(time);
-    }
-
-    fn base(&self) -> Duration {
-        match self.base[0].min(self.base[1]) {
-            Duration::MAX => Duration::ZERO,
-            least => least.min(BASE_MAX),
-        }
+        self.base.see(Reverse(time), now);
     }
 
     fn allowance(&self) -> usize {
-        self.served_sum.max(WAITING_MIN)
+        self.peak.get().unwrap_or(0).max(WAITING_MIN)
+    }
+}
+
+impl<T: Copy + Ord> Greatest<T> {
+    fn new(memory: Duration, now: Instant) -> Self {
+        Self { generations: [None; 2], since: now, memory }
+    }
+
+    fn see(&mut self, value: T, now: Instant) {
+        if now >= self.since + self.memory {
+            (self.generations, self.since) = ([None, self.generations[0]], now);
+        }
+        self.generations[0] = self.generations[0].max(Some(value));
+    }
+
+    fn get(&self) -> Option<T> {
+        self.generations[0].max(self.generations[1])
     }
 }
 
@@ -211,6 +231,14 @@ mod tests {
     fn a_server_that_works_in_fits_is_seen_to_be_overloaded() {
         let run = simulate(|_| 20, |milli| if milli % 200 < 20 { 50 } else { 0 }, 0);
         assert!(run.refused >= 145_000 && run.last_wait_ms <= 400, "{run:?}");
+    }
+
+    #[test]
+    fn hiccups_do_not_keep_an_overload_going() {
+        let hiccups = |milli| if milli % 100 < 30 { 0 } else { 20 };
+        let refused =
+            |later| simulate(|milli| if milli < 1000 { 50 } else { later }, hiccups, 4).refused;
+        assert!(refused(10) <= refused(0) + 1000, "{} against {}", refused(10), refused(0));
     }
 
     #[test]

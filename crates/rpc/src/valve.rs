@@ -10,9 +10,9 @@ const DELAY_MAX: Duration = Duration::from_millis(40);
 const WAITING_MIN: usize = 32;
 /// A queue with too long a delay is looked at this often. One stall makes it grow once, and a burst
 /// leaves it shrinking, so it is overloaded if it grows twice running or stands for a second.
-const PERIOD: Duration = Duration::from_millis(125);
+const PERIOD: Duration = Duration::from_millis(60);
 const GROWING_PERIODS: u32 = 2;
-const STANDING_PERIODS: u32 = 8;
+const STANDING_PERIODS: u32 = 16;
 /// An overload is over when nothing has been turned away for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 /// What can be served is judged by the best of one to two of these. The latest figure would fall with

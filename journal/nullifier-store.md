@@ -35,13 +35,51 @@ for each 200 million that are not in memory. Instead:
 - Changes to leaves on disk wait in memory, 128 to a chunk of 64 KiB.
 - Chunks stay in memory up to a budget and go to disk after that, so one code path serves both.
 
-## Measurements
+## On an idle machine, to a billion
+
+`crates/store/examples/nullifiers.rs` on a 32-core AMD EPYC virtual machine with AVX-512 and 125 GiB, running nothing
+else. The runs at 200 million were pinned to 8 cores and inserted 1,000 batches of 4,000 with witnesses. Those at a
+billion had all 32 cores and inserted 500. One thread looked up unspent nullifiers meanwhile. Each cell is the median
+of three runs, with the range in brackets.
+
+"Paged, earlier" is `3657b9b`. It inserts in the same way as the in-memory design, so those two rows compare the
+designs. "Paged" has the later work in [the builder](builder.md), most of which the in-memory design could have had too.
+
+| Entries | Design, budget | Restart, s | Batch p50, ms | Batch p99, ms | Inserts/s, thousands | CPU an insert, µs |
+|---|---|---|---|---|---|---|
+| 200 M | In memory | 15.1 (13.2–17.7) | 25 (24–29) | 34 (32–34) | 159 (139–160) | 21 (20–23) |
+| 200 M | Paged, earlier, 10,900 MiB | 12.8 (12.8–12.9) | 27 (26–28) | 35 (34–35) | 149 (141–150) | 29 (28–30) |
+| 200 M | Paged, 10,900 MiB | 13.7 (13.6–15.4) | 17 (16–17) | 20 (19–21) | 234 (232–247) | 21 (20–21) |
+| 1 B | In memory | 30.6 (29.2–32.7) | 38 (34–39) | 49 (46–52) | 105 (101–114) | 43 (38–43) |
+| 1 B | Paged, the default 42 GiB | 33.6 (33.4–34.0) | 21 (21–21) | 26 (26–26) | 186 (186–191) | 36 (36–37) |
+| 1 B | Paged, 10,900 MiB | 34.9 (34.8–35.1) | 21 (21–22) | 27 (26–28) | 189 (184–191) | 38 (37–38) |
+
+| Entries | Design, budget | Look-up p50, µs | p99, µs | p99.9, µs | Slowest of all, ms | Resident (highest peak in a restart), GiB | Disk, GiB |
+|---|---|---|---|---|---|---|---|
+| 200 M | In memory | 0.9 (0.9–1.0) | 2.9 (2.9–3.1) | 20 (13–27) | 4.7 | 10.2 (11.6) | 5.3 |
+| 200 M | Paged, earlier, 10,900 MiB | 1.6 (1.6–1.8) | 3.5 (3.3–3.7) | 16 (14–20) | 3.3 | 8.7 (9.8) | 5.3 |
+| 200 M | Paged, 10,900 MiB | 1.3 (1.2–1.4) | 3.2 (3.2–3.8) | 13 (12–16) | 2.8 | 8.8 (9.8) | 5.3 |
+| 1 B | In memory | 1.1 (1.1–1.2) | 3.3 (3.3–3.7) | 32 (29–38) | 7.4 | 50.3 (51.5) | 26.1 |
+| 1 B | Paged, the default 42 GiB | 2.0 (1.9–2.2) | 7.8 (7.0–8.7) | 32 (27–34) | 2.6 | 42.4 (45.8) | 26.1 |
+| 1 B | Paged, 10,900 MiB | 2.9 (2.8–3.2) | 9.1 (8.4–9.9) | 38 (37–41) | 2.4 | 14.1 (16.5) | 56.3 |
+
+A first start also writes the key file. It took 16 to 25 s at 200 million. At a billion it took 77 to 93 s in memory
+and 53 to 86 s paged.
+
+This confirms the choice. In memory, a look-up is 0.4 to 1.8 µs quicker at the median and a restart at a billion is a
+tenth shorter, but a billion needs 50 GiB, which a node does not have.
+
+**The last row is a best case.** It has a 32 GiB node's budget, but this machine's page cache had room for all 56 GiB
+of files. Such a node would cache about a quarter of them, and fall between this row and the runs with no cache below.
+We did not measure that. Nor did we run a billion on 8 cores: five times the restart at 200 million is about 70 s.
+
+## Earlier, on a busy machine
 
 `crates/store/examples/nullifiers.rs`, 8 threads, AVX-512, batches of 4,000 with witnesses, and one thread looking up unspent
 nullifiers meanwhile. **The 32-core machine was shared and badly overloaded** (load 45 to 125), so compare CPU time;
 wall times and tails mostly show the other work. One run each. The three at 200 million ran at the same time and inserted
 16 million, enough for the chunks on disk to be rewritten. Those at 500 million inserted 2 million. That size is what
-25 GB of disk allowed; 1 billion was not run. 10,900 MiB is the default budget on a 32 GiB node.
+25 GB of disk allowed. 10,900 MiB is the default budget on a 32 GiB node.
 
 | Entries | Design | Resident | Restart, CPU-s (wall) | CPU an insert | Inserts/s | Look-up p50 / p99 / p99.9, µs |
 |---|---|---|---|---|---|---|
@@ -71,10 +109,11 @@ with six levels recomputed instead of five:
 
 ## Chosen: paged, with a third of memory as its budget
 
-In memory an insertion costs a quarter to a third less CPU, and a look-up 1.5 to 2 µs less. At the 10,000 nullifiers a
+We chose on the busy machine's figures. In memory an insertion cost a quarter to a third less CPU, and a look-up 1.5 to 2 µs less. At the 10,000 nullifiers a
 second of peak load that is a tenth of a core, and nothing against a receipt's milliseconds. In exchange the paged set
-keeps only 5 bytes an entry in memory for certain, where the other keeps 50. Its readers also lock one shard of 4,096,
-where the other's share one lock on the keys with the writer; that is the likely cause of the 866 µs.
+keeps only 5 bytes an entry in memory for certain, where the other keeps 50. Its readers also locked one shard of 4,096,
+where the other's share one lock on the keys with the writer; that is the likely cause of the 866 µs. They now take no
+lock at all.
 
 ## Smaller choices
 

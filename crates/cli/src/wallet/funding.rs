@@ -122,7 +122,7 @@ impl Withdraw {
             );
         }
         if let Err(error) = close(wallet, self.wait.then_some(done.payment)).await {
-            // Only this failure means that nothing was paid, so that a rerun should pay.
+            // Only this failure is a last word, which a rerun would otherwise repeat for ever.
             if matches!(error.downcast_ref(), Some(Error::BrokenReceipt)) {
                 done.unreported.reported()?;
             }

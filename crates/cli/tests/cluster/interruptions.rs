@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use veil_protocol::{Receipt, Submission};
 use veil_wallet::{Connection, Notice, Offer, Vault, Wallet, WithdrawRequest, Withdrawn};
 
 use crate::harness::{
@@ -100,6 +101,30 @@ fn a_withdrawal_that_is_killed_after_its_receipt_is_not_paid_again() {
     assert_eq!(alice.holds(), "0.988 FEE, 71 USDC");
     assert!(repeated("withdraw 7 USDC"));
     assert_eq!(alice.holds(), "0.988 FEE, 71 USDC");
+}
+
+#[test]
+fn a_rerun_does_not_report_a_withdrawal_whose_receipt_was_broken() {
+    type Unreported = (Vec<Submission>, Option<WithdrawRequest>, Vec<Receipt>);
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    block_on(async { drop(withdraw_seven(&mut alice.open().await).await) });
+    alice.await_final();
+
+    // This operator keeps its word, so the saved receipt is made to name a place that is empty.
+    let vault = Vault::open(&cluster.path("alice"), PASSPHRASE).unwrap();
+    let files = std::fs::read_dir(vault.dir()).unwrap();
+    let mut names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|name| name.contains("withdrawal")).unwrap();
+    let mut saved: Unreported = vault.require(&name).unwrap();
+    saved.2.last_mut().unwrap().promise.index += 1;
+    vault.save(&name, &saved).unwrap();
+    drop(vault);
+
+    alice.fails("withdraw 7 USDC", "broke its receipt");
+    assert_eq!(alice.history("withdrawal").len(), 1);
+    assert_eq!(alice.json("withdraw 7 USDC")["repeated"], false);
 }
 
 /// Scans until the place is first saved, stops dead there, and returns how many batches that covers.

@@ -42,6 +42,14 @@ impl Wallet {
     }
 }
 
+impl Connection {
+    /// Whether the batch that `receipt` names, which must be final, holds its action as promised.
+    pub(super) async fn has_kept(&self, receipt: &Receipt) -> Result<bool, Error> {
+        let batch = self.ledger.scan(receipt.promise.batch).try_next().await?;
+        Ok(batch.is_some_and(|batch| keeps(&batch, receipt)))
+    }
+}
+
 impl Awaiting {
     /// Returns when the funds can be used. It is safe to give up at any time.
     pub async fn wait(self) -> Result<(), Error> {
@@ -107,8 +115,7 @@ impl Awaiting {
             }
             status = ledger.next_status(&status).await?;
         }
-        let batch = ledger.scan(receipt.promise.batch).try_next().await?;
-        batch.filter(|batch| keeps(batch, receipt)).map(drop).ok_or(Error::BrokenReceipt)
+        self.connection.has_kept(receipt).await?.then_some(()).ok_or(Error::BrokenReceipt)
     }
 
     async fn inbox_drained(&self) -> Result<(), Error> {

@@ -41,11 +41,13 @@ impl Wallet {
     /// Pays out of as many notes as it takes, and returns with the receipts.
     ///
     /// If an earlier call for the same request was cut off before [`Unreported::reported`], this
-    /// returns that withdrawal and pays nothing.
+    /// returns that withdrawal and pays nothing. If the operator has since broken its receipt, this
+    /// fails once with [`Error::BrokenReceipt`].
     pub async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         let mut view = self.sync_to_act().await?;
         if let Some((unreported, landed)) = self.claim_abandoned(request)? {
-            return Ok(Withdrawn { repeated: true, ..self.withdrawn(unreported, landed) });
+            let final_batches = view.ledger.finalized.rollup.batches;
+            return self.repeat(self.withdrawn(unreported, landed), final_batches).await;
         }
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         let notes = self.spendable(&view).await?;
@@ -58,6 +60,17 @@ impl Wallet {
             left_behind: left_behind.map_or(0, |units| *units),
             ..self.withdrawn(self.claim_own(&landed)?, landed)
         })
+    }
+
+    /// An interrupted withdrawal may be old, and must not be shown as on its way if it never settled.
+    async fn repeat(&self, earlier: Withdrawn, final_batches: u64) -> Result<Withdrawn, Error> {
+        for receipt in earlier.receipts.iter().filter(|it| it.promise.batch < final_batches) {
+            if !self.connection.has_kept(receipt).await? {
+                earlier.unreported.reported()?;
+                return Err(Error::BrokenReceipt);
+            }
+        }
+        Ok(Withdrawn { repeated: true, ..earlier })
     }
 
     fn withdrawn(&self, unreported: Unreported, Landed { flight, receipts }: Landed) -> Withdrawn {

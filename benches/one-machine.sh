@@ -7,15 +7,21 @@ usage() {
   cat >&2 <<'END'
 Usage: benches/one-machine.sh traffic RATE TRADERS SECONDS [FLAGS]
          Sends the reference traffic, then times the other commands on the chain that it leaves.
+       benches/one-machine.sh receipts RATE TRADERS SECONDS [FLAGS]
+         Only sends the reference traffic.
+       benches/one-machine.sh wide RATE TRADERS SECONDS [FLAGS]
+         Every trader holds 50 assets, and any two swap any two.
        benches/one-machine.sh wallet RATE LOTS SECONDS [FLAGS]
          One trader is in every trade, and owns only enough for LOTS of them.
-FLAGS go to `veil cluster up`. Needs jq and GNU time. VEIL names the program to measure.
+FLAGS go to `veil cluster up`. Needs jq and GNU time. VEIL names the program to measure,
+and SEED repeats the traffic of another run.
 END
   exit 2
 }
 
-[[ $# -ge 4 && $1 =~ ^(traffic|wallet)$ ]] || usage
+[[ $# -ge 4 && $1 =~ ^(traffic|receipts|wide|wallet)$ ]] || usage
 veil=${VEIL:-target/release/veil}
+seed=${SEED:-$RANDOM}
 work=$(mktemp -d)
 cluster=$work/cluster
 export VEIL_PASSPHRASE=benchmark
@@ -43,7 +49,7 @@ load() {
   while [[ ! -e $work/out/started && -e /proc/$running ]]; do sleep 0.1; done
   node_ticks >"$work/before"
   wait "$running"
-  jq -r 'def r: . * 10 | round / 10;
+  jq -r 'def r: . * 100 | round / 100;
     "trades: \(.final) of \(.offered) final, \(.settled_per_s | r)/s, \(.extra_actions) splits and merges",
     "receipt: p50 \(.receipt_ms.p50 | r) ms, p99 \(.receipt_ms.p99 | r) ms; final p99 \(.final_s.p99 | r) s",
     "posted: \(.posted_bytes_per_action | round) B an action, \(.gas_per_trade | round) gas a trade",
@@ -64,8 +70,12 @@ restore() {
     timed "$1" taskset -c 0 "$veil" wallet restore --wallet "$work/$2" --cluster "$cluster"
 }
 
+receipts() {
+  load --rate "$1" --traders "$2" --seconds "$3" --seed "$seed"
+}
+
 traffic() {
-  load --rate "$1" --traders "$2" --seconds "$3" --seed "$RANDOM"
+  receipts "$@"
   restore "restore, quiet trader" $(($2 - 1))
   restore "restore, maker" 0
   timed "balance, maker" "$veil" wallet balance --wallet "$work/0" --cluster "$cluster"
@@ -75,6 +85,29 @@ traffic() {
   jq -r '"chain: \(.batches) batches, \(.actions) actions, \(.posted_bytes) B"' "$work/stdout"
   timed "cluster down" "$veil" cluster down --dir "$cluster"
   timed restart "$veil" cluster up --dir "$cluster" --detach
+}
+
+wide() {
+  mkdir "$work/trace"
+  awk -v traders="$2" 'BEGIN {
+    print "trader,asset,amount"
+    for (trader = 0; trader < traders; trader++)
+      for (asset = 0; asset < 50; asset++) print trader "," asset ",1000000"
+  }' >"$work/trace/funding.csv"
+  awk -v rate="$1" -v traders="$2" -v seconds="$3" -v seed="$seed" '
+    function below(count) { return int(rand() * count) }
+    function other(than, count) { return (than + 1 + below(count - 1)) % count }
+    BEGIN {
+      srand(seed)
+      print "at_ms,maker,taker,maker_asset,maker_amount,taker_asset,taker_amount"
+      for (row = 0; row < rate * seconds; row++) {
+        maker = below(traders)
+        asset = below(50)
+        printf "%d,%d,%d,%d,%d,%d,%d\n", row * 1000 / rate, maker, other(maker, traders),
+          asset, 1 + below(1000), other(asset, 50), 1 + below(1000)
+      }
+    }' >"$work/trace/trades.csv"
+  load --trace "$work/trace"
 }
 
 # Trader 0 swaps all its lots for a second asset, one a trade, and then swaps the proceeds back.

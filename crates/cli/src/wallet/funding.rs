@@ -1,5 +1,7 @@
 //! Funds in and out: `faucet`, `deposit`, `withdraw` and `exit`.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use serde_json::json;
 use veil_protocol::{AccountId, PublicKey, Slot};
@@ -7,6 +9,9 @@ use veil_wallet::{Awaiting, Error, Rollup, Totals, Wallet, WithdrawRequest};
 
 use super::Session;
 use super::session::Funds;
+
+/// Leaves the directory unlocked for other commands between two tries at a ledger that is down.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Faucet {
@@ -146,7 +151,21 @@ impl Withdraw {
 }
 
 impl Exit {
+    /// With `--wait` it outlasts any outage of a ledger that it has reached once. Starting over is
+    /// safe, because a round saves its transactions before it sends them.
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        loop {
+            let Err(error) = self.run_rounds(session).await else { return Ok(()) };
+            let is_outage = error.downcast_ref().is_some_and(Error::is_ledger_outage);
+            if !(self.wait && is_outage && session.has_connected()) {
+                return Err(error);
+            }
+            eprintln!("{error}\nwaiting for the ledger to come back");
+            tokio::time::sleep(OUTAGE_PAUSE).await;
+        }
+    }
+
+    async fn run_rounds(&self, session: &Session) -> anyhow::Result<()> {
         loop {
             let mut wallet = session.open().await?;
             let round = wallet.exit().await?;

@@ -173,8 +173,7 @@ impl Prices {
 }
 
 async fn find(wallet: &mut Wallet, exchange: &NodeUrl, id: OrderId) -> anyhow::Result<Report> {
-    let reports = wallet.orders(exchange, true).await?;
-    let found = reports.into_iter().find(|report| report.id == id);
+    let found = wallet.order(exchange, id).await?;
     found.context("the exchange knows no such order of this wallet; see `veil wallet orders`")
 }
 

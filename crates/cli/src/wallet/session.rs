@@ -73,6 +73,11 @@ impl Session {
         Ok(self.connection.get_or_init(|| connection).clone())
     }
 
+    /// Whether the ledger has answered, which shows that its address is right.
+    pub fn has_connected(&self) -> bool {
+        self.connection.get().is_some()
+    }
+
     /// Adds the exact commands to run, to an error that they would cure.
     pub fn advise(&self, error: anyhow::Error) -> anyhow::Error {
         let Some(rollup) = self.connection.get().map(Connection::rollup) else { return error };

@@ -135,6 +135,23 @@ fn a_killed_exchange_restores_its_book_and_a_hard_cancel_needs_no_exchange() {
 }
 
 #[test]
+fn an_exchange_that_is_down_is_not_said_to_know_no_such_order() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "10 ETH 1 FEE");
+    let (bob, _) = cluster.trader("bob", "1 FEE");
+    await_deposits(&[&alice]);
+    let [open, ended] = [(); 2].map(|()| text(&alice.json("sell 1 ETH/USDC --price 2000"), "id"));
+    alice.json(&format!("cancel {ended}"));
+    assert_eq!(alice.json(&format!("orders {ended}"))["status"], "cancelled");
+    bob.fails(&format!("orders {ended}"), "knows no such order");
+
+    cluster.json("cluster stop exchange-0");
+    let message = alice.fails(&format!("orders {ended}"), "the exchange is out of reach");
+    assert!(!message.contains("no such order"), "{message}");
+    assert_eq!(alice.json(&format!("orders {open}"))["status"], "open");
+}
+
+#[test]
 fn a_first_trade_needs_no_knowledge_of_notes_and_a_greedy_client_is_refused() {
     let cluster = Cluster::up("--block-time 1s");
     let [(alice, _), (bob, _)] = ["alice", "bob"].map(|name| cluster.trader(name, "1 FEE"));

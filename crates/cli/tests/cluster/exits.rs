@@ -1,4 +1,6 @@
-use crate::harness::{Cluster, await_deposits, block_on, eventually, stderr, tokens};
+use std::io::{BufRead, BufReader};
+
+use crate::harness::{Cluster, await_deposits, block_on, eventually, stderr, success, tokens};
 
 #[test]
 fn an_exit_pays_every_note_once_and_undoes_no_receipt() {
@@ -23,6 +25,33 @@ fn an_exit_pays_every_note_once_and_undoes_no_receipt() {
     carol.json("withdraw all FEE");
     carol.json("exit --wait");
     assert!(carol.history("withdrawal")[0]["block"].is_u64());
+}
+
+#[test]
+fn a_waiting_exit_outlasts_a_ledger_outage() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    eventually("settled deposits", || {
+        alice.history("deposit").iter().all(|row| row["status"] == "final").then_some(())
+    });
+    // Without a prover, the exit cannot end before the outage begins.
+    cluster.json("cluster stop prover-0");
+    let mut exit = cluster.spawn("wallet exit --wait --wallet alice --json");
+    let mut notices = BufReader::new(exit.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(notices.any(|line| line.contains("waiting for the operator to pay")));
+
+    let majority = ["ledger-0", "ledger-1"];
+    for name in majority {
+        cluster.json(&format!("cluster stop {name}"));
+    }
+    assert!(notices.any(|line| line.contains("waiting for the ledger to come back")));
+    for name in majority.into_iter().chain(["prover-0"]) {
+        cluster.json(&format!("cluster start {name}"));
+    }
+    let report = success(&exit.wait_with_output().unwrap());
+    let report = report.unwrap_or_else(|| panic!("{:?}", Vec::from_iter(notices)));
+    assert_eq!((&report["finished"], tokens(&report)), (&true.into(), "100 USDC".into()));
 }
 
 #[test]

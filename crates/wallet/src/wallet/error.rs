@@ -80,6 +80,11 @@ pub enum Error {
          --exchange and try again, or cancel from the directory that placed it"
     )]
     CannotCancel(ExchangeError),
+    #[error(
+        "{0}, and the order is not open in this directory; check --exchange and try again, or see \
+         its fills in `veil wallet history`"
+    )]
+    CannotLookUp(ExchangeError),
     #[error("the order has filled or ended; see `veil wallet orders --all`")]
     OrderNotOpen,
     #[error(
@@ -152,6 +157,11 @@ impl Error {
             | Self::LedgerRefused(_) => Failure::Refused,
             _ => Failure::Failed,
         }
+    }
+
+    /// Whether the ledger is down or makes no blocks, which waiting may cure.
+    pub fn is_ledger_outage(&self) -> bool {
+        matches!(self, Self::Ledger(LedgerError::Unavailable(_)) | Self::LedgerStalled)
     }
 
     /// How long the operator asked to be left, if its refusal was for a cause that passes.

@@ -88,17 +88,45 @@ impl Wallet {
     /// Catches up, and lists the open orders on `exchange` and on any other that this directory has
     /// used. With `ended`, it adds those that `exchange` remembers.
     pub async fn orders(&mut self, exchange: &NodeUrl, ended: bool) -> Result<Vec<Report>, Error> {
-        self.sync_to_read().await?;
-        let mut reports = Vec::new();
-        match self.visit(exchange).await {
-            Ok(client) if ended => reports = within(client.orders(true)).await?,
-            Ok(_) => {}
-            Err(_) => self.connection.notify(Notice::ExchangeSilent),
+        let (reports, silence) = self.list_orders(exchange, ended).await?;
+        if silence.is_some() {
+            self.connection.notify(Notice::ExchangeSilent);
         }
+        Ok(reports)
+    }
+
+    /// One order, open or ended. `None` is the exchange's word, so while it is out of reach an
+    /// order that is not open here is an error.
+    pub async fn order(
+        &mut self,
+        exchange: &NodeUrl,
+        id: OrderId,
+    ) -> Result<Option<Report>, Error> {
+        let (reports, silence) = self.list_orders(exchange, true).await?;
+        let found = reports.into_iter().find(|report| report.id == id);
+        match silence {
+            Some(error) if found.is_none() => return Err(Error::CannotLookUp(error)),
+            Some(_) => self.connection.notify(Notice::ExchangeSilent),
+            None => {}
+        }
+        Ok(found)
+    }
+
+    /// Also returns why the exchange did not answer, if it did not.
+    async fn list_orders(
+        &mut self,
+        exchange: &NodeUrl,
+        ended: bool,
+    ) -> Result<(Vec<Report>, Option<ExchangeError>), Error> {
+        self.sync_to_read().await?;
+        let (mut reports, silence) = match self.visit(exchange).await {
+            Ok(client) if ended => (within(client.orders(true)).await?, None),
+            visited => (Vec::new(), visited.err()),
+        };
         let open = self.state.orders.iter().filter(|order| order.is_open());
         reports.extend(open.map(|order| order.report.clone()));
         self.state.placing = None;
-        self.save().map(|()| reports)
+        self.save().map(|()| (reports, silence))
     }
 
     /// An order's fills, each with a receipt that has been checked.

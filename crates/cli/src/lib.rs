@@ -1,5 +1,6 @@
 //! The subcommands of `veil`, one module each.
 
+mod allocator;
 pub mod audit;
 pub mod bench;
 pub mod challenge;

@@ -60,7 +60,7 @@ struct Traffic {
 
 impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
-        crate::node::keep_freed_memory(Duration::from_hours(1));
+        crate::allocator::keep_freed_memory(Duration::from_hours(1));
         let workload = match &self.trace {
             Some(folder) => read_trace(folder)?,
             None => self.traffic.reference().workload()?,

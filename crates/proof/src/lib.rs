@@ -58,11 +58,6 @@ impl Verified {
     pub fn statement(&self) -> &Statement {
         &self.0
     }
-
-    /// What the batch does, by value.
-    pub fn into_statement(self) -> Statement {
-        self.0
-    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

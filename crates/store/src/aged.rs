@@ -11,7 +11,7 @@ use veil_protocol::{
 };
 
 use crate::nullifiers::{self, KEY_BYTES, Key, KeySource};
-use crate::{NoteTree, hashing};
+use crate::{NoteTree, digest_bytes};
 
 /// How many of the aged notes [`spent_note`] can open.
 pub const OPENABLE: u64 = 16;
@@ -51,7 +51,7 @@ pub(crate) fn note_tree(aged: &Aged, live: &[(u64, Commitment)]) -> NoteTree {
         stream("veil/aged-leaves", aged, start * 32).fill(bytes.as_flattened_mut());
         let leaf = |(bytes, position)| match spent_note(aged, position) {
             Some((note, _)) => note.commitment(),
-            None => hashing::from_bytes(bytes),
+            None => digest_bytes::from_bytes(bytes),
         };
         bytes.iter().zip(start..).map(leaf).collect()
     })

@@ -5,9 +5,9 @@
 pub mod aged;
 pub mod background;
 mod data_key;
+mod digest_bytes;
 pub mod durable;
 mod error;
-mod hashing;
 mod machine;
 mod notes;
 mod nullifiers;

@@ -3,13 +3,14 @@
 pub(crate) mod pid_file;
 
 use std::io::IsTerminal;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
+
+use crate::allocator::keep_freed_memory;
 
 /// The name of the configuration file in a node's folder.
 pub(crate) const CONFIG: &str = "node.toml";
@@ -66,22 +67,6 @@ impl Command {
         }
         tracing::info!("stopped");
         Ok(())
-    }
-}
-
-/// Starts this program afresh with the allocator told to hold on to freed memory for `delay`.
-/// Otherwise each proof spends seconds faulting gigabytes back in, and receipts wait whenever a
-/// virtual machine trades memory with its host. The allocator reads its options before `main`, and
-/// has no safe call to change them.
-pub(crate) fn keep_freed_memory(delay: Duration) {
-    const PURGE_DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
-    if std::env::var_os(PURGE_DELAY_MS).is_none()
-        && let Ok(program) = std::env::current_exe()
-    {
-        let mut command = std::process::Command::new(program);
-        command.env(PURGE_DELAY_MS, delay.as_millis().to_string());
-        // It returns only if it fails, and then the program is merely slower.
-        let _ = command.args(std::env::args_os().skip(1)).exec();
     }
 }
 

@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::saved::SUBTREE_LEVELS;
 use super::*;
-use crate::hashing::from_bytes;
+use crate::digest_bytes::from_bytes;
 
 fn leaf(position: u64) -> Digest {
     from_bytes(blake3::hash(&position.to_le_bytes()).as_bytes())

@@ -7,7 +7,7 @@ use veil_protocol::field::compress_lanes;
 use veil_protocol::lanes::Lanes;
 use veil_protocol::{Digest, Elements};
 
-use crate::hashing::from_bytes;
+use crate::digest_bytes::from_bytes;
 
 /// A block is a subtree of this height, whose leaves are one read of 1 KiB. Each level less halves
 /// the hashing of blocks, and doubles the memory that is never paged.

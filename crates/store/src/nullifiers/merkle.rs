@@ -10,7 +10,7 @@ use veil_protocol::{Digest, MultiProof};
 
 use super::blob::Blob;
 use super::block::{BLOCK_LEAVES, BLOCK_LEVELS, GROUP_BLOCKS, Group, LEAF_BYTES};
-use crate::hashing::to_bytes;
+use crate::digest_bytes::to_bytes;
 
 /// A thread opens this many blocks at a time.
 const BLOCKS_PER_TASK: usize = 128;

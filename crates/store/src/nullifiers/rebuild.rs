@@ -23,7 +23,7 @@ use super::order::{SHARDS, locate};
 use super::pager::Pager;
 use super::shard::{Entry, POSITION_BITS, Shard};
 use super::{KEY_BYTES, Key, KeySource, key_ranges};
-use crate::hashing::to_bytes;
+use crate::digest_bytes::to_bytes;
 
 /// Tests use small segments, so that small sets have several.
 const SEGMENT_LEAVES: u64 = if cfg!(test) { 1 << 12 } else { 1 << 19 };

@@ -21,7 +21,7 @@ the ledger what it lacks after every block.
 
 Admission adds up the slot time that sealed batches still need, divides by the live slots, adds the
 action's own batch and five blocks, and compares the sum with a budget. The first idea was half the
-deadline. The simulation in `crates/settlement/src/simulation.rs` gave these longest waits, at ten
+deadline. The simulation in `crates/settlement/src/simulation` gave these longest waits, at ten
 times capacity, over 200 seeds for each cell. Every fault comes with a 3-block reorganization.
 
 | Budget | No fault | Half the pool lost | Pool stops 3 min | Ledger stalls 3 min | One of four freezes | One of four lies |

@@ -100,7 +100,7 @@ The run with real power cuts used the code of the first campaign.
 
 ## Overloading the receipt path
 
-The [burst of 50,000 trades a second](scale.md) collapsed a cluster that had passed every schedule, because `overload`
+The [burst of 50,000 trades a second](overload.md) collapsed a cluster that had passed every schedule, because `overload`
 exceeds only the provers. Two cores cannot offer ten times what the real path carries, so `slow-link` and `slow-log`
 throttle it to 150 trades a second in the proxies, and offer 1,500. The path stays slow for 14 s after the burst, or
 lifting the throttle would drain any queue and hide a collapse that feeds itself. Pausing the leader in a duty cycle

@@ -125,6 +125,8 @@ wallet() {
     }
   }' >"$work/trace/trades.csv"
   load --trace "$work/trace"
+  jq -rs 'map(select(.outcome == "receipt").answered_ms) |
+    "receipts a second: \(length * 1000 / max | round)"' "$work/out/history.jsonl"
 }
 
 timed "first start" "$veil" cluster up --dir "$cluster" --detach "${@:5}"

@@ -52,7 +52,7 @@ impl Cluster {
         }
         let genesis = veil_api::read_genesis(&dir.join("genesis.bin"))?;
         let mut cluster = Self { nodes, links: Vec::new(), disks: Vec::new(), dir, genesis };
-        cluster.links = cluster.open_links(ip, schedule).await?;
+        cluster.links = cluster.open_links(ip).await?;
         for node in &cluster.nodes {
             cluster.configure(node, schedule)?;
         }
@@ -63,14 +63,13 @@ impl Cluster {
         Ok(cluster)
     }
 
-    async fn open_links(&self, ip: IpAddr, schedule: &Schedule) -> Result<Vec<Link>> {
+    async fn open_links(&self, ip: IpAddr) -> Result<Vec<Link>> {
         let mut links = Vec::new();
         for to in &self.nodes {
             let Some(url) = &to.url else { continue };
-            let narrow = to.role == Role::Sequencer && schedule.scenarios().any(Scenario::congests);
             let callers = self.nodes.iter().map(|node| node.name.as_str()).chain([CLIENT]);
             for from in callers.filter(|from| *from != to.name) {
-                links.push(Link::open(ip, from, &to.name, url.address().parse()?, narrow).await?);
+                links.push(Link::open(ip, from, &to.name, url.address().parse()?).await?);
             }
         }
         Ok(links)

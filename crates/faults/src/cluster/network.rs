@@ -4,7 +4,6 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,7 +16,6 @@ use veil_rpc::Role;
 use super::Held;
 
 const PACKET_BYTES: usize = 1500;
-const NARROW_BUFFER_BYTES: usize = 16 << 10;
 /// A slow link may make up for this much lost time, so that a busy machine does not slow it further.
 const CATCH_UP: Duration = Duration::from_millis(50);
 
@@ -47,21 +45,8 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// A link that may be throttled must be `narrow`. Loopback's sockets otherwise hold megabytes,
-    /// which no real slow link does, and keepalives would time out behind them.
-    pub async fn open(
-        ip: IpAddr,
-        from: &str,
-        to: &str,
-        target: SocketAddr,
-        narrow: bool,
-    ) -> io::Result<Self> {
+    pub async fn open(ip: IpAddr, from: &str, to: &str, target: SocketAddr) -> io::Result<Self> {
         let listener = TcpListener::bind((ip, 0)).await?;
-        if narrow {
-            // The caller's kernel sizes its own buffer by the packet.
-            SockRef::from(&listener).set_tcp_mss(PACKET_BYTES as u32)?;
-            SockRef::from(&listener).set_recv_buffer_size(NARROW_BUFFER_BYTES)?;
-        }
         let (state, watcher) = watch::channel(State::default());
         Ok(Self {
             from: from.into(),
@@ -87,7 +72,8 @@ impl Link {
         Held::until(move || self.state.send_modify(|state| state.holds[flow as usize] -= 1))
     }
 
-    /// Slows each connection on its own. What it cannot carry queues in the sockets before it.
+    /// Slows each connection on its own. What it cannot carry queues in the sockets before it,
+    /// which hold megabytes, so pings wait behind it as they do on a badly buffered link.
     pub fn throttle(&self, bytes_per_s: u32) -> Held<'_> {
         self.state.send_modify(|state| state.bytes_per_s = Some(bytes_per_s));
         Held::until(|| self.state.send_modify(|state| state.bytes_per_s = None))

@@ -124,11 +124,46 @@ at 28,000 a second is a standing queue on a slow path. The limits of 2.5 s and a
 two kinds of result, far from both. The first half of a burst is not judged, because a gateway takes a quarter of a
 second to tell an overload from a stall, and what it admits until then waits for up to 4 s.
 
-**The first throttle was unfair.** With shedding in place, `slow-log` still gave no receipt for 26 s. Loopback sockets
-buffer megabytes, which is many seconds at this speed. With 1,500-byte packets and a 16 KB receive buffer, the same
-build never paused for more than a few seconds. Our reading, not confirmed, is that keepalives timed out behind the
-buffered log, and that each new connection sent the same backlog again. A real link that buffers over 4 s could do the
-same.
+### A stall that we first blamed on the test
+
+With shedding in place, `slow-log` still gave no receipt for 26 s. Loopback sockets buffer megabytes, so we called the
+throttle unfair, and gave the proxies 1,500-byte packets and a 16 KB receive buffer. That build then
+never paused for more than a few seconds. But that only made the test easier: the stall is the product's.
+
+On `4a163fc`, whose valve lets 32 wait and notices an overload in 120 ms, all 27 seeds with either scenario pass with
+large buffers, four or more at a time on six shared cores. So the narrowing is gone. Alone, `slow-log` gave 147 to 155
+receipts a second, and `slow-link` gave 121, 118 and 47. The last, seed 230, lost a connection to a keepalive, and the
+check's limit is 37.5.
+
+The stall is still there when a second fault lets a backlog in. Seeds 233 (`slow-link`) and 237 (`slow-log`) gave no
+receipt for 28 and 20 s, until the throttle ended. To see whether it ends by itself, we kept the throttle to block 36
+in place of `STORM.end`, and played seed 210. The burst ends at 28 s and the throttle at 72 s. Single runs, each with
+about 2,000 trades waiting:
+
+| Buffers | Keepalive timeout | Receipts from 34 to 72 s | Longest gap | The sequencers' keepalives |
+|---|---|---|---|---|
+| Large | 4 s | 0 | 40 s | Time out every 5 to 6 s |
+| Narrow | 4 s | 1,001 | 30 s | The same |
+| Large | 30 s | 2,577 | 12 s | Never time out |
+
+All three broke `HealthyTradesPass` and nothing else. Seed 207, played the same way with each size of buffer, recovered.
+
+hyper pings after 1 s without a frame, and from then on only the pong counts, whatever else arrives. At 180 KB/s one
+frame of 256 KiB takes 1.4 s, so both ends ping, and the ping or the pong waits behind the log. `ss` showed the leader's
+send queue at 2.3 MB, draining, and then 2.1 MB on a new connection. An append counts only when it is whole, and holds
+up to 2 MiB and one more entry, so each connection starts the same one again.
+
+We have not fixed it, because we found no small change that does:
+
+| Option | Why not |
+|---|---|
+| A longer keepalive timeout | Tried, above. Receipts come in lumps, but service was not back after 44 s, and every silent peer would be noticed later |
+| Smaller appends after a broken connection | Not tried. One entry holds up to 1,024 actions, which is over 6 s at this speed, and the gateways' links need the same |
+| Count any byte as a sign of life, with smaller frames | Not tried. It changes every connection, and the sender of a long message still hears nothing |
+
+A full fix probably also bounds what a gateway admits while nothing is answered: the valve judges only when answers
+come. The links were some 70 times too slow for 10,000 trades a second, and no answer was wrong, so for now it is a
+[documented limit](../docs/operations.md#slow-links).
 
 ## Can a trade that is signed again be made twice?
 

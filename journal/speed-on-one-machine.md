@@ -107,6 +107,39 @@ Two costs remain that the proof's format or the library fixes. Grinding is a six
 about 0.9 s, because the library combines the columns on every extended row. Combining them on a quarter of the rows and
 extending the result would save an estimated 0.6 s, but it means replacing the hiding scheme's own opening.
 
+## The baseline against the final build
+
+The baseline (`9a6f84d`) and `4a163fc` ran alternately on the idle Zen 3, with equal seeds in each pair. The wallet rows
+are from `bb7ad18`, on a second such machine. [performance.md](../docs/performance.md#one-machine) has the commands.
+
+| | Baseline | Final |
+|---|---|---|
+| One proof at 200 million, CPU-s | 14.2, 11.9, 11.3 | 7.5, 8.0, 8.7 |
+| Its peak memory, GB | 1.83, 1.83, 1.84 | 1.81, 1.81, 1.81 |
+| Verifying, ms | 92, 95, 86 | 85, 85, 80 |
+| The small run: trades a CPU-second | 95, 102, 107 | 160, 162, 154 |
+| Its provers, CPU-s | 408, 365, 349 | 199, 194, 212 |
+| Its sequencers, CPU-s | 71, 75, 73 | 71, 72, 72 |
+| Receipt p50, ms | 7.5, 5.9, 6.1 | 4.7, 4.5, 4.6 |
+| Receipt p99, ms | 26.2, 15.7, 16.6 | 13.4, 12.9, 13.6 |
+| Receipt to final p99, s | 30.5, 28.4, 27.8 | 21.6, 20.2, 22.3 |
+| Posted bytes an action | 491, 491, 490 | 491, 492, 490 |
+| Restoring a maker, s | 0.22, 0.22, 0.23 | 0.19, 0.19, 0.27 |
+| Export, s | 0.19, 0.18, 0.20 | 0.18, 0.18, 0.22 |
+| Audit, s | 2.0, 2.1, 2.0 | 1.7, 1.8, 1.9 |
+| Audit, MB | 395, 450, 435 | **506, 459, 539** |
+| Restart, s | 2.7, 2.9, 2.4 | **3.2, 2.9, 3.7** |
+| One key offered 5,000/s: receipts a second | 1,982, 2,055, 2,019 | 4,994, 4,996, 4,997 |
+| Its receipt p99, ms | 7,782, 7,336, 7,549 | 17, 15, 16 |
+
+- Nearly all the gain for each core is the provers'. At this rate the sequencers cost what they did.
+- Restarting is slower, and the audit takes more memory. We did not look into either.
+- At 200 million nullifiers on a full machine, trades a CPU-second went from 104 after the first round of work on
+  proving to 126, still short of 134. Those are single runs, of 2,500/s for 130 s and of 3,000/s for 330 s.
+- Of the three pairs that compare receipts at 200 million nullifiers and at none, the first missed the ratio of 1.2 at
+  p99. Its provers also used 572 CPU-s, against 466 and 458 for more trades. We suspect the host, but did not show it.
+- The ledger's `throughput` example reached our limit of 190 s before it printed its scan rate.
+
 ## Small batches
 
 One swap's proofs are over 200 KB, but the ledger's flat 6 million gas for checking a proof is more than their
@@ -133,8 +166,8 @@ shared machine.
 
 ## Left as it is
 
-- One key tops out near 2,100 trades/s here, and near 2,500 on the Zen 5. Sealing each offer leads that profile, but
-  the signing that was timed earlier explains only half of the time, and we did not find the rest.
+- We did not find one key's ceiling on a cluster. At 10,000 and 20,000 trades/s, with 14 prover slots, a tenth and a
+  third of the trades were refused, and we did not record why.
 - One `veil load` still tops out near 30,000 trades/s, by the figure in [load-tool.md](load-tool.md).
 - The slowest commands all build the 200-million set (first start, restart, audit), or wait for the inbox's limit on
   deposits.

@@ -53,6 +53,7 @@ load() {
     "trades: \(.final) of \(.offered) final, \(.settled_per_s | r)/s, \(.extra_actions) splits and merges",
     "receipt: p50 \(.receipt_ms.p50 | r) ms, p99 \(.receipt_ms.p99 | r) ms; final p99 \(.final_s.p99 | r) s",
     "posted: \(.posted_bytes_per_action | round) B an action, \(.gas_per_trade | round) gas a trade",
+    "refused: \(.refusal_reasons)",
     "funding: \(.funding_s | r) s; recovering everyone: \(.recovery_s | r) s"' "$work/out/summary.json"
   node_ticks | paste "$work/before" - |
     awk -v hz="$(getconf CLK_TCK)" -v trades="$(jq .final "$work/out/summary.json")" '

@@ -86,6 +86,16 @@ load average reached 92, so their latencies mean nothing. One replica of each:
 
 At this size the log's last three files are most of what stays cached, and they do not grow with the load.
 
+## On separate machines
+
+The slow seconds two apart went away, and the p99 at 5,000 trades a second fell from 101 to 18 ms. But the builder, the
+leader and the wallets got cheaper in the same step, so [those runs](scale.md) do not prove the cause. In an hour, no
+replica's timer was over 25 ms late.
+
+One stall is left for each of the leader's snapshots: 50 to 100 ms at 5,000 trades a second, and up to 230 ms at 10,000
+with more live notes. It is not a pause of the machine. One that we traced began about two seconds before a snapshot
+was complete, and log syncs of up to 67 ms followed the end of another. We have not found the step.
+
 ## Looked at and left
 
 - **The leader's own sync.** By openraft's source, replication and applying wait for an append to be submitted and not

@@ -23,7 +23,7 @@ The three changes went in together, so we cannot say what each gave.
 | Receipt p99 | 277 ms | 101 ms |
 | p99 of a second at three times the rate | 344 and 380 ms | 98 ms, the median of 32 |
 
-## What is left in the tail
+## What was in the tail
 
 In the 30 minutes, 154 of 1,736 ordinary seconds had a p99 over 50 ms. At 10,000 a second we logged each replica's
 snapshots and resident memory beside one load's latency:
@@ -37,35 +37,27 @@ snapshots and resident memory beside one load's latency:
 | 800 MB given back, 209.3 | 211, 213, 214, 215 |
 
 So writing a snapshot, which is paced, is harmless, and deleting one is not. A snapshot links every unsettled witness,
-over a gigabyte, and old log is cut at the same time. Not tried yet: deleting both a little at a time, leaving
-witnesses out of snapshots, and reusing the builder's buffers.
+over a gigabyte, and old log is cut at the same time.
 
 Stalls also recurred every 120 s. The timer that purges settled data from a quiet replica kept firing under load, on
-all replicas together. That is fixed, but not measured.
+all replicas together. We stopped that.
 
-## The burst collapses
+## The second round
 
-Four generators offered 50,000 trades a second for 30 s. Receipts all but stopped within ten seconds, and did not
-recover while the generators had a backlog. Two and a half minutes after the burst, one of three gateways showed:
+A burst of 50,000 a second then [collapsed the cluster](overload.md). We took on each serial stage at once:
+[memory and snapshots](receipt-tail.md), [the leader](sequencer.md), [the builder](builder.md) and
+[the wallets](cheap-trades.md). So again we cannot say what each gave. The first round's machines may also have had older
+processors; this round's were all Zen 5.
 
-| In 5 s | |
-|---|---|
-| Receipts | 2,906, nearly all after 2.5 to 5 s |
-| Refused for an unknown note | 43,135 |
-| Refused as spent | 576 |
+| | First round | Second |
+|---|---|---|
+| 5,000 a second: receipt p50, p99, p99.9 | 9.7, 101, 228 ms | 7.6, 18, 42 ms |
+| p99 of a second at three times the rate, the median | 98 ms | 23 ms |
+| Ordinary seconds with a p99 over 50 ms | 154 of 1,736 | 33 of 1,771 |
+| An empty replica catches up; p99 meanwhile | 122 s; 130 ms | 96 s; 25 ms |
+| 10,000 a second: p99, and the busiest second | 133 ms; 17,000 | @P99@ ms; 30,000 |
+| Burst admitted | 7% | @ADM@% |
 
-It had also refused 428,158 for "no quorum", although the leader led throughout. During the burst the leader used 1.3
-cores for its async tasks, mostly on nullifier probes and copies in triage, and almost none to build trees.
-
-Our reading, which no experiment has confirmed: triage is one task, and tops out near 28,000 actions a second. Nothing
-sheds load in front of it, so a queue of seconds stands between each gateway and the leader. A trade's parent may then
-be further behind, in another gateway's queue, than the second for which a child is parked. The child is refused, with
-all that was built on it, and the wallets sign them all again, which keeps the queue full. The refusals as spent should
-be earlier copies of trades that were signed again, but the run was stopped before its checks.
-
-Admission did not help, because it watches the provers, and they were idle. The fault harness missed this for the same
-reason: its overload is ten times what two provers can do, which is little for the receipt path.
-
-Next: limit each gateway's unanswered actions by their delay, and refuse the rest there as overloaded; look nullifiers
-up before the single task; make wallets back off; and add this overload to the harness. After that the tree builder is
-the likely limit, as its serial part took 0.8 of a core at 10,000 a second, snapshots included.
+A first 10,000 run of this round had 48 prover cores and no top-up, and two of its four gateways had 4 cores. Its p99 was 91 ms.
+Proofs took 5.6 CPU-seconds, so about 31 cores were proving. It refused 509 trades in its tenth second, because the
+provers had just been restarted and admission [did not trust them yet](admission.md), and 101 in a stall.

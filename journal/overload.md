@@ -58,15 +58,23 @@ without deposits gave the same rate.
 - **The p99 of the second row was the onset:** what came in before the overload was noticed.
 - **A floor of 256 waiting actions was too high.** On the harness's slow link it was a queue of 3.4 s, so it is 32.
 
-We kept the last row because it admits two thirds. No setting that we tried met both targets.
+We kept the last row because it admitted two thirds. No setting that we tried met both targets, and a later burst with
+this one admitted only 56%.
 
-## The limit is now the log's connection
+## The limit is now the log's replication
 
 We expected the leader's cores to be the limit again. In the burst it used 5 of 8, its ordering thread 0.4 of one, and the
 tree builder kept up. Yet many commits took over 25 ms, against under 5 ms at 5,000 a second.
 
 A plain TCP stream from the leader carried 42 MiB/s to one follower and 63 to the other, both at once. An action takes
 about 1,270 bytes of log, so that is 35,000 to 52,000 a second, which is what we saw.
+
+**We took that for the whole answer, and the next burst contradicted it.** Its leader's links carried 57 and 110 MiB/s
+afterwards, yet it gave only 28,000 receipts a second. In 29 s, 2,766 commits took over 20 ms, and 36 on average. Only 8
+applies and 30 syncs on all three replicas were that slow. So the four groups that may be in flight were nearly always
+out, and their time went between the leader's append and a follower's answer. The next things to try are more and smaller
+groups in flight, and timing each step of an append on its way. The chain was also larger, and the links were not
+measured during the burst.
 
 Not tried: an entry repeats each leg's key, salt and half of its signature, and carries nullifiers that follow from the
 keys. Leaving those out would save a sixth, at the cost of a new log format. Compressing would save more, but an entry's

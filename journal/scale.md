@@ -55,8 +55,8 @@ processors; this round's were all Zen 5.
 | p99 of a second at three times the rate, the median | 98 ms | 23 ms |
 | Ordinary seconds with a p99 over 50 ms | 154 of 1,736 | 33 of 1,771 |
 | An empty replica catches up; p99 meanwhile | 122 s; 130 ms | 96 s; 25 ms |
-| 10,000 a second: p99, and the busiest second | 133 ms; 17,000 | @P99@ ms; 30,000 |
-| Burst admitted | 7% | @ADM@% |
+| 10,000 a second: p99, and the busiest second | 133 ms; 17,000 | 93 ms; 30,000 |
+| Burst admitted | 7% | 56% and 70% |
 
 A first 10,000 run of this round had 48 prover cores and no top-up, and two of its four gateways had 4 cores. Its p99 was 91 ms.
 Proofs took 5.6 CPU-seconds, so about 31 cores were proving. It refused 509 trades in its tenth second, because the

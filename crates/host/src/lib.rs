@@ -1,0 +1,39 @@
+//! Threads and sockets, from the operating system or from a [`Host`] that stands in for it.
+//!
+//! The simulator runs whole nodes on one thread. So a node starts its threads and opens its sockets
+//! here, and waits for another thread only with `await`. Clocks, random numbers and files need no
+//! such care, because the simulator replaces them below the standard library.
+
+mod socket;
+mod thread;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::OnceLock;
+
+use futures::future::BoxFuture;
+
+pub use socket::{Accept, Listener, Socket, connect, listen};
+pub use thread::{Thread, blocking, thread, threads};
+
+/// What takes the place of the operating system's threads and sockets.
+pub trait Host: Sync {
+    /// Turns work that would have a thread of its own into a task for the current runtime.
+    fn as_task(&self, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()>;
+
+    /// See [`connect`].
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Socket>>>;
+
+    /// See [`listen`].
+    fn listen(&self, address: SocketAddr) -> io::Result<Listener>;
+}
+
+static HOST: OnceLock<&'static dyn Host> = OnceLock::new();
+
+/// Replaces the operating system for the rest of this process.
+///
+/// # Panics
+/// If it has been replaced already.
+pub fn install(host: &'static dyn Host) {
+    assert!(HOST.set(host).is_ok(), "a process has one host");
+}

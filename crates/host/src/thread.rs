@@ -1,0 +1,95 @@
+#![allow(clippy::disallowed_methods, reason = "this is where threads are started")]
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, yield_now};
+
+use crate::HOST;
+
+/// How long a finished thread waits for the [`blocking`] work that it started.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// Runs `work`, which may compute or wait for the disk, where it holds up no task.
+pub fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    let Some(host) = HOST.get() else {
+        return tokio::task::spawn_blocking(work);
+    };
+    let (done, result) = oneshot::channel();
+    let task = host.as_task(Box::pin(async move {
+        let output = work();
+        // The host lets the time that the work took pass here.
+        yield_now().await;
+        let _ = done.send(output);
+    }));
+    tokio::spawn(task.then(|()| result.map(|output| output.expect("the task has ended"))))
+}
+
+/// The result of a [`thread`], or an error if it panicked. Dropping this does not stop the thread.
+pub struct Thread<T>(oneshot::Receiver<T>);
+
+impl<T> Future for Thread<T> {
+    type Output = io::Result<T>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_unpin(context).map_err(|_| io::Error::other("a thread panicked"))
+    }
+}
+
+/// Runs `work` on a thread of its own, where it may compute or wait for the disk between awaits.
+pub fn thread<F>(name: &str, work: F) -> io::Result<Thread<F::Output>>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    start(name, &mut Builder::new_current_thread(), work)
+}
+
+/// Like [`thread`], with `workers` more threads for the tasks that `work` spawns.
+pub fn threads<F>(name: &str, workers: usize, work: F) -> io::Result<Thread<F::Output>>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    start(name, Builder::new_multi_thread().worker_threads(workers), work)
+}
+
+fn start<F>(name: &str, builder: &mut Builder, work: F) -> io::Result<Thread<F::Output>>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    let (done, result) = oneshot::channel();
+    if let Some(host) = HOST.get() {
+        tokio::spawn(host.as_task(work.map(|output| drop(done.send(output))).boxed()));
+        return Ok(Thread(result));
+    }
+    let runtime = builder.thread_name(name).enable_all().build()?;
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        let output = runtime.block_on(work);
+        runtime.shutdown_timeout(LINGER);
+        let _ = done.send(output);
+    })?;
+    Ok(Thread(result))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_thread_has_its_name_and_its_own_timers() {
+        let name = thread("named", async {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            std::thread::current().name().map(String::from)
+        });
+        assert_eq!(name.unwrap().await.unwrap().as_deref(), Some("named"));
+    }
+
+    #[tokio::test]
+    async fn a_panic_reaches_whoever_waits_for_the_thread() {
+        assert!(thread("doomed", async { panic!("planted") }).unwrap().await.is_err());
+    }
+}

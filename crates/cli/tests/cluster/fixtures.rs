@@ -1,20 +1,20 @@
-//! Files that release 0.1.0 wrote, which every later release must open. See docs/formats.md.
+//! Files that earlier releases wrote, which every later release must open. See docs/formats.md.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, Trader, eventually, sentence, stderr};
+use crate::harness::{Cluster, Trader, eventually, sentence, stderr, tokens};
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/0.1.0");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures");
 const THEIR_HOST: &str = "127.77.77.1";
 
-/// A copy of the fixtures, on a loopback address of its own so that its ports are free.
-fn unpack() -> Cluster {
+/// A copy of a release's fixtures, on a loopback address of its own so that its ports are free.
+fn unpack(release: &str) -> Cluster {
     let cluster = Cluster::empty();
     let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
-    copy(Path::new(FIXTURES), &cluster.path(""), &host);
+    copy(&Path::new(FIXTURES).join(release), &cluster.path(""), &host);
     cluster
 }
 
@@ -31,28 +31,57 @@ fn copy(from: &Path, to: &Path, host: &str) {
     }
 }
 
-fn audit_of_the_export() -> Value {
-    serde_json::from_slice(&fs::read(Path::new(FIXTURES).join("audit.json")).unwrap()).unwrap()
+#[test]
+fn each_releases_export_audits_as_it_did() {
+    for (release, actions) in [("0.1.0", 5), ("0.2.0", 6)] {
+        let files = unpack(release);
+        let audit = files.json("audit --file ledger.export");
+        let expected: Value =
+            serde_json::from_slice(&fs::read(files.path("audit.json")).unwrap()).unwrap();
+        assert_eq!((&expected["valid"], &expected["actions"]), (&true.into(), &actions.into()));
+        for (field, value) in expected.as_object().unwrap() {
+            assert_eq!(&audit[field], value, "{field} of {release}");
+        }
+    }
 }
 
-#[test]
-fn the_first_releases_export_audits_as_it_did() {
-    let (audit, expected) = (unpack().json("audit --file ledger.export"), audit_of_the_export());
-    assert_eq!((&expected["valid"], &expected["actions"]), (&true.into(), &5.into()));
-    for (field, value) in expected.as_object().unwrap() {
-        assert_eq!(&audit[field], value, "{field}");
-    }
+/// The release's cluster, running under this one.
+fn resume(release: &str) -> Cluster {
+    let cluster = unpack(release);
+    cluster.json("cluster up --dir cluster --detach");
+    cluster
 }
 
 #[test]
 fn the_first_releases_cluster_and_wallets_carry_on_where_they_stopped() {
-    let cluster = unpack();
-    cluster.json("cluster up --dir cluster --detach");
-    let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster: &cluster, name });
+    trade_on(&resume("0.1.0"), "0.9904 FEE");
+}
+
+#[test]
+fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stopped() {
+    let cluster = resume("0.2.0");
+    let [alice, bob, carol] =
+        ["alice", "bob", "carol"].map(|name| Trader { cluster: &cluster, name });
+    trade_on(&cluster, "0.988 FEE");
+
+    eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
+    assert_eq!(tokens(&carol.json("balance")), "2 BTC");
+
+    bob.json("faucet 1 BTC");
+    bob.json("deposit 1 BTC --wait");
+    bob.json("sell 1 BTC/USDC --price 30");
+    eventually("the old bid's fill", || {
+        alice.holds().ends_with("620 USDC, 2.5 ETH, 1 BTC").then_some(())
+    });
+}
+
+/// What every release's fixture holds: an unsettled fill, the order that made it, and an open offer.
+fn trade_on(cluster: &Cluster, alices_fee_tokens: &str) {
+    let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster, name });
 
     // Only the wallet directories know what is set aside, and only the exchange has its book.
     let balance = alice.json("balance");
-    assert_eq!(sentence(&balance["balances"]), "0.9904 FEE, 850 USDC, 1.25 ETH");
+    assert_eq!(sentence(&balance["balances"]), format!("{alices_fee_tokens}, 850 USDC, 1.25 ETH"));
     assert_eq!(sentence(&balance["in_offers"]), "0.0012 FEE, 50 USDC");
     assert_eq!(bob.holds(), "0.9928 FEE, 110 USDC, 3.75 ETH");
     assert_eq!(bob.json("orders")["orders"][0]["filled"], "0.25");
@@ -95,7 +124,7 @@ fn assert_refused(cluster: &Cluster, file: &Path, (at, version): (usize, u8), co
 
 #[test]
 fn a_file_of_an_unknown_version_is_named_as_such_and_left_alone() {
-    let cluster = unpack();
+    let cluster = unpack("0.1.0");
     let node = |name: &str| format!("node --config cluster/{name}/node.toml");
     let in_toml = ("version = ".len(), b'9');
     for (file, change, command) in [

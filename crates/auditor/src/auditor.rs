@@ -35,7 +35,8 @@ impl Auditor {
     }
 
     fn starting_at(chain: ChainState, spent: Result<Spent, BadLink>) -> Result<Self, Error> {
-        let verifier = Verifier::new().map_err(|error| Error::Threads(io::Error::other(error)))?;
+        let verifier = Verifier::new(veil_proof::verify_posted)
+            .map_err(|error| Error::Threads(io::Error::other(error)))?;
         Ok(Self { chain, verifier, spent })
     }
 

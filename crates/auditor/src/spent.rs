@@ -61,7 +61,7 @@ impl Spent {
 #[cfg(test)]
 mod tests {
     use veil_protocol::Aged;
-    use veil_store::sample::{Mix, Sample};
+    use veil_sample::{Mix, Sample};
 
     use super::*;
 

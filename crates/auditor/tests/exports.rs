@@ -3,7 +3,6 @@
 use std::sync::LazyLock;
 
 use veil_auditor::{BadLink, Error, Report, audit_export};
-use veil_chain::testing::{self, TestRollup};
 use veil_chain::{
     Block, Call, ChainState, FINALITY_DEPTH, Limits, OpenBlock, Transaction, Verifier, export,
     final_height,
@@ -12,6 +11,7 @@ use veil_protocol::{
     Aged, Balances, Digest, Exit, Fee, Genesis, InboxEntry, PostedAction, PostedBatch,
 };
 use veil_store::{Location, aged};
+use veil_testkit::chain::{self as testing, TestRollup};
 
 const AGED: Aged = Aged { seed: [3; 32], count: 1_000 };
 
@@ -62,7 +62,7 @@ impl Ledger {
     fn new(genesis: &Genesis) -> Self {
         Self {
             state: ChainState::genesis(genesis),
-            verifier: Verifier::new().unwrap(),
+            verifier: Verifier::new(veil_proof::verify_posted).unwrap(),
             blocks: Vec::new(),
         }
     }

@@ -7,12 +7,12 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::{self, Fate};
 use veil_auditor::{Error, Progress, Until, audit_ledger};
-use veil_chain::testing::{self, TestRollup};
 use veil_chain::{Limits, Transaction};
-use veil_ledger::testing::TestLedger;
-use veil_rpc::testing::TestAuthority;
+use veil_sample::Held;
 use veil_store::Location;
-use veil_store::sample::Held;
+use veil_testkit::TestAuthority;
+use veil_testkit::TestLedger;
+use veil_testkit::chain::{self as testing, TestRollup};
 
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 

@@ -7,7 +7,7 @@ use crate::persistent::Map;
 use crate::{Hash, Refusal, Settlement, ensure, merkle};
 
 /// Rule C3. A day of 12-second blocks. It bounds what the ledger remembers of each batch.
-pub(crate) const CHALLENGE_BLOCKS: Height = 7200;
+pub const CHALLENGE_BLOCKS: Height = 7200;
 
 /// A penalty is this fraction of the bond at genesis. An honest operator can have a few hundred
 /// batches in flight when a long outage starts, and should survive paying for all of them.

@@ -12,10 +12,11 @@ use crate::{Refusal, ensure};
 pub const DEPOSIT_NOTES_MAX: usize = 256;
 
 /// Rule I4. Together these fill 18 batches, under a third of what the operator posts at peak.
-pub(crate) const BLOCK_ROOM: Tally = Tally { deposits: 65_536, exits: 8_192 };
+pub const BLOCK_DEPOSITS_MAX: u64 = 65_536;
+pub const BLOCK_EXITS_MAX: u64 = 8_192;
 
 /// Rule I5. The price of an entry rises by one base unit for this many of its kind that wait.
-pub(crate) const WAITING_PER_FEE_UNIT: u64 = 256;
+pub const WAITING_PER_FEE_UNIT: u64 = 256;
 
 /// An inbox entry, and the block that brought it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,7 +76,7 @@ impl Inbox {
             *waiting.of(entry) += 1;
             *block.of(entry) += 1;
         }
-        let fits = block.deposits <= BLOCK_ROOM.deposits && block.exits <= BLOCK_ROOM.exits;
+        let fits = block.deposits <= BLOCK_DEPOSITS_MAX && block.exits <= BLOCK_EXITS_MAX;
         ensure(fits, Refusal::Busy)?;
         Ok(price)
     }
@@ -116,5 +117,30 @@ impl Inbox {
         let entry = self.waiting.remove(&number)?.entry;
         *self.waiting_tally.of(&entry) -= 1;
         Some(entry)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_protocol::{Nullifier, QueuedExit};
+    use veil_sample::Owner;
+    use veil_testkit::chain::genesis;
+
+    use super::*;
+
+    #[test]
+    fn i4_exits_have_a_limit_of_their_own() {
+        let mut owner = Owner::new(genesis().rules(), 1);
+        let (_, note) = owner.deposit();
+        let exit = owner.exit(&note);
+        let mut inbox = Inbox::starting_at(0);
+        inbox.begin_block();
+        for number in 0..BLOCK_EXITS_MAX {
+            let nullifier = Nullifier::of_deposit(&exit.payee, number, 0);
+            let entry = InboxEntry::Exit(QueuedExit { nullifier, ..exit });
+            assert_eq!(inbox.quote(&[entry]), Ok(number / 256));
+            inbox.push(Arrival { height: 9, entry });
+        }
+        assert_eq!(inbox.quote(&[InboxEntry::Exit(exit)]), Err(Refusal::Busy));
     }
 }

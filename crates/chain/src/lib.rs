@@ -12,33 +12,32 @@ pub mod gas;
 mod hash;
 mod inbox;
 mod merkle;
+#[cfg(feature = "testing")]
+mod midway;
 mod persistent;
 mod refusal;
 mod rollup;
 mod state;
-#[cfg(any(test, feature = "testing"))]
-pub mod testing;
 mod tokens;
 mod transaction;
 mod upload;
 mod verifier;
 
-#[cfg(test)]
-mod tests;
-
 pub use accounts::{Account, Holdings};
 pub use block::{Block, FINALITY_DEPTH, Header, Limits, Place, final_height};
-pub use challenge::{Challenge, Evidence};
+pub use challenge::{CHALLENGE_BLOCKS, Challenge, Evidence};
 pub use execute::{Effects, OpenBlock};
 pub use hash::Hash;
-pub use inbox::{Arrival, DEPOSIT_NOTES_MAX};
+pub use inbox::{
+    Arrival, BLOCK_DEPOSITS_MAX, BLOCK_EXITS_MAX, DEPOSIT_NOTES_MAX, WAITING_PER_FEE_UNIT,
+};
 pub use refusal::Refusal;
-pub use rollup::{Settled, Settlement};
+pub use rollup::{ANCHOR_BLOCKS, Settled, Settlement};
 pub use state::{BadBlock, ChainState};
 pub use tokens::standard_tokens;
 pub use transaction::{Call, NewNote, Signed, Transaction};
 pub use upload::Piece;
-pub use verifier::{Lookahead, Verifier};
+pub use verifier::{Check, Lookahead, Verifier};
 
 /// The canonical encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

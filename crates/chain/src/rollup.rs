@@ -17,7 +17,7 @@ use crate::{Hash, Holdings, Place, Refusal, ensure};
 
 /// Rule I2. A day of 12-second blocks. It does not count batches, or an operator could post enough
 /// of them to make every exit stale before it arrives.
-pub(crate) const ANCHOR_BLOCKS: Height = 7200;
+pub const ANCHOR_BLOCKS: Height = 7200;
 
 /// Where a batch settled, and where its effects are in the inbox and the note tree.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

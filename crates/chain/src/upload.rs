@@ -33,7 +33,7 @@ pub struct Piece {
 
 impl Piece {
     /// Cuts an encoded batch into pieces of at most `piece_bytes`.
-    pub(crate) fn cut(batch: u64, encoded: &[u8], piece_bytes: usize) -> Vec<Piece> {
+    pub fn cut(batch: u64, encoded: &[u8], piece_bytes: usize) -> Vec<Piece> {
         let whole = Hash::of_batch(encoded);
         let total_bytes = u32::try_from(encoded.len()).unwrap_or(u32::MAX);
         let offsets = (0..total_bytes).step_by(piece_bytes);

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
-use veil_protocol::{Height, Statement, Violation};
+use veil_protocol::{Height, PostedBatch, Statement, Violation};
 
 use crate::rollup::{Candidate, Rollup};
 use crate::{ChainState, Hash, Piece, Place};
@@ -14,9 +14,11 @@ use crate::{ChainState, Hash, Piece, Place};
 const VERDICTS_MAX: usize = 16_384;
 
 type Verdict = Arc<OnceLock<Result<(), Violation>>>;
-type Check = fn(&Candidate) -> Result<(), Violation>;
+/// Checks a posted batch's signatures and proof. It is passed in, so that a client of the ledger
+/// need not compile the proof system.
+pub type Check = fn(&Statement, &PostedBatch) -> Result<(), Violation>;
 
-/// Runs `veil_proof::verify`, and remembers its verdicts so that a reorg repeats no work.
+/// Runs a [`Check`], and remembers its verdicts so that a reorg repeats no work.
 ///
 /// A verdict is a pure function of its key, so what happens to be cached changes only the speed.
 pub struct Verifier {
@@ -34,28 +36,24 @@ struct Verdicts {
 
 impl Verifier {
     /// A verifier with a thread for each core.
-    pub fn new() -> Result<Self, ThreadPoolBuildError> {
+    pub fn new(check: Check) -> Result<Self, ThreadPoolBuildError> {
         let threads = ThreadPoolBuilder::new().thread_name(|n| format!("verifier-{n}")).build()?;
-        Ok(Self { check: verify, threads, verdicts: Mutex::default() })
-    }
-
-    /// Stands in for a broken proof system, to test the rules that must hold even then.
-    #[cfg(test)]
-    pub(crate) fn credulous() -> Self {
-        let threads = ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-        Self { check: |_| Ok(()), threads, verdicts: Mutex::default() }
+        Ok(Self { check, threads, verdicts: Mutex::default() })
     }
 
     /// Waits for the check if it is running, and runs it here if it has not started.
     pub(crate) fn verdict(&self, candidate: &Candidate) -> Result<(), Violation> {
-        self.slot(candidate.key).0.get_or_init(|| (self.check)(candidate)).clone()
+        self.slot(candidate.key)
+            .0
+            .get_or_init(|| (self.check)(&candidate.statement, &candidate.posted))
+            .clone()
     }
 
     fn start(&self, candidate: Candidate) {
         if let (verdict, true) = self.slot(candidate.key) {
             let check = self.check;
             self.threads.spawn(move || {
-                verdict.get_or_init(|| check(&candidate));
+                verdict.get_or_init(|| check(&candidate.statement, &candidate.posted));
             });
         }
     }
@@ -74,11 +72,6 @@ impl Verifier {
         }
         (verdicts.by_key.entry(key).or_default().clone(), true)
     }
-}
-
-fn verify(candidate: &Candidate) -> Result<(), Violation> {
-    let Statement { rules, parent, inbox, .. } = &candidate.statement;
-    veil_proof::verify(rules, parent, inbox.clone(), &candidate.posted).map(drop)
 }
 
 /// Runs ahead of the chain on the assumption that every proof is good, and starts their checks.

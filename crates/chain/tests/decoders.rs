@@ -12,7 +12,7 @@ use veil_protocol::{
     AbsenceProof, Action, Asset, Encoded, Envelope, Exit, IndexedLeaf, PostedBatch, Promise,
     Receipt, SigningKey, Submission, UnsealingKey, Witness,
 };
-use veil_store::sample::{Mix, Sample};
+use veil_sample::{Mix, Sample};
 
 /// Borsh and Serde reserve up to 1 MiB for a list before they read it, and lists nest.
 const DECODING_BYTES_MAX: u64 = 4 << 20;

@@ -9,8 +9,8 @@ use futures::TryStreamExt;
 use serde_json::json;
 use veil_api::ledger::{Fate, LedgerClient, LedgerStatus, ReorgReport, SettingsChange, Until};
 use veil_chain::{Call, Transaction, export};
+use veil_disk::durable;
 use veil_protocol::{Asset, Height, SigningKey, Slot};
-use veil_store::durable;
 use veil_wallet::Rollup;
 
 use crate::{Output, Target};

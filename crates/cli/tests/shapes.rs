@@ -2,12 +2,12 @@
 
 use std::collections::HashSet;
 
-use veil_chain::testing;
 use veil_protocol::{
     Action, Asset, Balances, Batch, Deposit, InboxEntry, PostedAction, PostedBatch, Seed, Slot,
     UnsealingKey,
 };
 use veil_store::{Location, Trees};
+use veil_testkit::chain as testing;
 use veil_wallet::{Outgoing, OwnedNote, Purse, Rollup, Swap};
 
 const ACTIONS: usize = 200;

@@ -10,9 +10,9 @@ use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_disk::DataKey;
+use veil_disk::durable::{self, at};
 use veil_protocol::{Encoded, Format, Rules};
-use veil_store::DataKey;
-use veil_store::durable::{self, at};
 
 use crate::engine::{Command, Engine};
 

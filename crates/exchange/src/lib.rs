@@ -23,9 +23,9 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 use veil_api::gateway::GatewayClient;
+use veil_disk::DataKey;
 use veil_monitor::Monitor;
 use veil_rpc::{ClientLimits, Clients, Identity, NodeUrl, keyfile};
-use veil_store::DataKey;
 
 use crate::desk::{Desk, Input};
 use crate::journal::Journal;

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use futures::TryStreamExt;
 use rayon::prelude::*;
 use veil_api::ledger::{Fate, LedgerClient, SettingsChange, Until};
-use veil_chain::testing::{self, TestRollup, key};
 use veil_chain::{Call, NewNote, Transaction};
-use veil_ledger::testing::TestLedger;
 use veil_protocol::{Asset, BATCH_ACTIONS_MAX, Balances, ChainId, Digest, Lock};
-use veil_rpc::testing::TestAuthority;
+use veil_testkit::TestAuthority;
+use veil_testkit::TestLedger;
+use veil_testkit::chain::{self as testing, TestRollup, key};
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 

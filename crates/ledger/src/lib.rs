@@ -13,7 +13,6 @@ mod metrics;
 mod outcomes;
 mod pool;
 mod service;
-pub mod testing;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

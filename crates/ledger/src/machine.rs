@@ -88,7 +88,7 @@ impl Machine {
         genesis: Arc<Genesis>,
         archive_dir: PathBuf,
     ) -> Result<Self, rayon::ThreadPoolBuildError> {
-        let verifier = Arc::new(Verifier::new()?);
+        let verifier = Arc::new(Verifier::new(veil_proof::verify_posted)?);
         Ok(Self {
             genesis,
             verifier,
@@ -181,7 +181,7 @@ mod tests {
     use super::*;
 
     fn machine(dir: &Path, bond: u64) -> Machine {
-        let mut genesis = veil_chain::testing::genesis();
+        let mut genesis = veil_testkit::chain::genesis();
         genesis.ledger.bond = bond;
         let mut machine = Machine::new(genesis.into(), dir.join(bond.to_string())).unwrap();
         machine.restore(None).unwrap();

@@ -8,7 +8,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 use veil_monitor::{Config, Counter, Monitor, fetch};
-use veil_rpc::testing::free_address;
+use veil_testkit::free_address;
 
 /// Waits until the port is open.
 async fn ask(config: Config, path: &str, body: Option<&str>) -> (u16, String) {

@@ -17,7 +17,7 @@ use veil_protocol::{
     InboxEntry, IndexedLeaf, InputSource, MultiProof, Nullifier, NullifierWitness, PostedBatch,
     RollupState, Rules, SignatureSum, Witness,
 };
-use veil_store::sample::{Mix, Sample};
+use veil_sample::{Mix, Sample};
 
 /// Both parent trees are full at this depth.
 const DEPTH: u32 = DEPTH_MAX - 1;

@@ -1,6 +1,6 @@
 //! How many proofs a machine can work on at once.
 
-use veil_store::Memory;
+use veil_disk::Memory;
 
 /// The peak for one full batch, with room to spare.
 const SLOT_BYTES: u64 = 3 << 30;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use raft_log::api::raft_log_writer::RaftLogWriter;
-use veil_store::durable::{self, at};
+use veil_disk::durable::{self, at};
 
 use crate::error::{damage, is_damage};
 use crate::log::{Extent, Log};

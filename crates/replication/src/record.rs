@@ -3,7 +3,7 @@
 use std::{fs, io, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_store::durable::{self, at};
+use veil_disk::durable::{self, at};
 
 use crate::error::damage;
 

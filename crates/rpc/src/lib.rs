@@ -13,7 +13,6 @@ pub mod keyfile;
 mod ports;
 mod role;
 mod server;
-pub mod testing;
 mod url;
 mod valve;
 

@@ -8,7 +8,7 @@ use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_rpc::Role;
-use veil_rpc::testing::{TestAuthority, free_address};
+use veil_testkit::{TestAuthority, free_address};
 
 #[tokio::test]
 async fn more_callers_than_descriptors_leave_the_node_able_to_open_its_files() {

@@ -14,8 +14,8 @@ use tonic::server::NamedService;
 use tonic::service::Routes;
 use tonic::transport::Channel;
 use tonic::{Code, Request, Status};
-use veil_rpc::testing::{TestAuthority, free_address};
 use veil_rpc::{Failover, Identity, NodeUrl, Role, channel, is_transient, require_role};
+use veil_testkit::{TestAuthority, free_address};
 
 /// Lets gateways through, and answers them with `ALREADY_EXISTS`, which needs no message type.
 #[derive(Clone)]

@@ -12,9 +12,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
 
+use veil_disk::background;
 use veil_protocol::{RollupState, Statement, Witness};
 use veil_replication::GrowingFile;
-use veil_store::{NoteSnapshot, Trees, background};
+use veil_store::{NoteSnapshot, Trees};
 
 use crate::book::Draft;
 use crate::resources::unbuilt_batches_max;

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use veil_disk::DataKey;
 use veil_protocol::{CheckedAction, Encoded, Format, Height, InboxEntry, Refusal};
-use veil_store::DataKey;
 
 use crate::book::{Clearance, History};
 

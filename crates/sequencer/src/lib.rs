@@ -35,12 +35,12 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::ledger::LedgerClient;
+use veil_disk::{DataKey, durable};
 use veil_monitor::Monitor;
 use veil_protocol::{BATCH_ACTIONS_MAX, SigningKey};
 use veil_replication::Replica;
 use veil_rpc::keyfile;
 use veil_settlement::{Pipeline, Setup};
-use veil_store::{DataKey, durable};
 
 use crate::archive::Archive;
 use crate::book::Draft;

@@ -16,7 +16,7 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>, data_dir: PathBuf) {
         report_settlement(&node.pipeline.status(), samples);
         let deadline = node.block_time * DEADLINE_BLOCKS;
         samples.seconds("deadline_seconds", "The time allowed from receipt to final", deadline);
-        let free = veil_store::free_disk_bytes(&data_dir).unwrap_or(0);
+        let free = veil_disk::free_disk_bytes(&data_dir).unwrap_or(0);
         samples.gauge("disk_free_bytes", "Free space under the data directory", free);
     });
 }

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
+use veil_disk::DataKey;
 use veil_protocol::{Height, Refusal, Unavailable};
 use veil_replication::{Proposal, Replica};
 use veil_settlement::Pipeline;
-use veil_store::DataKey;
 
 use crate::archive::Archive;
 use crate::book::{Book, Verdict};

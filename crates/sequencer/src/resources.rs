@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use veil_store::{Memory, free_disk_bytes};
+use veil_disk::{Memory, free_disk_bytes};
 
 use crate::Reserves;
 use crate::shared::Shared;

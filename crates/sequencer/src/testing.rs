@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex};
 use tempfile::TempDir;
+use veil_disk::DataKey;
 use veil_protocol::{Action, Aged, CheckedAction, Genesis, Height, InboxEntry, Refusal, Statement};
 use veil_replication::StateMachine;
-use veil_store::sample::{Held, Owner, genesis};
-use veil_store::{DataKey, Location};
+use veil_sample::{Held, Owner, genesis};
+use veil_store::Location;
 
 use crate::book::{Book, Verdict};
 use crate::builder::Outputs;

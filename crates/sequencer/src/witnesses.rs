@@ -7,10 +7,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use veil_disk::durable::{self, at};
+use veil_disk::{DataKey, uncached};
 use veil_protocol::{Encoded, Statement, Witness};
 use veil_settlement::WitnessSource;
-use veil_store::durable::{self, at};
-use veil_store::{DataKey, uncached};
 
 /// By the time that this many more are written, a witness has reached the disk.
 const WRITE_BACK_BATCHES: u64 = 8;

@@ -153,9 +153,9 @@ async fn send(
 #[cfg(test)]
 mod tests {
     use veil_api::ledger::Until;
-    use veil_chain::testing::{self, TestRollup, key};
-    use veil_ledger::testing::TestLedger;
-    use veil_rpc::testing::TestAuthority;
+    use veil_testkit::TestAuthority;
+    use veil_testkit::TestLedger;
+    use veil_testkit::chain::{self as testing, TestRollup, key};
 
     use super::*;
 

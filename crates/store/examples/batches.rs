@@ -8,9 +8,9 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use clap::Parser;
+use veil_disk::DataKey;
 use veil_protocol::{BATCH_ACTIONS_MAX, Encoded};
-use veil_store::DataKey;
-use veil_store::sample::{Mix, Sample};
+use veil_sample::{Mix, Sample};
 
 use self::common::cpu_seconds;
 

@@ -45,7 +45,7 @@ pub fn spent_note(aged: &Aged, position: u64) -> Option<(Note, NoteKeys)> {
 }
 
 /// The aged note tree, with `live` notes in place of the leaves at their increasing positions.
-pub(crate) fn note_tree(aged: &Aged, live: &[(u64, Commitment)]) -> NoteTree {
+pub fn note_tree(aged: &Aged, live: &[(u64, Commitment)]) -> NoteTree {
     NoteTree::from_leaves(aged.count, live, |start, len| {
         let mut bytes = vec![[0; 32]; len];
         stream("veil/aged-leaves", aged, start * 32).fill(bytes.as_flattened_mut());

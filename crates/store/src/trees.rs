@@ -36,7 +36,7 @@ impl Trees {
         Ok(Self::new(genesis.rules(), state, notes, nullifiers))
     }
 
-    pub(crate) fn new(
+    pub fn new(
         rules: Rules,
         state: RollupState,
         notes: NoteTree,

@@ -16,7 +16,7 @@ const EXPIRY: u32 = 100;
 const CHAINED: usize = 2000;
 
 fn main() {
-    let rollup = Rollup::new(veil_chain::testing::genesis());
+    let rollup = Rollup::new(veil_testkit::chain::genesis());
     println!("an idle purse with one note: {} bytes", size_of::<Purse>() + size_of::<OwnedNote>());
     time_purse(&rollup);
     time_scan(&rollup);
@@ -45,7 +45,7 @@ fn time_purse(rollup: &Rollup) {
     report("undo one of 2,000 chained", CHAINED, ahead, |(mut purse, first)| purse.refuse(first));
 
     let promise = Promise { batch: 0, index: 0, deadline: 50, legs: Vec::new() };
-    let key = veil_chain::testing::key("receipts");
+    let key = veil_testkit::chain::key("receipts");
     let receipt = promise.sign(rollup.chain(), &key);
     repeat("check a receipt", 500, || rollup.verify(receipt.clone()).unwrap());
     let together = || vec![receipt.clone(); 24];

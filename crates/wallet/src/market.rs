@@ -70,7 +70,7 @@ mod tests {
 
     #[test]
     fn prices_are_read_exactly_and_shown_as_typed() {
-        let rollup = Rollup::new(veil_chain::testing::genesis());
+        let rollup = Rollup::new(veil_testkit::chain::genesis());
         let market = rollup.market("eth-USDC").unwrap();
         assert_eq!(rollup.show_market(market), "ETH/USDC");
         assert!(rollup.price("2,000.50", market) == Ok(Rate::new(20_005, 1000).unwrap()));

@@ -154,8 +154,8 @@ impl std::ops::Deref for GenuineReceipt {
 
 #[cfg(test)]
 mod tests {
-    use veil_chain::testing::{genesis, key};
     use veil_protocol::{Promise, PublicKey, Signature};
+    use veil_testkit::chain::{genesis, key};
 
     use super::*;
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_store::{DataKey, OpenError, durable};
+use veil_disk::{DataKey, OpenError, durable};
 use zeroize::Zeroizing;
 
 const MAGIC: &[u8] = b"veilwallet";

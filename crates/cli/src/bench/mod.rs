@@ -12,7 +12,7 @@ use serde::Serialize;
 use veil_proof::Proven;
 use veil_protocol::tree::LEAVES_MAX;
 use veil_protocol::{BATCH_ACTIONS_MAX, Encoded, PostedBatch, Signature, Statement, Witness};
-use veil_store::sample::{Mix, Sample};
+use veil_sample::{Mix, Sample};
 
 use crate::Output;
 

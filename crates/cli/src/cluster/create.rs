@@ -92,7 +92,7 @@ pub fn create(
     nodes: Vec<Placement>,
 ) -> anyhow::Result<ClusterDir> {
     let block_time_ms = options.block_time_ms()?;
-    veil_store::durable::create_dir(path)?;
+    veil_disk::durable::create_dir(path)?;
     let empty = fs::read_dir(path)?.next().is_none();
     ensure!(empty, "{} is not empty; a new cluster needs an empty directory", path.display());
     let proof_cost = options.proof_cost.unwrap_or(PROOF_COST);
@@ -100,7 +100,7 @@ pub fn create(
     let mut cluster = ClusterDir { path: std::path::absolute(path)?, manifest };
 
     let genesis = new_genesis(&cluster, options, block_time_ms)?;
-    veil_store::durable::write(&path.join(GENESIS), &genesis.encode())?;
+    veil_disk::durable::write(&path.join(GENESIS), &genesis.encode())?;
     keyfile::generate(&cluster.keys_dir().join(DATA_KEY))?;
     let authority =
         Authority::from_seed(&*keyfile::generate(&cluster.keys_dir().join(AUTHORITY_KEY))?)?;

@@ -68,7 +68,7 @@ impl ClusterDir {
 
     pub(super) fn save(&self) -> anyhow::Result<()> {
         let text = settings::to_text(&self.manifest)?;
-        Ok(veil_store::durable::write(&self.path.join(MANIFEST), text.as_bytes())?)
+        Ok(veil_disk::durable::write(&self.path.join(MANIFEST), text.as_bytes())?)
     }
 
     pub fn path(&self) -> &Path {

@@ -5,8 +5,8 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use veil_disk::durable;
 use veil_rpc::{Authority, Identity, Role, keyfile};
-use veil_store::durable;
 
 use super::dir::{ClusterDir, GENESIS, Node};
 use crate::node::{CONFIG, NodeConfig};

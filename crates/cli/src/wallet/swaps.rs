@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
+use veil_disk::durable;
 use veil_protocol::{Asset, Receipt};
-use veil_store::durable;
 use veil_wallet::{Paid, Rollup, Swap};
 
 use super::Session;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_api::exchange::Event;
+use veil_disk::DataKey;
 use veil_protocol::Unavailable;
-use veil_store::DataKey;
 
 use super::*;
 

@@ -52,7 +52,7 @@ fn seed(trader: u8) -> Seed {
 
 impl World {
     fn new() -> Self {
-        let rollup = Rollup::new(veil_chain::testing::genesis());
+        let rollup = Rollup::new(veil_testkit::chain::genesis());
         let engine = Engine::new(rollup.genesis().rules());
         let (journal, sent, live, spent, notes, receipts) = Default::default();
         Self { rollup, engine, journal, sent, live, spent, notes, receipts }
@@ -129,7 +129,7 @@ impl World {
             return Err(Refusal::UnknownNote { leg: leg as u8 });
         }
         let promise = Promise::new(self.receipts, 0, 0, 0, &posted);
-        let receipt = promise.sign(self.rollup.chain(), &veil_chain::testing::key("receipts"));
+        let receipt = promise.sign(self.rollup.chain(), &veil_testkit::chain::key("receipts"));
         self.receipts += 1;
         for leg in posted.legs() {
             self.spent.insert(leg.nullifier(), Some((posted, receipt.clone())));

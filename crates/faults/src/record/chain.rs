@@ -24,7 +24,8 @@ pub(super) fn read(
     owners: &[(Owner, Seed)],
     secrets: &mut Secrets,
 ) -> Result<Chain> {
-    let (mut state, verifier) = (ChainState::genesis(genesis), Verifier::new()?);
+    let (mut state, verifier) =
+        (ChainState::genesis(genesis), Verifier::new(veil_proof::verify_posted)?);
     let mut reading = Reading::new(genesis, owners);
     reading.chain.block_hashes.push(hex::encode(state.header().hash().0));
     for block in blocks {

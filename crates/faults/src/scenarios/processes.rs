@@ -127,7 +127,7 @@ impl<'a> Stage<'a> {
         for end in [0.5, 1.0] {
             for node in &self.cluster.nodes {
                 let offset = CLOCK_OFFSETS.choose(&mut self.rng).expect("there are offsets");
-                veil_store::durable::write(&node.dir.join(CLOCK_FILE), offset.as_bytes())?;
+                veil_disk::durable::write(&node.dir.join(CLOCK_FILE), offset.as_bytes())?;
                 self.note(format!("{} is at {offset}", node.name));
             }
             self.until(end - 0.25).await;

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use veil_api::ledger::{PAGE_BYTES, ScanBatch, proto};
 use veil_chain::{Arrival, Block, Hash, Header, Piece, Settlement, Signed, Transaction, encode};
+use veil_disk::durable;
 use veil_protocol::{Encoded, Height, PostedBatch};
-use veil_store::durable;
 
 use self::records::Records;
 pub use self::records::{Flaw, mend_flaws};

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{ChainState, Lookahead, Transaction, Verifier};
+use veil_disk::durable::at;
 use veil_protocol::Genesis;
-use veil_store::durable::at;
 
 use super::{Controls, Ledger, check_signatures};
 use crate::archive::{Archive, Extent, StoredBlock, damaged};

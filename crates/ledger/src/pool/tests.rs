@@ -1,6 +1,6 @@
-use veil_chain::testing::{self, TestRollup, key};
 use veil_chain::{DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Transaction};
 use veil_protocol::{Asset, Balances, Digest, Exit, Lock};
+use veil_testkit::chain::{self as testing, TestRollup, key};
 
 use super::*;
 
@@ -18,7 +18,7 @@ impl Fixture {
             pool: Pool::default(),
             head,
             limits: Limits::default(),
-            verifier: Verifier::new().unwrap(),
+            verifier: Verifier::new(veil_proof::verify_posted).unwrap(),
         }
     }
 

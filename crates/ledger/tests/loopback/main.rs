@@ -8,12 +8,12 @@ mod settlement;
 use futures::TryStreamExt;
 use tempfile::TempDir;
 use veil_api::ledger::{LedgerClient, LedgerStatus, SettingsChange, Until};
-use veil_chain::testing::{self, TestRollup, key};
 use veil_chain::{Block, Call, ChainState, Transaction, Verifier};
-use veil_ledger::testing::TestLedger;
 use veil_protocol::{Asset, ChainId, Genesis, Height, InboxEntry};
-use veil_rpc::testing::TestAuthority;
-use veil_store::sample::Held;
+use veil_sample::Held;
+use veil_testkit::TestAuthority;
+use veil_testkit::TestLedger;
+use veil_testkit::chain::{self as testing, TestRollup, key};
 
 const USDC: Asset = Asset(1);
 
@@ -109,7 +109,8 @@ impl Cluster {
             assert_eq!(client.status().await.unwrap(), status);
             assert!(client.blocks(1).try_collect::<Vec<_>>().await.unwrap() == blocks);
         }
-        let (mut state, verifier) = (ChainState::genesis(&self.genesis), Verifier::new().unwrap());
+        let (mut state, verifier) =
+            (ChainState::genesis(&self.genesis), Verifier::new(veil_proof::verify_posted).unwrap());
         blocks.iter().for_each(|block| drop(state.replay(block, &verifier).unwrap()));
         assert_eq!(*state.header(), status.finalized);
         blocks

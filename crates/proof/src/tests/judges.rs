@@ -4,11 +4,12 @@
 //! posted bytes pass from the forgers here to them.
 
 use veil_auditor::Auditor;
-use veil_chain::{Block, ChainState, Limits, OpenBlock, Refusal, Transaction, Verifier, testing};
+use veil_chain::{Block, ChainState, Limits, OpenBlock, Refusal, Transaction, Verifier};
 use veil_protocol::{
     Encoded, InboxEntry, PostedBatch, RollupState, Rules, SigningKey, Statement, Violation,
 };
 use veil_store::Location;
+use veil_testkit::chain as testing;
 
 use crate::Verified;
 
@@ -46,11 +47,12 @@ impl<'a> Judges<'a> {
     /// Posts `encoded` once `height` is final. The auditor is shown the block whatever the ledger
     /// made of it, as if the ledger were dishonest too, and must name the same fault.
     pub fn settle(&self, height: u32, encoded: &[u8]) -> Result<(), Refusal> {
-        let before = testing::state_at(self.rules, self.parent, self.inbox, height);
+        let before =
+            ChainState::midway(testing::genesis(), self.rules, self.parent, self.inbox, height);
         let (chain, number) = (&self.rules.chain, self.parent.batches);
         let transactions = Transaction::pieces(self.operator, chain, number, encoded, POST_BYTES);
 
-        let verifier = Verifier::new().unwrap();
+        let verifier = Verifier::new(crate::verify_posted).unwrap();
         let mut open = OpenBlock::new(&before, Limits::default(), 0);
         let settled = (transactions.iter())
             .try_for_each(|piece| open.push(&piece.check_signature(chain).unwrap(), &verifier));

@@ -8,7 +8,7 @@ mod rules;
 use std::sync::LazyLock;
 
 use veil_protocol::{Action, Batch, PostedAction, SignatureSum, SigningKey};
-use veil_store::sample::{Mix, Sample};
+use veil_sample::{Mix, Sample};
 
 pub(crate) use self::judges::Judges;
 use super::*;

@@ -18,7 +18,7 @@ use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::RwLock;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use tokio::sync::oneshot;
-use veil_store::uncached;
+use veil_disk::uncached;
 
 use self::recovery::SyncedMark;
 use self::wal::{OnSynced, Wal};

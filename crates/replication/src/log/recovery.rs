@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::Decode;
 use raft_log::{RaftLogRecord, chunked_wal};
-use veil_store::durable::{self, at};
+use veil_disk::durable::{self, at};
 
 use super::wal::{self, Wal, WalTypes};
 use crate::error::{damage, is_damage};

@@ -4,7 +4,7 @@ use std::{io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::timeout;
-use veil_store::durable::at;
+use veil_disk::durable::at;
 
 use super::{CHUNK_BYTES, Snapshots, check_name, send::read};
 use crate::network::Client;

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use veil_store::durable::{self, at};
+use veil_disk::durable::{self, at};
 
 use self::pace::Pace;
 use crate::compaction::Growth;

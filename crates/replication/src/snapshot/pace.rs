@@ -5,8 +5,8 @@ use std::io::{self, Read};
 use std::path::Path;
 use std::time::Duration;
 
-use veil_store::durable::at;
-use veil_store::uncached::{self, STEP_BYTES};
+use veil_disk::durable::at;
+use veil_disk::uncached::{self, STEP_BYTES};
 
 use super::length_of;
 use crate::compaction::Growth;

@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use veil_store::durable::{self, at};
+use veil_disk::durable::{self, at};
 
 use super::{CHUNK_BYTES, INCOMING, Manifest, Snapshot, Snapshots, length_of, list, remove_tree};
 use crate::wire::Chunk;

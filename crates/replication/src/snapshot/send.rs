@@ -5,8 +5,8 @@ use std::{fs::File, io, os::unix::fs::FileExt, path::Path, time::Duration};
 use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 use tonic::Status;
-use veil_store::durable::at;
-use veil_store::uncached;
+use veil_disk::durable::at;
+use veil_disk::uncached;
 
 use super::{CHUNK_BYTES, Snapshot, Snapshots, blocking};
 use crate::network::Client;

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_replication::{Config, Error, Replica, Tuning};
 use veil_rpc::Role;
-use veil_rpc::testing::{TestAuthority, free_address};
+use veil_testkit::{TestAuthority, free_address};
 
 use super::machine::Recorder;
 

@@ -35,7 +35,7 @@ use veil_protocol::{
     Submission,
 };
 use veil_rpc::Role;
-use veil_store::sample::{Held, Owner};
+use veil_sample::{Held, Owner};
 
 use crate::cluster::{Cluster, eventually};
 use crate::threads::CpuTimes;

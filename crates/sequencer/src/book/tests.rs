@@ -1,8 +1,8 @@
 //! The book's rules. The real builder runs behind it, and fails on a batch that cannot be proven.
 
 use veil_protocol::{Promise, Unavailable};
+use veil_sample::Held;
 use veil_store::aged::spent_note;
-use veil_store::sample::Held;
 
 use super::*;
 use crate::testing::{AGED, Bench};

@@ -9,9 +9,10 @@ use std::sync::{Arc, mpsc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use veil_disk::{DataKey, uncached};
 use veil_protocol::{Encoded, Format, Genesis, RollupState, Rules};
 use veil_replication::{SnapshotJob, StateMachine};
-use veil_store::{DataKey, Location, NoteTree, Trees, uncached};
+use veil_store::{Location, NoteTree, Trees};
 
 use crate::book::{Book, History, State, Verdict};
 use crate::builder::{Builder, Job, Outputs};

@@ -3,8 +3,8 @@ use std::fs;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{InboxEntry, Witness};
+use veil_sample::Held;
 use veil_settlement::WitnessSource;
-use veil_store::sample::Held;
 
 use super::*;
 use crate::command::Entry;

@@ -1,4 +1,4 @@
-use veil_store::sample::Held;
+use veil_sample::Held;
 
 use super::*;
 use crate::command::Command;

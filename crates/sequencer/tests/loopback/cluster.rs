@@ -10,11 +10,11 @@ use veil_api::gateway::GatewayClient;
 use veil_api::ledger::Until;
 use veil_api::sequencer::{SequencerClient, SequencerStatus};
 use veil_chain::{Call, NewNote, Transaction};
-use veil_ledger::testing::TestLedger;
 use veil_protocol::{Aged, Encoded, Genesis, Promise, Receipt, Refusal, Submission};
-use veil_rpc::testing::{TestAuthority, free_address};
 use veil_rpc::{NodeUrl, Role, keyfile};
-use veil_store::sample::{self, Held, Owner};
+use veil_sample::{self as sample, Held, Owner};
+use veil_testkit::TestLedger;
+use veil_testkit::{TestAuthority, free_address};
 
 const PATIENCE: Duration = Duration::from_secs(180);
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use veil_api::gateway::{GatewayClient, Outcome, Spend};
 use veil_protocol::{Receipt, Submission};
-use veil_store::sample::Held;
+use veil_sample::Held;
 
 use crate::cluster::{Cluster, eventually};
 

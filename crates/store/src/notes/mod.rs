@@ -18,7 +18,7 @@ use self::saved::Saved;
 /// The branches start from the deepest tree's root, so that they stay put as the tree deepens.
 const ROOT: Place = Place { level: DEPTH_MAX, index: 0 };
 
-/// Which notes are live shows which were spent, so store this only under a [`crate::DataKey`].
+/// Which notes are live shows which were spent, so store this only under a [`veil_disk::DataKey`].
 #[derive(Clone, Default)]
 pub struct NoteTree {
     frontier: Frontier,

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 
 use super::{KEY_BYTES, Key, KeySource, key_ranges};
-use crate::{Error, durable};
+use crate::Error;
+use veil_disk::durable;
 
 const MAGIC: &[u8; 8] = b"veilnull";
 const VERSION: u32 = 1;

@@ -29,7 +29,8 @@ use self::order::Order;
 use self::pager::Pager;
 use self::rebuild::rebuild;
 pub use self::room::Location;
-use crate::{Error, durable};
+use crate::Error;
+use veil_disk::durable;
 
 pub(crate) const KEY_BYTES: usize = Nullifier::BYTES;
 pub(crate) type Key = [u8; KEY_BYTES];

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::durable;
+use veil_disk::durable;
 
 pub const CHUNK_BYTES: usize = 64 << 10;
 

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use super::KEY_BYTES;
 use super::pager::Pager;
-use crate::{Memory, durable, free_disk_bytes};
+use veil_disk::{Memory, durable, free_disk_bytes};
 
 /// The index and the leaves take 40 bytes an entry, and a rebuild briefly needs 44.
 const PAGED_BYTES: u64 = 44;

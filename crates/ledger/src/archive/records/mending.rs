@@ -5,8 +5,8 @@ use std::{fmt, io};
 
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
+use veil_disk::durable::at;
 use veil_replication::Replica;
-use veil_store::durable::at;
 
 use super::{ENTRY_BYTES, Records, checksum, parse_entries};
 use crate::machine::Output;

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use veil_store::durable::{self, at};
+use veil_disk::durable::{self, at};
 
 pub use self::mending::{Flaw, mend_flaws};
 

@@ -1,7 +1,7 @@
 //! Forged nullifier proofs in batches that are otherwise valid: signed, and with their legs proven.
 
 use veil_protocol::{IndexedLeaf, Violation};
-use veil_store::sample::Mix;
+use veil_sample::Mix;
 
 use super::cheats::forge_in;
 use super::*;

@@ -6,7 +6,7 @@ use p3_field::extension::BinomialExtensionField;
 use p3_field::{Field, PrimeCharacteristicRing};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use veil_store::sample::{Mix, Sample};
+use veil_sample::{Mix, Sample};
 
 use crate::private::assignment::Assignment;
 use crate::private::circuit::Circuit;

@@ -12,7 +12,7 @@ use veil_protocol::tree::LEAVES_MAX;
 use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Digest, Frontier, InputSource, PostedAction,
 };
-use veil_store::sample::{Mix, Sample};
+use veil_sample::{Mix, Sample};
 
 use self::scene::Scene;
 use super::*;

@@ -3,12 +3,11 @@ use std::collections::HashSet;
 use veil_protocol::Nullifier;
 
 use super::*;
-use crate::inbox::BLOCK_ROOM;
 
 /// Enough full deposits from one account to use up a block's room, and one more.
 fn flood(world: &mut World, who: &str) -> Vec<Transaction> {
     world.fund(who, &[(USDC, u64::MAX), (Asset::FEE, u64::MAX)]);
-    let nonces = 1..=BLOCK_ROOM.deposits / DEPOSIT_NOTES_MAX as u64 + 1;
+    let nonces = 1..=BLOCK_DEPOSITS_MAX / DEPOSIT_NOTES_MAX as u64 + 1;
     let sign = |nonce| {
         Transaction::sign(&key(who), &world.chain, nonce, deposit(DEPOSIT_NOTES_MAX, USDC, 1))
     };
@@ -74,22 +73,6 @@ fn i4_a_flood_of_deposits_neither_delays_an_exit_nor_raises_its_price() {
 }
 
 #[test]
-fn i4_exits_have_a_limit_of_their_own() {
-    let mut world = World::credulous(|_| ());
-    let [note] = world.notes();
-    let exit = world.rollup.owner.exit(&note);
-    let mut inbox = world.state.rollup.inbox.clone();
-    inbox.begin_block();
-    for number in 0..BLOCK_ROOM.exits {
-        let nullifier = Nullifier::of_deposit(&exit.payee, number, 0);
-        let entry = InboxEntry::Exit(veil_protocol::QueuedExit { nullifier, ..exit });
-        assert_eq!(inbox.quote(&[entry]), Ok(number / 256));
-        inbox.push(Arrival { height: 9, entry });
-    }
-    assert_eq!(inbox.quote(&[InboxEntry::Exit(exit)]), Err(Refusal::Busy));
-}
-
-#[test]
 fn i5_the_price_rises_with_the_queue_and_falls_as_it_drains() {
     let mut world = World::credulous(|_| ());
     world.fund("ann", &[(USDC, 10)]);
@@ -109,8 +92,8 @@ fn i5_the_price_rises_with_the_queue_and_falls_as_it_drains() {
 
 #[test]
 fn i5_the_allowance_covers_a_full_deposit_behind_600000_others_and_they_fit_in_ten_blocks() {
-    let surcharge = DEPOSIT_NOTES_MAX as u64 * 600_000 / crate::inbox::WAITING_PER_FEE_UNIT;
+    let surcharge = DEPOSIT_NOTES_MAX as u64 * 600_000 / WAITING_PER_FEE_UNIT;
     let gas = gas::of_call(&deposit(DEPOSIT_NOTES_MAX, USDC, 1));
     assert!(surcharge + gas::cost(gas) < gas::FAUCET_ALLOWANCE);
-    assert_eq!(600_000u64.div_ceil(BLOCK_ROOM.deposits), 10);
+    assert_eq!(600_000u64.div_ceil(BLOCK_DEPOSITS_MAX), 10);
 }

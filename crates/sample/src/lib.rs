@@ -14,7 +14,7 @@ use veil_protocol::{
 };
 
 pub use self::owner::{Held, Owner};
-use crate::{Error, Location, NullifierSet, Trees, aged};
+use veil_store::{Error, Location, NullifierSet, Trees, aged};
 
 const FLAT_FEE: i64 = 24;
 

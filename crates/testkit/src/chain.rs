@@ -1,17 +1,16 @@
-//! A genesis with known keys, and a rollup that makes real proofs. It panics instead of returning errors.
+//! A genesis with known keys, and a rollup that makes real proofs.
 
 use std::path::Path;
 use std::time::Duration;
 
 use veil_protocol::{
     AbsenceProof, AccountId, Action, Aged, Asset, ChainId, Encoded, Exit, Fee, Genesis, Height,
-    InboxEntry, LedgerParams, PostedBatch, RollupState, Rules, SigningKey, UnsealingKey, Witness,
-    hash_of,
+    InboxEntry, LedgerParams, PostedBatch, RollupState, SigningKey, UnsealingKey, Witness, hash_of,
 };
-use veil_store::sample::{Held, Owner};
+use veil_sample::{Held, Owner};
 use veil_store::{Location, Trees};
 
-use crate::{Arrival, Call, ChainState, FINALITY_DEPTH, NewNote, Transaction, standard_tokens};
+use veil_chain::{Call, NewNote, Transaction, standard_tokens};
 
 /// A key that anyone can derive. [`genesis`] uses `"operator"`, `"receipts"` and `"admin"`.
 pub fn key(name: &str) -> SigningKey {
@@ -36,23 +35,6 @@ pub fn genesis() -> Genesis {
             exit_delay: 100_000,
         },
     }
-}
-
-/// A ledger on which `height` is final, whose rollup is at `parent` with `inbox` waiting. Its
-/// escrow covers any payment, so nothing but a batch's own fault stands in that batch's way.
-pub fn state_at(
-    rules: &Rules,
-    parent: &RollupState,
-    inbox: &[InboxEntry],
-    height: Height,
-) -> ChainState {
-    let genesis = Genesis { operator: rules.operator, state: parent.clone(), ..genesis() };
-    let mut state = ChainState::genesis(&genesis);
-    state.header.height = height + FINALITY_DEPTH;
-    state.rollup.rules = *rules;
-    inbox.iter().for_each(|&entry| state.rollup.inbox.push(Arrival { height, entry }));
-    (0..=u16::MAX).for_each(|asset| state.rollup.escrow.add(Asset(asset), 1 << 100));
-    state
 }
 
 /// The operator's trees, and one owner who trades with itself.

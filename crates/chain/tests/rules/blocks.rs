@@ -52,17 +52,17 @@ fn audit(bytes: &[u8], verifier: &Verifier) -> Result<u64, String> {
 
 #[test]
 fn k1_a_saved_state_replays_the_next_block_like_the_original() {
-    let verifier = Verifier::new().unwrap();
+    let verifier = Verifier::new(veil_proof::verify_posted).unwrap();
     let (mut original, last) = before_last(&verifier);
     let mut restored: ChainState = borsh::from_slice(&encode(&original)).unwrap();
     assert_eq!(original.replay(&last, &verifier).unwrap().settled.len(), 3);
-    restored.replay(&last, &Verifier::new().unwrap()).unwrap();
+    restored.replay(&last, &Verifier::new(veil_proof::verify_posted).unwrap()).unwrap();
     assert!(encode(&restored) == encode(&original));
 }
 
 #[test]
 fn k1_rejects_a_block_whose_header_or_contents_were_changed() {
-    let verifier = Verifier::new().unwrap();
+    let verifier = Verifier::new(veil_proof::verify_posted).unwrap();
     let (mut state, last) = before_last(&verifier);
     type Change = fn(&mut Block);
     let cases: [(Change, BadBlock); 6] = [
@@ -85,7 +85,8 @@ fn k1_rejects_a_block_whose_header_or_contents_were_changed() {
 fn k1_a_replay_names_the_batch_that_a_dishonest_ledger_let_through() {
     let mut world = World::credulous(|_| ());
     world.notes::<1>();
-    let (mut state, verifier) = (ChainState::genesis(&world.genesis), Verifier::new().unwrap());
+    let (mut state, verifier) =
+        (ChainState::genesis(&world.genesis), Verifier::new(veil_proof::verify_posted).unwrap());
     let fault = world.blocks.iter().find_map(|block| state.replay(block, &verifier).err());
     let Some(BadBlock::Transaction { index: 0, batch: Some(0), refusal }) = fault else {
         panic!("{fault:?}")
@@ -95,7 +96,7 @@ fn k1_a_replay_names_the_batch_that_a_dishonest_ledger_let_through() {
 
 #[test]
 fn an_export_is_valid_only_if_it_is_whole_and_of_a_known_version() {
-    let (good, verifier) = (exported(), Verifier::new().unwrap());
+    let (good, verifier) = (exported(), Verifier::new(veil_proof::verify_posted).unwrap());
     assert_eq!(audit(&good, &verifier), Ok(4));
     let fault = |bytes: &[u8]| audit(bytes, &verifier).unwrap_err();
     assert!(fault(&good[..good.len() - 4]).contains("cut short"));
@@ -107,7 +108,7 @@ fn an_export_is_valid_only_if_it_is_whole_and_of_a_known_version() {
 
 #[test]
 fn a_flipped_bit_in_an_export_is_found_without_a_panic() {
-    let (good, verifier) = (exported(), Verifier::new().unwrap());
+    let (good, verifier) = (exported(), Verifier::new(veil_proof::verify_posted).unwrap());
     let mut rng = StdRng::seed_from_u64(1);
     // Proofs are most of the bytes, so half of the flips go to the small frames at the start.
     for end in [12_000, good.len()].repeat(100) {

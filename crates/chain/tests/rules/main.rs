@@ -12,10 +12,10 @@ use veil_protocol::{
     AccountId, Action, Asset, Balances, ChainId, Digest, Genesis, Height, InboxEntry, Lock,
     PostedBatch, Statement, Witness,
 };
-use veil_store::sample::Held;
+use veil_sample::Held;
 
-use crate::testing::{self, TestRollup, key};
-use crate::*;
+use veil_chain::*;
+use veil_testkit::chain::{self as testing, TestRollup, key};
 
 const USDC: Asset = Asset(1);
 
@@ -54,7 +54,12 @@ impl World {
             chain: genesis.rules().chain,
             state: ChainState::genesis(&genesis),
             limits: Limits::default(),
-            verifier: if proving { Verifier::new().unwrap() } else { Verifier::credulous() },
+            verifier: Verifier::new(if proving {
+                veil_proof::verify_posted
+            } else {
+                |_, _| Ok(())
+            })
+            .unwrap(),
             proving,
             rollup: TestRollup::new(dir.path(), &genesis),
             blocks: Vec::new(),

@@ -1,5 +1,5 @@
 use veil_protocol::{Batch, Encoded, PostedAction, Violation, Withdrawal};
-use veil_store::sample::Owner;
+use veil_sample::Owner;
 
 use super::*;
 

@@ -1,15 +1,15 @@
-//! A real ledger inside this process, for tests and benchmarks. It panics instead of returning errors.
+//! A real ledger inside this process, for tests and benchmarks.
 
 use std::path::Path;
 
+use crate::{TestAuthority, free_address};
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use veil_api::ledger::LedgerClient;
 use veil_protocol::{Encoded, Genesis};
-use veil_rpc::testing::{TestAuthority, free_address};
 use veil_rpc::{NodeUrl, Role};
 
-use crate::{Config, Error};
+use veil_ledger::{Config, Error};
 
 /// Replicas on loopback ports. They stop when this is dropped.
 pub struct TestLedger {
@@ -77,7 +77,7 @@ impl TestLedger {
 
     pub fn start_replica(&mut self, replica: usize) {
         let stop = CancellationToken::new();
-        let task = tokio::spawn(crate::run(self.configs[replica].clone(), stop.clone()));
+        let task = tokio::spawn(veil_ledger::run(self.configs[replica].clone(), stop.clone()));
         self.running[replica] = Some(Running { stop: stop.drop_guard(), task });
     }
 

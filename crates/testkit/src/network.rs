@@ -1,9 +1,9 @@
-//! A throwaway authority for tests and benchmarks, which panics instead of returning errors.
+//! A throwaway authority for tests and benchmarks.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use crate::{Authority, Identity, NodeUrl, Role, free_ports};
+use veil_rpc::{Authority, Identity, NodeUrl, Role, free_ports};
 
 /// Issues identities into a folder that the caller cleans up.
 pub struct TestAuthority {

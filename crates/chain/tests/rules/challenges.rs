@@ -1,7 +1,6 @@
 use veil_protocol::{DEADLINE_BLOCKS, Promise};
 
 use super::*;
-use crate::challenge::CHALLENGE_BLOCKS;
 
 const BOND: u64 = 1_000_000;
 const PENALTY: u64 = 1000;

@@ -1,7 +1,6 @@
 use veil_protocol::{Exit, ExitError};
 
 use super::*;
-use crate::rollup::ANCHOR_BLOCKS;
 
 const EXIT_DELAY: Height = 10;
 

@@ -1,0 +1,10 @@
+//! Files that are durable, encrypted or kept out of the page cache, and what the machine has room for.
+
+pub mod background;
+mod data_key;
+pub mod durable;
+mod machine;
+pub mod uncached;
+
+pub use data_key::{DataKey, OpenError};
+pub use machine::{Memory, free_disk_bytes};

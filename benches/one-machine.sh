@@ -52,6 +52,7 @@ load() {
   jq -r 'def r: . * 100 | round / 100;
     "trades: \(.final) of \(.offered) final, \(.settled_per_s | r)/s, \(.extra_actions) splits and merges",
     "receipt: p50 \(.receipt_ms.p50 | r) ms, p99 \(.receipt_ms.p99 | r) ms; final p99 \(.final_s.p99 | r) s",
+    "send lag: p50 \(.send_lag_ms.p50 // 0 | r) ms, p99 \(.send_lag_ms.p99 // 0 | r) ms",
     "posted: \(.posted_bytes_per_action | round) B an action, \(.gas_per_trade | round) gas a trade",
     "refused: \(.refusal_reasons)",
     "funding: \(.funding_s | r) s; recovering everyone: \(.recovery_s | r) s"' "$work/out/summary.json"

@@ -16,15 +16,14 @@ pub(crate) enum Event {
     Due(Trade),
     Answered {
         turn: Turn,
+        /// When it first left the tool, if it did.
+        sent: Option<Duration>,
         answer: Result<Receipt, Reason>,
     },
     /// A trade was undone through no fault of its own, and is being signed again.
     Replanned,
     /// One of a trader's splits or merges got a receipt.
-    Moved {
-        trader: Trader,
-        receipt: Receipt,
-    },
+    Moved { trader: Trader, receipt: Receipt },
     /// An answer that no honest operator gives.
     Broken(String),
     /// Everything has been sent and answered.

@@ -28,6 +28,7 @@ pub const DEFAULT_PATIENCE: Duration = Duration::from_secs(15 * 60);
 
 const WRONG_BALANCES: &str =
     "a trader's balances on the ledger are not what their receipts add up to";
+const NOT_RECOVERED: &str = "balances could not be recovered from the ledger";
 
 /// Where to send a workload, and where to write the results.
 #[derive(Clone, Debug)]
@@ -63,15 +64,20 @@ pub async fn run(
     let (traders, names) = (purses.len(), workload.traders.clone());
     let (summary, model) = run.trade(workload, purses).await?;
     let mut summary = Summary { traders, funding_s, ..summary };
-    // Written now as well, so that the figures survive if the ledger does not.
-    run.out.write_summary(&summary)?;
     run.out.write_balances(&names, &model)?;
 
     let began = Instant::now();
-    summary.recovered_exactly = run.recover(&model).await?;
+    // The other figures are kept even if the ledger can no longer be read.
+    let failure = match run.recover(&model).await {
+        Ok(exact) => {
+            summary.recovered_exactly = exact;
+            WRONG_BALANCES.into()
+        }
+        Err(error) => format!("{NOT_RECOVERED}: {error}"),
+    };
     summary.recovery_s = began.elapsed().as_secs_f64();
     if summary.recovered_exactly < traders {
-        summary.broken.insert(WRONG_BALANCES.into(), (traders - summary.recovered_exactly) as u64);
+        summary.broken.insert(failure, (traders - summary.recovered_exactly) as u64);
     }
     run.out.write_summary(&summary)?;
     Ok(summary)

@@ -98,10 +98,16 @@ impl Recorder {
             Event::Due(trade) => {
                 self.mark_started(at)?;
                 self.progress.offered += 1;
-                let row = Row { row: trade.row, due: trade.due, answer: None, finalized: None };
+                let row = Row {
+                    row: trade.row,
+                    due: trade.due,
+                    sent: None,
+                    answer: None,
+                    finalized: None,
+                };
                 self.open.push_back((trade, row));
             }
-            Event::Answered { turn, answer } => self.answered(turn, at, answer),
+            Event::Answered { turn, sent, answer } => self.answered(turn, sent, at, answer),
             Event::Replanned => self.summary.replans += 1,
             Event::Moved { trader, receipt } => {
                 self.model.own_action(trader);
@@ -122,7 +128,13 @@ impl Recorder {
         if self.progress.offered == 0 { self.out.write_started(at) } else { Ok(()) }
     }
 
-    fn answered(&mut self, turn: Turn, at: Duration, answer: Result<Receipt, Reason>) {
+    fn answered(
+        &mut self,
+        turn: Turn,
+        sent: Option<Duration>,
+        at: Duration,
+        answer: Result<Receipt, Reason>,
+    ) {
         let (trade, row) = &mut self.open[(turn - self.written) as usize];
         match &answer {
             Ok(_) => {
@@ -138,6 +150,7 @@ impl Recorder {
                 }
             }
         }
+        row.sent = sent;
         row.answer = Some((at, answer));
         self.last_advance = Instant::now();
     }

@@ -12,6 +12,8 @@ use crate::events::Reason;
 pub(crate) struct Row {
     pub row: u64,
     pub due: Duration,
+    /// When it first left the tool.
+    pub sent: Option<Duration>,
     /// `None` until the trade is answered.
     pub answer: Option<(Duration, Result<Receipt, Reason>)>,
     /// When the ledger was seen to have kept its receipt.
@@ -22,6 +24,7 @@ pub(crate) struct Row {
 pub(super) struct Line {
     row: u64,
     due_ms: f64,
+    sent_ms: Option<f64>,
     answered_ms: Option<f64>,
     outcome: &'static str,
     reason: Option<String>,
@@ -39,6 +42,7 @@ impl From<&Row> for Line {
         Self {
             row: row.row,
             due_ms: milliseconds(row.due),
+            sent_ms: row.sent.map(milliseconds),
             answered_ms: row.answer.as_ref().map(|&(at, _)| milliseconds(at)),
             outcome,
             reason,

@@ -11,6 +11,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use veil_disk::durable;
 use veil_wallet::Phrase;
 
 use self::history::Line;
@@ -84,11 +85,13 @@ impl OutDir {
     /// Holds the Unix time, in milliseconds, from which the other files count.
     pub fn write_started(&self, elapsed: Duration) -> io::Result<()> {
         let start = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(elapsed);
-        fs::write(self.0.join(STARTED), format!("{}\n", start.as_millis()))
+        durable::write(&self.0.join(STARTED), format!("{}\n", start.as_millis()).as_bytes())
     }
 
+    /// The file appears whole, so a script may wait for it.
     pub fn write_summary(&self, summary: &Summary) -> io::Result<()> {
-        fs::write(self.0.join(SUMMARY), serde_json::to_string_pretty(summary)? + "\n")
+        let text = serde_json::to_string_pretty(summary)? + "\n";
+        durable::write(&self.0.join(SUMMARY), text.as_bytes())
     }
 }
 
@@ -137,7 +140,7 @@ impl RowWriter {
         self.end_second()?;
         self.series.flush()?;
         self.history.flush()?;
-        let Tally { offered, refused, receipt, finality } = self.whole;
+        let Tally { offered, refused, send_lag, receipt, finality } = self.whole;
         let settling =
             self.first_and_last_final.map_or(Duration::ZERO, |(first, last)| last - first);
         let span = settling.max(self.last_due).max(Duration::from_secs(1));
@@ -147,6 +150,7 @@ impl RowWriter {
         summary.unknown = offered - refused - receipt.count();
         summary.finalized = finality.count();
         summary.settled_per_s = finality.count() as f64 / span.as_secs_f64();
+        summary.send_lag_ms = send_lag.percentiles(Duration::from_millis(1));
         summary.receipt_ms = receipt.percentiles(Duration::from_millis(1));
         summary.wait_ms = receipt.percentiles_among(offered, Duration::from_millis(1));
         summary.final_s = finality.percentiles(Duration::from_secs(1));

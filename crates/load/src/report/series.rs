@@ -19,6 +19,7 @@ pub(super) struct Second {
     final_s_p50: Option<f64>,
     final_s_p99: Option<f64>,
     final_s_max: Option<f64>,
+    send_lag_ms_p99: Option<f64>,
 }
 
 impl Second {
@@ -36,6 +37,7 @@ impl Second {
             final_s_p50: finality.p50,
             final_s_p99: finality.p99,
             final_s_max: finality.max,
+            send_lag_ms_p99: tally.send_lag.percentiles(Duration::from_millis(1)).p99,
         }
     }
 }

@@ -28,6 +28,8 @@ pub struct Summary {
     /// Final trades, over the time in which they fell due or the time in which they became final,
     /// whichever is longer.
     pub settled_per_s: f64,
+    /// From due to leaving the tool. This much of each wait is not the cluster's.
+    pub send_lag_ms: Percentiles,
     /// From due to receipt, for trades that got one.
     pub receipt_ms: Percentiles,
     /// From due to receipt, for all trades. A refusal is an infinite wait.
@@ -72,6 +74,7 @@ impl fmt::Display for Summary {
             "receipt    {} ms; longest pause {:.0} ms",
             self.receipt_ms, self.longest_pause_ms
         )?;
+        writeln!(f, "send lag   {} ms, which is the part spent in this tool", self.send_lag_ms)?;
         writeln!(f, "final      {} s", self.final_s)?;
         writeln!(
             f,

@@ -21,6 +21,8 @@ pub struct Percentiles {
 pub(super) struct Tally {
     pub offered: u64,
     pub refused: u64,
+    /// From due to leaving the tool.
+    pub send_lag: Waits,
     /// From due to receipt.
     pub receipt: Waits,
     /// From receipt to final.
@@ -31,11 +33,20 @@ pub(crate) struct Waits(Histogram<u64>);
 
 impl Tally {
     pub fn new() -> Self {
-        Self { offered: 0, refused: 0, receipt: Waits::new(), finality: Waits::new() }
+        Self {
+            offered: 0,
+            refused: 0,
+            send_lag: Waits::new(),
+            receipt: Waits::new(),
+            finality: Waits::new(),
+        }
     }
 
     pub fn add(&mut self, row: &Row) {
         self.offered += 1;
+        if let Some(sent) = row.sent {
+            self.send_lag.add(sent.saturating_sub(row.due));
+        }
         match row.answer {
             Some((answered, Ok(_))) => {
                 self.receipt.add(answered.saturating_sub(row.due));

@@ -118,9 +118,8 @@ fn every_trade_is_receipted_written_in_order_and_accounted_for() {
             (line["row"].as_u64(), line["outcome"].as_str()),
             (Some(trade.row), Some("receipt"))
         );
-        assert!(
-            line["answered_ms"].as_f64() > line["due_ms"].as_f64() && line["final_ms"].is_number()
-        );
+        let times = ["due_ms", "sent_ms", "answered_ms"].map(|time| line[time].as_f64().unwrap());
+        assert!(times[0] < times[1] && times[1] <= times[2] && line["final_ms"].is_number());
         line["receipt"].as_str().unwrap().parse::<veil_protocol::Receipt>().unwrap();
     }
 }
@@ -156,7 +155,10 @@ fn proceeds_are_spent_once_receipted_and_impossible_rows_are_refused() {
         "a swap needs two different assets",
     ];
     assert_eq!(reasons, [&[None, None][..], &refused.map(Some)].concat());
-    assert!(history[1]["answered_ms"].as_f64() > history[0]["answered_ms"].as_f64());
+    assert!(history[1]["sent_ms"].as_f64() > history[0]["answered_ms"].as_f64());
+    assert!(history[2..].iter().all(|line| line["sent_ms"].is_null()));
+    let lag = summary.send_lag_ms.max.unwrap() / history[1]["sent_ms"].as_f64().unwrap();
+    assert!((0.99..1.01).contains(&lag), "the held row left last");
 }
 
 #[test]

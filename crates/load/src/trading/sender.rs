@@ -53,7 +53,7 @@ impl<O: Operator> Sender<O> {
     pub fn arrive(self: &Arc<Self>, turn: Turn, trade: Trade) {
         self.events.send(Event::Due(trade));
         if trade.maker.trader == trade.taker.trader {
-            return self.events.send(Event::Answered { turn, answer: Err(Reason::SameTrader) });
+            return self.turn_down(turn, Reason::SameTrader);
         }
         let released = self.gate.lock().arrive(turn, trade);
         self.dispatch(released);
@@ -65,17 +65,19 @@ impl<O: Operator> Sender<O> {
                 Release::Send(turn, trade) => {
                     drop(self.tasks.spawn(self.clone().see_through(turn, trade)))
                 }
-                Release::Overdrawn(turn) => {
-                    self.events.send(Event::Answered { turn, answer: Err(Reason::Overdrawn) })
-                }
+                Release::Overdrawn(turn) => self.turn_down(turn, Reason::Overdrawn),
             }
         }
     }
 
+    fn turn_down(&self, turn: Turn, reason: Reason) {
+        self.events.send(Event::Answered { turn, sent: None, answer: Err(reason) });
+    }
+
     async fn see_through(self: Arc<Self>, turn: Turn, trade: Trade) {
-        let (began, mut pause) = (Instant::now(), REPLAN_PAUSE_MIN);
+        let (began, mut pause, mut sent) = (Instant::now(), REPLAN_PAUSE_MIN, None);
         let answer = loop {
-            match self.attempt(turn, &trade).await {
+            match self.attempt(turn, &trade, &mut sent).await {
                 Err(reason) if deserves_replan(&reason) && began.elapsed() < REPLAN_PATIENCE => {
                     self.events.send(Event::Replanned);
                     sleep(pause).await;
@@ -85,7 +87,7 @@ impl<O: Operator> Sender<O> {
             }
         };
         let receipted = answer.is_ok();
-        self.events.send(Event::Answered { turn, answer });
+        self.events.send(Event::Answered { turn, sent, answer });
         let released = self.gate.lock().answered(turn, &trade, receipted);
         self.dispatch(released);
     }
@@ -94,6 +96,7 @@ impl<O: Operator> Sender<O> {
         self: &Arc<Self>,
         turn: Turn,
         Trade { maker, taker, .. }: &Trade,
+        first_sent: &mut Option<Duration>,
     ) -> Result<Receipt, Reason> {
         let signer = self.signers.acquire().await;
         // Without this, a free thread would always find a permit, and no trade would ever wait for one.
@@ -105,6 +108,7 @@ impl<O: Operator> Sender<O> {
         let send = |action: &_| self.operator.submit(turn, action);
         let sent = self.desk.trade([maker.trader, taker.trader], swap, expiry, send)?;
         drop(signer);
+        first_sent.get_or_insert_with(|| self.events.start.elapsed());
         for (trader, flight, answer) in sent.moves {
             self.tasks.spawn(self.clone().see_move_through(trader, flight, answer));
         }

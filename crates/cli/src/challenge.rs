@@ -1,12 +1,10 @@
 //! `veil challenge`: submits a broken receipt to the ledger.
 
-use std::path::Path;
-
 use anyhow::Context;
 use serde_json::json;
 use veil_api::ledger::LedgerClient;
-use veil_protocol::Receipt;
 
+use crate::pasted::read_receipt;
 use crate::{Output, Target};
 
 #[derive(clap::Args)]
@@ -29,13 +27,4 @@ impl Command {
             format!("block {height} burned bond for batch {batch}; {bond} base units are left"),
         )
     }
-}
-
-fn read_receipt(given: &str) -> anyhow::Result<Receipt> {
-    let text = if Path::new(given).is_file() {
-        std::fs::read_to_string(given).with_context(|| format!("cannot read {given}"))?
-    } else {
-        given.to_owned()
-    };
-    text.parse().context("give a receipt in hex, or a file that holds one")
 }

@@ -1,5 +1,6 @@
 //! The subcommands of `veil`, one module each.
 
+pub mod account;
 mod allocator;
 pub mod audit;
 pub mod bench;
@@ -10,6 +11,7 @@ pub mod ledger;
 pub mod load;
 pub mod node;
 mod output;
+mod pasted;
 mod settings;
 mod signal;
 mod target;

@@ -32,6 +32,8 @@ enum Command {
     Challenge(veil::challenge::Command),
     /// Hold, swap and recover funds.
     Wallet(veil::wallet::Command),
+    /// Check an account, or convert one from hex.
+    Account(veil::account::Command),
     /// Verify every link of the chain, with no key.
     Audit(veil::audit::Command),
     /// Send traffic to a cluster and check every answer.
@@ -52,6 +54,7 @@ async fn main() -> ExitCode {
         Command::Ledger(command) => command.run(output).await,
         Command::Challenge(command) => command.run(output).await,
         Command::Wallet(command) => command.run(output).await,
+        Command::Account(command) => command.run(output),
         Command::Audit(command) => command.run(output).await,
         Command::Load(command) => command.run(output).await,
         Command::Node(command) => command.run().await,

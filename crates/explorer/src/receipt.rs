@@ -61,11 +61,8 @@ pub async fn look_up(explorer: &Explorer, text: &str) -> Result<Finding, Failure
     Ok(Finding { batch: promise.batch, index: promise.index, deadline: promise.deadline, standing })
 }
 
-/// Takes a receipt as it is copied from a terminal, a spreadsheet or JSON.
 fn parse(text: &str) -> Result<Receipt, Failure> {
-    let digits: String = text.split_whitespace().collect();
-    let digits = digits.trim_matches(['"', '\'', ',']).trim_start_matches("0x");
-    digits.parse().map_err(|_| {
+    text.parse().map_err(|_| {
         unusable("that is not a receipt; copy all of one from `veil wallet history --json`")
     })
 }

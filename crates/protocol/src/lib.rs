@@ -3,6 +3,7 @@
 //! The crate is synchronous and touches no disk, clock or network. Comments name the numbered rules.
 
 mod action;
+mod address;
 mod balances;
 mod batch;
 mod change;
@@ -19,6 +20,7 @@ mod leg;
 mod note;
 mod nullifier;
 mod order;
+mod pasted;
 mod posted;
 mod receipt;
 mod refusal;
@@ -28,6 +30,7 @@ pub mod tree;
 mod witness;
 
 pub use action::{Action, CheckedAction, Spend};
+pub use address::{Address, AddressError};
 pub use balances::{Asset, Balances, SLOTS, Slot, SlotIndex, amount_elements};
 pub use batch::{BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, PostedBatch};
 pub use change::{Change, Ciphertext, Fee, Pad};
@@ -42,6 +45,7 @@ pub use leg::{Fill, FilledLeg, Leg};
 pub use note::{Commitment, Lock, Note, NoteHead, Secret};
 pub use nullifier::{AbsenceProof, IndexedLeaf, Nullifier, NullifierWitness, Origin};
 pub use order::{Order, OrderDigest, Price, Salt, SignedOrder, Terms};
+pub use pasted::pasted_hex;
 pub use posted::{PostedAction, PostedLeg, Withdrawal};
 pub use receipt::{DEADLINE_BLOCKS, Promise, Receipt, ReceiptLeg};
 pub use refusal::{Breach, Refusal, Unavailable};

@@ -102,7 +102,7 @@ impl FromStr for Receipt {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        let bytes = hex::decode(text.trim()).map_err(|error| DecodeError::Malformed {
+        let bytes = crate::pasted_hex(text).map_err(|error| DecodeError::Malformed {
             name: Self::FORMAT.name,
             cause: error.to_string(),
         })?;

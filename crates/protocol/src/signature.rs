@@ -15,7 +15,9 @@ use crate::{hex_display, hidden_debug};
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
 
-/// A base-ledger account is named by its key.
+/// A base-ledger account is named by its key. People read and write it as an [`Address`].
+///
+/// [`Address`]: crate::Address
 pub type AccountId = PublicKey;
 
 /// The two halves of an Ed25519 signature, `R` and `s`.

@@ -1,7 +1,7 @@
 //! Offers as text, for a file or a message.
 
 use serde::{Deserialize, Serialize};
-use veil_protocol::{DecodeError, Encoded, Height};
+use veil_protocol::{DecodeError, Encoded, Height, pasted_hex};
 
 use crate::{Offer, Rollup};
 
@@ -23,13 +23,12 @@ pub enum OfferFileError {
 }
 
 /// The first three fields repeat `offer` for people to read.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct OfferFile {
     maker_gives: String,
     maker_gets: String,
     expires_at_height: Height,
-    #[serde(with = "hex")]
-    offer: Vec<u8>,
+    offer: String,
 }
 
 impl Offer {
@@ -43,20 +42,34 @@ impl Offer {
 
     /// Reads [`Self::to_text`], and makes sure that what a person reads there is what they get.
     pub fn from_text(text: &[u8], rollup: &Rollup) -> Result<Self, OfferFileError> {
-        let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-        let file: OfferFile =
-            serde_json::from_slice(text).map_err(|_| OfferFileError::NotAnOffer)?;
-        let offer = Self::decode(&file.offer)?;
+        let file = OfferFile::read(text).ok_or(OfferFileError::NotAnOffer)?;
+        let offer =
+            Self::decode(&pasted_hex(&file.offer).map_err(|_| OfferFileError::NotAnOffer)?)?;
         if offer.chain != *rollup.chain() {
             return Err(OfferFileError::WrongChain);
         }
-        (offer.file(rollup) == file).then_some(offer).ok_or(OfferFileError::Edited)
+        (offer.file(rollup).terms() == file.terms()).then_some(offer).ok_or(OfferFileError::Edited)
     }
 
     fn file(&self, rollup: &Rollup) -> OfferFile {
         let [maker_gives, maker_gets] =
             [self.swap.give, self.swap.get].map(|funds| rollup.show(funds.asset, funds.amount));
-        OfferFile { maker_gives, maker_gets, expires_at_height: self.expiry, offer: self.encode() }
+        let offer = hex::encode(self.encode());
+        OfferFile { maker_gives, maker_gets, expires_at_height: self.expiry, offer }
+    }
+}
+
+impl OfferFile {
+    /// Takes the document out of a message, which may have wrapped its lines and curled its quotes.
+    fn read(bytes: &[u8]) -> Option<Self> {
+        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+        let document = text.get(text.find('{')?..=text.rfind('}')?)?;
+        let words: Vec<_> = document.split_whitespace().collect();
+        serde_json::from_str(&words.join(" ").replace(['“', '”', '„', '«', '»'], "\"")).ok()
+    }
+
+    fn terms(&self) -> (&str, &str, Height) {
+        (&self.maker_gives, &self.maker_gets, self.expires_at_height)
     }
 }
 
@@ -75,7 +88,21 @@ mod tests {
         let read = |text: &str| Offer::from_text(text.as_bytes(), rollup);
 
         assert!(!text.contains(&hex::encode(987_654_321u64.to_le_bytes())));
-        assert_eq!(read(&format!("\u{feff}{}", text.replace('\n', "\r\n"))), Ok(offer));
+        let digits = hex::encode(offer.encode());
+        for pasted in [
+            format!("\u{feff}{}", text.replace('\n', "\r\n")),
+            text.replace(" \"", " “").replace('"', "”").replace(' ', "\u{a0}"),
+            text.replace(&digits, &format!("0x{}", digits.to_uppercase())),
+            text.replace(&digits[..60], &format!("{}\r\n", &digits[..60])),
+            format!("Here it is:\n```json\n{text}```\n"),
+        ] {
+            assert_eq!(read(&pasted).as_ref(), Ok(&offer), "{pasted}");
+        }
+        for order in [u16::to_le_bytes, u16::to_be_bytes] {
+            let utf16: Vec<_> = format!("\u{feff}{text}").encode_utf16().flat_map(order).collect();
+            assert_eq!(Offer::from_text(&utf16, rollup).as_ref(), Ok(&offer));
+        }
+        assert_eq!(read(&text.repeat(2)), Err(OfferFileError::NotAnOffer));
         assert_eq!(read(&text.replace("1.5 T1", "15 T1")), Err(OfferFileError::Edited));
         assert_eq!(read(&text[..text.len() / 2]), Err(OfferFileError::NotAnOffer));
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
+use unicode_normalization::UnicodeNormalization;
 use veil_disk::{DataKey, OpenError, durable};
 use zeroize::Zeroizing;
 
@@ -101,7 +102,8 @@ impl Vault {
             return Err(VaultError::Exists(dir.to_owned()));
         }
         let (cost, salt) = (Self::COST, rand::random());
-        let key = stretch(passphrase, &salt, cost).expect("the default cost is valid");
+        let key =
+            stretch(&spellings(passphrase)[0], &salt, cost).expect("the default cost is valid");
         let sealed_phrase = key.seal(KEY_FILE.as_bytes(), phrase.as_bytes());
         let body = encode(&KeyFile { cost, salt, sealed_phrase });
         durable::write(&dir.join(KEY_FILE), &[MAGIC, &body].concat())?;
@@ -114,12 +116,15 @@ impl Vault {
         let bytes = read(&path)?.ok_or_else(|| VaultError::Missing(dir.to_owned()))?;
         let damaged = || VaultError::Damaged(path.clone());
         let file: KeyFile = decode(&path, bytes.strip_prefix(MAGIC).ok_or_else(damaged)?)?;
-        let key = stretch(passphrase, &file.salt, file.cost).ok_or_else(damaged)?;
-        let phrase = key
-            .open(KEY_FILE.as_bytes(), &file.sealed_phrase)
-            .map_err(|_| VaultError::WrongPassphrase)?;
-        let phrase = String::from_utf8(phrase).map_err(|_| damaged())?.into();
-        Ok(Self { dir: dir.to_owned(), key, phrase, _lock: lock(dir, Self::PATIENCE)? })
+        for spelling in spellings(passphrase).iter() {
+            let key = stretch(spelling, &file.salt, file.cost).ok_or_else(damaged)?;
+            if let Ok(phrase) = key.open(KEY_FILE.as_bytes(), &file.sealed_phrase) {
+                let phrase = String::from_utf8(phrase).map_err(|_| damaged())?.into();
+                let _lock = lock(dir, Self::PATIENCE)?;
+                return Ok(Self { dir: dir.to_owned(), key, phrase, _lock });
+            }
+        }
+        Err(VaultError::WrongPassphrase)
     }
 
     /// The recovery phrase.
@@ -189,6 +194,20 @@ impl Claim {
     pub fn delete(self) -> Result<(), VaultError> {
         Ok(durable::remove(&self.path)?)
     }
+}
+
+/// Systems encode one accent in different ways, so a new key is made from the first of these, the
+/// NFKC form. Up to release 0.2.0 a key was made from whichever form was typed.
+fn spellings(typed: &str) -> Zeroizing<Vec<String>> {
+    let forms =
+        [typed.nfkc().collect(), typed.into(), typed.nfc().collect(), typed.nfd().collect()];
+    let mut distinct = Zeroizing::new(Vec::new());
+    for form in Zeroizing::<[String; 4]>::new(forms).iter() {
+        if !distinct.contains(form) {
+            distinct.push(form.clone());
+        }
+    }
+    distinct
 }
 
 fn stretch(passphrase: &str, salt: &[u8; 16], cost: Cost) -> Option<DataKey> {
@@ -262,6 +281,29 @@ mod tests {
         assert_eq!(vault.phrase(), "planted phrase");
         assert_eq!(vault.require::<String>("notes").unwrap(), "planted");
         assert_eq!(vault.load::<String>("absent").unwrap(), None);
+    }
+
+    #[test]
+    fn a_passphrase_opens_however_its_accents_are_encoded() {
+        let (composed, decomposed, full_width) = ("caf\u{e9}", "cafe\u{301}", "ｃaf\u{e9}");
+        let dir = tempfile::tempdir().unwrap();
+        drop(Vault::create(dir.path(), decomposed, "phrase").unwrap());
+        let opens = |typed| Vault::open(dir.path(), typed).is_ok();
+        assert_eq!(
+            [composed, decomposed, full_width, "cafe"].map(opens),
+            [true, true, true, false]
+        );
+
+        // As release 0.2.0 wrote it.
+        for (chosen, typed) in
+            [(decomposed, composed), (decomposed, decomposed), (full_width, full_width)]
+        {
+            let (cost, salt) = (Cost { memory_kib: 8, passes: 1 }, [0; 16]);
+            let sealed_phrase = stretch(chosen, &salt, cost).unwrap().seal(b"key", b"phrase");
+            let body = borsh::to_vec(&(1u8, KeyFile { cost, salt, sealed_phrase })).unwrap();
+            fs::write(dir.path().join(KEY_FILE), [MAGIC, &body].concat()).unwrap();
+            assert!(opens(typed), "{chosen} as {typed}");
+        }
     }
 
     #[test]

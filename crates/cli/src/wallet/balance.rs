@@ -55,7 +55,7 @@ pub fn print(session: &Session, wallet: &Wallet, balance: &Balance) -> anyhow::R
         exiting: list(&balance.exiting),
         arriving: list(&balance.arriving),
         offers: balance.offers.iter().map(|offer| OpenOffer::of(wallet, offer)).collect(),
-        account: wallet.account().to_string(),
+        account: veil_protocol::Address(wallet.account()).to_string(),
         ledger_balances: list(&balance.account),
     };
     session.output.print(&report, report.lines().join("\n"))

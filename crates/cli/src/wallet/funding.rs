@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde_json::json;
-use veil_protocol::{AccountId, PublicKey, Slot};
+use veil_protocol::{Address, Slot};
 use veil_wallet::{Awaiting, Error, Rollup, Totals, Wallet, WithdrawRequest};
 
 use super::Session;
@@ -38,9 +38,9 @@ pub struct Withdraw {
     amount: String,
     /// The asset's symbol.
     asset: String,
-    /// The ledger account to pay, in hex. The default is the wallet's own.
-    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
-    to: Option<AccountId>,
+    /// The ledger account to pay, which starts with `veil1`. The default is the wallet's own.
+    #[arg(long, value_name = "ACCOUNT")]
+    to: Option<Address>,
     /// Return once the payment is final, and not as soon as it has a receipt.
     #[arg(long)]
     wait: bool,
@@ -105,7 +105,7 @@ impl Withdraw {
         let asset = rollup.asset(&self.asset)?;
         let all = self.amount.trim().eq_ignore_ascii_case("all");
         let amount = (!all).then(|| rollup.funds(&self.amount, &self.asset)).transpose()?;
-        let payee = self.to.unwrap_or(wallet.account());
+        let payee = self.to.map(|address| address.0).unwrap_or(wallet.account());
         let request = WithdrawRequest { asset, amount: amount.map(|funds| funds.amount), payee };
 
         let done = wallet.withdraw(request).await?;
@@ -212,10 +212,4 @@ async fn close(wallet: Wallet, awaiting: Option<Awaiting>) -> anyhow::Result<()>
 
 fn or_nothing(list: &[Funds]) -> String {
     if list.is_empty() { "nothing".into() } else { Funds::sentence(list) }
-}
-
-fn parse_account(text: &str) -> Result<AccountId, &'static str> {
-    let digits = text.trim().trim_start_matches("0x");
-    let key = hex::FromHex::from_hex(digits).ok().map(PublicKey).filter(PublicKey::is_strong);
-    key.ok_or("an account is the 64 hex digits that its owner's `veil wallet balance` shows")
 }

@@ -1,27 +1,27 @@
 //! `new` and `restore`.
 
-use std::io::{IsTerminal, Read, stdin};
+use std::io::{IsTerminal, stdin};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use veil_protocol::Address;
 use veil_wallet::{Phrase, Vault, VaultError, Wallet};
 use zeroize::Zeroizing;
 
-use super::{Session, balance};
-
-/// Many times a numbered list of 24 words.
-const PHRASE_BYTES_MAX: u64 = 4096;
+use super::{Session, balance, phrase_prompt};
+use crate::pasted;
 
 pub fn new(session: &Session) -> anyhow::Result<()> {
     let phrase = Phrase::generate();
-    let (account, words) = (phrase.seed().account_key().public(), phrase.to_string());
+    let account = Address(phrase.seed().account_key().public());
+    let words = Zeroizing::new(phrase.to_string());
     session.create(&words)?;
     if !session.output.json {
         eprintln!(
             "Write these words down. They alone bring the funds back, for anyone who has them."
         );
     }
-    session.output.print(&json!({ "phrase": words, "account": account.to_string() }), &words)
+    session.output.print(&json!({ "phrase": *words, "account": account.to_string() }), &*words)
 }
 
 pub async fn restore(session: &Session) -> anyhow::Result<()> {
@@ -38,10 +38,7 @@ pub async fn restore(session: &Session) -> anyhow::Result<()> {
 
 fn read_phrase() -> anyhow::Result<Zeroizing<String>> {
     if stdin().is_terminal() {
-        return Ok(rpassword::prompt_password("Recovery phrase, on one line: ")?.into());
+        return phrase_prompt::ask();
     }
-    let mut text = Zeroizing::new(String::new());
-    let read = stdin().take(PHRASE_BYTES_MAX).read_to_string(&mut text);
-    read.context("cannot read the phrase from standard input; save it as plain UTF-8 text")?;
-    Ok(text)
+    pasted::read_text(stdin()).context("cannot read the phrase from standard input")
 }

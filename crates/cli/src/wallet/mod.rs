@@ -7,6 +7,7 @@ mod history;
 mod keys;
 mod order_rows;
 mod orders;
+mod phrase_prompt;
 mod session;
 mod swaps;
 

@@ -15,3 +15,4 @@ mod operating;
 mod privacy;
 mod processes;
 mod trading;
+mod typing;

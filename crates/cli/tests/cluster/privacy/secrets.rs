@@ -48,7 +48,9 @@ impl Secrets {
     fn add_owner(&mut self, phrase: &str, seed: &Seed) {
         self.private.text("a phrase", &phrase[..40]);
         self.private.key("a seed", &borsh::to_vec(seed).unwrap());
-        self.bridged.key("an account", &seed.account_key().public().0);
+        let account = seed.account_key().public();
+        self.bridged.key("an account", &account.0);
+        self.bridged.text("an account", &veil_protocol::Address(account).to_string()[..24]);
     }
 
     /// Derives keys for everyone's deposits and legs. Those that were never used are never found.

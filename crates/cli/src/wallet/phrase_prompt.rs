@@ -1,0 +1,89 @@
+//! Reads a recovery phrase at a terminal, over any number of lines.
+//!
+//! A password prompt stops at the first line break. The other words would then go to the shell and
+//! its history, and the first 12 alone are sometimes a valid phrase of another wallet.
+
+use std::io::{self, stdin};
+
+use anyhow::{Context, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::termios::{
+    LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
+};
+use veil_wallet::Phrase;
+use zeroize::Zeroizing;
+
+use crate::pasted::TEXT_BYTES_MAX;
+
+/// A paste has ended when nothing more has come for this long.
+const QUIET: Timespec = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
+const CTRL_C: u8 = 3;
+/// The longest line that a terminal holds.
+const LINE_BYTES_MAX: usize = 4096;
+
+/// A terminal that shows nothing of what is typed, until this is dropped.
+struct Hidden {
+    before: Termios,
+}
+
+/// Ends at a full phrase, or at an empty line that is typed by itself.
+pub fn ask() -> anyhow::Result<Zeroizing<String>> {
+    let terminal = Hidden::new().context("cannot hide what is typed; pipe the phrase in")?;
+    let mut typed = Zeroizing::new(Vec::with_capacity(TEXT_BYTES_MAX + LINE_BYTES_MAX));
+    eprint!("Recovery phrase (not shown): ");
+    loop {
+        let earlier = typed.len();
+        terminal.read_until_quiet(&mut typed)?;
+        let text = without_escapes(&String::from_utf8_lossy(&typed));
+        let words = Phrase::count_words(&text);
+        if words >= Phrase::WORDS || typed[earlier..].trim_ascii().is_empty() {
+            return Ok(text);
+        }
+        eprint!("\n{words} words so far. Go on, or press Enter if that is all: ");
+    }
+}
+
+impl Hidden {
+    fn new() -> io::Result<Self> {
+        let before = tcgetattr(stdin())?;
+        let mut hidden = before.clone();
+        // Ctrl-C ends a line instead of the process, so that the terminal is always put back.
+        hidden.local_modes -= LocalModes::ECHO | LocalModes::ECHONL | LocalModes::ISIG;
+        hidden.local_modes |= LocalModes::ICANON;
+        hidden.special_codes[SpecialCodeIndex::VEOL] = CTRL_C;
+        tcsetattr(stdin(), OptionalActions::Now, &hidden)?;
+        Ok(Self { before })
+    }
+
+    /// Waits for a line, and takes with it every line that follows without a pause.
+    fn read_until_quiet(&self, typed: &mut Vec<u8>) -> anyhow::Result<()> {
+        let mut line = Zeroizing::new([0; LINE_BYTES_MAX]);
+        loop {
+            let length = rustix::io::retry_on_intr(|| rustix::io::read(stdin(), &mut line[..]))?;
+            ensure!(!line[..length].contains(&CTRL_C), "interrupted");
+            typed.extend(&line[..length]);
+            ensure!(typed.len() <= TEXT_BYTES_MAX, "that is far too long for a recovery phrase");
+            let more = || poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], Some(&QUIET));
+            if length == 0 || rustix::io::retry_on_intr(more)? == 0 {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Drop for Hidden {
+    fn drop(&mut self) {
+        // The flush discards a last line that was never ended. A terminal that is gone needs none.
+        let _ = tcsetattr(stdin(), OptionalActions::Flush, &self.before);
+        eprintln!();
+    }
+}
+
+/// Drops what arrow keys send, and the marks that some terminals put around a paste.
+fn without_escapes(text: &str) -> Zeroizing<String> {
+    let mut pieces = text.split("\x1b[");
+    let mut kept = Zeroizing::new(String::with_capacity(text.len()));
+    kept.extend(pieces.next());
+    kept.extend(pieces.filter_map(|piece| Some(piece.split_once(|c| ('@'..='~').contains(&c))?.1)));
+    kept
+}

@@ -20,12 +20,11 @@ use crate::command::Command;
 use crate::node::Node;
 use crate::triage::{Logged, Request, Ticket, Triage};
 
-/// While this many groups are in the log's hands, further actions gather into the next. So groups
-/// grow with the load, and no action ever waits for a timer.
-const GROUPS_IN_FLIGHT: usize = 4;
-const GROUP_ACTIONS_MAX: usize = 1024;
+/// Small groups let encrypting, sending, syncing and applying overlap. The window holds 5 MB.
+const GROUPS_IN_FLIGHT: usize = 64;
+const GROUP_ACTIONS_MAX: usize = 64;
 /// Past this many actions waiting for the log, gateways' streams are not read.
-const BACKLOG_MAX: usize = 8 * GROUP_ACTIONS_MAX;
+const BACKLOG_MAX: usize = 8192;
 /// Past this many retries being looked up, further ones are answered "unknown" and come back.
 const RETRIES_MAX: usize = 1 << 16;
 const PARKING_CHECK_INTERVAL: Duration = Duration::from_millis(25);

@@ -1,84 +1,106 @@
 //! The hosts file of `veil cluster init` and `veil cluster add`: a line `ROLE HOST[:PORT]` for each node.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use veil_rpc::Role;
 
 use super::create::Placement;
+use super::host::Host;
+use crate::pasted;
 
 const FIRST_PORT: u16 = 7100;
 const FIRST_MONITOR_PORT: u16 = 7200;
+/// What stands between the fields, also in a spreadsheet's export or two files that were joined.
+const SEPARATORS: &str = ",;|\"'\u{feff}";
+
+struct Line {
+    role: Role,
+    host: Host,
+    port: Option<u16>,
+}
+
+/// The hosts on which each port is in use.
+#[derive(Default)]
+struct Ports(HashMap<u16, Vec<Host>>);
 
 /// Reads the nodes in `path`. `taken` holds the addresses that are already in use.
 pub(super) fn read(path: &Path, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    parse(&bytes, taken).with_context(|| format!("in {}", path.display()))
+    parse(&pasted::read_file(path)?, taken).with_context(|| format!("in {}", path.display()))
 }
 
-fn parse(bytes: &[u8], mut taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
-    let text = encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n");
+fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
+    let mut ports = Ports::default();
+    for (host, port) in taken.iter().flat_map(|address| Host::with_port(address)) {
+        ports.0.entry(port.unwrap_or_default()).or_default().push(host);
+    }
     let mut lines = Vec::new();
-    for (line, number) in text.split(['\n', '\r']).zip(1..) {
-        lines.extend(parse_line(line, &mut taken).with_context(|| format!("line {number}"))?);
+    for (line, number) in text.replace("\r\n", "\n").split(['\n', '\r']).zip(1..) {
+        lines.extend(parse_line(line, &mut ports).with_context(|| format!("line {number}"))?);
     }
     ensure!(
         !lines.is_empty(),
         "it lists no nodes; write a line such as `gateway host1:7100` for each"
     );
-    let place = |(role, host, port): (Role, String, Option<u16>)| {
-        let mut spare_from = |first: u16| {
-            let mut addresses = (first..=u16::MAX).map(|port| format!("{host}:{port}"));
-            addresses.find(|address| taken.insert(address.clone())).expect("there are spare ports")
-        };
+    let place = |Line { role, host, port }| {
         let given = port.map(|port| format!("{host}:{port}"));
+        let mut or_spare =
+            |given: Option<_>, first| given.map_or_else(|| ports.spare(&host, first), Ok);
         let (address, monitor) = match role {
             Role::Prover => (None, given),
-            _ => (Some(given.unwrap_or_else(|| spare_from(FIRST_PORT))), None),
+            _ => (Some(or_spare(given, FIRST_PORT)?), None),
         };
-        let monitor = monitor.unwrap_or_else(|| spare_from(FIRST_MONITOR_PORT));
-        Placement { role, address, monitor, slots: None }
+        Ok(Placement {
+            role,
+            address,
+            monitor: or_spare(monitor, FIRST_MONITOR_PORT)?,
+            slots: None,
+        })
     };
-    Ok(lines.into_iter().map(place).collect())
+    lines.into_iter().map(place).collect()
 }
 
-fn parse_line(
-    line: &str,
-    taken: &mut HashSet<String>,
-) -> anyhow::Result<Option<(Role, String, Option<u16>)>> {
+fn parse_line(line: &str, ports: &mut Ports) -> anyhow::Result<Option<Line>> {
     let content = line.split('#').next().unwrap_or_default().to_lowercase();
-    let words =
-        content.split(|c: char| c.is_whitespace() || c == ',').filter(|word| !word.is_empty());
-    let (role, address) = match words.collect::<Vec<_>>()[..] {
-        [] => return Ok(None),
-        [role, address] => (role, address),
+    let words = content.split(|c: char| c.is_whitespace() || SEPARATORS.contains(c));
+    let (role, address) = match words.filter(|word| !word.is_empty()).collect::<Vec<_>>()[..] {
+        [] | ["role", _] | ["role", _, "port"] => return Ok(None),
+        [role, address] => (role, address.to_owned()),
+        [role, host, port] if port.parse::<u16>().is_ok() => (role, format!("{host}:{port}")),
         _ => bail!(
             "expected a role and a host, as in `gateway host1:7100`, but found `{}`",
             line.trim()
         ),
     };
     let role = role.parse().ok().filter(|role| *role != Role::Admin);
-    let role = role.ok_or_else(|| {
-        anyhow!("the role must be ledger, sequencer, gateway, prover or exchange")
-    })?;
-    let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
-        Some((host, port)) => {
-            let number = port.parse().ok().filter(|number| *number > 0);
-            (host, Some(number.with_context(|| format!("`{port}` is not a port"))?))
-        }
-        None => (address, None),
-    };
-    let plain = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
-    let ipv6 = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
-    let valid = ipv6.map_or(!host.is_empty() && host.chars().all(plain), |ip| {
-        ip.parse::<std::net::Ipv6Addr>().is_ok()
-    });
-    ensure!(valid, "`{host}` is not a host name or address; put an IPv6 address in brackets");
+    let role = role.context("the role must be ledger, sequencer, gateway, prover or exchange")?;
+    let (host, port) = Host::with_port(&address)?;
     if let Some(port) = port {
-        ensure!(taken.insert(format!("{host}:{port}")), "{host}:{port} is already taken");
+        ports.claim(&host, port)?;
     }
-    Ok(Some((role, host.into(), port)))
+    Ok(Some(Line { role, host, port }))
+}
+
+impl Ports {
+    fn claim(&mut self, host: &Host, port: u16) -> anyhow::Result<()> {
+        let users = self.0.entry(port).or_default();
+        if let Some(user) = users.iter().find(|user| user.is(host)) {
+            bail!("{host}:{port} is already taken, as {user}:{port}");
+        }
+        users.push(host.clone());
+        Ok(())
+    }
+
+    /// Takes a port that is free even if two spellings turn out to be one machine.
+    fn spare(&mut self, host: &Host, first: u16) -> anyhow::Result<String> {
+        let is_free =
+            |port: &u16| !self.0.get(port).into_iter().flatten().any(|user| user.may_be(host));
+        let port =
+            (first..=u16::MAX).find(is_free).with_context(|| format!("{host} has no port left"))?;
+        self.claim(host, port)?;
+        Ok(format!("{host}:{port}"))
+    }
 }
 
 #[cfg(test)]
@@ -86,7 +108,8 @@ mod tests {
     use super::*;
 
     fn addresses(text: impl AsRef<[u8]>) -> Vec<Option<String>> {
-        parse(text.as_ref(), HashSet::new()).unwrap().into_iter().map(|node| node.address).collect()
+        let text = pasted::read_text(text.as_ref()).unwrap();
+        parse(&text, HashSet::new()).unwrap().into_iter().map(|node| node.address).collect()
     }
 
     #[test]
@@ -99,14 +122,45 @@ mod tests {
         assert_eq!(addresses(messy.replace('\n', "")), clean);
         let utf16: Vec<_> = messy.encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert_eq!(addresses(utf16), clean);
+        let sheet =
+            "Role;Host;Port\nledger;a;\n\"gateway\";\"a\";7100\n;;\nprover;b;\nsequencer;[0::1];";
+        assert_eq!(addresses(sheet), clean);
+    }
+
+    #[test]
+    fn two_spellings_of_one_machine_never_get_one_port() {
+        let ports = |first: &str, second: &str| {
+            let nodes =
+                parse(&format!("ledger {first}\ngateway {second}"), HashSet::new()).unwrap();
+            let port = |address: &str| Host::with_port(address).unwrap().1.unwrap();
+            (port(nodes[1].address.as_ref().unwrap()), port(&nodes[1].monitor))
+        };
+        let certain = [
+            ("localhost", "127.0.0.1"),
+            ("[::1]", "LOCALHOST."),
+            ("[::ffff:10.0.0.1]", "10.0.0.1"),
+            ("[2001:db8::1]", "[2001:DB8:0::01]"),
+            ("a.example", "a.example."),
+        ];
+        let possible =
+            [("a", "a.example"), ("a", "localhost"), ("a", "10.0.0.1"), ("127.0.0.1", "10.0.0.1")];
+        for (first, second) in certain.into_iter().chain(possible) {
+            assert_eq!([ports(first, second), ports(second, first)], [(7101, 7201); 2], "{first}");
+        }
+        for (first, second) in [("a", "b"), ("10.0.0.1", "10.0.0.2"), ("127.0.0.1", "127.0.0.2")] {
+            assert_eq!(ports(first, second), (7100, 7200), "{first}");
+        }
+        for (first, second) in certain {
+            let added = parse(&format!("gateway {second}:80"), [format!("{first}:80")].into());
+            assert!(format!("{:#}", added.err().expect(first)).contains("already taken"));
+        }
     }
 
     #[test]
     fn a_mistake_is_reported_with_its_line() {
         for line in ["king b", "gateway", "gateway b:port", "gateway a:1", "gateway ::1", "admin b"]
         {
-            let error =
-                parse(format!("ledger a:1\n{line}").as_bytes(), HashSet::new()).err().expect(line);
+            let error = parse(&format!("ledger a:1\n{line}"), HashSet::new()).err().expect(line);
             assert!(format!("{error:#}").starts_with("line 2: "), "{line}: {error:#}");
         }
     }

@@ -2,6 +2,7 @@
 
 mod create;
 mod dir;
+mod host;
 mod hosts;
 mod node_files;
 mod process;

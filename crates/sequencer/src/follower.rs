@@ -14,6 +14,7 @@ pub struct Sighting {
     /// Taken before the call, so that a reply that sat in a buffer through a pause is not fresh.
     asked_at: Instant,
     pub height: Height,
+    stalled: bool,
     pub final_batches: u64,
     pub inbox_entries: u64,
 }
@@ -22,12 +23,18 @@ impl Sighting {
     /// Whether the height is recent enough to count a deadline from. Each call waits for the next
     /// block, so a healthy sighting gets up to two blocks old. The second is for ledger elections.
     pub fn is_fresh(&self, now: Instant, block_time: Duration) -> bool {
-        now.saturating_duration_since(self.asked_at) <= 3 * block_time + Duration::from_secs(1)
+        !self.stalled
+            && now.saturating_duration_since(self.asked_at)
+                <= 3 * block_time + Duration::from_secs(1)
     }
 }
 
 /// Publishes a sighting for every block, for as long as anyone listens.
-pub async fn follow(ledger: LedgerClient, sightings: watch::Sender<Option<Sighting>>) {
+pub async fn follow(
+    ledger: LedgerClient,
+    sightings: watch::Sender<Option<Sighting>>,
+    statuses: watch::Sender<Option<LedgerStatus>>,
+) {
     let mut seen: Option<LedgerStatus> = None;
     while !sightings.is_closed() {
         let asked_at = Instant::now();
@@ -36,9 +43,10 @@ pub async fn follow(ledger: LedgerClient, sightings: watch::Sender<Option<Sighti
             None => ledger.status().await,
         };
         match &status {
-            Ok(LedgerStatus { finalized, .. }) => {
+            Ok(LedgerStatus { finalized, settings, .. }) => {
                 sightings.send_replace(Some(Sighting {
                     asked_at,
+                    stalled: settings.stalled,
                     height: finalized.height,
                     final_batches: finalized.rollup.batches,
                     inbox_entries: finalized.inbox_entries,
@@ -52,5 +60,8 @@ pub async fn follow(ledger: LedgerClient, sightings: watch::Sender<Option<Sighti
             }
         }
         seen = status.ok();
+        if seen.is_some() {
+            statuses.send_replace(seen.clone());
+        }
     }
 }

@@ -40,7 +40,7 @@ use veil_monitor::Monitor;
 use veil_protocol::{BATCH_ACTIONS_MAX, SigningKey};
 use veil_replication::Replica;
 use veil_rpc::keyfile;
-use veil_settlement::{Pipeline, Setup};
+use veil_settlement::{Gate, Pipeline, Setup};
 
 use crate::archive::Archive;
 use crate::book::Draft;
@@ -125,8 +125,10 @@ async fn start(
     }
     let key = DataKey::new(*keyfile::read(&config.data_key)?);
     let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
+    let (observed, statuses) = watch::channel(None);
     let (sighted, sightings) = watch::channel(None);
-    let following = AbortOnDropHandle::new(tokio::spawn(follower::follow(ledger.clone(), sighted)));
+    let following =
+        AbortOnDropHandle::new(tokio::spawn(follower::follow(ledger.clone(), sighted, observed)));
 
     let shared = Arc::new(Shared::default());
     let witnesses = Arc::new(Witnesses::new(config.data_dir.join("witnesses"), key.clone()));
@@ -136,13 +138,14 @@ async fn start(
         ledger: ledger.clone(),
         witnesses: witnesses.clone(),
         leading,
-        unbuilt_max: resources::unbuilt_batches_max() * BATCH_ACTIONS_MAX,
+        statuses,
     };
     let pipeline = Pipeline::start(setup, stop.clone());
     let (tracker, settler) = (pipeline.clone(), pipeline.clone());
-    let queued =
-        Arc::new(move |it: &Draft| tracker.queued(it.number, it.actions.len(), it.inbox.len()));
-    let settle = Arc::new(move |statement| settler.sealed(statement));
+    let queued = Arc::new(move |it: &Draft| {
+        tracker.batch_sealed(it.number, it.actions.len(), it.inbox.len())
+    });
+    let settle = Arc::new(move |statement| settler.batch_built(statement));
     let outputs = Outputs { shared: shared.clone(), witnesses, queued, settle };
 
     let nullifiers = config.nullifier_location();
@@ -157,6 +160,8 @@ async fn start(
         key,
         shared,
         replica,
+        gate: Gate::new(resources::unbuilt_batches_max() * BATCH_ACTIONS_MAX).into(),
+        outlooks: pipeline.outlooks(),
         pipeline,
         ledger,
         sightings,

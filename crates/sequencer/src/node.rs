@@ -10,7 +10,7 @@ use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_disk::DataKey;
 use veil_protocol::{Height, Refusal, Unavailable};
 use veil_replication::{Proposal, Replica};
-use veil_settlement::Pipeline;
+use veil_settlement::{Gate, Outlook, Pipeline};
 
 use crate::archive::Archive;
 use crate::book::{Book, Verdict};
@@ -29,6 +29,8 @@ pub struct Node {
     pub shared: Arc<Shared>,
     pub replica: Replica<Vec<Verdict>>,
     pub pipeline: Pipeline,
+    pub outlooks: watch::Receiver<Outlook>,
+    pub gate: parking_lot::Mutex<Gate>,
     pub ledger: LedgerClient,
     pub archive: Archive,
     pub sightings: watch::Receiver<Option<Sighting>>,
@@ -50,7 +52,12 @@ impl Node {
     /// Decides on one more action, after any number that `book` does not have yet.
     pub fn admission(&self, book: &Book) -> impl Fn(usize) -> Result<(), Refusal> {
         let (healthy, unbuilt) = (self.check_health(book), book.unbuilt_actions());
-        move |in_flight| healthy.clone().and_then(|()| self.pipeline.admit(unbuilt + in_flight))
+        let outlook = *self.outlooks.borrow();
+        move |in_flight| {
+            healthy
+                .clone()
+                .and_then(|()| self.gate.lock().room(&outlook, unbuilt + in_flight).map(drop))
+        }
     }
 
     fn check_health(&self, book: &Book) -> Result<(), Refusal> {

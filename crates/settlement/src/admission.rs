@@ -1,133 +1,117 @@
-//! Whether one more trade would be final in time.
+//! How many more trades would be final in time.
 
 use std::time::{Duration, Instant};
 
-use veil_protocol::{BATCH_ACTIONS_MAX, DEADLINE_BLOCKS, Refusal, Unavailable};
+use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 
-use crate::dispatch::Pool;
-use crate::speed::{Pace, Work};
+use crate::outlook::{BUDGET_BLOCKS, Outlook, Posting};
+use crate::speed::Work;
 
-/// A trade is admitted if it would be final within this many block times. It is a little under half
-/// the deadline, as losing half the provers doubles the wait and a reorg then adds four blocks.
-pub const BUDGET_BLOCKS: u32 = DEADLINE_BLOCKS * 44 / 100;
-/// Up to two blocks for the batch to seal and then wait for a block, and three on top.
-const FIXED_BLOCKS: u32 = 5;
 /// A batch that is ready gets into the next block. After this many, posting has failed.
 const POSTING_PATIENCE_BLOCKS: u32 = 5;
 
-/// What the ledger's last status and the unsettled batches say about posting.
-#[derive(Debug, Clone, Copy)]
-pub struct Posting {
-    /// When the ledger was last seen to make a block.
-    pub last_block: Instant,
-    pub stalled: bool,
-    pub winding_down: bool,
-    /// Whether the operator can pay for every sealed batch, and for some more.
-    pub funded: bool,
-    /// The blocks that the sealed batches will fill.
-    pub blocks_to_fill: u32,
-    /// How long the next batch for the ledger has been ready without getting in.
-    pub next_waited: Duration,
-    /// The age of the oldest batch that is not final.
-    pub oldest_age: Duration,
-}
-
-/// All that admission depends on. It is worked out a few times a second, so each decision is cheap.
-#[derive(Debug, Clone, Copy)]
-pub struct Outlook {
-    pub block_time: Duration,
-    pub build_pace: Pace,
-    pub pool: Pool,
-    /// `None` until the ledger has answered.
-    pub posting: Option<Posting>,
-}
-
-/// Decides on each action. Once a backlog has shut it, it stays shut until there is room for a
+/// Decides on new actions. Once a backlog has shut it, it stays shut until there is room for a
 /// stretch of them: actions come in chains, and one refusal dooms all that is in flight behind it.
+#[derive(Debug, Clone)]
 pub struct Gate {
-    /// The most actions that may wait for the builder.
     unbuilt_max: usize,
-    shut: bool,
+    shut_at: Option<Instant>,
+}
+
+/// A stage that batches wait for. The stages overlap, so the longest wait is the one that counts.
+struct Queue {
+    /// The wait behind the built batches.
+    backlog: Duration,
+    /// What each full batch that is not built yet adds to it.
+    per_batch: Duration,
+    cause: Unavailable,
 }
 
 impl Gate {
+    /// At most `unbuilt_max` actions may wait for the builder.
     pub fn new(unbuilt_max: usize) -> Self {
-        Self { unbuilt_max, shut: false }
+        Self { unbuilt_max, shut_at: None }
     }
 
-    /// Decides on one more action, after `unbuilt` that are admitted but in no built batch.
-    pub fn admit(
-        &mut self,
-        outlook: &Outlook,
-        now: Instant,
-        unbuilt: usize,
-    ) -> Result<(), Refusal> {
-        outlook.check_health(now)?;
-        let room = self.check_room(outlook, unbuilt);
-        self.shut = room.is_err();
+    /// How many more actions may be admitted, at least one, after `unbuilt` that are admitted but in
+    /// no built batch. The caller judges whether the ledger has stalled.
+    pub fn room(&mut self, outlook: &Outlook, unbuilt: usize) -> Result<usize, Refusal> {
+        let posting = check_health(outlook)?;
+        let room = self.least_room(outlook, &posting, unbuilt);
+        self.shut_at = room.is_err().then(|| self.shut_at.unwrap_or(outlook.at));
         room
     }
 
-    /// Building and proving overlap, so the longer of the two queues sets the wait.
-    fn check_room(&self, outlook: &Outlook, unbuilt: usize) -> Result<(), Refusal> {
-        let Outlook { block_time: block, build_pace, pool, .. } = *outlook;
-        let (allowed, full_proof) = (outlook.allowed(), pool.pace.time_for(Work::FULL));
-        let own_proof = pool.pace.time_for(Work::of(unbuilt % BATCH_ACTIONS_MAX + 1, 0));
+    fn least_room(
+        &self,
+        outlook: &Outlook,
+        posting: &Posting,
+        unbuilt: usize,
+    ) -> Result<usize, Refusal> {
+        let Outlook { pool, build_pace, block_time, .. } = outlook;
+        let queues = [
+            Queue {
+                backlog: outlook.wait_for_slot(),
+                per_batch: pool.pace.time_for(Work::FULL) / pool.trusted_slots as u32,
+                cause: Unavailable::ProvingBacklog,
+            },
+            Queue {
+                backlog: posting.backlog,
+                per_batch: posting.per_batch,
+                cause: Unavailable::PostingBacklog,
+            },
+            Queue {
+                backlog: Duration::ZERO,
+                per_batch: build_pace.time_for(Work::FULL),
+                cause: Unavailable::Overloaded,
+            },
+        ];
+        let mut room = self.unbuilt_max.saturating_sub(unbuilt);
+        let in_memory = room > if self.shut_at.is_some() { self.unbuilt_max / 16 } else { 0 };
+        for queue in queues {
+            room = room.min(self.room_in(&queue, outlook, unbuilt)?);
+        }
+        in_memory.then_some(room).ok_or(Unavailable::Overloaded.retry_after(*block_time / 4))
+    }
+
+    fn room_in(&self, queue: &Queue, outlook: &Outlook, unbuilt: usize) -> Result<usize, Refusal> {
+        let (block, allowed, pace) = (outlook.block_time, outlook.allowed(), outlook.pool.pace);
+        let full_proof = pace.time_for(Work::FULL);
+        let wait_behind = |batches: u32| queue.backlog + queue.per_batch.saturating_mul(batches);
+
+        let full_batches = allowed
+            .checked_sub(queue.backlog + full_proof)
+            .map_or(0, |spare| (spare.div_duration_f64(queue.per_batch) as u32).saturating_add(1));
+        let in_last = pace.actions_in(allowed.saturating_sub(wait_behind(full_batches)));
+        let room = (full_batches as usize * BATCH_ACTIONS_MAX + in_last).saturating_sub(unbuilt);
+
         // Where a proof takes most of the budget, waiting for that much room would idle the pool.
         let reopen_at = allowed.saturating_sub(full_proof + block / 2).max(allowed / 2);
-        let check = |wait: Duration, cause: Unavailable| {
-            if wait + own_proof > allowed || (self.shut && wait > reopen_at) {
-                return Err(cause.retry_after(wait.saturating_sub(reopen_at).max(block / 4)));
-            }
-            Ok(())
-        };
-        let batches = (unbuilt / BATCH_ACTIONS_MAX) as u32;
-        let for_slot = (pool.backlog + full_proof * batches) / pool.trusted_slots as u32;
-        check(for_slot, Unavailable::ProvingBacklog)?;
-        check(build_pace.time_for(Work::FULL) * batches, Unavailable::Overloaded)?;
-        if unbuilt >= self.unbuilt_max - if self.shut { self.unbuilt_max / 16 } else { 0 } {
-            return Err(Unavailable::Overloaded.retry_after(block / 4));
+        let wait = wait_behind((unbuilt / BATCH_ACTIONS_MAX) as u32);
+        // A long queue's wait jumps with each new estimate of its pace, so a dip does not count.
+        let stays_shut = self.shut_at.is_some_and(|since| {
+            wait > reopen_at || (wait > reopen_at / 2 && outlook.at < since + block / 3)
+        });
+        if room == 0 || stays_shut {
+            return Err(queue.cause.retry_after(wait.saturating_sub(reopen_at).max(block / 4)));
         }
-        Ok(())
+        Ok(room)
     }
 }
 
-impl Outlook {
-    fn check_health(&self, now: Instant) -> Result<(), Refusal> {
-        let block = self.block_time;
-        let refuse = |cause: Unavailable| Err(cause.retry_after(block));
-        // The extra second keeps very short block times from reading an election as a stall.
-        let live = |posting: &Posting| {
-            !posting.stalled
-                && now.saturating_duration_since(posting.last_block)
-                    <= 2 * block + Duration::from_secs(1)
-        };
-        let Some(posting) = self.posting.filter(live) else {
-            return refuse(Unavailable::LedgerStalled);
-        };
-        if posting.winding_down {
-            return refuse(Unavailable::WindingDown);
-        }
-        if !posting.funded {
-            return refuse(Unavailable::NoFundsForPosts);
-        }
-        if self.pool.trusted_slots == 0 {
-            return refuse(Unavailable::NoProvers);
-        }
-        if block * posting.blocks_to_fill > self.allowed()
-            || posting.next_waited > block * POSTING_PATIENCE_BLOCKS
-        {
-            return refuse(Unavailable::PostingBacklog);
+fn check_health(outlook: &Outlook) -> Result<Posting, Refusal> {
+    let block = outlook.block_time;
+    let cause = match outlook.posting {
+        None => Unavailable::LedgerStalled,
+        Some(posting) if posting.winding_down => Unavailable::WindingDown,
+        Some(posting) if !posting.funded => Unavailable::NoFundsForPosts,
+        Some(_) if outlook.pool.trusted_slots == 0 => Unavailable::NoProvers,
+        Some(posting) if posting.next_waited > block * POSTING_PATIENCE_BLOCKS => {
+            Unavailable::PostingBacklog
         }
         // Estimates can be wrong. The oldest receipt's age cannot.
-        if posting.oldest_age > block * (DEADLINE_BLOCKS / 2) {
-            return refuse(Unavailable::ProvingBacklog);
-        }
-        Ok(())
-    }
-
-    /// The time for an action's batch to be built and proven.
-    fn allowed(&self) -> Duration {
-        self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)
-    }
+        Some(posting) if posting.oldest_age > block * BUDGET_BLOCKS => Unavailable::ProvingBacklog,
+        Some(posting) => return Ok(posting),
+    };
+    Err(cause.retry_after(block))
 }

@@ -7,10 +7,10 @@
 mod admission;
 mod building;
 mod dispatch;
+mod outlook;
 mod overview;
 mod pipeline;
 mod roster;
-mod sealing;
 mod service;
 mod settler;
 #[cfg(test)]
@@ -18,6 +18,7 @@ mod simulation;
 mod speed;
 mod tracker;
 
+pub use admission::Gate;
+pub use outlook::{OPEN_BLOCKS_MAX, Outlook};
 pub use pipeline::{Pipeline, Setup, WitnessSource};
-pub use sealing::seal_wait;
 pub use tracker::Progress;

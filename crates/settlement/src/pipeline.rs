@@ -8,14 +8,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
-use veil_api::ledger::LedgerClient;
+use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::overview::Overview;
 use veil_api::proving::JobId;
 use veil_api::proving::proto::proving_server::ProvingServer;
-use veil_protocol::{BATCH_ACTIONS_MAX, Genesis, Refusal, SigningKey, Statement};
+use veil_protocol::{BATCH_ACTIONS_MAX, Genesis, SigningKey, Statement};
 
-use crate::admission::{Gate, Outlook};
 use crate::building::Unbuilt;
+use crate::outlook::Outlook;
 use crate::roster::Roster;
 use crate::service::Service;
 use crate::settler::{self, Post, postage};
@@ -37,8 +37,8 @@ pub struct Setup {
     pub witnesses: Arc<dyn WitnessSource>,
     /// Whether this replica leads.
     pub leading: watch::Receiver<bool>,
-    /// The most actions that may wait for the tree builder.
-    pub unbuilt_max: usize,
+    /// The ledger's latest status, from whoever follows it.
+    pub statuses: watch::Receiver<Option<LedgerStatus>>,
 }
 
 pub(crate) enum Stage {
@@ -53,7 +53,7 @@ pub(crate) struct Shared {
     pub roster: Mutex<Roster>,
     /// Wakes the settler for a new proof or news from the ledger.
     pub news: Notify,
-    admission: Mutex<(Outlook, Gate)>,
+    outlooks: watch::Sender<Outlook>,
 }
 
 /// One replica's view of proving and posting. Clones share it.
@@ -61,18 +61,19 @@ pub(crate) struct Shared {
 pub struct Pipeline(Arc<Shared>);
 
 impl Pipeline {
-    /// Starts following the ledger and, while leading, posting to it.
+    /// Starts tracking batches and, while leading, posting them to the ledger.
     pub fn start(setup: Setup, shutdown: CancellationToken) -> Self {
         let now = Instant::now();
         let full = postage(BATCH_ACTIONS_MAX);
-        let mut tracker = Tracker::new(now, setup.genesis.block_time(), full);
-        let admission = Mutex::new((tracker.outlook(now), Gate::new(setup.unbuilt_max)));
+        let mut tracker =
+            Tracker::new(now, setup.genesis.block_time(), setup.genesis.ledger.exit_delay, full);
+        let outlooks = watch::Sender::new(tracker.outlook(now));
         let pipeline = Self(Arc::new(Shared {
             setup,
             tracker: Mutex::new(tracker),
             roster: Mutex::default(),
             news: Notify::new(),
-            admission,
+            outlooks,
         }));
         let running = pipeline.clone();
         tokio::spawn(shutdown.run_until_cancelled_owned(async move {
@@ -82,13 +83,13 @@ impl Pipeline {
     }
 
     /// Takes note of a sealed batch whose trees are yet to be built.
-    pub fn queued(&self, number: u64, actions: usize, inbox_entries: usize) {
+    pub fn batch_sealed(&self, number: u64, actions: usize, inbox_entries: usize) {
         let (work, postage) = (Work::of(actions, inbox_entries), postage(actions));
         self.0.tracker.lock().queue(number, Unbuilt { work, postage, since: Instant::now() });
     }
 
     /// Takes a built batch. Call it in order, and again after a restart for batches not yet final.
-    pub fn sealed(&self, statement: Arc<Statement>) {
+    pub fn batch_built(&self, statement: Arc<Statement>) {
         let actions = statement.batch.actions.len();
         let work = Work::of(actions, statement.inbox.len());
         let batch = Unsettled {
@@ -105,11 +106,9 @@ impl Pipeline {
         self.update_outlook();
     }
 
-    /// Whether one more action would be final in time, after `unbuilt_actions` that are admitted
-    /// but not yet in a batch given to [`Self::sealed`].
-    pub fn admit(&self, unbuilt_actions: usize) -> Result<(), Refusal> {
-        let (outlook, gate) = &mut *self.0.admission.lock();
-        gate.admit(outlook, Instant::now(), unbuilt_actions)
+    /// What admitting and sealing go by. It counts every batch given to [`Self::batch_built`].
+    pub fn outlooks(&self) -> watch::Receiver<Outlook> {
+        self.0.outlooks.subscribe()
     }
 
     pub fn status(&self) -> Progress {
@@ -128,7 +127,7 @@ impl Pipeline {
 
     fn update_outlook(&self) {
         let mut tracker = self.0.tracker.lock();
-        self.0.admission.lock().0 = tracker.outlook(Instant::now());
+        self.0.outlooks.send_replace(tracker.outlook(Instant::now()));
     }
 
     async fn refresh_outlook(&self) {

@@ -51,29 +51,16 @@ pub(crate) fn postage(actions: usize) -> Postage {
 }
 
 pub(crate) async fn run(shared: &Shared) {
-    let (statuses, latest) = watch::channel(None);
-    tokio::join!(follow(shared, statuses), post_while_leading(shared, latest));
+    tokio::join!(observe(shared), post_while_leading(shared, shared.setup.statuses.clone()));
 }
 
-async fn follow(shared: &Shared, statuses: watch::Sender<Option<LedgerStatus>>) {
-    let ledger = &shared.setup.ledger;
-    loop {
-        let seen = statuses.borrow().clone();
-        let answer = match &seen {
-            Some(seen) => ledger.next_status(seen).await,
-            None => ledger.status().await,
-        };
-        match answer {
-            Ok(status) => {
-                shared.tracker.lock().observe(Instant::now(), view_of(&status));
-                statuses.send_replace(Some(status));
-                shared.news.notify_one();
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot follow the ledger");
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-        }
+async fn observe(shared: &Shared) {
+    let mut statuses = shared.setup.statuses.clone();
+    statuses.mark_changed();
+    while statuses.changed().await.is_ok() {
+        let Some(view) = statuses.borrow_and_update().as_ref().map(view_of) else { continue };
+        shared.tracker.lock().observe(Instant::now(), view);
+        shared.news.notify_one();
     }
 }
 

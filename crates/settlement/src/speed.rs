@@ -42,6 +42,12 @@ impl Pace {
     pub fn time_for(self, work: Work) -> Duration {
         self.0 * work.0
     }
+
+    /// The most actions in one batch that `time` is enough for.
+    pub fn actions_in(self, time: Duration) -> usize {
+        let work = time.div_duration_f64(self.0) as usize;
+        work.saturating_sub(Work::of(0, 0).0 as usize).min(BATCH_ACTIONS_MAX)
+    }
 }
 
 /// Recent timings. Old ones lapse, or one bad spell could keep admission shut with nothing to time.

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use veil_api::proving::JobId;
 use veil_protocol::{DEADLINE_BLOCKS, Height};
 
-use crate::admission::{Outlook, Posting};
 use crate::building::{Building, Unbuilt};
 use crate::dispatch::{Dispatcher, Instructions, Report, WorkerId};
+use crate::outlook::{Outlook, Posting};
 use crate::speed::{Pace, Work};
 
 /// Fee tokens must cover this many more batches than are sealed, so that refusals start in time.
@@ -83,12 +83,12 @@ pub struct Unsettled<C> {
 
 pub struct Tracker<C> {
     block_time: Duration,
+    exit_delay: Height,
     full_postage: Postage,
     batches: BTreeMap<u64, Unsettled<C>>,
     building: Building,
     dispatcher: Dispatcher,
     ledger: Option<LedgerView>,
-    last_block: Instant,
     /// When the ledger's count of batches last changed, or it last made no block for a while.
     last_inclusion: Instant,
     out_of_order: u64,
@@ -96,15 +96,20 @@ pub struct Tracker<C> {
 }
 
 impl<C> Tracker<C> {
-    pub fn new(now: Instant, block_time: Duration, full_postage: Postage) -> Self {
+    pub fn new(
+        now: Instant,
+        block_time: Duration,
+        exit_delay: Height,
+        full_postage: Postage,
+    ) -> Self {
         Self {
             block_time,
+            exit_delay,
             full_postage,
             batches: BTreeMap::new(),
             building: Building::default(),
             dispatcher: Dispatcher::new(block_time * DEADLINE_BLOCKS),
             ledger: None,
-            last_block: now,
             last_inclusion: now,
             out_of_order: 0,
             late: 0,
@@ -128,9 +133,6 @@ impl<C> Tracker<C> {
 
     pub fn observe(&mut self, now: Instant, view: LedgerView) {
         let before = self.ledger.replace(view);
-        if before.is_none_or(|before| before.final_height != view.final_height) {
-            self.last_block = now;
-        }
         if before.is_none_or(|before| before.included != view.included || before.stalled) {
             self.last_inclusion = now;
         }
@@ -202,7 +204,14 @@ impl<C> Tracker<C> {
     pub fn outlook(&mut self, now: Instant) -> Outlook {
         let pool = self.dispatcher.pool(now, self.included());
         let posting = self.ledger.map(|ledger| self.posting(now, &ledger));
-        Outlook { block_time: self.block_time, build_pace: self.building.pace(now), pool, posting }
+        Outlook {
+            at: now,
+            block_time: self.block_time,
+            exit_delay: self.exit_delay,
+            build_pace: self.building.pace(now),
+            pool,
+            posting,
+        }
     }
 
     pub fn progress(&mut self, now: Instant) -> Progress {
@@ -220,7 +229,7 @@ impl<C> Tracker<C> {
             unbuilt: self.building.waiting(0).count(),
             proving: pool.proving,
             out_of_order: self.out_of_order,
-            oldest_age: self.oldest_age(now),
+            oldest_age: self.oldest_age(now, finalized),
             late: self.late,
             pace: pool.pace,
             build_pace: self.building.pace(now),
@@ -252,25 +261,26 @@ impl<C> Tracker<C> {
             let unbuilt = self.building.waiting(ledger.included).map(|batch| batch.postage);
             self.waiting().map(|batch| batch.postage).chain(unbuilt)
         };
-        let bytes: u64 = postages().map(|postage| postage.bytes).sum();
+        let bytes: u64 = self.waiting().map(|batch| batch.postage.bytes).sum();
+        let time_for =
+            |bytes: u64| self.block_time.mul_f64(bytes as f64 / ledger.block_bytes as f64);
         let owed: u128 = postages().map(|postage| postage.fee_tokens).sum();
         let ready_since = self.postable().next().and_then(|next| next.proven_at);
         Posting {
-            last_block: self.last_block,
-            stalled: ledger.stalled,
             winding_down: ledger.winding_down,
             funded: ledger.funds >= owed + SPARE_BATCHES * self.full_postage.fee_tokens,
-            blocks_to_fill: (bytes / ledger.block_bytes.max(1)).try_into().unwrap_or(u32::MAX),
+            backlog: time_for(bytes),
+            per_batch: time_for(self.full_postage.bytes),
             next_waited: ready_since
                 .map_or(Duration::ZERO, |since| now - since.max(self.last_inclusion)),
-            oldest_age: self.oldest_age(now),
+            oldest_age: self.oldest_age(now, ledger.included),
         }
     }
 
     /// By ledger height, which survives a restart, and by the clock, which runs while the ledger stalls.
-    fn oldest_age(&self, now: Instant) -> Duration {
-        let Some((_, oldest)) = self.batches.first_key_value() else {
-            return self.building.waiting(0).next().map_or(Duration::ZERO, |it| now - it.since);
+    fn oldest_age(&self, now: Instant, first: u64) -> Duration {
+        let Some((_, oldest)) = self.batches.range(first..).next() else {
+            return self.building.waiting(first).next().map_or(Duration::ZERO, |it| now - it.since);
         };
         let final_height = self.ledger.map_or(0, |ledger| ledger.final_height);
         let blocks = final_height.saturating_sub(oldest.height.into());
@@ -287,7 +297,7 @@ mod tests {
     #[test]
     fn posting_runs_half_a_block_ahead_and_stops_at_a_batch_with_no_proof() {
         let (now, postage) = (Instant::now(), Postage { bytes: 100, fee_tokens: 1 });
-        let mut tracker = Tracker::new(now, Duration::from_secs(12), postage);
+        let mut tracker = Tracker::new(now, Duration::from_secs(12), 100, postage);
         let view = LedgerView {
             final_height: 0,
             included: 0,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use veil_api::ledger::LedgerError;
 use veil_protocol::BATCH_INBOX_MAX;
-use veil_settlement::seal_wait;
 
 use crate::command::Command;
 use crate::follower::Sighting;
@@ -19,19 +18,20 @@ const INBOX_CHUNK: usize = 512;
 /// a flood of them cannot keep exits out.
 const UNBUILT_INBOX_MAX: usize = 16 * BATCH_INBOX_MAX;
 
-/// Seals each batch [`seal_wait`] after this leader first sees something in it. Under load batches
+/// Seals each batch its outlook's wait after this leader first sees something in it. Under load batches
 /// fill sooner, so the timer adds no partial ones.
 pub async fn seal_in_time(node: &Node, term: u64) -> Infallible {
     let mut timed: Option<(u64, Instant)> = None;
     loop {
         sleep(POLL_INTERVAL).await;
         let open = node.shared.book().and_then(|book| {
-            let open = &book.state().open;
-            (!open.is_empty()).then_some((open.number, open.actions.len()))
+            let (open, inbox_waiting) = (&book.state().open, !book.state().inbox.is_empty());
+            let wait = node.outlooks.borrow().seal_wait(open.actions.len(), inbox_waiting);
+            (!open.is_empty()).then_some((open.number, wait))
         });
         match (open, timed) {
-            (Some((batch, actions)), Some((timing, since))) if batch == timing => {
-                if since.elapsed() >= seal_wait(actions, node.block_time) {
+            (Some((batch, wait)), Some((timing, since))) if batch == timing => {
+                if since.elapsed() >= wait {
                     // After a failure the batch is still open, and the next round tries again.
                     let _ = node.propose(term, &Command::Seal { batch }).await;
                 }

@@ -13,7 +13,6 @@ use veil_protocol::BATCH_ACTIONS_MAX;
 use crate::admission::Gate;
 use crate::building::Unbuilt;
 use crate::dispatch::Report;
-use crate::sealing::seal_wait;
 use crate::settler::postage;
 use crate::speed::Work;
 use crate::tracker::{LedgerView, Tracker, Unsettled};
@@ -93,7 +92,12 @@ impl World {
             second: 0,
             fault,
             outage: begins..begins + OUTAGE_S,
-            tracker: Tracker::new(start, Duration::from_secs(BLOCK_S), postage(BATCH_ACTIONS_MAX)),
+            tracker: Tracker::new(
+                start,
+                Duration::from_secs(BLOCK_S),
+                7200,
+                postage(BATCH_ACTIONS_MAX),
+            ),
             gate: Gate::new(machines.unbuilt_max),
             workers: vec![BTreeMap::new(); machines.workers as usize + 1],
             batches: Vec::new(),
@@ -208,8 +212,10 @@ impl World {
 
     fn offer(&mut self, mut trades: usize) {
         let outlook = self.tracker.outlook(self.now());
+        let stalled = self.fault == Fault::LedgerStalls
+            && self.outage.contains(&self.second.saturating_sub(2 * BLOCK_S));
         while trades > 0 {
-            if self.gate.admit(&outlook, self.now(), self.unbuilt.1 + self.open.0).is_err() {
+            if stalled || self.gate.room(&outlook, self.unbuilt.1 + self.open.0).is_err() {
                 self.refused_at.push(self.second);
                 break;
             }
@@ -221,7 +227,7 @@ impl World {
                 self.seal();
             }
         }
-        let wait = seal_wait(self.open.0, Duration::from_secs(BLOCK_S));
+        let wait = outlook.seal_wait(self.open.0, true);
         if self.open.0 > 0 && self.second - self.open.1 >= wait.as_secs() {
             self.seal();
         }

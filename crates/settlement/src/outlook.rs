@@ -1,0 +1,73 @@
+//! What settlement expects of the batches that are still to come.
+
+use std::time::{Duration, Instant};
+
+use veil_protocol::{DEADLINE_BLOCKS, Height};
+
+use crate::dispatch::Pool;
+use crate::speed::{Pace, Work};
+
+/// A trade is admitted if it would be final within this many block times. It is a little under half
+/// the deadline, as losing half the provers doubles the wait and a reorg then adds four blocks.
+pub const BUDGET_BLOCKS: u32 = DEADLINE_BLOCKS * 44 / 100;
+/// Up to two blocks for the batch to seal and then wait for a block, and three on top.
+const FIXED_BLOCKS: u32 = 5;
+/// No batch stays open for longer than this many block times.
+pub const OPEN_BLOCKS_MAX: Height = 12;
+
+/// All that admitting and sealing depend on. It is worked out a few times a second, so each decision
+/// is cheap.
+#[derive(Debug, Clone, Copy)]
+pub struct Outlook {
+    pub(crate) at: Instant,
+    pub(crate) block_time: Duration,
+    /// The blocks for which an inbox entry may wait before the rollup freezes.
+    pub(crate) exit_delay: Height,
+    pub(crate) build_pace: Pace,
+    pub(crate) pool: Pool,
+    /// `None` until the ledger has answered.
+    pub(crate) posting: Option<Posting>,
+}
+
+/// What the ledger's last status and the unsettled batches say about posting.
+#[derive(Debug, Clone, Copy)]
+pub struct Posting {
+    pub winding_down: bool,
+    /// Whether the operator can pay for every sealed batch, and for some more.
+    pub funded: bool,
+    /// The time that the ledger needs to take in the built batches.
+    pub backlog: Duration,
+    /// The same for one full batch.
+    pub per_batch: Duration,
+    /// How long the next batch for the ledger has been ready without getting in.
+    pub next_waited: Duration,
+    /// The age of the oldest batch that is not in a block.
+    pub oldest_age: Duration,
+}
+
+impl Outlook {
+    /// How long a batch of `actions` stays open, from when it first holds anything.
+    ///
+    /// A batch costs the operator about 1,500 fees whatever it holds, so it waits for more while its
+    /// first trade can still be final within 16 blocks. Final inbox entries cannot join a batch that
+    /// has actions, so with `inbox_waiting` it is sealed within a block.
+    pub fn seal_wait(&self, actions: usize, inbox_waiting: bool) -> Duration {
+        let block = self.block_time;
+        if inbox_waiting || self.pool.trusted_slots == 0 {
+            return block;
+        }
+        let proving = self.wait_for_slot() + self.pool.pace.time_for(Work::of(actions, 0));
+        let slack = (block * OPEN_BLOCKS_MAX - block / 2).saturating_sub(proving);
+        slack.min(block * (self.exit_delay / 4)).max(block)
+    }
+
+    /// The time for an action's batch to be built and proven.
+    pub(crate) fn allowed(&self) -> Duration {
+        self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)
+    }
+
+    /// Until the built batches have left a prover free.
+    pub(crate) fn wait_for_slot(&self) -> Duration {
+        self.pool.backlog / self.pool.trusted_slots.max(1) as u32
+    }
+}

@@ -37,6 +37,9 @@ pub struct CheckedAction {
     action: Action,
     posted: PostedAction,
     spends: Vec<Spend>,
+    /// It decides only whether the action is admitted, so it is not logged.
+    #[borsh(skip)]
+    until: Option<u64>,
 }
 
 hidden_debug!(Spend, CheckedAction);
@@ -126,7 +129,7 @@ impl Action {
         let spends = (self.legs().iter().zip(filled))
             .map(|(leg, filled)| Spend { nullifier: filled.nullifier, input: leg.input() })
             .collect();
-        Ok(CheckedAction { action: self, posted, spends })
+        Ok(CheckedAction { action: self, posted, spends, until: None })
     }
 }
 
@@ -160,6 +163,15 @@ impl CheckedAction {
 
     pub fn spends(&self) -> &[Spend] {
         &self.spends
+    }
+
+    /// The Unix second after which a sealed leg asks not to be filled.
+    pub fn until(&self) -> Option<u64> {
+        self.until
+    }
+
+    pub(crate) fn lapsing(self, until: Option<u64>) -> Self {
+        Self { until, ..self }
     }
 
     pub fn into_action(self) -> Action {

@@ -33,6 +33,13 @@ pub enum Envelope {
     Sealed(SealedLeg),
 }
 
+/// What a seal holds in place of a bare leg, if the leg also ends by the clock.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct TimedLeg {
+    leg: Leg,
+    until: u64,
+}
+
 /// An action as a client sends it.
 pub type Submission = Action<Envelope>;
 
@@ -47,6 +54,10 @@ impl Encoded for Leg {
     const FORMAT: Format = Format { name: "leg", version: 1, bytes_max: 1024 };
 }
 
+impl Encoded for TimedLeg {
+    const FORMAT: Format = Format { version: 2, ..Leg::FORMAT };
+}
+
 impl SealingKey {
     /// Clamping clears the cofactor, so only a key of small order gives the shared secret zero.
     pub(crate) fn is_strong(&self) -> bool {
@@ -55,13 +66,23 @@ impl SealingKey {
 
     /// `None` if this is not a usable X25519 key.
     pub fn seal(&self, leg: &Leg) -> Option<SealedLeg> {
+        self.seal_bytes(&leg.encode())
+    }
+
+    /// Also asks the operator to refuse the leg after `until`, in Unix seconds. The leg's own
+    /// expiry is a block height, which stands still while the ledger is halted.
+    pub fn seal_until(&self, leg: &Leg, until: u64) -> Option<SealedLeg> {
+        self.seal_bytes(&TimedLeg { leg: leg.clone(), until }.encode())
+    }
+
+    fn seal_bytes(&self, plain: &[u8]) -> Option<SealedLeg> {
         let recipient = Deserializable::from_bytes(&self.0).ok()?;
         let (encapsulated, ciphertext) = hpke::single_shot_seal::<
             ChaCha20Poly1305,
             HkdfSha256,
             DhKem,
         >(
-            &OpModeS::Base, &recipient, INFO, &leg.encode(), &[]
+            &OpModeS::Base, &recipient, INFO, plain, &[]
         )
         .ok()?;
         Some(SealedLeg { encapsulated: encapsulated.to_bytes().into(), ciphertext })
@@ -88,23 +109,34 @@ impl UnsealingKey {
     ) -> Vec<Result<CheckedAction, Breach>> {
         let check = |submission: Submission| {
             let sealed = submission.legs().iter().any(|leg| matches!(leg, Envelope::Sealed(_)));
-            let action = self.open(submission)?;
+            let (action, until) = self.open_timed(submission)?;
             let hide = |breach| if sealed { Breach::Mismatch } else { breach };
             let filled = action.execute(rules.fee).map_err(hide)?;
-            action.check_keys(&filled)
+            Ok(action.check_keys(&filled)?.lapsing(until))
         };
         CheckedAction::confirm_all(submissions.into_iter().map(check).collect(), rules)
     }
 
     /// Unseals the legs, and checks nothing.
     pub fn open(&self, submission: Submission) -> Result<Action, Breach> {
-        submission.try_map(|envelope| match envelope {
-            Envelope::Open(leg) => Ok(*leg),
-            Envelope::Sealed(sealed) => self.unseal(&sealed).ok_or(Breach::BadSeal),
-        })
+        self.open_timed(submission).map(|(action, _)| action)
     }
 
-    fn unseal(&self, sealed: &SealedLeg) -> Option<Leg> {
+    /// Also returns the earliest time that a seal names.
+    fn open_timed(&self, submission: Submission) -> Result<(Action, Option<u64>), Breach> {
+        let mut earliest = None;
+        let action = submission.try_map(|envelope| match envelope {
+            Envelope::Open(leg) => Ok(*leg),
+            Envelope::Sealed(sealed) => {
+                let (leg, until) = self.unseal(&sealed).ok_or(Breach::BadSeal)?;
+                earliest = earliest.into_iter().chain(until).min();
+                Ok::<_, Breach>(leg)
+            }
+        })?;
+        Ok((action, earliest))
+    }
+
+    fn unseal(&self, sealed: &SealedLeg) -> Option<(Leg, Option<u64>)> {
         let encapsulated = Deserializable::from_bytes(&sealed.encapsulated).ok()?;
         let plain = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, DhKem>(
             &OpModeR::Base,
@@ -114,7 +146,12 @@ impl UnsealingKey {
             &sealed.ciphertext,
             &[],
         );
-        Leg::decode(&plain.ok()?).ok()
+        let plain = plain.ok()?;
+        if plain.first() == Some(&TimedLeg::FORMAT.version) {
+            TimedLeg::decode(&plain).ok().map(|timed| (timed.leg, Some(timed.until)))
+        } else {
+            Leg::decode(&plain).ok().map(|leg| (leg, None))
+        }
     }
 }
 

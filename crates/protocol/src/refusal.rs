@@ -93,6 +93,8 @@ pub enum Refusal {
     RefusedBefore,
     #[error("{cause}; try again in {retry_after_ms} ms")]
     Unavailable { cause: Unavailable, retry_after_ms: u32 },
+    #[error("the time for which a sealed order was offered has passed")]
+    Lapsed,
 }
 
 impl Encoded for Refusal {
@@ -114,6 +116,7 @@ impl Refusal {
             Self::Oversized { .. } => "oversized",
             Self::Invalid(_) => "invalid",
             Self::Expired { .. } => "expired",
+            Self::Lapsed => "lapsed",
             Self::Spent { .. } => "spent",
             Self::UnknownNote { .. } => "unknown_note",
             Self::RefusedBefore => "refused_before",

@@ -192,3 +192,19 @@ fn a_sealed_leg_opens_under_the_operators_key_only() {
         [Err(Breach::BadSeal)]
     );
 }
+
+#[test]
+fn a_checked_action_has_the_earliest_time_that_its_seals_name() {
+    let (swap, key) = (Swap::between(1, 2), UnsealingKey::from_bytes(&[4; 32]));
+    let until = |times: [Option<u64>; 2]| {
+        let legs = [(&swap.a, times[0]), (&swap.b, times[1])].map(|(side, until)| match until {
+            Some(until) => key.public().seal_until(&side.leg(None), until).unwrap().into(),
+            None => key.public().seal(&side.leg(None)).unwrap().into(),
+        });
+        let sent = vec![Submission::Swap { legs, first: swap.fill }];
+        key.check_all(sent, &rules()).remove(0).unwrap().until()
+    };
+    assert_eq!(until([None, None]), None);
+    assert_eq!(until([None, Some(7)]), Some(7));
+    assert_eq!(until([Some(5), Some(7)]), Some(5));
+}

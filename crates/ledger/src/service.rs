@@ -165,6 +165,17 @@ impl ledger_server::Ledger for Service {
         Ok(Response::new(proto::AccountsReply { accounts: page.await?.into() }))
     }
 
+    async fn get_final_nonce(
+        &self,
+        request: Request<proto::FinalNonceRequest>,
+    ) -> Reply<proto::FinalNonceReply> {
+        self.meter.charge(&request, 1)?;
+        let account: AccountId = borsh::from_slice(&request.get_ref().account)
+            .map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let nonce = self.read_state(move |ledger| ledger.final_nonce(&account)).await?;
+        Ok(Response::new(proto::FinalNonceReply { nonce }))
+    }
+
     async fn get_claimed(
         &self,
         request: Request<proto::ClaimedRequest>,

@@ -81,9 +81,7 @@ impl SealingKey {
             ChaCha20Poly1305,
             HkdfSha256,
             DhKem,
-        >(
-            &OpModeS::Base, &recipient, INFO, plain, &[]
-        )
+        >(&OpModeS::Base, &recipient, INFO, plain, &[])
         .ok()?;
         Some(SealedLeg { encapsulated: encapsulated.to_bytes().into(), ciphertext })
     }

@@ -139,6 +139,13 @@ impl LedgerClient {
         Ok(found)
     }
 
+    /// The number of the account's final transactions. No other with a lower nonce can take effect.
+    pub async fn final_nonce(&self, account: &AccountId) -> Result<u64, LedgerError> {
+        let request = &proto::FinalNonceRequest { account: encode(account).into() };
+        let ask = |mut stub: Stub| async move { stub.get_final_nonce(request.clone()).await };
+        Ok(self.call(ask).await?.nonce)
+    }
+
     /// For each nullifier, whether its note has been paid out since the rollup froze.
     pub async fn claimed(&self, nullifiers: &[Nullifier]) -> Result<Vec<bool>, LedgerError> {
         let mut claimed = Vec::with_capacity(nullifiers.len());

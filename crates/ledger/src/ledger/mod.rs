@@ -91,6 +91,10 @@ impl Ledger {
         }
     }
 
+    pub fn final_nonce(&self, id: &AccountId) -> u64 {
+        self.finalized.nonce(id)
+    }
+
     pub fn progress(&self, id: &Hash) -> Progress {
         if let Some(progress) = self.inclusion(id) {
             progress

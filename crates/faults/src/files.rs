@@ -44,6 +44,14 @@ impl RunDir {
         self.0.join("orders.jsonl")
     }
 
+    pub(crate) fn wallets(&self) -> PathBuf {
+        self.0.join("wallets")
+    }
+
+    pub(crate) fn commands(&self) -> PathBuf {
+        self.0.join("commands.jsonl")
+    }
+
     pub(crate) fn probe_phrases(&self) -> PathBuf {
         self.0.join("probe-phrases.csv")
     }

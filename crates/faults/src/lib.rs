@@ -7,6 +7,7 @@
 pub mod campaign;
 mod check;
 mod cluster;
+mod customers;
 mod files;
 mod orders;
 mod probes;

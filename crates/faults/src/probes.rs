@@ -212,7 +212,7 @@ impl Probes {
         Ok(())
     }
 
-    fn enrol(&self, phrase: &Phrase) -> Owner {
+    pub fn enrol(&self, phrase: &Phrase) -> Owner {
         let mut phrases = self.phrases.lock();
         let trader = FIRST_OWNER + phrases.len() as Owner;
         phrases.push(PhraseRow { trader, phrase: phrase.to_string() });

@@ -13,8 +13,9 @@ use veil_rpc::Role;
 
 use crate::cluster::disk::SmallDisk;
 use crate::cluster::{Cluster, Held, Node, POLL, list};
+use crate::customers::{self, Customers};
 use crate::files::{now_ms, write_csv, write_lines};
-use crate::orders::Flow;
+use crate::orders::{Flow, MARKET};
 use crate::probes::Probes;
 use crate::record::{Fault, FaultKind, Order};
 use crate::schedule::STORM;
@@ -64,8 +65,9 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     let cluster = Cluster::create(options, schedule, dir).await?;
     cluster.nodes.iter().for_each(Node::start);
     let (probes, faults, seen) = (Probes::connect(&cluster)?, Mutex::default(), Mutex::default());
-    let (cluster, orders) = (&cluster, &Mutex::default());
-    let run = Run { options, schedule, dir, cluster, probes: &probes, faults: &faults, orders };
+    let (cluster, orders, commands) = (&cluster, &Mutex::default(), &Mutex::default());
+    let run =
+        Run { options, schedule, dir, cluster, probes: &probes, faults: &faults, orders, commands };
     let played = tokio::select! {
         played = run.play() => played,
         Err(error) = watcher::watch(cluster, &seen) => Err(error),
@@ -80,6 +82,7 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     write_lines(&dir.sightings(), &seen.lock())?;
     write_lines(&dir.nodes(), &nodes)?;
     write_lines(&dir.orders(), &orders.lock())?;
+    write_lines(&dir.commands(), &commands.lock())?;
     probes.save(dir)?;
     played.and(exported)
 }
@@ -92,26 +95,36 @@ struct Run<'a> {
     probes: &'a Probes,
     faults: &'a Mutex<Vec<Fault>>,
     orders: &'a Mutex<Vec<Order<String>>>,
+    commands: &'a customers::Log,
 }
 
 impl Run<'_> {
     async fn play(&self) -> Result<()> {
         ensure!(self.cluster.wait_for_replicas().await, "the cluster did not start");
+        let mut customers = None;
+        if self.schedule.has(Scenario::KillWallets) {
+            let Self { cluster, probes, dir, commands, schedule, .. } = *self;
+            customers = Some(Customers::fund(cluster, probes, dir, commands, schedule.seed).await?);
+        }
         let mut load = self.start_load()?;
         let deposits = async { tokio::try_join!(self.probes.deposit(), self.probes.deposit()) };
         let (first_trade, lone_traders) = tokio::try_join!(self.first_trade(&mut load), deposits)?;
 
-        let (episodes, alone) = (self.schedule.episodes.iter(), self.schedule.episodes.len() == 1);
-        let storm = episodes
-            .map(|episode| scenarios::play(self.cluster, episode, alone, first_trade, self.faults));
+        let storm = self.schedule.episodes.iter().map(|episode| {
+            scenarios::play(self.cluster, episode, self.schedule, first_trade, self.faults)
+        });
         // A race takes about ten blocks from its deposits to its retries, so these span the storm.
         let races = (0..STORM.end as u32).map(async |round| {
             sleep_until(first_trade + self.options.block_time * round).await;
             self.probes.race(round).await
         });
-        let (storm, races, flow) =
-            tokio::join!(try_join_all(storm), join_all(races), self.send_orders(first_trade));
-        storm.and(flow)?;
+        let (storm, races, flow, served) = tokio::join!(
+            try_join_all(storm),
+            join_all(races),
+            self.send_orders(first_trade),
+            self.serve(customers, first_trade)
+        );
+        storm.and(flow).and(served)?;
         let load = load.wait().await?;
         self.probes.settle().await?;
         if self.schedule.has(Scenario::LoneTrade) {
@@ -133,6 +146,16 @@ impl Run<'_> {
         let until = first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks());
         let (probes, patience, orders) = (self.probes, self.cluster.patience(), self.orders);
         Flow { exchange, probes, patience, until, orders }.run(self.schedule.seed).await
+    }
+
+    /// If there are customers, for as long as the load trades.
+    async fn serve(&self, customers: Option<Customers<'_>>, first_trade: Instant) -> Result<()> {
+        let Some(mut customers) = customers else { return Ok(()) };
+        let at = |block| first_trade + self.options.block_time.mul_f64(block);
+        customers.trade(at(STORM.start + 3.0), at(self.schedule.trading_blocks())).await?;
+        customers.close().await?;
+        // Once this receipt is final, so is all that they did.
+        self.probes.cash_out(&self.probes.deposit().await?, MARKET.base).await
     }
 
     fn kill_sequencers(&self) -> Held<'_> {

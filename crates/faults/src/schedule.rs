@@ -26,11 +26,31 @@ pub(crate) const SLOW_CAPACITY: u32 = 150;
 const BURST: Range<f64> = 7.0..14.0;
 /// Seeds draw from the scenarios up to this one, so that a new scenario changes no seed's schedule.
 const LAST_DRAWN: Scenario = Scenario::LoneTrade;
-/// The exception: these seeds play the scenarios after that one.
+/// The exception: these seeds play the scenarios that come next after that one.
 const LATER_SEEDS: Range<u64> = 200..240;
+const LATER_COUNT: usize = 3;
 /// What those meet. Each makes clients or gateways resend.
 const LATER_PARTNERS: [Scenario; 4] =
     [Scenario::KillLeader, Scenario::DropReplies, Scenario::LoseGateway, Scenario::PauseLeader];
+/// These seeds kill wallet commands: alone, and then with each of their partners in turn.
+const WALLET_SEEDS: Range<u64> = 300..348;
+const WALLET_PARTNERS: [&[Scenario]; 12] = {
+    use Scenario::*;
+    [
+        &[],
+        &[KillLeader],
+        &[OldDisk],
+        &[Reorgs],
+        &[DropReplies],
+        &[WipeDisk, Reorgs],
+        &[KillExchange],
+        &[KillAll],
+        &[CutLeader, LoseGateway],
+        &[OldDisk, Reorgs, DropReplies],
+        &[StallLedger, PauseLeader],
+        &[KillAll, OldDisk, Reorgs],
+    ]
+};
 
 /// One way to break a cluster. `docs/testing.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -64,6 +84,7 @@ pub enum Scenario {
     SlowLink,
     SlowLog,
     KillExchange,
+    KillWallets,
 }
 
 /// A scenario's place in a schedule.
@@ -124,7 +145,12 @@ impl Schedule {
     pub fn of_seed(seed: u64) -> Self {
         let (all, later) = Scenario::value_variants().split_at(LAST_DRAWN as usize + 1);
         if LATER_SEEDS.contains(&seed) {
-            return Self::of_later_seed(seed, later);
+            return Self::of_later_seed(seed, &later[..LATER_COUNT]);
+        }
+        if WALLET_SEEDS.contains(&seed) {
+            let partners =
+                WALLET_PARTNERS[(seed - WALLET_SEEDS.start) as usize % WALLET_PARTNERS.len()];
+            return Self::with(seed, &[&[Scenario::KillWallets], partners].concat());
         }
         let (round, first) = (seed / all.len() as u64, seed as usize % all.len());
         let mut rng = StdRng::seed_from_u64(!seed);
@@ -171,6 +197,10 @@ impl Schedule {
         self.scenarios().any(|each| each == scenario)
     }
 
+    pub(crate) fn has_exchange(&self) -> bool {
+        self.has(Scenario::KillExchange) || self.has(Scenario::KillWallets)
+    }
+
     pub(crate) fn trading_blocks(&self) -> f64 {
         let backlog = self.has(Scenario::Overload) && self.episodes.len() > 1;
         if backlog { TRADING_BLOCKS_WITH_BACKLOG } else { TRADING_BLOCKS }
@@ -208,8 +238,8 @@ mod tests {
     }
 
     #[test]
-    fn the_next_forty_seeds_play_every_later_scenario_alone_and_overlapping() {
-        let schedules: Vec<_> = LATER_SEEDS.map(Schedule::of_seed).collect();
+    fn the_later_seeds_play_every_later_scenario_alone_and_overlapping() {
+        let schedules: Vec<_> = LATER_SEEDS.chain(WALLET_SEEDS).map(Schedule::of_seed).collect();
         play_alone_and_overlapping(&schedules, |scenario| scenario > LAST_DRAWN);
     }
 

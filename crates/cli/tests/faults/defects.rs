@@ -3,7 +3,9 @@
 use std::fs;
 
 use veil_faults::Promise::{self, *};
-use veil_faults::record::{Action, Answer, Fault, FaultKind, Intent, Order, Receipt, Request};
+use veil_faults::record::{
+    Action, Answer, Asked, Command, Fault, FaultKind, Intent, Order, Outcome, Receipt, Request,
+};
 use veil_faults::{Record, RunDir, check};
 
 type Defect = fn(&mut Record);
@@ -148,6 +150,38 @@ pub fn plant(defects: &[(Promise, Defect)], run: &RunDir) -> Record {
     good
 }
 
+/// For a run with wallet commands.
+pub const IN_COMMANDS: &[(Promise, Defect)] = &[
+    (CommandsEnd, |record| done(record, "deposit").printed.outcome = Outcome::Unknown),
+    (CommandsEnd, |record| record.commands.iter_mut().for_each(|command| command.kills = 0)),
+    // It ran twice, or ran although it was refused, or was lost.
+    (AccountsAddUp, |record| done(record, "deposit").printed.outcome = Outcome::Refused),
+    (AccountsAddUp, |record| {
+        let lost = done(record, "faucet").clone();
+        record.commands.push(lost);
+    }),
+    (AccountsAddUp, |record| done(record, "exit").printed.outcome = Outcome::Failed),
+    (RefusalsAreFinal, |record| {
+        record.requests.retain(|request| !matches!(request.action, Action::Command(_)));
+    }),
+    (ReportedOrdersStand, |record| {
+        record.commands.retain(|each| !matches!(each.asked, Asked::Rest { .. }))
+    }),
+    (ReportedOrdersStand, |record| {
+        record.commands.retain(|each| !matches!(each.asked, Asked::Cancel))
+    }),
+    (ReportedOrdersStand, |record| {
+        record.commands.retain(|each| !matches!(each.asked, Asked::Offer))
+    }),
+    (RequestIdsRepeat, |record| {
+        let named = record.commands.iter_mut().find_map(|command| command.later.as_mut());
+        named.unwrap().outcome = Outcome::Failed;
+    }),
+    (WalletsShowTheLedger, |record| {
+        record.commands.last_mut().unwrap().printed.balances.insert(1, 1);
+    }),
+];
+
 /// For any run. It spoils the run's files as well.
 pub fn plant_each(run: &RunDir) {
     let good = plant(IN_THE_RECORD, run);
@@ -164,7 +198,7 @@ pub fn plant_each(run: &RunDir) {
     let (broken, in_files) = (check(&read(run)).broken, [ProofsVerify, NothingLeaks]);
     assert!(in_files.iter().all(|promise| broken.contains_key(promise)), "{:?}", broken.keys());
 
-    let in_records = [IN_THE_RECORD, IN_A_BURST, IN_ORDERS].concat();
+    let in_records = [IN_THE_RECORD, IN_A_BURST, IN_ORDERS, IN_COMMANDS].concat();
     let planted: Vec<_> = in_records.iter().map(|(promise, _)| *promise).chain(in_files).collect();
     assert!(Promise::all().all(|promise| planted.contains(&promise)));
 }
@@ -185,6 +219,11 @@ fn first_trade(record: &mut Record) -> &mut Request {
 fn around_burst(record: &mut Record, after_ms: u64) -> impl Iterator<Item = &mut Request> {
     let time = record.faults[0].start_ms..record.faults[0].end_ms + after_ms;
     record.requests.iter_mut().filter(move |request| time.contains(&request.sent_ms))
+}
+
+fn done<'a>(record: &'a mut Record, verb: &str) -> &'a mut Command {
+    let mut done = record.commands.iter_mut().filter(|each| each.printed.outcome == Outcome::Done);
+    done.find(|command| command.line.starts_with(verb)).unwrap()
 }
 
 /// A buyer's.

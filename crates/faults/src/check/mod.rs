@@ -1,6 +1,7 @@
 //! Judges a record against each promise. Nothing in this module uses the product's code.
 
 mod chain;
+mod commands;
 mod congestion;
 mod exchange;
 mod model;
@@ -29,6 +30,11 @@ pub enum Promise {
     OwnersRecover,
     FillsAddUp,
     FundsAreFree,
+    CommandsEnd,
+    AccountsAddUp,
+    ReportedOrdersStand,
+    RequestIdsRepeat,
+    WalletsShowTheLedger,
     NothingLeaks,
     HealthyTradesPass,
     RefusesInDoubt,
@@ -44,7 +50,7 @@ pub enum Promise {
 /// Gives a line for each breach.
 type Check = fn(&Record) -> Vec<String>;
 
-const CHECKS: [(Promise, Check); 24] = [
+const CHECKS: &[(Promise, Check)] = &[
     (Promise::ReceiptsSettle, receipts::lost),
     (Promise::OnTime, receipts::late),
     (Promise::OneReceiptPerNote, receipts::double_spends),
@@ -59,6 +65,11 @@ const CHECKS: [(Promise, Check); 24] = [
     (Promise::OwnersRecover, model::wrong_balances),
     (Promise::FillsAddUp, exchange::wrong_fills),
     (Promise::FundsAreFree, exchange::stuck_funds),
+    (Promise::CommandsEnd, commands::never_ended),
+    (Promise::AccountsAddUp, commands::wrong_accounts),
+    (Promise::ReportedOrdersStand, commands::wrong_trades),
+    (Promise::RequestIdsRepeat, commands::changed_outcomes),
+    (Promise::WalletsShowTheLedger, commands::wrong_views),
     (Promise::NothingLeaks, |record| record.leaks.clone()),
     (Promise::HealthyTradesPass, service::needless_refusals),
     (Promise::RefusesInDoubt, service::rash_receipts),
@@ -86,7 +97,7 @@ pub struct Verdict {
 
 impl Promise {
     pub fn all() -> impl Iterator<Item = Self> {
-        CHECKS.into_iter().map(|(promise, _)| promise)
+        CHECKS.iter().copied().map(|(promise, _)| promise)
     }
 
     /// Whether the record has what it takes to see this promise broken.
@@ -96,6 +107,11 @@ impl Promise {
                 record.requests.iter().any(|each| matches!(each.action, Action::Probe(_)))
             }
             Self::FillsAddUp | Self::FundsAreFree => !record.orders.is_empty(),
+            Self::CommandsEnd
+            | Self::AccountsAddUp
+            | Self::ReportedOrdersStand
+            | Self::RequestIdsRepeat
+            | Self::WalletsShowTheLedger => !record.commands.is_empty(),
             Self::FinalIsFinal => !record.sightings.is_empty(),
             Self::RefusesInDoubt => {
                 record.faults.iter().any(|fault| fault.kind == FaultKind::Closed)
@@ -111,7 +127,7 @@ impl Promise {
 }
 
 pub fn check(record: &Record) -> Verdict {
-    let results = CHECKS.into_iter().map(|(promise, check)| (promise, check(record)));
+    let results = CHECKS.iter().copied().map(|(promise, check)| (promise, check(record)));
     let refused = record.requests.iter().filter(|each| matches!(each.answer, Answer::Refused(_)));
     let slowest_ms = receipts::waits_ms(record).filter_map(|(_, wait)| wait).max().unwrap_or(0);
     Verdict {

@@ -37,6 +37,8 @@ fn expected(record: &Record) -> BTreeMap<(Owner, Asset), i128> {
             add(owner, FEE_ASSET, -fee);
         }
     }
+    let leavers = super::commands::leavers(record);
+    balances.retain(|(owner, _), _| !leavers.contains(owner));
     balances
 }
 

@@ -105,7 +105,7 @@ impl Cluster {
 
 fn init(options: &Options, schedule: &Schedule, run: &RunDir, ip: IpAddr) -> Result<()> {
     let (provers, proof_cost_s) = schedule.pool();
-    let exchanges = ("exchange", schedule.has(Scenario::KillExchange).into());
+    let exchanges = ("exchange", schedule.has_exchange().into());
     let listeners = [("ledger", 3), ("sequencer", schedule.sequencers), ("gateway", 2), exchanges];
     let roles = listeners.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
     let ports = (10_000..32_000).filter(|port| TcpListener::bind((ip, *port)).is_ok());

@@ -112,14 +112,18 @@ impl Cluster {
         Ok(LedgerClient::new(&self.direct_urls(Role::Ledger), None)?.with_patience(self.patience()))
     }
 
+    /// The program under test. It is killed when dropped.
+    pub fn veil(&self) -> Command {
+        let mut command = Command::from(node::in_own_session(&self.nodes[0].veil));
+        command.kill_on_drop(true);
+        command
+    }
+
     /// A `veil` command that knows the ledger, and logs to a file beside the cluster's directory.
     pub fn command(&self, words: &[&str], log: &str) -> Result<Command> {
-        let (mut command, log) = (
-            Command::from(node::in_own_session(&self.nodes[0].veil)),
-            File::create(self.dir.with_file_name(log))?,
-        );
+        let (mut command, log) = (self.veil(), File::create(self.dir.with_file_name(log))?);
         command.args(words).args(["--ledger", &list(&self.direct_urls(Role::Ledger))]);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }
 

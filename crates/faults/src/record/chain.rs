@@ -44,7 +44,7 @@ pub(super) fn read(
             }
         }
     }
-    Ok(reading.finish())
+    Ok(reading.finish(&state))
 }
 
 impl<'a> Reading<'a> {
@@ -105,7 +105,14 @@ impl<'a> Reading<'a> {
         });
     }
 
-    fn finish(mut self) -> Chain {
+    fn finish(mut self, state: &ChainState) -> Chain {
+        for (id, &owner) in &self.accounts {
+            let held =
+                state.account(id).into_iter().flat_map(|account| account.holdings.as_slice());
+            self.chain
+                .accounts
+                .extend(held.map(|&(asset, amount)| ((owner, asset.0), amount as i128)));
+        }
         for found in self.scanner.notes() {
             for slot in found.note.balances.held() {
                 let holding = (self.owners[found.owner].0, slot.asset.0);

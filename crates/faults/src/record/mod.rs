@@ -5,6 +5,7 @@
 
 mod chain;
 mod clients;
+mod commands;
 mod leaks;
 mod orders;
 
@@ -17,6 +18,7 @@ use veil_chain::export;
 use veil_load::workload::Workload;
 
 pub(crate) use self::clients::PhraseRow;
+pub use self::commands::{Asked, Command, Funds, Outcome, Printed};
 use self::leaks::Secrets;
 pub use self::orders::{Fill, Order};
 use crate::RunDir;
@@ -39,7 +41,7 @@ pub struct Sources {
     pub faults: Option<PathBuf>,
     /// Logs and data to search for secrets.
     pub node_files: Option<PathBuf>,
-    /// What only this crate's own runs have: probes, orders, sightings and reports on nodes.
+    /// What only this crate's own runs have: probes, orders, commands, sightings and reports on nodes.
     pub harness: Option<RunDir>,
 }
 
@@ -51,6 +53,7 @@ pub struct Record {
     pub fee: u64,
     pub requests: Vec<Request>,
     pub orders: Vec<Order>,
+    pub commands: Vec<Command>,
     pub chain: Chain,
     pub sightings: Vec<Sighting>,
     pub faults: Vec<Fault>,
@@ -80,6 +83,8 @@ pub enum Action {
     Probe(u64),
     /// A match that an exchange made, by its batch and index.
     Match(u64, u32),
+    /// What a wallet command reported, by its place among the commands.
+    Command(u64),
 }
 
 /// What its sender meant an action to do.
@@ -135,6 +140,8 @@ pub struct Chain {
     pub rejected: Option<String>,
     /// Every amount that the ledger was paid for notes. The owner is `None` for a stranger.
     pub deposits: Vec<(Option<Owner>, Asset, u64)>,
+    /// What the owners' ledger accounts hold in the end.
+    pub accounts: BTreeMap<(Owner, Asset), i128>,
     pub recovered: BTreeMap<(Owner, Asset), i128>,
 }
 
@@ -221,11 +228,13 @@ impl Record {
         let (genesis, blocks) = export::Reader::new(open(&export)?)?;
         let mut requests = clients::read_history(&genesis, workload, &load)?;
         let mut phrases: Vec<PhraseRow> = read_csv(&load.join("phrases.csv"))?;
-        let (mut sightings, mut nodes, mut orders) = Default::default();
+        let (mut sightings, mut nodes, mut orders, mut commands) = Default::default();
         if let Some(run) = harness {
             requests.extend(clients::read_probes(&genesis, &run)?);
             orders = orders::read(&genesis, &run)?;
             requests.extend(orders::matches(&orders));
+            commands = commands::read(&genesis, &run)?;
+            requests.extend(commands::reported(&genesis, &commands)?);
             phrases.extend(read_csv(&run.probe_phrases())?);
             (sightings, nodes) = (read_lines(&run.sightings())?, read_lines(&run.nodes())?);
         }
@@ -238,6 +247,7 @@ impl Record {
             fee: genesis.fee.units().unsigned_abs(),
             requests,
             orders,
+            commands,
             chain,
             sightings,
             faults: faults.map_or(Ok(Vec::new()), |path| read_csv(&path))?,

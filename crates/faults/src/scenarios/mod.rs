@@ -18,11 +18,11 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep_until};
 use veil_rpc::Role;
 
-use crate::Scenario;
 use crate::cluster::{Cluster, Node, POLL};
 use crate::files::now_ms;
 use crate::record::{Fault, FaultKind};
 use crate::schedule::{Episode, SLOW_CAPACITY, STORM};
+use crate::{Scenario, Schedule};
 
 /// Longer than an election.
 const LEADER_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,6 +33,8 @@ struct Stage<'a> {
     scenario: Scenario,
     /// Whether it is its schedule's only one.
     alone: bool,
+    /// Whether faults of a group go to the exchange's, as they do beside wallet commands.
+    on_exchange: bool,
     rng: StdRng,
     start: Instant,
     end: Instant,
@@ -43,20 +45,29 @@ struct Stage<'a> {
 pub(crate) async fn play(
     cluster: &Cluster,
     episode: &Episode,
-    alone: bool,
+    schedule: &Schedule,
     first_trade: Instant,
     log: &Mutex<Vec<Fault>>,
 ) -> Result<()> {
     let Episode { scenario, ref blocks, seed } = *episode;
     let at = |block| first_trade + cluster.genesis.block_time().mul_f64(block);
     let (start, end) = (at(blocks.start), at(blocks.end));
-    // The lone trade comes after all other traffic.
-    if scenario == Scenario::LoneTrade {
+    // The lone trade comes after all other traffic, and wallets are killed from start to end.
+    if matches!(scenario, Scenario::LoneTrade | Scenario::KillWallets) {
         return Ok(());
     }
     sleep_until(start).await;
-    let mut stage =
-        Stage { cluster, scenario, alone, rng: StdRng::seed_from_u64(seed), start, end, log };
+    let (alone, on_exchange) = (schedule.episodes.len() == 1, schedule.has(Scenario::KillWallets));
+    let mut stage = Stage {
+        cluster,
+        scenario,
+        alone,
+        on_exchange,
+        rng: StdRng::seed_from_u64(seed),
+        start,
+        end,
+        log,
+    };
     let (since, _slowed) = (now_ms(), congestion::slow_path(cluster, scenario));
     stage.act().await.with_context(|| format!("cannot play {scenario}"))?;
     let overloads = scenario == Scenario::Overload || scenario.congests();
@@ -92,7 +103,7 @@ impl<'a> Stage<'a> {
             StallLedger => self.stall_ledger().await?,
             DryAccount => self.dry_account().await?,
             // The traffic does the work.
-            Overload | SlowLink | SlowLog | LoneTrade => self.until(1.0).await,
+            Overload | SlowLink | SlowLog | LoneTrade | KillWallets => self.until(1.0).await,
         }
         Ok(())
     }
@@ -104,6 +115,9 @@ impl<'a> Stage<'a> {
 
     /// The sequencer's group twice as often as the ledger's.
     fn group(&mut self) -> Role {
+        if self.on_exchange {
+            return Role::Exchange;
+        }
         if self.rng.random_ratio(2, 3) { Role::Sequencer } else { Role::Ledger }
     }
 

@@ -76,9 +76,9 @@ impl<'a> Stage<'a> {
     /// Requests take effect, and their connections break before the replies arrive.
     pub(super) async fn drop_replies(&mut self) {
         for round in 1..=8 {
-            let callee = *[Role::Gateway, Role::Sequencer, Role::Ledger]
-                .choose(&mut self.rng)
-                .expect("there are roles");
+            let callees = [Role::Gateway, Role::Sequencer, Role::Ledger, Role::Exchange];
+            let callees = &callees[..if self.on_exchange { 4 } else { 3 }];
+            let callee = *callees.choose(&mut self.rng).expect("there are roles");
             let picked = |link: &Link| link.reaches(callee) && !link.joins(callee, callee);
             let held = self.cluster.hold(|link, flow| picked(link) && flow == Flow::Replies);
             sleep(Duration::from_millis(self.rng.random_range(100..1500))).await;

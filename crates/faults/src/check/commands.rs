@@ -1,0 +1,148 @@
+//! Whether each wallet command took effect exactly as it reported, once.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use crate::record::{Asked, Asset, Command, Funds, Outcome, Owner, Printed, Record};
+
+/// With fewer, the run says too little about interrupted commands.
+const KILLED_AND_DONE_MIN: usize = 20;
+
+impl Command {
+    fn is_done(&self) -> bool {
+        self.printed.outcome == Outcome::Done
+    }
+
+    fn breach(&self, what: &str) -> String {
+        format!("`{}` of trader {} {what}", self.line, self.owner)
+    }
+}
+
+/// The owners whose forced exit was reported as finished.
+pub(super) fn leavers(record: &Record) -> HashSet<Owner> {
+    let exits = record.commands.iter().filter(|command| matches!(command.asked, Asked::Exit));
+    exits.filter(|exit| exit.is_done()).map(|exit| exit.owner).collect()
+}
+
+pub(super) fn never_ended(record: &Record) -> Vec<String> {
+    let is_stuck = |command: &&Command| match command.asked {
+        Asked::Look | Asked::LastBalance | Asked::ShowOrder => !command.is_done(),
+        _ => command.printed.outcome == Outcome::Unknown,
+    };
+    let stuck = record.commands.iter().filter(is_stuck);
+    let stuck =
+        stuck.map(|command| command.breach(&format!("never ended: {:?}", command.printed.message)));
+    let survived = record.commands.iter().filter(|each| each.kills > 0 && each.is_done()).count();
+    let too_few = (!record.commands.is_empty() && survived < KILLED_AND_DONE_MIN)
+        .then(|| format!("only {survived} commands were done after a kill"));
+    stuck.chain(too_few).collect()
+}
+
+/// Each account holds what the commands that were done add up to, so none ran twice, none was lost,
+/// and none that was refused ran later.
+pub(super) fn wrong_accounts(record: &Record) -> Vec<String> {
+    let (mut expected, leavers) = (BTreeMap::new(), leavers(record));
+    for command in record.commands.iter().filter(|command| command.is_done()) {
+        let (funds, sign): (&[Funds], i128) = match &command.asked {
+            Asked::Faucet(funds) => (funds, 1),
+            Asked::Deposit(funds) if !leavers.contains(&command.owner) => (funds, -1),
+            Asked::Withdraw(funds) => (std::slice::from_ref(funds), 1),
+            _ => continue,
+        };
+        for &Funds { asset, amount } in funds {
+            *expected.entry((command.owner, asset)).or_insert(0) += sign * i128::from(amount);
+        }
+    }
+    let breach = |(holding @ (owner, asset), due): ((Owner, Asset), i128)| {
+        let held = record.chain.accounts.get(&holding).copied().unwrap_or(0);
+        (held != due).then(|| {
+            format!("the account of trader {owner} holds {held} of asset {asset}, not {due}")
+        })
+    };
+    expected.into_iter().filter_map(breach).collect()
+}
+
+/// An order or offer can be taken from when it is reported until it is reported ended, and at no other time.
+pub(super) fn wrong_trades(record: &Record) -> Vec<String> {
+    let mut standing = Standing::default();
+    record
+        .commands
+        .iter()
+        .filter_map(|command| Some(command.breach(standing.follow(command)?)))
+        .collect()
+}
+
+/// What each owner has out, by the reports so far.
+#[derive(Default)]
+struct Standing {
+    offers: HashSet<Owner>,
+    /// How much of the order has filled.
+    orders: HashMap<Owner, u64>,
+}
+
+impl Standing {
+    /// Takes in a command, and says what was wrong with its report.
+    fn follow(&mut self, command: &Command) -> Option<&'static str> {
+        let (owner, Printed { filled, receipts, ended_orders, .. }) =
+            (command.owner, &command.printed);
+        if *ended_orders {
+            self.orders.remove(&owner);
+        }
+        if !command.is_done() {
+            return None;
+        }
+        match command.asked {
+            Asked::Offer => drop(self.offers.insert(owner)),
+            Asked::Revoke => drop(self.offers.remove(&owner)),
+            Asked::Rest { .. } | Asked::Replace { .. } => {
+                self.orders.insert(owner, 0);
+                return (*filled > 0).then_some("traded with nobody");
+            }
+            Asked::Cancel => drop(self.orders.remove(&owner)),
+            Asked::RevokeAll => drop((self.offers.remove(&owner), self.orders.remove(&owner))),
+            Asked::Accept([maker, _]) if !self.offers.remove(&maker.owner) => {
+                return Some("took an offer that was not open");
+            }
+            Asked::Accept(_) | Asked::Withdraw(_) if receipts.len() != 1 => {
+                return Some("has no receipt");
+            }
+            Asked::Take { maker, size, .. } => match self.orders.get_mut(&maker) {
+                None if *filled > 0 => return Some("filled an order that was not open"),
+                Some(_) if (*filled, receipts.len()) != (size, 1) => {
+                    return Some("missed a confirmed order");
+                }
+                Some(so_far) => *so_far += size,
+                None => {}
+            },
+            Asked::ShowOrder if self.orders.get(&owner).is_some_and(|so_far| so_far != filled) => {
+                return Some("shows other fills than the taker got");
+            }
+            _ => {}
+        }
+        None
+    }
+}
+
+pub(super) fn changed_outcomes(record: &Record) -> Vec<String> {
+    let changed = |command: &&Command| {
+        let (first, Some(later)) = (&command.printed, &command.later) else { return false };
+        (first.outcome, &first.order) != (later.outcome, &later.order)
+            || !later.receipts.starts_with(&first.receipts)
+    };
+    let changed = record.commands.iter().filter(changed);
+    changed.map(|command| command.breach("gave another outcome under its request id")).collect()
+}
+
+/// In the end each device shows what the ledger does, with nothing set aside.
+pub(super) fn wrong_views(record: &Record) -> Vec<String> {
+    let breach = |command: &Command| {
+        let (owner, Printed { balances, pending, .. }) = (command.owner, &command.printed);
+        let held = record.chain.recovered.range((owner, 0)..=(owner, Asset::MAX));
+        let held: BTreeMap<_, _> = held.map(|(&(_, asset), &units)| (asset, units)).collect();
+        if *balances != held {
+            return Some(command.breach(&format!("shows {balances:?}, and the ledger {held:?}")));
+        }
+        (!pending.is_empty()).then(|| command.breach(&format!("still shows {pending:?}")))
+    };
+    let last = record.commands.iter().filter(|each| matches!(each.asked, Asked::LastBalance));
+    last.filter(|command| command.is_done()).filter_map(breach).collect()
+}

@@ -45,6 +45,11 @@ impl Target {
         first.context("the cluster has no exchange; add one with `veil cluster add`")
     }
 
+    /// The members of one exchange.
+    pub fn exchange_urls(&self) -> anyhow::Result<Vec<NodeUrl>> {
+        Ok(vec![self.exchange_url()?])
+    }
+
     /// The key file that signs the ledger's admin calls.
     pub fn admin_key_path(&self) -> anyhow::Result<PathBuf> {
         let dir = self

@@ -113,7 +113,7 @@ impl Desk {
         let trader = asker.trader;
         let key = |id| OrderKey { trader, id };
         let answer = match request {
-            Request::Place(placement) => {
+            Request::Place(placement) | Request::PlaceWith(placement, _) => {
                 let key = key(placement.id);
                 match checked.and_then(|()| self.apply(Command::Place { trader, placement })) {
                     // The note of a repeat may have been spent by the order's own fill.
@@ -127,7 +127,7 @@ impl Desk {
                 }
                 return self.report(key(id), asker);
             }
-            Request::Order(id) => return self.report(key(id), asker),
+            Request::Order(id) | Request::Resolve(id) => return self.report(key(id), asker),
             Request::Orders { ended, from } => {
                 Ok(Reply::Orders(self.engine.orders(key(from), ended)))
             }
@@ -135,6 +135,7 @@ impl Desk {
                 self.engine.fills(&key(order), from).map(Reply::Fills)
             }
             Request::Prices(market) => Ok(Reply::Prices(self.engine.prices(market))),
+            _ => Err(Rejection::Malformed("this exchange does not know the request".into())),
         };
         self.answers.push((asker, Answer(answer)));
     }

@@ -163,11 +163,18 @@ impl Service {
         messages: &Messages,
     ) -> Result<(PublicKey, Vec<Tagged>), Status> {
         let challenge: [u8; 32] = rand::random();
-        let greeting =
-            ExchangeMessage { challenge: challenge.to_vec().into(), ..Default::default() };
+        let group = veil_api::exchange::proto::Group {
+            exchange: self.rules.chain.0.to_vec().into(),
+            ..Default::default()
+        };
+        let greeting = ExchangeMessage {
+            challenge: challenge.to_vec().into(),
+            group: Some(group),
+            ..Default::default()
+        };
         let _ = messages.send(Ok(greeting)).await;
         let first = timeout(SIGN_IN_PATIENCE, inbound.message()).await.unwrap_or(Ok(None))?;
-        let signed_in = first.and_then(|TraderMessage { sign_in, requests }| {
+        let signed_in = first.and_then(|TraderMessage { sign_in, requests, .. }| {
             let sign_in = sign_in?;
             let trader: PublicKey = borsh::from_slice(&sign_in.trader).ok()?;
             let signature = borsh::from_slice(&sign_in.signature).ok()?;
@@ -182,7 +189,9 @@ impl Service {
     async fn check(self, requests: Vec<(Asker, Request)>) -> Vec<Input> {
         let check = move |(asker, request)| {
             let note = match &request {
-                Request::Place(placement) => Some(sound_note(&placement.chain, &self.rules)),
+                Request::Place(placement) | Request::PlaceWith(placement, _) => {
+                    Some(sound_note(&placement.chain, &self.rules))
+                }
                 _ => None,
             };
             (asker, request, note)

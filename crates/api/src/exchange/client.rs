@@ -1,82 +1,140 @@
-//! One signed-in stream to an exchange.
+//! What a trader can ask of an exchange, as methods.
 
-use std::collections::HashMap;
+use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Status, Streaming};
-use veil_protocol::{ChainId, DecodeError, Encoded, SigningKey};
+use veil_protocol::{ChainId, Encoded, Seed, SigningKey, hash_of};
 use veil_rpc::NodeUrl;
 
-use super::proto::{self, ExchangeMessage, Tagged, TraderMessage};
+use super::error::{ExchangeError, closed, unreachable};
+use super::group::{FORMER_KEYS_MAX, Group, Keys};
+use super::pump::{self, Answered, Asked, Events};
 use super::{
-    Answer, Event, Fill, MESSAGE_BYTES_FULL, MESSAGE_BYTES_MAX, MESSAGE_ITEMS_MAX, Market, OrderId,
-    PAGE_ITEMS, Placement, Prices, Rejection, Reply, Report, Request,
+    Conditions, ExchangeId, Fill, Market, OrderId, PAGE_ITEMS, Placement, Prices, Rejection,
+    Renewal, Reply, Report, Request,
 };
 
-/// The domain of a trader's signature on the chain id and a challenge.
-pub const SIGN_IN_DOMAIN: &str = "veil/sign-in";
-
-const REQUESTS_QUEUED: usize = 4096;
-const EVENTS_QUEUED: usize = 1 << 16;
-
-/// A trader's fills and endings, as they happen. Drop it if they are of no interest: the stream is
-/// closed when too many lie unread.
-pub type Events = mpsc::Receiver<Event>;
-
-type Asked = (Bytes, oneshot::Sender<Result<Reply, ExchangeError>>);
-
-/// Why a request has no reply.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum ExchangeError {
-    /// It changed nothing.
-    #[error("the exchange refused: {0}")]
-    Rejected(#[from] Rejection),
-    /// It may have taken effect. Sign in again and repeat it, which is always safe.
-    #[error("the exchange is out of reach ({0})")]
-    Unreachable(String),
+/// A signed-in trader, shared by its clones. After [`ExchangeError::Unreachable`] every call fails;
+/// connect again, and catch up with [`Self::orders`] and [`Self::fills`].
+#[derive(Clone)]
+pub struct ExchangeClient {
+    requests: mpsc::Sender<Asked>,
+    exchange: ExchangeId,
+    members: Vec<NodeUrl>,
 }
 
-/// A signed-in stream, shared by its clones. Once it breaks every call fails; sign in again, and
-/// catch up with [`Self::orders`] and [`Self::fills`].
-#[derive(Clone)]
-pub struct ExchangeClient(mpsc::Sender<Asked>);
-
 impl ExchangeClient {
-    /// Connects as the trader whose key is `trader`.
+    /// Signs in as the owner of `seed`, through any of an exchange's `members`. The client follows
+    /// the lead from one member to the next, and sends again whatever has no answer.
+    ///
+    /// Release 0.2.0 derived a trader's key from the exchange's address. The orders of such keys, for
+    /// each of `members` and `former_addresses`, pass to the present key.
+    pub async fn connect(
+        members: &[NodeUrl],
+        chain: &ChainId,
+        seed: &Seed,
+        former_addresses: &[String],
+    ) -> Result<(Self, Events), ExchangeError> {
+        let keys = |group: &Group| {
+            // TLS proves the authority, so another operator cannot pass this key's sign-in on.
+            let name = (seed, chain, group.authority().to_bytes(), group.exchange());
+            let listed = group.members();
+            let given = members.iter().map(NodeUrl::address);
+            let addresses = given.chain(former_addresses.iter().map(String::as_str));
+            let addresses = addresses.chain(listed.iter().map(NodeUrl::address));
+            let mut addresses: Vec<_> = addresses.collect();
+            let mut seen = std::collections::BTreeSet::new();
+            addresses.retain(|address| seen.insert(*address));
+            let former = addresses.into_iter().take(FORMER_KEYS_MAX);
+            let former = former.map(|address| hash_of("veil/trader", &(seed, chain, address)));
+            Keys {
+                chain: *chain,
+                trader: SigningKey::from_bytes(&hash_of("veil/exchange-trader", &name)),
+                former: former.map(|key| SigningKey::from_bytes(&key)).collect(),
+            }
+        };
+        Self::start(members, keys, true).await
+    }
+
+    /// Opens one stream as the trader whose key is `trader`, to the leader of the group that `url`
+    /// belongs to. Its events have no gaps, and it ends when that member stops leading.
     pub async fn sign_in(
         url: &NodeUrl,
         chain: &ChainId,
         trader: &SigningKey,
     ) -> Result<(Self, Events), ExchangeError> {
-        let channel = veil_rpc::channel(url, None).map_err(unreachable)?;
-        let mut stub = proto::exchange_client::ExchangeClient::new(channel)
-            .max_decoding_message_size(MESSAGE_BYTES_MAX);
-        let (outbound, messages) = mpsc::channel(2);
-        let mut inbound = stub.trade(ReceiverStream::new(messages)).await?.into_inner();
-        let greeting = inbound.message().await?.ok_or_else(closed)?;
-        let challenge = <[u8; 32]>::try_from(&greeting.challenge[..]).map_err(unreachable)?;
-        let signature = trader.sign(SIGN_IN_DOMAIN, &(chain, challenge));
-        let sign_in = Some(proto::SignIn {
-            trader: trader.public().0.to_vec().into(),
-            signature: [signature.point, signature.scalar].concat().into(),
-        });
-        outbound
-            .send(TraderMessage { sign_in, requests: Vec::new() })
-            .await
-            .map_err(unreachable)?;
+        let keys = |_: &Group| Keys { chain: *chain, trader: trader.clone(), former: Vec::new() };
+        Self::start(std::slice::from_ref(url), keys, false).await
+    }
 
-        let (requests, queue) = mpsc::channel(REQUESTS_QUEUED);
-        let (events, unread) = mpsc::channel(EVENTS_QUEUED);
-        let pump = Pump { events, unanswered: HashMap::new(), next_tag: 0 };
-        tokio::spawn(pump.run(queue, outbound, inbound));
-        Ok((Self(requests), unread))
+    async fn start(
+        members: &[NodeUrl],
+        keys: impl FnOnce(&Group) -> Keys,
+        fails_over: bool,
+    ) -> Result<(Self, Events), ExchangeError> {
+        let (group, stream) = Group::reach(members).await?;
+        let (keys, exchange, members) = (keys(&group), group.exchange(), group.members());
+        let (requests, events) = pump::start(stream, keys, fails_over.then_some(group));
+        Ok((Self { requests, exchange, members }, events))
+    }
+
+    /// Which exchange this is.
+    pub fn exchange(&self) -> ExchangeId {
+        self.exchange
+    }
+
+    /// Where its members are: those that were given, and those that it named.
+    pub fn members(&self) -> Vec<NodeUrl> {
+        self.members.clone()
     }
 
     /// Returns once the order rests or has ended, and its fills on arrival have their receipts.
     pub async fn place(&self, placement: Placement) -> Result<Report, ExchangeError> {
-        self.report(Request::Place(placement.into())).await
+        self.place_with(placement, Conditions::default()).await
+    }
+
+    /// [`Self::place`], with conditions.
+    pub async fn place_with(
+        &self,
+        placement: Placement,
+        conditions: Conditions,
+    ) -> Result<Report, ExchangeError> {
+        let id = placement.id;
+        match self.send(Request::PlaceWith(placement.into(), conditions)).await? {
+            // The rejection says nothing of the copy that went before.
+            Answered { result: Err(rejection), resent: true } => match self.resolve(id).await {
+                Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => Err(rejection.into()),
+                Err(ExchangeError::Rejected(other)) => Err(unreachable(other)),
+                resolved => resolved,
+            },
+            Answered { result, .. } => report_in(result?),
+        }
+    }
+
+    /// Gives an order new links, and returns as [`Self::place`] does.
+    pub async fn renew(&self, renewal: Renewal) -> Result<Report, ExchangeError> {
+        self.report(Request::Renew(renewal.into())).await
+    }
+
+    /// The order's report if it has arrived. After [`Rejection::NoSuchOrder`] it never will.
+    pub async fn resolve(&self, order: OrderId) -> Result<Report, ExchangeError> {
+        self.report(Request::Resolve(order)).await
+    }
+
+    /// Cancels every open order, or those of one market, and lists those that this call found open.
+    /// [`Self::order`] waits for an order's fills that were under way.
+    pub async fn cancel_all(&self, market: Option<Market>) -> Result<Vec<OrderId>, ExchangeError> {
+        match self.ask(Request::CancelAll(market)).await? {
+            Reply::Cancelled(orders) => Ok(orders),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    /// Has every order cancelled after `silence`, unless this is called again before then. `None`
+    /// stops the timer.
+    pub async fn cancel_after(&self, silence: Option<Duration>) -> Result<(), ExchangeError> {
+        let ms = silence.map(|silence| silence.as_millis().try_into().unwrap_or(u64::MAX));
+        self.ask(Request::CancelAfter(ms)).await.map(drop)
     }
 
     /// Returns once the order has ended. Fills that were under way are counted.
@@ -120,111 +178,59 @@ impl ExchangeClient {
 
     /// The best resting prices.
     pub async fn prices(&self, market: Market) -> Result<Prices, ExchangeError> {
-        match self.ask(Request::Prices(market)).await? {
-            Reply::Prices(prices) => Ok(prices),
-            _ => Err(wrong_reply()),
+        prices_in(self.ask(Request::Prices(market)).await?)
+    }
+
+    /// The best resting prices now. Their changes arrive among the events.
+    pub async fn watch(&self, market: Market) -> Result<Prices, ExchangeError> {
+        prices_in(self.ask(Request::Watch(market)).await?)
+    }
+
+    /// Every market that has resting orders, with its best prices.
+    pub async fn markets(&self) -> Result<Vec<(Market, Prices)>, ExchangeError> {
+        let mut all: Vec<(Market, Prices)> = Vec::new();
+        loop {
+            let after = all.last().map(|(market, _)| *market);
+            let Reply::Markets(page) = self.ask(Request::Markets { after }).await? else {
+                return Err(wrong_reply());
+            };
+            let more = page.len() == PAGE_ITEMS;
+            all.extend(page);
+            if !more {
+                return Ok(all);
+            }
         }
     }
 
     async fn report(&self, request: Request) -> Result<Report, ExchangeError> {
-        match self.ask(request).await? {
-            Reply::Order(report) => Ok(report),
-            _ => Err(wrong_reply()),
-        }
+        report_in(self.ask(request).await?)
     }
 
     async fn ask(&self, request: Request) -> Result<Reply, ExchangeError> {
+        Ok(self.send(request).await?.result?)
+    }
+
+    async fn send(&self, request: Request) -> Result<Answered, ExchangeError> {
         let (reply, answer) = oneshot::channel();
-        self.0.send((request.encode().into(), reply)).await.map_err(|_| closed())?;
+        let watches = if let Request::Watch(market) = request { Some(market) } else { None };
+        let asked = Asked { body: request.encode().into(), watches, reply };
+        self.requests.send(asked).await.map_err(|_| closed())?;
         answer.await.map_err(|_| closed())?
     }
 }
 
-/// Gathers requests into messages, and hands answers back.
-struct Pump {
-    events: mpsc::Sender<Event>,
-    unanswered: HashMap<u64, oneshot::Sender<Result<Reply, ExchangeError>>>,
-    next_tag: u64,
-}
-
-impl Pump {
-    async fn run(
-        mut self,
-        mut queue: mpsc::Receiver<Asked>,
-        outbound: mpsc::Sender<TraderMessage>,
-        mut inbound: Streaming<ExchangeMessage>,
-    ) {
-        let error = loop {
-            let sendable = async { Some((outbound.reserve().await.ok()?, queue.recv().await?)) };
-            let received = tokio::select! {
-                sendable = sendable => {
-                    let Some((room, first)) = sendable else { break closed() };
-                    room.send(self.gather(first, &mut queue));
-                    continue;
-                }
-                received = inbound.message() => received,
-            };
-            if let Err(error) = self.deliver(received) {
-                break error;
-            }
-        };
-        for reply in self.unanswered.into_values() {
-            let _ = reply.send(Err(error.clone()));
-        }
-    }
-
-    fn gather(&mut self, first: Asked, queue: &mut mpsc::Receiver<Asked>) -> TraderMessage {
-        let (mut requests, mut bytes, mut next) = (Vec::new(), 0, Some(first));
-        while let Some((body, reply)) = next {
-            bytes += body.len();
-            requests.push(Tagged { tag: self.next_tag, body });
-            self.unanswered.insert(self.next_tag, reply);
-            self.next_tag += 1;
-            let room = requests.len() < MESSAGE_ITEMS_MAX && bytes < MESSAGE_BYTES_FULL;
-            next = room.then(|| queue.try_recv().ok()).flatten();
-        }
-        TraderMessage { sign_in: None, requests }
-    }
-
-    fn deliver(
-        &mut self,
-        received: Result<Option<ExchangeMessage>, Status>,
-    ) -> Result<(), ExchangeError> {
-        let message = received?.ok_or_else(closed)?;
-        for event in message.events {
-            let sent = self.events.try_send(Event::decode(&event)?);
-            if matches!(sent, Err(mpsc::error::TrySendError::Full(_))) {
-                return Err(unreachable("too many events lie unread"));
-            }
-        }
-        for Tagged { tag, body } in message.answers {
-            let Answer(answer) = Answer::decode(&body)?;
-            if let Some(reply) = self.unanswered.remove(&tag) {
-                let _ = reply.send(answer.map_err(Into::into));
-            }
-        }
-        Ok(())
+fn report_in(reply: Reply) -> Result<Report, ExchangeError> {
+    match reply {
+        Reply::Order(report) => Ok(report),
+        _ => Err(wrong_reply()),
     }
 }
 
-impl From<Status> for ExchangeError {
-    fn from(status: Status) -> Self {
-        unreachable(status.message())
+fn prices_in(reply: Reply) -> Result<Prices, ExchangeError> {
+    match reply {
+        Reply::Prices(prices) => Ok(prices),
+        _ => Err(wrong_reply()),
     }
-}
-
-impl From<DecodeError> for ExchangeError {
-    fn from(error: DecodeError) -> Self {
-        unreachable(error)
-    }
-}
-
-fn unreachable(cause: impl ToString) -> ExchangeError {
-    ExchangeError::Unreachable(cause.to_string())
-}
-
-fn closed() -> ExchangeError {
-    unreachable("the stream has closed")
 }
 
 fn wrong_reply() -> ExchangeError {

@@ -15,13 +15,38 @@ pub const PAGE_ITEMS: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OrderId(pub u64);
 
+/// Names an exchange, whatever addresses its members have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ExchangeId(pub [u8; 32]);
+
 /// An order for the book.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Placement {
     /// A second placement with the same id changes nothing, and gets the first one's report.
     pub id: OrderId,
-    /// An open order on the same note, which ends as this one arrives.
+    /// An open order that ends as this one arrives. Either both happen or neither does.
     pub replaces: Option<OrderId>,
+    pub chain: Chain,
+}
+
+/// What a placement can ask for beyond what is signed.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Conditions {
+    /// The order ends this long after it arrives, even if the ledger has halted. `None` allows the
+    /// time that the blocks up to its expiry should take.
+    pub lifetime_ms: Option<u64>,
+    /// The order that it replaces must have exactly this many fills. With `None`, that order's
+    /// present note must be the first of the new chain.
+    pub replaced_after: Option<u32>,
+}
+
+/// New links for an order that is open, or that ended for lack of them.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Renewal {
+    pub id: OrderId,
+    /// The order must have exactly this many fills.
+    pub after_fills: u32,
+    /// For the same order, with the size that is left. It may start from another note.
     pub chain: Chain,
 }
 
@@ -30,7 +55,7 @@ pub struct Placement {
 pub enum Request {
     /// Answered once the order rests or has ended, and its fills on arrival have receipts.
     Place(Box<Placement>),
-    /// Answered once the order has ended.
+    /// Answered once the order has ended. It bars an unknown id, as [`Self::Resolve`] does.
     Cancel(OrderId),
     /// One order, once it is not being matched.
     Order(OrderId),
@@ -40,6 +65,22 @@ pub enum Request {
     Fills { order: OrderId, from: u32 },
     /// Indicative prices.
     Prices(Market),
+    /// [`Self::Place`], with conditions.
+    PlaceWith(Box<Placement>, Conditions),
+    /// Answered as [`Self::Place`] is. A repeat changes nothing.
+    Renew(Box<Renewal>),
+    /// Like [`Self::Order`], but no placement or renewal that is still on its way can start the
+    /// order afterwards.
+    Resolve(OrderId),
+    /// Cancels the trader's open orders, in one market or in all. Fills may still be under way.
+    CancelAll(Option<Market>),
+    /// Cancels all of the trader's orders in this many milliseconds, unless it is sent again before
+    /// then. `None` stops the timer.
+    CancelAfter(Option<u64>),
+    /// A page of the markets that have resting orders, after the given one.
+    Markets { after: Option<Market> },
+    /// Like [`Self::Prices`], and sends [`Event::Prices`] on this stream as they change.
+    Watch(Market),
 }
 
 /// The answer to a request that was not rejected.
@@ -49,6 +90,9 @@ pub enum Reply {
     Orders(Vec<Report>),
     Fills(Vec<Fill>),
     Prices(Prices),
+    Cancelled(Vec<OrderId>),
+    Markets(Vec<(Market, Prices)>),
+    Done,
 }
 
 /// What every request gets.
@@ -60,6 +104,10 @@ pub struct Answer(pub Result<Reply, Rejection>);
 pub enum Event {
     Filled(Box<Fill>),
     Ended(Report),
+    /// Of a market that this stream watches.
+    Prices(Market, Prices),
+    /// From the client itself: it has a new stream, and may have missed events.
+    Reconnected,
 }
 
 /// How far an order has come. It counts only fills that have receipts.
@@ -93,7 +141,7 @@ pub struct Fill {
 }
 
 /// The best resting prices. Sizes, depth and past trades are never shown.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Prices {
     pub bid: Option<Rate>,
     pub ask: Option<Rate>,
@@ -120,10 +168,14 @@ pub enum Ending {
     SelfTrade,
     #[error("its note was spent elsewhere")]
     NoteSpent,
-    #[error("it has no signed order left for another fill")]
+    #[error("it has had all the fills that it was signed for and had the fees for")]
     OutOfLinks,
     #[error("the operator refused its fill: {0}")]
     Refused(Refusal),
+    #[error("what was left cannot be traded in whole units at its price")]
+    Indivisible,
+    #[error("the fee has risen above the one that it was signed for")]
+    FeeRaised,
 }
 
 /// Why a request changed nothing.
@@ -141,7 +193,7 @@ pub enum Rejection {
     NoteInUse,
     #[error("the exchange knows no such order of this trader")]
     NoSuchOrder,
-    #[error("the order to replace has filled or ended meanwhile; look at it again")]
+    #[error("the order to replace or renew has filled or ended meanwhile; look at it again")]
     Overtaken,
     #[error("this trader's open orders are at their limit; cancel some")]
     TraderFull,
@@ -151,6 +203,12 @@ pub enum Rejection {
     RateLimited,
     #[error("the exchange cannot reach the operator to check the note; try again in 1 s")]
     OperatorDown,
+    #[error("this order id was cancelled or given up before its order arrived; use another")]
+    Barred,
+    #[error("a renewal must have the order's terms, and the size that is left of it")]
+    OtherTerms,
+    #[error("this stream watches as many markets as it may")]
+    TooManyWatched,
 }
 
 impl Encoded for Request {

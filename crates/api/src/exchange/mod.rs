@@ -2,16 +2,22 @@
 
 mod chain;
 mod client;
+mod error;
+mod group;
 mod messages;
 mod order;
+mod pump;
 
 pub use chain::{Chain, LINKS_MAX, Link, fee_share};
-pub use client::{Events, ExchangeClient, ExchangeError, SIGN_IN_DOMAIN};
+pub use client::ExchangeClient;
+pub use error::ExchangeError;
+pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN};
 pub use messages::{
-    Answer, Ending, Event, Fill, OrderId, PAGE_ITEMS, Placement, Prices, Rejection, Reply, Report,
-    Request,
+    Answer, Conditions, Ending, Event, ExchangeId, Fill, OrderId, PAGE_ITEMS, Placement, Prices,
+    Rejection, Renewal, Reply, Report, Request,
 };
 pub use order::{Flaw, Kind, LimitOrder, Market, Rate, Side};
+pub use pump::Events;
 
 /// The generated messages, client and server.
 pub mod proto {

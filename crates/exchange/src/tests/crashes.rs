@@ -93,7 +93,7 @@ fn each_side_is_told_of_its_fill_and_nobody_else() {
     let events = world.engine.take_effects().events.into_iter();
     let fills = events.filter_map(|(trader, event)| match event {
         Event::Filled(fill) => Some((trader, fill.order, fill.receipt)),
-        Event::Ended(_) => None,
+        _ => None,
     });
     assert!(fills.eq(keys.map(|key| (key.trader, key.id, receipt.clone()))));
 }

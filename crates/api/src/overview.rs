@@ -12,7 +12,7 @@ pub struct Overview {
     /// The oldest batches that are not final.
     pub batches: Vec<BatchProgress>,
     pub provers: Vec<ProverProgress>,
-    /// The age of the oldest sealed batch that is not final.
+    /// The blocks that the oldest batch not yet included has used of its deadline, as time.
     pub oldest_age_ms: u64,
     /// What a full batch takes to prove, as measured.
     pub full_proof_ms: u64,

@@ -3,12 +3,16 @@
 use std::os::unix::process::CommandExt;
 use std::time::Duration;
 
+use veil_disk::Memory;
+
+const PURGE_DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Starts this program afresh with the allocator told to hold on to freed memory for `delay`.
 /// Otherwise each proof spends seconds faulting gigabytes back in, and receipts wait whenever a
 /// virtual machine trades memory with its host. The allocator reads its options before `main`, and
 /// has no safe call to change them.
 pub fn keep_freed_memory(delay: Duration) {
-    const PURGE_DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
     if std::env::var_os(PURGE_DELAY_MS).is_none()
         && let Ok(program) = std::env::current_exe()
     {
@@ -16,5 +20,59 @@ pub fn keep_freed_memory(delay: Duration) {
         command.env(PURGE_DELAY_MS, delay.as_millis().to_string());
         // It returns only if it fails, and then the program is merely slower.
         let _ = command.args(std::env::args_os().skip(1)).exec();
+    }
+}
+
+/// Gives freed memory back at once whenever less than `low_bytes` is available. The system counts
+/// what the allocator keeps as used, so a sequencer would refuse trades long after a burst.
+pub fn release_freed_memory_below(low_bytes: u64) {
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(CHECK_INTERVAL);
+            if Memory::available() < low_bytes {
+                release_freed_memory();
+            }
+        }
+    });
+}
+
+#[allow(unsafe_code, reason = "the allocator's wrapper lacks this call")]
+fn release_freed_memory() {
+    // SAFETY: it takes no pointer, may be called from any thread, and touches only free blocks.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+    fn resident_mib() -> u64 {
+        let statm = std::fs::read_to_string("/proc/self/statm").unwrap();
+        let pages: u64 = statm.split(' ').nth(1).unwrap().parse().unwrap();
+        (pages * rustix::param::page_size() as u64) >> 20
+    }
+
+    #[test]
+    fn freed_memory_that_is_kept_goes_back_when_memory_is_short() {
+        if std::env::var_os(PURGE_DELAY_MS).is_none() {
+            let mut alone = Command::new(std::env::current_exe().unwrap());
+            let output = alone.arg("freed_memory").env(PURGE_DELAY_MS, "3600000").output().unwrap();
+            let printed = String::from_utf8_lossy(&output.stdout);
+            return assert!(printed.contains("ok. 1 passed"), "{printed}");
+        }
+        let burst = || (0..256).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>();
+        drop(std::hint::black_box(burst()));
+        assert!(resident_mib() > 200);
+        release_freed_memory_below(u64::MAX);
+        let released = (0..120).any(|_| {
+            std::thread::sleep(CHECK_INTERVAL);
+            resident_mib() < 100
+        });
+        assert!(released, "{} MiB are resident", resident_mib());
     }
 }

@@ -6,6 +6,7 @@ pub mod audit;
 pub mod bench;
 pub mod challenge;
 pub mod cluster;
+pub mod cpu;
 pub mod demo;
 pub mod ledger;
 pub mod load;

@@ -45,8 +45,15 @@ enum Command {
     Bench(veil::bench::Command),
 }
 
+fn main() -> ExitCode {
+    veil::cpu::exit_if_unfit();
+    run()
+}
+
+/// Apart from `main`, so that none of its instructions runs before the CPU is checked.
+#[inline(never)]
 #[tokio::main]
-async fn main() -> ExitCode {
+async fn run() -> ExitCode {
     let Cli { command, output } = Cli::parse();
     let result = match command {
         Command::Demo(command) => command.run(output).await,

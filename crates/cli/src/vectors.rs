@@ -43,7 +43,11 @@ impl Vectors {
     }
 
     fn shortfall(self, offered: Self) -> Option<String> {
-        let cost = if self == Self::None { "proves far slower" } else { "may prove slower" };
+        let cost = if self == Self::None {
+            "hashes and proves far slower"
+        } else {
+            "may prove and hash slower"
+        };
         (self < offered).then(|| {
             format!(
                 "this build (vector instructions: {}) {cost} than one for this CPU, which has {}; \
@@ -65,7 +69,7 @@ pub(crate) fn shortfall() -> Option<String> {
     Vectors::COMPILED.shortfall(Vectors::offered())
 }
 
-/// For commands that prove, or start provers whose logs the user may never read.
+/// For commands that prove or audit, or start provers whose logs the user may never read.
 pub(crate) fn warn_of_shortfall() {
     if let Some(warning) = shortfall() {
         eprintln!("warning: {warning}");

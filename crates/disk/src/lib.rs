@@ -7,4 +7,4 @@ mod machine;
 pub mod uncached;
 
 pub use data_key::{DataKey, OpenError};
-pub use machine::{Memory, free_disk_bytes};
+pub use machine::{Memory, free_disk_bytes, total_disk_bytes};

@@ -3,11 +3,11 @@
 use std::io;
 use std::path::Path;
 
-use sysinfo::System;
+use sysinfo::{CGroupLimits, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::durable;
 
-/// The machine's memory, or the control group's where that is less.
+/// The machine's memory, or that of the process's control group where that is less.
 #[derive(Debug, Clone, Copy)]
 pub struct Memory {
     pub total_bytes: u64,
@@ -21,7 +21,7 @@ impl Memory {
         system.refresh_memory();
         let mut memory =
             Self { total_bytes: system.total_memory(), available_bytes: system.available_memory() };
-        if let Some(group) = system.cgroup_limits() {
+        if let Some(group) = own_group(&mut system) {
             // A control group's own figure for what is free leaves out its page cache, which the
             // kernel gives back on demand.
             let available = group.total_memory.saturating_sub(group.rss);
@@ -37,8 +37,27 @@ impl Memory {
     }
 }
 
+/// A service manager puts its limits on the process's own group. The root group has them only in a
+/// container.
+fn own_group(system: &mut System) -> Option<CGroupLimits> {
+    let own = sysinfo::get_current_pid().ok().and_then(|pid| {
+        let nothing = ProcessRefreshKind::nothing().without_tasks();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);
+        system.process(pid)?.cgroup_limits()
+    });
+    own.or_else(|| system.cgroup_limits())
+}
+
+/// The size of the disk that holds `dir`.
+pub fn total_disk_bytes(dir: &Path) -> io::Result<u64> {
+    statvfs(dir).map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize))
+}
+
 /// What can still be written to the disk that holds `dir`.
 pub fn free_disk_bytes(dir: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(dir).map_err(io::Error::from).map_err(durable::at(dir))?;
-    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    statvfs(dir).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+fn statvfs(dir: &Path) -> io::Result<rustix::fs::StatVfs> {
+    rustix::fs::statvfs(dir).map_err(io::Error::from).map_err(durable::at(dir))
 }

@@ -10,7 +10,8 @@ mod server;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::sync::{Arc, OnceLock};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::Router;
@@ -59,12 +60,15 @@ impl Config {
 pub struct Monitor {
     registry: Arc<RwLock<Registry>>,
     readiness: Arc<Readiness>,
+    disks: Arc<RwLock<Vec<PathBuf>>>,
     _serving: Option<AbortOnDropHandle<()>>,
 }
 
+type Check = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
+
 struct Readiness {
     shutdown: CancellationToken,
-    check: OnceLock<Box<dyn Fn() -> Result<(), String> + Send + Sync>>,
+    checks: RwLock<Vec<Check>>,
 }
 
 impl Monitor {
@@ -77,25 +81,41 @@ impl Monitor {
     /// Like [`Self::start`], with further pages on the same port and under the same limits.
     pub fn start_with(config: Option<Config>, shutdown: &CancellationToken, pages: Router) -> Self {
         let registry = Arc::new(RwLock::new(Registry::with_prefix("veil")));
-        let readiness = Arc::new(Readiness { shutdown: shutdown.clone(), check: OnceLock::new() });
+        let readiness =
+            Arc::new(Readiness { shutdown: shutdown.clone(), checks: RwLock::default() });
         let routes = pages
             .route("/health", get("alive\n"))
             .route("/ready", get(ready).with_state(readiness.clone()))
             .route("/metrics", get(metrics).with_state(registry.clone()));
         let serve = |config| AbortOnDropHandle::new(tokio::spawn(server::serve(config, routes)));
-        let monitor = Self { registry, readiness: readiness.clone(), _serving: config.map(serve) };
+        let disks = Arc::new(RwLock::new(vec![PathBuf::from(".")]));
+        let monitor = Self {
+            registry,
+            readiness: readiness.clone(),
+            disks: disks.clone(),
+            _serving: config.map(serve),
+        };
 
         let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         monitor.sample(move |samples| {
             samples.flag("ready", "Whether /ready answers 200", readiness.get().is_ok());
             samples.seconds("start_time_seconds", "When the node started, in Unix time", started);
+            let free = disks.read().iter().flat_map(|dir| veil_disk::free_disk_bytes(dir)).min();
+            if let Some(free) = free {
+                samples.gauge("disk_free_bytes", "On the fullest disk that the node uses", free);
+            }
         });
         monitor
     }
 
-    /// Sets the check behind `/ready`, once. Its error says what the node is waiting for.
+    /// Adds a check that `/ready` must pass. Its error says what the node is waiting for.
     pub fn ready_when(&self, check: impl Fn() -> Result<(), String> + Send + Sync + 'static) {
-        assert!(self.readiness.check.set(Box::new(check)).is_ok(), "a node has one check");
+        self.readiness.checks.write().push(Box::new(check));
+    }
+
+    /// Counts the disks of `dirs` in `veil_disk_free_bytes`, beside that of the working directory.
+    pub fn watch_disks(&self, dirs: impl IntoIterator<Item = PathBuf>) {
+        self.disks.write().extend(dirs);
     }
 
     /// Adds a metric that the node updates as it works. Every name gets the prefix `veil_`.
@@ -111,10 +131,10 @@ impl Monitor {
 
 impl Readiness {
     fn get(&self) -> Result<(), String> {
-        match self.check.get() {
+        match &self.checks.read()[..] {
             _ if self.shutdown.is_cancelled() => Err("stopping".into()),
-            Some(check) => check(),
-            None => Err("starting".into()),
+            [] => Err("starting".into()),
+            checks => checks.iter().try_for_each(|check| check()),
         }
     }
 }

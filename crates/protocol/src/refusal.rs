@@ -72,6 +72,12 @@ pub enum Unavailable {
     RateLimited,
     #[error("no gateway can be reached, or none can reach a sequencer with a quorum")]
     Unreachable,
+    #[error("the sequencers' data is older than the ledger, as after a restore from an old backup")]
+    BehindLedger,
+    #[error("the base ledger has lost final blocks, as after a restore from an old backup")]
+    LedgerRolledBack,
+    #[error("the base ledger is short of disk")]
+    LedgerFull,
 }
 
 /// A final answer: the action has changed nothing and never will. `leg` counts from 0.
@@ -132,6 +138,9 @@ impl Refusal {
                 Unavailable::Overloaded => "overloaded",
                 Unavailable::RateLimited => "rate_limited",
                 Unavailable::Unreachable => "unreachable",
+                Unavailable::BehindLedger => "behind_ledger",
+                Unavailable::LedgerRolledBack => "ledger_rolled_back",
+                Unavailable::LedgerFull => "ledger_full",
             },
         }
     }

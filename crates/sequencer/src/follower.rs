@@ -4,9 +4,13 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
-use veil_protocol::Height;
+use veil_protocol::{Height, Unavailable};
+
+use crate::book::State;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// More than can pass while a sighting is fresh, even at the shortest block time.
+const LAG_BLOCKS_MAX: Height = 10;
 
 /// What was final on the ledger at some moment after `asked_at`.
 #[derive(Debug, Clone, Copy)]
@@ -17,6 +21,9 @@ pub struct Sighting {
     stalled: bool,
     pub final_batches: u64,
     pub inbox_entries: u64,
+    /// At the head. Only what the log has sealed is ever posted, so the log has no fewer.
+    included_batches: u64,
+    included_nullifiers: u64,
 }
 
 impl Sighting {
@@ -26,6 +33,21 @@ impl Sighting {
         !self.stalled
             && now.saturating_duration_since(self.asked_at)
                 <= 3 * block_time + Duration::from_secs(1)
+    }
+
+    /// Which of the two has gone back to an earlier copy of its data, if either has.
+    pub fn mismatch(&self, logged: &State, block_time: Duration) -> Option<Unavailable> {
+        // An old copy seals its open batch under a number that is taken, with fewer actions.
+        if self.included_batches > logged.open.number
+            || self.included_nullifiers > logged.nullifiers
+        {
+            return Some(Unavailable::BehindLedger);
+        }
+        // The leader may have seen a few blocks more than this replica has.
+        let lost_blocks = self.height + LAG_BLOCKS_MAX < logged.height;
+        let lost_batches = self.included_batches < logged.final_batches;
+        let is_current = self.is_fresh(Instant::now(), block_time);
+        (is_current && (lost_blocks || lost_batches)).then_some(Unavailable::LedgerRolledBack)
     }
 }
 
@@ -43,13 +65,15 @@ pub async fn follow(
             None => ledger.status().await,
         };
         match &status {
-            Ok(LedgerStatus { finalized, settings, .. }) => {
+            Ok(LedgerStatus { head, finalized, settings, .. }) => {
                 sightings.send_replace(Some(Sighting {
                     asked_at,
                     stalled: settings.stalled,
                     height: finalized.height,
                     final_batches: finalized.rollup.batches,
                     inbox_entries: finalized.inbox_entries,
+                    included_batches: head.rollup.batches,
+                    included_nullifiers: head.rollup.nullifiers,
                 }));
             }
             Err(error) => {

@@ -86,7 +86,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     };
     let (node, _following) = started?;
     node.replica.report_to(&monitor);
-    metrics::report_to(&monitor, node.clone(), config.data_dir.clone());
+    metrics::report_to(&monitor, node.clone());
+    monitor.watch_disks([config.data_dir.clone(), config.replication.data_dir.clone()]);
+    monitor.watch_disks(config.cache.dir.clone());
 
     let (desk, desks) = watch::channel(None);
     let routes = Service { node: node.clone(), desk: desks }.routes();

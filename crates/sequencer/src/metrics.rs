@@ -1,6 +1,5 @@
 //! A sequencer replica's metrics. They are read at each scrape, so the receipt path does no counting.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
@@ -10,14 +9,17 @@ use veil_settlement::Progress;
 
 use crate::node::Node;
 
-pub fn report_to(monitor: &Monitor, node: Arc<Node>, data_dir: PathBuf) {
+pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
+    let checked = node.clone();
+    monitor.ready_when(move || {
+        let mismatch = checked.shared.book().and_then(|book| checked.mismatch(&book));
+        mismatch.map_or(Ok(()), |cause| Err(cause.to_string()))
+    });
     monitor.sample(move |samples| {
         report_status(&node.status(), samples);
         report_settlement(&node.pipeline.status(), samples);
         let deadline = node.block_time * DEADLINE_BLOCKS;
-        samples.seconds("deadline_seconds", "The time allowed from receipt to final", deadline);
-        let free = veil_disk::free_disk_bytes(&data_dir).unwrap_or(0);
-        samples.gauge("disk_free_bytes", "Free space under the data directory", free);
+        samples.seconds("deadline_seconds", "The time allowed from receipt to inclusion", deadline);
     });
 }
 
@@ -34,7 +36,7 @@ fn report_status(status: &SequencerStatus, samples: &mut Samples) {
 
 fn report_settlement(progress: &Progress, samples: &mut Samples) {
     let Progress { provers, proving, out_of_order, oldest_age, late, .. } = *progress;
-    samples.seconds("oldest_batch_age_seconds", "Of sealed batches that are not final", oldest_age);
+    samples.seconds("oldest_batch_age_seconds", "Of unsettled batches, in block times", oldest_age);
     samples.counter("late_batches", "Batches that became final after their deadline", late);
     samples.gauge("pool_slots", "Batches that the provers can work on at once", provers as u64);
     let trusted = progress.trusted_provers as u64;

@@ -60,14 +60,17 @@ impl Node {
         }
     }
 
+    /// Why the ledger would take none of the batches that follow from `book`, if that is so.
+    pub fn mismatch(&self, book: &Book) -> Option<Unavailable> {
+        self.sightings.borrow().as_ref()?.mismatch(book.state(), self.block_time)
+    }
+
     fn check_health(&self, book: &Book) -> Result<(), Refusal> {
-        // A ledger that is ahead of the log would take none of the batches that follow from it.
-        let usable = |sighting: Sighting| {
-            sighting.is_fresh(Instant::now(), self.block_time)
-                && sighting.final_batches <= book.state().open.number
-        };
-        if !self.sightings.borrow().is_some_and(usable) {
+        let is_fresh = |sighting: Sighting| sighting.is_fresh(Instant::now(), self.block_time);
+        if !self.sightings.borrow().is_some_and(is_fresh) {
             Err(Unavailable::LedgerStalled.retry_after(self.block_time))
+        } else if let Some(cause) = self.mismatch(book) {
+            Err(cause.retry_after(self.block_time))
         } else if *self.short_of_room.borrow() {
             Err(Unavailable::NoRoom.retry_after(LONG_WAIT))
         } else {

@@ -31,7 +31,7 @@ pub struct Progress {
     pub proving: usize,
     /// Proofs that arrived before an earlier batch's, since this replica started.
     pub out_of_order: u64,
-    /// The age of the oldest batch that is not final.
+    /// The blocks that the oldest batch not yet included has used of its deadline, as time.
     pub oldest_age: Duration,
     /// Batches seen to become final after their deadline, since this replica started.
     pub late: u64,
@@ -229,7 +229,7 @@ impl<C> Tracker<C> {
             unbuilt: self.building.waiting(0).count(),
             proving: pool.proving,
             out_of_order: self.out_of_order,
-            oldest_age: self.oldest_age(now, finalized),
+            oldest_age: self.block_time * self.deadline_used(),
             late: self.late,
             pace: pool.pace,
             build_pace: self.building.pace(now),
@@ -275,6 +275,15 @@ impl<C> Tracker<C> {
                 .map_or(Duration::ZERO, |since| now - since.max(self.last_inclusion)),
             oldest_age: self.oldest_age(now, ledger.included),
         }
+    }
+
+    /// A deadline counts blocks, so it does not come nearer while the ledger stalls.
+    fn deadline_used(&self) -> u32 {
+        let head =
+            self.ledger.map_or(0, |it| it.final_height + u64::from(veil_chain::FINALITY_DEPTH));
+        let oldest = self.waiting().find(|batch| batch.actions > 0);
+        let blocks = oldest.map_or(0, |batch| head.saturating_sub(batch.height.into()));
+        blocks.try_into().unwrap_or(u32::MAX)
     }
 
     /// By ledger height, which survives a restart, and by the clock, which runs while the ledger stalls.

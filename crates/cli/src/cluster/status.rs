@@ -8,8 +8,10 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use veil_api::ledger::LedgerClient;
+use veil_api::gateway::GatewayClient;
+use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::sequencer::SequencerClient;
+use veil_protocol::{Refusal, Unavailable};
 use veil_rpc::{NodeUrl, Role};
 
 use super::dir::{ClusterDir, Node};
@@ -22,7 +24,11 @@ pub struct Status {
     pub accepting: bool,
     /// Why trades are being refused.
     pub refusing: Option<String>,
+    /// Whether those refusals will go on until the operator acts.
+    #[serde(skip)]
+    pub needs_operator: bool,
     pub batches: Batches,
+    /// With no leading sequencer, only those that the ledger has included.
     pub nullifiers: Option<u64>,
     /// The ledger's head, if it answers.
     pub height: Option<u32>,
@@ -37,7 +43,7 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     pub up: bool,
     pub leader: bool,
-    /// What a replica needs before it can take part.
+    /// What the node needs before it can take part.
     pub waiting_for: Option<String>,
     pub data_dir: PathBuf,
     pub url: Option<NodeUrl>,
@@ -45,8 +51,8 @@ pub struct NodeStatus {
     pub monitor: String,
 }
 
-/// The counts are unknown if neither a sequencer nor the ledger answers.
-#[derive(Default, Serialize)]
+/// Only a leading sequencer knows the first two counts, and only the ledger the last two.
+#[derive(Serialize)]
 pub struct Batches {
     pub sealed: Option<u64>,
     pub proven: Option<u64>,
@@ -65,48 +71,84 @@ impl Status {
         let nodes = join_all(cluster.nodes().iter().map(|node| NodeStatus::of(cluster, node)));
         let (nodes, sequencer, ledger) =
             tokio::join!(nodes, sequencers.status(), timeout(PATIENCE, ledgers.status()));
-        let refusing = match &sequencer {
-            Ok(status) if status.leader => status.refusing.as_ref().map(ToString::to_string),
-            _ => Some("no sequencer leads".into()),
+        let leader = sequencer.ok().filter(|status| status.leader);
+        let ledger = ledger.ok().and_then(Result::ok);
+        let mut gateways = nodes.iter().filter(|node| node.role == Role::Gateway && node.up);
+        let page = gateways.clone().min_by_key(|node| node.waiting_for.is_some());
+        let page = page.map(|gateway| gateway.monitor.clone());
+        let refusal = leader.as_ref().and_then(|leader| leader.refusing.as_ref());
+        let remedy = refusal.and_then(|refusal| lasting_cause(refusal, ledger.as_ref()));
+        let refusing = match (&leader, refusal) {
+            (None, _) => Some("no sequencer leads".into()),
+            (_, Some(refusal)) => remedy.clone().or(Some(refusal.to_string())),
+            _ if page.is_none() => Some("no gateway is up".into()),
+            _ => gateways.all(|it| it.waiting_for.is_some()).then(|| "no gateway is ready".into()),
         };
-        let gateway = nodes.iter().find(|node| node.role == Role::Gateway && node.up);
-        let page = gateway.map(|gateway| gateway.monitor.clone());
-        let refusing = refusing.or(page.is_none().then(|| "no gateway is up".into()));
-        let accepting = refusing.is_none();
-        let mut status = Self {
-            nodes,
-            accepting,
+        let head = ledger.as_ref().map(|ledger| &ledger.head);
+        let included = head.map(|head| head.rollup.batches);
+        Ok(Self {
+            accepting: refusing.is_none(),
             refusing,
-            batches: Batches::default(),
-            nullifiers: None,
-            height: None,
-            page,
-        };
-        if let Ok(sequencer) = sequencer {
-            let counts = sequencer.batches;
-            let [sealed, proven, included, finalized] =
-                [counts.sealed, counts.proven, counts.included, counts.finalized].map(Some);
-            status.batches = Batches { sealed, proven, included, finalized };
-            status.nullifiers = Some(sequencer.nullifiers);
-        }
-        // What has settled is still known when every sequencer is down.
-        if let Ok(Ok(ledger)) = ledger {
-            let (batches, included) = (&status.batches, Some(ledger.head.rollup.batches));
-            let (sealed, proven) = (batches.sealed.max(included), batches.proven.max(included));
-            status.batches = Batches {
-                sealed,
-                proven,
+            needs_operator: remedy.is_some(),
+            batches: Batches {
+                // The ledger may have answered a moment after the sequencer.
+                sealed: leader.as_ref().and_then(|it| included.max(Some(it.batches.sealed))),
+                proven: leader.as_ref().and_then(|it| included.max(Some(it.batches.proven))),
                 included,
-                finalized: Some(ledger.finalized.rollup.batches),
-            };
-            status.nullifiers = status.nullifiers.max(Some(ledger.head.rollup.nullifiers));
-            status.height = Some(ledger.head.height);
-        }
-        Ok(status)
+                finalized: ledger.as_ref().map(|ledger| ledger.finalized.rollup.batches),
+            },
+            nullifiers: leader.map(|it| it.nullifiers).max(head.map(|it| it.rollup.nullifiers)),
+            height: head.map(|head| head.height),
+            nodes,
+            page,
+        })
     }
 
     pub fn leader(&self, role: Role) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.role == role && node.leader)
+    }
+}
+
+/// The cause of a refusal that no wait will end, with its remedy.
+fn lasting_cause(refusal: &Refusal, ledger: Option<&LedgerStatus>) -> Option<String> {
+    let Refusal::Unavailable { cause, .. } = refusal else { return None };
+    let remedy = match cause {
+        Unavailable::LedgerStalled if ledger?.settings.stalled => {
+            return Some(
+                "the ledger's admin has stalled it; run `veil ledger set --stalled false`".into(),
+            );
+        }
+        Unavailable::WindingDown if ledger?.head.frozen => {
+            return Some(
+                "the rollup is frozen for good; owners leave with `veil wallet exit`".into(),
+            );
+        }
+        Unavailable::WindingDown => {
+            return Some("the operator's bond is used up; run `veil operator bond AMOUNT`".into());
+        }
+        Unavailable::NoFundsForPosts => "add to its account with `veil ledger fund AMOUNT`",
+        Unavailable::NoRoom => "the leader's log says which, so free some",
+        Unavailable::LedgerFull => "free space on the disks of its replicas",
+        Unavailable::BehindLedger | Unavailable::LedgerRolledBack => {
+            "bring back the latest data, as in docs/operations.md"
+        }
+        _ => return None,
+    };
+    Some(format!("{cause}; {remedy}"))
+}
+
+/// A process that exists may still be paused, or cut off from the sequencers.
+async fn gateway_need(url: &NodeUrl) -> Option<String> {
+    let gateway = GatewayClient::new(std::slice::from_ref(url)).ok()?;
+    match timeout(PATIENCE, gateway.status()).await {
+        Ok(Ok(status)) => match status.refusing? {
+            Refusal::Unavailable {
+                cause: Unavailable::NoQuorum | Unavailable::Unreachable,
+                ..
+            } => Some("it reaches no leading sequencer".into()),
+            _ => None,
+        },
+        _ => Some("it does not answer yet".into()),
     }
 }
 
@@ -125,6 +167,7 @@ impl NodeStatus {
                     Err(_) => (false, Some("it does not answer yet".into())),
                 }
             }
+            (Some(url), Role::Gateway) if up => (false, gateway_need(url).await),
             _ => (false, None),
         };
         let (data_dir, monitor) = (cluster.data_dir(node), node.monitor_url());
@@ -147,16 +190,18 @@ impl fmt::Display for Status {
             writeln!(f, "{:<13} {pid:>8}  {address:<22} {state}", node.name)?;
         }
         let Batches { sealed, proven, included, finalized } = self.batches;
-        match [sealed, proven, included, finalized, self.nullifiers] {
-            [Some(sealed), Some(proven), Some(included), Some(finalized), Some(nullifiers)] => {
-                writeln!(
-                    f,
-                    "\nBatches: {sealed} sealed, {proven} proven, {included} included, \
-                     {finalized} final\nNullifiers: {nullifiers}"
-                )?;
-            }
-            _ => writeln!(f, "\nBatches: unknown\nNullifiers: unknown")?,
+        let counts = [sealed, proven, included, finalized];
+        let show = |count: Option<u64>| count.map_or("unknown".into(), |count| count.to_string());
+        match counts.map(show) {
+            _ if counts == [None; 4] => writeln!(f, "\nBatches: unknown")?,
+            [sealed, proven, included, finalized] => writeln!(
+                f,
+                "\nBatches: {sealed} sealed, {proven} proven, {included} included, {finalized} final"
+            )?,
         }
+        let is_partial = sealed.is_none() && self.nullifiers.is_some();
+        let at_least = if is_partial { "at least " } else { "" };
+        writeln!(f, "Nullifiers: {at_least}{}", show(self.nullifiers))?;
         if let Some(page) = &self.page {
             writeln!(f, "Web page: {page}")?;
         }

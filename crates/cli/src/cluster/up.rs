@@ -17,6 +17,9 @@ const LEDGERS: usize = 3;
 pub(super) const POLL: Duration = Duration::from_millis(100);
 /// Long enough to rebuild a very large nullifier set.
 pub(super) const START_PATIENCE: Duration = Duration::from_secs(900);
+/// A cause that needs the operator must last this long, as nodes that start can misjudge one.
+const LASTING: Duration = Duration::from_secs(3);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Default, clap::Args)]
 pub struct Up {
@@ -110,6 +113,7 @@ impl Up {
 
 async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<()> {
     let started = Instant::now();
+    let (mut last_hopeful, mut last_progress) = (started, started);
     loop {
         if let Some(node) = cluster.nodes().iter().find(|node| cluster.pid(node).is_none()) {
             return Err(cluster.stopped(node));
@@ -123,11 +127,30 @@ async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<()> {
         {
             return Ok(());
         }
+        if !status.needs_operator {
+            last_hopeful = Instant::now();
+        }
+        let cause = holdup(&status);
+        ensure!(
+            last_hopeful.elapsed() < LASTING,
+            "the nodes are running, but take no trades: {cause}"
+        );
         if started.elapsed() > START_PATIENCE {
             bail!("the nodes are running, but take no trades yet:\n{status}");
         }
+        if last_progress.elapsed() >= PROGRESS_INTERVAL {
+            last_progress = Instant::now();
+            eprintln!("still starting: {cause}");
+        }
         tokio::time::sleep(POLL).await;
     }
+}
+
+fn holdup(status: &Status) -> String {
+    let mut nodes = status.nodes.iter().filter(|_| !status.needs_operator);
+    let node =
+        nodes.find_map(|it| Some(format!("{} is waiting: {}", it.name, it.waiting_for.as_ref()?)));
+    node.or(status.refusing.clone()).unwrap_or("a gateway or an exchange is not ready".into())
 }
 
 async fn gateways_answer(cluster: &ClusterDir) -> anyhow::Result<bool> {

@@ -10,10 +10,12 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
 
-use crate::allocator::keep_freed_memory;
+use crate::allocator::{keep_freed_memory, release_freed_memory_below};
 
 /// The name of the configuration file in a node's folder.
 pub(crate) const CONFIG: &str = "node.toml";
+/// With less than this available above its reserve, a node stops keeping freed memory.
+const LOW_MEMORY_MIB: u64 = 256;
 /// The Raft library reports every election and retry, which buries what an operator can act on.
 const DEFAULT_LOG_FILTER: &str = "warn,veil=info,openraft=off";
 
@@ -49,13 +51,22 @@ impl Command {
             }
             NodeConfig::Ledger(_) => {}
         }
+        let reserve_mib = match &config {
+            NodeConfig::Sequencer(config) => config.reserves.memory_mib,
+            _ => 0,
+        };
+        release_freed_memory_below(
+            reserve_mib.saturating_add(LOW_MEMORY_MIB).saturating_mul(1 << 20),
+        );
         let folder = path.parent().context("the configuration is in no folder")?;
         std::env::set_current_dir(folder)?;
         let shutdown = crate::signal::on_interrupt()?;
         pid_file::hold(folder).await?;
         start_logging();
         tracing::info!(version = crate::version(), "starting");
-        if let (NodeConfig::Prover(_), Some(warning)) = (&config, crate::vectors::shortfall()) {
+        if let (NodeConfig::Prover(_) | NodeConfig::Sequencer(_), Some(warning)) =
+            (&config, crate::vectors::shortfall())
+        {
             tracing::warn!("{warning}");
         }
         match config {

@@ -33,6 +33,9 @@ fn every_role_reports_the_metrics_that_the_manual_and_the_alerts_name() {
     nodes.iter().for_each(await_ready);
     let metrics = scrape(&nodes);
     assert_eq!(metric_names(&metrics), metric_names(MANUAL));
+    for node in &nodes {
+        assert!(sum(&scrape(std::slice::from_ref(node)), "veil_disk_free_bytes") > 0, "{node}");
+    }
     assert!(metric_names(ALERTS).is_subset(&metric_names(&metrics)));
 
     let summary = cluster.json("load --out out --rate 5 --traders 30 --seconds 2");

@@ -10,6 +10,9 @@ fn status_says_that_the_counts_are_unknown_when_no_node_answers() {
     cluster.stop_operator();
     let status = cluster.json("cluster status");
     assert_eq!((&status["nullifiers"], &status["batches"]["final"]), (&7.into(), &0.into()));
+    assert!(status["batches"]["sealed"].is_null() && status["batches"]["proven"].is_null());
+    let text = String::from_utf8(cluster.run("cluster status", "").stdout).unwrap();
+    assert!(text.contains("unknown sealed") && text.contains("Nullifiers: at least 7"), "{text}");
 
     cluster.json("cluster down");
     let status = cluster.json("cluster status");

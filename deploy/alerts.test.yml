@@ -30,3 +30,106 @@ tests:
           - { labels: '{alertname="ReceiptsNearDeadline"}', value: 1 }
           - { labels: '{alertname="NoSequencerLeader"}', value: 1 }
           - { labels: '{alertname="LedgerStopped"}', value: 1 }
+
+  - name: refusals page although their reason alternates, and a few scrapes accept
+    interval: 15s
+    input_series:
+      - series: 'veil_accepting{instance="s"}'
+        values: 1x3 0 0 0 0 0 1 0 0 0 0 0 1 0 0 0
+      - series: 'veil_refusing{instance="s",reason="overloaded"}'
+        values: _x4 1 1 1 stale _ _ 1 1 1 stale _ _ 1 1 1
+      - series: 'veil_refusing{instance="s",reason="proving_backlog"}'
+        values: _x7 1 1 stale _ _ _ 1 1 stale
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"RefusingTrades"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"RefusingTrades"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="RefusingTrades"}', value: 1 }
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"RefusingTrades"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="RefusingTrades"}', value: 1 }
+
+  - name: a gateway that gives no receipts pages, though the leader would accept
+    interval: 30s
+    input_series:
+      - series: 'veil_accepting{instance="s"}'
+        values: 1x40
+      - series: 'veil_gateway_receipts_total{instance="g"}'
+        values: 0+1000x19 20000x20
+      - series: 'veil_gateway_refusals_total{instance="g",reason="spent"}'
+        values: 0+1000x40
+      - series: 'veil_gateway_refusals_total{instance="g",reason="overloaded"}'
+        values: 0+1x19 20+1000x20
+      - series: 'veil_gateway_unknowns_total{instance="g"}'
+        values: 0+1x19 20+500x20
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"GatewayShedding|OutcomesUnknown"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"GatewayShedding|OutcomesUnknown"})
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="GatewayShedding"}', value: 1 }
+          - { labels: '{alertname="OutcomesUnknown"}', value: 1 }
+
+  - name: a batch that was late while the sequencer was down pages, and so does a burn before a top-up
+    interval: 1m
+    input_series:
+      - series: 'veil_late_batches_total{instance="s"}'
+        values: 3x4 stale _x3 4x30
+      - series: 'veil_ledger_bond{instance="l"}'
+        values: 1000x8 999 2000x30
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"ReceiptsLate|BondBurned"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"ReceiptsLate|BondBurned"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="ReceiptsLate"}', value: 1 }
+          - { labels: '{alertname="BondBurned"}', value: 1 }
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"ReceiptsLate|BondBurned"})
+        eval_time: 30m
+        exp_samples: []
+
+  - name: a ledger's disk is announced hours before it is full
+    interval: 1m
+    input_series:
+      - series: 'veil_disk_free_bytes{instance="l"}'
+        values: 60000000000-166000000x360
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"Disk.*"})
+        eval_time: 1h
+        exp_samples:
+          - { labels: '{alertname="DiskFilling"}', value: 1 }
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"Disk.*"})
+        eval_time: 355m
+        exp_samples:
+          - { labels: '{alertname="DiskFilling"}', value: 1 }
+          - { labels: '{alertname="DiskLow"}', value: 1 }
+
+  - name: an auditor that is stuck, and then gone, is noticed
+    interval: 1m
+    input_series:
+      - series: 'veil_ledger_height{instance="l"}'
+        values: 0+5x60
+      - series: 'veil_audit_height{instance="a"}'
+        values: 0+5x19 100x30 stale
+      - series: 'up{job="veil-audit",instance="a"}'
+        values: 1x50 0x10
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"Auditor.*"})
+        eval_time: 19m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"Auditor.*"})
+        eval_time: 45m
+        exp_samples:
+          - { labels: '{alertname="AuditorStuck"}', value: 1 }
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname=~"AuditorStopped"})
+        eval_time: 55m
+        exp_samples:
+          - { labels: '{alertname="AuditorStopped"}', value: 1 }

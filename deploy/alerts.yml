@@ -6,20 +6,39 @@ groups:
         expr: veil_oldest_batch_age_seconds > veil_deadline_seconds / 2
         labels: { severity: page }
         annotations:
-          summary: "The oldest unsettled batch has used half of its deadline"
+          summary: "A batch has used half of the blocks before its deadline"
 
       - alert: ReceiptsLate
         expr: increase(veil_late_batches_total[15m]) > 0
         labels: { severity: page }
         annotations:
-          summary: "A batch became final after its deadline"
+          summary: "A batch was included after the block of its deadline"
 
+      # Half of the time is enough, whether or not the reason stays the same.
       - alert: RefusingTrades
-        expr: max by (reason) (veil_refusing) == 1
-        for: 1m
+        expr: |
+          count by (reason) (count_over_time(veil_refusing[2m]))
+          and on () avg_over_time(max(veil_accepting)[2m:5s]) <= 0.5
         labels: { severity: page }
         annotations:
           summary: "Trades are being refused: {{ $labels.reason }}"
+
+      # What a gateway refuses by itself, as behind a slow link, never reaches veil_refusing.
+      - alert: GatewayShedding
+        expr: |
+          sum by (instance) (rate(veil_gateway_refusals_total{reason=~"overloaded|no_quorum|unreachable"}[2m]))
+          > sum by (instance) (rate(veil_gateway_receipts_total[2m])) / 10
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} turns away many trades; check its cores and its links"
+
+      - alert: OutcomesUnknown
+        expr: rate(veil_gateway_unknowns_total[2m]) > rate(veil_gateway_receipts_total[2m]) / 10
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} leaves many trades unanswered; check its links to the sequencers"
 
       - alert: NoSequencerLeader
         expr: absent(veil_replica_leader == 1 and on (instance) veil_accepting)
@@ -42,8 +61,9 @@ groups:
         annotations:
           summary: "The base ledger has made no block for 90 seconds"
 
+      # `resets` counts every fall, so a top-up does not hide one.
       - alert: BondBurned
-        expr: delta(veil_ledger_bond[15m]) < 0
+        expr: resets(veil_ledger_bond[15m]) > 0
         labels: { severity: page }
         annotations:
           summary: "Part of the operator's bond was burned"
@@ -53,6 +73,21 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The rollup is frozen, and traders can only exit"
+
+      # An auditor exits at a bad link, and its unit does not start it again.
+      - alert: AuditorStopped
+        expr: up{job="veil-audit"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The auditor has stopped; see whether its log names a bad link"
+
+      - alert: AuditorStuck
+        expr: changes(veil_audit_height[10m]) == 0 and on () changes(veil_ledger_height[10m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The ledger makes blocks, and the auditor checks none"
 
       - alert: NodeDown
         expr: up{job="veil"} == 0
@@ -94,8 +129,14 @@ groups:
         annotations:
           summary: "The p99 wait for a receipt is above 100 ms"
 
+      - alert: DiskLow
+        expr: veil_disk_free_bytes < 2 ^ 31
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has under 2 GiB of disk left"
+
       - alert: DiskFilling
-        expr: predict_linear(veil_disk_free_bytes[1h], 6 * 3600) < 2 ^ 30
+        expr: predict_linear(veil_disk_free_bytes[1h], 6 * 3600) < 2 ^ 31
         for: 15m
         labels: { severity: ticket }
         annotations:

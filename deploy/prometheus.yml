@@ -14,3 +14,6 @@ scrape_configs:
       - targets: ["10.0.0.7:7200", "10.0.0.8:7200"] # gateway
       - targets: ["10.0.0.8:7201"] # exchange
       - targets: ["10.0.0.20:7200", "10.0.0.21:7200"] # prover
+  - job_name: veil-audit
+    static_configs:
+      - targets: ["10.0.0.30:7299"]

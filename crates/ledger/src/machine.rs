@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use veil_api::ledger::{LedgerStatus, Progress, ReorgReport, SUBMIT_BYTES_MAX, SignedAdminOrder};
 use veil_chain::{Hash, Transaction, Verifier};
 use veil_protocol::{Encoded, Format, Genesis};
-use veil_replication::{GrowingFile, SnapshotJob, StateMachine};
+use veil_replication::{GrowingFile, Saved, SnapshotJob, StateMachine, snapshot_job};
 
 use crate::archive::Archive;
 use crate::ledger::{AdminError, Ledger};
@@ -106,7 +106,7 @@ impl Machine {
 impl StateMachine for Machine {
     type Output = Output;
 
-    fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Output> {
+    async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Output> {
         let command = Command::decode(&command)
             .map_err(|error| io::Error::new(ErrorKind::Unsupported, error))?;
         let mut ledger = self.shared.ledger.write();
@@ -127,17 +127,18 @@ impl StateMachine for Machine {
         Ok(output)
     }
 
-    fn snapshot(&mut self) -> io::Result<SnapshotJob> {
+    async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let ledger = self.shared.ledger.read();
         let ledger = ledger.as_ref().ok_or_else(not_restored)?;
         let snapshot = ledger.snapshot();
         let files =
             ledger.archive().files().map(|(name, length)| GrowingFile { name, length }).collect();
-        Ok(Box::new(move |dir| snapshot.write(dir).map(|()| files)))
+        let saved = Saved { growing: files, ..Saved::default() };
+        Ok(snapshot_job(move |dir| async move { snapshot.write(&dir).map(|()| saved) }))
     }
 
-    fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
-        self.close();
+    async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
+        self.close().await;
         let ledger = Ledger::restore(
             self.genesis.clone(),
             self.verifier.clone(),
@@ -153,7 +154,7 @@ impl StateMachine for Machine {
         self.archive_dir.clone()
     }
 
-    fn close(&mut self) {
+    async fn close(&mut self) {
         self.shared.views.send_replace(None);
         *self.shared.ledger.write() = None;
     }
@@ -178,13 +179,15 @@ fn not_restored() -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use futures::executor::block_on;
+
     use super::*;
 
     fn machine(dir: &Path, bond: u64) -> Machine {
         let mut genesis = veil_testkit::chain::genesis();
         genesis.ledger.bond = bond;
         let mut machine = Machine::new(genesis.into(), dir.join(bond.to_string())).unwrap();
-        machine.restore(None).unwrap();
+        block_on(machine.restore(None)).unwrap();
         machine
     }
 
@@ -194,12 +197,15 @@ mod tests {
         let (mut leader, mut stranger) = (machine(dir.path(), 1), machine(dir.path(), 2));
         let head = leader.shared.view().unwrap().status.head.hash();
         let call = Bytes::from(Command::Block { revision: 0, head }.encode());
-        assert!(leader.apply(1, call.clone()).is_ok());
-        assert!(stranger.apply(1, call).err().unwrap().to_string().contains("same genesis"));
+        assert!(block_on(leader.apply(1, call.clone())).is_ok());
+        assert!(
+            block_on(stranger.apply(1, call)).err().unwrap().to_string().contains("same genesis")
+        );
 
-        leader.snapshot().unwrap()(dir.path()).unwrap();
-        leader.restore(Some(dir.path())).unwrap();
-        let error = stranger.restore(Some(dir.path())).unwrap_err();
+        let job = block_on(leader.snapshot()).unwrap();
+        block_on(job(dir.path().into())).unwrap();
+        block_on(leader.restore(Some(dir.path()))).unwrap();
+        let error = block_on(stranger.restore(Some(dir.path()))).unwrap_err();
         assert!(
             error.kind() == ErrorKind::Unsupported && error.to_string().contains("another chain")
         );
@@ -209,7 +215,7 @@ mod tests {
     fn a_snapshot_of_an_unknown_version_is_not_taken_for_damage() {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("ledger"), [2]).unwrap();
-        let error = machine(dir.path(), 1).restore(Some(dir.path())).unwrap_err();
+        let error = block_on(machine(dir.path(), 1).restore(Some(dir.path()))).unwrap_err();
         assert!(error.kind() == ErrorKind::Unsupported && error.to_string().contains("version 2"));
     }
 }

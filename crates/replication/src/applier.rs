@@ -7,12 +7,12 @@ use std::time::Instant;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use openraft::{EntryPayload, SnapshotMeta, StoredMembership};
+use openraft::{SnapshotMeta, StoredMembership};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::SnapshotJob;
 use crate::compaction::Growth;
-use crate::machine::{AnyMachine, MachineThread};
+use crate::machine_thread::MachineThread;
 use crate::node::Node;
 use crate::snapshot::{Snapshot, Snapshots, blocking};
 use crate::timing::Timers;
@@ -27,7 +27,6 @@ pub(crate) struct Applier {
     applied: Option<Position>,
     growth: Arc<Growth>,
     timers: Arc<Timers>,
-    /// Held while a snapshot is built or installed, because both work on the growing files.
     snapshotting: Arc<Mutex<()>>,
 }
 
@@ -41,7 +40,7 @@ impl Applier {
             applied: node.disk.snapshots.last(),
             growth: node.growth.clone(),
             timers: node.disk.timers.clone(),
-            snapshotting: Arc::default(),
+            snapshotting: node.disk.snapshotting.clone(),
         }
     }
 }
@@ -55,22 +54,6 @@ pub(crate) fn for_raft(snapshot: Arc<Snapshot>, size: usize) -> RaftSnapshot {
     let last_log_id = Some(snapshot.manifest.last.into());
     let meta = SnapshotMeta { last_log_id, last_membership: stored_membership(size) };
     RaftSnapshot { meta, snapshot }
-}
-
-/// Applies `entries`, answers their proposers, and returns their cost in bytes.
-fn apply_all(machine: &mut AnyMachine, entries: Vec<EntryResponder<Types>>) -> io::Result<u64> {
-    let mut bytes = 0;
-    for (entry, proposer) in entries {
-        let mut output = None;
-        if let EntryPayload::Normal(command) = entry.payload {
-            bytes += command.cost() as u64;
-            output = Some(machine.apply(entry.log_id.index, command.0)?);
-        }
-        if let Some(proposer) = proposer {
-            proposer.send(output);
-        }
-    }
-    Ok(bytes)
 }
 
 impl RaftStateMachine<Types> for Applier {
@@ -89,7 +72,7 @@ impl RaftStateMachine<Types> for Applier {
         let entries: Vec<_> = entries.try_collect().await?;
         let last = entries.last().map(|(entry, _)| entry.log_id.into());
         let started = Instant::now();
-        let bytes = self.machine.run(|machine| apply_all(machine, entries)).await?;
+        let bytes = self.machine.apply(entries).await?;
         self.timers.apply.record_since(started);
         self.growth.add(bytes);
         self.applied = last.or(self.applied);
@@ -100,13 +83,13 @@ impl RaftStateMachine<Types> for Applier {
         let guard = self.snapshotting.clone().lock_owned().await;
         self.growth.reset();
         Builder {
-            job: Some(self.machine.run(|machine| machine.snapshot()).await).into(),
+            job: Some(self.machine.snapshot().await).into(),
             last: self.applied.unwrap_or_default(),
             snapshots: self.snapshots.clone(),
             size: self.size,
             growth: self.growth.clone(),
             timers: self.timers.clone(),
-            _snapshotting: guard,
+            snapshotting: Arc::new(guard),
         }
     }
 
@@ -117,11 +100,9 @@ impl RaftStateMachine<Types> for Applier {
     ) -> io::Result<()> {
         let _snapshotting = self.snapshotting.lock().await;
         let (snapshots, last) = (self.snapshots.clone(), staged.manifest.last);
-        let install = move |machine: &mut AnyMachine| {
-            machine.close();
-            machine.restore(Some(&snapshots.adopt(&staged)?.dir))
-        };
-        self.machine.run(install).await?;
+        self.machine.close().await?;
+        let adopted = blocking(move || snapshots.adopt(&staged)).await?;
+        self.machine.restore(Some(adopted.dir.clone())).await?;
         self.applied = Some(last);
         self.growth.reset();
         tracing::info!(index = last.index, "installed a snapshot from the leader");
@@ -142,7 +123,7 @@ pub(crate) struct Builder {
     size: usize,
     growth: Arc<Growth>,
     timers: Arc<Timers>,
-    _snapshotting: OwnedMutexGuard<()>,
+    snapshotting: Arc<OwnedMutexGuard<()>>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
@@ -152,7 +133,13 @@ impl RaftSnapshotBuilder<Types> for Builder {
         let job = self.job.lock().take().expect("a builder is used once")?;
         let (snapshots, growth, last) = (self.snapshots.clone(), self.growth.clone(), self.last);
         let started = Instant::now();
-        let snapshot = blocking(move || snapshots.build(last, job, &growth)).await?;
+        let snapshotting = self.snapshotting.clone();
+        let build = async move {
+            // The thread goes on even if Raft stops.
+            let _held = snapshotting;
+            snapshots.build(last, job, &growth).await
+        };
+        let snapshot = veil_host::thread("snapshot", build)?.await??;
         self.timers.snapshot.record_since(started);
         Ok(for_raft(snapshot, self.size))
     }

@@ -3,19 +3,14 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use openraft::RaftMetrics;
-use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
 use crate::Error;
-use crate::node::Node;
-use crate::snapshot::blocking;
-use crate::types::{Raft, Types};
+use crate::node::{Metrics, Node, metrics};
+use crate::types::Raft;
 
 const TICK: Duration = Duration::from_millis(10);
-/// The log's writer deletes its files too, so it is given one at a time, this far apart.
-const PURGE_PAUSE: Duration = Duration::from_millis(50);
-const UNCACHE_INTERVAL: Duration = Duration::from_millis(200);
+const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How much log has been applied, against the interval between this member's snapshots.
 pub(crate) struct Growth {
@@ -58,7 +53,7 @@ impl Growth {
 
 /// Runs until Raft or the disk fails.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Result<(), Error> {
-    tokio::try_join!(take_snapshots(node, raft), purge(node, raft), uncache(node)).map(drop)
+    tokio::try_join!(take_snapshots(node, raft), purge(node, raft)).map(drop)
 }
 
 /// openraft ignores the trigger while a snapshot is being built, so they never pile up.
@@ -74,44 +69,36 @@ async fn take_snapshots(node: &Node, raft: &Raft) -> Result<(), Error> {
 /// The log is kept back to the snapshot before the latest, so that a member that is a little behind
 /// can still catch up from it if the leader changes.
 async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
-    let log = node.disk.log()?;
-    let (mut previous, mut latest, mut purged) = (None, None, None);
+    let (mut previous, mut latest) = (None, None);
     loop {
-        sleep(TICK).await;
-        let metrics = raft.metrics().borrow_watched().clone();
+        sleep(PURGE_INTERVAL).await;
+        let metrics = metrics(raft);
         let snapshot = metrics.snapshot.map(|id| id.index);
         if snapshot != latest {
             (previous, latest) = (latest, snapshot);
         }
-        let mut through = previous;
-        // A member that is being sent a snapshot needs the log that grows meanwhile.
-        if log.extent()?.bytes < node.config.tuning.log_bytes_max {
-            through = through.min(held_by_all(&metrics));
-        }
-        // A step that openraft has put off counts too, or a hung member could hold up each in turn.
-        purged = purged.max(metrics.purged.map(|id| id.index));
-        let Some(through) = through.filter(|_| through > purged) else { continue };
-        let step = log.end_of_file_after(purged)?.map_or(through, |end| end.min(through));
-        raft.trigger().purge_log(step).await.map_err(Error::halted)?;
-        purged = Some(step);
-        if purged != previous {
-            sleep(PURGE_PAUSE).await;
+        let purged = metrics.purged.map(|id| id.index);
+        if previous > purged
+            && let Some(through) = previous.min(needless_to_all(node, &metrics).await?)
+            && Some(through) > purged
+        {
+            raft.trigger().purge_log(through).await.map_err(Error::halted)?;
         }
     }
 }
 
-/// Only a leader knows. Any other member keeps nothing for the rest.
-fn held_by_all(metrics: &RaftMetrics<Types>) -> Option<u64> {
-    let members = metrics.replication.iter().flat_map(|members| members.values());
-    members.map(|matched| matched.map(|id| id.index)).min().unwrap_or(Some(u64::MAX))
-}
-
-async fn uncache(node: &Node) -> Result<(), Error> {
-    loop {
-        sleep(UNCACHE_INTERVAL).await;
-        let log = node.disk.log()?;
-        blocking(move || log.uncache_old_files()).await?;
-    }
+/// The last entry that is kept for no other member. Only a leader keeps any.
+///
+/// A member that is sent a snapshot then needs all the log that grew meanwhile, or it would start
+/// over for ever. So for one that makes progress, only the disk sets a limit.
+async fn needless_to_all(node: &Node, metrics: &Metrics) -> Result<Option<u64>, Error> {
+    let bytes = node.disk.extent().bytes;
+    let keep_for_all = bytes < node.config.tuning.log_bytes_max;
+    let keep_for_fed = keep_for_all || bytes < node.disk.free_bytes().await? / 2;
+    let members = metrics.replication.iter().flatten();
+    let kept_for = members
+        .filter(|(member, _)| keep_for_all || keep_for_fed && node.peers[**member].is_being_fed());
+    Ok(kept_for.map(|(_, matched)| matched.map(|id| id.index)).min().unwrap_or(Some(u64::MAX)))
 }
 
 #[cfg(test)]

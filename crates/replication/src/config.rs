@@ -6,6 +6,9 @@ use veil_rpc::NodeUrl;
 
 use crate::Error;
 
+/// Checking and restoring a large state can take very long, and shows no progress.
+pub(crate) const INSTALL_TIME_MAX: Duration = Duration::from_hours(24);
+
 /// One member of a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,7 +39,8 @@ pub struct Tuning {
     pub lease: Duration,
     /// A snapshot is taken whenever the log has grown by between half this and all of it.
     pub snapshot_every_bytes: u64,
-    /// The leader keeps up to this much log for members that are behind.
+    /// The leader keeps up to this much log for members that are away. For one that is catching up
+    /// it keeps more, while there is room.
     pub log_bytes_max: u64,
     /// The pace of a snapshot transfer, which shares disks and links with the log.
     pub transfer_bytes_per_s: u64,
@@ -57,6 +61,16 @@ impl Tuning {
     /// How long a member that answers pings may make no progress before its disk is taken to hang.
     pub(crate) fn hung_after(&self) -> Duration {
         self.lease * 50
+    }
+
+    /// How long bulk data may keep a heartbeat waiting for a link.
+    pub(crate) fn queue_time(&self) -> Duration {
+        self.lease / 4
+    }
+
+    /// The log is deleted a file at a time, so a file is only a part of what a snapshot covers.
+    pub(crate) fn log_file_bytes(&self) -> u64 {
+        (self.snapshot_every_bytes / 4).clamp(16 << 10, 32 << 20)
     }
 }
 
@@ -113,8 +127,9 @@ impl Config {
             // The library counts entries. `compaction` counts bytes, and triggers both of these.
             snapshot_policy: SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: u64::MAX,
-            install_snapshot_timeout: Duration::from_hours(24).as_millis() as u64,
+            install_snapshot_timeout: INSTALL_TIME_MAX.as_millis() as u64,
             max_payload_entries: 4096,
+            broadcast_submitted_on_append: Some(true),
             // A slow state machine must not hold up heartbeats. What queues is index ranges.
             enable_unbounded_state_machine_buffer: Some(true),
             ..Default::default()

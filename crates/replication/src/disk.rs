@@ -7,12 +7,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use raft_log::api::raft_log_writer::RaftLogWriter;
 use veil_disk::durable::{self, at};
 
 use crate::error::{damage, is_damage};
 use crate::log::{Extent, Log};
-use crate::machine::MachineThread;
+use crate::machine_thread::MachineThread;
 use crate::snapshot::{Snapshots, blocking, remove_tree};
 use crate::survey::Condition;
 use crate::timing::Timers;
@@ -42,8 +41,11 @@ pub(crate) enum Damage {
 pub(crate) struct Disk {
     dir: PathBuf,
     owner: Owner,
+    log_file_bytes: u64,
     pub machine: MachineThread,
     pub snapshots: Arc<Snapshots>,
+    /// Held while a snapshot is built or installed, because both work on the growing files.
+    pub snapshotting: Arc<tokio::sync::Mutex<()>>,
     pub timers: Arc<Timers>,
     /// `None` while the directory is damaged.
     log: Mutex<Option<Log>>,
@@ -67,8 +69,9 @@ impl Disk {
             size: config.members.len(),
         };
         let snapshots = Arc::new(Snapshots::new(dir.join("snapshots"), growing));
-        let timers = Arc::new(Timers::new());
-        Ok(Self { dir, owner, machine, snapshots, timers, log: Mutex::default(), lock })
+        let (snapshotting, timers) = (Arc::default(), Arc::new(Timers::new()));
+        let (log_file_bytes, log) = (config.tuning.log_file_bytes(), Mutex::default());
+        Ok(Self { dir, owner, log_file_bytes, machine, snapshots, snapshotting, timers, log, lock })
     }
 
     /// Opens the log and restores the machine. A damaged directory is left as it is, because it
@@ -88,7 +91,7 @@ impl Disk {
         if let Err(error) = self.open_log(owned).await {
             return self.damaged(Damage::Log, error);
         }
-        Ok(Ok(match (owned, self.last()? == Position::default()) {
+        Ok(Ok(match (owned, self.last() == Position::default()) {
             (true, _) => Condition::Restarted,
             (false, true) => Condition::Blank,
             (false, false) => Condition::Lost,
@@ -108,11 +111,8 @@ impl Disk {
 
     async fn restore(&self) -> io::Result<()> {
         let snapshots = self.snapshots.clone();
-        let restored = self.machine.run(move |machine| {
-            snapshots.load()?;
-            machine.restore(snapshots.current().as_ref().map(|snapshot| snapshot.dir.as_path()))
-        });
-        restored.await
+        blocking(move || snapshots.load()).await?;
+        self.machine.restore(self.snapshots.current().map(|snapshot| snapshot.dir.clone())).await
     }
 
     async fn open_log(&self, expected: bool) -> io::Result<()> {
@@ -120,15 +120,15 @@ impl Disk {
         if expected && !dir.exists() {
             return Err(damage("the log is missing"));
         }
-        let timer = self.timers.log_sync.clone();
-        let log = blocking(move || Log::open(&dir, timer)).await?;
-        let extent = log.extent()?;
+        let (file_bytes, timer) = (self.log_file_bytes, self.timers.log_sync.clone());
+        let log = blocking(move || Log::open(&dir, file_bytes, timer)).await?;
+        let extent = log.extent();
         if extent.purged > self.snapshots.last() {
             return Err(damage("the snapshot that the log starts from is missing"));
         }
         if extent.last.is_none() {
             let members = (Position::default(), Payload::Members(self.owner.size as u8));
-            log.write_synced(|wal| wal.append([members])).await?;
+            log.append_synced(vec![members]).await?;
         }
         *self.log.lock() = Some(log);
         Ok(())
@@ -137,25 +137,21 @@ impl Disk {
     /// Deletes what `damage` made useless, and opens what is left.
     pub async fn discard(&self, damage: Damage) -> io::Result<()> {
         let (dir, snapshots) = (self.dir.clone(), self.snapshots.clone());
-        let discarded = self.machine.run(move |machine| {
-            discard_log(&dir)?;
-            if damage == Damage::State {
-                machine.close();
-                snapshots.discard()?;
-                machine.restore(None)?;
-            }
-            Ok(())
-        });
-        discarded.await?;
+        blocking(move || discard_log(&dir)).await?;
+        if damage == Damage::State {
+            self.machine.close().await?;
+            blocking(move || snapshots.discard()).await?;
+            self.machine.restore(None).await?;
+        }
         self.open_log(false).await
     }
 
     /// Makes this member refuse every ballot below `floor`, as it may once have promised.
     pub async fn promise(&self, floor: Ballot) -> io::Result<()> {
-        if Some(floor) <= self.extent()?.ballot || floor.term == 0 {
+        if Some(floor) <= self.extent().ballot || floor.term == 0 {
             return Ok(());
         }
-        self.log()?.write_synced(|wal| wal.save_vote(floor)).await
+        self.log()?.save_ballot(floor).await
     }
 
     /// Records that the directory holds all that it should.
@@ -169,19 +165,25 @@ impl Disk {
         self.log.lock().clone().ok_or_else(|| io::Error::other("the log is not open"))
     }
 
-    pub fn extent(&self) -> io::Result<Extent> {
-        self.log().map_or(Ok(Extent::default()), |log| log.extent())
+    pub fn extent(&self) -> Extent {
+        self.log().map(|log| log.extent()).unwrap_or_default()
     }
 
     /// The last entry held, in the log or in a snapshot.
-    pub fn last(&self) -> io::Result<Position> {
-        Ok(self.extent()?.last.max(self.snapshots.last()).unwrap_or_default())
+    pub fn last(&self) -> Position {
+        self.extent().last.max(self.snapshots.last()).unwrap_or_default()
+    }
+
+    pub async fn free_bytes(&self) -> io::Result<u64> {
+        let dir = self.dir.clone();
+        blocking(move || veil_disk::free_disk_bytes(&dir)).await
     }
 
     /// Lets another process open the directory. The machine must have stopped.
-    pub fn release(&self) {
+    pub async fn release(&self) {
+        let _no_snapshot_in_progress = self.snapshotting.lock().await;
         if let Ok(log) = self.log() {
-            log.close();
+            log.close().await;
         }
         // Should this fail, the lock goes with the last handle.
         let _ = self.lock.unlock();

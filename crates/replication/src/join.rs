@@ -13,7 +13,6 @@ use crate::network::Network;
 use crate::node::Node;
 use crate::survey::{Condition, Floor, Report, decide};
 use crate::types::{Position, Raft};
-use crate::wire::{Frame, SurveyRequest};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
@@ -86,7 +85,7 @@ impl<'a> Join<'a> {
 
     /// Lifts the floor if the member's own log has reached it.
     async fn reach(&self, floor: Position) -> io::Result<bool> {
-        if self.node.disk.last()? < floor {
+        if self.node.disk.last() < floor {
             return Ok(false);
         }
         self.node.disk.mark_whole().await?;
@@ -115,11 +114,9 @@ impl<'a> Join<'a> {
 
     async fn ask(&self, member: usize) -> Result<Report, Status> {
         if member == self.node.config.member {
-            return Ok(self.node.report()?);
+            return Ok(self.node.report());
         }
-        let request = Frame::of(&SurveyRequest { member, size: self.node.size() });
-        let mut client = self.node.peers.control(member);
-        let reply = timeout(ANSWER_TIMEOUT, client.survey(request)).await;
-        reply.map_err(|_| Status::deadline_exceeded("no answer"))??.get_ref().open()
+        let reply = timeout(ANSWER_TIMEOUT, self.node.peers[member].report()).await;
+        reply.map_err(|_| Status::deadline_exceeded("no answer"))?
     }
 }

@@ -8,23 +8,29 @@
 //! takes part again. So no acknowledged command is lost while at most a minority of the disks is
 //! emptied, damaged or replaced by an old copy.
 
+mod append;
 mod applier;
 mod compaction;
 mod config;
 mod disk;
 mod error;
+mod fitness;
 mod join;
+mod life;
 mod log;
 mod machine;
+mod machine_thread;
 mod monitor;
 mod network;
 mod node;
+mod peers;
 mod proposal;
 mod record;
 mod replica;
 mod service;
 mod snapshot;
 mod status;
+mod succession;
 mod survey;
 mod timing;
 mod types;
@@ -32,7 +38,9 @@ mod wire;
 
 pub use config::{Config, Tuning};
 pub use error::{Error, ProposeError, ReadError};
-pub use machine::{GrowingFile, SnapshotJob, StateMachine};
+pub use machine::{
+    GrowingFile, HashedFile, Saved, Shorthand, SnapshotJob, StateMachine, snapshot_job,
+};
 pub use proposal::Proposal;
 pub use replica::Replica;
 pub use status::{Leadership, Status, status_of};

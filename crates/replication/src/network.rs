@@ -1,14 +1,13 @@
 //! Calls to the other members, as openraft makes them.
 //!
-//! Keepalives end all the calls to a silent member together, whereas short deadlines would reset one
-//! stream after another. Only appends have a deadline, a long one: a member whose disk hangs still
-//! answers pings, and openraft deletes no log that an open append call might need.
+//! They have no deadlines, which a slow link would miss. The transport ends all the calls to a
+//! silent member together.
 
 use std::time::{Duration, Instant};
 use std::{error::Error, sync::Arc};
 
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use openraft::EmptyNode;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -21,56 +20,28 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
-use tokio_stream::wrappers::ReceiverStream;
-use tokio_util::task::AbortOnDropHandle;
-use tonic::{Status, Streaming, transport::Channel};
-use veil_rpc::{Identity, NodeUrl};
+use tonic::Status;
 
 use crate::applier::RaftSnapshot;
 use crate::node::Node;
+use crate::peers::{Client, Peer};
 use crate::snapshot::{Snapshot, Snapshots, send::send};
 use crate::survey::ElectionClock;
 use crate::types::{Ballot, Types, Vote};
-use crate::wire::proto::replication_client::ReplicationClient;
-use crate::wire::{Append, AppendReply, Canvass, CanvassReply, Frame, HandOver};
+use crate::wire::{self, Append, AppendReply, Frame, HandOver, VoteReply};
+use crate::{Shorthand, Tuning, append};
 
 /// A transfer that fails on a working connection, as on a full disk, will not succeed at once.
 const FAILED_TRANSFER_PAUSE: Duration = Duration::from_millis(500);
 
-pub(crate) type Client = ReplicationClient<Channel>;
 type CallResult<T> = Result<T, RPCError<Types>>;
-
-/// Three connections to each member, so that no heartbeat queues behind bulk data.
-pub(crate) struct Peers {
-    control: Vec<Client>,
-    log: Vec<Client>,
-    snapshot: Vec<Client>,
-}
-
-impl Peers {
-    pub fn new(members: &[NodeUrl], identity: &Identity) -> Result<Self, veil_rpc::Error> {
-        let client = |url| veil_rpc::channel(url, Some(identity)).map(Client::new);
-        let clients = || members.iter().map(client).collect::<Result<_, _>>();
-        Ok(Self { control: clients()?, log: clients()?, snapshot: clients()? })
-    }
-
-    pub fn control(&self, member: usize) -> Client {
-        self.control[member].clone()
-    }
-
-    pub fn snapshot(&self, member: usize) -> Client {
-        self.snapshot[member].clone()
-    }
-}
 
 #[derive(Clone)]
 pub(crate) struct Network {
-    peers: Arc<Peers>,
+    peers: Arc<[Arc<Peer>]>,
     snapshots: Arc<Snapshots>,
-    transfer_bytes_per_s: u64,
-    append_patience: Duration,
+    shorthand: Option<Arc<dyn Shorthand>>,
+    tuning: Tuning,
     election: Arc<Mutex<ElectionClock>>,
 }
 
@@ -79,14 +50,14 @@ impl Network {
         Self {
             peers: node.peers.clone(),
             snapshots: node.disk.snapshots.clone(),
-            transfer_bytes_per_s: node.config.tuning.transfer_bytes_per_s,
-            append_patience: node.config.tuning.hung_after(),
+            shorthand: node.shorthand.clone(),
+            tuning: node.config.tuning.clone(),
             election: Arc::default(),
         }
     }
 
-    fn link(&self, clients: &[Client], member: usize) -> Link {
-        Link { member, client: clients[member].clone(), network: self.clone() }
+    fn link(&self, member: usize, for_heartbeats: bool) -> Link {
+        Link { member, peer: self.peers[member].clone(), for_heartbeats, network: self.clone() }
     }
 
     fn election_is_open(&self, ballot: Ballot) -> bool {
@@ -98,22 +69,19 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, member: usize, _: &EmptyNode) -> Link {
-        self.link(&self.peers.log, member)
+        self.link(member, false)
     }
 
     async fn new_heartbeat_client(&mut self, member: usize, _: &EmptyNode) -> Link {
-        self.link(&self.peers.control, member)
-    }
-
-    async fn new_snapshot_client(&mut self, member: usize, _: &EmptyNode) -> Link {
-        self.link(&self.peers.snapshot, member)
+        self.link(member, true)
     }
 }
 
-/// One connection to one member.
+/// The way to one member.
 pub(crate) struct Link {
     member: usize,
-    client: Client,
+    peer: Arc<Peer>,
+    for_heartbeats: bool,
     network: Network,
 }
 
@@ -123,11 +91,18 @@ fn unreachable<E: From<Unreachable<Types>>>(status: Status) -> E {
 }
 
 impl Link {
-    async fn canvass(&self, canvass: Canvass) -> CallResult<VoteResponse<Types>> {
-        let reply = self.network.peers.control(self.member).vote(Frame::of(&canvass)).await;
-        let reply = reply.and_then(|reply| reply.get_ref().open::<CanvassReply>());
-        reply.map(Into::into).map_err(unreachable)
+    async fn ask_for_vote(&self, request: wire::VoteRequest) -> CallResult<VoteResponse<Types>> {
+        let call = |mut client: Client, request| async move { client.vote(request).await };
+        self.peer.ask::<VoteReply, _>(&request, call).await.map(Into::into).map_err(unreachable)
     }
+}
+
+async fn heartbeat(
+    peer: Arc<Peer>,
+    request: AppendEntriesRequest<Types>,
+) -> Result<AppendResult<Types>, Status> {
+    let call = |mut client: Client, request| async move { client.heartbeat(request).await };
+    peer.ask::<AppendReply, _>(&Append::new(request, None), call).await.map(Into::into)
 }
 
 impl NetBackoff<Types> for Link {
@@ -144,7 +119,7 @@ impl NetVote<Types> for Link {
     ) -> CallResult<VoteResponse<Types>> {
         let ballot = request.vote.into();
         if self.network.election_is_open(ballot) {
-            let response = self.canvass(Canvass::new(request, false)).await?;
+            let response = self.ask_for_vote(wire::VoteRequest::new(request, false)).await?;
             if self.network.election_is_open(ballot) {
                 return Ok(response);
             }
@@ -157,68 +132,29 @@ impl NetVote<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<Types>> {
-        self.canvass(Canvass::new(request, true)).await
+        self.ask_for_vote(wire::VoteRequest::new(request, true)).await
     }
 }
 
 impl NetStreamAppend<Types> for Link {
     fn stream_append<'s, S>(
         &'s mut self,
-        mut requests: S,
+        requests: S,
         _: RPCOption,
     ) -> BoxFuture<'s, CallResult<BoxStream<'s, CallResult<AppendResult<Types>>>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        // openraft needs `requests` to be dropped with the call. The transport would keep it.
-        let (frames, outgoing) = mpsc::channel(1);
-        let (count_sent, sent) = watch::channel(0);
-        let forwarding = AbortOnDropHandle::new(tokio::spawn(async move {
-            while let Some(request) = requests.next().await {
-                count_sent.send_modify(|sent| *sent += 1);
-                if frames.send(Frame::of(&Append::from(request))).await.is_err() {
-                    break;
-                }
-            }
-        }));
-        let patience = self.network.append_patience;
+        let (peer, Network { shorthand, tuning, .. }) = (self.peer.clone(), &self.network);
+        let for_heartbeats = self.for_heartbeats;
         Box::pin(async move {
-            let opened = timeout(patience, self.client.append(ReceiverStream::new(outgoing))).await;
-            let opened = opened.unwrap_or_else(|_| Err(overdue()));
-            let frames = opened.map_err(unreachable::<RPCError<Types>>)?.into_inner();
-            let replies = Replies { frames, sent, received: 0, patience, _forwarding: forwarding };
-            Ok(stream::try_unfold(replies, Replies::next).map_err(unreachable).boxed())
+            let replies = match for_heartbeats {
+                true => Ok(requests.then(move |it| heartbeat(peer.clone(), it)).boxed()),
+                false => append::send::call(peer, requests, shorthand.clone(), tuning).await,
+            };
+            replies.map(|replies| replies.map_err(unreachable).boxed()).map_err(unreachable)
         })
     }
-}
-
-/// The answers on one append call.
-struct Replies {
-    frames: Streaming<Frame>,
-    sent: watch::Receiver<u64>,
-    received: u64,
-    patience: Duration,
-    _forwarding: AbortOnDropHandle<()>,
-}
-
-impl Replies {
-    async fn next(mut self) -> Result<Option<(AppendResult<Types>, Self)>, Status> {
-        let waited_too_long = async {
-            let _ = self.sent.wait_for(|sent| *sent > self.received).await;
-            tokio::time::sleep(self.patience).await;
-        };
-        let frame = tokio::select! {
-            biased;
-            frame = self.frames.message() => frame?,
-            () = waited_too_long => return Err(overdue()),
-        };
-        self.received += 1;
-        frame.map(|frame| Ok((frame.open::<AppendReply>()?.into(), self))).transpose()
-    }
-}
-
-fn overdue() -> Status {
-    Status::deadline_exceeded("the member does not answer appends")
 }
 
 impl NetSnapshot<Types> for Link {
@@ -231,12 +167,17 @@ impl NetSnapshot<Types> for Link {
         cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let Network { snapshots, transfer_bytes_per_s: pace, .. } = &self.network;
-        let sent = send(&mut self.client, snapshots, &snapshot.snapshot, vote.into(), *pace);
+        let Network { snapshots, tuning, .. } = &self.network;
+        let sent = send(&self.peer, snapshots, &snapshot.snapshot, vote.into(), tuning);
         let outcome = tokio::select! {
-            closed = cancelled => return Err(closed.into()),
-            outcome = sent => outcome,
+            closed = cancelled => Err(closed),
+            outcome = sent => Ok(outcome),
         };
+        match outcome {
+            Ok(Ok(_)) => self.peer.feed_for(tuning.hung_after()),
+            _ => self.peer.stop_feeding(),
+        }
+        let outcome = outcome?;
         if let Some(status) = outcome.as_ref().err().filter(|status| status.source().is_none()) {
             tracing::warn!(member = self.member, "cannot send a snapshot: {}", status.message());
             tokio::time::sleep(FAILED_TRANSFER_PAUSE).await;
@@ -251,8 +192,7 @@ impl NetTransferLeader<Types> for Link {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> CallResult<TransferLeaderResponse<Types>> {
-        let request = Frame::of(&HandOver::from(request));
-        let reply = self.network.peers.control(self.member).hand_over(request).await;
+        let reply = self.peer.control.clone().hand_over(Frame::of(&HandOver::from(request))).await;
         reply.map(|_| Ok(())).map_err(unreachable)
     }
 }

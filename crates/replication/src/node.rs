@@ -1,35 +1,44 @@
 //! What the tasks of one replica share.
 
-use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::compaction::Growth;
 use crate::disk::Disk;
-use crate::network::Peers;
+use crate::fitness::Fitness;
+use crate::peers::Peer;
 use crate::proposal::Proposer;
 use crate::survey::{Condition, Report};
-use crate::types::{Position, Raft};
+use crate::types::{Position, Raft, Types};
 use crate::wire::Frame;
-use crate::{Config, Leadership, ReadError, Status};
+use crate::{Config, Leadership, ReadError, Shorthand, Status};
 
 const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) type Metrics = openraft::RaftMetrics<Types>;
+
+pub(crate) fn metrics(raft: &Raft) -> Metrics {
+    raft.metrics().borrow_watched().clone()
+}
 
 pub(crate) struct Node {
     pub config: Config,
     pub disk: Disk,
-    pub peers: Arc<Peers>,
+    pub peers: Arc<[Arc<Peer>]>,
+    pub shorthand: Option<Arc<dyn Shorthand>>,
     pub proposer: Proposer,
     /// Set once the survey has ended. Until then the member neither votes nor acknowledges.
     pub raft: OnceLock<Raft>,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,
     pub growth: Arc<Growth>,
+    pub fitness: Fitness,
+    pub append_call_ended: Notify,
 }
 
 /// How far the member has come since it started.
@@ -45,10 +54,23 @@ impl Node {
         self.config.members.len()
     }
 
-    pub fn report(&self) -> io::Result<Report> {
+    pub fn report(&self) -> Report {
         let condition = self.standing.lock().condition;
-        let ballot = self.disk.extent()?.ballot.unwrap_or_default();
-        Ok(Report { condition, ballot, last: self.disk.last()? })
+        let ballot = self.disk.extent().ballot.unwrap_or_default();
+        Report {
+            condition,
+            ballot,
+            last: self.disk.last(),
+            fit: self.fitness.complaint().is_none(),
+        }
+    }
+
+    /// The log that is committed here and not yet applied.
+    pub fn unapplied_bytes(&self) -> u64 {
+        let (Some(raft), Ok(log)) = (self.raft.get(), self.disk.log()) else { return 0 };
+        let metrics = raft.metrics();
+        let Metrics { last_applied, local_committed, .. } = &*metrics.borrow_watched();
+        log.bytes_of(last_applied.next_index()..local_committed.next_index())
     }
 
     /// Shows `reason` in the status, and logs it if it is new.
@@ -69,7 +91,7 @@ impl Node {
         Status {
             leadership,
             waiting_for: waiting_for.or_else(|| leadership.leader.is_none().then(leaderless)),
-            last_index: self.disk.last().map_or(0, |last| last.index),
+            last_index: self.disk.last().index,
             applied_index: applied.map_or(snapshot_index, |applied| applied.index),
             snapshot_index,
         }
@@ -89,7 +111,7 @@ impl Node {
             let index = if leader == self.config.member {
                 self.read_index().await?
             } else {
-                let reply = self.peers.control(leader).read_index(Frame::of(&())).await;
+                let reply = self.peers[leader].control.clone().read_index(Frame::of(&())).await;
                 reply.and_then(|reply| reply.get_ref().open()).map_err(|_| ReadError)?
             };
             let applied = raft.wait(None).applied_index_at_least(Some(index), "read").await;

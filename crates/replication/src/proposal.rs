@@ -2,17 +2,18 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Instant;
 
 use futures::future::BoxFuture;
 use openraft::errors::ClientWriteError;
-use openraft::raft::{ClientWriteResult, responder::Responder};
+use openraft::raft::{ClientWriteResult, WriteOption, responder::Responder};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::timing::Timer;
-use crate::types::{Command, LeaderId, Raft, Types};
+use crate::types::{Command, LeaderId, LogId, Raft, Types};
 use crate::{COMMAND_BYTES_MAX, Error, Leadership, ProposeError};
 
 const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
@@ -35,10 +36,13 @@ pub(crate) struct Reply<T> {
     room: OwnedSemaphorePermit,
     proposed: Instant,
     timer: Timer,
+    /// Sees the result before the proposer does.
+    inspect: Box<dyn FnOnce(&T) + Send + Sync>,
 }
 
 impl<T: Send + 'static> Responder<Types, T> for Reply<T> {
     fn on_complete(self, result: T) {
+        (self.inspect)(&result);
         drop(self.room);
         let _ = self.sender.send(result);
         self.timer.record_since(self.proposed);
@@ -47,21 +51,31 @@ impl<T: Send + 'static> Responder<Types, T> for Reply<T> {
 
 /// An unbroken stretch of leadership.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Spell {
-    /// What callers see as the term: the index of the last entry before the spell.
-    pub term: u64,
+pub(crate) struct Epoch {
+    /// The index of the last entry before it.
+    pub number: u64,
     pub leader: LeaderId,
 }
 
-pub(crate) struct Queued {
-    command: Command,
-    leader: LeaderId,
-    reply: Reply<ClientWriteResult<Types>>,
+pub(crate) enum Queued {
+    Command { command: Command, after: LogId, reply: Reply<ClientWriteResult<Types>> },
+    Blank { _room: OwnedSemaphorePermit },
+}
+
+#[derive(Default)]
+struct Gate {
+    epoch: Option<Epoch>,
+    /// The commands queued in the epoch so far.
+    queued: u64,
+    /// Set once one of them has failed, which ends the epoch.
+    failed: Arc<AtomicBool>,
+    paused: bool,
+    log_full: bool,
 }
 
 pub(crate) struct Proposer {
-    /// The spell that takes commands. Locked while one is queued, so none slips in after its end.
-    open: Mutex<Option<Spell>>,
+    /// Locked while a command is queued, so that none slips in after its epoch's end.
+    gate: Mutex<Gate>,
     room: Arc<Semaphore>,
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<Queued>,
@@ -72,11 +86,38 @@ impl Proposer {
     pub fn new(timer: Timer) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, queued) = mpsc::unbounded_channel();
         let room = Arc::new(Semaphore::new(IN_FLIGHT_BYTES_MAX));
-        (Self { open: Mutex::default(), room, queue, timer }, queued)
+        (Self { gate: Mutex::default(), room, queue, timer }, queued)
     }
 
-    pub fn admit(&self, spell: Option<Spell>) {
-        *self.open.lock() = spell;
+    /// Ends the epoch that takes commands, and starts this one.
+    pub fn admit(&self, epoch: Option<Epoch>) {
+        let mut gate = self.gate.lock();
+        (gate.epoch, gate.queued, gate.failed) = (epoch, 0, Arc::default());
+    }
+
+    pub fn epoch(&self) -> Option<Epoch> {
+        let gate = self.gate.lock();
+        gate.epoch.filter(|_| !gate.failed.load(Relaxed))
+    }
+
+    /// While paused no command is taken, and no epoch starts.
+    pub fn set_paused(&self, paused: bool) {
+        self.gate.lock().paused = paused;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.gate.lock().paused
+    }
+
+    pub fn set_log_full(&self, full: bool) {
+        self.gate.lock().log_full = full;
+    }
+
+    /// Queues an entry with no command. It counts as in flight like any other.
+    pub fn add_blank(&self) {
+        if let Ok(_room) = self.room.clone().try_acquire_owned() {
+            let _ = self.queue.send(Queued::Blank { _room });
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -85,42 +126,49 @@ impl Proposer {
 
     pub fn propose<O: Send + 'static>(
         &self,
-        term: Option<u64>,
+        epoch: Option<u64>,
         command: Command,
         mut leadership: watch::Receiver<Leadership>,
     ) -> Proposal<O> {
         let leader = leadership.borrow().leader;
-        let queued = self.enqueue(term, command, ProposeError::NotLeader { leader });
+        let queued = self.enqueue(epoch, command, ProposeError::NotLeader { leader });
         Proposal(Box::pin(async move {
-            let (term, result) = queued?;
+            let (epoch, result) = queued?;
             // A leader that is cut off would otherwise keep its callers waiting until it is back.
-            let spell_ended = leadership.wait_for(|now| now.leading != Some(term));
+            let epoch_ended = leadership.wait_for(|now| now.leading != Some(epoch));
             tokio::select! {
                 biased;
                 result = result => result.map_or(Err(ProposeError::Unknown), output_of),
-                _ = spell_ended => Err(ProposeError::Unknown),
+                _ = epoch_ended => Err(ProposeError::Unknown),
             }
         }))
     }
 
     fn enqueue(
         &self,
-        term: Option<u64>,
+        epoch: Option<u64>,
         command: Command,
         not_leader: ProposeError,
     ) -> Result<(u64, oneshot::Receiver<ClientWriteResult<Types>>), ProposeError> {
         if command.0.len() > COMMAND_BYTES_MAX {
             return Err(ProposeError::TooLarge { bytes: command.0.len() });
         }
-        let open = self.open.lock();
-        let spell = open.filter(|spell| term.is_none_or(|term| term == spell.term));
-        let spell = spell.ok_or(not_leader)?;
+        let mut gate = self.gate.lock();
+        let open = gate.epoch.filter(|open| epoch.is_none_or(|number| number == open.number));
+        let Epoch { number, leader } = open.filter(|_| !gate.paused).ok_or(not_leader)?;
         let room = self.room.clone().try_acquire_many_owned(command.cost() as u32);
-        let (sender, result) = oneshot::channel();
-        let room = room.map_err(|_| ProposeError::Busy)?;
-        let reply = Reply { sender, room, proposed: Instant::now(), timer: self.timer.clone() };
-        self.queue.send(Queued { command, leader: spell.leader, reply }).map_err(|_| not_leader)?;
-        Ok((spell.term, result))
+        let room = room.ok().filter(|_| !gate.log_full).ok_or(ProposeError::Busy)?;
+
+        let (failed, (sender, result)) = (gate.failed.clone(), oneshot::channel());
+        let inspect = Box::new(move |result: &ClientWriteResult<Types>| {
+            failed.fetch_or(result.is_err(), Relaxed);
+        });
+        let (proposed, timer) = (Instant::now(), self.timer.clone());
+        let reply = Reply { sender, room, proposed, timer, inspect };
+        let after = LogId::new(leader, number + gate.queued);
+        self.queue.send(Queued::Command { command, after, reply }).map_err(|_| not_leader)?;
+        gate.queued += 1;
+        Ok((number, result))
     }
 }
 
@@ -130,21 +178,35 @@ fn output_of<O: 'static>(result: ClientWriteResult<Types>) -> Result<O, ProposeE
             let output = response.data.and_then(|output| output.downcast().ok());
             Ok(*output.expect("a command's output has the machine's output type"))
         }
-        // openraft uses this variant only for a command that it never appended.
+        // openraft uses these two variants only for a command that it never appended.
         Err(ClientWriteError::ForwardToLeader(forward)) => {
             Err(ProposeError::NotLeader { leader: forward.leader_id })
+        }
+        Err(ClientWriteError::PreconditionFailed(_)) => {
+            Err(ProposeError::NotLeader { leader: None })
         }
         Err(_) => Err(ProposeError::Unknown),
     }
 }
 
 /// Hands queued commands to Raft, one at a time so that they stay in order.
+///
+/// Each is appended only straight after the one before. Raft refuses commands while the lease has
+/// lapsed, however briefly, and a later command may depend on a refused one.
 pub(crate) async fn forward(
     mut queued: mpsc::UnboundedReceiver<Queued>,
     raft: &Raft,
 ) -> Result<(), Error> {
-    while let Some(Queued { command, leader, reply }) = queued.recv().await {
-        raft.write(command).with_leader(leader).responder(reply).await.map_err(Error::halted)?;
+    while let Some(next) = queued.recv().await {
+        match next {
+            Queued::Command { command, after, reply } => {
+                let place = WriteOption::expect_last_log_id(after).with_leader(after.leader_id);
+                let write = raft.write(command).with_option(place).responder(reply);
+                write.await.map_err(Error::halted)?;
+            }
+            // The monitor asks again if it fails.
+            Queued::Blank { _room } => drop(raft.write_blank().await),
+        }
     }
     Ok(())
 }

@@ -1,31 +1,25 @@
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::service::Routes;
 use veil_rpc::Identity;
 
-use crate::compaction::{self, Growth};
-use crate::disk::{Damage, Disk};
-use crate::join::Join;
-use crate::machine::MachineThread;
-use crate::monitor::Monitor;
-use crate::network::Peers;
-use crate::node::{Node, Standing};
-use crate::proposal::{self, Proposer, Queued};
+use crate::disk::Disk;
+use crate::life::Life;
+use crate::machine_thread::MachineThread;
+use crate::node::Node;
 use crate::service::Service;
 use crate::snapshot::excerpt;
-use crate::survey::Condition;
 use crate::types::Command;
 use crate::{Config, Error, Leadership, Proposal, ReadError, StateMachine, Status};
 
-/// How long a stopping replica waits for the machine, and then for a snapshot job.
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Consensus has threads of its own, so that the caller's tasks cannot delay its timers.
+const CONSENSUS_THREADS: usize = 2;
 
 /// One member of a group, whose machine has the output type `O`.
 ///
@@ -60,16 +54,17 @@ impl<O: Send + Sync + 'static> Replica<O> {
         machine: impl StateMachine<Output = O>,
     ) -> Result<Self, Error> {
         config.check()?;
-        let growing_dir = machine.growing_dir();
+        let (growing_dir, shorthand) = (machine.growing_dir(), machine.shorthand());
         let disk = Disk::lock(&config, MachineThread::spawn(machine)?, growing_dir)?;
         let (opened, node) = oneshot::channel();
         let (report_stop, stopped) = watch::channel(None);
         let (leaving, dropped) = (CancellationToken::new(), CancellationToken::new());
         let _stop_on_drop = dropped.clone().drop_guard();
-        let life = Life { config, identity: identity.clone(), leaving: leaving.clone(), dropped };
-        std::thread::Builder::new()
-            .name("replica".into())
-            .spawn(move || report_stop.send_replace(Some(life.run(disk, opened))))?;
+        let identity = identity.clone();
+        let life = Life { config, identity, shorthand, leaving: leaving.clone(), dropped };
+        veil_host::threads("consensus", CONSENSUS_THREADS, async move {
+            report_stop.send_replace(Some(life.run(disk, opened).await));
+        })?;
 
         let Ok(node) = node.await else {
             return Err(wait_for_stop(stopped).await.err().unwrap_or(Error::halted("at start")));
@@ -85,18 +80,27 @@ impl<O: Send + Sync + 'static> Replica<O> {
     }
 
     /// Queues `command` for the log. Commands are applied in the order of these calls.
+    ///
+    /// If a command that was queued does not take effect, no later one of its epoch does, and the
+    /// epoch ends. One that is refused as busy or too large was not queued.
     pub fn propose(&self, command: Bytes) -> Proposal<O> {
         self.shared.node.proposer.propose(None, Command(command), self.leadership())
     }
 
-    /// Like [`propose`](Self::propose), for a command that is valid only in this [term](Leadership).
-    pub fn propose_in(&self, term: u64, command: Bytes) -> Proposal<O> {
-        self.shared.node.proposer.propose(Some(term), Command(command), self.leadership())
+    /// Like [`propose`](Self::propose), for a command that is valid only in this [epoch](Leadership).
+    pub fn propose_in(&self, epoch: u64, command: Bytes) -> Proposal<O> {
+        self.shared.node.proposer.propose(Some(epoch), Command(command), self.leadership())
     }
 
     /// Returns once this replica has applied every command that was acknowledged before the call.
     pub async fn read_barrier(&self) -> Result<(), ReadError> {
         self.shared.node.read_barrier().await
+    }
+
+    /// Says whether this node has the disk and memory to lead. Call it on every member. A leader that
+    /// has not hands over to a member that has, as soon as there is one.
+    pub fn set_fit_to_lead(&self, fit: bool) {
+        self.shared.node.fitness.short_of_room.store(!fit, Relaxed);
     }
 
     /// Has a snapshot taken soon, however little the log has grown.
@@ -119,7 +123,8 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// Part of `member`'s copy of a [growing file](crate::GrowingFile), if it answers and has it.
     /// That copy may be damaged too, so check what comes.
     pub async fn excerpt(&self, member: usize, name: &str, bytes: Range<u64>) -> Option<Vec<u8>> {
-        excerpt::fetch(self.shared.node.peers.snapshot(member), name, bytes).await
+        let Node { peers, config, .. } = &*self.shared.node;
+        excerpt::fetch(peers[member].snapshot.clone(), name, bytes, &config.tuning).await
     }
 
     /// Follows who leads.
@@ -161,95 +166,4 @@ impl<O: Send + Sync + 'static> Replica<O> {
 async fn wait_for_stop(mut stop: watch::Receiver<Option<Result<(), Error>>>) -> Result<(), Error> {
     let outcome = stop.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
     outcome.unwrap_or_else(|| Err(Error::halted("its thread panicked")))
-}
-
-/// A replica from opening its directory to releasing it.
-struct Life {
-    config: Config,
-    identity: Identity,
-    leaving: CancellationToken,
-    dropped: CancellationToken,
-}
-
-impl Life {
-    /// Consensus has a runtime of its own, so that the caller's tasks cannot delay its timers.
-    fn run(self, disk: Disk, opened: oneshot::Sender<Arc<Node>>) -> Result<(), Error> {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(2).thread_name("consensus").enable_all().build()?;
-        let (node, damage, queued) = runtime.block_on(self.open(disk))?;
-        let _ = opened.send(node.clone());
-
-        let outcome = runtime.block_on(async {
-            let outcome = self.dropped.run_until_cancelled(self.work(&node, damage, queued)).await;
-            stop(&node).await;
-            outcome.unwrap_or(Ok(()))
-        });
-        runtime.shutdown_timeout(STOP_TIMEOUT);
-        node.disk.release();
-        outcome.inspect_err(|error| tracing::error!(%error, "the replica stopped"))
-    }
-
-    async fn open(
-        &self,
-        disk: Disk,
-    ) -> Result<(Arc<Node>, Option<Damage>, mpsc::UnboundedReceiver<Queued>), Error> {
-        let peers = Arc::new(Peers::new(&self.config.members, &self.identity)?);
-        let found = disk.open().await?;
-        let mut condition = found.unwrap_or(Condition::Lost);
-        if self.config.trust_disk && condition == Condition::Restarted {
-            tracing::warn!(
-                "trust_disk is set, so this disk is not checked; unset it after this start"
-            );
-            condition = Condition::Vouched;
-        }
-        let (proposer, queued) = Proposer::new(disk.timers.commit.clone());
-        let waiting_for = Some("the other members' first answers".into());
-        let node = Node {
-            config: self.config.clone(),
-            disk,
-            peers,
-            proposer,
-            raft: Default::default(),
-            standing: Mutex::new(Standing { condition, floor: None, waiting_for }),
-            leadership: Default::default(),
-            growth: Arc::new(Growth::new(self.config.snapshot_interval())),
-        };
-        Ok((Arc::new(node), found.err(), queued))
-    }
-
-    async fn work(
-        &self,
-        node: &Node,
-        damage: Option<Damage>,
-        queued: mpsc::UnboundedReceiver<Queued>,
-    ) -> Result<(), Error> {
-        let join = Join::new(node);
-        let Some(raft) = self.leaving.run_until_cancelled(join.start_raft(damage)).await else {
-            return Ok(());
-        };
-        let raft = raft?;
-        let background = async {
-            let forwarding = proposal::forward(queued, raft);
-            tokio::try_join!(join.catch_up(raft), forwarding, compaction::run(node, raft))
-        };
-        tokio::select! {
-            outcome = Monitor::new(node, raft).run(&self.leaving) => outcome,
-            Err(error) = background => Err(error),
-        }
-    }
-}
-
-async fn stop(node: &Node) {
-    node.proposer.admit(None);
-    node.leadership.send_replace(Leadership::default());
-    node.standing.lock().waiting_for = Some("a restart, as this replica has stopped".into());
-    let stopped = async {
-        if let Some(raft) = node.raft.get() {
-            let _ = raft.shutdown().await;
-        }
-        node.disk.machine.stop().await;
-    };
-    if tokio::time::timeout(STOP_TIMEOUT, stopped).await.is_err() {
-        tracing::warn!("the state machine is still busy; stopping without it");
-    }
 }

@@ -1,14 +1,14 @@
 //! Answers to the other members' calls.
 
-use std::{fmt::Display, future::ready, io, sync::Arc};
+use std::{fmt::Display, io, pin::pin, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::Mutex;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::append;
 use crate::applier::for_raft;
 use crate::node::Node;
 use crate::snapshot::receive::Transfer;
@@ -16,8 +16,8 @@ use crate::snapshot::{Manifest, blocking};
 use crate::types::{Ballot, Raft};
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
-    Append, AppendReply, Canvass, CanvassReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install,
-    SurveyRequest,
+    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Piece, SurveyRequest,
+    VoteReply, VoteRequest,
 };
 
 type Answer = Result<Response<Frame>, Status>;
@@ -103,35 +103,38 @@ impl Replication for Service {
         if self.open::<SurveyRequest>(&request)? != this {
             return Err(Status::failed_precondition("give every member the same `members` list"));
         }
-        answer(&self.node.report().map_err(unavailable)?)
+        answer(&self.node.report())
     }
 
     async fn append(
         &self,
-        request: Request<Streaming<Frame>>,
+        request: Request<Streaming<Piece>>,
     ) -> Result<Response<Self::AppendStream>, Status> {
         self.require_member(&request)?;
-        // Ends at the first frame that cannot be read. The leader then starts a new stream.
-        let appends = request.into_inner().scan((), |(), frame| {
-            ready(frame.and_then(|frame| frame.open::<Append>()).ok().map(Into::into))
-        });
-        let replies = self.raft()?.stream_append(appends).map(|result| {
-            result.map(|result| Frame::of(&AppendReply::from(result))).map_err(unavailable)
-        });
-        Ok(Response::new(replies.boxed()))
+        let replies =
+            append::receive::answer(self.node.clone(), self.raft()?, request.into_inner());
+        Ok(Response::new(replies))
+    }
+
+    async fn heartbeat(&self, request: Request<Frame>) -> Answer {
+        let heartbeat = self.open::<Append>(&request)?.expand(None).await;
+        let heartbeat = heartbeat.ok_or_else(|| Status::invalid_argument("not a heartbeat"))?;
+        let mut results = pin!(self.raft()?.stream_append(stream::iter([heartbeat])));
+        let result = results.next().await.ok_or_else(|| unavailable("stopping"))?;
+        answer(&AppendReply::from(result.map_err(unavailable)?))
     }
 
     async fn vote(&self, request: Request<Frame>) -> Answer {
-        let canvass: Canvass = self.open(&request)?;
+        let asked: VoteRequest = self.open(&request)?;
         let raft = self.raft()?;
-        if canvass.last < self.node.standing.lock().floor {
+        if asked.last < self.node.standing.lock().floor {
             return Err(unavailable("the candidate may lack entries that this member once held"));
         }
-        let response = match canvass.pre_vote {
-            true => raft.pre_vote(canvass.into()).await,
-            false => raft.vote(canvass.into()).await,
+        let response = match asked.pre_vote {
+            true => raft.pre_vote(asked.into()).await,
+            false => raft.vote(asked.into()).await,
         };
-        answer(&CanvassReply::from(response.map_err(unavailable)?))
+        answer(&VoteReply::from(response.map_err(unavailable)?))
     }
 
     async fn hand_over(&self, request: Request<Frame>) -> Answer {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use veil_rpc::{Identity, NodeUrl};
 
-use crate::{network::Client, wire::Frame};
+use crate::{peers::Client, wire::Frame};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -24,8 +24,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Leadership {
     /// The leader's position among the members, if it has been heard from lately.
     pub leader: Option<usize>,
-    /// The term, while this replica takes proposals. When a term starts, every command that will
-    /// ever precede its own has been applied. Terms grow across the whole group.
+    /// The epoch, while this replica takes proposals. When an epoch starts, every command that will
+    /// ever precede its own has been applied. Epochs grow across the whole group.
     pub leading: Option<u64>,
     /// Whether the replica has caught up since it started. Until then it must not answer reads.
     pub ready: bool,

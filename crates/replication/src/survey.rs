@@ -50,6 +50,8 @@ pub(crate) struct Report {
     pub condition: Condition,
     pub ballot: Ballot,
     pub last: Position,
+    /// Whether it would make a good leader, which has no bearing on the floor.
+    pub fit: bool,
 }
 
 /// An upper bound on what a member may have promised before it started.
@@ -135,7 +137,7 @@ mod tests {
     fn at(condition: Condition, index: u64) -> Option<Report> {
         let term = index.min(1);
         let ballot = Ballot { term, candidate: 0, elected: term > 0 };
-        Some(Report { condition, ballot, last: Position { term, leader: 0, index } })
+        Some(Report { condition, ballot, last: Position { term, leader: 0, index }, fit: true })
     }
 
     fn floor_index(reports: &[Option<Report>], uptime: Duration) -> Result<u64, Waiting> {

@@ -1,13 +1,13 @@
 //! openraft's type parameters, and our own encodable forms of its basic types.
 
-use std::fmt;
+use std::{any::Any, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use openraft::type_config::alias::{EntryOf, LeaderIdOf, LogIdOf, MembershipOf, VoteOf};
 use openraft::{EmptyNode, EntryPayload};
 
-use crate::{ENTRY_OVERHEAD_BYTES, applier::Applier, machine::AnyOutput, proposal::Reply};
+use crate::{ENTRY_OVERHEAD_BYTES, applier::Applier, proposal::Reply};
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -18,6 +18,8 @@ openraft::declare_raft_types!(
         Responder<T> = Reply<T>,
 );
 
+/// An output with its type erased, so that nothing below [`Replica`](crate::Replica) is generic.
+pub(crate) type AnyOutput = Box<dyn Any + Send + Sync>;
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
 pub(crate) type Entry = EntryOf<Types>;
 pub(crate) type LeaderId = LeaderIdOf<Types>;
@@ -103,15 +105,6 @@ pub(crate) enum Payload {
     /// A new leader's first entry.
     Blank,
     Command(Command),
-}
-
-impl Payload {
-    pub fn cost(&self) -> usize {
-        match self {
-            Self::Command(command) => command.cost(),
-            Self::Members(_) | Self::Blank => ENTRY_OVERHEAD_BYTES,
-        }
-    }
 }
 
 pub(crate) fn membership(size: usize) -> MembershipOf<Types> {

@@ -3,26 +3,29 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
-    VoteRequest, VoteResponse,
+    self, AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    VoteResponse,
 };
 use tonic::Status;
 
-use crate::COMMAND_BYTES_MAX;
-use crate::log::READ_BYTES;
-use crate::types::{Ballot, Payload, Position, Types, from_entry, to_entry};
+use crate::types::{Ballot, Command, Payload, Position, Types, from_entry, to_entry};
+use crate::{COMMAND_BYTES_MAX, Shorthand};
 
 pub(crate) mod proto {
     tonic::include_proto!("veil.v1.replication");
 }
-pub(crate) use proto::Frame;
+pub(crate) use proto::{Frame, Piece};
 
-/// An append stops at the first entry that takes it past `READ_BYTES`.
-pub(crate) const FRAME_BYTES_MAX: usize = READ_BYTES + COMMAND_BYTES_MAX + 4096;
+/// An append stops at the first entry that takes it past this. A follower starts to sync one while
+/// the next is on its way, so small ones overlap better.
+pub(crate) const APPEND_BYTES: usize = 256 << 10;
+pub(crate) const FRAME_BYTES_MAX: usize = APPEND_BYTES + COMMAND_BYTES_MAX + 4096;
 
 impl Frame {
     pub fn of(value: &impl BorshSerialize) -> Self {
-        Self { body: borsh::to_vec(value).expect("writing to memory cannot fail").into() }
+        let mut body = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+        value.serialize(&mut body).expect("writing to memory cannot fail");
+        Self { body: body.into() }
     }
 
     pub fn open<T: BorshDeserialize>(&self) -> Result<T, Status> {
@@ -44,29 +47,67 @@ pub(crate) struct Append {
     ballot: Ballot,
     previous: Option<Position>,
     committed: Option<Position>,
-    entries: Vec<(Position, Payload)>,
+    entries: Vec<(Position, Sent)>,
 }
 
-impl From<AppendEntriesRequest<Types>> for Append {
-    fn from(request: AppendEntriesRequest<Types>) -> Self {
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Sent {
+    Whole(Payload),
+    Short(Bytes),
+}
+
+impl Append {
+    pub fn new(request: AppendEntriesRequest<Types>, shorthand: Option<&dyn Shorthand>) -> Self {
+        let entries = request.entries.into_iter().map(from_entry).map(|(at, payload)| {
+            let short = match (&payload, shorthand) {
+                (Payload::Command(command), Some(shorthand)) => shorthand.shorten(&command.0),
+                _ => None,
+            };
+            (at, short.map_or(Sent::Whole(payload), Sent::Short))
+        });
         Self {
             ballot: request.vote.into(),
             previous: request.prev_log_id.map(Into::into),
             committed: request.leader_commit.map(Into::into),
-            entries: request.entries.into_iter().map(from_entry).collect(),
+            entries: entries.collect(),
         }
+    }
+
+    /// `None` if a short command cannot be expanded.
+    pub async fn expand(
+        self,
+        shorthand: Option<&dyn Shorthand>,
+    ) -> Option<AppendEntriesRequest<Types>> {
+        let mut entries = Vec::with_capacity(self.entries.len());
+        for (at, sent) in self.entries {
+            let payload = match sent {
+                Sent::Whole(payload) => payload,
+                Sent::Short(short) => Payload::Command(Command(shorthand?.expand(short).await?)),
+            };
+            entries.push(to_entry((at, payload)));
+        }
+        Some(AppendEntriesRequest {
+            vote: self.ballot.into(),
+            prev_log_id: self.previous.map(Into::into),
+            leader_commit: self.committed.map(Into::into),
+            entries,
+        })
     }
 }
 
-impl From<Append> for AppendEntriesRequest<Types> {
-    fn from(append: Append) -> Self {
-        Self {
-            vote: append.ballot.into(),
-            prev_log_id: append.previous.map(Into::into),
-            leader_commit: append.committed.map(Into::into),
-            entries: append.entries.into_iter().map(to_entry).collect(),
-        }
-    }
+/// A reply on an append call.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    /// All the bytes of pieces so far.
+    pub received_bytes: u64,
+    /// On the oldest append that had none.
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Verdict {
+    Judged(AppendReply),
+    CannotExpand,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -103,9 +144,8 @@ impl From<AppendReply> for AppendResult<Types> {
     }
 }
 
-/// A request for a vote.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Canvass {
+pub(crate) struct VoteRequest {
     /// Only asks whether the vote would be granted.
     pub pre_vote: bool,
     pub last: Option<Position>,
@@ -113,8 +153,8 @@ pub(crate) struct Canvass {
     handed_over_by: Option<Ballot>,
 }
 
-impl Canvass {
-    pub fn new(request: VoteRequest<Types>, pre_vote: bool) -> Self {
+impl VoteRequest {
+    pub fn new(request: raft::VoteRequest<Types>, pre_vote: bool) -> Self {
         Self {
             pre_vote,
             last: request.last_log_id.map(Into::into),
@@ -124,32 +164,32 @@ impl Canvass {
     }
 }
 
-impl From<Canvass> for VoteRequest<Types> {
-    fn from(canvass: Canvass) -> Self {
+impl From<VoteRequest> for raft::VoteRequest<Types> {
+    fn from(request: VoteRequest) -> Self {
         Self {
-            vote: canvass.ballot.into(),
-            last_log_id: canvass.last.map(Into::into),
-            leadership_transfer_from: canvass.handed_over_by.map(Into::into),
+            vote: request.ballot.into(),
+            last_log_id: request.last.map(Into::into),
+            leadership_transfer_from: request.handed_over_by.map(Into::into),
         }
     }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct CanvassReply {
+pub(crate) struct VoteReply {
     ballot: Ballot,
     last: Option<Position>,
     granted: bool,
 }
 
-impl From<VoteResponse<Types>> for CanvassReply {
+impl From<VoteResponse<Types>> for VoteReply {
     fn from(response: VoteResponse<Types>) -> Self {
         let last = response.last_log_id.map(Into::into);
         Self { ballot: response.vote.into(), last, granted: response.vote_granted }
     }
 }
 
-impl From<CanvassReply> for VoteResponse<Types> {
-    fn from(reply: CanvassReply) -> Self {
+impl From<VoteReply> for VoteResponse<Types> {
+    fn from(reply: VoteReply) -> Self {
         let last_log_id = reply.last.map(Into::into);
         Self { vote: reply.ballot.into(), last_log_id, vote_granted: reply.granted }
     }

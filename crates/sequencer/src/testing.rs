@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::executor::block_on;
 use parking_lot::{MappedMutexGuard, Mutex};
 use tempfile::TempDir;
 use veil_disk::DataKey;
@@ -47,7 +48,7 @@ impl Bench {
         };
         let nullifiers = Location::new(dir.path().join("nullifiers"));
         let mut machine = Machine::new(genesis.clone(), key.clone(), nullifiers, outputs);
-        machine.restore(None).unwrap();
+        block_on(machine.restore(None)).unwrap();
         let owner = Owner::new(genesis.rules(), 1);
         Self { machine, genesis, owner, key, shared, witnesses, settled, dir }
     }
@@ -57,7 +58,7 @@ impl Bench {
     }
 
     pub fn apply(&mut self, command: &Command) -> Vec<Verdict> {
-        self.machine.apply(0, command.seal(&self.key)).unwrap()
+        block_on(self.machine.apply(0, command.seal(&self.key))).unwrap()
     }
 
     pub fn observe(&mut self, height: Height, final_batches: u64, inbox: Vec<InboxEntry>) {
@@ -105,7 +106,8 @@ impl Bench {
     }
 
     pub fn save(&mut self, dir: &Path) {
-        self.machine.snapshot().unwrap()(dir).unwrap();
+        let job = block_on(self.machine.snapshot()).unwrap();
+        block_on(job(dir.into())).unwrap();
     }
 
     /// Waits for the builder, and takes what it has passed on since the last call.

@@ -1,20 +1,19 @@
 //! Opening the log after a crash, and telling a torn tail from damage.
 //!
-//! The two look alike: a flipped bit in a length makes a record run past the end of the file, and
-//! raft-log would drop it and everything after it. So a separate file marks how far the log is known
-//! to be synced. A bad record past the mark is a torn write, and one before it is damage.
+//! The two look alike: a flipped bit in a length makes a record run past the end of the file. So a
+//! separate file marks how far the log is known to be synced. A bad record past the mark is a torn
+//! write, and one before it is damage.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, BufReader, Seek};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use raft_log::api::raft_log_writer::RaftLogWriter;
-use raft_log::codeq::Decode;
-use raft_log::{RaftLogRecord, chunked_wal};
 use veil_disk::durable::{self, at};
+use veil_disk::uncached;
 
-use super::wal::{self, Wal, WalTypes};
+use super::format::{Record, file_path, file_start};
+use super::index::Index;
 use crate::error::{damage, is_damage};
 use crate::record;
 
@@ -27,27 +26,62 @@ impl SyncedMark {
     }
 }
 
-pub(super) fn open(dir: &Path) -> io::Result<(Wal, SyncedMark)> {
-    let (chunk_dir, mark_path) = (dir.join("chunks"), dir.join("synced"));
-    durable::create_dir(&chunk_dir)?;
-    let synced = match record::read::<u64>(&mark_path) {
+/// A log that is sound and synced to its end.
+pub(super) struct Recovered {
+    pub index: Index,
+    pub open_file: Option<(PathBuf, File)>,
+    pub mark: SyncedMark,
+}
+
+/// Reads the files in `dir`, and cuts off a torn tail. Changes nothing if it finds damage.
+pub(super) fn recover(dir: &Path, mark_path: &Path) -> io::Result<Recovered> {
+    durable::create_dir(dir)?;
+    let synced = match record::read::<u64>(mark_path) {
         // A power cut can tear the mark, which is no reason to doubt the log.
         Err(error) if is_damage(&error) => 0,
         mark => mark?.unwrap_or(0),
     };
-    // What a killed process wrote is readable at once, and from now on counts as synced.
-    for (_, path) in chunks(&chunk_dir)? {
-        File::open(&path).and_then(|file| file.sync_data()).map_err(at(&path))?;
+    let files = files(dir)?;
+    let index = replay(dir, &files)?;
+    check_reaches(index.end(), synced)?;
+    let unread = files.iter().filter(|start| Some(**start) > index.open_file());
+    for &start in unread.clone() {
+        // The mark may lag, but nothing is written to a file until the one before it is synced.
+        if Record::take(&mut &read(dir, start)?[..]).is_ok() {
+            check_reaches(index.end(), start)?;
+        }
     }
-    let mut wal = wal::open(&chunk_dir, false).or_else(|_| {
-        cut_torn_tail(&chunk_dir, synced)?;
-        wal::open(&chunk_dir, true)
-    })?;
-    check_reaches(wal::end_of(wal.append([])?), synced)?;
+    if !index.is_whole() {
+        return Err(damage("the log's first file is missing"));
+    }
 
-    record::write(&mark_path, &synced)?;
-    let mark = OpenOptions::new().write(true).open(&mark_path).map_err(at(&mark_path))?;
-    Ok((wal, SyncedMark(mark)))
+    unread.rev().try_for_each(|start| durable::remove(&file_path(dir, *start)))?;
+    let open_file = index.open_file().map(|start| reopen(dir, start, index.end())).transpose()?;
+    // What a killed process wrote is readable at once, and from now on counts as synced.
+    durable::sync_dir(dir)?;
+    record::write(mark_path, &index.end())?;
+    let mark = OpenOptions::new().write(true).open(mark_path).map_err(at(mark_path))?;
+    Ok(Recovered { index, open_file, mark: SyncedMark(mark) })
+}
+
+/// Reads up to the first bad record or gap.
+fn replay(dir: &Path, files: &[u64]) -> io::Result<Index> {
+    let mut index = Index::default();
+    for &start in files {
+        if index.open_file().is_some() && start != index.end() {
+            break;
+        }
+        let bytes = read(dir, start)?;
+        let mut rest = &bytes[..];
+        let Ok(checkpoint @ Record::Checkpoint(_)) = Record::take(&mut rest) else { break };
+        index.start_file(start);
+        index.add(&checkpoint)?;
+        while let Ok(record) = Record::take(&mut rest) {
+            index.add(&record)?;
+            index.uncache_before(index.end());
+        }
+    }
+    Ok(index)
 }
 
 fn check_reaches(end: u64, synced: u64) -> io::Result<()> {
@@ -57,141 +91,24 @@ fn check_reaches(end: u64, synced: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// Drops everything from the first bad record or gap, unless that would drop synced bytes.
-fn cut_torn_tail(dir: &Path, synced: u64) -> io::Result<()> {
-    let chunks = chunks(dir)?;
-    let mut end = chunks.first().map_or(0, |(start, _)| *start);
-    for (start, path) in &chunks {
-        if *start != end {
-            break;
-        }
-        end += sound_length(path).map_err(at(path))?;
-    }
-    check_reaches(end, synced)?;
-    for (start, path) in chunks.iter().filter(|(start, _)| *start > end) {
-        // The mark may lag, but nothing is written to a chunk until the one before it is synced.
-        if sound_length(path).map_err(at(path))? > 0 {
-            check_reaches(end, *start)?;
-        }
-    }
-    for (start, path) in chunks.iter().rev() {
-        if *start >= end {
-            durable::remove(path)?;
-        } else {
-            let file = OpenOptions::new().write(true).open(path).map_err(at(path))?;
-            return file.set_len(end - start).and_then(|()| file.sync_all()).map_err(at(path));
-        }
-    }
-    Ok(())
+fn reopen(dir: &Path, start: u64, end: u64) -> io::Result<(PathBuf, File)> {
+    let path = file_path(dir, start);
+    let file = OpenOptions::new().append(true).open(&path).map_err(at(&path))?;
+    file.set_len(end - start).and_then(|()| file.sync_all()).map_err(at(&path))?;
+    Ok((path, file))
 }
 
-/// The bytes of whole records at the start of a chunk file.
-fn sound_length(path: &Path) -> io::Result<u64> {
-    let mut reader = BufReader::new(File::open(path)?);
-    loop {
-        let length = reader.stream_position()?;
-        match RaftLogRecord::<WalTypes>::decode(&mut reader) {
-            Ok(_) => {}
-            Err(error) if is_damage(&error) => return Ok(length),
-            Err(error) => return Err(error),
-        }
-    }
+fn read(dir: &Path, start: u64) -> io::Result<Vec<u8>> {
+    let path = file_path(dir, start);
+    fs::read(&path).map_err(at(&path)).inspect(|_| uncached::release(&path))
 }
 
-/// The chunk files with the offsets at which they start, in order.
-fn chunks(dir: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
-    let mut chunks = Vec::new();
+/// Where each file starts, in order.
+pub(super) fn files(dir: &Path) -> io::Result<Vec<u64>> {
+    let mut starts = Vec::new();
     for entry in fs::read_dir(dir).map_err(at(dir))? {
-        let entry = entry?;
-        let name = entry.file_name();
-        if let Ok(start) = chunked_wal::Config::parse_chunk_file_name(&name.to_string_lossy()) {
-            chunks.push((start, entry.path()));
-        }
+        starts.extend(file_start(&entry?.path()));
     }
-    chunks.sort();
-    Ok(chunks)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::log::Log;
-    use crate::timing::Timer;
-    use crate::types::{Command, Payload, Position};
-
-    const ENTRIES: u64 = 4;
-
-    fn open_log(dir: &Path) -> io::Result<Log> {
-        Log::open(dir, Timer::new("sync"))
-    }
-
-    /// Writes a synced log, and returns its one chunk file.
-    async fn write_log(dir: &Path) -> PathBuf {
-        let log = open_log(dir).unwrap();
-        let entries = (0..ENTRIES).map(|index| {
-            let command = Command(vec![index as u8; 8].into());
-            (Position { term: 1, leader: 0, index }, Payload::Command(command))
-        });
-        log.write_synced(|wal| wal.append(entries)).await.unwrap();
-        log.close();
-        chunks(&dir.join("chunks")).unwrap().remove(0).1
-    }
-
-    fn last_index(dir: &Path) -> io::Result<u64> {
-        Ok(open_log(dir)?.extent()?.last.unwrap().index)
-    }
-
-    #[tokio::test]
-    async fn a_flipped_bit_in_any_synced_byte_is_damage_and_the_file_is_left_as_found() {
-        let dir = tempfile::tempdir().unwrap();
-        let chunk = write_log(dir.path()).await;
-        let sound = fs::read(&chunk).unwrap();
-        for byte in 0..sound.len() {
-            let mut flipped = sound.clone();
-            flipped[byte] ^= 1 << (byte % 8);
-            fs::write(&chunk, &flipped).unwrap();
-            let error = last_index(dir.path()).unwrap_err();
-            assert!(is_damage(&error), "byte {byte}: {error:?}");
-            assert_eq!(fs::read(&chunk).unwrap(), flipped);
-        }
-    }
-
-    #[tokio::test]
-    async fn a_lost_chunk_is_damage() {
-        let dir = tempfile::tempdir().unwrap();
-        fs::remove_file(write_log(dir.path()).await).unwrap();
-        assert!(is_damage(&last_index(dir.path()).unwrap_err()));
-    }
-
-    #[tokio::test]
-    async fn whatever_a_power_cut_leaves_after_the_synced_bytes_is_dropped() {
-        for tail in [&[0u8; 100][..], &[0xa5; 100], &[0, 0, 0, 1, 9]] {
-            let dir = tempfile::tempdir().unwrap();
-            let chunk = write_log(dir.path()).await;
-            let torn = [&fs::read(&chunk).unwrap(), tail].concat();
-            fs::write(&chunk, &torn).unwrap();
-            let next = chunked_wal::Config::chunk_file_name((torn.len() as u64 + 50).into());
-            fs::write(chunk.with_file_name(next), []).unwrap();
-            assert_eq!(last_index(dir.path()).unwrap(), ENTRIES - 1);
-        }
-    }
-
-    #[tokio::test]
-    async fn a_later_chunk_shows_damage_even_if_a_power_cut_has_taken_the_mark() {
-        let dir = tempfile::tempdir().unwrap();
-        let log = open_log(dir.path()).unwrap();
-        let entries = (0..40).map(|index| {
-            let command = Command(vec![1; 1 << 20].into());
-            (Position { term: 1, leader: 0, index }, Payload::Command(command))
-        });
-        log.write_synced(|wal| wal.append(entries)).await.unwrap();
-        log.close();
-        fs::remove_file(dir.path().join("synced")).unwrap();
-
-        let before = chunks(&dir.path().join("chunks")).unwrap();
-        let first = OpenOptions::new().write(true).open(&before[0].1).unwrap();
-        first.write_all_at(&[0], 5 << 19).unwrap();
-        assert!(is_damage(&last_index(dir.path()).unwrap_err()));
-        assert_eq!(chunks(&dir.path().join("chunks")).unwrap(), before);
-    }
+    starts.sort_unstable();
+    Ok(starts)
 }

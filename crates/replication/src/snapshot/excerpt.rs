@@ -3,22 +3,31 @@
 use std::{io, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use veil_disk::durable::at;
 
-use super::{CHUNK_BYTES, Snapshots, check_name, send::read};
-use crate::network::Client;
+use super::chunk_size::{CHUNK_BYTES_MAX, ChunkSize};
+use super::{Snapshots, check_name, read_part};
+use crate::Tuning;
+use crate::peers::Client;
 use crate::wire::{Excerpt, Frame};
 
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(crate) async fn fetch(mut client: Client, name: &str, bytes: Range<u64>) -> Option<Vec<u8>> {
-    let mut fetched = Vec::new();
-    for offset in bytes.clone().step_by(CHUNK_BYTES as usize) {
-        let length = CHUNK_BYTES.min(bytes.end - offset);
-        let request = Frame::of(&Excerpt { name: name.into(), offset, length });
+pub(crate) async fn fetch(
+    mut client: Client,
+    name: &str,
+    mut bytes: Range<u64>,
+    tuning: &Tuning,
+) -> Option<Vec<u8>> {
+    let (mut fetched, mut size) = (Vec::new(), ChunkSize::new(tuning.queue_time()));
+    while !bytes.is_empty() {
+        let (length, started) = (size.bytes().min(bytes.end - bytes.start), Instant::now());
+        let request = Frame::of(&Excerpt { name: name.into(), offset: bytes.start, length });
         let reply = timeout(CHUNK_TIMEOUT, client.read_excerpt(request)).await.ok()?.ok()?;
         fetched.extend(reply.get_ref().open::<Bytes>().ok()?);
+        size.note(length, started.elapsed());
+        bytes.start += length;
     }
     Some(fetched)
 }
@@ -27,6 +36,6 @@ impl Snapshots {
     pub fn excerpt(&self, Excerpt { name, offset, length }: &Excerpt) -> io::Result<Bytes> {
         check_name(name)?;
         let path = self.growing_dir.join(name);
-        read(&path, *offset, CHUNK_BYTES.min(*length)).map_err(at(&path))
+        read_part(&path, *offset, CHUNK_BYTES_MAX.min(*length)).map_err(at(&path))
     }
 }

@@ -3,6 +3,7 @@
 //! A snapshot is a directory of files that never change, and prefixes of the machine's growing files.
 //! The record `current` holds its manifest, and replacing that record is what makes it count.
 
+mod chunk_size;
 pub(crate) mod excerpt;
 mod pace;
 pub(crate) mod receive;
@@ -10,15 +11,17 @@ pub(crate) mod send;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use veil_disk::durable::{self, at};
 
@@ -26,12 +29,11 @@ use self::pace::Pace;
 use crate::compaction::Growth;
 use crate::error::damage;
 use crate::types::Position;
-use crate::{GrowingFile, SnapshotJob, record};
+use crate::{GrowingFile, HashedFile, Saved, SnapshotJob, record};
 
 const CURRENT: &str = "current";
 /// Holds what has arrived of a transfer, beside the snapshots and beside the growing files.
 const INCOMING: &str = ".incoming";
-const CHUNK_BYTES: u64 = 2 << 20;
 /// Between the files of a replaced snapshot.
 const DELETE_PAUSE: Duration = Duration::from_millis(2);
 const PACED_BYTES_MAX: u64 = 256 << 20;
@@ -41,18 +43,11 @@ pub(crate) struct Manifest {
     /// Random, because two members' snapshots of one position may differ in their bytes.
     pub id: u64,
     pub last: Position,
-    fixed: Vec<FixedFile>,
+    fixed: Vec<HashedFile>,
     growing: Vec<GrowingFile>,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-struct FixedFile {
-    name: String,
-    length: u64,
-    hash: [u8; 32],
-}
-
-impl FixedFile {
+impl HashedFile {
     fn measure(dir: &Path, name: &str) -> io::Result<Self> {
         let mut hasher = blake3::Hasher::new();
         let path = dir.join(name);
@@ -77,7 +72,7 @@ impl Manifest {
 
     fn check_fixed(&self, dir: &Path) -> io::Result<()> {
         for file in &self.fixed {
-            if !dir.join(&file.name).exists() || FixedFile::measure(dir, &file.name)? != *file {
+            if !dir.join(&file.name).exists() || HashedFile::measure(dir, &file.name)? != *file {
                 return Err(damage(format!("snapshot file {} is missing or changed", file.name)));
             }
         }
@@ -108,7 +103,7 @@ impl Snapshot {
     }
 
     /// This snapshot's entry for the file at `path`, if it holds a link to that same file.
-    fn entry_for(&self, name: &str, path: &Path) -> Option<FixedFile> {
+    fn entry_for(&self, name: &str, path: &Path) -> Option<HashedFile> {
         let inode = |path: &Path| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
         let entry = self.manifest.fixed.iter().find(|file| file.name == name)?;
         (inode(path)? == inode(&self.dir.join(name))?).then(|| entry.clone())
@@ -121,7 +116,7 @@ impl Drop for Snapshot {
             let dir = self.dir.clone();
             // The last user may be a consensus task, which must not wait for the disk.
             match tokio::runtime::Handle::try_current() {
-                Ok(runtime) => drop(runtime.spawn_blocking(move || delete_gently(&dir))),
+                Ok(_) => drop(veil_host::blocking(move || delete_gently(&dir))),
                 Err(_) => delete_gently(&dir),
             }
         }
@@ -178,7 +173,7 @@ impl Snapshots {
     }
 
     /// Runs `job`, which captured the state at `last`, and makes its result current.
-    pub fn build(
+    pub async fn build(
         &self,
         last: Position,
         job: SnapshotJob,
@@ -187,14 +182,18 @@ impl Snapshots {
         let mut manifest = Manifest { id: rand::random(), last, fixed: vec![], growing: vec![] };
         let dir = manifest.dir_in(&self.root);
         durable::create_dir(&dir)?;
-        manifest.growing = job(&dir)?;
+        let Saved { growing, hashed } = job(dir.clone()).await?;
+        manifest.growing = growing;
+        let mut hashed: HashMap<_, _> =
+            hashed.into_iter().map(|it| (it.name.clone(), it)).collect();
         let (previous, pace) = (self.current(), Pace::start(growth));
         for path in list(&dir)? {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let file = match previous.as_ref().and_then(|it| it.entry_for(&name, &path)) {
+            let linked = || previous.as_ref()?.entry_for(&name, &path);
+            let file = match hashed.remove(&*name).or_else(linked) {
                 // Only its count of links is new.
                 Some(known) => pace.sync(&path, known.length).map(|()| known)?,
-                None => FixedFile::new(&name, &pace.hash_and_sync(&path)?),
+                None => HashedFile::new(&name, &pace.hash_and_sync(&path)?),
             };
             manifest.fixed.push(file);
         }
@@ -254,7 +253,7 @@ fn check_name(name: &str) -> io::Result<()> {
 pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+    veil_host::blocking(work).await?
 }
 
 pub(crate) fn remove_tree(dir: &Path) -> io::Result<()> {
@@ -264,8 +263,18 @@ pub(crate) fn remove_tree(dir: &Path) -> io::Result<()> {
     }
 }
 
+/// In order, so that work on the files does not depend on the file system.
 fn list(dir: &Path) -> io::Result<Vec<PathBuf>> {
-    fs::read_dir(dir).map_err(at(dir))?.map(|entry| Ok(entry?.path())).collect()
+    let entries = fs::read_dir(dir).map_err(at(dir))?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
+}
+
+fn read_part(path: &Path, offset: u64, length: u64) -> io::Result<Bytes> {
+    let mut data = vec![0; length as usize];
+    File::open(path)?.read_exact_at(&mut data, offset)?;
+    Ok(data.into())
 }
 
 /// Zero for a file that does not exist.

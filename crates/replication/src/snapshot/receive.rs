@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use veil_disk::durable::{self, at};
 
-use super::{CHUNK_BYTES, INCOMING, Manifest, Snapshot, Snapshots, length_of, list, remove_tree};
+use super::chunk_size::CHUNK_BYTES_MAX;
+use super::{INCOMING, Manifest, Snapshot, Snapshots, length_of, list, remove_tree};
 use crate::wire::Chunk;
 
 /// A transfer in progress.
@@ -36,7 +37,7 @@ impl Part {
 
     /// Each chunk is synced before the next is sent, so a power cut can only tear the last.
     fn resume(&self) -> io::Result<u64> {
-        let kept = length_of(&self.path)?.saturating_sub(CHUNK_BYTES);
+        let kept = length_of(&self.path)?.saturating_sub(CHUNK_BYTES_MAX);
         open_for_writing(&self.path)?.set_len(kept).map_err(at(&self.path))?;
         Ok(self.start + kept)
     }

@@ -18,11 +18,13 @@ impl Fixture {
 
     fn build(&self, state: &'static str) -> Arc<Snapshot> {
         let kept = self.dir.path().join("kept");
-        let job = move |dir: &Path| {
+        let job = move |dir: PathBuf| async move {
             fs::hard_link(kept, dir.join("kept"))?;
-            fs::write(dir.join("state"), state).map(|()| Vec::new())
+            fs::write(dir.join("state"), state).map(|()| Saved::default())
         };
-        self.snapshots.build(Position::default(), Box::new(job), &Growth::new(1)).unwrap()
+        let (job, growth) = (crate::snapshot_job(job), Growth::new(1));
+        futures::executor::block_on(self.snapshots.build(Position::default(), job, &growth))
+            .unwrap()
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use veil_replication::{GrowingFile, SnapshotJob, StateMachine};
+use veil_replication::{GrowingFile, Saved, SnapshotJob, StateMachine, snapshot_job};
 
 pub const GROWING_FILE: &str = "commands";
 /// Applying the command with this number fails, as on a full disk.
@@ -41,7 +41,7 @@ impl StateMachine for Recorder {
     /// How many commands came before.
     type Output = usize;
 
-    fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<usize> {
+    async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<usize> {
         let number = u64::from_le_bytes(command[..8].try_into().unwrap());
         if number == POISON {
             return Err(io::ErrorKind::StorageFull.into());
@@ -52,16 +52,17 @@ impl StateMachine for Recorder {
         Ok(numbers.len() - 1)
     }
 
-    fn snapshot(&mut self) -> io::Result<SnapshotJob> {
+    async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let length = self.file().metadata()?.len();
         let state = (length, self.numbers.lock().clone());
-        Ok(Box::new(move |dir| {
+        Ok(snapshot_job(move |dir| async move {
             fs::write(dir.join("state"), borsh::to_vec(&state)?)?;
-            Ok(vec![GrowingFile { name: GROWING_FILE.into(), length }])
+            let growing = vec![GrowingFile { name: GROWING_FILE.into(), length }];
+            Ok(Saved { growing, ..Saved::default() })
         }))
     }
 
-    fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
+    async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         let (length, numbers) = match snapshot {
             Some(dir) => borsh::from_slice(&fs::read(dir.join("state"))?)?,
             None => (0, Vec::new()),
@@ -77,7 +78,7 @@ impl StateMachine for Recorder {
         self.dir.clone()
     }
 
-    fn close(&mut self) {
+    async fn close(&mut self) {
         self.file = None;
     }
 }

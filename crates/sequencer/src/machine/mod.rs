@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use veil_disk::{DataKey, uncached};
 use veil_protocol::{Encoded, Format, Genesis, RollupState, Rules};
-use veil_replication::{SnapshotJob, StateMachine};
+use veil_replication::{Saved, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, NoteTree, Trees};
 
 use crate::book::{Book, History, State, Verdict};
@@ -85,7 +85,7 @@ impl Machine {
 impl StateMachine for Machine {
     type Output = Vec<Verdict>;
 
-    fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Vec<Verdict>> {
+    async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Vec<Verdict>> {
         let mut command = Command::open(&self.key, &command)?;
         command.clear(self.history.as_ref().ok_or_else(not_restored)?)?;
         let mut book = self.outputs.shared.book().ok_or_else(not_restored)?;
@@ -105,29 +105,29 @@ impl StateMachine for Machine {
     }
 
     /// The trees are saved when the builder reaches this point of the log, so receipts do not wait.
-    fn snapshot(&mut self) -> io::Result<SnapshotJob> {
+    async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let book = self.outputs.shared.book().ok_or_else(not_restored)?.snapshot();
         let (saved, trees) = mpsc::channel();
         self.builder()?.send(Job::Save(saved));
         let (key, witnesses) = (self.key.clone(), self.outputs.witnesses.clone());
         let rules = self.genesis.rules();
-        Ok(Box::new(move |dir| {
+        Ok(snapshot_job(move |dir| async move {
             let trees =
                 trees.recv().map_err(|_| io::Error::other("the tree builder has failed"))?;
             let write = |name: &str, bytes| {
                 uncached::write(&dir.join(name), &key.seal(name.as_bytes(), bytes))
             };
-            witnesses.save(book.final_batches..trees.state.batches, dir)?;
+            witnesses.save(book.final_batches..trees.state.batches, &dir)?;
             let book = SavedBook { rules, sealed: trees.state, book }.encode();
             let notes = trees.notes.encode();
             write(BOOK_FILE, &book)?;
             write(NOTES_FILE, &notes)?;
-            Ok(vec![trees.nullifiers])
+            Ok(Saved { growing: vec![trees.nullifiers], ..Saved::default() })
         }))
     }
 
-    fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
-        self.close();
+    async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
+        self.close().await;
         self.outputs.witnesses.clear()?;
         let (state, trees) = match snapshot {
             Some(snapshot) => self.load(snapshot)?,
@@ -152,7 +152,7 @@ impl StateMachine for Machine {
         self.nullifiers.dir.clone()
     }
 
-    fn close(&mut self) {
+    async fn close(&mut self) {
         if let Some(Err(error)) = self.builder.take().map(Builder::stop) {
             tracing::warn!("the tree builder had failed: {error}");
         }

@@ -1,5 +1,6 @@
 use std::fs;
 
+use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{InboxEntry, Witness};
@@ -60,12 +61,12 @@ fn a_replica_restored_at_any_point_gives_the_same_verdicts_and_batches() {
         let (saved_at, snapshot) = (rng.random_range(0..log.len()), tempfile::tempdir().unwrap());
         log[..saved_at].iter().for_each(|command| drop(restarted.apply(command)));
         // The job runs after later commands, as it does under load.
-        let job = restarted.machine.snapshot().unwrap();
+        let job = block_on(restarted.machine.snapshot()).unwrap();
         log[saved_at..].iter().for_each(|command| drop(restarted.apply(command)));
-        job(snapshot.path()).unwrap();
+        block_on(job(snapshot.path().into())).unwrap();
         restarted.built();
 
-        restarted.machine.restore(Some(snapshot.path())).unwrap();
+        block_on(restarted.machine.restore(Some(snapshot.path()))).unwrap();
         let again: Vec<_> =
             log[saved_at..].iter().map(|command| restarted.apply(command)).collect();
         assert_eq!(again, verdicts[saved_at..], "seed {seed}");
@@ -110,12 +111,13 @@ fn a_snapshot_does_without_the_witnesses_that_became_final_while_it_was_taken() 
         let [_] = bench.deposit();
         bench.seal();
     }
-    let (job, snapshot) = (bench.machine.snapshot().unwrap(), tempfile::tempdir().unwrap());
+    let (job, snapshot) =
+        (block_on(bench.machine.snapshot()).unwrap(), tempfile::tempdir().unwrap());
     bench.observe(9, 2, Vec::new());
     let built = bench.built();
-    job(snapshot.path()).unwrap();
+    block_on(job(snapshot.path().into())).unwrap();
 
-    bench.machine.restore(Some(snapshot.path())).unwrap();
+    block_on(bench.machine.restore(Some(snapshot.path()))).unwrap();
     bench.observe(9, 2, Vec::new());
     assert_eq!(bench.built(), built[2..]);
 }
@@ -128,9 +130,9 @@ fn a_wrong_data_key_stops_the_replica_without_being_taken_for_damage() {
     bench.save(snapshot.path());
     bench.machine.key = DataKey::new([2; 32]);
 
-    let error = bench.machine.apply(0, command).unwrap_err();
+    let error = block_on(bench.machine.apply(0, command)).unwrap_err();
     assert!(error.to_string().contains("same data key"), "{error}");
-    let error = bench.machine.restore(Some(snapshot.path())).unwrap_err();
+    let error = block_on(bench.machine.restore(Some(snapshot.path()))).unwrap_err();
     assert_ne!(error.kind(), io::ErrorKind::InvalidData);
 }
 
@@ -141,7 +143,7 @@ fn a_builder_that_cannot_write_stops_the_replica_and_names_the_file() {
     let [_] = bench.deposit();
     bench.seal();
     let command = Command::Seal { batch: 0 }.seal(&bench.key);
-    let error =
-        std::iter::repeat_with(|| bench.machine.apply(0, command.clone())).find_map(Result::err);
+    let error = std::iter::repeat_with(|| block_on(bench.machine.apply(0, command.clone())))
+        .find_map(Result::err);
     assert!(error.unwrap().to_string().contains("witnesses"));
 }

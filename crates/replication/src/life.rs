@@ -1,0 +1,116 @@
+//! A replica from opening its directory to releasing it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+use veil_rpc::Identity;
+
+use crate::compaction::{self, Growth};
+use crate::disk::{Damage, Disk};
+use crate::join::Join;
+use crate::monitor::Monitor;
+use crate::node::{Node, Standing};
+use crate::proposal::{self, Proposer, Queued};
+use crate::succession::Succession;
+use crate::survey::Condition;
+use crate::{Config, Error, Leadership, Shorthand, peers};
+
+/// How long a stopping replica waits for the machine, a snapshot and the log.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(crate) struct Life {
+    pub config: Config,
+    pub identity: Identity,
+    pub shorthand: Option<Arc<dyn Shorthand>>,
+    pub leaving: CancellationToken,
+    pub dropped: CancellationToken,
+}
+
+impl Life {
+    pub async fn run(self, disk: Disk, opened: oneshot::Sender<Arc<Node>>) -> Result<(), Error> {
+        let (node, damage, queued) = self.open(disk).await?;
+        let _ = opened.send(node.clone());
+        let outcome = self.dropped.run_until_cancelled(self.work(&node, damage, queued)).await;
+        stop(&node).await;
+        outcome
+            .unwrap_or(Ok(()))
+            .inspect_err(|error| tracing::error!(%error, "the replica stopped"))
+    }
+
+    async fn open(
+        &self,
+        disk: Disk,
+    ) -> Result<(Arc<Node>, Option<Damage>, mpsc::UnboundedReceiver<Queued>), Error> {
+        let peers = peers::connect(&self.config, &self.identity)?;
+        let found = disk.open().await?;
+        let mut condition = found.unwrap_or(Condition::Lost);
+        if self.config.trust_disk && condition == Condition::Restarted {
+            tracing::warn!(
+                "trust_disk is set, so this disk is not checked; unset it after this start"
+            );
+            condition = Condition::Vouched;
+        }
+        let (proposer, queued) = Proposer::new(disk.timers.commit.clone());
+        let waiting_for = Some("the other members' first answers".into());
+        let node = Node {
+            config: self.config.clone(),
+            disk,
+            peers,
+            shorthand: self.shorthand.clone(),
+            proposer,
+            raft: Default::default(),
+            standing: Mutex::new(Standing { condition, floor: None, waiting_for }),
+            leadership: Default::default(),
+            growth: Arc::new(Growth::new(self.config.snapshot_interval())),
+            fitness: Default::default(),
+            append_call_ended: Default::default(),
+        };
+        Ok((Arc::new(node), found.err(), queued))
+    }
+
+    async fn work(
+        &self,
+        node: &Node,
+        damage: Option<Damage>,
+        queued: mpsc::UnboundedReceiver<Queued>,
+    ) -> Result<(), Error> {
+        let join = Join::new(node);
+        let Some(raft) = self.leaving.run_until_cancelled(join.start_raft(damage)).await else {
+            return Ok(());
+        };
+        let raft = raft?;
+        let succession = Succession::new(node, raft);
+        let serving = async {
+            self.leaving.run_until_cancelled(succession.run()).await.transpose()?;
+            succession.leave().await
+        };
+        let background = async {
+            let (monitor, forwarding) = (Monitor::new(node, raft), proposal::forward(queued, raft));
+            let compaction = compaction::run(node, raft);
+            tokio::try_join!(monitor.run(), join.catch_up(raft), forwarding, compaction)
+        };
+        tokio::select! {
+            outcome = serving => outcome,
+            Err(error) = background => Err(error),
+        }
+    }
+}
+
+async fn stop(node: &Node) {
+    node.proposer.admit(None);
+    node.leadership.send_replace(Leadership::default());
+    node.standing.lock().waiting_for = Some("a restart, as this replica has stopped".into());
+    let stopped = async {
+        if let Some(raft) = node.raft.get() {
+            let _ = raft.shutdown().await;
+        }
+        node.disk.machine.stop().await;
+        node.disk.release().await;
+    };
+    if tokio::time::timeout(STOP_TIMEOUT, stopped).await.is_err() {
+        tracing::warn!("the state machine or the disk is still busy; stopping without it");
+    }
+}

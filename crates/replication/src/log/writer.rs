@@ -1,0 +1,160 @@
+//! The thread that writes and syncs the log, and the one that deletes its old files.
+//!
+//! Whatever is queued while one sync runs shares the next.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Release};
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use veil_disk::durable::{self, at};
+use veil_disk::uncached;
+use veil_host::Thread;
+
+use super::format::{Record, file_path};
+use super::recovery::SyncedMark;
+use crate::timing::Timer;
+
+/// A sync covers at most about this much, so that the first in a long queue are answered early.
+const GROUP_BYTES: usize = 2 << 20;
+/// A deletion can hold up a sync for some milliseconds, so they are spread out to this pace.
+const DELETED_BYTES_PER_S: f64 = 640e6;
+
+pub(super) type OnSynced = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// Carried out in order.
+pub(super) enum Step {
+    Write(Record),
+    /// Closes the open file, and starts the one that begins here.
+    StartFile(u64),
+    /// Deletes the file that begins here, once the steps so far are synced.
+    Delete(u64),
+    /// Reports once the steps so far are synced. They were queued at this time.
+    Sync(Instant, OnSynced),
+}
+
+enum Chore {
+    Uncache(PathBuf),
+    Delete(PathBuf),
+}
+
+pub(super) struct Writer {
+    pub dir: PathBuf,
+    /// The open file, unless the log is new.
+    pub file: Option<(PathBuf, File)>,
+    pub mark: SyncedMark,
+    /// How far the log is synced.
+    pub synced: Arc<AtomicU64>,
+    pub end: u64,
+    pub timer: Timer,
+}
+
+/// What one sync will settle.
+#[derive(Default)]
+struct Group {
+    bytes: Vec<u8>,
+    waiting: Vec<(Instant, OnSynced)>,
+    chores: Vec<Chore>,
+}
+
+impl Writer {
+    /// Starts both threads. They end once the sender is dropped and its steps are done.
+    pub fn start(self) -> io::Result<(UnboundedSender<Vec<Step>>, Thread<()>)> {
+        let ((steps, queued), (chores, to_do)) = (unbounded_channel(), unbounded_channel());
+        let tidier = veil_host::thread("log-tidier", tidy(to_do))?;
+        let work = async move {
+            self.run(queued, chores).await;
+            let _ = tidier.await;
+        };
+        Ok((steps, veil_host::thread("log-writer", work)?))
+    }
+
+    /// After one failure nothing more is written, because the file's contents are then unknown.
+    async fn run(
+        mut self,
+        mut queued: UnboundedReceiver<Vec<Step>>,
+        chores: UnboundedSender<Chore>,
+    ) {
+        let (mut group, mut outcome) = (Group::default(), Ok(()));
+        while let Some(first) = queued.recv().await {
+            let mut next = Some(first);
+            while let Some(steps) = next {
+                for step in steps {
+                    if outcome.is_ok() || matches!(step, Step::Sync(..)) {
+                        outcome = outcome.and(self.take(step, &mut group));
+                    }
+                }
+                let full = group.bytes.len() >= GROUP_BYTES;
+                next = if full { None } else { queued.try_recv().ok() };
+            }
+            outcome = outcome.and_then(|()| self.sync(&mut group.bytes));
+            // A simulated disk takes its time here.
+            tokio::task::yield_now().await;
+            for (since, done) in group.waiting.drain(..) {
+                done(outcome.as_ref().map_err(copy).copied());
+                self.timer.record_since(since);
+            }
+            for chore in group.chores.drain(..).filter(|_| outcome.is_ok()) {
+                let _ = chores.send(chore);
+            }
+        }
+    }
+
+    fn take(&mut self, step: Step, group: &mut Group) -> io::Result<()> {
+        match step {
+            Step::Write(record) => record.append_to(&mut group.bytes)?,
+            Step::StartFile(start) => {
+                // Recovery relies on this: a file with a record in it follows only whole files.
+                self.sync(&mut group.bytes)?;
+                let path = file_path(&self.dir, start);
+                let file = OpenOptions::new().append(true).create_new(true).mode(0o600).open(&path);
+                let file = file.map_err(at(&path))?;
+                durable::sync_dir(&self.dir)?;
+                let closed = self.file.replace((path, file));
+                group.chores.extend(closed.map(|(path, _)| Chore::Uncache(path)));
+            }
+            Step::Delete(start) => group.chores.push(Chore::Delete(file_path(&self.dir, start))),
+            Step::Sync(since, done) => group.waiting.push((since, done)),
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let Some((path, file)) = self.file.as_mut().filter(|_| !bytes.is_empty()) else {
+            return Ok(());
+        };
+        file.write_all(bytes).and_then(|()| file.sync_data()).map_err(at(path))?;
+        self.end += bytes.len() as u64;
+        bytes.clear();
+        self.synced.store(self.end, Release);
+        self.mark.raise(self.end)
+    }
+}
+
+fn copy(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
+}
+
+/// Closed files leave the page cache at once, so that deleting them later frees no memory.
+async fn tidy(mut chores: UnboundedReceiver<Chore>) {
+    while let Some(chore) = chores.recv().await {
+        match chore {
+            Chore::Uncache(path) => uncached::release(&path),
+            Chore::Delete(path) => {
+                let bytes = path.metadata().map_or(0, |file| file.len());
+                // Each deletion is synced, and none follows a failure: a gap would look like damage.
+                if let Err(error) = durable::remove(&path) {
+                    return tracing::error!(%error, "old log is kept until the next start");
+                }
+                if !chores.is_closed() {
+                    tokio::time::sleep(Duration::from_secs(bytes).div_f64(DELETED_BYTES_PER_S))
+                        .await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The thread that owns the caller's state machine.
+
+use std::io;
+use std::path::PathBuf;
+
+use openraft::EntryPayload;
+use openraft::storage::EntryResponder;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::types::{AnyOutput, Types};
+use crate::{SnapshotJob, StateMachine};
+
+type Done<T> = oneshot::Sender<io::Result<T>>;
+
+enum Order {
+    Apply(Vec<EntryResponder<Types>>, Done<u64>),
+    Snapshot(Done<SnapshotJob>),
+    Restore(Option<PathBuf>, Done<()>),
+    Close(Done<()>),
+    Stop(Done<()>),
+}
+
+/// Every caller waits for its answer, which bounds the queue.
+#[derive(Clone)]
+pub(crate) struct MachineThread(mpsc::UnboundedSender<Order>);
+
+impl MachineThread {
+    pub fn spawn(machine: impl StateMachine) -> io::Result<Self> {
+        let (sender, orders) = mpsc::unbounded_channel();
+        veil_host::thread("state-machine", obey(machine, orders))?;
+        Ok(Self(sender))
+    }
+
+    /// Applies `entries`, answers their proposers, and returns their cost in bytes.
+    pub async fn apply(&self, entries: Vec<EntryResponder<Types>>) -> io::Result<u64> {
+        self.order(|done| Order::Apply(entries, done)).await
+    }
+
+    pub async fn snapshot(&self) -> io::Result<SnapshotJob> {
+        self.order(Order::Snapshot).await
+    }
+
+    pub async fn restore(&self, snapshot: Option<PathBuf>) -> io::Result<()> {
+        self.order(|done| Order::Restore(snapshot, done)).await
+    }
+
+    pub async fn close(&self) -> io::Result<()> {
+        self.order(Order::Close).await
+    }
+
+    /// Returns once the machine has been dropped.
+    pub async fn stop(&self) {
+        let _ = self.order(Order::Stop).await;
+    }
+
+    async fn order<T>(&self, order: impl FnOnce(Done<T>) -> Order) -> io::Result<T> {
+        let (done, result) = oneshot::channel();
+        let _ = self.0.send(order(done));
+        result.await.map_err(|_| io::Error::other("the state machine has stopped or panicked"))?
+    }
+}
+
+async fn obey(mut machine: impl StateMachine, mut orders: mpsc::UnboundedReceiver<Order>) {
+    while let Some(order) = orders.recv().await {
+        match order {
+            Order::Apply(entries, done) => drop(done.send(apply(&mut machine, entries).await)),
+            Order::Snapshot(done) => drop(done.send(machine.snapshot().await)),
+            Order::Restore(dir, done) => drop(done.send(machine.restore(dir.as_deref()).await)),
+            Order::Close(done) => {
+                machine.close().await;
+                let _ = done.send(Ok(()));
+            }
+            Order::Stop(done) => {
+                machine.close().await;
+                drop(machine);
+                return drop(done.send(Ok(())));
+            }
+        }
+    }
+}
+
+async fn apply(
+    machine: &mut impl StateMachine,
+    entries: Vec<EntryResponder<Types>>,
+) -> io::Result<u64> {
+    let mut bytes = 0;
+    for (entry, proposer) in entries {
+        let mut output: Option<AnyOutput> = None;
+        if let EntryPayload::Normal(command) = entry.payload {
+            bytes += command.cost() as u64;
+            output = Some(Box::new(machine.apply(entry.log_id.index, command.0).await?));
+        }
+        if let Some(proposer) = proposer {
+            proposer.send(output);
+        }
+    }
+    Ok(bytes)
+}

@@ -48,7 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (started, inbox) = (Instant::now(), statement.inbox.clone());
     veil_proof::verify(&statement.rules, &statement.parent, inbox, &PostedBatch::decode(&posted)?)?;
     println!("proving: {:.1?} of CPU; verifying: {:.0?}", proven.real_cpu, started.elapsed());
-    println!("{:.1?}", veil_proof::security(&statement)?);
+    println!("{:.1?}", veil_proof::security(&[&statement]));
     Ok(())
 }
 

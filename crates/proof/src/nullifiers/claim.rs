@@ -6,14 +6,11 @@ use veil_protocol::{Digest, Nullifier, Statement};
 
 use super::bus::{Place, Tree};
 use super::steps::Step;
-use crate::stark::{F, log_height_for};
-
-/// A second hash table adds about 30 KB to a proof, so only a table this tall is worth splitting.
-const SPLIT_FROM_LOG_HEIGHT: usize = 17;
+use crate::stark::F;
 
 /// The part of a [`Statement`] that concerns the nullifier set.
 #[derive(Clone)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     /// The parent tree's leaves, its sentinel included.
     pub leaves: u64,
     pub parent_root: Digest,
@@ -24,7 +21,7 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    pub(super) fn of(statement: &Statement) -> Self {
+    pub(crate) fn of(statement: &Statement) -> Self {
         let mut found = statement.void.clone();
         found.sort_unstable();
         found.dedup();
@@ -38,7 +35,7 @@ impl Claim {
     }
 
     /// Whether it says only that nothing changes.
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.inserted.is_empty() && self.found.is_empty() && self.root == self.parent_root
     }
 
@@ -61,21 +58,8 @@ impl Claim {
         steps
     }
 
-    /// The heights of the hash tables, which together hold [`Self::hashes_max`] rows.
-    pub(super) fn hash_log_heights(&self) -> Vec<usize> {
-        let rows = self.hashes_max();
-        let whole = log_height_for(rows);
-        if whole >= SPLIT_FROM_LOG_HEIGHT {
-            let rest = log_height_for(rows - (1 << (whole - 1)));
-            if rest < whole - 1 {
-                return vec![whole - 1, rest];
-            }
-        }
-        vec![whole]
-    }
-
     /// The hashes needed if the paths share as few nodes as they can.
-    pub(super) fn hashes_max(&self) -> usize {
+    pub(crate) fn hashes_max(&self) -> usize {
         let (before, after) = (self.leaves, self.leaves_after());
         let found = 2 * nodes_above(before, |_| self.found.len() as u64);
         if self.inserted.is_empty() {

@@ -18,12 +18,11 @@ pub(crate) mod tests;
 
 use veil_protocol::{NullifierWitness, Statement};
 
-use self::claim::Claim;
+pub(crate) use self::claim::Claim;
 use self::draft::{Draft, Opened};
 use crate::ProveError;
-use crate::stark::{
-    self, Builder, F, InvalidProof, Mode, ProverFault, Security, Table, Trace, log_height_for,
-};
+use crate::deferred::{self, Plain, Stark};
+use crate::stark::{self, Builder, F, Table, Trace, log_height_for};
 
 /// Proves the nullifier statement, on the calling thread. A batch of deposits alone needs no proof.
 pub(crate) fn prove(
@@ -35,22 +34,14 @@ pub(crate) fn prove(
         return Ok(Vec::new());
     }
     let draft = honest_draft(&claim, witness).map_err(ProveError::BadWitness)?;
-    let tables = tables(&claim);
-    Ok(stark::prove(Mode::Plain, &statement.digest(), &tables, &traces(&claim, &draft))?)
+    let (tables, traces) = (tables(&claim), traces(&claim, &draft));
+    Ok(stark::prove(&Plain::default(), &statement.digest(), &tables, &traces)?)
 }
 
-/// Checks a proof from [`prove`].
-pub(crate) fn verify(statement: &Statement, proof: &[u8]) -> Result<(), InvalidProof> {
+/// What checks a proof from [`prove`], unless that is empty.
+pub(crate) fn stark(statement: &Statement) -> Option<Box<dyn Stark>> {
     let claim = Claim::of(statement);
-    if claim.is_empty() {
-        return if proof.is_empty() { Ok(()) } else { Err(InvalidProof::Malformed) };
-    }
-    stark::verify(Mode::Plain, &statement.digest(), &tables(&claim), proof)
-}
-
-/// How hard it is to forge a proof for `statement`.
-pub(crate) fn security(statement: &Statement) -> Result<Security, ProverFault> {
-    stark::security(Mode::Plain, &tables(&Claim::of(statement)))
+    (!claim.is_empty()).then(|| deferred::stark::<Plain, _>(statement.digest(), tables(&claim)))
 }
 
 fn honest_draft(claim: &Claim, witness: &NullifierWitness) -> Result<Draft, &'static str> {
@@ -61,7 +52,7 @@ fn honest_draft(claim: &Claim, witness: &NullifierWitness) -> Result<Draft, &'st
     (draft.root == claim.root).then_some(draft).ok_or("it gives another new nullifier root")
 }
 
-enum NullifierTable {
+pub(crate) enum NullifierTable {
     Steps { public_columns: Vec<Vec<F>>, log_height: usize },
     Hashes { log_height: usize },
 }
@@ -94,24 +85,23 @@ impl Table for NullifierTable {
     }
 }
 
-/// The step table, then the hash tables.
+/// The step table, then the hash table. Splitting that would save rows, and add 3 KB to the head.
 fn tables(claim: &Claim) -> Vec<NullifierTable> {
+    tables_with(claim, &[log_height_for(claim.hashes_max())])
+}
+
+/// The step table, then hash tables of these heights.
+pub(crate) fn tables_with(claim: &Claim, hash_log_heights: &[usize]) -> Vec<NullifierTable> {
     let steps = claim.steps();
     let log_height = log_height_for(steps.len());
     let public_columns = steps::public_columns(&steps, log_height);
-    let hashes = claim.hash_log_heights().into_iter();
-    let hashes = hashes.map(|log_height| NullifierTable::Hashes { log_height });
+    let hashes = hash_log_heights.iter().map(|&log_height| NullifierTable::Hashes { log_height });
     [NullifierTable::Steps { public_columns, log_height }].into_iter().chain(hashes).collect()
 }
 
 fn traces(claim: &Claim, draft: &Draft) -> Vec<Trace> {
-    let mut traces = vec![steps::trace(&claim.steps(), &draft.gaps, draft.scratch_root)];
-    let mut rest = &draft.hashes[..];
-    for log_height in claim.hash_log_heights() {
-        let rows;
-        (rows, rest) = rest.split_at(rest.len().min(1 << log_height));
-        traces.push(hashes::trace(rows, log_height));
-    }
-    assert!(rest.is_empty(), "the hash tables are sized for the worst case");
-    traces
+    let rows = claim.hashes_max();
+    assert!(draft.hashes.len() <= rows, "the hash table is sized for the worst case");
+    let steps = steps::trace(&claim.steps(), &draft.gaps, draft.scratch_root);
+    vec![steps, hashes::trace(&draft.hashes, log_height_for(rows))]
 }

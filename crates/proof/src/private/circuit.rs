@@ -1,6 +1,8 @@
 //! The tables of one batch. Their heights follow from public counts alone, and hold the worst
 //! case: every input in the parent's tree, with paths that share as little as they can.
 
+use std::sync::Arc;
+
 use veil_protocol::{BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Statement};
 
 use super::forest;
@@ -9,7 +11,7 @@ use super::leg_table::LegTable;
 use super::numbers::LIMB_BITS;
 use crate::stark::{Builder, F, Table, log_height_for};
 
-/// Up to here the hashes go in one table, because a second adds 55 KB to the proof.
+/// Up to here the hashes go in one table, because a second adds 3 KB to the head.
 const ONE_TABLE_ROWS: usize = 1 << 17;
 const HASH_TABLES_MAX: usize = 2;
 /// A shorter leg table would need too many columns for the range table.
@@ -19,13 +21,13 @@ const LEG_ROWS_MIN: usize = 256;
 const _: () = assert!(BATCH_INBOX_MAX + 2 * BATCH_ACTIONS_MAX + HASH_TABLES_MAX <= 1 << LIMB_BITS);
 
 /// A table of either kind.
-pub enum Part<'a> {
-    Legs(&'a LegTable),
+pub enum Part {
+    Legs(Arc<LegTable>),
     Hashes { log_height: usize },
 }
 
 pub struct Circuit {
-    pub legs: LegTable,
+    pub legs: Arc<LegTable>,
     pub hash_log_heights: Vec<usize>,
 }
 
@@ -39,15 +41,15 @@ impl Circuit {
         // Each hash table spends one of its own rows and one of the leg table's on blinding.
         let rows = (statement.new_notes.len() + HASH_TABLES_MAX).max(LEG_ROWS_MIN);
         Self {
-            legs: LegTable::new(statement, log_height_for(rows)),
+            legs: Arc::new(LegTable::new(statement, log_height_for(rows))),
             hash_log_heights: hash_log_heights(HASHES_PER_LEG * legs + paths + HASH_TABLES_MAX),
         }
     }
 
     /// The leg table, then the hash tables.
-    pub fn tables(&self) -> Vec<Part<'_>> {
+    pub fn tables(&self) -> Vec<Part> {
         let hashes = self.hash_log_heights.iter().map(|&log_height| Part::Hashes { log_height });
-        [Part::Legs(&self.legs)].into_iter().chain(hashes).collect()
+        [Part::Legs(self.legs.clone())].into_iter().chain(hashes).collect()
     }
 }
 
@@ -60,7 +62,7 @@ fn hash_log_heights(rows: usize) -> Vec<usize> {
     }
 }
 
-impl Table for Part<'_> {
+impl Table for Part {
     fn width(&self) -> usize {
         match self {
             Self::Legs(legs) => legs.width(),

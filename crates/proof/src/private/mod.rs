@@ -20,9 +20,10 @@ mod trade;
 use veil_protocol::{Statement, Witness};
 
 use self::assignment::Assignment;
-use self::circuit::Circuit;
+pub use self::circuit::Circuit;
 use crate::ProveError;
-use crate::stark::{self, InvalidProof, Mode, ProverFault, Security};
+use crate::deferred::{self, Hiding, Stark};
+use crate::stark;
 
 const WRONG_WITNESS: ProveError =
     ProveError::BadWitness("its actions and note paths do not give the posted legs");
@@ -39,18 +40,12 @@ pub fn prove(witness: &Witness) -> Result<Vec<u8>, ProveError> {
     if !filled.satisfied {
         return Err(WRONG_WITNESS);
     }
-    Ok(stark::prove(Mode::Hiding, &statement.digest(), &circuit.tables(), &filled.traces)?)
+    Ok(stark::prove(&Hiding::default(), &statement.digest(), &circuit.tables(), &filled.traces)?)
 }
 
-/// Checks a proof from [`prove`].
-pub fn verify(statement: &Statement, proof: &[u8]) -> Result<(), InvalidProof> {
-    if statement.batch.actions.is_empty() {
-        return if proof.is_empty() { Ok(()) } else { Err(InvalidProof::Malformed) };
-    }
-    stark::verify(Mode::Hiding, &statement.digest(), &Circuit::new(statement).tables(), proof)
-}
-
-/// How hard it is to forge a proof for `statement`.
-pub fn security(statement: &Statement) -> Result<Security, ProverFault> {
-    stark::security(Mode::Hiding, &Circuit::new(statement).tables())
+/// What checks a proof from [`prove`], unless that is empty.
+pub fn stark(statement: &Statement) -> Option<Box<dyn Stark>> {
+    let tables = || Circuit::new(statement).tables();
+    let has_legs = !statement.batch.actions.is_empty();
+    has_legs.then(|| deferred::stark::<Hiding, _>(statement.digest(), tables()))
 }

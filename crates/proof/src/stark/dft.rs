@@ -16,7 +16,7 @@ use super::{F, LANES, Packed, Trace};
 
 /// Gives the same values as any of Plonky3's transforms.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Dft;
+pub struct Dft;
 
 impl TwoAdicSubgroupDft<F> for Dft {
     type Evaluations = BitReversedMatrixView<Trace>;

@@ -8,11 +8,11 @@ use super::{InvalidProof, ProverFault};
 /// The longest encoding of one STARK. Decoding allocates at most a small multiple of it.
 pub const MAX_PROOF_BYTES: usize = 512 * 1024;
 
-pub(super) fn encode<P: Serialize>(proof: &P) -> Result<Vec<u8>, ProverFault> {
+pub fn encode<P: Serialize>(proof: &P) -> Result<Vec<u8>, ProverFault> {
     postcard::to_allocvec(proof).map_err(ProverFault::library)
 }
 
-pub(super) fn decode<P: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<P, InvalidProof> {
+pub fn decode<P: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<P, InvalidProof> {
     if bytes.len() > MAX_PROOF_BYTES {
         return Err(InvalidProof::TooLong(bytes.len()));
     }

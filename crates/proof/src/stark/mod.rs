@@ -1,35 +1,44 @@
-//! What both STARKs share: tables, the Poseidon2 gadget, parameters, encoding and security levels.
+//! What every STARK shares: tables, the Poseidon2 gadget, parameters, encoding and security levels.
 //!
 //! A statement is a list of [`Table`]s, built from public data alone. [`prove`] takes one trace for
-//! each, and [`verify`] rebuilds the same tables and checks the proof against them.
+//! each, and [`verify`] rebuilds the same tables and checks the proof against them. A [`Scheme`]
+//! says how the traces are committed to.
 
 #[cfg(test)]
 pub(crate) mod audit;
+pub mod byte_hash;
 pub(crate) mod check;
-mod config;
-mod dft;
-mod encoding;
-mod merkle_hash;
+pub mod dft;
+pub mod encoding;
+pub mod field_hash;
 mod pcs;
 pub mod poseidon;
 mod rows;
+pub mod scheme;
 mod security;
-mod system;
+pub mod shape;
+pub mod system;
 mod table;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
+pub mod transcript;
 
-#[cfg(test)]
-pub use config::MIN_LOG_HEIGHT;
-pub use config::Mode;
 pub use encoding::MAX_PROOF_BYTES;
+pub use scheme::Scheme;
 pub use security::{Security, security};
-
 pub use system::{InvalidProof, ProverFault, fresh_rng, prove, verify};
-pub use table::{Builder, Table, Trace, log_height_for};
+pub use table::{Builder, MIN_LOG_HEIGHT, Table, Trace, log_height_for};
 
 /// The field of every trace cell.
 pub type F = p3_koala_bear::KoalaBear;
+
+/// The cells in a [`Challenge`].
+pub const CHALLENGE_DEGREE: usize = 4;
+/// The field of every challenge, and of a column's value outside its domain.
+pub type Challenge = p3_field::extension::BinomialExtensionField<F, CHALLENGE_DEGREE>;
+
+/// The points that a column is given on.
+pub type Domain = p3_field::coset::TwoAdicMultiplicativeCoset<F>;
 
 /// As many cells as the processor computes on at once.
 type Packed = <F as p3_field::Field>::Packing;

@@ -13,7 +13,7 @@ use super::{F, LANES, Packed};
 
 /// The same matrix, with a faster [`Matrix::vertically_packed_row`]. It has only the methods that
 /// the prover calls, since the trait's other ways to read a row need `unsafe` to implement.
-pub(super) struct PackedRows<M>(pub M);
+pub struct PackedRows<M>(pub M);
 
 impl<M: Matrix<F>> Matrix<F> for PackedRows<M> {
     fn width(&self) -> usize {
@@ -55,7 +55,7 @@ impl<M: Matrix<F>> Matrix<F> for PackedRows<M> {
 }
 
 #[inline(always)]
-fn transpose(mut square: [Packed; LANES]) -> [Packed; LANES] {
+pub(super) fn transpose(mut square: [Packed; LANES]) -> [Packed; LANES] {
     for depth in 0..LANES.ilog2() {
         let half = 1 << depth;
         for pair in 0..LANES / 2 {

@@ -4,14 +4,18 @@ use std::fmt::Debug;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use p3_batch_stark::{BatchProof, ProverData, StarkInstance, prove_batch, verify_batch};
+use p3_challenger::CanObserve;
+use p3_commit::UnivariateStarkPcs;
 use p3_field::PrimeField32;
 use p3_lookup::check_bus_widths;
+use p3_uni_stark::StarkConfig;
 use rand::SeedableRng;
 use rand::rngs::{StdRng, SysRng};
 
-use super::config::{Heights, with_config};
+use super::scheme::{Heights, config};
 use super::table::TableAir;
-use super::{MAX_PROOF_BYTES, Mode, Table, Trace, encoding};
+use super::transcript::Transcript;
+use super::{Challenge, Domain, MAX_PROOF_BYTES, Scheme, Table, Trace, encoding};
 
 /// Why no proof was made. None of these depends on whether the traces satisfy their tables.
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +32,7 @@ pub enum ProverFault {
 }
 
 impl ProverFault {
-    pub(super) fn library(error: impl Debug) -> Self {
+    pub(crate) fn library(error: impl Debug) -> Self {
         Self::Library(format!("{error:?}"))
     }
 }
@@ -51,7 +55,7 @@ pub enum InvalidProof {
 }
 
 impl InvalidProof {
-    fn rejected(error: impl Debug) -> Self {
+    pub fn rejected(error: impl Debug) -> Self {
         Self::Rejected(format!("{error:?}"))
     }
 }
@@ -60,8 +64,8 @@ impl InvalidProof {
 ///
 /// The proof is bound to `context`, the tables' heights and all their public columns and values.
 /// Traces are not checked here: wrong ones give a proof that [`verify`] rejects.
-pub fn prove<T: Table>(
-    mode: Mode,
+pub fn prove<S: Scheme, T: Table>(
+    scheme: &S,
     context: &[u8],
     tables: &[T],
     traces: &[Trace],
@@ -73,56 +77,62 @@ pub fn prove<T: Table>(
         return Err(ProverFault::TraceShape);
     }
     let airs: Vec<_> = tables.iter().map(TableAir).collect();
-    with_config!(mode, digest(context, tables), Heights::of(tables), fresh_rng()?, |config| {
-        let data = ProverData::from_airs_and_degrees(&config, &airs, &degree_bits(mode, tables))
-            .map_err(ProverFault::library)?;
-        let instances: Vec<_> = (airs.iter().zip(traces))
-            .map(|(air, trace)| StarkInstance {
-                air,
-                trace,
-                public_values: air.0.public_values().to_vec(),
-            })
-            .collect();
-        encoding::encode(&prove_batch(&config, &instances, &data).map_err(ProverFault::library)?)
-    })
+    let config = config(scheme, seed::<S, _>(context, tables), Heights::of(tables), fresh_rng()?);
+    let data = ProverData::from_airs_and_degrees(&config, &airs, &degree_bits::<S, _>(tables))
+        .map_err(ProverFault::library)?;
+    let instances: Vec<_> = (airs.iter().zip(traces))
+        .map(|(air, trace)| StarkInstance {
+            air,
+            trace,
+            public_values: air.0.public_values().to_vec(),
+        })
+        .collect();
+    encoding::encode(&prove_batch(&config, &instances, &data).map_err(ProverFault::library)?)
 }
 
 /// Checks a proof from [`prove`]. No input makes this panic.
-pub fn verify<T: Table>(
-    mode: Mode,
+pub fn verify<S: Scheme, T: Table>(
+    scheme: &S,
     context: &[u8],
     tables: &[T],
     proof: &[u8],
 ) -> Result<(), InvalidProof> {
-    // Plonky3 does not promise to survive a malformed proof.
-    catch_unwind(AssertUnwindSafe(|| verify_or_panic(mode, context, tables, proof)))
-        .unwrap_or_else(|_| Err(InvalidProof::Rejected("it broke the verifier".into())))
+    let config = config(scheme, seed::<S, _>(context, tables), Heights::of(tables), no_masks());
+    verify_with::<S, _, _>(&config, tables, &encoding::decode(proof)?)
 }
 
-fn verify_or_panic<T: Table>(
-    mode: Mode,
-    context: &[u8],
+/// Runs Plonky3's verifier with the commitment scheme of `config`, which stands for `S`.
+pub fn verify_with<S, T, P>(
+    config: &StarkConfig<P, Challenge, Transcript>,
     tables: &[T],
-    proof: &[u8],
-) -> Result<(), InvalidProof> {
+    proof: &BatchProof<StarkConfig<P, Challenge, Transcript>>,
+) -> Result<(), InvalidProof>
+where
+    S: Scheme,
+    T: Table,
+    P: UnivariateStarkPcs<Challenge, Transcript, Domain = Domain> + Clone,
+    Transcript: CanObserve<P::Commitment>,
+{
+    // The library lets the prover choose these. Every other length follows from them.
+    if proof.degree_bits != degree_bits::<S, _>(tables) {
+        return Err(InvalidProof::WrongHeights);
+    }
     let airs: Vec<_> = tables.iter().map(TableAir).collect();
     let values: Vec<_> = tables.iter().map(|table| table.public_values().to_vec()).collect();
-    with_config!(mode, digest(context, tables), Heights::of(tables), no_masks(), |config| {
-        let proof: BatchProof<_> = encoding::decode(proof)?;
-        // The library lets the prover choose these. Every other length follows from them.
-        if proof.degree_bits != degree_bits(mode, tables) {
-            return Err(InvalidProof::WrongHeights);
-        }
-        let data = ProverData::from_airs_and_degrees(&config, &airs, &proof.degree_bits)
+    let verify = || {
+        let data = ProverData::from_airs_and_degrees(config, &airs, &proof.degree_bits)
             .map_err(InvalidProof::rejected)?;
         // A short message would pass for a longer one with leading zeros.
         check_bus_widths(&data.common.lookups).map_err(InvalidProof::rejected)?;
-        verify_batch(&config, &airs, &proof, &values, &data.common).map_err(InvalidProof::rejected)
-    })
+        verify_batch(config, &airs, proof, &values, &data.common).map_err(InvalidProof::rejected)
+    };
+    // Plonky3 does not promise to survive a malformed proof.
+    catch_unwind(AssertUnwindSafe(verify))
+        .unwrap_or_else(|_| Err(InvalidProof::Rejected("it broke the verifier".into())))
 }
 
 /// Fills the place of the generator for callers that make no proof, and so never draw from it.
-pub(super) fn no_masks() -> StdRng {
+pub fn no_masks() -> StdRng {
     StdRng::from_seed([0; 32])
 }
 
@@ -133,8 +143,8 @@ pub fn fresh_rng() -> Result<StdRng, ProverFault> {
 
 /// What the transcript starts from. Plonky3 adds heights and public values to it, but not the
 /// public columns, which a prover could otherwise choose after seeing the challenges.
-fn digest<T: Table>(context: &[u8], tables: &[T]) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new_derive_key("veilmarket stark transcript v1");
+pub fn seed<S: Scheme, T: Table>(context: &[u8], tables: &[T]) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key(S::NAME);
     let mut absorb = |bytes: &[u8]| {
         hasher.update(&(bytes.len() as u64).to_le_bytes()).update(bytes);
     };
@@ -146,7 +156,7 @@ fn digest<T: Table>(context: &[u8], tables: &[T]) -> [u8; 32] {
     hasher.finalize().into()
 }
 
-/// The committed height of each table.
-pub(super) fn degree_bits<T: Table>(mode: Mode, tables: &[T]) -> Vec<usize> {
-    tables.iter().map(|table| table.log_height() + mode.extra_log_height()).collect()
+/// The committed height of each table. Hiding doubles it with random rows.
+pub fn degree_bits<S: Scheme, T: Table>(tables: &[T]) -> Vec<usize> {
+    tables.iter().map(|table| table.log_height() + usize::from(S::HIDING)).collect()
 }

@@ -10,8 +10,11 @@ use p3_batch_stark::folder::{
 use p3_lookup::{InteractionBuilder, InteractionSymbolicBuilder};
 use p3_matrix::dense::RowMajorMatrix;
 
-use super::F;
-use super::config::{Challenge, MIN_LOG_HEIGHT};
+use super::{Challenge, F};
+
+/// Every table has at least 2^7 rows. A column is masked by one random value a row, and hiding
+/// needs twice as many of those as a proof reveals of the column.
+pub const MIN_LOG_HEIGHT: usize = 7;
 
 /// The prover's values for one table.
 pub type Trace = RowMajorMatrix<F>;
@@ -36,7 +39,7 @@ impl<C: StarkGenericConfig> Builder for VerifierConstraintFolderWithLookups<'_, 
 
 /// One table of a circuit. Everything here must follow from public data.
 ///
-/// Constraints may have degree 4 in [`Mode::Hiding`](super::Mode) and 3 in plain mode.
+/// Constraints may have degree 4 in a hiding proof and 3 in a plain one.
 pub trait Table: Sync {
     /// How many columns the prover commits to.
     fn width(&self) -> usize;
@@ -70,7 +73,7 @@ pub fn log_height_for(rows: usize) -> usize {
 }
 
 /// A [`Table`] as Plonky3 wants it.
-pub(super) struct TableAir<'a, T>(pub &'a T);
+pub struct TableAir<'a, T>(pub &'a T);
 
 impl<T> Clone for TableAir<'_, T> {
     fn clone(&self) -> Self {

@@ -1,6 +1,6 @@
 //! The shared machinery, tried on a toy statement: "I know preimages of these hashes".
 
-mod shapes;
+pub(crate) mod shapes;
 
 use p3_air::WindowAccess;
 use p3_field::PrimeCharacteristicRing;
@@ -11,9 +11,18 @@ use rand::{RngExt, SeedableRng};
 use super::poseidon::{self, Compression};
 use super::*;
 
-const MODES: [Mode; 2] = [Mode::Plain, Mode::Hiding];
+/// Runs `$body` with each of a batch's two schemes.
+macro_rules! for_each_scheme {
+    (|$scheme:ident| $body:block) => {{
+        let $scheme = &crate::deferred::Plain::default();
+        $body
+        let $scheme = &crate::deferred::Hiding::default();
+        $body
+    }};
+}
+pub(crate) use for_each_scheme;
 
-enum Toy {
+pub(crate) enum Toy {
     Hashes { log_height: usize },
     Claims(Vec<Vec<F>>),
 }
@@ -53,7 +62,7 @@ impl Table for Toy {
     }
 }
 
-fn toy(log_height: usize) -> ([Toy; 2], [Trace; 2]) {
+pub(crate) fn toy(log_height: usize) -> ([Toy; 2], [Trace; 2]) {
     let mut rng = StdRng::seed_from_u64(1);
     let inputs: Vec<[F; 16]> = (0..1 << MIN_LOG_HEIGHT).map(|_| rng.random()).collect();
     let mut hashes = poseidon::trace(&inputs, log_height, poseidon::WIDTH + 1);
@@ -68,40 +77,40 @@ fn toy(log_height: usize) -> ([Toy; 2], [Trace; 2]) {
 
 #[test]
 fn a_proof_holds_only_for_its_context_columns_and_heights() {
-    for mode in MODES {
+    for_each_scheme!(|scheme| {
         let (mut tables, traces) = toy(8);
-        let proof = prove(mode, b"one", &tables, &traces).unwrap();
-        assert_eq!(verify(mode, b"one", &tables, &proof), Ok(()));
-        assert!(verify(mode, b"two", &tables, &proof).is_err());
-        assert_eq!(verify(mode, b"one", &toy(9).0, &proof), Err(InvalidProof::WrongHeights));
+        let proof = prove(scheme, b"one", &tables, &traces).unwrap();
+        assert_eq!(verify(scheme, b"one", &tables, &proof), Ok(()));
+        assert!(verify(scheme, b"two", &tables, &proof).is_err());
+        assert_eq!(verify(scheme, b"one", &toy(9).0, &proof), Err(InvalidProof::WrongHeights));
         let Toy::Claims(columns) = &mut tables[1] else { unreachable!() };
         columns[0][5] += F::ONE;
-        assert!(verify(mode, b"one", &tables, &proof).is_err());
-    }
+        assert!(verify(scheme, b"one", &tables, &proof).is_err());
+    });
 }
 
 #[test]
 fn the_verifier_and_the_audit_agree_on_broken_traces() {
-    for mode in MODES {
+    for_each_scheme!(|scheme| {
         for (column, groups) in [(40, &["permutation"][..]), (164, &["claim", "permutation"])] {
             let (tables, mut traces) = toy(7);
             assert!(audit::violations(&tables, &traces).is_empty());
             assert!(!audit::survives(&tables[0], &mut traces[0], 3, |row| row[column] += F::ONE));
             traces[0].row_mut(3)[column] += F::ONE;
             assert_eq!(Vec::from_iter(audit::violations(&tables, &traces)), groups);
-            let proof = prove(mode, b"", &tables, &traces).unwrap();
-            assert!(matches!(verify(mode, b"", &tables, &proof), Err(InvalidProof::Rejected(_))));
+            let proof = prove(scheme, b"", &tables, &traces).unwrap();
+            assert!(matches!(verify(scheme, b"", &tables, &proof), Err(InvalidProof::Rejected(_))));
         }
-    }
+    });
 }
 
 #[test]
 fn empty_zeroed_cut_extended_and_damaged_proofs_are_rejected() {
     let mut rng = StdRng::seed_from_u64(2);
-    for mode in MODES {
+    for_each_scheme!(|scheme| {
         let (tables, traces) = toy(7);
-        let proof = prove(mode, b"", &tables, &traces).unwrap();
-        let check = |bytes: &[u8]| verify(mode, b"", &tables, bytes);
+        let proof = prove(scheme, b"", &tables, &traces).unwrap();
+        let check = |bytes: &[u8]| verify(scheme, b"", &tables, bytes);
         assert_eq!(check(&[]), Err(InvalidProof::Malformed));
         assert!(check(&vec![0; proof.len()]).is_err());
         assert_eq!(check(&proof[..proof.len() - 1]), Err(InvalidProof::Malformed));
@@ -112,22 +121,22 @@ fn empty_zeroed_cut_extended_and_damaged_proofs_are_rejected() {
             damaged[rng.random_range(0..proof.len())] ^= 1 << rng.random_range(0..8);
             assert!(check(&damaged).is_err());
         }
-    }
+    });
 }
 
 #[test]
 fn a_trace_of_the_wrong_size_is_refused() {
-    let result = prove(Mode::Plain, b"", &toy(8).0, &toy(7).1);
+    let result = prove(&crate::deferred::Plain::default(), b"", &toy(8).0, &toy(7).1);
     assert!(matches!(result, Err(ProverFault::TraceShape)));
 }
 
 #[test]
 fn the_parameters_give_100_conjectured_bits_up_to_a_million_rows() {
-    for mode in MODES {
+    for_each_scheme!(|scheme| {
         for log_height in MIN_LOG_HEIGHT..=20 {
-            let level = security(mode, &[Toy::Hashes { log_height }]).unwrap();
+            let level = security(scheme, &[Toy::Hashes { log_height }]);
             assert!(level.conjectured_bits >= 100.0, "{level:?}");
             assert!(level.proven_bits > 50.0 && level.proven_bits < level.conjectured_bits);
         }
-    }
+    });
 }

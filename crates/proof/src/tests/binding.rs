@@ -1,6 +1,8 @@
 //! Rule B6: a proof is good for one statement, in one encoding.
 
 use super::*;
+use crate::batch::{Cut, starks};
+use crate::parts::Heads;
 
 /// Everything that a statement is derived from.
 type Inputs = (Rules, RollupState, Vec<InboxEntry>, Batch);
@@ -16,7 +18,8 @@ fn b6_rejects_either_stark_once_any_byte_of_the_statement_changes() {
     let (operator, proof) = &*HONEST;
     let Statement { rules, parent, inbox, batch, .. } = operator.statement();
     let honest = borsh::to_vec(&(rules, parent, inbox, batch)).unwrap();
-    let proof = Proof::decode(proof).unwrap();
+    let Proof(proofs) = Proof::decode(proof).unwrap();
+    let Heads(heads) = Heads::decode(&Cut::of(operator.statement(), proof).unwrap().head).unwrap();
     let mut reached_the_proof = 0;
     for at in 0..honest.len() {
         let mut bytes = honest.clone();
@@ -28,8 +31,11 @@ fn b6_rejects_either_stark_once_any_byte_of_the_statement_changes() {
             batch.parent = parent.root();
         }
         let Ok(statement) = parent.advance(&rules, inbox, batch) else { continue };
-        assert!(nullifiers::verify(&statement, &proof.nullifiers).is_err(), "byte {at}");
-        assert!(private::verify(&statement, &proof.private).is_err(), "byte {at}");
+        for (part, stark) in starks(&statement).iter().enumerate() {
+            let stark = stark.as_ref().unwrap();
+            assert!(stark.read(&proofs[part]).unwrap().verdict.is_err(), "byte {at}");
+            assert!(stark.check_head(&heads[part]).is_err(), "byte {at}");
+        }
         reached_the_proof += 1;
     }
     assert!(reached_the_proof > honest.len() * 9 / 10);
@@ -37,17 +43,12 @@ fn b6_rejects_either_stark_once_any_byte_of_the_statement_changes() {
 
 #[test]
 fn b6_rejects_either_half_of_another_batchs_proof() {
-    let other = prove(&Operator::new(Mix::swaps(2)).witness, Duration::ZERO, || false).unwrap();
-    let [ours, theirs] = [&HONEST.1, &other.proof].map(|proof| Proof::decode(proof).unwrap());
-    for [private, nullifiers] in [
-        [&ours.private, &theirs.nullifiers],
-        [&theirs.private, &ours.nullifiers],
-        [&ours.nullifiers, &ours.private],
-        [&ours.nullifiers, &ours.nullifiers],
-    ] {
-        assert_bad_proof(
-            Proof { private: private.clone(), nullifiers: nullifiers.clone() }.encode(),
-        );
+    let other = Operator::new(Mix::swaps(2)).prove();
+    let [ours, theirs] = [&HONEST.1, &other].map(|proof| Proof::decode(proof).unwrap().0);
+    for parts in
+        [[&ours[0], &theirs[1]], [&theirs[0], &ours[1]], [&ours[1], &ours[0]], [&ours[1], &ours[1]]]
+    {
+        assert_bad_proof(Proof(parts.map(Vec::clone)).encode());
     }
 }
 
@@ -59,7 +60,7 @@ fn b6_rejects_empty_zeroed_cut_and_extended_proofs() {
         |bytes| bytes.truncate(bytes.len() / 2),
         |bytes| bytes.truncate(bytes.len() - 1),
         |bytes| bytes.push(0),
-        |bytes| bytes.resize(MAX_PROOF_BYTES + 1, 0),
+        |bytes| bytes.resize(BATCH_PROOF_BYTES_MAX + 1, 0),
     ];
     assert!(HONEST.0.post(HONEST.1.clone()).is_ok());
     for damage in damages {
@@ -68,12 +69,10 @@ fn b6_rejects_empty_zeroed_cut_and_extended_proofs() {
             damage(&mut bytes);
             bytes
         };
-        let Proof { private, nullifiers } = Proof::decode(&HONEST.1).unwrap();
+        let Proof([legs, nullifiers]) = Proof::decode(&HONEST.1).unwrap();
         assert_bad_proof(damaged(&HONEST.1));
-        assert_bad_proof(
-            Proof { private: damaged(&private), nullifiers: nullifiers.clone() }.encode(),
-        );
-        assert_bad_proof(Proof { private, nullifiers: damaged(&nullifiers) }.encode());
+        assert_bad_proof(Proof([damaged(&legs), nullifiers.clone()]).encode());
+        assert_bad_proof(Proof([legs, damaged(&nullifiers)]).encode());
     }
 }
 
@@ -81,6 +80,6 @@ fn b6_rejects_empty_zeroed_cut_and_extended_proofs() {
 fn a_proof_of_an_unknown_version_is_named_as_such() {
     let mut proof = HONEST.1.clone();
     proof[0] += 1;
-    let error = HONEST.0.post(proof).unwrap_err().to_string();
-    assert!(error.contains("format version 2, and this release reads version 1"), "{error}");
+    let error = verify_batch(HONEST.0.statement(), &proof).unwrap_err().to_string();
+    assert!(error.contains("format version 3, and this release reads version 2"), "{error}");
 }

@@ -11,6 +11,7 @@ use veil_protocol::{
 use veil_store::Location;
 use veil_testkit::chain as testing;
 
+use super::forced;
 use crate::Verified;
 
 /// Small enough that a batch with proofs is posted in several pieces.
@@ -30,8 +31,10 @@ impl<'a> Judges<'a> {
         Self { rules, parent, inbox, operator }
     }
 
-    /// The verifier's verdict, once the ledger and the auditor have come to the same one.
-    pub fn verdict(&self, posted: &PostedBatch) -> Result<Verified, Violation> {
+    /// The verifier's verdict, once the ledger and the auditor have come to the same one. `whole`
+    /// has the batch's whole proof, which is aggregated however bad it is.
+    pub fn verdict(&self, whole: &PostedBatch) -> Result<Verified, Violation> {
+        let posted = &self.aggregated(whole);
         let verdict = crate::verify(self.rules, self.parent, self.inbox.to_vec(), posted);
         let settled = self.settle(posted.batch.height, &posted.encode());
         match (&verdict, settled) {
@@ -42,6 +45,17 @@ impl<'a> Judges<'a> {
             }
         }
         verdict
+    }
+
+    pub fn aggregated(&self, whole: &PostedBatch) -> PostedBatch {
+        let mut posted = whole.clone();
+        if let Ok(it) = self.parent.advance(self.rules, self.inbox.to_vec(), whole.batch.clone()) {
+            let group = forced::group_of_one(&it, &whole.proof);
+            let accepted = crate::verify_group(&[&it], &group).is_ok();
+            assert_eq!(accepted, crate::verify_batch(&it, &whole.proof).is_ok());
+            posted.proof = group.encode();
+        }
+        posted
     }
 
     /// Posts `encoded` once `height` is final. The auditor is shown the block whatever the ledger

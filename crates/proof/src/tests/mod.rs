@@ -1,18 +1,24 @@
 //! Tests of the whole prover and verifier, and the dishonest operator that they share.
 
 mod binding;
+mod forced;
 mod judges;
 mod proving;
 mod rules;
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
-use veil_protocol::{Action, Batch, PostedAction, SignatureSum, SigningKey};
+use veil_protocol::{
+    Action, Batch, Encoded, InboxEntry, PostedAction, PostedBatch, RollupState, Rules,
+    SignatureSum, SigningKey, Statement, Violation, Witness,
+};
 use veil_sample::{Mix, Sample};
 
 pub(crate) use self::judges::Judges;
 use super::*;
 use crate::nullifiers::tests::Model;
+use crate::parts::Proof;
 
 /// An operator who signs and posts whatever its witness has been edited to say.
 #[derive(Clone)]
@@ -24,8 +30,8 @@ pub(crate) struct Operator {
 /// A valid batch with every kind of entry and action, and its proof.
 static HONEST: LazyLock<(Operator, Vec<u8>)> = LazyLock::new(|| {
     let operator = Operator::new(Mix::each(1));
-    let proven = prove(&operator.witness, Duration::ZERO, || false).unwrap();
-    (operator, proven.proof)
+    let proof = operator.prove();
+    (operator, proof)
 });
 
 fn sample() -> Sample {
@@ -70,9 +76,15 @@ impl Operator {
 
     /// Joins a nullifier proof to a proof of the legs that verifies.
     pub(crate) fn with_legs_proven(&self, nullifiers: Vec<u8>) -> Vec<u8> {
-        let private = private::prove(&self.witness).unwrap();
-        assert_eq!(private::verify(self.statement(), &private), Ok(()));
-        Proof { private, nullifiers }.encode()
+        let legs = private::prove(&self.witness).unwrap();
+        if let Some(stark) = private::stark(self.statement()) {
+            assert_eq!(stark.read(&legs).unwrap().verdict, Ok(()));
+        }
+        Proof([legs, nullifiers]).encode()
+    }
+
+    pub(crate) fn prove(&self) -> Vec<u8> {
+        prove_batch(&self.witness, || false).unwrap()
     }
 
     fn posted(&self, proof: Vec<u8>) -> PostedBatch {
@@ -84,7 +96,7 @@ impl Operator {
         Judges::of(self.statement(), &self.key)
     }
 
-    /// What the ledger and the auditor make of the batch.
+    /// What the ledger and the auditor make of the batch, once its whole `proof` is aggregated.
     pub(crate) fn post(&self, proof: Vec<u8>) -> Result<Verified, Violation> {
         self.judges().verdict(&self.posted(proof))
     }

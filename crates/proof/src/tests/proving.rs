@@ -14,8 +14,8 @@ fn a_chain_of_batches_of_every_kind_verifies() {
         let operator =
             Operator { witness: sample.batch(mix).unwrap(), key: sample.operator.clone() };
         assert_eq!(operator.statement().parent, state);
-        let proven = prove(&operator.witness, Duration::ZERO, || false).unwrap();
-        state = operator.post(proven.proof).unwrap().statement().next.clone();
+        let proof = operator.prove();
+        state = operator.post(proof).unwrap().statement().next.clone();
     }
     assert_eq!(&state, sample.trees.state());
 }

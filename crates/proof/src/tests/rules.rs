@@ -25,7 +25,7 @@ const DEPOSITS: Mix = Mix {
 fn assert_proven_but_rejected(operator: &Operator, violation: Violation) {
     let Witness { statement, nullifiers, .. } = &operator.witness;
     let proof = operator.with_legs_proven(nullifiers::prove(statement, nullifiers).unwrap());
-    assert_eq!(verify_proof(statement, &proof), Ok(()));
+    assert_eq!(verify_batch(statement, &proof), Ok(()));
     assert_eq!(operator.post(proof), Err(violation));
 }
 
@@ -56,8 +56,8 @@ fn with_edited_action(
 #[test]
 fn an_operator_that_edits_nothing_is_accepted() {
     let operator = with_edited_action(true, |_, _, _| ());
-    let proven = prove(&operator.witness, Duration::ZERO, || false).unwrap();
-    assert_eq!(operator.post(proven.proof).unwrap().statement(), operator.statement());
+    let proof = operator.prove();
+    assert_eq!(operator.post(proof).unwrap().statement(), operator.statement());
 }
 
 #[test]
@@ -120,10 +120,10 @@ fn b5_appends_the_ledgers_deposits_and_then_the_posted_successors() {
 #[test]
 fn b5_rejects_a_proof_that_spends_deposits_which_the_batch_does_not_consume() {
     let mut operator = Operator::new(Mix { chained_swaps: 1, ..DEPOSITS });
-    let proven = prove(&operator.witness, Duration::ZERO, || false).unwrap();
+    let proof = operator.prove();
     operator.witness.statement.inbox.clear();
     operator.witness.statement.batch.inbox_entries = 0;
-    assert!(matches!(operator.post(proven.proof), Err(Violation::BadProof(_))));
+    assert!(matches!(operator.post(proof), Err(Violation::BadProof(_))));
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn s3_rejects_a_valid_batch_from_anyone_but_the_operator() {
 #[test]
 fn e1_rejects_a_second_encoding_of_a_valid_batch() {
     let (operator, proof) = &*HONEST;
-    let posted = operator.posted(proof.clone());
+    let posted = operator.judges().aggregated(&operator.posted(proof.clone()));
     let honest = posted.encode();
     let settle = |bytes: &[u8]| operator.judges().settle(posted.batch.height, bytes);
     assert_eq!(settle(&honest), Ok(()));

@@ -20,7 +20,7 @@ fn post(
     let (_, draft) = forge_in(set, inserted, void, &[gap]);
     operator.claim_root(root.unwrap_or(draft.root));
     let (claim, digest) = (Claim::of(operator.statement()), operator.statement().digest());
-    let proof = stark::prove(Mode::Plain, &digest, &tables(&claim), &traces(&claim, &draft));
+    let proof = stark::prove(&Plain::default(), &digest, &tables(&claim), &traces(&claim, &draft));
     operator.post(operator.with_legs_proven(proof.unwrap())).map(drop)
 }
 

@@ -29,8 +29,8 @@ fn assert_provable(model: &Model, inserted: &[Nullifier], found: &[Nullifier]) {
 
 fn proof_verifies(claim: &Claim, traces: &[Trace]) -> bool {
     let tables = tables(claim);
-    let proof = stark::prove(Mode::Plain, b"test", &tables, traces).unwrap();
-    stark::verify(Mode::Plain, b"test", &tables, &proof).is_ok()
+    let proof = stark::prove(&Plain::default(), b"test", &tables, traces).unwrap();
+    stark::verify(&Plain::default(), b"test", &tables, &proof).is_ok()
 }
 
 #[test]
@@ -96,13 +96,13 @@ fn the_tables_hold_paths_that_share_as_little_as_they_can() {
 }
 
 #[test]
-fn hashes_that_overflow_one_table_go_into_a_second() {
+fn a_tall_hash_table_is_proven() {
     let mut rng = StdRng::seed_from_u64(6);
     let indexes = Vec::from_iter((0..1200).map(|i| i << 29));
     let model = Model::sparse(&mut rng, 1 << 39 | 1 << 38, &indexes);
     let found = Vec::from_iter(indexes.iter().map(|index| model.known[index].key));
     let claim = model.claim(&random_keys(&mut rng, 3), &found);
-    assert_eq!(claim.hash_log_heights(), [16, 14]);
+    assert_eq!(tables(&claim)[1].log_height(), 17);
     assert!(honest_draft(&claim, &model.witness()).unwrap().hashes.len() > 1 << 16);
     assert!(proof_verifies(&claim, &honest_traces(&model, &claim)));
 }
@@ -117,7 +117,7 @@ fn batches_of_every_size_have_100_bits_of_security() {
         let keys = [inserted, found].map(|count| random_keys(&mut rng, count));
         let claim = Model::of(&[]).bare_claim(&keys[0], &keys[1]);
         let claim = Claim { leaves: LEAVES_MAX - inserted as u64, ..claim };
-        let level = stark::security(Mode::Plain, &tables(&claim)).unwrap();
+        let level = stark::security(&Plain::default(), &tables(&claim));
         assert!(level.conjectured_bits >= 100.0, "{level:?}");
     }
 }

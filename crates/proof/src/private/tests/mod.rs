@@ -16,7 +16,12 @@ use veil_sample::{Mix, Sample};
 
 use self::scene::Scene;
 use super::*;
-use crate::stark::{F, Table};
+use crate::parts::check_if_claimed;
+use crate::stark::{F, InvalidProof, Table};
+
+fn verify(statement: &Statement, proof: &[u8]) -> Result<(), InvalidProof> {
+    check_if_claimed(stark(statement), proof, |stark, proof| stark.read(proof)?.verdict).map(drop)
+}
 
 #[test]
 fn batches_of_every_kind_are_proven_one_after_another() {
@@ -93,8 +98,8 @@ fn hashes_that_overflow_one_table_go_into_a_second() {
     let assignment = Assignment::new(&circuit, &witness).unwrap();
     assert!(assignment.openings.len() > 1 << 8);
     let filled = assignment.traces(&circuit, &mut stark::fresh_rng().unwrap());
-    let proof = stark::prove(Mode::Hiding, b"", &circuit.tables(), &filled.traces).unwrap();
-    assert_eq!(stark::verify(Mode::Hiding, b"", &circuit.tables(), &proof), Ok(()));
+    let proof = stark::prove(&Hiding::default(), b"", &circuit.tables(), &filled.traces).unwrap();
+    assert_eq!(stark::verify(&Hiding::default(), b"", &circuit.tables(), &proof), Ok(()));
 }
 
 /// A statement with the counts of a full batch on a note tree of `leaves`.
@@ -121,7 +126,7 @@ fn a_full_batch_needs_a_second_hash_table_only_past_a_billion_notes() {
 #[test]
 fn the_smallest_and_the_largest_proofs_have_100_conjectured_bits() {
     for statement in [Scene::withdrawal().forge().statement, full_batch(LEAVES_MAX)] {
-        let level = security(&statement).unwrap();
+        let level = stark(&statement).unwrap().security();
         assert!(level.conjectured_bits >= 100.0, "{level:?}");
     }
 }

@@ -10,13 +10,15 @@ use veil_protocol::{
 };
 use veil_store::{Location, NoteTree, NullifierSet};
 
+use crate::deferred::Hiding;
+use crate::nullifiers;
+use crate::parts::Proof;
 use crate::private::assignment::{Assignment, Traces};
 use crate::private::circuit::Circuit;
 use crate::private::leg::{HASHES_PER_LEG, LegRow};
 use crate::stark::audit::{self, Groups};
-use crate::stark::{self, F, Mode, Trace};
+use crate::stark::{self, F, Trace};
 use crate::tests::Judges;
-use crate::{Proof, nullifiers};
 
 pub const GOLD: Asset = Asset(8);
 pub const SILK: Asset = Asset(40_009);
@@ -313,10 +315,10 @@ impl Forgery {
         let circuit = Circuit::new(&statement);
         let (tables, mut traces) = (circuit.tables(), self.traces(&circuit).traces);
         tamper(&mut traces);
-        let proof = Proof {
-            private: stark::prove(Mode::Hiding, &statement.digest(), &tables, &traces).unwrap(),
-            nullifiers: nullifiers::prove(&statement, &opened).unwrap(),
-        };
+        let proof = Proof([
+            stark::prove(&Hiding::default(), &statement.digest(), &tables, &traces).unwrap(),
+            nullifiers::prove(&statement, &opened).unwrap(),
+        ]);
         let signature = statement.sign(&operator());
         let posted = PostedBatch { batch, signature, proof: proof.encode() };
         let verdict = Judges::of(&statement, &operator()).verdict(&posted).map(drop);

@@ -103,7 +103,7 @@ fn no_single_cell_of_a_leg_can_change_but_the_listed_ones() {
         let mut trace = forgery.traces(&circuit).traces.remove(0);
         for row in FIRST_LEG..forgery.statement.new_notes.len() {
             for (column, step) in (0..trace.width).flat_map(|c| steps().map(|step| (c, step))) {
-                if audit::survives(&circuit.legs, &mut trace, row, |cells| cells[column] += step) {
+                if audit::survives(&*circuit.legs, &mut trace, row, |cells| cells[column] += step) {
                     found.insert(names.get(column).cloned().unwrap_or("range table".into()));
                 }
             }
@@ -142,7 +142,7 @@ fn no_cell_of_a_deposit_or_padding_row_reaches_another_row() {
     let names = names::<LegRow<F>>();
     let effects = |trace: &Trace, row| {
         let mut outcome = Outcome::default();
-        audit::evaluate_row(&circuit.legs, trace, row, &mut outcome);
+        audit::evaluate_row(&*circuit.legs, trace, row, &mut outcome);
         let sent = outcome.messages.into_iter().filter(|message| message.bus != RANGE_BUS);
         outcome.broken.is_empty().then(|| Vec::from_iter(sent.map(|m| (m.fields, m.count))))
     };
@@ -194,7 +194,7 @@ fn row_holds(forgery: &Forgery, leg: usize) -> bool {
     let cells = Columns::<F>::into_row(forgery.assignment.rows[FIRST_LEG + leg]);
     trace.row_mut(FIRST_LEG + leg)[..cells.len()].copy_from_slice(&cells);
     let mut outcome = Outcome::default();
-    audit::evaluate_row(&table, &trace, FIRST_LEG + leg, &mut outcome);
+    audit::evaluate_row(&*table, &trace, FIRST_LEG + leg, &mut outcome);
     outcome.broken.is_empty()
 }
 

@@ -1,12 +1,13 @@
 //! Damages every part of a proof's structure in turn, which random bytes would rarely reach.
 
-use p3_batch_stark::{BatchProof, StarkGenericConfig};
+use p3_batch_stark::BatchProof;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::*;
-use crate::stark::config::{Heights, with_config};
 use crate::stark::encoding;
-use crate::stark::system::no_masks;
+use crate::stark::scheme::Config;
 
 /// Far more than an honest proof needs, and far less than a forged length would ask for.
 const ALLOCATION_MAX: u64 = 16 << 20;
@@ -45,19 +46,19 @@ fn replacements(value: &Value) -> Vec<Value> {
     others
 }
 
-fn for_each_reshaped<C: StarkGenericConfig>(
-    _: &C,
-    proof: &[u8],
+/// Calls `check` with the path of each change to `honest`, and the encoding that results.
+pub(crate) fn for_each_reshaped<P: Serialize + DeserializeOwned>(
+    honest: &P,
     mut check: impl FnMut(&str, &[u8]),
 ) {
-    let mut tree = serde_json::to_value(encoding::decode::<BatchProof<C>>(proof).unwrap()).unwrap();
+    let mut tree = serde_json::to_value(honest).unwrap();
     let mut all = Vec::new();
     paths(&tree, String::new(), &mut all);
     for path in all {
         let honest = tree.pointer(&path).unwrap().clone();
         for other in replacements(&honest) {
             *tree.pointer_mut(&path).unwrap() = other;
-            if let Ok(reshaped) = <BatchProof<C> as serde::Deserialize>::deserialize(&tree) {
+            if let Ok(reshaped) = P::deserialize(&tree) {
                 check(&path, &encoding::encode(&reshaped).unwrap());
             }
         }
@@ -65,23 +66,25 @@ fn for_each_reshaped<C: StarkGenericConfig>(
     }
 }
 
+pub(crate) fn whole<S: Scheme>(_: &S, proof: &[u8]) -> BatchProof<Config<S>> {
+    encoding::decode(proof).unwrap()
+}
+
 #[test]
 fn no_change_to_a_proofs_structure_is_accepted_panics_or_takes_much_memory() {
-    for mode in MODES {
+    for_each_scheme!(|scheme| {
         let (tables, traces) = toy(9);
-        let proof = prove(mode, b"", &tables, &traces).unwrap();
+        let proof = prove(scheme, b"", &tables, &traces).unwrap();
         let mut tried = 0;
         let check = |path: &str, bytes: &[u8]| {
             let used = allocation_counter::measure(|| {
-                let error = verify(mode, b"", &tables, bytes).expect_err(path);
+                let error = verify(scheme, b"", &tables, bytes).expect_err(path);
                 assert!(!error.to_string().contains("broke the verifier"), "{path}");
             });
             assert!(used.bytes_max < ALLOCATION_MAX, "{path}: {used:?}");
             tried += 1;
         };
-        with_config!(mode, [0; 32], Heights::of(&tables), no_masks(), |config| {
-            for_each_reshaped(&config, &proof, check)
-        });
+        for_each_reshaped(&whole(scheme, &proof), check);
         assert!(tried > 500, "{tried}");
-    }
+    });
 }

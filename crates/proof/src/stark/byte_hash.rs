@@ -1,4 +1,4 @@
-//! The hash of the proof's own Merkle trees: BLAKE3, cut to 208 bits.
+//! The hash of Merkle trees whose paths are posted: BLAKE3, cut to 208 bits.
 //!
 //! Merkle paths are a third of a proof, and 104 bits of collision resistance are more
 //! than the rest of the proof offers.
@@ -7,14 +7,14 @@ use p3_blake3::Blake3;
 use p3_symmetric::CryptographicHasher;
 use p3_symmetric_next::CryptographicHasher as _;
 
-pub(super) const DIGEST_BYTES: usize = 26;
+pub const DIGEST_BYTES: usize = 26;
 
-type Digest = [u8; DIGEST_BYTES];
+pub type Digest = [u8; DIGEST_BYTES];
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct MerkleHash;
+pub struct ByteHash;
 
-impl CryptographicHasher<u8, Digest> for MerkleHash {
+impl CryptographicHasher<u8, Digest> for ByteHash {
     const LANES: usize = p3_blake3_next::LANES;
 
     fn hash_iter<I: IntoIterator<Item = u8>>(&self, input: I) -> Digest {
@@ -56,7 +56,7 @@ mod tests {
             for count in [1, 2, 17, 32, 100] {
                 let (input, mut digests) =
                     (&bytes[..count * length], vec![[0; DIGEST_BYTES]; count]);
-                MerkleHash.hash_many(input, &mut digests);
+                ByteHash.hash_many(input, &mut digests);
                 let each =
                     input.chunks(length).map(|message| shorten(blake3::hash(message).as_bytes()));
                 assert_eq!(digests, Vec::from_iter(each), "{count} of {length} bytes");

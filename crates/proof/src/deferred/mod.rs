@@ -1,0 +1,96 @@
+//! A STARK whose queries are answered elsewhere.
+//!
+//! Only its head is posted. Checking the head leaves an [`Obligation`], which the group's own STARK
+//! proves. `docs/group-proofs.md` has the argument and the rules.
+
+mod constraints;
+mod equations;
+mod head;
+mod layout;
+mod obligation;
+mod replay;
+mod schemes;
+
+use p3_batch_stark::BatchProof;
+
+use self::constraints::Unopened;
+use self::equations::Equations;
+use self::head::Head;
+use self::layout::Layout;
+pub use self::obligation::{Link, Obligation, Step};
+use self::schemes::Deferrable;
+pub use self::schemes::{Hiding, Plain};
+use crate::stark::field_hash::{FieldHash, Record};
+use crate::stark::scheme::{Config, Heights};
+use crate::stark::{self, InvalidProof, Security, Table, encoding};
+
+/// Some tables under some scheme, as a verifier sees them.
+pub trait Stark {
+    /// Runs Plonky3's verifier on a whole proof.
+    fn read(&self, proof: &[u8]) -> Result<Reading, InvalidProof>;
+
+    /// Rules G1 to G5. The head proves nothing until its obligation is met.
+    fn check_head(&self, head: &[u8]) -> Result<Obligation, InvalidProof>;
+
+    /// The steps of any head's obligation.
+    fn rows(&self) -> usize;
+
+    fn security(&self) -> Security;
+}
+
+/// What Plonky3's verifier made of a whole proof.
+pub struct Reading {
+    pub verdict: Result<(), InvalidProof>,
+    pub head: Vec<u8>,
+    pub record: Record,
+}
+
+/// A [`Stark`] whose proofs come from [`stark::prove`] with this context and these tables. Each
+/// table must use a bus, and must not read its next row.
+pub fn stark<S: Deferrable + 'static, T: Table + 'static>(
+    context: [u8; 32],
+    tables: Vec<T>,
+) -> Box<dyn Stark> {
+    Box::new(Tables { scheme: S::default(), context, tables })
+}
+
+struct Tables<S, T> {
+    scheme: S,
+    context: [u8; 32],
+    tables: Vec<T>,
+}
+
+impl<S: Deferrable, T: Table> Stark for Tables<S, T> {
+    fn read(&self, proof: &[u8]) -> Result<Reading, InvalidProof> {
+        let hash = FieldHash::recording();
+        let verdict =
+            stark::verify(&S::with_hash(hash.clone()), &self.context, &self.tables, proof);
+        let (proof, record) =
+            (encoding::decode::<BatchProof<Config<S>>>(proof)?, hash.take_record());
+        let head = Head::of::<S>(&proof, record.seal).and_then(|head| encoding::encode(&head).ok());
+        Ok(Reading { verdict, head: head.ok_or(InvalidProof::Malformed)?, record })
+    }
+
+    fn check_head(&self, head: &[u8]) -> Result<Obligation, InvalidProof> {
+        let head: Head = encoding::decode(head)?;
+        let Unopened { claims, mut transcript } =
+            constraints::check::<S, _>(&self.context, &self.tables, &head)?;
+        // Plonky3 has checked each of these sizes against the tables.
+        let sizes = claims.iter().map(|claim| {
+            (claim.matrices.iter())
+                .map(|it| (it.domain.log_size(), it.points[0].values.len(), it.points.len()))
+        });
+        let (layout, folding) =
+            (&Layout::new::<S>(Heights::of(&self.tables), sizes), &head.folding);
+        let draws = &replay::replay(layout, folding, &mut transcript)?;
+        Equations { layout, claims: &claims, folding, draws }.combine(transcript)
+    }
+
+    fn rows(&self) -> usize {
+        Layout::of::<S, _>(&self.tables).rows()
+    }
+
+    fn security(&self) -> Security {
+        stark::security(&self.scheme, &self.tables).and(Security::RANDOM_WEIGHTS)
+    }
+}

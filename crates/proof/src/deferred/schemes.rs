@@ -1,0 +1,113 @@
+//! The commitment schemes of a batch's two STARKs. Their trees are hashed with Poseidon2, so that
+//! another STARK can open them.
+
+use p3_batch_stark::PcsProof;
+use p3_commit::{ExtensionMmcs, Mmcs};
+use p3_fri::{BatchMultiOpening, FriProof};
+use p3_merkle_tree::{MerkleTreeHidingMmcs, MerkleTreeMmcs};
+use p3_symmetric::MerkleCap;
+use rand::rngs::StdRng;
+
+use crate::stark::field_hash::{Digest, FieldHash, RATE};
+use crate::stark::scheme::{
+    Config, Heights, HidingPcs, LowDegreeTest, PlainPcs, SALT_CELLS, hiding_pcs, plain_pcs,
+};
+use crate::stark::{Challenge, F, Scheme};
+
+type Tree = MerkleTreeMmcs<F, F, FieldHash, FieldHash, 2, RATE>;
+type SaltedTree = MerkleTreeHidingMmcs<F, F, FieldHash, FieldHash, StdRng, 2, RATE, SALT_CELLS>;
+
+pub type Fri<T> =
+    FriProof<Challenge, ExtensionMmcs<F, Challenge, T>, F, Vec<BatchMultiOpening<F, T>>>;
+
+/// A scheme whose proofs can be cut down to their heads.
+pub trait Deferrable: Scheme<Root = Digest> + Default {
+    type Tree: Mmcs<F, Commitment = MerkleCap<F, Digest>>;
+
+    fn with_hash(hash: FieldHash) -> Self;
+
+    /// The part of a proof of openings that is the low-degree test.
+    fn fri(proof: &PcsProof<Config<Self>>) -> &Fri<Self::Tree>;
+}
+
+/// Zero-knowledge.
+#[derive(Default)]
+pub struct Hiding(FieldHash);
+
+/// For traces that are public anyway.
+#[derive(Default)]
+pub struct Plain(FieldHash);
+
+/// A query costs rows of the group's table, and no bytes. Twice the blow-up saves a third of them
+/// and doubles the work, so it is used where the work is small. Two more bits of grinding stand in
+/// for a query, at a fixed cost that is worth paying where the work is large.
+fn low_degree_test(heights: Heights, small_up_to: usize) -> LowDegreeTest {
+    let (log_blowup, queries, query_grinding_bits) = match heights.tallest {
+        tallest if tallest <= small_up_to => (3, 28, 18),
+        ..=14 => (2, 42, 18),
+        15..=16 => (2, 41, 20),
+        _ => (2, 40, 22),
+    };
+    // A root in the head takes as many bytes as two coefficients.
+    LowDegreeTest { log_blowup, queries, query_grinding_bits, max_log_arity: 3, log_final_len: 4 }
+}
+
+impl Scheme for Hiding {
+    const NAME: &'static str = "veilmarket hiding stark transcript v2";
+    type Root = Digest;
+    type Pcs = HidingPcs<SaltedTree>;
+
+    fn low_degree_test(heights: Heights) -> LowDegreeTest {
+        low_degree_test(heights, 11)
+    }
+
+    fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs {
+        hiding_pcs(test, rng, |salts| SaltedTree::new(self.0.clone(), self.0.clone(), 0, salts))
+    }
+
+    fn sealing(&self) -> Option<FieldHash> {
+        Some(self.0.clone())
+    }
+}
+
+impl Deferrable for Hiding {
+    type Tree = SaltedTree;
+
+    fn with_hash(hash: FieldHash) -> Self {
+        Self(hash)
+    }
+
+    fn fri((_masks, fri): &PcsProof<Config<Self>>) -> &Fri<SaltedTree> {
+        fri
+    }
+}
+
+impl Scheme for Plain {
+    const NAME: &'static str = "veilmarket plain stark transcript v2";
+    type Root = Digest;
+    type Pcs = PlainPcs<Tree>;
+
+    fn low_degree_test(heights: Heights) -> LowDegreeTest {
+        low_degree_test(heights, 14)
+    }
+
+    fn pcs(&self, test: LowDegreeTest, _: StdRng) -> Self::Pcs {
+        plain_pcs(test, Tree::new(self.0.clone(), self.0.clone(), 0))
+    }
+
+    fn sealing(&self) -> Option<FieldHash> {
+        Some(self.0.clone())
+    }
+}
+
+impl Deferrable for Plain {
+    type Tree = Tree;
+
+    fn with_hash(hash: FieldHash) -> Self {
+        Self(hash)
+    }
+
+    fn fri(proof: &PcsProof<Config<Self>>) -> &Fri<Tree> {
+        proof
+    }
+}

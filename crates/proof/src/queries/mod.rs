@@ -1,0 +1,73 @@
+//! The STARK that answers the queries of a group's heads (rules G6 to G8).
+//!
+//! Its traces are parts of finished proofs, so it has nothing to hide.
+
+mod table;
+
+use rand::rngs::StdRng;
+
+use self::table::Steps;
+use crate::deferred::Obligation;
+use crate::stark::field_hash::State;
+use crate::stark::scheme::{ByteTree, Heights, LowDegreeTest, PlainPcs, byte_tree, plain_pcs};
+use crate::stark::{self, InvalidProof, ProverFault, Scheme, Security, byte_hash};
+
+/// The most steps that one proof may answer. A prover takes 2.3 GB for them.
+pub const ROWS_MAX: usize = 1 << 18;
+
+/// This proof is posted whole, so its parameters trade time and memory for bytes.
+struct Posted;
+
+impl Scheme for Posted {
+    const NAME: &'static str = "veilmarket queries stark transcript v1";
+    type Root = byte_hash::Digest;
+    type Pcs = PlainPcs<ByteTree>;
+
+    fn low_degree_test(heights: Heights) -> LowDegreeTest {
+        // A large table gets as great a blow-up as memory allows.
+        let (log_blowup, queries, query_grinding_bits) = match heights.tallest {
+            ..=14 => (3, 28, 18),
+            15..=17 => (4, 20, 23),
+            _ => (3, 27, 22),
+        };
+        // Sending 256 coefficients is cheaper than another round of Merkle paths.
+        let log_final_len = (heights.shortest - 1).min(8);
+        LowDegreeTest { log_blowup, queries, query_grinding_bits, max_log_arity: 3, log_final_len }
+    }
+
+    fn pcs(&self, test: LowDegreeTest, _: StdRng) -> Self::Pcs {
+        plain_pcs(test, byte_tree())
+    }
+}
+
+/// Proves that `inputs`, one for each step, meet `obligations`. With none, the proof is empty.
+pub fn prove(
+    context: &[u8],
+    obligations: &[&Obligation],
+    inputs: Vec<State>,
+) -> Result<Vec<u8>, ProverFault> {
+    if obligations.is_empty() {
+        return Ok(Vec::new());
+    }
+    let table = Steps::new(obligations);
+    let trace = table.trace(&inputs);
+    drop(inputs);
+    stark::prove(&Posted, context, &[table], &[trace])
+}
+
+/// Checks a proof from [`prove`].
+pub fn verify(
+    context: &[u8],
+    obligations: &[&Obligation],
+    proof: &[u8],
+) -> Result<(), InvalidProof> {
+    if obligations.is_empty() {
+        return if proof.is_empty() { Ok(()) } else { Err(InvalidProof::Malformed) };
+    }
+    stark::verify(&Posted, context, &[Steps::new(obligations)], proof)
+}
+
+/// How hard it is to forge a proof that answers `rows` steps.
+pub fn security(rows: usize) -> Security {
+    stark::security(&Posted, &[Steps::blank(rows)])
+}

@@ -1,0 +1,144 @@
+//! How a STARK commits to its traces. Changing any of this changes every proof format.
+
+use p3_commit::{ExtensionMmcs, UnivariateStarkPcs};
+use p3_fri::{FriParameters, HidingFriPcs, TwoAdicFriPcs};
+use p3_merkle_tree::{MerkleTreeHidingMmcs, MerkleTreeMmcs};
+use p3_symmetric::{CompressionFunctionFromHasher, MerkleCap, SerializingHasher};
+use p3_uni_stark::StarkConfig;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::byte_hash::{ByteHash, DIGEST_BYTES};
+use super::dft::Dft;
+use super::field_hash::FieldHash;
+use super::pcs::Wrapped;
+use super::transcript::{Root, Transcript};
+use super::{CHALLENGE_DEGREE, Challenge, Domain, F, MIN_LOG_HEIGHT, Table};
+
+/// Random columns added to each hidden matrix; the least that masks a challenge-field value.
+pub const MASK_COLUMNS: usize = CHALLENGE_DEGREE;
+/// Random cells after each hidden matrix's row in a Merkle leaf: 124 bits.
+pub const SALT_CELLS: usize = 4;
+
+/// Work before the lookup, out-of-domain, batching and folding challenges. Each of those steps
+/// loses about 25 of the challenge field's 124 bits on a large table, and this buys some back.
+pub const CHALLENGE_GRINDING_BITS: usize = 10;
+
+/// A commitment scheme, with its parameters for tables of any height.
+pub trait Scheme {
+    /// Keeps this scheme's transcripts apart from those of every other.
+    const NAME: &'static str;
+    /// Whether a proof hides its traces, at about four times the cost.
+    const HIDING: bool = <Self::Pcs as UnivariateStarkPcs<Challenge, Transcript>>::ZK;
+
+    type Root: Root;
+    type Pcs: UnivariateStarkPcs<
+            Challenge,
+            Transcript,
+            Domain = Domain,
+            Commitment = MerkleCap<F, Self::Root>,
+            ProverData: Sync,
+            ProverError: Send,
+        > + Clone
+        + Sync;
+
+    fn low_degree_test(heights: Heights) -> LowDegreeTest;
+
+    /// All masks and salts come from `rng`.
+    fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs;
+
+    /// The hash that seals the out-of-domain values; see [`Transcript::begin_seal`].
+    fn sealing(&self) -> Option<FieldHash> {
+        None
+    }
+}
+
+/// The base-2 logarithms of the heights of a proof's shortest and tallest tables.
+#[derive(Clone, Copy)]
+pub struct Heights {
+    pub shortest: usize,
+    pub tallest: usize,
+}
+
+impl Heights {
+    pub fn of<T: Table>(tables: &[T]) -> Self {
+        let heights = || tables.iter().map(Table::log_height);
+        let shortest = heights().min().unwrap_or(MIN_LOG_HEIGHT);
+        Self { shortest, tallest: heights().max().unwrap_or(shortest) }
+    }
+}
+
+/// The parameters of FRI that differ from one scheme to another.
+#[derive(Clone, Copy, Debug)]
+pub struct LowDegreeTest {
+    pub log_blowup: usize,
+    pub queries: usize,
+    pub query_grinding_bits: usize,
+    pub max_log_arity: usize,
+    /// Folding stops at a polynomial this long, and cannot stop before every table has joined.
+    pub log_final_len: usize,
+}
+
+impl LowDegreeTest {
+    /// As Plonky3 wants them, with the trees that folded columns are committed in.
+    pub fn with<M>(self, mmcs: M) -> FriParameters<M> {
+        FriParameters {
+            log_blowup: self.log_blowup,
+            log_final_poly_len: self.log_final_len,
+            max_log_arity: self.max_log_arity,
+            num_queries: self.queries,
+            batch_proof_of_work_bits: CHALLENGE_GRINDING_BITS,
+            commit_proof_of_work_bits: CHALLENGE_GRINDING_BITS,
+            query_proof_of_work_bits: self.query_grinding_bits,
+            mmcs,
+        }
+    }
+}
+
+/// Commits in Merkle trees of type `T`.
+pub type PlainPcs<T> = TwoAdicFriPcs<F, Dft, T, ExtensionMmcs<F, Challenge, T>>;
+/// Masks each column, and commits in salted Merkle trees of type `T`.
+pub type HidingPcs<T> = HidingFriPcs<F, Dft, T, ExtensionMmcs<F, Challenge, T>, StdRng>;
+
+pub fn plain_pcs<T: Clone>(test: LowDegreeTest, tree: T) -> PlainPcs<T> {
+    PlainPcs::new(Dft, tree.clone(), test.with(ExtensionMmcs::new(tree)))
+}
+
+/// `salted` makes a tree that draws its salts from the generator given.
+pub fn hiding_pcs<T>(
+    test: LowDegreeTest,
+    mut rng: StdRng,
+    salted: impl Fn(StdRng) -> T,
+) -> HidingPcs<T> {
+    let [tree, folded] = [(); 2].map(|()| salted(StdRng::from_rng(&mut rng)));
+    HidingPcs::new(Dft, tree, test.with(ExtensionMmcs::new(folded)), MASK_COLUMNS, rng)
+}
+
+type ByteLeaf = SerializingHasher<ByteHash>;
+type ByteNode = CompressionFunctionFromHasher<ByteHash, 2, DIGEST_BYTES>;
+pub type ByteTree = MerkleTreeMmcs<F, u8, ByteLeaf, ByteNode, 2, DIGEST_BYTES>;
+pub type SaltedByteTree =
+    MerkleTreeHidingMmcs<F, u8, ByteLeaf, ByteNode, StdRng, 2, DIGEST_BYTES, SALT_CELLS>;
+
+pub fn byte_tree() -> ByteTree {
+    ByteTree::new(ByteLeaf::new(ByteHash), ByteNode::new(ByteHash), 0)
+}
+
+pub fn salted_byte_tree(salts: StdRng) -> SaltedByteTree {
+    SaltedByteTree::new(ByteLeaf::new(ByteHash), ByteNode::new(ByteHash), 0, salts)
+}
+
+/// What Plonky3 proves and verifies with.
+pub type Config<S> = StarkConfig<Wrapped<<S as Scheme>::Pcs>, Challenge, Transcript>;
+
+/// The configuration of a proof whose transcript starts from `seed`.
+pub fn config<S: Scheme>(scheme: &S, seed: [u8; 32], heights: Heights, rng: StdRng) -> Config<S> {
+    let inner = scheme.pcs(S::low_degree_test(heights), rng);
+    with_transcript(Wrapped { inner, sealing: scheme.sealing() }, seed)
+}
+
+pub fn with_transcript<P: Clone>(pcs: P, seed: [u8; 32]) -> StarkConfig<P, Challenge, Transcript> {
+    StarkConfig::new(pcs, Transcript::new(seed))
+        .with_lookup_proof_of_work_bits(CHALLENGE_GRINDING_BITS)
+        .with_ood_proof_of_work_bits(CHALLENGE_GRINDING_BITS)
+}

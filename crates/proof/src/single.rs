@@ -1,4 +1,4 @@
-//! A batch that is posted by itself, as a group of one.
+//! A batch that is posted by itself.
 
 use std::time::Duration;
 
@@ -7,10 +7,7 @@ use veil_protocol::{
 };
 
 use crate::meter::{self, Meter};
-use crate::{
-    AggregateError, GroupProof, ProveError, ProverFault, aggregate, parts, prove_batch, v1,
-    verify_group,
-};
+use crate::{GroupProof, ProveError, nullifiers, parts, private, v1, verify_group};
 
 /// No batch's proof is longer than this.
 pub const MAX_PROOF_BYTES: usize = v1::PROOF_BYTES_MAX;
@@ -51,23 +48,24 @@ pub fn prove(
     cancelled: impl Fn() -> bool,
 ) -> Result<Proven, ProveError> {
     let (meter, statement) = (Meter::start(), &witness.statement);
-    let whole = prove_batch(witness, &cancelled)?;
-    let group = aggregate(&[(statement, &whole)], &cancelled).map_err(|error| match error {
-        AggregateError::Cancelled => ProveError::Cancelled,
-        other => ProverFault::library(other).into(),
-    })?;
+    let carry_on = || if cancelled() { Err(ProveError::Cancelled) } else { Ok(()) };
+    crate::batch::check_derived(statement)?;
+    carry_on()?;
+    let nullifiers = nullifiers::prove_v1(witness)?;
+    carry_on()?;
+    let proof = v1::Proof { private: private::prove_with(&v1::Hiding, witness)?, nullifiers };
     let real_cpu = meter.used();
 
     let cost = meter::cost_of(statement.batch.actions.len(), cost_per_2000);
-    meter.top_up(cost, || if cancelled() { Err(ProveError::Cancelled) } else { Ok(()) })?;
-    Ok(Proven { proof: group.encode(), real_cpu, total_cpu: meter.used() })
+    meter.top_up(cost, carry_on)?;
+    Ok(Proven { proof: proof.encode(), real_cpu, total_cpu: meter.used() })
 }
 
 /// Checks only the proof (rule B6), for a statement from [`RollupState::advance`].
 pub fn verify_proof(statement: &Statement, proof: &[u8]) -> Result<(), Violation> {
     match proof.first() {
-        Some(1) => v1::verify_proof(statement, proof),
-        _ => verify_group(&[statement], &parts::decode(proof)?),
+        Some(2) => verify_group(&[statement], &parts::decode(proof)?),
+        _ => v1::verify_proof(statement, proof),
     }
 }
 

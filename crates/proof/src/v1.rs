@@ -21,9 +21,9 @@ pub const PROOF_BYTES_MAX: usize = 2 * stark::MAX_PROOF_BYTES;
 const TRANSCRIPT: &str = "veilmarket stark transcript v1";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Proof {
-    private: Vec<u8>,
-    nullifiers: Vec<u8>,
+pub(crate) struct Proof {
+    pub private: Vec<u8>,
+    pub nullifiers: Vec<u8>,
 }
 
 impl Encoded for Proof {
@@ -49,7 +49,7 @@ pub fn verify_proof(statement: &Statement, proof: &[u8]) -> Result<(), Violation
 }
 
 /// A tall table of nullifier hashes was split in two, where that saved a quarter of its rows.
-fn hash_log_heights(rows: usize) -> Vec<usize> {
+pub(crate) fn hash_log_heights(rows: usize) -> Vec<usize> {
     let whole = log_height_for(rows);
     if whole >= 17 {
         let rest = log_height_for(rows - (1 << (whole - 1)));
@@ -71,7 +71,7 @@ fn low_degree_test(heights: Heights, hiding: bool) -> LowDegreeTest {
     LowDegreeTest { log_blowup, queries, query_grinding_bits, max_log_arity: 3, log_final_len }
 }
 
-struct Plain;
+pub(crate) struct Plain;
 
 impl Scheme for Plain {
     const NAME: &'static str = TRANSCRIPT;
@@ -87,7 +87,7 @@ impl Scheme for Plain {
     }
 }
 
-struct Hiding;
+pub(crate) struct Hiding;
 
 impl Scheme for Hiding {
     const NAME: &'static str = TRANSCRIPT;

@@ -100,8 +100,26 @@ pub(crate) fn tables_with(claim: &Claim, hash_log_heights: &[usize]) -> Vec<Null
 }
 
 fn traces(claim: &Claim, draft: &Draft) -> Vec<Trace> {
-    let rows = claim.hashes_max();
-    assert!(draft.hashes.len() <= rows, "the hash table is sized for the worst case");
+    let log_height = log_height_for(claim.hashes_max());
+    assert!(draft.hashes.len() <= 1 << log_height, "the hash table is sized for the worst case");
     let steps = steps::trace(&claim.steps(), &draft.gaps, draft.scratch_root);
-    vec![steps, hashes::trace(&draft.hashes, log_height_for(rows))]
+    vec![steps, hashes::trace(&draft.hashes, log_height)]
+}
+
+pub(crate) fn prove_v1(witness: &veil_protocol::Witness) -> Result<Vec<u8>, ProveError> {
+    let claim = Claim::of(&witness.statement);
+    if claim.is_empty() {
+        return Ok(Vec::new());
+    }
+    let draft = honest_draft(&claim, &witness.nullifiers).map_err(ProveError::BadWitness)?;
+    let heights = crate::v1::hash_log_heights(claim.hashes_max());
+    let mut traces = vec![steps::trace(&claim.steps(), &draft.gaps, draft.scratch_root)];
+    let mut rest = &draft.hashes[..];
+    for &log_height in &heights {
+        let rows;
+        (rows, rest) = rest.split_at(rest.len().min(1 << log_height));
+        traces.push(hashes::trace(rows, log_height));
+    }
+    let tables = tables_with(&claim, &heights);
+    Ok(stark::prove(&crate::v1::Plain, &witness.statement.digest(), &tables, &traces)?)
 }

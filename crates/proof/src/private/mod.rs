@@ -30,6 +30,10 @@ const WRONG_WITNESS: ProveError =
 
 /// Proves the batch's legs. A batch with none claims nothing here, and its proof is empty.
 pub fn prove(witness: &Witness) -> Result<Vec<u8>, ProveError> {
+    prove_with(&Hiding::default(), witness)
+}
+
+pub fn prove_with(scheme: &impl stark::Scheme, witness: &Witness) -> Result<Vec<u8>, ProveError> {
     let statement = &witness.statement;
     if statement.batch.actions.is_empty() {
         return Ok(Vec::new());
@@ -40,7 +44,7 @@ pub fn prove(witness: &Witness) -> Result<Vec<u8>, ProveError> {
     if !filled.satisfied {
         return Err(WRONG_WITNESS);
     }
-    Ok(stark::prove(&Hiding::default(), &statement.digest(), &circuit.tables(), &filled.traces)?)
+    Ok(stark::prove(scheme, &statement.digest(), &circuit.tables(), &filled.traces)?)
 }
 
 /// What checks a proof from [`prove`], unless that is empty.

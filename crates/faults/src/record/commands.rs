@@ -80,7 +80,7 @@ pub enum Outcome {
 pub struct Printed<A: Ord = Asset> {
     pub outcome: Outcome,
     pub message: Option<String>,
-    /// Of the trades or withdrawals that it made or lists.
+    /// Of the actions that it made or lists.
     pub receipts: Vec<String>,
     pub order: Option<String>,
     pub filled: u64,
@@ -100,6 +100,7 @@ impl Printed<String> {
         let holding =
             |funds: &Value| Some((text(&funds["asset"])?, text(&funds["units"])?.parse().ok()?));
         let receipts = [json].into_iter().chain(items(&json["fills"])).map(|each| &each["receipt"]);
+        let receipts = receipts.chain(items(&json["receipts"]));
         let pending = ["in_offers", "in_orders", "arriving", "exiting", "unfinished"];
         Self {
             outcome,

@@ -5,9 +5,9 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use veil_protocol::Seed;
+use veil_protocol::{Address, Seed};
 
-use super::{Intent, Owner, Request};
+use super::{Asked, Command, Intent, Owner, Request};
 use crate::files::files_under;
 
 /// Smaller amounts turn up by chance.
@@ -17,6 +17,8 @@ const LIMB: u64 = (1 << 26) - 1;
 pub(super) struct Secrets {
     amounts: Words,
     accounts: Words,
+    /// Those of the accounts that no withdrawal was asked to pay, and so no post may name.
+    unpaid_accounts: Words,
     pub leaks: Vec<String>,
 }
 
@@ -28,7 +30,7 @@ struct Words {
 
 impl Secrets {
     /// Only swaps are private: deposits and withdrawals show their amounts by design.
-    pub fn new(requests: &[Request], owners: &[(Owner, Seed)]) -> Self {
+    pub fn new(requests: &[Request], commands: &[Command], owners: &[(Owner, Seed)]) -> Self {
         let swapped = requests.iter().flat_map(|request| match request.intent {
             Intent::Swap(sides) => sides.map(|side| side.amount),
             Intent::Withdrawal(_) => [0; 2],
@@ -37,29 +39,38 @@ impl Secrets {
         let forms = |amount: u64| {
             [amount, amount.swap_bytes(), amount & LIMB | (amount >> 26 & LIMB) << 32]
         };
-        let accounts =
-            owners.iter().map(|(_, seed)| seed.account_key().public().0.as_chunks().0[0]);
+        let account = |(_, seed): &(Owner, Seed)| {
+            u64::from_le_bytes(seed.account_key().public().0.as_chunks().0[0])
+        };
+        let withdrawals = commands.iter().filter(|each| matches!(each.asked, Asked::Withdraw(_)));
+        let paid: HashSet<_> = withdrawals.map(|command| command.owner).collect();
+        let unpaid = owners.iter().filter(|(owner, _)| !paid.contains(owner));
         Self {
             amounts: Words::new(swapped.filter(|amount| *amount >= PLANTED_MIN).flat_map(forms)),
-            accounts: Words::new(accounts.map(u64::from_le_bytes)),
+            accounts: Words::new(owners.iter().map(account)),
+            unpaid_accounts: Words::new(unpaid.map(account)),
             leaks: Vec::new(),
         }
     }
 
     pub fn search_post(&mut self, batch: u64, bytes: &[u8]) {
-        self.search(&format!("batch {batch}"), bytes, true);
+        self.search(&format!("batch {batch}"), bytes, Some(|secrets| &secrets.unpaid_accounts));
     }
 
     /// A deposit names its account in public, so data files may hold accounts. Logs may not.
     pub fn search_files(&mut self, dir: &Path) -> Result<()> {
         for path in files_under(dir)? {
             let is_log = path.extension().is_some_and(|extension| extension == "log");
-            self.search(&path.display().to_string(), &fs::read(&path)?, is_log);
+            self.search(
+                &path.display().to_string(),
+                &fs::read(&path)?,
+                is_log.then_some(|secrets| &secrets.accounts),
+            );
         }
         Ok(())
     }
 
-    fn search(&mut self, place: &str, bytes: &[u8], for_accounts: bool) {
+    fn search(&mut self, place: &str, bytes: &[u8], accounts: Option<fn(&Self) -> &Words>) {
         let runs = |is_digit: fn(&u8) -> bool| {
             let runs = bytes.split(move |byte| !is_digit(byte)).filter(|run| run.len() >= 15);
             runs.filter_map(|run| str::from_utf8(run).ok())
@@ -68,9 +79,12 @@ impl Secrets {
         if self.amounts.are_in(bytes) || decimals.any(|number| self.amounts.has(number)) {
             self.leaks.push(format!("a swap's amount is in {place}"));
         }
-        let mut hex = runs(u8::is_ascii_hexdigit).filter_map(|digits| hex::decode(digits).ok());
-        if for_accounts
-            && (self.accounts.are_in(bytes) || hex.any(|bytes| self.accounts.are_in(&bytes)))
+        let hex = runs(u8::is_ascii_hexdigit).filter_map(|digits| hex::decode(digits).ok());
+        let written =
+            runs(u8::is_ascii_alphanumeric).filter_map(|word| word.parse::<Address>().ok());
+        let mut decoded = hex.chain(written.map(|address| address.0.0.into()));
+        if let Some(accounts) = accounts.map(|of| of(self))
+            && (accounts.are_in(bytes) || decoded.any(|bytes| accounts.are_in(&bytes)))
         {
             self.leaks.push(format!("an owner's account is in {place}"));
         }
@@ -117,15 +131,16 @@ mod tests {
             answer: Answer::Unknown,
             final_ms: None,
         };
-        let mut secrets = Secrets::new(&[request], &[(0, seed)]);
+        let mut secrets = Secrets::new(&[request], &[], &[(0, seed)]);
         let limbs = [amount & LIMB, amount >> 26 & LIMB].map(|limb| (limb as u32).to_le_bytes());
-        let forms: [Vec<u8>; 6] = [
+        let forms: [Vec<u8>; 7] = [
             amount.to_le_bytes().into(),
             amount.to_be_bytes().into(),
             limbs.concat(),
             amount.to_string().into(),
             account.into(),
             hex::encode(account).into(),
+            Address(veil_protocol::PublicKey(account)).to_string().into(),
         ];
         for (form, found_before) in forms.iter().zip(0..) {
             secrets.search_post(0, &form[..form.len().min(8) - 1]);

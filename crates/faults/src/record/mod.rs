@@ -239,7 +239,7 @@ impl Record {
             (sightings, nodes) = (read_lines(&run.sightings())?, read_lines(&run.nodes())?);
         }
         let owners = phrases.iter().map(PhraseRow::owner).collect::<Result<Vec<_>>>()?;
-        let mut secrets = Secrets::new(&requests, &owners);
+        let mut secrets = Secrets::new(&requests, &commands, &owners);
         let chain = chain::read(&genesis, blocks, &owners, &mut secrets)?;
         node_files.map_or(Ok(()), |dir| secrets.search_files(&dir))?;
         Ok(Self {

@@ -31,7 +31,7 @@ pub(crate) fn read_file(path: &Path) -> anyhow::Result<Zeroizing<String>> {
 pub(crate) fn read_receipt(given: &str) -> anyhow::Result<Receipt> {
     let path = Path::new(given);
     if !path.exists() {
-        return parse_receipt(given).context("that is neither a receipt in hex nor a file");
+        return parse_receipt(given).context("give a receipt in hex, or a file that holds one");
     }
     parse_receipt(&read_file(path)?)
         .with_context(|| format!("{given} must hold one receipt in hex"))

@@ -96,7 +96,7 @@ fn offers_end_cleanly_and_two_devices_share_one_phrase() {
         ("deposit 7 BTC", "veil wallet faucet 7 BTC"),
         ("withdraw -1 ETH", "greater than zero"),
         ("withdraw 0.0000001 USDC", "6 decimal places"),
-        ("withdraw 1 ETH --to 1234", "64 hex digits"),
+        ("withdraw 1 ETH --to 1234", "starts with `veil1`"),
         ("offer --give 1 ETH --get 2 ETH --out x", "two different assets"),
         ("offer --give 1 ETH --get 2 BTC --out missing/x", "folder that exists"),
         ("accept carol/key", "not a whole offer file"),

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::{Value, json};
 use veil_api::gateway::Spend;
 use veil_api::ledger::{LedgerStatus, Progress, Settings};
-use veil_chain::{Call, Challenge, Evidence, Hash, Header, Limits, NewNote, Transaction, encode};
+use veil_chain::first_rules::{BatchChallenge, BatchEvidence};
+use veil_chain::{Call, Hash, Header, Limits, NewNote, Transaction, encode};
 use veil_protocol::{
     AbsenceProof, Asset, Balances, Breach, Encoded, Exit, ExitError, IndexedLeaf, Lock, MultiProof,
     Note, NoteHead, Nullifier, PostedAction, Receipt, Refusal, RollupState, SigningKey,
@@ -23,6 +24,10 @@ fn decoded<T: BorshDeserialize>(value: &Value) -> T {
 
 fn encoded(value: &impl BorshSerialize) -> Value {
     hex::encode(encode(value)).into()
+}
+
+fn genesis(vectors: &Value) -> veil_protocol::Genesis {
+    Encoded::decode(&hex::decode(vectors["genesis"]["file"].as_str().unwrap()).unwrap()).unwrap()
 }
 
 fn receipt(vectors: &Value) -> Receipt {
@@ -50,14 +55,14 @@ fn calls(vectors: &Value) -> [Call; 6] {
         path: path.clone(),
     });
     let leaf = IndexedLeaf { key: Nullifier::MIN, next: Nullifier::MAX };
-    let evidence = Evidence { settled: receipt.promise.clone(), path: vec![Hash([9; 32])] };
+    let evidence = BatchEvidence { settled: receipt.promise.clone(), path: vec![Hash([9; 32])] };
     [
         Call::Faucet(vec![(Asset(1), 2)]),
         Call::Transfer { to: payee, asset: Asset(3), amount: 4 },
         Call::Deposit(vec![NewNote { lock: Lock(decoded(&note["lock"])), balances }]),
         Call::Exit(exit.clone()),
         Call::Claim(exit, AbsenceProof { index: 6, leaf, path }),
-        Call::Challenge(Box::new(Challenge { receipt, evidence: Some(evidence) })),
+        Call::BatchChallenge(Box::new(BatchChallenge { receipt, evidence: Some(evidence) })),
     ]
 }
 
@@ -117,8 +122,11 @@ fn a_status_a_block_hash_a_spend_and_a_refusal_match_the_vectors() {
         reorgs: 24,
         admin_orders: 25,
         operator_funds: 26,
+        charter: veil_protocol::Charter::at_genesis(&genesis(&vectors)).into(),
+        fees_earned: 27,
+        late_batches: 28,
     };
-    assert_eq!(encoded(&status), wire["status"]);
+    assert_eq!(hex::encode(status.to_reply().status), wire["status"]);
     assert_eq!(encoded(&status.head.hash()), wire["head_hash"]);
 
     let legs = [0, 1].map(|leg| decoded(&vectors["actions"][0]["legs"][leg]["posted"]));

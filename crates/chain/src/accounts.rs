@@ -92,6 +92,14 @@ impl Accounts {
         self.0.insert(id, Arc::new(account));
     }
 
+    /// Moves all of one account's fee tokens to another.
+    pub fn hand_over(&mut self, from: &AccountId, to: AccountId) {
+        let Some(account) = self.0.get_mut(from).map(Arc::make_mut) else { return };
+        let amount = account.holdings.get(Asset::FEE);
+        account.spend(Asset::FEE, amount).expect("it holds that much");
+        self.credit([Payment { to, asset: Asset::FEE, amount }]);
+    }
+
     pub fn credit(&mut self, payments: impl IntoIterator<Item = Payment>) {
         for Payment { to, asset, amount } in payments {
             Arc::make_mut(self.0.entry(to).or_default()).holdings.add(asset, amount);

@@ -1,127 +1,159 @@
-//! The operator's bond, and the receipts and late batches that burn it.
+//! Holding the operator to its receipts. They are judged by the note tree, which forgets nothing,
+//! so no choice of batch number or deadline puts one out of reach.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Batch, DEADLINE_BLOCKS, Height, Promise, Receipt, Statement};
+use veil_protocol::{
+    Asset, Commitment, CompensationClaim, Height, MultiProof, Nullifier, PublicKey, Receipt,
+    ReceiptLeg, Statement,
+};
 
+use crate::accounts::Payment;
 use crate::persistent::Map;
-use crate::{Hash, Refusal, Settlement, ensure, merkle};
+use crate::rollup::Rollup;
+use crate::{Hash, Refusal, ensure, final_height};
 
-/// Rule C3. A day of 12-second blocks. It bounds what the ledger remembers of each batch.
-pub const CHALLENGE_BLOCKS: Height = 7200;
+/// How many batch heights the ledger tells apart. Past that it knows only that a note has settled.
+pub const HEIGHTS_REMEMBERED: Height = 7200;
 
-/// A penalty is this fraction of the bond at genesis. An honest operator can have a few hundred
-/// batches in flight when a long outage starts, and should survive paying for all of them.
-pub(crate) const PENALTIES_IN_BOND: u64 = 1000;
-
-/// A claim that the operator broke a receipt.
+/// A claim that one leg of a receipt is false or overdue.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Challenge {
     pub receipt: Receipt,
-    /// Needed only if the receipt's batch settled in time, with some action at the receipt's index.
+    /// The receipt key that signed it, now or in the past.
+    pub signer: PublicKey,
+    /// The index of the leg.
+    pub leg: u8,
+    /// Needed only if some note has settled in time at the leg's position.
     pub evidence: Option<Evidence>,
 }
 
-/// What settled at one index of a batch.
+/// The note that is at a leg's position.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
-    pub settled: Promise,
-    pub path: Vec<Hash>,
+    /// The number of batches in the state whose note tree `path` is in.
+    pub anchor: u64,
+    pub commitment: Commitment,
+    pub path: MultiProof,
 }
 
-impl Evidence {
-    /// `None` if the batch has no action at `index`.
-    pub fn new(batch: &Batch, settlement: &Settlement, index: u32) -> Option<Self> {
-        let promises = || Promise::kept_by(batch, settlement.first_leg_position);
-        let settled = promises().nth(index as usize)?;
-        let leaves = promises().map(|promise| leaf(&promise)).collect();
-        Some(Self { settled, path: merkle::path(leaves, index as usize) })
-    }
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Disputes {
+    /// The notes of an aged genesis.
+    genesis_notes: u64,
+    /// The position of the first note of the batches at each recent height.
+    first_positions: Map<Height, u64>,
+    /// The nullifier and commitment of each leg that has cost a penalty.
+    punished: Map<Hash, ()>,
+    /// What waits for the owners of those legs.
+    owed: Map<Nullifier, u64>,
 }
 
-fn leaf(promise: &Promise) -> Hash {
-    Hash::of("veil/ledger/promise", promise)
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Bond {
-    left: u64,
-    penalty: u64,
-    /// The batches that can still be challenged, by number.
-    settled: Map<u64, Record>,
-    /// The batches for which a challenge has burned bond.
-    punished: Map<u64, ()>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Record {
-    included: Height,
-    actions: u32,
-    promises: Hash,
-}
-
-impl Bond {
-    pub fn new(bond: u64) -> Self {
-        let penalty = bond.div_ceil(PENALTIES_IN_BOND);
-        Self { left: bond, penalty, settled: Map::default(), punished: Map::default() }
+impl Disputes {
+    pub fn new(genesis_notes: u64) -> Self {
+        Self { genesis_notes, ..Self::default() }
     }
 
-    pub fn left(&self) -> u64 {
-        self.left
+    /// The positions that batches of this height can have filled, in a tree of `notes` notes.
+    fn positions_at(&self, height: Height, notes: u64) -> Range<u64> {
+        let start = self.first_positions.get_prev(&height);
+        let end = self.first_positions.get_next(&(height + 1));
+        start.map_or(self.genesis_notes, |(_, first)| *first)
+            ..end.map_or(notes, |(_, first)| *first)
     }
 
-    /// Remembers a batch that settled in block `included`, and applies rule C4.
-    pub fn record(&mut self, statement: &Statement, included: Height) {
-        let batch = &statement.batch;
-        let promises = Promise::kept_by(batch, statement.first_leg_position());
-        let promises = merkle::root(promises.map(|promise| leaf(&promise)).collect());
-        let actions = batch.actions.len() as u32;
-        self.settled.insert(batch.number, Record { included, actions, promises });
-        // A batch with no actions fills no orders, so its age harms nobody.
-        if actions > 0 && included > batch.height + DEADLINE_BLOCKS {
-            self.burn();
+    pub fn record(&mut self, statement: &Statement) {
+        let (height, parent) = (statement.batch.height, &statement.parent);
+        if height > parent.height {
+            self.first_positions.insert(height, parent.notes.leaves());
         }
-    }
-
-    pub fn forget_old(&mut self, height: Height) {
-        while let Some(&(number, Record { included, .. })) = self.settled.get_min()
-            && height - included >= CHALLENGE_BLOCKS
+        while let Some(&(oldest, _)) = self.first_positions.get_min()
+            && height - oldest >= HEIGHTS_REMEMBERED
         {
-            self.settled.remove(&number);
+            self.first_positions.remove(&oldest);
         }
     }
 
-    /// Rules C2, C3 and C5, in block `height`, when `batches` have settled.
-    pub fn judge(
+    pub fn owed(&self, nullifier: &Nullifier) -> u64 {
+        self.owed.get(nullifier).copied().unwrap_or(0)
+    }
+}
+
+enum Finding {
+    False,
+    /// It may yet come true.
+    Unsettled,
+}
+
+impl Rollup {
+    /// Rules C1 to C3 and C6, in block `height`. An error changes nothing.
+    pub fn challenge(&mut self, challenge: &Challenge, height: Height) -> Result<(), Refusal> {
+        let Challenge { receipt, signer, .. } = challenge;
+        let charter = &self.charter;
+        let is_liable = *signer == charter.receipt_key
+            || charter.retired_receipt_keys.iter().any(|(key, _)| key == signer);
+        ensure(is_liable && receipt.is_signed(charter.chain(), signer), Refusal::ForgedReceipt)?;
+        let leg = receipt.promise.legs.get(usize::from(challenge.leg));
+        let leg = leg.ok_or(Refusal::BadEvidence)?;
+        match self.judge(challenge, leg, height)? {
+            Finding::False => self.punish(signer, leg),
+            Finding::Unsettled => self.bond.charge_overdue(
+                signer,
+                self.charter.deadline(receipt.promise.height()),
+                height,
+            ),
+        }
+    }
+
+    /// Rule C7.
+    pub fn compensate(&mut self, claim: &CompensationClaim) -> Result<Vec<Payment>, Refusal> {
+        let nullifier = Nullifier::of_key(&claim.key);
+        let owed = self.disputes.owed(&nullifier);
+        ensure(owed > 0 && claim.is_signed(self.charter.chain()), Refusal::NothingOwed)?;
+        self.disputes.owed.remove(&nullifier);
+        Ok(vec![Payment { to: claim.payee, asset: Asset::FEE, amount: owed.into() }])
+    }
+
+    /// Rule C2.
+    fn judge(
         &self,
         challenge: &Challenge,
-        batches: u64,
+        leg: &ReceiptLeg,
         height: Height,
-    ) -> Result<(), Refusal> {
-        let promise = &challenge.receipt.promise;
-        ensure(!self.punished.contains_key(&promise.batch), Refusal::AlreadyPunished)?;
-        ensure(self.left > 0, Refusal::NoBond)?;
-        let deadline = promise.deadline;
-        if promise.batch >= batches {
-            return ensure(height > deadline, Refusal::ReceiptNotDue { deadline });
+    ) -> Result<Finding, Refusal> {
+        let promised = challenge.receipt.promise.height();
+        if promised > final_height(height - 1) {
+            return Ok(Finding::False);
         }
-        let record = self.settled.get(&promise.batch).ok_or(Refusal::ChallengeTooLate)?;
-        if record.included > deadline || promise.index >= record.actions {
-            return Ok(());
+        let filled = self.disputes.positions_at(promised, self.state.notes.leaves());
+        if leg.position < filled.start {
+            return Ok(Finding::False);
         }
-        let Evidence { settled, path } = challenge.evidence.as_ref().ok_or(Refusal::BadEvidence)?;
-        let shown =
-            merkle::holds(record.promises, record.actions, promise.index, leaf(settled), path);
+        if leg.position >= filled.end {
+            let is_closed = self.frozen || self.state.height > promised;
+            return Ok(if is_closed { Finding::False } else { Finding::Unsettled });
+        }
+        let Evidence { anchor, commitment, path } =
+            challenge.evidence.as_ref().ok_or(Refusal::BadEvidence)?;
+        let notes = self.anchor(*anchor)?;
+        // An unused leaf is zero, and has a path like any other.
+        let shown = leg.position < notes.leaves()
+            && path.root(notes.depth(), &[(leg.position, *commitment)]) == Some(notes.root());
         ensure(shown, Refusal::BadEvidence)?;
-        ensure(settled.legs != promise.legs, Refusal::ReceiptKept)
+        ensure(*commitment != leg.commitment, Refusal::ReceiptKept)?;
+        Ok(Finding::False)
     }
 
-    /// Nobody is paid what is burned, or the operator could claim its own bond.
-    pub fn punish(&mut self, batch: u64) {
-        self.punished.insert(batch, ());
-        self.burn();
-    }
-
-    fn burn(&mut self) {
-        self.left = self.left.saturating_sub(self.penalty);
+    /// Rule C3. The owner's half is set aside now, so it does not matter who challenges first. The
+    /// other half is burned, or the operator could take back its bond with receipts to itself.
+    fn punish(&mut self, signer: &PublicKey, leg: &ReceiptLeg) -> Result<(), Refusal> {
+        let name = Hash::of("veil/ledger/false-leg", &(leg.nullifier, leg.commitment));
+        ensure(!self.disputes.punished.contains_key(&name), Refusal::AlreadyPunished)?;
+        let taken = self.bond.take_for(signer, self.bond.penalty())?;
+        self.disputes.punished.insert(name, ());
+        let owed = self.disputes.owed.entry(leg.nullifier).or_default();
+        *owed = owed.saturating_add(taken / 2);
+        Ok(())
     }
 }

@@ -1,13 +1,15 @@
 //! Making a block, one transaction at a time.
 
-use veil_protocol::{Asset, Deposit, Height, InboxEntry, Nullifier};
+use std::collections::HashSet;
+
+use veil_protocol::{AccountId, Asset, Deposit, Height, InboxEntry, Nullifier, Revocation};
 
 use crate::accounts::Payment;
+use crate::postage::Postage;
 use crate::upload::Assembled;
 use crate::{
-    Account, Arrival, Call, ChainState, Challenge, DEPOSIT_NOTES_MAX, Hash, Header, Limits,
-    NewNote, Piece, Place, Refusal, Settled, Settlement, Signed, Transaction, Verifier, ensure,
-    final_height, gas,
+    Account, Arrival, Call, ChainState, DEPOSIT_NOTES_MAX, Hash, Header, Limits, NewNote, Piece,
+    Place, Refusal, Settled, Settlement, Signed, Transaction, Verifier, ensure, final_height, gas,
 };
 
 /// What a block did to the rollup.
@@ -24,6 +26,7 @@ pub struct OpenBlock {
     /// Its header is the open block's, completed by [`Self::seal`].
     state: ChainState,
     effects: Effects,
+    postage: Postage,
 }
 
 impl OpenBlock {
@@ -41,7 +44,7 @@ impl OpenBlock {
             ..state.header
         };
         state.rollup.inbox.begin_block();
-        Self { state, effects: Effects::default() }
+        Self { state, effects: Effects::default(), postage: Postage::new(&limits) }
     }
 
     /// The size of the transactions so far.
@@ -67,9 +70,14 @@ impl OpenBlock {
         }
         let mut gas = gas::of_call(transaction.call());
         sender.pay(gas::cost(gas))?;
+        let operator = self.state.charter().operator;
         let payments = self.call(transaction, &mut sender, &mut gas, verifier)?;
         self.state.accounts.put(transaction.sender(), sender);
         self.state.accounts.credit(payments);
+        // Rule D5. It comes last, because the sender may be the old operator.
+        if self.state.charter().operator != operator {
+            self.state.accounts.hand_over(&operator, self.state.rollup.charter.operator);
+        }
 
         let header = &mut self.state.header;
         header.transactions += 1;
@@ -85,10 +93,13 @@ impl OpenBlock {
 
     /// Ends the block. Its header is the returned state's.
     pub fn seal(self) -> (ChainState, Effects) {
-        let Self { mut state, effects } = self;
-        let ChainState { header, accounts, rollup, exit_delay, .. } = &mut state;
-        accounts.credit(rollup.freeze_if_overdue(header.height, *exit_delay));
-        rollup.bond.forget_old(header.height);
+        let Self { mut state, effects, postage } = self;
+        state.accounts.credit(postage.close(state.rollup.charter.operator));
+        let funds = state.operator_funds();
+        let ChainState { header, accounts, rollup, .. } = &mut state;
+        accounts.credit(rollup.refill(funds));
+        accounts.credit(rollup.freeze_if_overdue(header.height));
+        rollup.batch_records.forget_old(header.height);
         rollup.keep_anchor(header.height);
 
         let ids: Vec<_> = effects.transactions.iter().map(|transaction| transaction.id()).collect();
@@ -108,20 +119,31 @@ impl OpenBlock {
         gas: &mut u64,
         verifier: &Verifier,
     ) -> Result<Vec<Payment>, Refusal> {
+        let (payer, height) = (transaction.sender(), self.height());
         match transaction.call() {
             Call::Faucet(amounts) => self.faucet(sender, amounts)?,
             &Call::Transfer { to, asset, amount } => {
-                self.check_asset(asset)?;
+                self.state.symbols.check_asset(asset)?;
                 sender.spend(asset, amount)?;
                 return Ok(vec![Payment { to, asset, amount }]);
             }
             Call::Deposit(notes) => self.deposit(transaction, sender, notes)?,
             Call::Exit(exit) => {
                 let exit = self.state.rollup.check_exit(exit)?;
-                self.enqueue(sender, vec![InboxEntry::Exit(exit)])?;
+                self.enqueue(payer, sender, vec![InboxEntry::Exit(exit)])?;
             }
             Call::Claim(exit, absence) => return self.state.rollup.claim(exit, absence),
-            Call::Challenge(challenge) => self.challenge(challenge)?,
+            Call::Revoke(keys) => self.revoke(payer, sender, keys)?,
+            Call::ClaimParked(exit) => return self.state.rollup.claim_parked(exit),
+            Call::Challenge(challenge) => self.state.rollup.challenge(challenge, height)?,
+            Call::Compensate(claim) => return self.state.rollup.compensate(claim),
+            &Call::Bond(amount) => {
+                sender.spend(Asset::FEE, amount.into())?;
+                self.state.rollup.bond.top_up(amount)?;
+            }
+            Call::Decree(decree) => return self.state.govern(decree),
+            Call::BatchChallenge(challenge) => self.state.challenge_batch(challenge)?,
+            Call::Upgrade(upgrade) => self.state.upgrade(upgrade)?,
             Call::Piece(piece) => return self.post(sender, piece, gas, verifier),
         }
         Ok(Vec::new())
@@ -129,13 +151,13 @@ impl OpenBlock {
 
     fn faucet(&self, sender: &mut Account, amounts: &[(Asset, u64)]) -> Result<(), Refusal> {
         for &(asset, amount) in amounts.iter().chain(&[(Asset::FEE, gas::FAUCET_ALLOWANCE)]) {
-            self.check_asset(asset)?;
+            self.state.symbols.check_asset(asset)?;
             sender.holdings.add(asset, amount.into());
         }
         Ok(())
     }
 
-    /// Rules I1 and C5.
+    /// Rules I1 and C8.
     fn deposit(
         &mut self,
         transaction: &Transaction,
@@ -147,7 +169,7 @@ impl OpenBlock {
         ensure(sized && funded, Refusal::MalformedDeposit)?;
         ensure(self.state.rollup.bond.left() > 0, Refusal::NoBond)?;
         for slot in notes.iter().flat_map(|note| note.balances.held()) {
-            self.check_asset(slot.asset)?;
+            self.state.symbols.check_asset(slot.asset)?;
             sender.spend(slot.asset, slot.amount.into())?;
         }
         let account = transaction.sender();
@@ -155,29 +177,39 @@ impl OpenBlock {
             let origin = Nullifier::of_deposit(&account, transaction.nonce(), index);
             InboxEntry::Deposit(Deposit { account, origin, lock, balances })
         });
-        self.enqueue(sender, entries.collect())
+        self.enqueue(account, sender, entries.collect())
     }
 
-    fn enqueue(&mut self, sender: &mut Account, entries: Vec<InboxEntry>) -> Result<(), Refusal> {
+    /// Rule R1. A repeat is skipped, or anyone could spoil a list by sending one of its keys first.
+    fn revoke(
+        &mut self,
+        payer: AccountId,
+        sender: &mut Account,
+        keys: &[Revocation],
+    ) -> Result<(), Refusal> {
+        let (inbox, mut listed) = (&self.state.rollup.inbox, HashSet::new());
+        let exits = keys.iter().map(Revocation::queued);
+        let new =
+            exits.filter(|it| !inbox.has_queued(&it.nullifier) && listed.insert(it.nullifier));
+        self.enqueue(payer, sender, new.map(InboxEntry::Exit).collect())
+    }
+
+    fn enqueue(
+        &mut self,
+        payer: AccountId,
+        sender: &mut Account,
+        entries: Vec<InboxEntry>,
+    ) -> Result<(), Refusal> {
         ensure(!self.state.rollup.frozen, Refusal::Frozen)?;
         sender.pay(self.state.rollup.inbox.quote(&entries)?)?;
+        if !self.state.rollup.is_under_first_rules() {
+            self.postage.advance(payer, sender, entries.len() as u64)?;
+        }
         for entry in entries {
             let arrival = Arrival { height: self.height(), entry };
             self.state.rollup.inbox.push(arrival);
             self.effects.arrivals.push(arrival);
         }
-        Ok(())
-    }
-
-    /// Rule C1.
-    fn challenge(&mut self, challenge: &Challenge) -> Result<(), Refusal> {
-        let ChainState { header, rollup, receipt_key, .. } = &mut self.state;
-        ensure(
-            challenge.receipt.is_signed(&rollup.rules.chain, receipt_key),
-            Refusal::ForgedReceipt,
-        )?;
-        rollup.bond.judge(challenge, rollup.state.batches, header.height)?;
-        rollup.bond.punish(challenge.receipt.promise.batch);
         Ok(())
     }
 
@@ -228,11 +260,6 @@ impl OpenBlock {
         };
         self.effects.settled.push(Settled { statement, settlement });
         Ok(payments)
-    }
-
-    /// Rule T4.
-    fn check_asset(&self, asset: Asset) -> Result<(), Refusal> {
-        ensure(u32::from(asset.0) < self.state.tokens, Refusal::UnknownAsset)
     }
 
     fn height(&self) -> Height {

@@ -12,7 +12,8 @@ use veil_protocol::{Encoded, Genesis};
 use crate::{Block, Header, Limits, Transaction, encode, ensure};
 
 const MAGIC: [u8; 8] = *b"VEILLEDG";
-const VERSION: u8 = 1;
+/// Version 2 has the same frames, and may hold calls that version 1 could not.
+const VERSION: u8 = 2;
 
 /// Why a file could not be read as an export.
 #[derive(Debug, thiserror::Error)]
@@ -76,7 +77,7 @@ impl<R: Read> Reader<R> {
         let mut start = Vec::new();
         source.by_ref().take(MAGIC.len() as u64 + 1).read_to_end(&mut start)?;
         let Some(&[version]) = start.strip_prefix(&MAGIC) else { return Err(Error::NotAnExport) };
-        ensure(version == VERSION, Error::UnknownVersion(version))?;
+        ensure((1..=VERSION).contains(&version), Error::UnknownVersion(version))?;
         let mut reader = Self { source, ended: false };
         Ok((Genesis::decode(&reader.frame()?).map_err(malformed)?, reader))
     }

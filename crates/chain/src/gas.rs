@@ -21,10 +21,13 @@ pub const FAUCET_ALLOWANCE: u64 = 1_000_000;
 pub fn of_call(call: &Call) -> u64 {
     let data = TRANSACTION + BYTE * encoded_len(call);
     match call {
-        Call::Faucet(_) => 0,
+        Call::Faucet(_) | Call::Upgrade(_) => 0,
         Call::Transfer { .. } => TRANSACTION,
-        Call::Deposit(_) | Call::Piece(_) => data,
-        Call::Exit(_) | Call::Claim(..) | Call::Challenge(_) => data + SIGNATURE,
+        Call::Deposit(_) | Call::Piece(_) | Call::Bond(_) => data,
+        Call::Exit(_) | Call::Claim(..) | Call::ClaimParked(_) => data + SIGNATURE,
+        Call::BatchChallenge(_) | Call::Challenge(_) | Call::Compensate(_) => data + SIGNATURE,
+        Call::Revoke(keys) => data + SIGNATURE * keys.len() as u64,
+        Call::Decree(_) => data + 3 * SIGNATURE,
     }
 }
 

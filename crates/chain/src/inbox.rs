@@ -11,9 +11,13 @@ use crate::{Refusal, ensure};
 /// The most notes in one deposit transaction.
 pub const DEPOSIT_NOTES_MAX: usize = 256;
 
-/// Rule I4. Together these fill 18 batches, under a third of what the operator posts at peak.
+/// The most keys in one revocation.
+pub const REVOCATIONS_MAX: usize = 256;
+
+/// Rule I4. Together these fill 20 batches, under a third of what the operator posts at peak.
 pub const BLOCK_DEPOSITS_MAX: u64 = 65_536;
 pub const BLOCK_EXITS_MAX: u64 = 8_192;
+pub const BLOCK_REVOCATIONS_MAX: u64 = 8_192;
 
 /// Rule I5. The price of an entry rises by one base unit for this many of its kind that wait.
 pub const WAITING_PER_FEE_UNIT: u64 = 256;
@@ -25,17 +29,19 @@ pub struct Arrival {
     pub entry: InboxEntry,
 }
 
-/// Deposits and exits are counted apart, so that no flood of deposits can delay or price out an exit.
+/// Each kind is counted apart, so that no flood of the others can delay or price out an exit.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
     pub deposits: u64,
     pub exits: u64,
+    pub revocations: u64,
 }
 
 impl Tally {
     fn of(&mut self, entry: &InboxEntry) -> &mut u64 {
         match entry {
             InboxEntry::Deposit(_) => &mut self.deposits,
+            InboxEntry::Exit(exit) if exit.is_revocation() => &mut self.revocations,
             InboxEntry::Exit(_) => &mut self.exits,
         }
     }
@@ -49,17 +55,21 @@ pub(crate) struct Inbox {
     block_tally: Tally,
     /// The number of the next entry.
     end: u64,
-    /// The nullifier of every exit that was ever queued.
+    /// The nullifier of every exit and revocation that was ever queued.
     exits: Map<Nullifier, ()>,
 }
 
 impl Inbox {
-    pub fn starting_at(end: u64) -> Self {
-        Self { end, ..Self::default() }
+    pub fn starting_at(end: u64, exits: Map<Nullifier, ()>) -> Self {
+        Self { end, exits, ..Self::default() }
     }
 
     pub fn end(&self) -> u64 {
         self.end
+    }
+
+    pub fn has_queued(&self, nullifier: &Nullifier) -> bool {
+        self.exits.contains_key(nullifier)
     }
 
     pub fn begin_block(&mut self) {
@@ -70,13 +80,15 @@ impl Inbox {
     pub fn quote(&self, entries: &[InboxEntry]) -> Result<u64, Refusal> {
         let (mut waiting, mut block, mut price) = (self.waiting_tally, self.block_tally, 0);
         for entry in entries {
-            let repeat = entry.exit().is_some_and(|exit| self.exits.contains_key(&exit.nullifier));
+            let repeat = entry.exit().is_some_and(|exit| self.has_queued(&exit.nullifier));
             ensure(!repeat, Refusal::DuplicateExit)?;
             price += *waiting.of(entry) / WAITING_PER_FEE_UNIT;
             *waiting.of(entry) += 1;
             *block.of(entry) += 1;
         }
-        let fits = block.deposits <= BLOCK_DEPOSITS_MAX && block.exits <= BLOCK_EXITS_MAX;
+        let fits = block.deposits <= BLOCK_DEPOSITS_MAX
+            && block.exits <= BLOCK_EXITS_MAX
+            && block.revocations <= BLOCK_REVOCATIONS_MAX;
         ensure(fits, Refusal::Busy)?;
         Ok(price)
     }
@@ -91,16 +103,16 @@ impl Inbox {
         self.end += 1;
     }
 
-    /// Rule P4: `count` entries from number `cursor`, if all had arrived by `final_height`.
-    pub fn final_entries(
+    /// Rule P4: `count` entries from number `cursor`, if all had arrived by `height`.
+    pub fn entries_by(
         &self,
         cursor: u64,
         count: u32,
-        final_height: Height,
+        height: Height,
     ) -> Result<Vec<InboxEntry>, Refusal> {
         let arrivals =
             self.waiting.range(cursor..).map(|(_, arrival)| arrival).take(count as usize);
-        let arrivals = arrivals.take_while(|arrival| arrival.height <= final_height);
+        let arrivals = arrivals.take_while(|arrival| arrival.height <= height);
         let entries: Vec<_> = arrivals.map(|arrival| arrival.entry).collect();
         ensure(entries.len() == count as usize, Refusal::InboxNotFinal)?;
         Ok(entries)
@@ -133,7 +145,7 @@ mod tests {
         let mut owner = Owner::new(genesis().rules(), 1);
         let (_, note) = owner.deposit();
         let exit = owner.exit(&note);
-        let mut inbox = Inbox::starting_at(0);
+        let mut inbox = Inbox::starting_at(0, Map::default());
         inbox.begin_block();
         for number in 0..BLOCK_EXITS_MAX {
             let nullifier = Nullifier::of_deposit(&exit.payee, number, 0);

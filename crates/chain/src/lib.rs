@@ -5,16 +5,19 @@
 
 mod accounts;
 mod block;
+mod bond;
 mod challenge;
 mod execute;
 pub mod export;
+pub mod first_rules;
 pub mod gas;
+mod governance;
 mod hash;
 mod inbox;
-mod merkle;
 #[cfg(feature = "testing")]
 mod midway;
 mod persistent;
+mod postage;
 mod refusal;
 mod rollup;
 mod state;
@@ -25,14 +28,17 @@ mod verifier;
 
 pub use accounts::{Account, Holdings};
 pub use block::{Block, FINALITY_DEPTH, Header, Limits, Place, final_height};
-pub use challenge::{CHALLENGE_BLOCKS, Challenge, Evidence};
+pub use challenge::{Challenge, Evidence, HEIGHTS_REMEMBERED};
 pub use execute::{Effects, OpenBlock};
+pub use governance::{Decree, FEE_NOTICE_BLOCKS, SignedDecree};
 pub use hash::Hash;
 pub use inbox::{
-    Arrival, BLOCK_DEPOSITS_MAX, BLOCK_EXITS_MAX, DEPOSIT_NOTES_MAX, WAITING_PER_FEE_UNIT,
+    Arrival, BLOCK_DEPOSITS_MAX, BLOCK_EXITS_MAX, BLOCK_REVOCATIONS_MAX, DEPOSIT_NOTES_MAX,
+    REVOCATIONS_MAX, WAITING_PER_FEE_UNIT,
 };
+pub use postage::{LONE_BATCH_BYTES, lone_batch_cost};
 pub use refusal::Refusal;
-pub use rollup::{ANCHOR_BLOCKS, Settled, Settlement};
+pub use rollup::{ANCHOR_BLOCKS, POSTING_FLOAT, Settled, Settlement};
 pub use state::{BadBlock, ChainState};
 pub use tokens::standard_tokens;
 pub use transaction::{Call, NewNote, Signed, Transaction};

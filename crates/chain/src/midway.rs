@@ -17,7 +17,7 @@ impl ChainState {
         let genesis = Genesis { operator: rules.operator, state: parent.clone(), ..genesis };
         let mut state = Self::genesis(&genesis);
         state.header.height = height + FINALITY_DEPTH;
-        state.rollup.rules = *rules;
+        state.rollup.amend_charter().genesis_rules = *rules;
         inbox.iter().for_each(|&entry| state.rollup.inbox.push(Arrival { height, entry }));
         (0..=u16::MAX).for_each(|asset| state.rollup.escrow.add(Asset(asset), 1 << 100));
         state

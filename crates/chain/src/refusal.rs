@@ -18,7 +18,7 @@ pub enum Refusal {
     NonceAhead { expected: u64 },
     #[error("the post is {bytes} bytes, and the limit is {limit} (rule T3); send smaller ones")]
     TooLarge { bytes: u64, limit: u32 },
-    #[error("an asset is not in the genesis token list (rule T4)")]
+    #[error("an asset is not in the chain's token list (rule T4)")]
     UnknownAsset,
     #[error("the account holds too little of an asset (rule T5); fund it first")]
     InsufficientFunds,
@@ -53,28 +53,30 @@ pub enum Refusal {
     MalformedBatch(String),
     #[error("{0}")]
     InvalidBatch(#[from] Violation),
-    #[error("the batch consumes inbox entries that are missing or not final (rule P4)")]
+    #[error(
+        "the batch consumes inbox entries that are missing, or later than its height (rule P4)"
+    )]
     InboxNotFinal,
     #[error("the batch's height is past the ledger's final height, {final_height} (rule P5)")]
     HeightAhead { final_height: Height },
     #[error("the batch or claim would pay out more of an asset than is in escrow (rule P6)")]
     EscrowShort,
 
-    #[error("the receipt is not signed by this chain's receipt key (rule C1)")]
+    #[error("the receipt is not signed by a receipt key of this chain (rule C1)")]
     ForgedReceipt,
-    #[error("the receipt was kept: its action settled in time (rule C2)")]
+    #[error("the receipt was kept: its note settled as promised (rule C2)")]
     ReceiptKept,
-    #[error("the receipt is not broken yet (rule C2); its deadline is block {deadline}")]
+    #[error("the receipt is not broken yet (rule C6); its deadline is block {deadline}")]
     ReceiptNotDue { deadline: Height },
     #[error(
-        "the receipt's batch settled in time, and the evidence of what it holds is missing or wrong (rule C2)"
+        "a note has settled at the leg's position, and the evidence of which is missing or wrong (rule C2)"
     )]
     BadEvidence,
-    #[error("the receipt's batch settled too long ago to be challenged (rule C3)")]
+    #[error("the receipt's batch settled too long ago to be challenged under the first rules")]
     ChallengeTooLate,
-    #[error("bond has been burned for a receipt of this batch already (rule C3)")]
+    #[error("the bond has paid for this already (rule C3, or C6 for lateness)")]
     AlreadyPunished,
-    #[error("the operator has no bond left, and the rollup is winding down (rule C5)")]
+    #[error("the operator has no bond left (rule C8); it can add more with `veil operator bond`")]
     NoBond,
 
     #[error("the rollup is frozen (rule F1); its funds can only be claimed")]
@@ -83,4 +85,33 @@ pub enum Refusal {
     NotFrozen,
     #[error("the claim does not show that its note is unspent (rule F3)")]
     NotShownUnspent,
+
+    #[error("the rules in force have no such call (rule U2); check that all run the same release")]
+    OtherRules,
+    #[error(
+        "a revocation must list 1 to {} keys, each with its own signature (rule R1)",
+        crate::REVOCATIONS_MAX
+    )]
+    MalformedRevocation,
+    #[error("the note is not parked (rule R3); revoke its key, and wait for that to settle")]
+    NotParked,
+    #[error("the batch is too late to settle until the bond holds {due} base units (rule C5)")]
+    LatenessUnpaid { due: u64 },
+    #[error("no challenge has set anything aside for this key, or it did not sign (rule C7)")]
+    NothingOwed,
+    #[error("the bond cannot reach 2^64 base units (rule C8)")]
+    BondFull,
+    #[error("the keys that must approve this have not signed it (rules D1 and U1)")]
+    Unapproved,
+    #[error("the charter has changed since this decree was signed (rule D1); sign it again")]
+    CharterChanged,
+    #[error(
+        "a token needs a new symbol of up to 32 letters and digits and at most 19 decimals, and a \
+         chain has room for 65,536 (rule D2)"
+    )]
+    BadToken,
+    #[error("a negative fee would mint fee tokens (rule D3)")]
+    NegativeFee,
+    #[error("a new key is weak, was used before, or has not agreed (rules D5 to D8)")]
+    UnusableKey,
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    AbsenceProof, Asset, Encoded, Exit, Frontier, Genesis, Height, InboxEntry, Nullifier,
-    PostedBatch, QueuedExit, RollupState, Rules, Statement,
+    AbsenceProof, Asset, Charter, Encoded, Exit, Frontier, Genesis, Height, InboxEntry, Nullifier,
+    PostedBatch, QueuedExit, RollupState, Statement,
 };
 
 use crate::accounts::Payment;
-use crate::challenge::Bond;
+use crate::bond::Bond;
+use crate::challenge::Disputes;
+use crate::first_rules::BatchRecords;
 use crate::inbox::Inbox;
 use crate::persistent::Map;
 use crate::upload::Uploads;
@@ -18,6 +20,10 @@ use crate::{Hash, Holdings, Place, Refusal, ensure};
 /// Rule I2. A day of 12-second blocks. It does not count batches, or an operator could post enough
 /// of them to make every exit stale before it arrives.
 pub const ANCHOR_BLOCKS: Height = 7200;
+
+/// Rule D4. Fees keep this many base units in the operator's account, which pay for several full
+/// blocks of posts. The rest is out of reach of the key that the sequencers hold.
+pub const POSTING_FLOAT: u128 = 100_000_000;
 
 /// Where a batch settled, and where its effects are in the inbox and the note tree.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,7 +56,8 @@ pub(crate) struct Candidate {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Rollup {
-    pub rules: Rules,
+    pub charter: Arc<Charter>,
+    pub exit_delay: Height,
     pub state: RollupState,
     pub uploads: Uploads,
     pub inbox: Inbox,
@@ -58,23 +65,34 @@ pub(crate) struct Rollup {
     /// forged proof could take them.
     pub escrow: Holdings,
     pub bond: Bond,
+    pub disputes: Disputes,
+    pub batch_records: BatchRecords,
+    /// The fees that the governor can collect.
+    pub fees_earned: u128,
     pub frozen: bool,
-    /// The notes that have been paid out since the rollup froze.
+    /// The keys that were revoked before they could be spent, and whose notes are not claimed yet.
+    pub parked: Map<Nullifier, ()>,
+    /// The notes that have been claimed, whether parked or frozen.
     pub claimed: Map<Nullifier, ()>,
     /// The note trees that recent blocks ended with, by the number of batches before them, each
     /// with the last such block.
-    anchors: Map<u64, (Height, Arc<Frontier>)>,
+    pub anchors: Map<u64, (Height, Arc<Frontier>)>,
 }
 
 impl Rollup {
     pub fn new(genesis: &Genesis) -> Self {
         let mut rollup = Self {
-            rules: genesis.rules(),
+            charter: Arc::new(Charter::at_genesis(genesis)),
+            exit_delay: genesis.ledger.exit_delay,
             state: genesis.state.clone(),
             uploads: Uploads::default(),
-            inbox: Inbox::starting_at(genesis.state.inbox_cursor),
+            inbox: Inbox::starting_at(genesis.state.inbox_cursor, Map::default()),
             escrow: Holdings::default(),
-            bond: Bond::new(genesis.ledger.bond),
+            bond: Bond::new(&genesis.ledger),
+            disputes: Disputes::new(genesis.state.notes.leaves()),
+            batch_records: BatchRecords::default(),
+            fees_earned: 0,
+            parked: Map::default(),
             frozen: false,
             claimed: Map::default(),
             anchors: Map::default(),
@@ -83,16 +101,35 @@ impl Rollup {
         rollup
     }
 
+    pub fn is_under_first_rules(&self) -> bool {
+        self.charter.since.is_none()
+    }
+
+    /// The charter's next revision, for the caller to change.
+    pub fn amend_charter(&mut self) -> &mut Charter {
+        let charter = Arc::make_mut(&mut self.charter);
+        charter.revision += 1;
+        charter
+    }
+
+    /// Forgets whatever is half posted.
+    pub fn drop_uploads(&mut self) {
+        self.uploads = Uploads::default();
+    }
+
     /// Rules P3 to P5, short of signatures and proof, for a batch that claims to follow `state`.
     pub fn candidate(&self, encoded: &[u8], final_height: Height) -> Result<Candidate, Refusal> {
         let posted = PostedBatch::decode(encoded)
             .map_err(|error| Refusal::MalformedBatch(error.to_string()))?;
         let batch = &posted.batch;
         ensure(batch.height <= final_height, Refusal::HeightAhead { final_height })?;
+        // So an operator that holds the height back can take no later entry, and is frozen by F1.
+        let arrived_by = if self.is_under_first_rules() { final_height } else { batch.height };
         let inbox =
-            self.inbox.final_entries(self.state.inbox_cursor, batch.inbox_entries, final_height)?;
-        let key = Hash::of("veil/ledger/verdict", &(&self.rules, &self.state, &inbox, encoded));
-        let statement = self.state.advance(&self.rules, inbox, batch.clone())?;
+            self.inbox.entries_by(self.state.inbox_cursor, batch.inbox_entries, arrived_by)?;
+        let rules = self.charter.rules_at(batch.height);
+        let key = Hash::of("veil/ledger/verdict", &(&rules, &self.state, &inbox, encoded));
+        let statement = self.state.advance(&rules, inbox, batch.clone())?;
         Ok(Candidate { statement, posted, key })
     }
 
@@ -108,9 +145,28 @@ impl Rollup {
                 self.escrow.add(slot.asset, slot.amount.into());
             }
         }
-        let payments = payments(statement);
+        let Statement { rules, batch, .. } = statement;
+        let mut payments = payments(statement);
         self.escrow = self.escrow_after(&payments)?;
-        self.bond.record(statement, included);
+        let fees = u128::from(rules.fee.units().unsigned_abs()) * batch.actions.len() as u128;
+        self.escrow.take(Asset::FEE, fees).ok_or(Refusal::EscrowShort)?;
+        if self.is_under_first_rules() {
+            payments.push(Payment { to: rules.operator, asset: Asset::FEE, amount: fees });
+            self.batch_records.record(statement, included, &mut self.bond);
+        } else {
+            self.fees_earned += fees;
+            self.disputes.record(statement);
+            // A batch with no actions fills no orders, so its age harms nobody.
+            if !batch.actions.is_empty() {
+                self.bond.charge_batch(
+                    self.charter.deadline(batch.height),
+                    included,
+                    self.exit_delay,
+                )?;
+            }
+        }
+        let revoked = statement.exits().filter(|(exit, paid)| *paid && exit.is_revocation());
+        self.parked.extend(revoked.map(|(exit, _)| (exit.nullifier, ())));
         self.state = statement.next.clone();
         Ok(payments)
     }
@@ -125,34 +181,53 @@ impl Rollup {
         }
     }
 
+    /// The note tree after `batches` batches, if a recent block ended with it.
+    pub fn anchor(&self, batches: u64) -> Result<&Frontier, Refusal> {
+        Ok(&self.anchors.get(&batches).ok_or(Refusal::UnknownAnchor)?.1)
+    }
+
     /// Rule I2.
     pub fn check_exit(&self, exit: &Exit) -> Result<QueuedExit, Refusal> {
-        let (_, notes) = self.anchors.get(&exit.anchor).ok_or(Refusal::UnknownAnchor)?;
-        Ok(exit.check(&self.rules.chain, notes)?)
+        Ok(exit.check(self.charter.chain(), self.anchor(exit.anchor)?)?)
     }
 
     /// Rule F3: pays out a note of a frozen rollup. An error changes nothing.
     pub fn claim(&mut self, exit: &Exit, absence: &AbsenceProof) -> Result<Vec<Payment>, Refusal> {
         ensure(self.frozen, Refusal::NotFrozen)?;
-        let QueuedExit { nullifier, balances, payee, .. } = self.check_exit(exit)?;
-        ensure(!self.claimed.contains_key(&nullifier), Refusal::DuplicateExit)?;
+        let exit = self.check_unclaimed(exit)?;
         let RollupState { nullifier_root, nullifiers, .. } = &self.state;
-        ensure(
-            absence.shows_absent(&nullifier, nullifier_root, *nullifiers),
-            Refusal::NotShownUnspent,
-        )?;
-        let payments: Vec<_> = Payment::of_note(payee, &balances).collect();
+        let is_unspent = absence.shows_absent(&exit.nullifier, nullifier_root, *nullifiers);
+        ensure(is_unspent, Refusal::NotShownUnspent)?;
+        self.pay_claim(&exit)
+    }
+
+    /// Rule R3: pays out a parked note, whether or not the rollup is frozen. An error changes nothing.
+    pub fn claim_parked(&mut self, exit: &Exit) -> Result<Vec<Payment>, Refusal> {
+        let exit = self.check_unclaimed(exit)?;
+        ensure(self.parked.contains_key(&exit.nullifier), Refusal::NotParked)?;
+        self.pay_claim(&exit)
+    }
+
+    fn check_unclaimed(&self, exit: &Exit) -> Result<QueuedExit, Refusal> {
+        let exit = self.check_exit(exit)?;
+        ensure(!self.claimed.contains_key(&exit.nullifier), Refusal::DuplicateExit)?;
+        Ok(exit)
+    }
+
+    fn pay_claim(&mut self, exit: &QueuedExit) -> Result<Vec<Payment>, Refusal> {
+        let payments: Vec<_> = Payment::of_note(exit.payee, &exit.balances).collect();
         self.escrow = self.escrow_after(&payments)?;
-        self.claimed.insert(nullifier, ());
+        self.parked.remove(&exit.nullifier);
+        self.claimed.insert(exit.nullifier, ());
         Ok(payments)
     }
 
     /// Rules F1 and F2: freezes if an entry has waited too long, and returns the refunds.
-    pub fn freeze_if_overdue(&mut self, height: Height, exit_delay: Height) -> Vec<Payment> {
+    pub fn freeze_if_overdue(&mut self, height: Height) -> Vec<Payment> {
         let mut refunds = Vec::new();
-        if self.inbox.waiting_since().is_some_and(|since| height - since > exit_delay) {
+        if self.inbox.waiting_since().is_some_and(|since| height - since > self.exit_delay) {
             self.frozen = true;
-            self.uploads = Uploads::default();
+            self.drop_uploads();
             while let Some(entry) = self.inbox.pop() {
                 if let InboxEntry::Deposit(deposit) = entry {
                     refunds.extend(Payment::of_note(deposit.account, &deposit.balances));
@@ -160,6 +235,13 @@ impl Rollup {
             }
         }
         refunds
+    }
+
+    /// Rule D4: the fees that go to the operator's account, which holds `funds`.
+    pub fn refill(&mut self, funds: u128) -> Option<Payment> {
+        let amount = self.fees_earned.min(POSTING_FLOAT.saturating_sub(funds));
+        self.fees_earned -= amount;
+        (amount > 0).then_some(Payment { to: self.charter.operator, asset: Asset::FEE, amount })
     }
 
     /// Rule P6. It holds even if the proof system is broken, and caps the damage at what was deposited.
@@ -172,18 +254,15 @@ impl Rollup {
     }
 }
 
-/// The exits that are not void, the withdrawals, and the operator's fees.
+/// The exits that are not void, and the withdrawals.
 fn payments(statement: &Statement) -> Vec<Payment> {
-    let Statement { rules, batch, .. } = statement;
     let paid = statement.exits().filter(|&(_, paid)| paid);
     let exits = paid.flat_map(|(exit, _)| Payment::of_note(exit.payee, &exit.balances));
-    let withdrawals = batch.actions.iter().filter_map(|action| action.withdrawal());
+    let withdrawals = statement.batch.actions.iter().filter_map(|action| action.withdrawal());
     let withdrawals = withdrawals.map(|withdrawal| Payment {
         to: withdrawal.payee,
         asset: withdrawal.asset,
         amount: withdrawal.amount.into(),
     });
-    let amount = u128::from(rules.fee.units().unsigned_abs()) * batch.actions.len() as u128;
-    let fees = Payment { to: rules.operator, asset: Asset::FEE, amount };
-    exits.chain(withdrawals).chain([fees]).collect()
+    exits.chain(withdrawals).collect()
 }

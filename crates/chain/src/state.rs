@@ -1,9 +1,12 @@
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use veil_protocol::{AccountId, Asset, Genesis, Height, Nullifier, PublicKey, Rules};
+use veil_protocol::{AccountId, Asset, Charter, Genesis, Nullifier, PublicKey, Rules};
 
 use crate::accounts::{Accounts, Payment};
 use crate::rollup::Rollup;
+use crate::tokens::Symbols;
 use crate::{
     Account, Block, Effects, Hash, Header, Holdings, Limits, Lookahead, OpenBlock, Refusal,
     Transaction, Verifier, ensure,
@@ -15,9 +18,8 @@ pub struct ChainState {
     pub(crate) header: Header,
     pub(crate) accounts: Accounts,
     pub(crate) rollup: Rollup,
-    pub(crate) receipt_key: PublicKey,
-    pub(crate) tokens: u32,
-    pub(crate) exit_delay: Height,
+    pub(crate) symbols: Symbols,
+    pub(crate) admin: PublicKey,
 }
 
 /// Why a block is not a valid next link.
@@ -42,7 +44,7 @@ impl ChainState {
         accounts.credit([Payment { to: genesis.operator, asset: Asset::FEE, amount }]);
         let header = Header {
             height: 0,
-            parent: Hash(rollup.rules.chain.0),
+            parent: Hash(rollup.charter.chain().0),
             fork: 0,
             limits: Limits::default(),
             transactions: 0,
@@ -60,9 +62,8 @@ impl ChainState {
             header,
             accounts,
             rollup,
-            receipt_key: genesis.receipt_key,
-            tokens: genesis.tokens.len() as u32,
-            exit_delay: genesis.ledger.exit_delay,
+            symbols: Symbols::of(&genesis.tokens),
+            admin: genesis.ledger.admin,
         }
     }
 
@@ -71,8 +72,38 @@ impl ChainState {
         &self.header
     }
 
+    /// Those of the first batches.
     pub fn rules(&self) -> &Rules {
-        &self.rollup.rules
+        &self.charter().genesis_rules
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.rollup.charter
+    }
+
+    /// The fee tokens in the operator's account, which pay for its posts.
+    pub fn operator_funds(&self) -> u128 {
+        self.account(&self.charter().operator).map_or(0, |account| account.holdings.get(Asset::FEE))
+    }
+
+    /// The fees that the governor can collect.
+    pub fn fees_earned(&self) -> u128 {
+        self.rollup.fees_earned
+    }
+
+    /// All that the bond has lost, whether burned or set aside for owners.
+    pub fn bond_burned(&self) -> u64 {
+        self.rollup.bond.forfeited
+    }
+
+    /// The batches with actions that have settled after their deadline, under the second rules.
+    pub fn late_batches(&self) -> u64 {
+        self.rollup.bond.late_batches
+    }
+
+    /// What challenges have set aside for the owner of the key with this nullifier.
+    pub fn compensation(&self, nullifier: &Nullifier) -> u64 {
+        self.rollup.disputes.owed(nullifier)
     }
 
     /// `None` for an account that was never used.
@@ -85,7 +116,7 @@ impl ChainState {
         &self.rollup.escrow
     }
 
-    /// Whether the note with this nullifier has been paid out since the rollup froze.
+    /// Whether the note with this nullifier has been claimed, whether parked or frozen.
     pub fn is_claimed(&self, nullifier: &Nullifier) -> bool {
         self.rollup.claimed.contains_key(nullifier)
     }
@@ -95,12 +126,14 @@ impl ChainState {
     pub fn screen(&self, transaction: &Transaction, limits: &Limits) -> Result<(), Refusal> {
         let (bytes, limit) = (transaction.size(), limits.max_post_bytes);
         ensure(bytes <= limit.into(), Refusal::TooLarge { bytes, limit })?;
+        let is_known = transaction.call().is_known(self.rollup.is_under_first_rules());
+        ensure(is_known, Refusal::OtherRules)?;
         let Some(piece) = transaction.piece() else {
             let expected = self.nonce(&transaction.sender());
             return ensure(transaction.nonce() >= expected, Refusal::NonceUsed { expected });
         };
         let from_operator =
-            transaction.sender() == self.rules().operator && transaction.nonce() == 0;
+            transaction.sender() == self.charter().operator && transaction.nonce() == 0;
         ensure(from_operator, Refusal::NotOperator)?;
         ensure(!self.rollup.frozen, Refusal::Frozen)?;
         ensure(piece.batch >= self.rollup.state.batches, Refusal::AlreadyPosted)

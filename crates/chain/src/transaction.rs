@@ -4,10 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    AbsenceProof, AccountId, Asset, Balances, ChainId, Exit, Lock, Signature, SigningKey,
+    AbsenceProof, AccountId, Asset, Balances, ChainId, CompensationClaim, Exit, Lock, Revocation,
+    Signature, SigningKey,
 };
 
-use crate::{Challenge, Hash, Limits, Piece, Refusal, encoded_len, ensure};
+use crate::first_rules::{BatchChallenge, Upgrade};
+use crate::{
+    Challenge, Hash, Limits, Piece, REVOCATIONS_MAX, Refusal, SignedDecree, encoded_len, ensure,
+};
 
 const SIGNATURE_DOMAIN: &str = "veil/ledger/transaction";
 
@@ -27,9 +31,34 @@ pub enum Call {
     Exit(Box<Exit>),
     /// Takes a note's funds out of a frozen rollup.
     Claim(Box<Exit>, AbsenceProof),
-    Challenge(Box<Challenge>),
+    /// Only in blocks under the first rules.
+    BatchChallenge(Box<BatchChallenge>),
     /// Part of the next batch. Made by [`Transaction::pieces`].
     Piece(Piece),
+    /// Ends the first rules.
+    Upgrade(Box<Upgrade>),
+    /// Puts each key's nullifier in the inbox, unless it has been there before.
+    Revoke(Vec<Revocation>),
+    /// Pays out a note whose key was revoked before it could be spent.
+    ClaimParked(Box<Exit>),
+    Challenge(Box<Challenge>),
+    /// Pays an owner what challenges have set aside.
+    Compensate(CompensationClaim),
+    /// Adds the sender's fee tokens to the operator's bond, for good.
+    Bond(u64),
+    Decree(Box<SignedDecree>),
+}
+
+impl Call {
+    /// Whether a block under the first rules, or else the second, may hold it (rule U2).
+    pub(crate) fn is_known(&self, under_first_rules: bool) -> bool {
+        match self {
+            Self::Faucet(_) | Self::Transfer { .. } | Self::Deposit(_) => true,
+            Self::Exit(_) | Self::Claim(..) | Self::Piece(_) => true,
+            Self::BatchChallenge(_) | Self::Upgrade(_) => under_first_rules,
+            _ => !under_first_rules,
+        }
+    }
 }
 
 /// One note of a deposit.
@@ -123,11 +152,16 @@ impl Transaction {
         }
     }
 
-    /// Rule T1.
+    /// Rules T1 and R1. A refusal is free, so a list of revocations is checked here, where the
+    /// sender's rate limit covers the work, and never while a block is being made.
     pub fn check_signature(&self, chain: &ChainId) -> Result<Signed, Refusal> {
         let signed =
             self.sender().has_signed(SIGNATURE_DOMAIN, &(chain, self.id()), &self.0.signature);
         ensure(signed, Refusal::Unsigned)?;
+        if let Call::Revoke(keys) = self.call() {
+            let sized = (1..=REVOCATIONS_MAX).contains(&keys.len());
+            ensure(sized && Revocation::are_signed(keys, chain), Refusal::MalformedRevocation)?;
+        }
         Ok(Signed(self.clone()))
     }
 }

@@ -156,7 +156,12 @@ fn e1_damaged_posts_are_never_taken_as_signed() {
         Call::Deposit(vec![NewNote { lock: held.keys.lock(), balances: held.note.balances }]),
         Call::Exit(exit.clone()),
         Call::Claim(exit, absent),
-        Call::Challenge(Box::new(Challenge { receipt: receipt(&witness, key), evidence: None })),
+        Call::Challenge(Box::new(Challenge {
+            receipt: receipt(&witness, key),
+            signer: key.public(),
+            leg: 0,
+            evidence: None,
+        })),
     ];
     let posts = calls.map(|call| Transaction::sign(key, &chain, 0, call));
     let pieces = Transaction::pieces(key, &chain, 0, &[7; 40], u32::MAX);

@@ -152,7 +152,8 @@ impl From<Change> for SettingsChange {
 async fn fund_operator(ledger: &LedgerClient, amount: &str) -> anyhow::Result<()> {
     let rollup = Rollup::new(ledger.genesis().await?);
     let Slot { asset, amount } = rollup.funds(amount, rollup.symbol(Asset::FEE))?;
-    let (payer, to) = (SigningKey::from_bytes(&rand::random()), rollup.genesis().operator);
+    let (payer, to) =
+        (SigningKey::from_bytes(&rand::random()), ledger.status().await?.charter.operator);
     let payment = Call::Transfer { to, asset, amount: amount.into() };
     let calls = [(0, Call::Faucet(vec![(asset, amount)])), (1, payment)];
     let signed = calls.map(|(nonce, call)| Transaction::sign(&payer, rollup.chain(), nonce, call));

@@ -29,7 +29,11 @@ struct Snapshot {
 }
 
 impl Encoded for Snapshot {
-    const FORMAT: Format = Format { name: "order book", version: 1, bytes_max: usize::MAX };
+    const FORMAT: Format = Format { name: "order book", version: 2, bytes_max: usize::MAX };
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| Rules::add_version(body, size_of::<u64>()))
+    }
 }
 
 /// The writing end.

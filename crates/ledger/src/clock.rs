@@ -1,13 +1,20 @@
 //! The only use of time in the ledger: the leader logs a call for each block.
 
 use tokio::time::{Instant, sleep_until};
+use veil_chain::{Refusal, Transaction};
 use veil_protocol::{Encoded, Genesis};
 use veil_replication::Replica;
 
 use crate::machine::{Command, Output, Shared};
 
-/// Calls for a block every block time, whenever this replica leads.
-pub async fn call_for_blocks(genesis: &Genesis, replica: &Replica<Output>, shared: &Shared) {
+/// Calls for a block every block time, whenever this replica leads. Returns only if the chain
+/// refuses `upgrade`.
+pub async fn call_for_blocks(
+    genesis: &Genesis,
+    upgrade: Option<&Transaction>,
+    replica: &Replica<Output>,
+    shared: &Shared,
+) -> Refusal {
     let block_time = genesis.block_time();
     let mut leadership = replica.leadership();
     loop {
@@ -18,10 +25,15 @@ pub async fn call_for_blocks(genesis: &Genesis, replica: &Replica<Output>, share
             shared.view().map_or_else(Instant::now, |view| view.last_block_at.into()) + block_time;
         while leadership.borrow().leading == Some(term) {
             sleep_until(due).await;
-            if let Some(call) = call_for_block(shared)
-                && let Err(error) = replica.propose_in(term, call.encode().into()).await
-            {
-                tracing::debug!(%error, "a call for a block was not committed");
+            if let Some(call) = call_for_block(upgrade, shared) {
+                match replica.propose_in(term, call.encode().into()).await {
+                    // An earlier leader's upgrade may have come first.
+                    Ok(Output::Upgrade(Err(refusal))) if refusal != Refusal::OtherRules => {
+                        return refusal;
+                    }
+                    Ok(_) => {}
+                    Err(error) => tracing::debug!(%error, "a call for a block was not committed"),
+                }
             }
             due = (due + block_time).max(Instant::now());
         }
@@ -29,8 +41,11 @@ pub async fn call_for_blocks(genesis: &Genesis, replica: &Replica<Output>, share
 }
 
 /// `None` while the ledger is stalled.
-fn call_for_block(shared: &Shared) -> Option<Command> {
+fn call_for_block(upgrade: Option<&Transaction>, shared: &Shared) -> Option<Command> {
     let status = &shared.view()?.status;
+    if status.charter.since.is_none() {
+        return upgrade.cloned().map(Command::Upgrade);
+    }
     let call = Command::Block { revision: status.revision, head: status.head.hash() };
     (!status.settings.stalled).then_some(call)
 }

@@ -36,6 +36,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The chain's genesis file, which also sets the block time.
     pub genesis: PathBuf,
+    /// For a chain that began before 0.3.0: the transaction that `veil cluster upgrade` signed.
+    pub upgrade: Option<PathBuf>,
     /// Holds every block, and nothing else. It may be on a second disk, and is created if missing.
     pub archive_dir: PathBuf,
     /// A certificate with the ledger role.
@@ -54,6 +56,14 @@ pub struct Config {
 pub enum Error {
     #[error(transparent)]
     GenesisFile(#[from] veil_api::GenesisFileError),
+    #[error(
+        "this chain began under an earlier release; run `veil cluster upgrade` on its directory"
+    )]
+    NotUpgraded,
+    #[error("cannot read the upgrade in {0}: {1}; run `veil cluster upgrade` again")]
+    UpgradeFile(PathBuf, std::io::Error),
+    #[error("the ledger refused its upgrade: {0}")]
+    UpgradeRefused(veil_chain::Refusal),
     #[error("cannot start the verifier's threads: {0}")]
     Threads(#[from] rayon::ThreadPoolBuildError),
     #[error(transparent)]
@@ -65,6 +75,10 @@ pub enum Error {
 /// Runs a replica until `shutdown`, or until it can no longer store what it must.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
+    let upgrade = config.upgrade.map(read_upgrade).transpose()?;
+    if genesis.governor.is_none() && upgrade.is_none() {
+        return Err(Error::NotUpgraded);
+    }
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
@@ -90,9 +104,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         let result = tokio::select! {
             () = shutdown.cancelled() => Ok(()),
             () = stop_serving.cancelled() => Ok(()),
-            () = clock::call_for_blocks(&genesis, &replica, &shared) => Ok(()),
+            refusal = clock::call_for_blocks(&genesis, upgrade.as_ref(), &replica, &shared) => {
+                Err(Error::UpgradeRefused(refusal))
+            }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
-            error = replica.failed() => Err(error),
+            error = replica.failed() => Err(error.into()),
         };
         replica.shutdown().await;
         stop_serving.cancel();
@@ -101,4 +117,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (served, replicated) = tokio::join!(serving, replicating);
     replicated?;
     Ok(served?)
+}
+
+fn read_upgrade(path: PathBuf) -> Result<veil_chain::Transaction, Error> {
+    let read = std::fs::read(&path).and_then(|bytes| borsh::from_slice(&bytes));
+    read.map_err(|cause| Error::UpgradeFile(path, cause))
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use veil_api::ledger::{LedgerStatus, Progress, ReorgReport, SUBMIT_BYTES_MAX, SignedAdminOrder};
-use veil_chain::{Hash, Transaction, Verifier};
+use veil_chain::{Hash, Refusal, Transaction, Verifier};
 use veil_protocol::{Encoded, Format, Genesis};
 use veil_replication::{GrowingFile, Saved, SnapshotJob, StateMachine, snapshot_job};
 
@@ -28,11 +28,17 @@ pub enum Command {
         head: Hash,
     },
     Admin(SignedAdminOrder),
+    Upgrade(Transaction),
 }
 
 impl Encoded for Command {
     const FORMAT: Format =
-        Format { name: "ledger command", version: 1, bytes_max: 2 * SUBMIT_BYTES_MAX };
+        Format { name: "ledger command", version: 2, bytes_max: 2 * SUBMIT_BYTES_MAX };
+
+    /// Version 2 only adds commands and calls.
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| body.to_vec())
+    }
 }
 
 /// The result of the [`Command`] of the same name.
@@ -40,6 +46,7 @@ pub enum Output {
     Submit(Vec<Progress>),
     Block,
     Admin(Result<ReorgReport, AdminError>),
+    Upgrade(Result<(), Refusal>),
 }
 
 /// The part of the state that can be read while a block is being made.
@@ -122,6 +129,7 @@ impl StateMachine for Machine {
                 Output::Block
             }
             Command::Admin(order) => Output::Admin(ledger.administer(order)?),
+            Command::Upgrade(upgrade) => Output::Upgrade(ledger.upgrade(&upgrade)?),
         };
         self.shared.publish(ledger, self.last_block_at);
         Ok(output)
@@ -214,8 +222,8 @@ mod tests {
     #[test]
     fn a_snapshot_of_an_unknown_version_is_not_taken_for_damage() {
         let dir = tempfile::tempdir().unwrap();
-        std::fs::write(dir.path().join("ledger"), [2]).unwrap();
+        std::fs::write(dir.path().join("ledger"), [9]).unwrap();
         let error = block_on(machine(dir.path(), 1).restore(Some(dir.path()))).unwrap_err();
-        assert!(error.kind() == ErrorKind::Unsupported && error.to_string().contains("version 2"));
+        assert!(error.kind() == ErrorKind::Unsupported && error.to_string().contains("version 9"));
     }
 }

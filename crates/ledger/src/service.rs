@@ -129,9 +129,7 @@ impl ledger_server::Ledger for Service {
                 views.wait_for(|view| view.as_ref().is_none_or(|view| view.status.revision > seen));
             let _ = tokio::time::timeout(STATUS_HOLD, later).await;
         }
-        Ok(Response::new(proto::StatusReply {
-            status: encode(&self.current_view().await?.status).into(),
-        }))
+        Ok(Response::new(self.current_view().await?.status.to_reply()))
     }
 
     async fn get_latest_headers(
@@ -182,10 +180,11 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::ClaimedReply> {
         self.meter.charge(&request, cost_of(&request.get_ref().nullifiers))?;
         let nullifiers: Vec<Nullifier> = decode_list(&request.into_inner().nullifiers)?;
-        let claimed = self.read_state(move |ledger| {
-            nullifiers.iter().map(|nullifier| ledger.head().is_claimed(nullifier)).collect()
+        let reply = self.read_state(move |ledger| proto::ClaimedReply {
+            claimed: nullifiers.iter().map(|each| ledger.head().is_claimed(each)).collect(),
+            compensation: nullifiers.iter().map(|each| ledger.head().compensation(each)).collect(),
         });
-        Ok(Response::new(proto::ClaimedReply { claimed: claimed.await? }))
+        Ok(Response::new(reply.await?))
     }
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::ProgressReply> {
@@ -217,6 +216,17 @@ impl ledger_server::Ledger for Service {
         let parts =
             self.read_archive(move |archive| archive.blocks_page(height, skip_transactions));
         Ok(Response::new(proto::BlocksReply { parts: parts.await? }))
+    }
+
+    async fn get_header(
+        &self,
+        request: Request<proto::HeaderRequest>,
+    ) -> Reply<proto::HeaderReply> {
+        self.meter.charge(&request, 0)?;
+        let height = request.into_inner().height;
+        let found = self.read_archive(move |archive| Ok(Vec::from_iter(archive.header(height)?)));
+        let header = found.await?.first().map(encode).unwrap_or_default();
+        Ok(Response::new(proto::HeaderReply { header: header.into() }))
     }
 
     async fn get_inbox(&self, request: Request<proto::InboxRequest>) -> Reply<proto::InboxReply> {

@@ -36,19 +36,25 @@ pub trait Encoded: BorshSerialize + BorshDeserialize {
         self.serialize(bytes).expect("writing to memory cannot fail");
     }
 
+    /// Turns the body of an earlier `version` into today's. `None` if this release cannot read it.
+    fn migrate(_version: u8, _body: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let Format { name, version, bytes_max } = Self::FORMAT;
         if bytes.len() > bytes_max {
             return Err(DecodeError::Oversized { name, bytes: bytes.len(), bytes_max });
         }
-        match bytes.split_first() {
-            None => Err(DecodeError::Malformed { name, cause: "it is empty".into() }),
-            Some((&found, _)) if found != version => {
-                Err(DecodeError::UnknownVersion { name, found, known: version })
-            }
-            Some((_, body)) => borsh::from_slice(body)
-                .map_err(|error| DecodeError::Malformed { name, cause: error.to_string() }),
-        }
+        let malformed = |cause| DecodeError::Malformed { name, cause };
+        let (&found, body) = bytes.split_first().ok_or_else(|| malformed("it is empty".into()))?;
+        let decoded = if found == version {
+            borsh::from_slice(body)
+        } else {
+            let unknown = DecodeError::UnknownVersion { name, found, known: version };
+            borsh::from_slice(&Self::migrate(found, body).ok_or(unknown)?)
+        };
+        decoded.map_err(|error| malformed(error.to_string()))
     }
 }
 

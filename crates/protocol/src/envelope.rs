@@ -60,7 +60,7 @@ impl Encoded for TimedLeg {
 
 impl SealingKey {
     /// Clamping clears the cofactor, so only a key of small order gives the shared secret zero.
-    pub(crate) fn is_strong(&self) -> bool {
+    pub fn is_strong(&self) -> bool {
         curve25519_dalek::MontgomeryPoint(self.0).mul_clamped([1; 32]).0 != [0; 32]
     }
 

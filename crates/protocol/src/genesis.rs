@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::tagged;
 use crate::leg::ensure;
 use crate::tree::LEAVES_MAX;
 use crate::{
-    Asset, Encoded, Fee, Format, Height, PublicKey, RollupState, SealingKey, hash_of, hex_display,
+    Asset, Encoded, Fee, Format, Governor, Height, PublicKey, RollupState, SealingKey, hex_display,
 };
 
 const BLOCK_TIME_MIN: Duration = Duration::from_millis(10);
@@ -16,6 +17,7 @@ const BLOCK_TIME_MIN: Duration = Duration::from_millis(10);
 const EXIT_DELAY_MIN: Height = 10;
 /// One whole token must fit in a slot.
 const DECIMALS_MAX: u8 = 19;
+const SYMBOL_BYTES_MAX: usize = 32;
 
 /// The hash of a chain's genesis. Every signature covers it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -23,18 +25,49 @@ pub struct ChainId(pub [u8; 32]);
 
 hex_display!(ChainId);
 
-/// The part of genesis that actions and batches are checked against.
+/// Which of the protocol's rules a batch must keep.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RulesVersion {
+    /// Those of 0.1.0 and 0.2.0, for batches that opened before their chain was upgraded.
+    First,
+    Second,
+}
+
+/// What actions and batches are checked against. [`Charter::rules_at`](crate::Charter::rules_at)
+/// gives those of any batch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rules {
     pub chain: ChainId,
     pub fee: Fee,
+    /// The operator's key at genesis. It stays when the key is replaced, so that proofs stay good.
     pub operator: PublicKey,
+    pub version: RulesVersion,
+}
+
+impl Rules {
+    /// Releases before 0.3.0 stored rules with no version. Returns `stored` with one added to the
+    /// rules that start at byte `start`.
+    pub fn add_version(stored: &[u8], start: usize) -> Vec<u8> {
+        const UNVERSIONED_BYTES: usize = 68;
+        let (before, after) = stored.split_at(stored.len().min(start + UNVERSIONED_BYTES));
+        [before, &[RulesVersion::First as u8], after].concat()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Token {
     pub symbol: String,
     pub decimals: u8,
+}
+
+impl Token {
+    /// Whether its symbol is of letters and digits, and one whole token fits in a slot.
+    pub fn is_well_formed(&self) -> bool {
+        let Self { symbol, decimals } = self;
+        (1..=SYMBOL_BYTES_MAX).contains(&symbol.len())
+            && symbol.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && *decimals <= DECIMALS_MAX
+    }
 }
 
 /// A history that a chain starts with: `seed` expands into `count` nullifiers and spent notes.
@@ -62,7 +95,7 @@ pub struct LedgerParams {
 pub struct Genesis {
     /// The flat fee of an action.
     pub fee: Fee,
-    /// Signs batches, and names the ledger account that pays for posts and collects fees.
+    /// Signs posts, and names the ledger account that pays for them.
     pub operator: PublicKey,
     pub receipt_key: PublicKey,
     pub sealing_key: SealingKey,
@@ -71,6 +104,8 @@ pub struct Genesis {
     pub aged: Aged,
     pub state: RollupState,
     pub ledger: LedgerParams,
+    /// `None` for a chain that began under the first rules.
+    pub governor: Option<Governor>,
 }
 
 /// Why no chain can start from a genesis.
@@ -83,8 +118,8 @@ pub enum BadGenesis {
     #[error("it must list 1 to 65,536 tokens")]
     TokenCount,
     #[error(
-        "token {0} needs a symbol of letters and digits that no other has, and at most \
-         {DECIMALS_MAX} decimals"
+        "token {0} needs a symbol of up to {SYMBOL_BYTES_MAX} letters and digits that no other \
+         has, and at most {DECIMALS_MAX} decimals"
     )]
     Token(usize),
     #[error("its block time is under {BLOCK_TIME_MIN:?}")]
@@ -100,16 +135,29 @@ pub enum BadGenesis {
 }
 
 impl Encoded for Genesis {
-    const FORMAT: Format = Format { name: "genesis", version: 1, bytes_max: 1 << 20 };
+    const FORMAT: Format = Format { name: "genesis", version: 2, bytes_max: 1 << 20 };
+
+    /// A genesis with no governor keeps version 1, which ends before that field.
+    fn encode_onto(&self, bytes: &mut Vec<u8>) {
+        bytes.push(if self.governor.is_some() { Self::FORMAT.version } else { 1 });
+        self.serialize(bytes).expect("writing to memory cannot fail");
+        bytes.truncate(bytes.len() - usize::from(self.governor.is_none()));
+    }
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| [body, &[0]].concat())
+    }
 }
 
 impl Genesis {
-    /// Hashes the whole of genesis, so keep the result.
+    /// The rules of the first batches. Hashes the whole of genesis, so keep the result.
     pub fn rules(&self) -> Rules {
+        let message = [&tagged("veil/genesis", &()), &self.encode()[1..]].concat();
         Rules {
-            chain: ChainId(hash_of("veil/genesis", self)),
+            chain: ChainId(blake3::hash(&message).into()),
             fee: self.fee,
             operator: self.operator,
+            version: self.governor.map_or(RulesVersion::First, |_| RulesVersion::Second),
         }
     }
 
@@ -129,8 +177,9 @@ impl Genesis {
         for (name, key) in
             [("operator", operator), ("receipt", receipt_key), ("admin", &ledger.admin)]
         {
-            ensure(key.is_strong() && key.is_on_curve(), BadGenesis::WeakKey(name))?;
+            ensure(key.can_sign(), BadGenesis::WeakKey(name))?;
         }
+        ensure(self.governor.is_none_or(|it| it.is_strong()), BadGenesis::WeakKey("governor"))?;
         ensure(self.sealing_key.is_strong(), BadGenesis::WeakKey("sealing"))
     }
 
@@ -138,10 +187,9 @@ impl Genesis {
     fn check_tokens(&self) -> Result<(), BadGenesis> {
         ensure((1..=1 << u16::BITS).contains(&self.tokens.len()), BadGenesis::TokenCount)?;
         let mut symbols = HashSet::new();
-        for (asset, Token { symbol, decimals }) in self.tokens.iter().enumerate() {
-            let plain = !symbol.is_empty() && symbol.bytes().all(|it| it.is_ascii_alphanumeric());
-            let new = symbols.insert(symbol.to_ascii_lowercase());
-            ensure(plain && new && *decimals <= DECIMALS_MAX, BadGenesis::Token(asset))?;
+        for (asset, token) in self.tokens.iter().enumerate() {
+            let new = symbols.insert(token.symbol.to_ascii_lowercase());
+            ensure(new && token.is_well_formed(), BadGenesis::Token(asset))?;
         }
         Ok(())
     }
@@ -195,6 +243,7 @@ mod tests {
                 operator_funds: 0,
                 exit_delay: 10,
             },
+            governor: None,
         }
     }
 
@@ -202,12 +251,13 @@ mod tests {
     fn each_fault_in_a_genesis_is_named() {
         use BadGenesis::*;
         type Change = fn(&mut Genesis);
-        let cases: [(Change, BadGenesis); 17] = [
+        let cases: [(Change, BadGenesis); 18] = [
             (|it| it.fee = Fee::new(-1).unwrap(), NegativeFee),
             (|it| it.operator = PublicKey([0; 32]), WeakKey("operator")),
             (|it| it.receipt_key = PublicKey([2; 32]), WeakKey("receipt")),
             (|it| it.ledger.admin = PublicKey([0xff; 32]), WeakKey("admin")),
             (|it| it.sealing_key = SealingKey([0; 32]), WeakKey("sealing")),
+            (|it| it.governor = Some(Governor([it.operator; 3])), WeakKey("governor")),
             (|it| it.tokens.clear(), TokenCount),
             (|it| it.tokens = vec![it.tokens[0].clone(); 65_537], TokenCount),
             (|it| it.tokens[1].symbol = "fee".into(), Token(1)),

@@ -2,13 +2,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::tagged;
 use crate::leg::ensure;
+use crate::signature::all_signed;
 use crate::{
     AccountId, Balances, ChainId, Commitment, Frontier, Lock, MultiProof, Note, NoteKeys,
-    Nullifier, Origin, Signature,
+    Nullifier, Origin, PublicKey, Signature,
 };
 
 const EXIT_DOMAIN: &str = "veil/exit";
+const REVOCATION_DOMAIN: &str = "veil/revoke";
 
 /// A note paid for on the ledger. The ledger sets its origin, which keeps origins unique.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,7 +34,15 @@ pub struct Exit {
     pub path: MultiProof,
 }
 
-/// An exit that the ledger has checked.
+/// A key's demand that its nullifier be used up, so that no order under it can fill. The key need
+/// not have a note yet, which is how an owner gets ahead of a chain of orders.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revocation {
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+/// An exit or a revocation that the ledger has checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct QueuedExit {
     pub nullifier: Nullifier,
@@ -64,6 +75,36 @@ impl NoteKeys {
     /// The signature in an [`Exit`] of `note`. The operator knows every opening, but not this key.
     pub fn sign_exit(&self, chain: &ChainId, note: &Note, payee: &AccountId) -> Signature {
         self.signing_key().sign(EXIT_DOMAIN, &(chain, note.commitment(), payee))
+    }
+
+    /// Anyone who holds the result can put this key's note out of use in the rollup.
+    pub fn revoke(&self, chain: &ChainId) -> Revocation {
+        Revocation { key: self.key(), signature: self.signing_key().sign(REVOCATION_DOMAIN, chain) }
+    }
+}
+
+impl Revocation {
+    /// Whether each key signed its own revocation.
+    pub fn are_signed(revocations: &[Self], chain: &ChainId) -> bool {
+        let message = tagged(REVOCATION_DOMAIN, chain);
+        all_signed(revocations.iter().map(|each| (each.key, message.clone(), each.signature)))
+    }
+
+    /// To a batch, a revocation is the exit of a note that holds nothing.
+    pub fn queued(&self) -> QueuedExit {
+        QueuedExit {
+            nullifier: Nullifier::of_key(&self.key),
+            commitment: Commitment::ZERO,
+            balances: Balances::EMPTY,
+            payee: PublicKey([0; 32]),
+        }
+    }
+}
+
+impl QueuedExit {
+    /// Whether it names no note. If it is paid, its key's note is parked and can be claimed.
+    pub fn is_revocation(&self) -> bool {
+        self.commitment == Commitment::ZERO
     }
 }
 

@@ -7,11 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::tagged;
 use crate::signature::all_signed;
 use crate::{
-    Batch, ChainId, Commitment, DecodeError, Encoded, Format, Height, Nullifier, PostedAction,
-    PublicKey, Signature, SigningKey,
+    AccountId, Batch, ChainId, Commitment, DecodeError, Encoded, Format, Height, NoteKeys,
+    Nullifier, PostedAction, PublicKey, Signature, SigningKey,
 };
 
 const RECEIPT_DOMAIN: &str = "veil/receipt";
+const COMPENSATION_DOMAIN: &str = "veil/compensation";
 
 /// Ten minutes of 12-second blocks.
 pub const DEADLINE_BLOCKS: Height = 50;
@@ -40,6 +41,27 @@ pub struct Promise {
 pub struct Receipt {
     pub promise: Promise,
     pub signature: Signature,
+}
+
+/// Names the account to be paid for false receipts of the leg that spent `key`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompensationClaim {
+    pub key: PublicKey,
+    pub payee: AccountId,
+    pub signature: Signature,
+}
+
+impl NoteKeys {
+    pub fn claim_compensation(&self, chain: &ChainId, payee: AccountId) -> CompensationClaim {
+        let signature = self.signing_key().sign(COMPENSATION_DOMAIN, &(chain, payee));
+        CompensationClaim { key: self.key(), payee, signature }
+    }
+}
+
+impl CompensationClaim {
+    pub fn is_signed(&self, chain: &ChainId) -> bool {
+        self.key.has_signed(COMPENSATION_DOMAIN, &(chain, self.payee), &self.signature)
+    }
 }
 
 impl Encoded for Receipt {
@@ -72,6 +94,11 @@ impl Promise {
             *position += action.legs().len() as u64;
             Some(promise)
         })
+    }
+
+    /// The height of the promised batch.
+    pub fn height(&self) -> Height {
+        self.deadline.saturating_sub(DEADLINE_BLOCKS)
     }
 
     pub fn sign(self, chain: &ChainId, receipt_key: &SigningKey) -> Receipt {

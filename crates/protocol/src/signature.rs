@@ -84,6 +84,11 @@ impl PublicKey {
         reduced && !SMALL_ORDER.contains(&y)
     }
 
+    /// Whether it is strong, and a key at all.
+    pub fn can_sign(&self) -> bool {
+        self.is_strong() && self.is_on_curve()
+    }
+
     pub(crate) fn is_on_curve(&self) -> bool {
         ed25519_zebra::VerificationKey::try_from(self.0).is_ok()
     }

@@ -155,7 +155,9 @@ impl RollupState {
 impl Statement {
     /// Covers every byte that the ledger acts on (rule B6). It also names the batch's proving job.
     pub fn digest(&self) -> [u8; 32] {
-        hash_of("veil/statement", &(&self.rules, &self.parent, &self.inbox, &self.batch))
+        // The version follows from the chain and the batch's height.
+        let Rules { chain, fee, operator, version: _ } = self.rules;
+        hash_of("veil/statement", &(chain, fee, operator, &self.parent, &self.inbox, &self.batch))
     }
 
     /// Each exit in the batch, and whether it is paid.

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Action, Encoded, Format, MultiProof, NullifierWitness, Statement, hidden_debug};
+use crate::{
+    Action, Encoded, Format, MultiProof, NullifierWitness, Rules, Statement, hidden_debug,
+};
 
 /// Where a leg's input is (rule L1).
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,5 +32,9 @@ pub struct Witness {
 hidden_debug!(InputSource, Witness);
 
 impl Encoded for Witness {
-    const FORMAT: Format = Format { name: "witness", version: 1, bytes_max: 32 << 20 };
+    const FORMAT: Format = Format { name: "witness", version: 2, bytes_max: 32 << 20 };
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| Rules::add_version(body, 0))
+    }
 }

@@ -185,6 +185,7 @@ fn keys_notes_orders_ciphertexts_signatures_and_receipts_match_the_vectors() {
         chain: ChainId(decoded(&vectors["chain"])),
         fee: fee(&vectors["flat_fee"]),
         operator: PublicKey([0; 32]),
+        version: veil_protocol::RulesVersion::Second,
     };
     let mut replay = Replay {
         vectors: vectors.clone(),
@@ -236,6 +237,7 @@ fn genesis_its_state_root_and_the_chain_id_match_the_vectors() {
             operator_funds: number(&vector["operator_funds"]),
             exit_delay: number(&vector["exit_delay"]),
         },
+        governor: None,
     };
     assert_eq!(genesis.check(), Ok(()));
     assert_eq!(genesis.encode(), bytes(&vector["file"]));

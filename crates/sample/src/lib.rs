@@ -9,8 +9,8 @@ use std::path::Path;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{
-    Action, Aged, ChainId, CheckedAction, Fee, Genesis, InboxEntry, LedgerParams, RollupState,
-    Rules, SigningKey, Token, UnsealingKey, Witness, hash_of,
+    Action, Aged, ChainId, CheckedAction, Fee, Genesis, Governor, InboxEntry, LedgerParams,
+    RollupState, Rules, SigningKey, Token, UnsealingKey, Witness, hash_of,
 };
 
 pub use self::owner::{Held, Owner};
@@ -39,6 +39,7 @@ pub fn genesis(aged: Aged, scratch_dir: &Path) -> std::io::Result<Genesis> {
             operator_funds: 1 << 40,
             exit_delay: 10_000,
         },
+        governor: Some(Governor([2, 3, 4].map(|n| SigningKey::from_bytes(&[n; 32]).public()))),
     })
 }
 
@@ -104,6 +105,7 @@ impl Sample {
         let operator = SigningKey::from_bytes(&rng.random());
         let fee = Fee::new(FLAT_FEE).expect("a small fee");
         let rules = Rules {
+            version: veil_protocol::RulesVersion::Second,
             chain: ChainId(hash_of("veil/sample", &seed)),
             fee,
             operator: operator.public(),

@@ -156,7 +156,8 @@ mod tests {
         ledger.commit(&deposits, Until::Final).await.unwrap();
         let inbox = ledger.inbox(0).await.unwrap().iter().map(|arrival| arrival.entry).collect();
         let swap = rollup.owner.swap(&notes[0], &notes[1]).0;
-        let witness = rollup.build(1, inbox, vec![swap]);
+        let witness =
+            rollup.build(ledger.status().await.unwrap().finalized.height, inbox, vec![swap]);
         let post =
             Arc::new(Post::new(&witness.statement, testing::prove(&witness).proof, &operator));
 

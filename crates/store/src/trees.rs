@@ -50,6 +50,11 @@ impl Trees {
         &self.rules
     }
 
+    /// For the batches built from now on.
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.rules = rules;
+    }
+
     pub fn state(&self) -> &RollupState {
         &self.state
     }

@@ -4,8 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use veil_protocol::{
-    AbsenceProof, AccountId, Action, Aged, Asset, ChainId, Encoded, Exit, Fee, Genesis, Height,
-    InboxEntry, LedgerParams, PostedBatch, RollupState, SigningKey, UnsealingKey, Witness, hash_of,
+    AbsenceProof, AccountId, Action, Aged, Asset, ChainId, Encoded, Exit, Fee, Genesis, Governor,
+    Height, InboxEntry, LedgerParams, PostedBatch, RollupState, SigningKey, UnsealingKey, Witness,
+    hash_of,
 };
 use veil_sample::{Held, Owner};
 use veil_store::{Location, Trees};
@@ -15,6 +16,11 @@ use veil_chain::{Call, NewNote, Transaction, standard_tokens};
 /// A key that anyone can derive. [`genesis`] uses `"operator"`, `"receipts"` and `"admin"`.
 pub fn key(name: &str) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/testing", &name))
+}
+
+/// The keys of [`genesis`]'s governor.
+pub fn governor_keys() -> [SigningKey; 3] {
+    ["governor 1", "governor 2", "governor 3"].map(key)
 }
 
 /// An empty chain with blocks of 100 ms.
@@ -34,6 +40,7 @@ pub fn genesis() -> Genesis {
             operator_funds: 1_000_000_000,
             exit_delay: 100_000,
         },
+        governor: Some(Governor(governor_keys().map(|key| key.public()))),
     }
 }
 

@@ -54,6 +54,7 @@ impl TestLedger {
             Config {
                 listen: addresses[member],
                 genesis: genesis_path.clone(),
+                upgrade: None,
                 archive_dir: dir.join("archive"),
                 identity: authority.identity(Role::Ledger),
                 replication: veil_replication::Config::new(dir.join("raft"), urls.clone(), member),

@@ -51,6 +51,7 @@ impl Operator {
                 operator_funds: 0,
                 exit_delay: 100,
             },
+            governor: None,
         };
         let (batches, leaves, live, spent) = Default::default();
         Self { rollup: Rollup::new(genesis), batches, leaves, key, unsealing, live, spent }

@@ -1,46 +1,57 @@
 //! Holding the operator to a receipt.
 
-use veil_chain::{Call, Challenge, Evidence, Refusal, Transaction};
-use veil_protocol::{Height, Promise, Receipt, SigningKey};
+use veil_chain::{Call, Challenge, Refusal};
+use veil_protocol::{CompensationClaim, Height, Receipt};
 
-use super::{FinalBatch, LedgerClient, LedgerError, Until};
+use super::{LedgerClient, LedgerError};
 
 impl LedgerClient {
-    /// Submits `receipt` as broken, and returns the final block that burned bond for it.
-    ///
-    /// It is sent from a fresh account that the faucet funds, so it says nothing about the sender.
+    /// Challenges each leg of `receipt`. Returns the last final block that took bond for one, or
+    /// else why none did.
     pub async fn challenge(
         &self,
         receipt: &Receipt,
     ) -> Result<Result<Height, Refusal>, LedgerError> {
-        let chain = self.genesis().await?.rules().chain;
-        loop {
-            let evidence = self.evidence(&receipt.promise).await?;
-            let had_evidence = evidence.is_some();
-            let challenge = Challenge { receipt: receipt.clone(), evidence };
-            let key = SigningKey::from_bytes(&rand::random());
-            let transactions = [
-                Transaction::sign(&key, &chain, 0, Call::Faucet(Vec::new())),
-                Transaction::sign(&key, &chain, 1, Call::Challenge(challenge.into())),
-            ];
-            match self.commit(&transactions, Until::Final).await?.remove(1) {
-                // The batch settled while the challenge was on its way.
-                Err(Refusal::BadEvidence) if !had_evidence => continue,
-                outcome => return Ok(outcome),
-            }
-        }
+        let Some(signer) = self.status().await?.charter.signer_of(receipt) else {
+            return Ok(Err(Refusal::ForgedReceipt));
+        };
+        let legs = (0..=u8::MAX).take(receipt.promise.legs.len());
+        let challenges =
+            legs.map(|leg| Challenge { receipt: receipt.clone(), signer, leg, evidence: None });
+        let verdicts =
+            futures::future::try_join_all(challenges.map(|each| self.challenge_leg(each))).await?;
+        let upheld = verdicts.iter().flatten().max().copied();
+        // A kept leg says least about a receipt that was refused.
+        let refusals = verdicts.into_iter().filter_map(Result::err);
+        let refusal = refusals.min_by_key(|refusal| *refusal == Refusal::ReceiptKept);
+        Ok(upheld.ok_or(refusal.unwrap_or(Refusal::BadEvidence)))
     }
 
-    /// What settled in the promised place. Waits while that batch is included but not final.
-    async fn evidence(&self, promise: &Promise) -> Result<Option<Evidence>, LedgerError> {
-        let mut status = self.status().await?;
-        while (status.finalized.rollup.batches..status.head.rollup.batches).contains(&promise.batch)
-        {
-            status = self.next_status(&status).await?;
+    /// Collects what challenges have set aside for a leg's owner, and returns once that is final.
+    pub async fn compensate(
+        &self,
+        claim: CompensationClaim,
+    ) -> Result<Result<Height, Refusal>, LedgerError> {
+        self.commit_anonymously(Call::Compensate(claim)).await
+    }
+
+    /// Evidence takes a scan, so it is gathered only once the ledger has asked for it.
+    async fn challenge_leg(
+        &self,
+        mut challenge: Challenge,
+    ) -> Result<Result<Height, Refusal>, LedgerError> {
+        let send = |it: &Challenge| self.commit_anonymously(Call::Challenge(it.clone().into()));
+        let leg = challenge.receipt.promise.legs[usize::from(challenge.leg)];
+        loop {
+            match send(&challenge).await? {
+                Err(Refusal::BadEvidence) if challenge.evidence.is_none() => {}
+                verdict => return Ok(verdict),
+            }
+            // There is none while the note that the ledger saw is not final.
+            challenge.evidence = self.evidence(leg.position).await?;
+            if challenge.evidence.as_ref().is_some_and(|it| it.commitment == leg.commitment) {
+                return Ok(Err(Refusal::ReceiptKept));
+            }
         }
-        let found = self.batch(promise.batch).await?;
-        Ok(found.and_then(|FinalBatch { settlement, batch }| {
-            Evidence::new(&batch.batch, &settlement, promise.index)
-        }))
     }
 }

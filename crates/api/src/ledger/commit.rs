@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use veil_chain::{Hash, Refusal, Transaction, encode};
-use veil_protocol::Height;
+use veil_chain::{Call, Hash, Refusal, Transaction, encode};
+use veil_protocol::{Height, SigningKey};
 
 use super::{
     LedgerClient, LedgerError, Progress, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, decode, one_each,
@@ -58,6 +58,19 @@ impl LedgerClient {
             let ids: Vec<_> = open.iter().map(|&at| transactions[at].id()).collect();
             flight.update(&open, self.progress(&ids).await?);
         }
+    }
+
+    /// Commits `call` until it is final, from a fresh account that the faucet funds. So it says
+    /// nothing about who sent it.
+    pub async fn commit_anonymously(
+        &self,
+        call: Call,
+    ) -> Result<Result<Height, Refusal>, LedgerError> {
+        let chain = *self.status().await?.charter.chain();
+        let key = SigningKey::from_bytes(&rand::random());
+        let transactions = [(0, Call::Faucet(Vec::new())), (1, call)]
+            .map(|(nonce, call)| Transaction::sign(&key, &chain, nonce, call));
+        Ok(self.commit(&transactions, Until::Final).await?.remove(1))
     }
 
     /// Hands transactions to the ledger once, in order, without waiting for a block. Safe to repeat.

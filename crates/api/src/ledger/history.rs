@@ -22,6 +22,13 @@ impl LedgerClient {
         reply.await?.entries.iter().map(decode).collect()
     }
 
+    /// The header of the block at `height`, from 1, if it is final.
+    pub async fn header(&self, height: Height) -> Result<Option<Header>, LedgerError> {
+        let request = proto::HeaderRequest { height };
+        let reply = self.call(|mut stub| async move { stub.get_header(request).await }).await?;
+        (!reply.header.is_empty()).then(|| decode(&reply.header)).transpose()
+    }
+
     /// The batch with this number, counted from 0, if it is final.
     pub async fn batch(&self, number: u64) -> Result<Option<FinalBatch>, LedgerError> {
         let request = proto::BatchRequest { number };

@@ -3,6 +3,8 @@
 mod admin;
 mod challenge;
 mod commit;
+mod evidence;
+mod governance;
 mod history;
 mod scan;
 mod types;
@@ -146,16 +148,29 @@ impl LedgerClient {
         Ok(self.call(ask).await?.nonce)
     }
 
-    /// For each nullifier, whether its note has been paid out since the rollup froze.
+    /// For each nullifier, whether its note has been claimed, parked or frozen.
     pub async fn claimed(&self, nullifiers: &[Nullifier]) -> Result<Vec<bool>, LedgerError> {
-        let mut claimed = Vec::with_capacity(nullifiers.len());
+        self.claims(nullifiers, |reply| reply.claimed).await
+    }
+
+    /// For each nullifier, the fee tokens that challenges have set aside for its owner.
+    pub async fn compensation(&self, nullifiers: &[Nullifier]) -> Result<Vec<u64>, LedgerError> {
+        self.claims(nullifiers, |reply| reply.compensation).await
+    }
+
+    async fn claims<T>(
+        &self,
+        nullifiers: &[Nullifier],
+        part: fn(proto::ClaimedReply) -> Vec<T>,
+    ) -> Result<Vec<T>, LedgerError> {
+        let mut answers = Vec::with_capacity(nullifiers.len());
         for asked in nullifiers.chunks(REQUEST_ITEMS_MAX) {
             let request = &proto::ClaimedRequest { nullifiers: encode(&asked).into() };
             let reply =
                 self.call(|mut stub| async move { stub.get_claimed(request.clone()).await });
-            claimed.extend(one_each(reply.await?.claimed, asked.len())?);
+            answers.extend(one_each(part(reply.await?), asked.len())?);
         }
-        Ok(claimed)
+        Ok(answers)
     }
 
     async fn status_unless(
@@ -164,7 +179,7 @@ impl LedgerClient {
     ) -> Result<LedgerStatus, LedgerError> {
         let request = proto::StatusRequest { unless_revision };
         let reply = self.call(|mut stub| async move { stub.get_status(request).await });
-        decode(&reply.await?.status)
+        Ok(LedgerStatus::from_reply(&reply.await?)?)
     }
 
     async fn call<T, F>(&self, attempt: impl Fn(Stub) -> F) -> Result<T, LedgerError>

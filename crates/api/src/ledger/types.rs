@@ -1,9 +1,14 @@
+use std::io;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_chain::{Header, Limits, Refusal};
-use veil_protocol::{Asset, Height};
+use veil_chain::{Header, Limits, Refusal, encode};
+use veil_protocol::{Asset, Charter, Height, Rules};
+
+use super::proto::StatusReply;
 
 /// Where the ledger stands.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct LedgerStatus {
     /// Grows with every block, reorg and change of settings.
     pub revision: u64,
@@ -18,6 +23,48 @@ pub struct LedgerStatus {
     pub admin_orders: u64,
     /// The operator's fee tokens at the head, which pay for its posts.
     pub operator_funds: u128,
+    /// As of the final block.
+    pub charter: Arc<Charter>,
+    /// The fees that the governor can collect, at the head.
+    pub fees_earned: u128,
+    /// The final batches with actions that settled after their deadline.
+    pub late_batches: u64,
+}
+
+impl LedgerStatus {
+    /// The rules of a batch that opens now.
+    pub fn rules(&self) -> Rules {
+        self.charter.rules_at(self.finalized.height)
+    }
+
+    pub fn to_reply(&self) -> StatusReply {
+        let Self { revision, head, finalized, settings, reorgs, admin_orders, .. } = self;
+        let status =
+            (revision, head, finalized, settings, reorgs, admin_orders, self.operator_funds);
+        StatusReply {
+            status: encode(&status).into(),
+            charter: encode(&self.charter).into(),
+            fees_earned: encode(&self.fees_earned).into(),
+            late_batches: self.late_batches,
+        }
+    }
+
+    pub(super) fn from_reply(reply: &StatusReply) -> io::Result<Self> {
+        let (revision, head, finalized, settings, reorgs, admin_orders, operator_funds) =
+            borsh::from_slice(&reply.status)?;
+        Ok(Self {
+            revision,
+            head,
+            finalized,
+            settings,
+            reorgs,
+            admin_orders,
+            operator_funds,
+            charter: borsh::from_slice(&reply.charter)?,
+            fees_earned: borsh::from_slice(&reply.fees_earned)?,
+            late_batches: reply.late_batches,
+        })
+    }
 }
 
 /// What the ledger's admin can change while it runs.

@@ -42,6 +42,7 @@ fn p3_a_proven_batch_pays_its_withdrawal_and_fees_out_of_escrow() {
             world.balance(&payee, asset),
             escrow.get(Asset::FEE),
             world.balance(&id("operator"), Asset::FEE),
+            world.state.fees_earned(),
         ]
     };
     let before = funds(&world);
@@ -52,7 +53,7 @@ fn p3_a_proven_batch_pays_its_withdrawal_and_fees_out_of_escrow() {
     let (amount, fees, cost) = (u128::from(amount), 2 * 24, (piece + checking).div_ceil(1000));
     assert_eq!(
         funds(&world),
-        [before[0] - amount, before[1] + amount, before[2] - fees, before[3] + fees - cost]
+        [before[0] - amount, before[1] + amount, before[2] - fees, before[3] - cost, fees]
     );
     assert_eq!(u128::from(world.state.header().gas), piece + checking);
     assert_eq!(world.state.header().rollup, statement.next);
@@ -108,9 +109,10 @@ fn p3_rejects_a_deposit_beyond_the_count_that_was_proven() {
     world.call("ann", deposit(1, USDC, 1)).unwrap();
     world.wait(FINALITY_DEPTH);
     statement.inbox.extend(world.arrivals.last());
-    assert!(is_bad_proof(
-        &world.post(&altered(&statement, &posted.proof, |batch| batch.inbox_entries += 1))
-    ));
+    let height = final_height(world.height());
+    let more =
+        |batch: &mut Batch| (batch.inbox_entries, batch.height) = (batch.inbox_entries + 1, height);
+    assert!(is_bad_proof(&world.post(&altered(&statement, &posted.proof, more))));
 }
 
 #[test]
@@ -215,9 +217,11 @@ fn p4_a_batch_consumes_only_final_entries() {
     let mut world = World::credulous(|_| ());
     world.fund("ann", &[(USDC, 1)]);
     world.call("ann", deposit(1, USDC, 1)).unwrap();
-    let posted = world.batch(Vec::new());
+    let statement = world.build(Vec::new()).statement;
+    let at = |height| altered(&statement, &[], |batch| batch.height = height);
+    let posted = at(world.height());
     for _ in 0..FINALITY_DEPTH {
-        assert_eq!(world.post(&posted), Err(Refusal::InboxNotFinal));
+        assert_eq!(world.post(&at(final_height(world.height()))), Err(Refusal::InboxNotFinal));
     }
     let mut greedy = posted.clone();
     greedy.batch.inbox_entries = u32::MAX;
@@ -272,6 +276,9 @@ fn g1_an_operator_with_no_money_cannot_post_until_it_is_funded() {
     world.call("ann", deposit(1, USDC, 1)).unwrap();
     world.wait(FINALITY_DEPTH);
     let posted = world.batch(Vec::new());
+    // It spends what the deposit paid it.
+    let postage = world.state.operator_funds() - 1000;
+    world.call("operator", transfer("ann", Asset::FEE, postage)).unwrap();
     assert_eq!(world.post(&posted), Err(Refusal::CannotPayGas { cost: 6003 }));
     world.call("ann", transfer("operator", Asset::FEE, 6000)).unwrap();
     world.post(&posted).unwrap();

@@ -102,7 +102,7 @@ fn an_export_is_valid_only_if_it_is_whole_and_of_a_known_version() {
     assert!(fault(&good[..good.len() - 4]).contains("cut short"));
     assert!(fault(&[&good, &[0][..]].concat()).contains("after its end"));
     assert!(fault(b"hello").contains("not a ledger export"));
-    assert!(fault(b"VEILLEDG\x02").contains("version 2"));
+    assert!(fault(b"VEILLEDG\x09").contains("version 9"));
     assert!(fault(b"VEILLEDG\x01\xff\xff\xff\xff").contains("too long"));
 }
 

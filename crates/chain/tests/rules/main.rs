@@ -3,9 +3,14 @@
 mod accounts;
 mod batches;
 mod blocks;
-mod challenges;
 mod exits;
+mod first_rules;
+mod governance;
 mod inbox;
+mod lateness;
+mod postage;
+mod receipts;
+mod revocations;
 
 use tempfile::TempDir;
 use veil_protocol::{
@@ -18,6 +23,8 @@ use veil_chain::*;
 use veil_testkit::chain::{self as testing, TestRollup, key};
 
 const USDC: Asset = Asset(1);
+
+type Outcome = Result<(), Refusal>;
 
 /// A chain, and an honest rollup on it.
 struct World {
@@ -138,12 +145,23 @@ impl World {
 
     fn batch(&mut self, actions: Vec<Action>) -> PostedBatch {
         let witness = self.build(actions);
-        if self.proving { testing::prove(&witness) } else { signed(&witness.statement, Vec::new()) }
+        self.finish(&witness)
+    }
+
+    fn finish(&self, witness: &Witness) -> PostedBatch {
+        if self.proving { testing::prove(witness) } else { signed(&witness.statement, Vec::new()) }
     }
 
     fn settle(&mut self, actions: Vec<Action>) {
         let posted = self.batch(actions);
         self.post(&posted).unwrap();
+    }
+
+    /// Posts `batches` in one block.
+    fn post_all(&mut self, batches: &[PostedBatch]) -> Vec<Outcome> {
+        let limit = self.limits.max_post_bytes;
+        let pieces = batches.iter().flat_map(|each| testing::pieces(&self.chain, each, limit));
+        self.block(&Vec::from_iter(pieces))
     }
 
     /// Posts a batch that fits in one piece.

@@ -158,5 +158,6 @@ fn new_genesis(
             operator_funds: options.operator_funds.unwrap_or(OPERATOR_FUNDS),
             exit_delay: options.exit_delay.unwrap_or(EXIT_DELAY_BLOCKS),
         },
+        governor: Some(cluster.new_governor()?),
     })
 }

@@ -12,6 +12,8 @@ use veil_rpc::{Identity, NodeUrl, Role};
 use crate::settings;
 
 pub(super) const GENESIS: &str = "genesis.bin";
+/// The transaction that ends the first rules, for a chain that began under them.
+pub(super) const UPGRADE: &str = "upgrade.bin";
 const MANIFEST: &str = "cluster.toml";
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod create;
 mod dir;
+mod governor;
 mod host;
 mod hosts;
 mod node_files;
@@ -9,6 +10,7 @@ mod process;
 mod restart;
 mod status;
 mod up;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 
@@ -52,6 +54,8 @@ pub enum Command {
         #[command(flatten)]
         chain: ChainOptions,
     },
+    /// Rewrite the folders of a stopped cluster that an earlier release made. `up` does so too.
+    Upgrade(Dir),
     /// Write folders for more provers, gateways or exchanges, which can join while the cluster runs.
     Add {
         #[command(flatten)]
@@ -91,6 +95,8 @@ impl Command {
             Self::Start(NodeName { dir, name }) => {
                 let cluster = dir.open()?;
                 let node = cluster.node(&name)?;
+                cluster.ensure_local()?;
+                cluster.upgrade()?;
                 cluster.start(&std::env::current_exe()?, node, true).await?;
                 output.print(
                     &serde_json::json!({"name": name, "pid": cluster.pid(node)}),
@@ -107,6 +113,8 @@ impl Command {
             }
             Self::Restart { dir, names } => {
                 let cluster = dir.open()?;
+                cluster.ensure_local()?;
+                cluster.upgrade()?;
                 restart::rolling(&cluster, &std::env::current_exe()?, &names).await?;
                 print_status(&cluster, output).await
             }
@@ -117,6 +125,16 @@ impl Command {
             Self::Init { hosts, out, chain } => {
                 let cluster = tokio::task::block_in_place(|| init(&hosts, &out, &chain))?;
                 print_folders(&cluster, cluster.nodes(), output)
+            }
+            Self::Upgrade(dir) => {
+                let upgraded = dir.open()?.upgrade()?;
+                let text = match upgraded {
+                    true => {
+                        "Copy each node's folder over the one on its host, and start the nodes."
+                    }
+                    false => "The cluster is up to date.",
+                };
+                output.print(&serde_json::json!({ "upgraded": upgraded }), text)
             }
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
@@ -145,6 +163,7 @@ fn init(hosts: &Path, out: &Path, chain: &ChainOptions) -> anyhow::Result<Cluste
 }
 
 fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
+    ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
     let taken = cluster.nodes().iter().flat_map(|node| {
         node.url.iter().map(|url| url.address().to_owned()).chain([node.monitor.clone()])
     });

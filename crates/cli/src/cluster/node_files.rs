@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use veil_disk::durable;
 use veil_rpc::{Authority, Identity, Role, keyfile};
 
-use super::dir::{ClusterDir, GENESIS, Node};
+use super::dir::{ClusterDir, GENESIS, Node, UPGRADE};
 use crate::node::{CONFIG, NodeConfig};
 use crate::settings;
 
@@ -52,6 +52,7 @@ impl NodeFiles<'_> {
             Role::Ledger => NodeConfig::Ledger(veil_ledger::Config {
                 listen: self.listen()?,
                 genesis,
+                upgrade: self.upgrade()?,
                 archive_dir: Path::new(DATA).join("archive"),
                 identity,
                 replication: self.replication(),
@@ -107,6 +108,16 @@ impl NodeFiles<'_> {
             }),
             role @ Role::Admin => bail!("{role} is not a kind of node"),
         })
+    }
+
+    /// Copies the transaction that upgraded the chain, if it began under an earlier release.
+    fn upgrade(&self) -> anyhow::Result<Option<PathBuf>> {
+        let original = self.cluster.path().join(UPGRADE);
+        if !original.exists() {
+            return Ok(None);
+        }
+        durable::write(&self.cluster.node_dir(self.node).join(UPGRADE), &std::fs::read(original)?)?;
+        Ok(Some(UPGRADE.into()))
     }
 
     /// Makes a key that no other node has.

@@ -73,6 +73,8 @@ impl Up {
         unchanged("--provers", self.provers.map(usize::from), count(Role::Prover))?;
         unchanged("--gateways", self.gateways.map(usize::from), count(Role::Gateway))?;
         unchanged("--exchanges", self.exchanges, count(Role::Exchange))?;
+        cluster.ensure_local()?;
+        cluster.upgrade()?;
         Ok(cluster)
     }
 

@@ -125,6 +125,12 @@ impl Archive {
         decode(&self.ids.get(u64::from(height) - 1)?)
     }
 
+    /// The header of the final block at `height`. Genesis has no record.
+    pub fn header(&self, height: Height) -> io::Result<Option<Header>> {
+        let number = u64::from(height).checked_sub(1).filter(|it| *it < self.blocks.count());
+        number.map(|it| Ok(decode::<StoredBlock>(&self.blocks.get(it)?)?.header)).transpose()
+    }
+
     /// The headers of up to `count` latest final blocks, oldest first.
     pub fn last_headers(&self, count: usize) -> io::Result<Vec<Header>> {
         let end = self.blocks.count();

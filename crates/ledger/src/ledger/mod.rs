@@ -3,6 +3,7 @@
 mod admin;
 mod reorg;
 mod snapshot;
+mod upgrade;
 
 pub use admin::AdminError;
 
@@ -19,7 +20,7 @@ use veil_chain::{
     Arrival, ChainState, Effects, FINALITY_DEPTH, Hash, Header, Lookahead, OpenBlock, Refusal,
     Settled, Signed, Transaction, Verifier,
 };
-use veil_protocol::{AccountId, Asset, Genesis};
+use veil_protocol::{AccountId, Genesis};
 
 use crate::archive::{Archive, StoredBatch, StoredBlock};
 use crate::outcomes::Outcomes;
@@ -71,7 +72,6 @@ impl Ledger {
     }
 
     pub fn status(&self) -> LedgerStatus {
-        let operator = self.head().account(&self.genesis.operator);
         LedgerStatus {
             revision: self.controls.revision,
             head: self.head().header().clone(),
@@ -79,7 +79,10 @@ impl Ledger {
             settings: self.controls.settings,
             reorgs: self.controls.reorgs,
             admin_orders: self.controls.admin_orders(),
-            operator_funds: operator.map_or(0, |account| account.holdings.get(Asset::FEE)),
+            operator_funds: self.head().operator_funds(),
+            charter: self.finalized.charter().clone(),
+            fees_earned: self.head().fees_earned(),
+            late_batches: self.finalized.late_batches(),
         }
     }
 
@@ -133,6 +136,11 @@ impl Ledger {
         }
         self.reorg_by_chance()?;
         self.extend()?;
+        self.finish_block()
+    }
+
+    /// Makes final the block that the new head has buried.
+    fn finish_block(&mut self) -> io::Result<()> {
         if self.recent.len() > FINALITY_DEPTH as usize
             && let Some(Recent { state, stored, transactions, batches, arrivals }) =
                 self.recent.pop_front()

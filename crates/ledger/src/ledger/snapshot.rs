@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_chain::first_rules::StoredState;
 use veil_chain::{ChainState, Lookahead, Transaction, Verifier};
 use veil_disk::durable::at;
 use veil_protocol::Genesis;
@@ -16,16 +17,16 @@ use crate::outcomes::{Outcomes, REMEMBERED_MAX};
 use crate::pool::Pool;
 
 const FILE: &str = "ledger";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;
 
 /// All of the state but the blocks' contents, which are in the archive.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Snapshot {
+pub struct Snapshot<State = ChainState> {
     controls: Controls,
-    finalized: ChainState,
+    finalized: State,
     recent: Vec<StoredBlock>,
     pool: Vec<Transaction>,
     archive: Extent,
@@ -42,22 +43,26 @@ impl Snapshot {
     fn read(dir: &Path, genesis: &Genesis) -> io::Result<Self> {
         let path = dir.join(FILE);
         let unusable = |why: String| at(&path)(io::Error::new(ErrorKind::Unsupported, why));
-        let (version, body) = match fs::read(&path).map_err(at(&path))?.split_first() {
-            Some((&version, body)) => (version, Self::try_from_slice(body)),
+        let snapshot = match fs::read(&path).map_err(at(&path))?.split_first() {
             None => return Err(damaged("its snapshot is empty")),
+            Some((&VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
+            Some((1, body)) => Self::migrate(borsh::from_slice(body).map_err(damaged)?, genesis),
+            Some((version, _)) => {
+                return Err(unusable(format!(
+                    "the snapshot has format version {version}, and this release reads version {VERSION}"
+                )));
+            }
         };
-        if version != VERSION {
-            return Err(unusable(format!(
-                "the snapshot has format version {version}, and this release reads version {VERSION}"
-            )));
-        }
-        let snapshot = body.map_err(damaged)?;
-        if snapshot.finalized.rules().chain != genesis.rules().chain {
-            return Err(unusable(
-                "the snapshot is of another chain; check the genesis file".into(),
-            ));
-        }
-        Ok(snapshot)
+        snapshot
+            .filter(|snapshot| snapshot.finalized.rules().chain == genesis.rules().chain)
+            .ok_or_else(|| {
+                unusable("the snapshot is of another chain; check the genesis file".into())
+            })
+    }
+
+    fn migrate(first: Snapshot<StoredState>, genesis: &Genesis) -> Option<Self> {
+        let Snapshot { controls, finalized, recent, pool, archive } = first;
+        Some(Self { controls, finalized: finalized.migrate(genesis)?, recent, pool, archive })
     }
 
     fn of_genesis(genesis: &Genesis) -> Self {

@@ -16,7 +16,7 @@ const OVERFLOW: u64 = 2;
 #[derive(Clone, Copy, PartialEq)]
 enum Lane {
     Pieces,
-    /// What owners need against a dishonest operator.
+    /// What owners need against a dishonest operator, and a governor against a thief.
     Remedies,
     Ordinary,
 }
@@ -31,8 +31,13 @@ impl Lane {
     fn of(transaction: &Signed) -> Self {
         match transaction.call() {
             Call::Piece(_) => Self::Pieces,
-            Call::Exit(_) | Call::Claim(..) | Call::Challenge(_) => Self::Remedies,
+            Call::Exit(_) | Call::Revoke(_) | Call::Claim(..) | Call::ClaimParked(_) => {
+                Self::Remedies
+            }
+            Call::BatchChallenge(_) | Call::Challenge(_) | Call::Compensate(_) => Self::Remedies,
+            Call::Decree(_) => Self::Remedies,
             Call::Faucet(_) | Call::Transfer { .. } | Call::Deposit(_) => Self::Ordinary,
+            Call::Bond(_) | Call::Upgrade(_) => Self::Ordinary,
         }
     }
 

@@ -10,7 +10,8 @@ async fn history_outcomes_and_the_pool_survive_a_restart_of_every_replica() {
     let mut cluster = Cluster::start();
     let ([a, b], inbox) = cluster.deposit().await;
     let swap = cluster.rollup.owner.swap(&a, &b).0;
-    let posted = testing::prove(&cluster.rollup.build(1, inbox, vec![swap]));
+    let height = cluster.client.status().await.unwrap().finalized.height;
+    let posted = testing::prove(&cluster.rollup.build(height, inbox, vec![swap]));
     cluster.commit(&testing::pieces(&cluster.chain, &posted, 100_000)).await;
     let (paid, unfinal, waiting) =
         ["ann", "bob", "cat"].map(|who| cluster.payments(who, 200)).into();

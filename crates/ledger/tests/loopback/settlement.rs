@@ -118,6 +118,7 @@ async fn a_challenge_burns_bond_for_a_contradicted_or_overdue_receipt_and_not_fo
     contradicted.legs[0].commitment = Digest::ZERO;
     assert_eq!(challenge(contradicted.clone()).await, None);
     assert_eq!(challenge(contradicted).await, Some(Refusal::AlreadyPunished));
+    // Both legs of this one are false.
     assert_eq!(challenge(Promise { batch: 3, deadline: 1, ..kept }).await, None);
-    assert_eq!(cluster.client.status().await.unwrap().finalized.bond, 998_000);
+    assert_eq!(cluster.client.status().await.unwrap().finalized.bond, 997_000);
 }

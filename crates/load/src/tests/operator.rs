@@ -82,6 +82,7 @@ impl FakeOperator {
                 operator_funds: 0,
                 exit_delay: 100,
             },
+            governor: None,
         };
         let (settled, finals) = mpsc::channel();
         let state = State {

@@ -18,7 +18,12 @@ pub fn operator() -> SigningKey {
 }
 
 pub fn rules() -> Rules {
-    Rules { chain: ChainId([1; 32]), fee: fee(24), operator: operator().public() }
+    Rules {
+        chain: ChainId([1; 32]),
+        fee: fee(24),
+        operator: operator().public(),
+        version: veil_protocol::RulesVersion::Second,
+    }
 }
 
 /// A leg before it is signed.

@@ -31,7 +31,11 @@ struct SavedBook {
 }
 
 impl Encoded for SavedBook {
-    const FORMAT: Format = Format { name: "snapshot", version: 1, bytes_max: usize::MAX };
+    const FORMAT: Format = Format { name: "snapshot", version: 2, bytes_max: usize::MAX };
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| Rules::add_version(body, 0))
+    }
 }
 
 /// The sequencer's replicated state machine.

@@ -47,7 +47,12 @@ fn operator() -> SigningKey {
 }
 
 pub fn rules() -> Rules {
-    Rules { chain: ChainId([7; 32]), fee: fee(24), operator: operator().public() }
+    Rules {
+        chain: ChainId([7; 32]),
+        fee: fee(24),
+        operator: operator().public(),
+        version: veil_protocol::RulesVersion::Second,
+    }
 }
 
 /// Where a party's note is.

@@ -11,17 +11,6 @@ pub(crate) fn root(mut leaves: Vec<Hash>) -> Hash {
     leaves.pop().unwrap_or_default()
 }
 
-/// The siblings from leaf `index` up to the root.
-pub(crate) fn path(mut leaves: Vec<Hash>, mut index: usize) -> Vec<Hash> {
-    let mut siblings = Vec::new();
-    while leaves.len() > 1 {
-        siblings.push(leaves.get(index ^ 1).copied().unwrap_or_default());
-        leaves = parents(&leaves);
-        index /= 2;
-    }
-    siblings
-}
-
 /// Whether `leaf` is number `index` of the `count` leaves under `root`.
 pub(crate) fn holds(root: Hash, count: u32, index: u32, leaf: Hash, siblings: &[Hash]) -> bool {
     // A shorter path would let an inner node pass for a leaf.
@@ -47,6 +36,17 @@ fn parent(left: Hash, right: Hash) -> Hash {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The siblings from leaf `index` up to the root.
+    fn path(mut leaves: Vec<Hash>, mut index: usize) -> Vec<Hash> {
+        let mut siblings = Vec::new();
+        while leaves.len() > 1 {
+            siblings.push(leaves.get(index ^ 1).copied().unwrap_or_default());
+            leaves = parents(&leaves);
+            index /= 2;
+        }
+        siblings
+    }
 
     #[test]
     fn a_path_shows_one_leaf_at_one_index_only() {

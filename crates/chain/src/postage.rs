@@ -1,0 +1,74 @@
+//! Rule I6: a block's inbox entries pay the operator for the batches that they force it to post.
+//!
+//! One entry can force a batch of its own, and thousands can share one. So a transaction pays as if
+//! none came after it, and gets the difference back when the block ends.
+
+use veil_protocol::{AccountId, Asset, BATCH_INBOX_MAX};
+
+use crate::accounts::Payment;
+use crate::{Account, Limits, Refusal, Transaction, gas};
+
+/// The most that a batch of inbox entries takes to post, with a proof that it shares with no other.
+pub const LONE_BATCH_BYTES: u64 = 96 << 10;
+
+/// What the open block's entries have paid.
+pub(crate) struct Postage {
+    /// In base units of the fee token.
+    batch_cost: u64,
+    entries: u64,
+    advances: Vec<Advance>,
+}
+
+struct Advance {
+    payer: AccountId,
+    entries: u64,
+    paid: u64,
+}
+
+/// What it costs to post and check a batch of inbox entries, in base units of the fee token.
+pub fn lone_batch_cost(limits: &Limits) -> u64 {
+    let piece_bytes = limits.max_post_bytes.max(Limits::POST_BYTES.0) - Transaction::PIECE_OVERHEAD;
+    let pieces = 1 + LONE_BATCH_BYTES.div_ceil(piece_bytes.into());
+    let framing = gas::TRANSACTION + gas::BYTE * u64::from(Transaction::PIECE_OVERHEAD);
+    gas::cost(gas::of_batch(0) + gas::BYTE * LONE_BATCH_BYTES + framing * pieces)
+}
+
+impl Postage {
+    pub fn new(limits: &Limits) -> Self {
+        Self { batch_cost: lone_batch_cost(limits), entries: 0, advances: Vec::new() }
+    }
+
+    /// Takes from `account` the most that `entries` more can come to.
+    pub fn advance(
+        &mut self,
+        payer: AccountId,
+        account: &mut Account,
+        entries: u64,
+    ) -> Result<(), Refusal> {
+        if entries > 0 {
+            let paid = self.share(entries, self.entries + entries);
+            account.pay(paid)?;
+            self.entries += entries;
+            self.advances.push(Advance { payer, entries, paid });
+        }
+        Ok(())
+    }
+
+    /// Pays `operator` each transaction's share, and refunds the rest.
+    pub fn close(&self, operator: AccountId) -> impl Iterator<Item = Payment> {
+        self.advances.iter().flat_map(move |&Advance { payer, entries, paid }| {
+            let share = self.share(entries, self.entries);
+            [(operator, share), (payer, paid - share)].map(|(to, amount)| Payment {
+                to,
+                asset: Asset::FEE,
+                amount: amount.into(),
+            })
+        })
+    }
+
+    /// All the block's entries share the first batch, and each pays for the room that it takes.
+    fn share(&self, entries: u64, block_entries: u64) -> u64 {
+        let cost = self.batch_cost * entries;
+        cost.div_ceil(block_entries) + cost.div_ceil(BATCH_INBOX_MAX as u64)
+    }
+}

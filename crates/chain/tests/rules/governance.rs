@@ -1,0 +1,196 @@
+//! A governor at work, a thief with one of its keys, and a governor that wants traders' funds.
+
+use veil_protocol::{Fee, Governor, Promise, PublicKey, SealingKey, Token, UnsealingKey};
+
+use super::receipts::{BOND, PENALTY, Receipted, false_promise};
+use super::*;
+
+impl World {
+    fn signed_decree(&self, decree: Decree, signers: [&str; 2]) -> Call {
+        Call::Decree(decree.sign(self.state.charter(), signers.map(key).each_ref()).into())
+    }
+
+    fn decree(&mut self, decree: Decree) -> Outcome {
+        self.fund("clerk", &[]);
+        self.call("clerk", self.signed_decree(decree, ["governor 1", "governor 3"]))
+    }
+}
+
+fn token(symbol: &str, decimals: u8) -> Decree {
+    Decree::ListToken(Token { symbol: symbol.into(), decimals })
+}
+
+fn fee(units: i64) -> Fee {
+    Fee::new(units).unwrap()
+}
+
+#[test]
+fn d1_no_servers_key_and_no_single_key_can_govern_and_no_decree_works_twice() {
+    let mut world = World::credulous(|_| ());
+    world.fund("thief", &[]);
+    let collect = || Decree::Collect { to: id("thief") };
+    for signers in [["operator", "admin"], ["governor 2", "receipts"], ["governor 2"; 2]] {
+        let call = world.signed_decree(collect(), signers);
+        assert_eq!(world.call("thief", call), Err(Refusal::Unapproved));
+    }
+    let call = world.signed_decree(Decree::SetFee(fee(1)), ["governor 1", "governor 2"]);
+    let Call::Decree(mut changed) = call.clone() else { unreachable!() };
+    changed.decree = collect();
+    assert_eq!(world.call("thief", Call::Decree(changed)), Err(Refusal::Unapproved));
+    world.call("thief", call.clone()).unwrap();
+    assert_eq!(world.call("thief", call), Err(Refusal::CharterChanged));
+}
+
+#[test]
+fn d2_a_listed_token_takes_the_next_number_and_cannot_pass_for_another() {
+    let mut world = World::credulous(|_| ());
+    let next = Asset(world.genesis.tokens.len() as u16);
+    assert_eq!(world.call("ann", Call::Faucet(vec![(next, 5)])), Err(Refusal::UnknownAsset));
+    world.decree(token("GOLD", 2)).unwrap();
+    world.fund("ann", &[(next, 5)]);
+    world.call("ann", deposit(1, next, 5)).unwrap();
+    let long = "A".repeat(33);
+    for (symbol, decimals) in
+        [("usdc", 6), ("Gold", 2), ("", 2), ("USDС", 6), (&long, 2), ("A", 20)]
+    {
+        assert_eq!(world.decree(token(symbol, decimals)), Err(Refusal::BadToken), "{symbol}");
+    }
+}
+
+#[test]
+fn d3_a_new_fee_starts_after_its_notice_and_spares_what_has_a_receipt() {
+    let mut case = Receipted::new(|_| ());
+    assert_eq!(case.world.decree(Decree::SetFee(fee(-1))), Err(Refusal::NegativeFee));
+    case.world.decree(Decree::SetFee(fee(10))).unwrap();
+    let (charter, from) = (case.world.state.charter().clone(), case.world.height() + 50);
+    assert_eq!([from - 1, from].map(|height| charter.fee_at(height).units()), [24, 10]);
+
+    case.world.wait(FEE_NOTICE_BLOCKS + FINALITY_DEPTH);
+    case.post();
+    assert_eq!(case.world.state.fees_earned(), 24);
+    // The batch's own idea of the fee counts for nothing: its proof is checked against this one.
+    let action = case.world.rollup.owner.withdraw(&case.successor).0;
+    case.world.settle(vec![action]);
+    assert_eq!(case.world.settled.last().unwrap().statement.rules.fee.units(), 10);
+}
+
+#[test]
+fn d3_an_operator_cannot_keep_charging_the_old_fee() {
+    let mut world = World::new();
+    let [note] = world.notes();
+    world.decree(Decree::SetFee(fee(10))).unwrap();
+    world.wait(FEE_NOTICE_BLOCKS + FINALITY_DEPTH);
+    let action = world.rollup.owner.withdraw(&note).0;
+    let posted = world.batch(vec![action]);
+    assert!(matches!(world.post(&posted), Err(Refusal::InvalidBatch(_))));
+}
+
+#[test]
+fn d4_collecting_takes_the_fees_once_and_nothing_of_the_escrow() {
+    let mut case = Receipted::new(|_| ());
+    case.post();
+    let escrow = case.world.state.escrow().clone();
+    for _ in 0..2 {
+        case.world.decree(Decree::Collect { to: id("owner") }).unwrap();
+        assert_eq!(case.world.balance(&id("owner"), Asset::FEE), 24);
+    }
+    assert_eq!(case.world.state.escrow(), &escrow);
+}
+
+#[test]
+fn d4_fees_go_to_an_operator_that_is_short_of_funds_for_posts() {
+    let mut case = Receipted::new(|it| it.ledger.operator_funds = POSTING_FLOAT as u64 / 2);
+    let state = &case.world.state;
+    let (funds, gas) = (state.operator_funds(), state.header().posting_gas);
+    case.post();
+    let state = &case.world.state;
+    let cost = u128::from((state.header().posting_gas - gas) / gas::PER_FEE_UNIT);
+    assert_eq!(state.fees_earned(), 0);
+    assert!((20..=24).contains(&(state.operator_funds() + cost - funds)));
+}
+
+#[test]
+fn d5_a_replaced_operator_key_loses_its_funds_and_its_say_and_proofs_stay_good() {
+    let mut world = World::new();
+    let [note] = world.notes();
+    let action = world.rollup.owner.withdraw(&note).0;
+    let posted = world.batch(vec![action]);
+    let funds = world.state.operator_funds();
+
+    // Sent by the old key itself, whose account is being written back in the same step.
+    let decree = Decree::operator_key(&world.chain, &key("successor"));
+    let call = world.signed_decree(decree, ["governor 1", "governor 2"]);
+    let gas = gas::cost(gas::of_call(&call));
+    world.call("operator", call).unwrap();
+    assert_eq!(world.balance(&id("operator"), Asset::FEE), 0);
+    assert_eq!(world.balance(&id("successor"), Asset::FEE), funds - u128::from(gas));
+
+    assert_eq!(world.post(&posted), Err(Refusal::NotOperator));
+    let resigned: Vec<_> = (testing::pieces(&world.chain, &posted, 1 << 20).iter())
+        .map(|piece| Transaction::sign(&key("successor"), &world.chain, 0, piece.call().clone()))
+        .collect();
+    assert!(world.block(&resigned).iter().all(Result::is_ok));
+    assert_eq!(world.state.header().rollup.actions, 1);
+}
+
+#[test]
+fn d5_a_governor_cannot_make_a_traders_account_the_operators() {
+    let mut world = World::credulous(|_| ());
+    let Decree::OperatorKey { consent, .. } =
+        Decree::operator_key(&world.chain, &key("governor 1"))
+    else {
+        unreachable!()
+    };
+    let decree = Decree::OperatorKey { key: id("ann"), consent };
+    assert_eq!(world.decree(decree), Err(Refusal::UnusableKey));
+}
+
+#[test]
+fn d6_a_replaced_receipt_key_stays_liable_but_its_thief_cannot_drain_a_top_up() {
+    let mut case = Receipted::new(|_| ());
+    (0..998).for_each(|number| case.challenge(&false_promise(number), None).unwrap());
+    case.world.decree(Decree::ReceiptKey(id("second"))).unwrap();
+    case.world.call("clerk", Call::Bond(BOND / 2)).unwrap();
+
+    case.world.wait(10_000);
+    (998..1000).for_each(|number| case.challenge(&false_promise(number), None).unwrap());
+    assert_eq!(case.challenge(&false_promise(1000), None), Err(Refusal::NoBond));
+    assert_eq!(case.challenge(&case.promise.clone(), None), Err(Refusal::NoBond));
+    case.challenge_by("second", &false_promise(1000), None).unwrap();
+    assert_eq!(case.world.state.header().bond, BOND / 2 - PENALTY);
+    for used in ["receipts", "second"] {
+        assert_eq!(case.world.decree(Decree::ReceiptKey(id(used))), Err(Refusal::UnusableKey));
+    }
+
+    let (charter, old) = (case.world.state.charter(), key("receipts"));
+    let fresh = Promise { deadline: case.world.height(), ..case.promise.clone() };
+    assert!(charter.has_signed(&case.promise.clone().sign(charter.chain(), &old)));
+    assert!(!charter.has_signed(&fresh.sign(charter.chain(), &old)));
+}
+
+#[test]
+fn d7_the_charter_records_sealing_keys_and_certificates_and_refuses_useless_ones() {
+    let mut world = World::credulous(|_| ());
+    let sealing_key = UnsealingKey::from_bytes(&[9; 32]).public();
+    world.decree(Decree::SealingKey(sealing_key)).unwrap();
+    world.decree(Decree::Authorities(vec![[1; 32]])).unwrap();
+    world.decree(Decree::RevokeCertificate([2; 32])).unwrap();
+    let weak = [Decree::SealingKey(SealingKey([0; 32])), Decree::ReceiptKey(PublicKey([0; 32]))];
+    for decree in weak.into_iter().chain([Decree::Authorities(Vec::new())]) {
+        assert_eq!(world.decree(decree), Err(Refusal::UnusableKey));
+    }
+    let charter = world.state.charter();
+    assert_eq!((charter.revision, charter.sealing_key), (3, sealing_key));
+    assert_eq!([&charter.authorities, &charter.revoked_certificates], [&[[1; 32]], &[[2; 32]]]);
+}
+
+#[test]
+fn d8_two_keys_replace_a_stolen_third() {
+    let mut world = World::credulous(|_| ());
+    let governor = |names: [&str; 3]| Decree::Governor(Governor(names.map(id)));
+    assert_eq!(world.decree(governor(["a", "a", "b"])), Err(Refusal::UnusableKey));
+    world.decree(governor(["governor 1", "fresh", "governor 3"])).unwrap();
+    let call = world.signed_decree(token("A", 0), ["governor 1", "governor 2"]);
+    assert_eq!(world.call("clerk", call), Err(Refusal::Unapproved));
+    world.call("clerk", world.signed_decree(token("A", 0), ["governor 1", "fresh"])).unwrap();
+}

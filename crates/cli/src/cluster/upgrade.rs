@@ -1,0 +1,75 @@
+//! `veil cluster upgrade`: rewrites the folders of a cluster that an earlier release made.
+//!
+//! Every step can be repeated, and the last one marks the cluster as upgraded. So a run that is
+//! interrupted is finished by the next.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use toml::Table;
+use veil_chain::first_rules::Upgrade;
+use veil_chain::{Call, Transaction, encode};
+use veil_disk::durable;
+use veil_protocol::SigningKey;
+use veil_rpc::{Role, keyfile};
+
+use super::dir::{ClusterDir, Node, UPGRADE};
+use super::node_files::OPERATOR_KEY;
+use crate::node::CONFIG;
+use crate::settings;
+
+impl ClusterDir {
+    pub(super) fn needs_upgrade(&self) -> anyhow::Result<bool> {
+        Ok(self.genesis()?.governor.is_none() && !self.path.join(UPGRADE).exists())
+    }
+
+    /// Returns whether there was anything to do.
+    pub fn upgrade(&self) -> anyhow::Result<bool> {
+        if !self.needs_upgrade()? {
+            return Ok(false);
+        }
+        ensure!(
+            self.nodes().iter().all(|node| self.pid(node).is_none()),
+            "this cluster is of an earlier release, and old and new nodes cannot run together; \
+             stop it with `veil cluster down`, and then run `veil cluster up`"
+        );
+        let upgrade = encode(&self.sign_upgrade()?);
+        for node in self.nodes() {
+            self.upgrade_node(node, &upgrade).with_context(|| format!("in {}", node.name))?;
+        }
+        durable::write(&self.path.join(UPGRADE), &upgrade)?;
+        eprintln!(
+            "Upgraded the cluster. Its governor's keys are {}/governor-*.key; keep them apart, \
+             and off the servers.",
+            self.keys_dir().display()
+        );
+        Ok(true)
+    }
+
+    fn sign_upgrade(&self) -> anyhow::Result<Transaction> {
+        let read = |path: &Path| keyfile::read(path).map(|key| SigningKey::from_bytes(&key));
+        let operator = read(&self.keys_dir().join(OPERATOR_KEY))?;
+        let admin = read(&self.admin_key_path())?;
+        let chain = self.genesis()?.rules().chain;
+        let upgrade = Upgrade::sign(&chain, self.new_governor()?, &operator, &admin);
+        // The call is free, and a new account's nonce is known without asking the ledger.
+        let sender = SigningKey::from_bytes(&rand::random());
+        Ok(Transaction::sign(&sender, &chain, 0, Call::Upgrade(upgrade.into())))
+    }
+
+    /// Edits the configuration and does not write it anew, so that its owner's settings stay.
+    fn upgrade_node(&self, node: &Node, upgrade: &[u8]) -> anyhow::Result<()> {
+        let folder = self.node_dir(node);
+        let mut file: Table = settings::from_text(&std::fs::read_to_string(folder.join(CONFIG))?)?;
+        let config = file.get_mut(node.role.name()).and_then(toml::Value::as_table_mut);
+        let config = config.with_context(|| format!("{CONFIG} has no [{}] table", node.role))?;
+        match node.role {
+            Role::Ledger => {
+                durable::write(&folder.join(UPGRADE), upgrade)?;
+                config.insert("upgrade".into(), UPGRADE.into());
+            }
+            _ => return Ok(()),
+        }
+        Ok(durable::write(&folder.join(CONFIG), settings::to_text(&file)?.as_bytes())?)
+    }
+}

@@ -1,0 +1,35 @@
+//! Moving a chain of an earlier release to the second rules (rule U1).
+
+use std::io;
+
+use veil_chain::{FINALITY_DEPTH, OpenBlock, Refusal, Transaction};
+
+use super::Ledger;
+
+impl Ledger {
+    /// Puts `upgrade` in a block of its own, and buries that block at once. So no reorg can bring
+    /// back the first rules, under which this release makes no block.
+    pub fn upgrade(&mut self, upgrade: &Transaction) -> io::Result<Result<(), Refusal>> {
+        let limits = self.controls.settings.limits;
+        let mut block = OpenBlock::new(self.head(), limits, self.controls.reorgs);
+        let signed = upgrade.check_signature(self.head().charter().chain());
+        if let Err(refusal) = signed.and_then(|signed| block.push(&signed, &self.verifier)) {
+            return Ok(Err(refusal));
+        }
+        let (state, effects) = block.seal();
+        tracing::info!(height = state.header().height, "the second rules begin");
+        let stored = self.archive.stage(state.header().clone(), &effects.transactions)?;
+        self.push(state, stored, effects);
+
+        // The sequencers prove their batches again, and post them in the new form.
+        let waiting = std::mem::take(&mut self.pool);
+        let calls = waiting.iter().filter(|transaction| transaction.piece().is_none());
+        calls.for_each(|call| self.pool.insert(call.clone()));
+        self.finish_block()?;
+        for _ in 0..FINALITY_DEPTH {
+            self.extend()?;
+            self.finish_block()?;
+        }
+        Ok(Ok(()))
+    }
+}

@@ -1,0 +1,115 @@
+//! What can change while a chain runs: its rules, fee, tokens and keys.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    ChainId, DEADLINE_BLOCKS, Fee, Genesis, Governor, Height, PublicKey, Receipt, Rules,
+    RulesVersion, SealingKey, Token,
+};
+
+/// Rule U3. A day of 12-second blocks, in which to start every node and prove again what was in flight.
+pub const UPGRADE_GRACE_BLOCKS: Height = 7200;
+
+/// The ledger's record of a chain's terms. Only its governor can change it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Charter {
+    /// Grows with every change. It is also the number of the next decree.
+    pub revision: u64,
+    /// The rules of a batch at height 0.
+    pub genesis_rules: Rules,
+    /// The block where the second rules begin. `None` until a chain of 0.2.0 is upgraded.
+    pub since: Option<Height>,
+    /// `None` for as long as `since` is.
+    pub governor: Option<Governor>,
+    /// Each later flat fee, after the least height of a batch that charges it. The oldest is first.
+    pub fee_changes: Vec<(Height, Fee)>,
+    /// The tokens that follow those of genesis.
+    pub listed: Vec<Token>,
+    /// Signs posts, and names the account that pays for them.
+    pub operator: PublicKey,
+    pub receipt_key: PublicKey,
+    /// Each earlier receipt key, with the block that replaced it.
+    pub retired_receipt_keys: Vec<(PublicKey, Height)>,
+    pub sealing_key: SealingKey,
+    /// The certificate authorities that nodes accept. If it is empty, each accepts its own.
+    pub authorities: Vec<[u8; 32]>,
+    /// The fingerprints of the certificates that no node accepts.
+    pub revoked_certificates: Vec<[u8; 32]>,
+}
+
+impl Charter {
+    pub fn at_genesis(genesis: &Genesis) -> Self {
+        Self {
+            revision: 0,
+            genesis_rules: genesis.rules(),
+            since: genesis.governor.map(|_| 0),
+            governor: genesis.governor,
+            fee_changes: Vec::new(),
+            listed: Vec::new(),
+            operator: genesis.operator,
+            receipt_key: genesis.receipt_key,
+            retired_receipt_keys: Vec::new(),
+            sealing_key: genesis.sealing_key,
+            authorities: Vec::new(),
+            revoked_certificates: Vec::new(),
+        }
+    }
+
+    pub fn chain(&self) -> &ChainId {
+        &self.genesis_rules.chain
+    }
+
+    /// What a batch of this height is checked against. A receipt fixes its batch's height, so no
+    /// later change can make a receipted action invalid.
+    pub fn rules_at(&self, height: Height) -> Rules {
+        let is_second = self.since.is_some_and(|since| height >= since);
+        let version = if is_second { RulesVersion::Second } else { RulesVersion::First };
+        Rules { fee: self.fee_at(height), version, ..self.genesis_rules }
+    }
+
+    /// All the rules that batches have had or are announced to have, the newest first.
+    pub fn all_rules(&self) -> Vec<Rules> {
+        let changes = self.fee_changes.iter().rev().map(|(from, _)| *from);
+        let heights = changes.chain(self.since).chain([0]);
+        let mut rules: Vec<_> = heights.map(|height| self.rules_at(height)).collect();
+        rules.dedup();
+        rules
+    }
+
+    /// The last block in which a batch of this height is not late (rules C4 and U3).
+    pub fn deadline(&self, height: Height) -> Height {
+        match self.since {
+            Some(since) if height < since => since + UPGRADE_GRACE_BLOCKS,
+            _ => height + DEADLINE_BLOCKS,
+        }
+    }
+
+    /// The flat fee of a batch of this height.
+    pub fn fee_at(&self, height: Height) -> Fee {
+        let latest = self.fee_changes.iter().rev().find(|(from, _)| *from <= height);
+        latest.map_or(self.genesis_rules.fee, |&(_, fee)| fee)
+    }
+
+    /// The next change of fee that is announced for after this height.
+    pub fn fee_change_after(&self, height: Height) -> Option<(Height, Fee)> {
+        self.fee_changes.iter().copied().find(|(from, _)| *from > height)
+    }
+
+    /// The key that signed `receipt`, among those that the bond answers for.
+    pub fn signer_of(&self, receipt: &Receipt) -> Option<PublicKey> {
+        let retired = self.retired_receipt_keys.iter().rev().map(|(key, _)| *key);
+        let mut keys = [self.receipt_key].into_iter().chain(retired);
+        keys.find(|key| receipt.is_signed(self.chain(), key))
+    }
+
+    /// Whether an owner should take `receipt` as the operator's. A replaced key may have been
+    /// stolen, so it counts only for batches that opened before sequencers could have dropped it.
+    pub fn has_signed(&self, receipt: &Receipt) -> bool {
+        let height = receipt.promise.height();
+        let is_stale = |signer| {
+            let mut retired = self.retired_receipt_keys.iter();
+            retired.any(|&(key, replaced)| key == signer && height > replaced + DEADLINE_BLOCKS)
+        };
+        self.signer_of(receipt).is_some_and(|signer| !is_stale(signer))
+    }
+}

@@ -9,7 +9,7 @@ groups:
           summary: "A batch has used half of the blocks before its deadline"
 
       - alert: ReceiptsLate
-        expr: increase(veil_late_batches_total[15m]) > 0
+        expr: max(increase(veil_ledger_late_batches_total[15m]) or increase(veil_late_batches_total[15m])) > 0
         labels: { severity: page }
         annotations:
           summary: "A batch was included after the block of its deadline"
@@ -128,6 +128,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The p99 wait for a receipt is above 100 ms"
+
+      - alert: LedgerShortOfRoom
+        expr: max(veil_ledger_short_of_room) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The ledger's disks are nearly full, so trades are refused"
 
       - alert: DiskLow
         expr: veil_disk_free_bytes < 2 ^ 31

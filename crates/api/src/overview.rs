@@ -18,12 +18,10 @@ pub struct Overview {
     pub full_proof_ms: u64,
     /// Since this replica started: proofs that overtook an earlier batch's.
     pub out_of_order: u64,
-    /// Since this replica started: batches that became final after their deadline.
-    pub late: u64,
 }
 
 impl Encoded for Overview {
-    const FORMAT: Format = Format { name: "overview", version: 1, bytes_max: 2 << 20 };
+    const FORMAT: Format = Format { name: "overview", version: 2, bytes_max: 2 << 20 };
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]

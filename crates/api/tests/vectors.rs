@@ -125,6 +125,7 @@ fn a_status_a_block_hash_a_spend_and_a_refusal_match_the_vectors() {
         charter: veil_protocol::Charter::at_genesis(&genesis(&vectors)).into(),
         fees_earned: 27,
         late_batches: 28,
+        short_of_room: false,
     };
     assert_eq!(hex::encode(status.to_reply().status), wire["status"]);
     assert_eq!(encoded(&status.head.hash()), wire["head_hash"]);

@@ -2,18 +2,20 @@
 
 use std::io;
 
-use veil_chain::{BadBlock, Block, ChainState, Verifier};
-use veil_protocol::{Genesis, Height};
+use veil_chain::{BadBlock, Block, ChainState, Settled, Verifier};
+use veil_protocol::{Genesis, Height, Token};
 use veil_store::Location;
 
 use crate::spent::Spent;
-use crate::{BadLink, Error, Report};
+use crate::{BadLink, Error, LateBatch, Report};
 
 /// An audit in progress. Its methods block, and use every core.
 pub struct Auditor {
     /// The state after the last good block.
     chain: ChainState,
     verifier: Verifier,
+    tokens: Vec<Token>,
+    late: Vec<LateBatch>,
     /// The audit ends at the first bad link.
     spent: Result<Spent, BadLink>,
 }
@@ -24,7 +26,8 @@ impl Auditor {
         let bad_genesis = |reason| BadLink { height: 0, batch: None, reason };
         let spent =
             Spent::at_genesis(genesis, scratch)?.map_err(|fault| bad_genesis(fault.to_string()));
-        Self::starting_at(ChainState::genesis(genesis), spent)
+        let auditor = Self::starting_at(ChainState::genesis(genesis), spent)?;
+        Ok(Self { tokens: genesis.tokens.clone(), ..auditor })
     }
 
     /// Takes `chain` on trust, and knows of no nullifier. Only a proof can then stop a double spend.
@@ -37,7 +40,7 @@ impl Auditor {
     fn starting_at(chain: ChainState, spent: Result<Spent, BadLink>) -> Result<Self, Error> {
         let verifier = Verifier::new(veil_proof::verify_posted)
             .map_err(|error| Error::Threads(io::Error::other(error)))?;
-        Ok(Self { chain, verifier, spent })
+        Ok(Self { chain, verifier, tokens: Vec::new(), late: Vec::new(), spent })
     }
 
     /// The height of the block to check next, or `None` once there has been a bad link.
@@ -64,6 +67,7 @@ impl Auditor {
                 return Ok(());
             }
         }
+        self.late.extend(effects.settled.iter().filter_map(|settled| lateness(settled, &chain)));
         self.chain = chain;
         Ok(())
     }
@@ -76,6 +80,14 @@ impl Auditor {
     }
 
     pub fn report(&self) -> Report {
-        Report::new(self.chain.header(), self.spent.as_ref().err().cloned())
+        Report::new(&self.chain, &self.tokens, &self.late, self.spent.as_ref().err().cloned())
     }
+}
+
+/// A batch with no actions has no receipts, and so breaks no promise.
+fn lateness(Settled { statement, settlement }: &Settled, chain: &ChainState) -> Option<LateBatch> {
+    let (batch, block) = (&statement.batch, settlement.included);
+    let deadline = chain.charter().deadline(batch.height);
+    let late = LateBatch { batch: batch.number, deadline, block };
+    (block > deadline && !batch.actions.is_empty()).then_some(late)
 }

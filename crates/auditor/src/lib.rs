@@ -12,7 +12,7 @@ mod spent;
 use std::io;
 
 pub use auditor::Auditor;
-pub use report::{BadLink, Report};
+pub use report::{BadLink, Escrowed, LateBatch, Report};
 pub use source::{Progress, Until, audit_export, audit_ledger};
 
 /// Why an audit could not be carried out. A chain that is invalid is a [`Report`], not an error.
@@ -22,6 +22,8 @@ pub enum Error {
     Export(#[from] veil_chain::export::Error),
     #[error(transparent)]
     Ledger(#[from] veil_api::ledger::LedgerError),
+    #[error("stopped before the ledger answered, so nothing was audited")]
+    NeverAnswered,
     #[error("the auditor's own nullifier set failed")]
     Store(#[from] veil_store::Error),
     #[error("cannot run the auditor's threads: {0}")]

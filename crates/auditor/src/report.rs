@@ -3,8 +3,12 @@
 use std::fmt;
 
 use serde::Serialize;
-use veil_chain::Header;
-use veil_protocol::Height;
+use veil_chain::ChainState;
+use veil_protocol::{Asset, Height, Token};
+use veil_wallet::format_amount;
+
+/// The late batches that a report lists.
+const LATE_LISTED: usize = 20;
 
 /// What was verified. The figures stop at the last good block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -18,11 +22,34 @@ pub struct Report {
     pub state_root: String,
     pub nullifiers: u64,
     pub frozen: bool,
+    /// Batches with actions that were included after their deadline, and the latest of them.
+    pub late_batches: u64,
+    pub latest_late: Vec<LateBatch>,
+    /// What is left of the operator's bond, and all that it has lost, as decimals of the fee token.
+    pub bond: String,
+    pub bond_burned: String,
+    /// What the ledger holds for the rollup's notes.
+    pub escrow: Vec<Escrowed>,
     /// The last good block. Blocks carry no signature, so its hash is what shows that an export is of
     /// the real ledger and not of some other valid history.
     pub height: Height,
     pub block_hash: String,
     pub bad_link: Option<BadLink>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct LateBatch {
+    pub batch: u64,
+    pub deadline: Height,
+    pub block: Height,
+}
+
+/// One asset in escrow, in the form of a wallet's balances.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Escrowed {
+    pub asset: String,
+    pub amount: String,
+    pub units: String,
 }
 
 /// The first place where the chain breaks a rule.
@@ -36,7 +63,22 @@ pub struct BadLink {
 }
 
 impl Report {
-    pub(crate) fn new(last_good: &Header, bad_link: Option<BadLink>) -> Self {
+    /// `tokens` are those of genesis.
+    pub(crate) fn new(
+        chain: &ChainState,
+        tokens: &[Token],
+        late: &[LateBatch],
+        bad_link: Option<BadLink>,
+    ) -> Self {
+        let last_good = chain.header();
+        let funds = |&(asset, units): &(Asset, u128)| {
+            let token = tokens.iter().chain(&chain.charter().listed).nth(asset.0.into());
+            Escrowed {
+                asset: token.map_or_else(|| format!("#{}", asset.0), |token| token.symbol.clone()),
+                amount: format_amount(units, token.map_or(0, |token| token.decimals)),
+                units: units.to_string(),
+            }
+        };
         Self {
             valid: bad_link.is_none(),
             batches: last_good.rollup.batches,
@@ -46,6 +88,11 @@ impl Report {
             state_root: last_good.rollup.root().to_string(),
             nullifiers: last_good.rollup.nullifiers,
             frozen: last_good.frozen,
+            late_batches: late.len() as u64,
+            latest_late: late[late.len().saturating_sub(LATE_LISTED)..].to_vec(),
+            bond: funds(&(Asset::FEE, last_good.bond.into())).amount,
+            bond_burned: funds(&(Asset::FEE, chain.bond_burned().into())).amount,
+            escrow: chain.escrow().as_slice().iter().map(funds).collect(),
             height: last_good.height,
             block_hash: last_good.hash().to_string(),
             bad_link,
@@ -64,6 +111,21 @@ impl fmt::Display for Report {
         writeln!(f, "nullifiers    {}", self.nullifiers)?;
         writeln!(f, "posted bytes  {}", self.posted_bytes)?;
         writeln!(f, "gas           {}", self.gas)?;
+        writeln!(f, "late batches  {}", self.late_batches)?;
+        for LateBatch { batch, deadline, block } in &self.latest_late {
+            writeln!(
+                f,
+                "              batch {batch} was due by block {deadline}, and is in {block}"
+            )?;
+        }
+        writeln!(f, "bond          {} left, {} burned", self.bond, self.bond_burned)?;
+        let held: Vec<_> =
+            self.escrow.iter().map(|it| format!("{} {}", it.amount, it.asset)).collect();
+        writeln!(
+            f,
+            "escrow        {}",
+            if held.is_empty() { "empty".into() } else { held.join(", ") }
+        )?;
         write!(f, "state root    {}{}", self.state_root, if self.frozen { " (frozen)" } else { "" })
     }
 }

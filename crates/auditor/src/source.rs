@@ -27,7 +27,7 @@ pub enum Until {
 #[derive(Debug)]
 pub enum Progress {
     /// The report after one more block.
-    Checked(Report),
+    Checked(Box<Report>),
     /// The ledger that is being followed does not answer. The audit will try again.
     Waiting(LedgerError),
 }
@@ -47,7 +47,7 @@ pub fn audit_export(
             Some(Err(error @ export::Error::Io(_))) => return Err(error.into()),
             Some(Err(fault)) => auditor.reject(None, &fault),
         }
-        progress(Progress::Checked(auditor.report()));
+        progress(Progress::Checked(auditor.report().into()));
     }
     Ok(auditor.report())
 }
@@ -65,7 +65,16 @@ pub async fn audit_ledger(
         }
         Until::Cancelled(stop) => (None, stop),
     };
-    let (genesis, scratch) = (ledger.genesis().await?, scratch.clone());
+    let genesis = loop {
+        match stop.run_until_cancelled(ledger.genesis()).await.ok_or(Error::NeverAnswered)? {
+            Err(error @ LedgerError::Unavailable(_)) if last.is_none() => {
+                progress(Progress::Waiting(error));
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            answer => break answer?,
+        }
+    };
+    let scratch = scratch.clone();
     let mut auditor = blocking(move || Auditor::new(&genesis, &scratch)).await?;
 
     let mut blocks = None;
@@ -77,7 +86,7 @@ pub async fn audit_ledger(
             None => break,
             Some(Ok(block)) => {
                 auditor = blocking(move || auditor.check(&block).map(|()| auditor)).await?;
-                progress(Progress::Checked(auditor.report()));
+                progress(Progress::Checked(auditor.report().into()));
             }
             Some(Err(error @ LedgerError::Unavailable(_))) if last.is_none() => {
                 progress(Progress::Waiting(error));

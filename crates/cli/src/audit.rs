@@ -2,18 +2,34 @@
 
 use std::fs::File;
 use std::io::BufReader;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
-use veil_auditor::{Progress, Report, Until, audit_export, audit_ledger};
+use veil_auditor::{BadLink, Progress, Report, Until, audit_export, audit_ledger};
+use veil_monitor::{Gauge, Monitor};
 use veil_store::Location;
 
 use crate::signal::on_interrupt;
 use crate::{Output, Target};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Outlasts a change of leader. A following audit then says that it waits, and tries again.
+const FOLLOWING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The error for a chain that breaks a rule, as opposed to an audit that could not be made.
+#[derive(Debug, thiserror::Error)]
+#[error("the first bad link is {0}; trust nothing from there on")]
+pub struct Invalid(BadLink);
+
+impl Invalid {
+    /// `EX_DATAERR`.
+    pub const EXIT_STATUS: u8 = 65;
+}
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -25,6 +41,9 @@ pub struct Command {
     /// Go on checking new final blocks, until interrupted or until one is bad.
     #[arg(long)]
     follow: bool,
+    /// With --follow, serve /health, /ready and /metrics at this address.
+    #[arg(long, value_name = "IP:PORT", requires = "follow")]
+    monitor: Option<SocketAddr>,
     /// Where to keep the auditor's own nullifier set: 28 bytes a nullifier, and 40 more once it
     /// outgrows a third of memory. The default is the system's temporary directory.
     #[arg(long, value_name = "DIR")]
@@ -33,22 +52,55 @@ pub struct Command {
 
 impl Command {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let scratch = Location::new(self.scratch.clone().unwrap_or_else(std::env::temp_dir));
+        crate::vectors::warn_of_shortfall();
+        let scratch = Location::new(self.scratch_dir());
         let report = match &self.file {
             Some(path) => tokio::task::block_in_place(|| audit_file(path, &scratch))?,
             None => self.audit_cluster(&scratch).await?,
         };
         output.print(&report, &report)?;
         match report.bad_link {
-            Some(link) => bail!("the first bad link is {link}; trust nothing from there on"),
+            Some(link) => Err(Invalid(link).into()),
             None => Ok(()),
         }
     }
 
     async fn audit_cluster(&self, scratch: &Location) -> anyhow::Result<Report> {
         let ledger = LedgerClient::new(&self.target.ledger_urls()?, None)?;
-        let until = if self.follow { Until::Cancelled(on_interrupt()?) } else { Until::CaughtUp };
-        Ok(audit_ledger(&ledger, scratch, until, progress()).await?)
+        if !self.follow {
+            return Ok(audit_ledger(&ledger, scratch, Until::CaughtUp, progress()).await?);
+        }
+        let (ledger, stop) = (ledger.with_patience(FOLLOWING_PATIENCE), on_interrupt()?);
+        let (mut print, mut publish) = (progress(), self.monitored(&stop));
+        let report = |progress| {
+            publish(&progress);
+            print(progress);
+        };
+        Ok(audit_ledger(&ledger, scratch, Until::Cancelled(stop.clone()), report).await?)
+    }
+
+    fn scratch_dir(&self) -> PathBuf {
+        self.scratch.clone().unwrap_or_else(std::env::temp_dir)
+    }
+
+    /// Serves what the result is told, for as long as that is kept.
+    fn monitored(&self, stop: &CancellationToken) -> impl FnMut(&Progress) + use<> {
+        let monitor = Monitor::start(self.monitor.map(veil_monitor::Config::new), stop);
+        let (height, (readiness, ready)) =
+            (Gauge::<i64>::default(), watch::channel(Err("starting".into())));
+        monitor.register("audit_height", "The last block that was found valid", &height);
+        monitor.watch_disks([self.scratch_dir()]);
+        monitor.ready_when(move || ready.borrow().clone());
+        move |progress| {
+            let _serving = &monitor;
+            let _ = readiness.send_replace(match progress {
+                Progress::Checked(report) => {
+                    height.set(report.height.into());
+                    Ok(())
+                }
+                Progress::Waiting(error) => Err(error.to_string()),
+            });
+        }
     }
 }
 
@@ -62,11 +114,12 @@ fn audit_file(path: &Path, scratch: &Location) -> anyhow::Result<Report> {
 fn progress() -> impl FnMut(Progress) {
     let mut printed = Instant::now();
     move |progress| match progress {
-        Progress::Checked(Report { valid: true, height, batches, actions, .. })
-            if printed.elapsed() >= PROGRESS_INTERVAL =>
-        {
+        Progress::Checked(report) if report.valid && printed.elapsed() >= PROGRESS_INTERVAL => {
             printed = Instant::now();
-            eprintln!("valid up to block {height}: {batches} batches, {actions} actions");
+            let Report { height, batches, actions, late_batches, .. } = *report;
+            eprintln!(
+                "valid up to block {height}: {batches} batches ({late_batches} late), {actions} actions"
+            );
         }
         Progress::Checked(_) => {}
         Progress::Waiting(error) => eprintln!("still trying: {error}"),

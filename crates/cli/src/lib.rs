@@ -13,6 +13,7 @@ pub mod load;
 pub mod node;
 mod output;
 mod pasted;
+pub mod receipt;
 mod settings;
 mod signal;
 mod target;

@@ -30,6 +30,8 @@ enum Command {
     Ledger(veil::ledger::Command),
     /// Submit a broken receipt to the ledger, which burns part of the operator's bond.
     Challenge(veil::challenge::Command),
+    /// Show where one receipt stands, from the ledger alone.
+    Receipt(veil::receipt::Command),
     /// Hold, swap and recover funds.
     Wallet(veil::wallet::Command),
     /// Check an account, or convert one from hex.
@@ -60,6 +62,7 @@ async fn run() -> ExitCode {
         Command::Cluster(command) => command.run(output).await,
         Command::Ledger(command) => command.run(output).await,
         Command::Challenge(command) => command.run(output).await,
+        Command::Receipt(command) => command.run(output).await,
         Command::Wallet(command) => command.run(output).await,
         Command::Account(command) => command.run(output),
         Command::Audit(command) => command.run(output).await,
@@ -71,6 +74,9 @@ async fn run() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {}", describe(&error));
+            if error.is::<veil::audit::Invalid>() {
+                return veil::audit::Invalid::EXIT_STATUS.into();
+            }
             veil::wallet::exit_code(&error)
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
-use veil_api::ledger::LedgerClient;
+use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::overview::Overview;
 use veil_api::sequencer::{SequencerClient, SequencerStatus};
 use veil_chain::Header;
@@ -49,6 +49,7 @@ pub struct LedgerNews {
     pub replica: LedgerClient,
     /// Oldest first.
     pub headers: Vec<Header>,
+    pub status: Box<LedgerStatus>,
 }
 
 enum News {
@@ -128,8 +129,13 @@ impl Source {
                 Some(News::Sequencer(status, overview))
             }
             Self::Ledger(replica) => {
-                let headers = replica.latest_headers().await.ok()?;
-                Some(News::Ledger(LedgerNews { replica: replica.clone(), headers }))
+                let (headers, status) =
+                    tokio::try_join!(replica.latest_headers(), replica.status()).ok()?;
+                Some(News::Ledger(LedgerNews {
+                    replica: replica.clone(),
+                    headers,
+                    status: status.into(),
+                }))
             }
             Self::None => None,
         }

@@ -1,13 +1,12 @@
 //! All that `/api/state` reveals. `web/types.d.ts` describes the same for the page.
 
 use serde::Serialize;
-use veil_api::ledger::LedgerClient;
 use veil_api::overview::Overview;
 use veil_api::sequencer::SequencerStatus;
 use veil_chain::{FINALITY_DEPTH, Header, gas};
 use veil_protocol::{ChainId, DEADLINE_BLOCKS, Genesis, Height};
 
-use crate::nodes::{NodeState, Survey};
+use crate::nodes::{LedgerNews, NodeState, Survey};
 
 /// A gateway's answers since it started.
 #[derive(Serialize)]
@@ -33,10 +32,20 @@ pub struct Snapshot {
     pub sequencer: Option<Sequencer>,
     /// The latest blocks, oldest first. `None` if the ledger has no quorum.
     pub blocks: Option<Vec<Block>>,
+    /// `None` whenever `blocks` is.
+    ledger: Option<Ledger>,
     gateway: Answers,
-    /// A replica that answered.
     #[serde(skip)]
-    pub ledger: Option<LedgerClient>,
+    pub news: Option<LedgerNews>,
+}
+
+#[derive(Serialize)]
+struct Ledger {
+    late_batches: u64,
+    /// What is left of the bond, in base units of the fee token.
+    bond: u64,
+    frozen: bool,
+    stalled: bool,
 }
 
 #[derive(Serialize)]
@@ -45,8 +54,8 @@ struct Chain {
     block_time_ms: u32,
     deadline_blocks: Height,
     finality_blocks: Height,
-    /// The flat fee of an action, in base units of the fee token.
-    fee_units: i64,
+    /// The flat fee of an action, in base units of the fee token. Only the ledger knows it.
+    fee_units: Option<i64>,
     fee_symbol: String,
     fee_decimals: u8,
     gas_per_fee_unit: u64,
@@ -54,7 +63,7 @@ struct Chain {
 
 #[derive(Serialize)]
 pub struct Sequencer {
-    leads: bool,
+    pub leads: bool,
     /// The kind of refusal that a valid trade would get.
     refusing: Option<&'static str>,
     final_batches: u64,
@@ -78,12 +87,13 @@ pub struct Block {
 impl Snapshot {
     pub fn new(genesis: &Genesis, id: ChainId, survey: Survey, gateway: Answers) -> Self {
         let fee_token = genesis.tokens.first();
+        let status = survey.ledger.as_ref().map(|news| &news.status);
         let chain = Chain {
             id: id.to_string(),
             block_time_ms: genesis.ledger.block_time_ms,
             deadline_blocks: DEADLINE_BLOCKS,
             finality_blocks: FINALITY_DEPTH,
-            fee_units: genesis.fee.units(),
+            fee_units: status.map(|status| status.rules().fee.units()),
             fee_symbol: fee_token.map(|token| token.symbol.clone()).unwrap_or_default(),
             fee_decimals: fee_token.map_or(0, |token| token.decimals),
             gas_per_fee_unit: gas::PER_FEE_UNIT,
@@ -93,8 +103,14 @@ impl Snapshot {
             nodes: survey.nodes,
             sequencer: survey.sequencer.map(|(status, overview)| Sequencer::new(status, overview)),
             blocks: survey.ledger.as_ref().map(|it| it.headers.iter().map(Block::new).collect()),
+            ledger: status.map(|status| Ledger {
+                late_batches: status.late_batches,
+                bond: status.head.bond,
+                frozen: status.head.frozen,
+                stalled: status.settings.stalled,
+            }),
             gateway,
-            ledger: survey.ledger.map(|news| news.replica),
+            news: survey.ledger,
         }
     }
 }

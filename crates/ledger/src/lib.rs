@@ -11,7 +11,9 @@ mod limits;
 mod machine;
 mod metrics;
 mod outcomes;
+mod peers;
 mod pool;
+mod room;
 mod service;
 
 use std::net::SocketAddr;
@@ -40,6 +42,9 @@ pub struct Config {
     pub upgrade: Option<PathBuf>,
     /// Holds every block, and nothing else. It may be on a second disk, and is created if missing.
     pub archive_dir: PathBuf,
+    /// Below this much free disk the operator stops taking trades. Below half of it posts are
+    /// refused, and below a quarter all writes. The default is 2,048, or a quarter of a small disk.
+    pub reserve_mib: Option<u64>,
     /// A certificate with the ledger role.
     pub identity: Identity,
     /// The replica group, and where the log and its snapshots are kept.
@@ -82,15 +87,27 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
+    let dirs = [config.archive_dir.clone(), config.replication.data_dir.clone()];
+    monitor.watch_disks(dirs.clone());
+    let (members, member) = (config.replication.members.clone(), config.replication.member);
     let machine = Machine::new(genesis.clone(), config.archive_dir)?;
     let shared = machine.shared();
     let replica = Replica::start(config.replication, &config.identity, machine).await?;
     replica.report_to(&monitor);
-    metrics::report_to(&monitor, shared.clone());
+    let peers = peers::Peers::new(&members, member, &config.identity, replica.leadership())?;
+    let room = room::Room::new();
+    metrics::report_to(&monitor, shared.clone(), replica.leadership(), room.clone());
     let meter = limits::Meter::new(config.limits, &monitor);
     let (report_flaw, flaws) = tokio::sync::mpsc::channel(1);
-    let service =
-        service::Service::new(&genesis, replica.clone(), shared.clone(), meter, report_flaw);
+    let service = service::Service::new(
+        &genesis,
+        replica.clone(),
+        shared.clone(),
+        meter,
+        report_flaw,
+        peers.clone(),
+        room.clone(),
+    );
     let routes = replica.add_routes(Routes::new(service.into_server()));
 
     // The server outlives the replica, which needs it to hand over leadership.
@@ -108,6 +125,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
                 Err(Error::UpgradeRefused(refusal))
             }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
+            never = room.watch(dirs, config.reserve_mib, &peers) => match never {},
             error = replica.failed() => Err(error.into()),
         };
         replica.shutdown().await;

@@ -1,12 +1,22 @@
 //! The ledger's metrics. All of them are public on the chain.
 
+use tokio::sync::watch;
 use veil_monitor::{Monitor, Samples};
+use veil_replication::Leadership;
 
 use crate::machine::{Shared, View};
+use crate::room::Room;
 
-pub fn report_to(monitor: &Monitor, shared: Shared) {
+pub fn report_to(
+    monitor: &Monitor,
+    shared: Shared,
+    leadership: watch::Receiver<Leadership>,
+    room: Room,
+) {
     monitor.sample(move |samples| {
-        if let Some(view) = shared.view() {
+        samples.flag("ledger_short_of_room", "Whether its disks are nearly full", room.is_short());
+        // A replica that replays its log would show past events, such as a burn, as new ones.
+        if let Some(view) = shared.view().filter(|_| leadership.borrow().ready) {
             report(&view, samples);
         }
     });
@@ -21,6 +31,7 @@ fn report(view: &View, samples: &mut Samples) {
     samples.counter("ledger_reorgs", "Reorganizations since genesis", status.reorgs);
     samples.counter("ledger_final_batches", "Batches in final blocks", finalized.rollup.batches);
     samples.counter("ledger_final_actions", "Actions in final blocks", finalized.rollup.actions);
+    samples.counter("ledger_late_batches", "Final, and included too late", status.late_batches);
     samples.counter("ledger_posted_bytes", "Bytes of final posts", finalized.posted_bytes);
     samples.counter("ledger_posting_gas", "Gas of final posts", finalized.posting_gas);
     let waiting = head.inbox_entries - head.rollup.inbox_cursor;

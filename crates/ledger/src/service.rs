@@ -21,6 +21,8 @@ use crate::archive::{Archive, Flaw};
 use crate::ledger::{AdminError, Ledger};
 use crate::limits::{Meter, PAGE, cost_of, items_in};
 use crate::machine::{Command, Output, Shared, View};
+use crate::peers::Peers;
+use crate::room::Room;
 
 /// How long a status request is held while nothing changes.
 const STATUS_HOLD: Duration = Duration::from_secs(2);
@@ -39,6 +41,8 @@ pub struct Service {
     /// Apart from the others, so that recovery scans cannot hold up the settler.
     archive_reads: Arc<Semaphore>,
     flaws: mpsc::Sender<Flaw>,
+    peers: Peers,
+    room: Room,
 }
 
 impl Service {
@@ -48,6 +52,8 @@ impl Service {
         shared: Shared,
         meter: Meter,
         flaws: mpsc::Sender<Flaw>,
+        peers: Peers,
+        room: Room,
     ) -> Self {
         let permits = || Arc::new(Semaphore::new(READS_MAX));
         Self {
@@ -58,6 +64,8 @@ impl Service {
             state_reads: permits(),
             archive_reads: permits(),
             flaws,
+            peers,
+            room,
         }
     }
 
@@ -129,7 +137,13 @@ impl ledger_server::Ledger for Service {
                 views.wait_for(|view| view.as_ref().is_none_or(|view| view.status.revision > seen));
             let _ = tokio::time::timeout(STATUS_HOLD, later).await;
         }
-        Ok(Response::new(self.current_view().await?.status.to_reply()))
+        let reply = self.current_view().await?.status.to_reply();
+        Ok(Response::new(proto::StatusReply { short_of_room: self.room.is_short(), ..reply }))
+    }
+
+    async fn get_room(&self, request: Request<proto::RoomRequest>) -> Reply<proto::RoomReply> {
+        self.meter.charge(&request, 0)?;
+        Ok(Response::new(proto::RoomReply { reserve_percent: self.room.own_percent() }))
     }
 
     async fn get_latest_headers(
@@ -189,7 +203,15 @@ impl ledger_server::Ledger for Service {
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::ProgressReply> {
         self.meter.charge(&request, cost_of(&request.get_ref().transactions))?;
+        if let Some(leader) = self.peers.leader_for(&request) {
+            let write = request.into_inner();
+            return self
+                .peers
+                .forward(leader, |mut stub| async move { stub.submit(write).await })
+                .await;
+        }
         let transactions = decode_list(&request.into_inner().transactions)?;
+        self.room.admit(&transactions)?;
         let Output::Submit(progress) = self.propose(Command::Submit(transactions)).await? else {
             return Err(mismatched());
         };
@@ -259,6 +281,13 @@ impl ledger_server::Ledger for Service {
 
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<proto::AdminReply> {
         self.meter.charge(&request, PAGE)?;
+        if let Some(leader) = self.peers.leader_for(&request) {
+            let write = request.into_inner();
+            return self
+                .peers
+                .forward(leader, |mut stub| async move { stub.administer(write).await })
+                .await;
+        }
         let order = decode(&request.into_inner().order)?;
         let Output::Admin(result) = self.propose(Command::Admin(order)).await? else {
             return Err(mismatched());

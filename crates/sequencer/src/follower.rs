@@ -24,6 +24,8 @@ pub struct Sighting {
     /// At the head. Only what the log has sealed is ever posted, so the log has no fewer.
     included_batches: u64,
     included_nullifiers: u64,
+    pub late_batches: u64,
+    pub short_of_room: bool,
 }
 
 impl Sighting {
@@ -65,7 +67,7 @@ pub async fn follow(
             None => ledger.status().await,
         };
         match &status {
-            Ok(LedgerStatus { head, finalized, settings, .. }) => {
+            Ok(LedgerStatus { head, finalized, settings, late_batches, short_of_room, .. }) => {
                 sightings.send_replace(Some(Sighting {
                     asked_at,
                     stalled: settings.stalled,
@@ -74,6 +76,8 @@ pub async fn follow(
                     inbox_entries: finalized.inbox_entries,
                     included_batches: head.rollup.batches,
                     included_nullifiers: head.rollup.nullifiers,
+                    late_batches: *late_batches,
+                    short_of_room: *short_of_room,
                 }));
             }
             Err(error) => {

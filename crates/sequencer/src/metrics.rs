@@ -18,6 +18,10 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     monitor.sample(move |samples| {
         report_status(&node.status(), samples);
         report_settlement(&node.pipeline.status(), samples);
+        // The ledger's own count, which no restart resets and no clock affects.
+        if let Some(late) = node.sightings.borrow().as_ref().map(|it| it.late_batches) {
+            samples.counter("late_batches", "Final batches that were included too late", late);
+        }
         let deadline = node.block_time * DEADLINE_BLOCKS;
         samples.seconds("deadline_seconds", "The time allowed from receipt to inclusion", deadline);
     });
@@ -35,9 +39,8 @@ fn report_status(status: &SequencerStatus, samples: &mut Samples) {
 }
 
 fn report_settlement(progress: &Progress, samples: &mut Samples) {
-    let Progress { provers, proving, out_of_order, oldest_age, late, .. } = *progress;
+    let Progress { provers, proving, out_of_order, oldest_age, .. } = *progress;
     samples.seconds("oldest_batch_age_seconds", "Of unsettled batches, in block times", oldest_age);
-    samples.counter("late_batches", "Batches that became final after their deadline", late);
     samples.gauge("pool_slots", "Batches that the provers can work on at once", provers as u64);
     let trusted = progress.trusted_provers as u64;
     samples.gauge("pool_trusted_slots", "The slots that admission counts on", trusted);

@@ -71,6 +71,8 @@ impl Node {
             Err(Unavailable::LedgerStalled.retry_after(self.block_time))
         } else if let Some(cause) = self.mismatch(book) {
             Err(cause.retry_after(self.block_time))
+        } else if self.sightings.borrow().is_some_and(|sighting| sighting.short_of_room) {
+            Err(Unavailable::LedgerFull.retry_after(LONG_WAIT))
         } else if *self.short_of_room.borrow() {
             Err(Unavailable::NoRoom.retry_after(LONG_WAIT))
         } else {

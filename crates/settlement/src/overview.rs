@@ -42,7 +42,6 @@ pub fn overview<C>(tracker: &mut Tracker<C>, roster: &mut Roster, now: Instant) 
         oldest_age_ms: millis(progress.oldest_age),
         full_proof_ms: millis(progress.full_proof()),
         out_of_order: progress.out_of_order,
-        late: progress.late,
     }
 }
 

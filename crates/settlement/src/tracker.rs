@@ -33,8 +33,6 @@ pub struct Progress {
     pub out_of_order: u64,
     /// The blocks that the oldest batch not yet included has used of its deadline, as time.
     pub oldest_age: Duration,
-    /// Batches seen to become final after their deadline, since this replica started.
-    pub late: u64,
     pub(crate) pace: Pace,
     build_pace: Pace,
 }
@@ -92,7 +90,6 @@ pub struct Tracker<C> {
     /// When the ledger's count of batches last changed, or it last made no block for a while.
     last_inclusion: Instant,
     out_of_order: u64,
-    late: u64,
 }
 
 impl<C> Tracker<C> {
@@ -112,7 +109,6 @@ impl<C> Tracker<C> {
             ledger: None,
             last_inclusion: now,
             out_of_order: 0,
-            late: 0,
         }
     }
 
@@ -136,10 +132,7 @@ impl<C> Tracker<C> {
         if before.is_none_or(|before| before.included != view.included || before.stalled) {
             self.last_inclusion = now;
         }
-        let unsettled = self.batches.split_off(&view.finalized);
-        for batch in std::mem::replace(&mut self.batches, unsettled).values() {
-            self.late += u64::from(now - batch.sealed_at > self.block_time * DEADLINE_BLOCKS);
-        }
+        self.batches = self.batches.split_off(&view.finalized);
         self.building.finalized(view.finalized);
         self.dispatcher.finalized(view.finalized);
     }
@@ -230,7 +223,6 @@ impl<C> Tracker<C> {
             proving: pool.proving,
             out_of_order: self.out_of_order,
             oldest_age: self.block_time * self.deadline_used(),
-            late: self.late,
             pace: pool.pace,
             build_pace: self.building.pace(now),
         }

@@ -56,6 +56,7 @@ impl TestLedger {
                 genesis: genesis_path.clone(),
                 upgrade: None,
                 archive_dir: dir.join("archive"),
+                reserve_mib: None,
                 identity: authority.identity(Role::Ledger),
                 replication: veil_replication::Config::new(dir.join("raft"), urls.clone(), member),
                 limits: Default::default(),

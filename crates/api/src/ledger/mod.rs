@@ -7,12 +7,14 @@ mod evidence;
 mod governance;
 mod history;
 mod scan;
+mod standing;
 mod types;
 
 pub use admin::{AdminOrder, Fate, Reorg, ReorgReport, SettingsChange, SignedAdminOrder};
 pub use commit::Until;
 pub use history::FinalBatch;
 pub use scan::{ScanAction, ScanBatch, ScanLeg};
+pub use standing::{ReceiptStatus, Standing};
 pub use types::{AccountStatus, LedgerStatus, Progress, Settings};
 
 use std::io;

@@ -29,6 +29,8 @@ pub struct LedgerStatus {
     pub fees_earned: u128,
     /// The final batches with actions that settled after their deadline.
     pub late_batches: u64,
+    /// Its disks are nearly full, so the operator must take no more trades.
+    pub short_of_room: bool,
 }
 
 impl LedgerStatus {
@@ -46,6 +48,7 @@ impl LedgerStatus {
             charter: encode(&self.charter).into(),
             fees_earned: encode(&self.fees_earned).into(),
             late_batches: self.late_batches,
+            short_of_room: self.short_of_room,
         }
     }
 
@@ -63,6 +66,7 @@ impl LedgerStatus {
             charter: borsh::from_slice(&reply.charter)?,
             fees_earned: borsh::from_slice(&reply.fees_earned)?,
             late_batches: reply.late_batches,
+            short_of_room: reply.short_of_room,
         })
     }
 }

@@ -54,6 +54,7 @@ impl NodeFiles<'_> {
                 genesis,
                 upgrade: self.upgrade()?,
                 archive_dir: Path::new(DATA).join("archive"),
+                reserve_mib: None,
                 identity,
                 replication: self.replication(),
                 limits: Default::default(),

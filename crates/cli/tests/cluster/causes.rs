@@ -86,3 +86,21 @@ fn a_stalled_ledger_and_paused_gateways_are_named() {
     cluster.json("ledger set --stalled true");
     await_cause(&cluster, "the ledger's admin has stalled it");
 }
+
+#[test]
+fn a_ledger_short_of_disk_stops_trades_and_says_so() {
+    let cluster = Cluster::up("--block-time 500ms");
+    cluster.json("cluster down");
+    for replica in 0..3 {
+        let path = cluster.path(&format!("cluster/ledger-{replica}/node.toml"));
+        let config = std::fs::read_to_string(&path).unwrap();
+        let config = config.replace("[ledger]\n", "[ledger]\nreserve_mib = 1000000000000\n");
+        std::fs::write(path, config).unwrap();
+    }
+    let refused = stderr(&cluster.run("cluster up --dir cluster --detach", ""));
+    assert!(refused.contains("the base ledger is short of disk"), "{refused}");
+    let nodes = cluster.nodes();
+    assert!(nodes.iter().all(|node| node["up"] == true));
+    let (_, metrics) = eventually("metrics", || ask(&nodes[0], "/metrics"));
+    assert!(metrics.contains("veil_ledger_short_of_room 1"));
+}

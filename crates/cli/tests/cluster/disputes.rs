@@ -69,7 +69,7 @@ fn an_audit_names_the_first_of_two_tampered_batches_in_an_export() {
     let output = cluster.run("audit --file chain --json", "");
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(!output.status.success() && stderr(&output).contains("the first bad link"));
-    assert_eq!(report["valid"], false);
+    assert_eq!((output.status.code(), &report["valid"]), (Some(65), &false.into()));
     assert_eq!(report["bad_link"]["batch"], number);
     assert_eq!(report["bad_link"]["height"], first.settlement.included);
 }

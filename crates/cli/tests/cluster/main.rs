@@ -10,6 +10,7 @@ mod exits;
 mod fixtures;
 mod harness;
 mod interruptions;
+mod lateness;
 mod ledger;
 mod load;
 mod operating;

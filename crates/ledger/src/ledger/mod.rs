@@ -83,6 +83,8 @@ impl Ledger {
             charter: self.finalized.charter().clone(),
             fees_earned: self.head().fees_earned(),
             late_batches: self.finalized.late_batches(),
+            // Disks are no part of the replicated state, so the service fills this in.
+            short_of_room: false,
         }
     }
 

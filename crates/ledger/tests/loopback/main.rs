@@ -4,6 +4,7 @@ mod faults;
 mod reorgs;
 mod requests;
 mod settlement;
+mod writes;
 
 use futures::TryStreamExt;
 use tempfile::TempDir;

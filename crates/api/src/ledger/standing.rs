@@ -1,0 +1,148 @@
+//! Where a receipt stands, from the ledger alone. Lateness counts blocks, never time.
+
+use serde::Serialize;
+use veil_chain::{FINALITY_DEPTH, Header};
+use veil_protocol::{DEADLINE_BLOCKS, Height, Promise};
+
+use super::{FinalBatch, LedgerClient, LedgerError};
+
+/// The statuses of a wallet's history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ReceiptStatus {
+    /// It is not final, and can still settle in time.
+    Receipted,
+    /// It is not final, and can no longer settle in time.
+    Overdue,
+    Final,
+    /// It is final, but was included after its deadline.
+    Late,
+    /// It will never settle as promised.
+    Broken,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Standing {
+    pub status: ReceiptStatus,
+    /// The block that includes the receipt's batch, whether or not that block is final.
+    pub block: Option<Height>,
+}
+
+impl LedgerClient {
+    /// Reads the ledger and sends nothing, though the ledger learns which batch is of interest.
+    pub async fn standing(&self, promise: &Promise) -> Result<Standing, LedgerError> {
+        // In this order, a batch that becomes final in between is still found.
+        let headers = self.latest_headers().await?;
+        Ok(match self.batch(promise.batch).await? {
+            Some(FinalBatch { settlement, batch }) => {
+                let mut kept = Promise::kept_by(&batch.batch, settlement.first_leg_position);
+                settled(promise, kept.nth(promise.index as usize), settlement.included)
+            }
+            None => unsettled(promise, &headers),
+        })
+    }
+}
+
+fn settled(promise: &Promise, in_its_place: Option<Promise>, block: Height) -> Standing {
+    let status = match in_its_place {
+        Some(kept) if kept == *promise && block <= promise.deadline => ReceiptStatus::Final,
+        Some(kept) if kept == *promise => ReceiptStatus::Late,
+        _ => ReceiptStatus::Broken,
+    };
+    Standing { status, block: Some(block) }
+}
+
+/// `headers` ends at the head, and reaches back past the last final block.
+fn unsettled(promise: &Promise, headers: &[Header]) -> Standing {
+    let block = headers.iter().find(|it| it.rollup.batches > promise.batch).map(|it| it.height);
+    let head = headers.last().map_or(0, |head| head.height);
+    let finalized = headers.iter().rev().nth(FINALITY_DEPTH as usize);
+    // Batches settle in order of height, and none is ever above the ledger's own.
+    let height = promise.deadline.saturating_sub(DEADLINE_BLOCKS);
+    let is_passed = finalized.is_some_and(|it| it.frozen || it.rollup.height > height);
+    let status = if is_passed || height > head {
+        ReceiptStatus::Broken
+    } else if block.unwrap_or(head + 1) > promise.deadline {
+        ReceiptStatus::Overdue
+    } else {
+        ReceiptStatus::Receipted
+    };
+    Standing { status, block }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_chain::{Hash, Limits};
+    use veil_protocol::RollupState;
+
+    use super::ReceiptStatus::*;
+    use super::*;
+
+    const PROMISE: Promise = Promise { batch: 7, index: 0, deadline: 60, legs: Vec::new() };
+
+    /// The blocks up to `head`, with batch 7 in block `included`.
+    fn headers(head: Height, included: Height) -> Vec<Header> {
+        let header = |height| Header {
+            height,
+            parent: Hash([0; 32]),
+            fork: 0,
+            limits: Limits::default(),
+            transactions: 0,
+            transactions_hash: Hash([0; 32]),
+            bytes: 0,
+            gas: 0,
+            rollup: RollupState {
+                batches: 7 + u64::from(height >= included),
+                ..RollupState::empty()
+            },
+            inbox_entries: 0,
+            bond: 1,
+            frozen: false,
+            posted_bytes: 0,
+            posting_gas: 0,
+        };
+        (1..=head).map(header).collect()
+    }
+
+    #[test]
+    fn a_final_batch_keeps_a_promise_only_with_that_action_and_by_the_deadline() {
+        let other = Promise { deadline: 70, ..PROMISE };
+        for (in_its_place, block, status) in [
+            (Some(PROMISE), 60, Final),
+            (Some(PROMISE), 61, Late),
+            (Some(other), 9, Broken),
+            (None, 9, Broken),
+        ] {
+            assert_eq!(
+                settled(&PROMISE, in_its_place, block),
+                Standing { status, block: Some(block) }
+            );
+        }
+    }
+
+    #[test]
+    fn a_receipt_is_overdue_once_no_block_can_be_in_time_and_stays_so_when_included() {
+        for (head, included, status, block) in [
+            (59, 99, Receipted, None),
+            (60, 99, Overdue, None),
+            (62, 60, Receipted, Some(60)),
+            (62, 61, Overdue, Some(61)),
+        ] {
+            assert_eq!(unsettled(&PROMISE, &headers(head, included)), Standing { status, block });
+        }
+    }
+
+    #[test]
+    fn a_receipt_that_can_never_settle_is_broken() {
+        let status_after = |change: fn(&mut Header), from: usize| {
+            let mut headers = headers(30, 99);
+            headers[from - 1..].iter_mut().for_each(change);
+            unsettled(&PROMISE, &headers).status
+        };
+        for change in [|it: &mut Header| it.frozen = true, |it: &mut Header| it.rollup.height = 11]
+        {
+            assert_eq!([27, 28].map(|from| status_after(change, from)), [Broken, Receipted]);
+        }
+        assert_eq!(unsettled(&PROMISE, &headers(9, 99)).status, Broken);
+    }
+}

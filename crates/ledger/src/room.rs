@@ -1,0 +1,128 @@
+//! Watches the group's disks, so that the ledger refuses writes before a failed one stops it.
+//!
+//! Every replica stores the same blocks, so equal disks fill at the same moment. As they fill, the
+//! operator stops taking trades, then posts are refused, and only then owners' transactions. The
+//! gaps let batches in flight settle, and owners leave.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+use veil_api::ledger::proto::RoomRequest;
+use veil_chain::Transaction;
+use veil_disk::{free_disk_bytes, total_disk_bytes};
+
+use crate::peers::{Peers, Stub};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Half of it holds several of the largest blocks, and a snapshot with a full pool.
+const RESERVE_BYTES: u64 = 2 << 30;
+
+/// The percentage of the reserve below which each thing stops.
+const TRADES_PERCENT: u32 = 100;
+const POSTS_PERCENT: u32 = 50;
+const WRITES_PERCENT: u32 = 25;
+
+/// How much of the reserve is left, in percent. Clones share it.
+#[derive(Clone)]
+pub struct Room {
+    own: Arc<AtomicU32>,
+    group: Arc<AtomicU32>,
+}
+
+impl Room {
+    pub fn new() -> Self {
+        let whole = || Arc::new(AtomicU32::new(TRADES_PERCENT));
+        Self { own: whole(), group: whole() }
+    }
+
+    pub fn own_percent(&self) -> u32 {
+        self.own.load(Relaxed)
+    }
+
+    /// Whether the operator should take no more trades.
+    pub fn is_short(&self) -> bool {
+        self.group.load(Relaxed) < TRADES_PERCENT
+    }
+
+    /// The answer is "unavailable", because the same write may be taken once there is room.
+    pub fn admit(&self, transactions: &[Transaction]) -> Result<(), Status> {
+        let has_post = transactions.iter().any(|transaction| transaction.piece().is_some());
+        if self.group.load(Relaxed) < if has_post { POSTS_PERCENT } else { WRITES_PERCENT } {
+            return Err(Status::unavailable(
+                "the ledger is short of disk, until its operator frees some",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Keeps the figures current. With no `reserve_mib`, a small disk gets a smaller reserve.
+    pub async fn watch(
+        &self,
+        dirs: [PathBuf; 2],
+        reserve_mib: Option<u64>,
+        peers: &Peers,
+    ) -> Infallible {
+        loop {
+            let dirs = dirs.clone();
+            let measure =
+                move || dirs.iter().filter_map(|dir| percent_left(dir, reserve_mib)).min();
+            let own = tokio::task::spawn_blocking(measure).await.ok().flatten();
+            self.own.store(own.unwrap_or(TRADES_PERCENT), Relaxed);
+
+            let members = join_all(peers.others().map(|peer| self.ask(peer))).await;
+            let (was_short, group) = (self.is_short(), of_group(members, peers.leader()));
+            self.group.store(group, Relaxed);
+            match (was_short, self.is_short()) {
+                (false, true) => tracing::warn!("short of disk: trades stop, and posts will soon"),
+                (true, false) => tracing::info!("there is enough disk again"),
+                _ => {}
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn ask(&self, peer: Option<Stub>) -> Option<u32> {
+        let Some(mut peer) = peer else { return Some(self.own_percent()) };
+        let reply = timeout(CHECK_INTERVAL, peer.get_room(RoomRequest {})).await;
+        Some(reply.ok()?.ok()?.into_inner().reserve_percent)
+    }
+}
+
+fn percent_left(dir: &std::path::Path, reserve_mib: Option<u64>) -> Option<u32> {
+    let reserve = match reserve_mib {
+        Some(mib) => mib.saturating_mul(1 << 20),
+        None => RESERVE_BYTES.min(total_disk_bytes(dir).ok()? / 4),
+    };
+    let percent = free_disk_bytes(dir).ok()?.saturating_mul(100).checked_div(reserve)?;
+    Some(percent.min(TRADES_PERCENT.into()) as u32)
+}
+
+/// What the leader and the best majority of the members that answer all have. A minority that
+/// fills up stops by itself, and the ledger goes on without it.
+fn of_group(members: Vec<Option<u32>>, leader: Option<usize>) -> u32 {
+    let mut answers: Vec<_> = members.iter().flatten().copied().collect();
+    answers.sort_unstable_by(|a, b| b.cmp(a));
+    answers.truncate(members.len() / 2 + 1);
+    answers.extend(leader.and_then(|leader| members[leader]));
+    answers.into_iter().min().unwrap_or(TRADES_PERCENT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_group_has_the_room_that_its_leader_and_a_majority_have() {
+        assert_eq!(of_group(vec![Some(100), Some(100), Some(5)], Some(0)), 100);
+        assert_eq!(of_group(vec![Some(100), Some(100), Some(5)], Some(2)), 5);
+        assert_eq!(of_group(vec![Some(100), Some(40), Some(5)], Some(0)), 40);
+        assert_eq!(of_group(vec![Some(100), None, Some(5)], Some(0)), 5);
+        assert_eq!(of_group(vec![Some(100), None, None], None), 100);
+    }
+}

@@ -15,7 +15,7 @@ export const root = mkdtempSync(join(tmpdir(), "veil-page-"));
  * @param {string} line
  */
 export async function veil(line) {
-  const env = { ...process.env, VEIL_CLUSTER: "cluster" };
+  const env = { ...process.env, VEIL_CLUSTER: "cluster", VEIL_PASSPHRASE: "test" };
   const run = promisify(execFile)(VEIL, [...line.split(" "), "--json"], { cwd: root, env });
   return JSON.parse((await run).stdout);
 }

@@ -120,6 +120,7 @@ test("it names the nodes that are down, and says why trades are refused", async 
   await veil("cluster stop sequencer-0");
   await shows("#batches", "No sequencer answers");
   await shows("#oldest", "Unknown");
+  await shows("#alerts", "Whether receipts will settle in time is unknown");
 });
 
 test("it says that its data is stale while the gateway is gone, and then recovers", async () => {
@@ -129,6 +130,56 @@ test("it says that its data is stale while the gateway is gone, and then recover
   await veil("cluster up --dir cluster");
   await shows("#freshness", "Live");
   await shows("#trades", "Accepting");
+});
+
+test("a look-up follows a receipt past its deadline, and nothing claims that all is well", async () => {
+  const wallet = (/** @type {string} */ line) => veil(`wallet ${line} --wallet alice`);
+  for (const line of ["new", "faucet 9 USDC 1 FEE", "deposit 9 USDC 1 FEE --wait"])
+    await wallet(line);
+  await page.evaluate(() => {
+    const finding = /** @type {HTMLElement} */ (document.getElementById("finding"));
+    const record = () => (document.body.dataset.seen += `|${finding.innerText}`);
+    new MutationObserver(record).observe(finding, { childList: true });
+  });
+  // The operator counts on a paused prover for a few seconds more.
+  /** @type {{ nodes: { name: string, pid: number }[] }} */
+  const { nodes } = await veil("cluster status");
+  const prover = nodes.find((node) => node.name === "prover-0")?.pid ?? assert.fail();
+  /** @type {string | undefined} */
+  let receipt;
+  while (!receipt) {
+    process.kill(prover, "SIGSTOP");
+    const withdrawn = await wallet("withdraw 1 USDC").catch(() => null);
+    receipt = withdrawn?.receipts.at(-1);
+    process.kill(prover, receipt ? "SIGKILL" : "SIGCONT");
+    if (!receipt) await page.waitForTimeout(2000);
+  }
+  assert.match(await lookUp(`“${receipt}”`), /^On its way/);
+  await shows("#alerts", "No receipt has passed its deadline");
+
+  // The keyboard alone shows a batch's details, and a redraw does not take the focus away.
+  await page.locator("#batches .sealed button").first().waitFor();
+  await page.locator("#skip").focus();
+  await page.keyboard.press("Tab");
+  await shows("#batch", /is waiting for a prover\. It has \d actions?, and its deadline is block/);
+  await page
+    .locator("#batches .stage")
+    .last()
+    .evaluate((stage) => stage.remove());
+  await page.locator("#batches .stage.final").waitFor();
+  assert.match(String(await page.evaluate(() => document.activeElement?.ariaLabel)), /^Batch \d/);
+
+  await shows("#finding", /^Overdue/);
+  await shows("#alerts", "1 batch is past the deadline");
+  assert.doesNotMatch(await page.locator("#alerts").innerText(), /No receipt has passed/);
+  if (process.env.SCREENSHOT)
+    await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
+  await veil("cluster start prover-0");
+  await shows("#finding", /^Final, but late/);
+  await shows("#alerts", "1 batch settled after the deadline");
+  const seen = await page.evaluate(() => document.body.dataset.seen ?? "");
+  assert.match(seen, /Overdue\. Batch \d+ is on the ledger/);
+  assert.doesNotMatch(seen, /Overdue.*On its way/);
 });
 
 test("it fits a phone, loads nothing from elsewhere and throws no error", async () => {

@@ -35,12 +35,14 @@ const LOOKUPS_MAX: usize = 2;
 const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 /// The path, the media type and the contents of each file.
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
     ("/style.css", "text/css", include_str!("../web/style.css")),
     ("/main.js", "text/javascript", include_str!("../web/main.js")),
     ("/dom.js", "text/javascript", include_str!("../web/dom.js")),
+    ("/batch.js", "text/javascript", include_str!("../web/batch.js")),
+    ("/deadlines.js", "text/javascript", include_str!("../web/deadlines.js")),
     ("/summary.js", "text/javascript", include_str!("../web/summary.js")),
     ("/panels.js", "text/javascript", include_str!("../web/panels.js")),
     ("/receipt.js", "text/javascript", include_str!("../web/receipt.js")),

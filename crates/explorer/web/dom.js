@@ -21,6 +21,7 @@ export function byId(id) {
 
 /**
  * Leaves an unchanged part alone, which keeps a selection and spares screen readers a repeat.
+ * Otherwise the focus moves to the new element with the same `data-key`, or else to the part.
  * @param {string} id
  * @param {Node[]} children
  */
@@ -29,7 +30,13 @@ export function show(id, children) {
   const same =
     old.length === children.length &&
     children.every((child, at) => child.isEqualNode(old[at] ?? null));
-  if (!same) byId(id).replaceChildren(...children);
+  if (same) return;
+  const [part, focused] = [byId(id), document.activeElement];
+  const key = focused instanceof HTMLElement && part.contains(focused) && focused.dataset.key;
+  part.replaceChildren(...children);
+  if (!key) return;
+  const successor = part.querySelector(`[data-key="${CSS.escape(key)}"]`);
+  (successor instanceof HTMLElement ? successor : part).focus({ preventScroll: true });
 }
 
 /**

@@ -1,8 +1,9 @@
 // Polls the gateway and redraws the page. When the gateway falls silent, it says how old the data is.
 
-import { byId, duration, el, note, show } from "./dom.js";
+import { batchDetails } from "./batch.js";
+import { byId, duration, el, show } from "./dom.js";
 import * as panels from "./panels.js";
-import { lookUp } from "./receipt.js";
+import { follow, forget } from "./receipt.js";
 import * as summary from "./summary.js";
 
 const POLL_MS = 1000;
@@ -12,6 +13,8 @@ const RATE_SAMPLES = 6;
 
 /** @type {{ at: number, state: State }[]} The latest answers, oldest first. */
 let recent = [];
+/** @type {number | null} The batch whose details are shown. */
+let chosen = null;
 
 async function poll() {
   try {
@@ -39,6 +42,7 @@ function draw(state) {
   show("fee", summary.fee(state));
   show("settled", summary.settled(state));
   for (const [id, panel] of Object.entries(panels)) show(id, panel(state));
+  show("batch", batchDetails(state, chosen));
 }
 
 function markStale() {
@@ -61,13 +65,20 @@ function receiptRate() {
   return receipts < 0 ? null : (1000 * receipts) / (last.at - first.at);
 }
 
-byId("lookup").addEventListener("submit", async (event) => {
+byId("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  const input = /** @type {HTMLInputElement} */ (byId("receipt"));
-  const asked = input.value;
-  show("finding", [note("Looking…")]);
-  const finding = await lookUp(asked);
-  show("finding", input.value === asked ? [finding] : []);
+  follow(/** @type {HTMLInputElement} */ (byId("receipt")).value);
 });
+byId("receipt").addEventListener("input", forget);
+
+// The focus comes with a key, a touch or a press, and before a redraw can replace the button.
+for (const kind of ["focusin", "click"]) {
+  byId("live").addEventListener(kind, ({ target }) => {
+    const [key, last] = [target instanceof HTMLElement && target.dataset.key, recent.at(-1)];
+    if (!key || !last) return;
+    chosen = Number(key);
+    show("batch", batchDetails(last.state, chosen));
+  });
+}
 
 poll();

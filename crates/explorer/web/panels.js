@@ -1,6 +1,8 @@
 // The batches, the ledger, the provers, the refusals and the nodes.
 
-import { count, counted, duration, el, fill, note, size } from "./dom.js";
+import { batchChip } from "./batch.js";
+import { finalBlock } from "./deadlines.js";
+import { count, counted, duration, el, note, size } from "./dom.js";
 import { reason } from "./summary.js";
 
 const CHIPS_MAX = 39;
@@ -16,50 +18,43 @@ const STAGES = [
 ];
 
 /** @param {State} state */
-export function batches({ sequencer }) {
+export function batches(state) {
+  const { sequencer, blocks } = state;
   if (!sequencer) return [note("No sequencer answers.")];
   const columns = STAGES.map(([stage, title, meaning]) => {
     const here = sequencer.batches.filter((batch) => batch.stage === stage);
-    const chips = here.slice(0, CHIPS_MAX).map((batch) => batchChip(batch, batch.jobs.at(-1)));
+    const chips = here
+      .slice(0, CHIPS_MAX)
+      .map((batch) => batchChip(batch.number, stage, batch.jobs.at(-1)));
     if (here.length > CHIPS_MAX) chips.push(el("span.chip.muted", `+${here.length - CHIPS_MAX}`));
-    return column(stage, title, here.length, meaning, chips);
+    return column(stage, title, count(here.length), meaning, chips);
   });
-  const final = sequencer.final_batches;
+  const final = finalBlock(state)?.batches ?? 0;
   const shown = Math.min(final, FINAL_CHIPS);
-  const chips = Array.from({ length: shown }, (_, at) =>
-    el("span.chip.final", `${final - shown + at}`),
-  );
-  return [el("div.stages", ...columns, column("final", "Final", final, "settled for good", chips))];
+  const chips = Array.from({ length: shown }, (_, at) => batchChip(final - shown + at, "final"));
+  return [
+    el(
+      "div.stages",
+      ...columns,
+      column("final", "Final", blocks ? count(final) : "Unknown", "settled for good", chips),
+    ),
+  ];
 }
 
 /**
  * @param {string} stage
  * @param {string} title
- * @param {number} total
+ * @param {string} total
  * @param {string} meaning
  * @param {Node[]} chips
  */
 function column(stage, title, total, meaning, chips) {
   return el(
     `div.stage.${stage}`,
-    el("h3", title, el("b", count(total))),
+    el("h3", title, el("b", total)),
     note(meaning),
     el("div.chips", ...chips),
   );
-}
-
-/**
- * @param {Batch} batch
- * @param {Job | undefined} job
- */
-function batchChip(batch, job) {
-  const chip = el(`span.chip.${batch.stage}`, `${batch.number}`);
-  chip.title =
-    `Batch ${batch.number}: ${counted(batch.actions, "action")}, sealed ${duration(batch.age_ms)} ago, ` +
-    `due in block ${batch.deadline} at the latest`;
-  if (!job) return chip;
-  chip.title += `. Proving for ${duration(job.ran_ms)} of about ${duration(job.expected_ms)}`;
-  return fill(chip, job.ran_ms / job.expected_ms);
 }
 
 /** @param {State} state */
@@ -93,7 +88,7 @@ export function provers({ sequencer }) {
   const rows = sequencer.provers.map(({ name, slots, state, proofs }, position) => {
     const chips = jobs
       .filter(({ job }) => job.prover === position)
-      .map(({ batch, job }) => batchChip(batch, job));
+      .map(({ batch, job }) => batchChip(batch.number, batch.stage, job));
     const idle = {
       up: el("span.muted", "idle"),
       down: el("b.bad", "down"),

@@ -1,32 +1,53 @@
-// Receipt look-up.
+// Receipt look-up. The answer follows the receipt until it can no longer change.
 
-import { count, el } from "./dom.js";
+import { STAGE_PHRASES } from "./batch.js";
+import { count, el, note, show } from "./dom.js";
 
 const PATIENCE_MS = 12_000;
-const STAGES = {
-  sealed: "is waiting for a prover",
-  proving: "is being proven",
-  proven: "is proven and waiting to be posted",
-  included: "is on the ledger and waiting for finality",
-};
+const REPEAT_MS = 2000;
+
+let following = new AbortController();
+
+export function forget() {
+  following.abort();
+  show("finding", []);
+}
+
+/** @param {string} receipt */
+export async function follow(receipt) {
+  forget();
+  const { signal } = (following = new AbortController());
+  show("finding", [note("Looking…")]);
+  while (!signal.aborted) {
+    const { answer, lasts } = await lookUp(receipt);
+    if (!signal.aborted) show("finding", [answer]);
+    if (lasts) return;
+    await new Promise((resolve) => setTimeout(resolve, REPEAT_MS));
+  }
+}
 
 /**
  * The receipt goes in the body, which proxies do not log.
  * @param {string} receipt
  */
-export async function lookUp(receipt) {
+async function lookUp(receipt) {
+  const none = (/** @type {string} */ cause, lasts = false) => ({
+    answer: verdict("warn", "No result:", `${cause}.`),
+    lasts,
+  });
   try {
     const response = await fetch("api/receipt", {
       method: "POST",
       body: receipt,
       signal: AbortSignal.timeout(PATIENCE_MS),
     });
-    if (response.ok) return describe(await response.json());
-    const cause =
-      response.status === 413 ? "that is too long to be a receipt" : await response.text();
-    return verdict("warn", "No result:", `${cause}.`);
+    if (response.status === 413) return none("that is too long to be a receipt", true);
+    if (!response.ok) return none(await response.text(), response.status === 422);
+    /** @type {Finding} */
+    const finding = await response.json();
+    return { answer: describe(finding), lasts: !["pending", "overdue"].includes(finding.standing) };
   } catch {
-    return verdict("warn", "No result:", "the gateway does not answer.");
+    return none("the gateway does not answer");
   }
 }
 
@@ -35,13 +56,16 @@ function describe(finding) {
   const batch = `Batch ${count(finding.batch)}`;
   const due = `block ${count(finding.deadline)}`;
   const challenge = "Submit the receipt with “veil challenge”.";
+  const stage = finding.stage ? STAGE_PHRASES[finding.stage] : "is not on the ledger yet";
   switch (finding.standing) {
-    case "pending": {
-      const stage = finding.stage ? STAGES[finding.stage] : "is not on the ledger yet";
-      return verdict("calm", "On its way.", `${batch} ${stage}. It must be included by ${due}.`);
-    }
+    case "pending":
+      return verdict("calm", "On its way.", `${batch} ${stage}. Its deadline is ${due}.`);
     case "overdue":
-      return verdict("bad", "Overdue.", `${batch} was due by ${due}. ${challenge}`);
+      return verdict(
+        "bad",
+        "Overdue.",
+        `${batch} ${stage}, but was due by ${due}. ${finding.block === null ? challenge : ""}`,
+      );
     case "final":
       return verdict(
         "good",
@@ -52,13 +76,15 @@ function describe(finding) {
       return verdict(
         "bad",
         "Final, but late.",
-        `${batch} settled in block ${count(finding.block)}, after ${due}. ${challenge}`,
+        `${batch} settled in block ${count(finding.block)}, after ${due}. The ledger charges the operator’s bond for that.`,
       );
     case "broken":
       return verdict(
         "bad",
         "Broken.",
-        `${batch} settled in block ${count(finding.block)} without it. ${challenge}`,
+        finding.block === null
+          ? `${batch} can no longer settle as promised. ${challenge}`
+          : `${batch} settled in block ${count(finding.block)} without it. ${challenge}`,
       );
   }
 }

@@ -1,5 +1,6 @@
 // The warnings and the four figures at the top of the page.
 
+import { blocksUsed, finalBlock } from "./deadlines.js";
 import { count, counted, duration, el, fill, note } from "./dom.js";
 
 /** The ledger's price for a public swap. */
@@ -15,6 +16,11 @@ const REASONS = {
   no_room: "The sequencer is short of disk or memory",
   no_funds_for_posts: "The operator cannot pay for posts",
   winding_down: "The bond is used up, or the rollup is frozen",
+  behind_ledger: "The sequencers' data is older than the ledger",
+  ledger_rolled_back: "The base ledger has lost final blocks",
+  ledger_full: "The base ledger is short of disk",
+  unreachable: "No sequencer with a quorum can be reached",
+  lapsed: "An order's time has run out",
   overloaded: "Too many actions are waiting",
   rate_limited: "A client is over its rate limit",
   malformed: "The action cannot be decoded",
@@ -34,26 +40,44 @@ export const refusing = ({ sequencer }) => (sequencer ? sequencer.refusing : "no
 
 /** @param {State} state */
 export function alerts(state) {
-  const { nodes, sequencer, blocks } = state;
+  const { chain, nodes, sequencer, blocks, ledger } = state;
   const down = [
     ...nodes.filter((node) => node.condition === "down"),
     ...(sequencer?.provers ?? []).filter((prover) => prover.state === "down"),
   ];
   const refusal = refusing(state);
-  const late = sequencer?.late ?? 0;
+  const overdue = blocksUsed(state)?.filter((used) => used > chain.deadline_blocks).length;
+  const late = ledger?.late_batches ?? 0;
   return [
     refusal &&
+      el("p.alert.bad", `New trades are refused. ${reason(refusal)}. ${outlook(ledger, overdue)}`),
+    !blocks && el("p.alert.bad", "The base ledger does not answer."),
+    !!overdue &&
       el(
         "p.alert.bad",
-        `New trades are refused. ${reason(refusal)}. Receipts already given still hold.`,
+        `${counted(overdue, "batch is", "batches are")} past the deadline, and not final yet.`,
       ),
-    !blocks && el("p.alert.bad", "The base ledger does not answer."),
     late > 0 &&
-      el("p.alert.bad", `${counted(late, "batch", "batches")} became final after the deadline.`),
+      el(
+        "p.alert.warn",
+        `${counted(late, "batch", "batches")} settled after the deadline so far, which burned bond.`,
+      ),
     sequencer?.leads === false &&
       el("p.alert.warn", "No sequencer leads, so batches and provers may be out of date."),
     down.length > 0 && el("p.alert.warn", `Down: ${down.map((node) => node.name).join(", ")}`),
   ].filter((alert) => alert instanceof Node);
+}
+
+/**
+ * What refusals mean for the receipts that have been given.
+ * @param {Ledger | null} ledger
+ * @param {number | undefined} overdue
+ */
+function outlook(ledger, overdue) {
+  if (ledger?.frozen) return "The rollup is frozen, so no more receipts will settle.";
+  if (overdue === undefined)
+    return "Whether receipts will settle in time is unknown; look one up below.";
+  return overdue ? "" : "No receipt has passed its deadline.";
 }
 
 /**
@@ -72,21 +96,27 @@ export function trades(state, rate) {
 }
 
 /** @param {State} state */
-export function oldest({ chain, sequencer }) {
+export function oldest(state) {
+  const { chain, sequencer, blocks } = state;
+  const used = blocksUsed(state);
+  if (!blocks) return unknown("The base ledger does not answer");
   if (!sequencer) return unknown("No sequencer answers");
-  const deadline = chain.block_time_ms * chain.deadline_blocks;
-  const used = sequencer.oldest_age_ms / deadline;
-  const tone = used >= 1 ? "bad" : used >= 0.5 ? "warn" : "good";
-  const age = sequencer.batches.length ? duration(sequencer.oldest_age_ms) : "None";
+  if (!used)
+    return unknown(sequencer.leads ? reason(sequencer.refusing ?? "") : "No sequencer leads");
+  const [most, allowed] = [Math.max(0, ...used), chain.deadline_blocks];
+  const tone = most > allowed ? "bad" : most > allowed / 2 ? "warn" : "good";
   return [
-    el("p.figure", age),
-    fill(el(`div.meter.${tone}`), used),
-    note(`The deadline is ${duration(deadline)}`),
+    el("p.figure", used.length ? counted(most, "block") : "None sealed"),
+    fill(el(`div.meter.${tone}`), most / allowed),
+    note(
+      `The deadline is ${duration(chain.block_time_ms * allowed)}, counted as ${allowed} blocks`,
+    ),
   ];
 }
 
 /** @param {State} state */
 export function fee({ chain, blocks }) {
+  if (chain.fee_units === null) return unknown("The base ledger does not answer");
   const amount = (chain.fee_units / 10 ** chain.fee_decimals).toFixed(chain.fee_decimals);
   const gas = chain.fee_units * chain.gas_per_fee_unit;
   const lines = [
@@ -103,8 +133,9 @@ export function fee({ chain, blocks }) {
 
 /** @param {State} state */
 export function settled({ chain, blocks }) {
-  const block = blocks?.at(-1 - chain.finality_blocks) ?? { actions: 0, batches: 0, nullifiers: 0 };
+  const block = finalBlock({ chain, blocks });
   if (!blocks) return unknown("The base ledger does not answer");
+  if (!block) return [el("p.figure", "0 actions"), note("No block is final yet")];
   return [
     el("p.figure", counted(block.actions, "action")),
     note(`in ${counted(block.batches, "final batch", "final batches")}`),

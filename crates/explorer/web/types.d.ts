@@ -7,6 +7,7 @@ interface State {
   nodes: { name: string; condition: "leader" | "up" | "waiting" | "down" }[];
   sequencer: Sequencer | null;
   blocks: Block[] | null;
+  ledger: Ledger | null;
   gateway: { receipts: number; refusals: { kind: string; count: number; seconds_ago: number }[] };
 }
 
@@ -15,10 +16,17 @@ interface Chain {
   block_time_ms: number;
   deadline_blocks: number;
   finality_blocks: number;
-  fee_units: number;
+  fee_units: number | null;
   fee_symbol: string;
   fee_decimals: number;
   gas_per_fee_unit: number;
+}
+
+interface Ledger {
+  late_batches: number;
+  bond: number;
+  frozen: boolean;
+  stalled: boolean;
 }
 
 interface Sequencer {
@@ -30,7 +38,6 @@ interface Sequencer {
   oldest_age_ms: number;
   full_proof_ms: number;
   out_of_order: number;
-  late: number;
 }
 
 interface Batch {
@@ -59,8 +66,7 @@ interface Block {
   posting_gas: number;
 }
 
-type Finding = { batch: number; index: number; deadline: number } & (
-  | { standing: "pending"; stage: Stage | null }
-  | { standing: "overdue" }
-  | { standing: "final" | "late" | "broken"; block: number }
+type Finding = { batch: number; index: number; deadline: number; stage: Stage | null } & (
+  | { standing: "pending" | "overdue" | "broken"; block: number | null }
+  | { standing: "final" | "late"; block: number }
 );

@@ -1,0 +1,42 @@
+// One batch: its button, and the details that pressing it shows.
+
+import { finalBlock } from "./deadlines.js";
+import { count, counted, duration, el, fill, note } from "./dom.js";
+
+/** @type {Record<Stage, string>} */
+export const STAGE_PHRASES = {
+  sealed: "is waiting for a prover",
+  proving: "is being proven",
+  proven: "is proven and waiting to be posted",
+  included: "is on the ledger and waiting for finality",
+};
+
+/**
+ * @param {number} number
+ * @param {Stage | "final"} stage
+ * @param {Job} [job]
+ */
+export function batchChip(number, stage, job) {
+  const chip = el(`button.chip.${stage}`, `${number}`);
+  chip.dataset.key = `${number}`;
+  chip.ariaLabel = `Batch ${number}`;
+  return job ? fill(chip, job.ran_ms / job.expected_ms) : chip;
+}
+
+/**
+ * @param {State} state
+ * @param {number | null} number
+ */
+export function batchDetails(state, number) {
+  if (number === null) return [note("Choose a batch to see its size and its deadline.")];
+  const say = (/** @type {string} */ text) => [el("p", `Batch ${count(number)} ${text}`)];
+  if (number < (finalBlock(state)?.batches ?? 0)) return say("is final.");
+  const batch = state.sequencer?.batches.find((listed) => listed.number === number);
+  if (!batch) return say("is not listed by a sequencer now.");
+  const job = batch.jobs.at(-1);
+  return say(
+    `${STAGE_PHRASES[batch.stage]}. It has ${counted(batch.actions, "action")}, ` +
+      `and its deadline is block ${count(batch.deadline)}.` +
+      (job ? ` Its proof should take about ${duration(job.expected_ms)}.` : ""),
+  );
+}

@@ -1,0 +1,22 @@
+// How near receipts are to their deadlines. A deadline is a block, so no clock is read here.
+
+/**
+ * The blocks that each unsettled batch with receipts has used, or null if that cannot be known.
+ * Only a leader has sealed everything that was promised.
+ * @param {State} state
+ */
+export function blocksUsed({ chain, sequencer, blocks }) {
+  const isLost = ["behind_ledger", "ledger_rolled_back"].includes(sequencer?.refusing ?? "");
+  if (!sequencer?.leads || !blocks || isLost) return null;
+  const next = (blocks.at(-1)?.height ?? 0) + 1;
+  const final = finalBlock({ chain, blocks })?.batches ?? 0;
+  return sequencer.batches
+    .filter((batch) => batch.actions > 0 && batch.number >= final)
+    .map((batch) => {
+      const included = blocks.find((block) => block.batches > batch.number)?.height;
+      return (included ?? next) - (batch.deadline - chain.deadline_blocks);
+    });
+}
+
+/** @param {Pick<State, "chain" | "blocks">} state */
+export const finalBlock = ({ chain, blocks }) => blocks?.at(-1 - chain.finality_blocks);

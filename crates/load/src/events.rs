@@ -12,8 +12,8 @@ use crate::workload::{Trade, Trader};
 pub(crate) type Turn = u64;
 
 pub(crate) enum Event {
-    /// The next trade has fallen due.
-    Due(Trade),
+    /// The next trades have fallen due.
+    Due(Vec<Trade>),
     Answered {
         turn: Turn,
         /// When it first left the tool, if it did.

@@ -95,17 +95,19 @@ impl Recorder {
 
     fn record(&mut self, at: Duration, event: Event) -> io::Result<()> {
         match event {
-            Event::Due(trade) => {
+            Event::Due(trades) => {
                 self.mark_started(at)?;
-                self.progress.offered += 1;
-                let row = Row {
-                    row: trade.row,
-                    due: trade.due,
-                    sent: None,
-                    answer: None,
-                    finalized: None,
-                };
-                self.open.push_back((trade, row));
+                self.progress.offered += trades.len() as u64;
+                for trade in trades {
+                    let row = Row {
+                        row: trade.row,
+                        due: trade.due,
+                        sent: None,
+                        answer: None,
+                        finalized: None,
+                    };
+                    self.open.push_back((trade, row));
+                }
             }
             Event::Answered { turn, sent, answer } => self.answered(turn, sent, at, answer),
             Event::Replanned => self.summary.replans += 1,

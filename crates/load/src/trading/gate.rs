@@ -3,7 +3,9 @@
 //! A trader's payments in one token go out in the workload's order, so a later trade never takes the
 //! funds that an earlier one is waiting for. A trade only ever waits for earlier ones.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
 
 use crate::events::Turn;
 use crate::workload::{Funding, Side, Token, Trade, Trader};
@@ -40,6 +42,11 @@ impl Gate {
     /// Takes in a trade that has fallen due.
     pub fn arrive(&mut self, turn: Turn, trade: Trade) -> Vec<Release> {
         self.expected.extend(payees(&trade).map(|account| (account, turn)));
+        let sides = [trade.maker, trade.taker];
+        if self.held.is_empty() && sides.iter().all(|side| self.can_pay(side)) {
+            sides.iter().for_each(|side| self.debit(side));
+            return vec![Release::Send(turn, trade)];
+        }
         self.queued.extend(payers(&trade).map(|account| (account, turn)));
         self.held.insert(turn, trade);
         self.release(vec![payers(&trade)[0]])

@@ -3,6 +3,7 @@
 mod desk;
 mod gate;
 mod gateways;
+mod line;
 mod receipts;
 mod sender;
 
@@ -33,6 +34,8 @@ use crate::workload::{Trade, Workload};
 const UNANSWERED_MAX: usize = 1 << 18;
 /// More than one, so that a thread has its next trade ready.
 const SIGNERS_PER_THREAD: usize = 2;
+/// Trades that are handed over at once, so that the gate is never held for long.
+const ARRIVALS_MAX: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Where actions go.
@@ -96,12 +99,15 @@ fn pace<O: Operator>(
 ) -> Option<()> {
     let pause =
         |length| (stopped.recv_timeout(length) == Err(RecvTimeoutError::Timeout)).then_some(());
-    for (turn, trade) in (0..).zip(trades) {
-        pause(trade.due.saturating_sub(sender.events.start.elapsed()))?;
+    let mut trades = (0..).zip(trades).peekable();
+    while let Some((_, next)) = trades.peek() {
+        pause(next.due.saturating_sub(sender.events.start.elapsed()))?;
         while sender.tasks.len() >= UNANSWERED_MAX {
             pause(POLL_INTERVAL)?;
         }
-        sender.arrive(turn, trade);
+        let now = sender.events.start.elapsed();
+        let due = std::iter::from_fn(|| trades.next_if(|(_, trade)| trade.due <= now));
+        sender.arrive(due.take(ARRIVALS_MAX).collect());
     }
     while !sender.tasks.is_empty() {
         pause(POLL_INTERVAL)?;

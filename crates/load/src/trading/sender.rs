@@ -12,7 +12,7 @@ use veil_protocol::{Receipt, Refusal};
 use veil_wallet::Swap;
 
 use super::Operator;
-use super::desk::{Desk, Flight};
+use super::desk::{Desk, Flight, Move, Signed};
 use super::gate::{Gate, Release};
 use super::receipts::Receipts;
 use crate::events::{Event, Events, Reason, Turn};
@@ -49,14 +49,21 @@ pub(super) struct Sender<O> {
 }
 
 impl<O: Operator> Sender<O> {
-    /// Takes in a trade that has fallen due. Must be called inside the runtime that is to send it.
-    pub fn arrive(self: &Arc<Self>, turn: Turn, trade: Trade) {
-        self.events.send(Event::Due(trade));
-        if trade.maker.trader == trade.taker.trader {
-            return self.turn_down(turn, Reason::SameTrader);
+    /// Takes in trades that have fallen due. Must be called inside the runtime that is to send them.
+    pub fn arrive(self: &Arc<Self>, mut trades: Vec<(Turn, Trade)>) {
+        self.events.send(Event::Due(trades.iter().map(|(_, trade)| *trade).collect()));
+        for (turn, _) in
+            trades.extract_if(.., |(_, trade)| trade.maker.trader == trade.taker.trader)
+        {
+            self.turn_down(turn, Reason::SameTrader);
         }
-        let released = self.gate.lock().arrive(turn, trade);
-        self.dispatch(released);
+        let mut gate = self.gate.lock();
+        let released =
+            trades.into_iter().flat_map(|(turn, trade)| gate.arrive(turn, trade)).collect();
+        drop(gate);
+        // From inside, the runtime takes new tasks without a lock, and wakes its threads only once.
+        let sender = self.clone();
+        self.tasks.spawn(async move { sender.dispatch(released) });
     }
 
     fn dispatch(self: &Arc<Self>, released: Vec<Release>) {
@@ -105,15 +112,21 @@ impl<O: Operator> Sender<O> {
         let lifetime = rollup.genesis().block_time() * ORDER_LIFETIME_BLOCKS;
         let expiry = rollup.expiry(self.final_height.load(Ordering::Relaxed), lifetime);
         let swap = Swap { give: self.tokens.slot(maker), get: self.tokens.slot(taker) };
-        let send = |action: &_| self.operator.submit(turn, action);
-        let sent = self.desk.trade([maker.trader, taker.trader], swap, expiry, send)?;
-        drop(signer);
-        first_sent.get_or_insert_with(|| self.events.start.elapsed());
-        for (trader, flight, answer) in sent.moves {
+        let Signed { moves, flight, trade } =
+            self.desk.trade([maker.trader, taker.trader], swap, expiry).await;
+        for Move { trader, flight, submission } in moves {
+            let answer = self.operator.submit(turn, &submission);
             self.tasks.spawn(self.clone().see_move_through(trader, flight, answer));
         }
-        let (flight, answer) = sent.trade;
-        self.resolve(&flight, answer).await
+        let answer = trade.map(|submission| self.operator.submit(turn, &submission));
+        drop(signer);
+        match answer {
+            Ok(answer) => {
+                first_sent.get_or_insert_with(|| self.events.start.elapsed());
+                self.resolve(&flight, answer).await
+            }
+            Err(error) => Err(self.roll_back(&flight, error.into()).await),
+        }
     }
 
     /// A refused move undoes the trade that needed it, and that trade plans another.
@@ -129,7 +142,11 @@ impl<O: Operator> Sender<O> {
     }
 
     /// Waits for an action's fate, and tells its purses.
-    async fn resolve(&self, flight: &Flight, mut answer: O::Answer) -> Result<Receipt, Reason> {
+    async fn resolve(
+        &self,
+        flight: &Arc<Flight>,
+        mut answer: O::Answer,
+    ) -> Result<Receipt, Reason> {
         let answer = tokio::select! {
             biased;
             () = flight.undone.notified() => match flight.inherited.get() {
@@ -146,15 +163,18 @@ impl<O: Operator> Sender<O> {
             Ok(receipt) => self.accept(flight, receipt).await,
             refused => refused,
         };
-        if let Err(reason) = &outcome {
-            self.roll_back(flight, reason);
+        match outcome {
+            Ok(receipt) => Ok(receipt),
+            Err(reason) => Err(self.roll_back(flight, reason).await),
         }
-        outcome
     }
 
     async fn accept(&self, flight: &Flight, receipt: Receipt) -> Result<Receipt, Reason> {
-        let genuine = self.receipts.verify(&self.desk.rollup, receipt.clone()).await;
-        match genuine.and_then(|genuine| self.desk.confirm(flight, &genuine)) {
+        let confirmed = async {
+            let genuine = self.receipts.verify(&self.desk.rollup, receipt.clone()).await?;
+            self.desk.confirm(flight, genuine).await
+        };
+        match confirmed.await {
             Ok(()) => Ok(receipt),
             Err(bad) => {
                 self.events.send(Event::Broken(bad.to_string()));
@@ -163,9 +183,9 @@ impl<O: Operator> Sender<O> {
         }
     }
 
-    fn roll_back(&self, flight: &Flight, reason: &Reason) {
+    async fn roll_back(&self, flight: &Arc<Flight>, reason: Reason) -> Reason {
         let mut unavailable = None;
-        match reason {
+        match &reason {
             Reason::Operator(refusal @ Refusal::Unavailable { .. }) => unavailable = Some(refusal),
             Reason::Operator(Refusal::Expired { height }) => {
                 self.final_height.fetch_max(*height, Ordering::Relaxed);
@@ -178,9 +198,10 @@ impl<O: Operator> Sender<O> {
             }
             _ => {}
         }
-        if let Err(bad) = self.desk.undo(flight, unavailable) {
+        if let Err(bad) = self.desk.undo(flight, unavailable).await {
             self.events.send(Event::Broken(bad.to_string()));
         }
+        reason
     }
 }
 

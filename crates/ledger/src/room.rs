@@ -72,7 +72,7 @@ impl Room {
             let dirs = dirs.clone();
             let measure =
                 move || dirs.iter().filter_map(|dir| percent_left(dir, reserve_mib)).min();
-            let own = tokio::task::spawn_blocking(measure).await.ok().flatten();
+            let own = veil_host::blocking(measure).await.ok().flatten();
             self.own.store(own.unwrap_or(TRADES_PERCENT), Relaxed);
 
             let members = join_all(peers.others().map(|peer| self.ask(peer))).await;

@@ -307,7 +307,7 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Status> {
     let permit = permits.clone().acquire_owned().await.map_err(unavailable)?;
-    let done = tokio::task::spawn_blocking(move || (work(), permit).0);
+    let done = veil_host::blocking(move || (work(), permit).0);
     done.await.map_err(unavailable)
 }
 

@@ -13,10 +13,10 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use veil_rpc::{Client, Clients};
+use veil_rpc::{Client, Clients, Listener};
 
 use crate::Config;
 
@@ -32,15 +32,16 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub async fn serve(config: Config, routes: Router) {
     let routes = routes.layer(DefaultBodyLimit::max(BODY_BYTES_MAX));
     let clients = Clients::with_rate(config.requests_per_second, CONNECTIONS_PER_CLIENT);
-    let listener = listen(config).await;
+    let mut listener = listen(config).await;
     let mut connections = JoinSet::new();
     loop {
-        let Ok((stream, peer)) = listener.accept().await else {
+        let Ok(stream) = listener.accept().await else {
             sleep(RETRY_PAUSE).await;
             continue;
         };
         while connections.try_join_next().is_some() {}
         if connections.len() < CONNECTIONS_MAX
+            && let Ok(peer) = stream.peer_addr()
             && let Ok(client) = clients.get(peer.ip(), Instant::now())
             && let Ok(place) = client.open_stream()
         {
@@ -51,7 +52,7 @@ pub async fn serve(config: Config, routes: Router) {
 }
 
 /// A busy port is no reason to stop trading, so the node carries on and keeps trying.
-async fn listen(config: Config) -> TcpListener {
+async fn listen(config: Config) -> Listener {
     let mut warned = false;
     loop {
         match veil_rpc::bind(config.listen).await {
@@ -64,7 +65,11 @@ async fn listen(config: Config) -> TcpListener {
     }
 }
 
-async fn converse(stream: TcpStream, client: Arc<Client>, routes: Router) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    client: Arc<Client>,
+    routes: Router,
+) {
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|request| {
         let answer = client.charge(1, Instant::now()).map(|()| routes.call(request));

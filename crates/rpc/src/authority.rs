@@ -4,7 +4,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose,
 };
-use rustls::pki_types::{Der, TrustAnchor};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, Der, PrivateKeyDer, TrustAnchor};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -117,16 +118,29 @@ impl Identity {
         }
     }
 
-    pub(crate) fn load(&self) -> Result<tonic::transport::Identity, Error> {
-        let key = keyfile::read_private(&self.key)?;
-        Ok(tonic::transport::Identity::from_pem(keyfile::read_bytes(&self.certificate)?, &*key))
+    pub(crate) fn certificates(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
+        certificates_in(&self.certificate)
     }
+
+    pub(crate) fn authority_certificates(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
+        certificates_in(&self.authority)
+    }
+
+    pub(crate) fn private_key(&self) -> Result<PrivateKeyDer<'static>, Error> {
+        let key = PrivateKeyDer::from_pem_slice(&keyfile::read_private(&self.key)?);
+        key.map_err(|_| Error::NotPem { path: self.key.clone() })
+    }
+}
+
+fn certificates_in(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let all: Result<Vec<_>, _> =
+        CertificateDer::pem_slice_iter(&keyfile::read_bytes(path)?).collect();
+    all.ok().filter(|all| !all.is_empty()).ok_or_else(|| Error::NotPem { path: path.into() })
 }
 
 #[cfg(test)]
 mod tests {
     use rustls::pki_types::PrivatePkcs8KeyDer;
-    use rustls::pki_types::pem::PemObject;
 
     use super::*;
 

@@ -1,35 +1,60 @@
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::ServerName;
+use tokio::time::timeout;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 use tonic::body::Body;
 use tonic::client::GrpcService;
-use tonic::codegen::http::Request;
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tonic::codegen::http::{Request, Uri};
+use tonic::transport::{Channel, Endpoint};
+use veil_host::Socket;
 
-use crate::{Error, Identity, NodeUrl};
+use crate::liveness::{Patience, Watched};
+use crate::traffic::{Counted, Traffic};
+use crate::{Error, Identity, NodeUrl, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Connection = Watched<TlsStream<Counted<Box<dyn Socket>>>>;
 
 /// A connection to `url` that opens on first use and reopens by itself. Clones share it.
 ///
 /// Public methods need no `identity`. Must be called inside a Tokio runtime.
 pub fn channel(url: &NodeUrl, identity: Option<&Identity>) -> Result<Channel, Error> {
-    let mut tls = ClientTlsConfig::new()
-        .trust_anchor(url.authority().trust_anchor())
-        .domain_name(url.role().certificate_name())
-        .timeout(crate::HANDSHAKE_TIMEOUT);
-    if let Some(identity) = identity {
-        tls = tls.identity(identity.load()?);
-    }
-    let endpoint = Endpoint::from_shared(format!("https://{}", url.address()))?
-        .tls_config(tls)?
-        .connect_timeout(CONNECT_TIMEOUT)
-        .tcp_nodelay(true)
-        .http2_keep_alive_interval(crate::KEEPALIVE_INTERVAL)
-        .keep_alive_timeout(crate::KEEPALIVE_TIMEOUT)
+    counted_channel(url, identity, Arc::default())
+}
+
+/// A [`channel`] whose connections add to `traffic`.
+pub(crate) fn counted_channel(
+    url: &NodeUrl,
+    identity: Option<&Identity>,
+    traffic: Arc<Traffic>,
+) -> Result<Channel, Error> {
+    let (tls, node) = (tls::connector(url.authority(), identity)?, url.clone());
+    let connector = tower::service_fn(move |_| connect(node.clone(), tls.clone(), traffic.clone()));
+    let origin =
+        Uri::builder().scheme("https").authority(url.address()).path_and_query("/").build();
+    // With "https" here, tonic would add TLS of its own.
+    let endpoint = Endpoint::from_shared(format!("http://{}", url.address()))?
+        .origin(origin.expect("a node's URL has a valid address"))
         .initial_stream_window_size(crate::STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(crate::CONNECTION_WINDOW_BYTES)
-        .max_frame_size(crate::FRAME_BYTES);
-    Ok(endpoint.connect_lazy())
+        .initial_connection_window_size(crate::CONNECTION_WINDOW_BYTES);
+    Ok(endpoint.connect_with_connector_lazy(connector))
+}
+
+async fn connect(
+    url: NodeUrl,
+    tls: TlsConnector,
+    traffic: Arc<Traffic>,
+) -> io::Result<TokioIo<Connection>> {
+    let socket = timeout(CONNECT_TIMEOUT, veil_host::connect(url.address())).await??;
+    let socket = Counted::new(socket, traffic.clone());
+    let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
+    let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await??;
+    Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE)))
 }
 
 /// Whether the node, of any role, answers a call. A paused process still accepts connections.

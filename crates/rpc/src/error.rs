@@ -23,6 +23,10 @@ pub enum Error {
     Listen { address: SocketAddr, cause: io::Error },
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
-    #[error("cannot set up TLS: {0:?}; check that the certificate and key files belong together")]
+    #[error("{} does not hold the certificate or key in PEM; restore it from a backup", path.display())]
+    NotPem { path: PathBuf },
+    #[error("cannot set up TLS: {0}; check that the certificate and key files belong together")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot set up a connection: {0:?}; check the node's URL")]
     Transport(#[from] tonic::transport::Error),
 }

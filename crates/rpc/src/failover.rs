@@ -7,10 +7,15 @@ use futures::future::select_ok;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status, transport::Channel};
 
-use crate::{Error, Identity, NodeUrl, channel};
+use crate::client::counted_channel;
+use crate::liveness::BULK_BYTES;
+use crate::traffic::Traffic;
+use crate::{Error, Identity, NodeUrl};
 
-/// A node whose disk hangs still answers pings, so keepalives never end a call to it.
-const ATTEMPT_TIME_MAX: Duration = Duration::from_secs(60);
+/// A node whose disk hangs keeps its connection alive, so a call ends after this long with no data.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
+/// The data may be another call's. This is twice what the largest message takes at 0.5 Mbit/s.
+const ATTEMPT_TIME_MAX: Duration = Duration::from_mins(10);
 
 /// The pause after every node has failed once. Short, because it adds to every failover.
 const ROUND_PAUSE: Duration = Duration::from_millis(25);
@@ -34,6 +39,7 @@ pub fn is_transient(status: &Status) -> bool {
 #[derive(Clone, Debug)]
 pub struct Failover<C> {
     nodes: Arc<[(NodeUrl, C)]>,
+    traffic: Arc<[Arc<Traffic>]>,
     current: Arc<AtomicUsize>,
 }
 
@@ -47,8 +53,11 @@ impl<C: Clone> Failover<C> {
         if urls.is_empty() {
             return Err(Error::NoUrls);
         }
-        let nodes = urls.iter().map(|url| Ok((url.clone(), client(channel(url, identity)?))));
-        Ok(Self { nodes: nodes.collect::<Result<_, Error>>()?, current: Arc::default() })
+        let traffic: Arc<[Arc<Traffic>]> = urls.iter().map(|_| Arc::default()).collect();
+        let nodes = urls.iter().zip(&*traffic).map(|(url, traffic)| {
+            Ok((url.clone(), client(counted_channel(url, identity, traffic.clone())?)))
+        });
+        Ok(Self { nodes: nodes.collect::<Result<_, Error>>()?, traffic, current: Arc::default() })
     }
 
     /// Every node, in the order given.
@@ -93,8 +102,14 @@ impl<C: Clone> Failover<C> {
             let mut failures = Vec::new();
             for position in (first..self.nodes.len()).chain(0..first) {
                 let (url, client) = &self.nodes[position];
-                let answer = timeout(ATTEMPT_TIME_MAX, attempt(client.clone())).await;
-                match answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer"))) {
+                let answer = tokio::select! {
+                    biased;
+                    answer = attempt(client.clone()) => answer,
+                    _ = timeout(ATTEMPT_TIME_MAX, idle(&self.traffic[position])) => {
+                        Err(Status::deadline_exceeded("no answer"))
+                    }
+                };
+                match answer {
                     Err(status) if is_transient(&status) => {
                         self.failed(position);
                         failures.push(format!("{url:?}: {}", root_cause(&status)));
@@ -139,6 +154,17 @@ impl<C: Clone> Failover<C> {
     }
 }
 
+/// Returns once a connection has carried little more than pings for a while.
+async fn idle(traffic: &Traffic) {
+    loop {
+        let before = traffic.total();
+        sleep(IDLE_TIME_MAX).await;
+        if traffic.total() - before < BULK_BYTES * IDLE_TIME_MAX.as_secs() {
+            return;
+        }
+    }
+}
+
 /// A transport failure's own message is only "transport error".
 fn root_cause(status: &Status) -> String {
     let causes = std::iter::successors(status.source(), |&cause| cause.source());
@@ -149,15 +175,37 @@ fn root_cause(status: &Status) -> String {
 mod tests {
     use super::*;
 
+    /// Two nodes, whose clients are their positions.
+    fn pair() -> Failover<usize> {
+        let url = NodeUrl::new(crate::Role::Ledger, "127.0.0.1:1", crate::AuthorityKey([9; 32]));
+        let nodes = [0, 1].map(|position| (url.as_ref().unwrap().clone(), position));
+        let traffic = [Arc::default(), Arc::default()].into();
+        Failover { nodes: nodes.into(), traffic, current: Arc::default() }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_node_that_never_answers_is_passed_over() {
-        let url = NodeUrl::new(crate::Role::Ledger, "127.0.0.1:1", crate::AuthorityKey([9; 32]));
-        let nodes = [false, true].map(|answers| (url.as_ref().unwrap().clone(), answers));
-        let failover = Failover { nodes: nodes.into(), current: Arc::default() };
-        let call = failover.call(Duration::ZERO, |answers| async move {
-            if answers { Ok(()) } else { std::future::pending().await }
+        let failover = pair();
+        let call = failover.call(Duration::ZERO, |position| async move {
+            if position == 1 { Ok(()) } else { std::future::pending().await }
         });
-        timeout(2 * ATTEMPT_TIME_MAX, call).await.unwrap().unwrap();
+        timeout(2 * IDLE_TIME_MAX, call).await.unwrap().unwrap();
         assert_eq!(failover.current().0, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_that_keeps_arriving_is_waited_for_but_not_for_ever() {
+        for (seconds, answered_by) in [(300, 0), (u64::MAX, 1)] {
+            let failover = pair();
+            let traffic = &failover.traffic[0];
+            let call = failover.call(Duration::ZERO, |position| async move {
+                for _ in 0..if position == 0 { seconds } else { 0 } {
+                    sleep(Duration::from_secs(1)).await;
+                    traffic.read.fetch_add(62_500, Relaxed);
+                }
+                Ok(position)
+            });
+            assert_eq!(call.await.unwrap(), answered_by);
+        }
     }
 }

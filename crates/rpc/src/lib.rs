@@ -7,12 +7,17 @@ mod accept;
 mod authority;
 mod client;
 mod clients;
+mod connection;
 mod error;
 mod failover;
 pub mod keyfile;
+mod liveness;
 mod ports;
 mod role;
 mod server;
+mod tls;
+mod traffic;
+mod unread;
 mod url;
 mod valve;
 
@@ -28,16 +33,12 @@ pub use server::{bind, serve, serve_on};
 pub use tonic::transport::Channel;
 pub use url::NodeUrl;
 pub use valve::Valve;
+pub use veil_host::Listener;
 
 use std::time::Duration;
 
-/// A silent peer is pinged this often, and given up after [`KEEPALIVE_TIMEOUT`] more. Calls have no deadline by
-/// default, so this is what ends a call to a node that is paused or cut off.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// HTTP/2's default windows of 64 KiB would cap a stream at 3 MB/s over a 20 ms round trip.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
-const FRAME_BYTES: u32 = 256 << 10;

@@ -1,5 +1,6 @@
 use std::{fmt, str::FromStr};
 
+use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use tonic::{Request, Status};
 
@@ -70,8 +71,17 @@ pub fn require_role<T>(request: &Request<T>, allowed: &[Role]) -> Result<Role, S
 
 /// The role on the caller's certificate, which the handshake has checked against the authority.
 pub fn caller_role<T>(request: &Request<T>) -> Option<Role> {
-    let chain = request.peer_certs()?;
-    let certificate = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
-    let name = certificate.valid_dns_names().next()?;
-    Role::ALL.into_iter().find(|role| role.certificate_name() == name)
+    request.extensions().get::<Option<Certified>>()?.map(|certified| certified.0)
+}
+
+/// The role that a connection's handshake has proved.
+#[derive(Clone, Copy)]
+pub(crate) struct Certified(Role);
+
+impl Certified {
+    pub fn of(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let name = certificate.valid_dns_names().next()?;
+        Role::ALL.into_iter().find(|role| role.certificate_name() == name).map(Self)
+    }
 }

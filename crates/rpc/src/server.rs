@@ -1,26 +1,30 @@
+use std::sync::Arc;
 use std::{net::SocketAddr, time::Duration};
 
-use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
-use tonic::transport::{Certificate, Server, ServerTlsConfig};
+use veil_host::Listener;
 
-use crate::{Error, Identity, Port, accept, keyfile};
+use crate::accept::Door;
+use crate::connection::Server;
+use crate::{Error, Identity, Port, tls};
 
-/// Calls in progress on one connection. Further calls wait at the client.
-const STREAMS_MAX: u32 = 1024;
 /// How long calls may run on after shutdown. Watch streams never end by themselves.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 
 /// Takes `address`, so that a node can fail on a busy port before it opens its data.
-pub async fn bind(address: SocketAddr) -> Result<TcpListener, Error> {
-    TcpListener::bind(address).await.map_err(|cause| Error::Listen { address, cause })
+pub async fn bind(address: SocketAddr) -> Result<Listener, Error> {
+    veil_host::listen(address).await.map_err(|cause| Error::Listen { address, cause })
 }
 
 /// Serves `routes` on `address` until `shutdown`.
 ///
 /// Callers need no certificate, but one that is presented must come from the node's own authority. Methods that
 /// are not public check it with [`require_role`](crate::require_role).
+///
+/// The answers that callers without a certificate have not read take a bounded amount of memory, provided that a
+/// stream of answers makes each one only when it is polled.
 pub async fn serve(
     address: SocketAddr,
     identity: &Identity,
@@ -37,30 +41,15 @@ pub async fn serve_on(
     routes: Routes,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
-    let tls = ServerTlsConfig::new()
-        .identity(identity.load()?)
-        .client_ca_root(Certificate::from_pem(keyfile::read_bytes(&identity.authority)?))
-        .client_auth_optional(true)
-        .timeout(crate::HANDSHAKE_TIMEOUT);
-    let serving = Server::builder()
-        .tls_config(tls)?
-        .http2_keepalive_interval(Some(crate::KEEPALIVE_INTERVAL))
-        .http2_keepalive_timeout(Some(crate::KEEPALIVE_TIMEOUT))
-        .initial_stream_window_size(crate::STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(crate::CONNECTION_WINDOW_BYTES)
-        .max_frame_size(crate::FRAME_BYTES)
-        .max_concurrent_streams(STREAMS_MAX)
-        // A node that wakes from a pause finds every call that its clients gave up on. By default, more than 20
-        // of those close the connection.
-        .http2_max_pending_accept_reset_streams(Some(STREAMS_MAX as usize))
-        .add_routes(routes)
-        .serve_with_incoming_shutdown(accept::connections(port.into()), shutdown.cancelled());
-    let drained = async {
-        shutdown.cancelled().await;
-        tokio::time::sleep(DRAIN_TIME).await;
-    };
-    tokio::select! {
-        served = serving => Ok(served?),
-        () = drained => Ok(()),
+    let (tls, routes, unread) = (tls::acceptor(identity)?, routes.prepare(), Arc::default());
+    let server = Server { tls, routes, unread, shutdown: shutdown.clone() };
+    let (mut door, mut connections) = (Door::new(port.into()), JoinSet::new());
+    while let Some((socket, caller)) = shutdown.run_until_cancelled(door.next()).await {
+        while connections.try_join_next().is_some() {}
+        connections.spawn(server.clone().converse(socket, caller));
     }
+    drop(door);
+    let drained = async { while connections.join_next().await.is_some() {} };
+    let _ = tokio::time::timeout(DRAIN_TIME, drained).await;
+    Ok(())
 }

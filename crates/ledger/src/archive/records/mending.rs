@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::{fmt, io};
 
 use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
 use veil_disk::durable::at;
+use veil_host::blocking;
 use veil_replication::Replica;
 
 use super::{ENTRY_BYTES, Records, checksum, parse_entries};
@@ -46,7 +46,7 @@ pub async fn mend_flaws(replica: &Replica<Output>, mut flaws: mpsc::Receiver<Fla
 async fn mend(replica: &Replica<Output>, Flaw { records, numbers, .. }: Flaw) -> io::Result<usize> {
     let reader = records.clone();
     let find = move || numbers.filter(|number| reader.get(*number).is_err()).collect();
-    let damaged: Vec<u64> = spawn_blocking(find).await?;
+    let damaged: Vec<u64> = blocking(find).await?;
     for &number in &damaged {
         let mut copy = None;
         for member in replica.others() {
@@ -56,7 +56,7 @@ async fn mend(replica: &Replica<Output>, Flaw { records, numbers, .. }: Flaw) ->
         }
         let missing = || format!("no replica that answers has a sound copy of record {number}");
         let (copy, records) = (copy.ok_or_else(|| io::Error::other(missing()))?, records.clone());
-        spawn_blocking(move || copy.store(&records)).await??;
+        blocking(move || copy.store(&records)).await??;
     }
     Ok(damaged.len())
 }

@@ -1,0 +1,109 @@
+//! Serving one connection.
+
+use std::error::Error;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::server::conn::http2::Builder;
+use hyper::{Request, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tonic::body::Body;
+use tonic::service::Routes;
+use tower::ServiceExt;
+use veil_host::Socket;
+
+use crate::accept::Caller;
+use crate::liveness::{Patience, TICK, Watched};
+use crate::role::Certified;
+use crate::traffic::Counted;
+use crate::unread::{Account, Unread};
+
+/// Calls in progress on one connection. Further calls wait at the client.
+const STREAMS_MAX: u32 = 1024;
+/// What a caller with no certificate can make the node buffer of its requests, on one connection.
+const PUBLIC_WINDOW_BYTES: u32 = 2 << 20;
+/// Pings only prompt other people's clients to speak. [`Watched`] does the judging.
+const PING_TIMEOUT: Duration = Duration::from_hours(24 * 365);
+
+#[derive(Clone)]
+pub(crate) struct Server {
+    pub tls: TlsAcceptor,
+    pub routes: Routes,
+    pub unread: Arc<Unread>,
+    pub shutdown: CancellationToken,
+}
+
+impl Server {
+    pub async fn converse(self, socket: Box<dyn Socket>, caller: Caller) {
+        if let Err(error) = self.serve(Counted::new(socket, Arc::default()), &caller).await {
+            tracing::debug!(%error, "a connection failed");
+        }
+    }
+
+    async fn serve(
+        self,
+        socket: Counted<Box<dyn Socket>>,
+        caller: &Caller,
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
+        let traffic = socket.traffic.clone();
+        let stream = timeout(crate::HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await??;
+        let certificates = stream.get_ref().1.peer_certificates();
+        let certified = certificates.and_then(|chain| Certified::of(chain.first()?));
+        let public = certified.is_none();
+        let account = public.then(|| Account::new(self.unread, caller.client.clone()));
+
+        let calls = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(caller.addresses.clone());
+            request.extensions_mut().insert(certified);
+            let call = self.routes.clone().oneshot(request.map(Body::new));
+            let account = account.clone();
+            async move {
+                match account {
+                    Some(account) => account.meter(call).await,
+                    None => call.await,
+                }
+            }
+        });
+        let patience = if public { Patience::PUBLIC } else { Patience::NODE };
+        let stream = TokioIo::new(Watched::new(stream, traffic.clone(), patience));
+        let mut connection = pin!(settings(public).serve_connection(stream, calls));
+        let hoarding = async {
+            match &account {
+                Some(account) => account.hoards(&traffic, PUBLIC_WINDOW_BYTES as usize).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = connection.as_mut() => return Ok(ended?),
+            () = hoarding => return Err("the client does not read its answers".into()),
+            () = self.shutdown.cancelled() => connection.as_mut().graceful_shutdown(),
+        }
+        Ok(connection.await?)
+    }
+}
+
+fn settings(public: bool) -> Builder<TokioExecutor> {
+    let (stream_window, connection_window) = match public {
+        true => (PUBLIC_WINDOW_BYTES / 4, PUBLIC_WINDOW_BYTES),
+        false => (crate::STREAM_WINDOW_BYTES, crate::CONNECTION_WINDOW_BYTES),
+    };
+    let mut settings = Builder::new(TokioExecutor::new());
+    settings
+        .timer(TokioTimer::new())
+        .auto_date_header(false)
+        .keep_alive_interval(TICK)
+        .keep_alive_timeout(PING_TIMEOUT)
+        .initial_stream_window_size(stream_window)
+        .initial_connection_window_size(connection_window)
+        .max_concurrent_streams(STREAMS_MAX)
+        // A node that wakes from a pause finds every call that its clients gave up on. By default, more than 20
+        // of those close the connection.
+        .max_pending_accept_reset_streams(STREAMS_MAX as usize);
+    settings
+}

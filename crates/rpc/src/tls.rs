@@ -1,0 +1,95 @@
+//! TLS settings for both ends of a connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::RootCertStore;
+use rustls::client::{ClientConfig, Resumption};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::UnixTime;
+use rustls::server::{ServerConfig, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{AuthorityKey, Error, Identity};
+
+const HTTP_2: &[u8] = b"h2";
+/// The authority's certificates are valid from 1975 to 4096. These lie just within that.
+const EARLIEST: Duration = Duration::from_secs(200_000_000);
+const LATEST: Duration = Duration::from_secs(60_000_000_000);
+
+/// The system's clock, unless it is absurd. A machine with no clock battery starts in 1970.
+#[derive(Debug)]
+struct PlausibleTime;
+
+impl TimeProvider for PlausibleTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(plausible(std::time::UNIX_EPOCH.elapsed().unwrap_or_default()))
+    }
+}
+
+fn plausible(since_1970: Duration) -> UnixTime {
+    UnixTime::since_unix_epoch(since_1970.clamp(EARLIEST, LATEST))
+}
+
+#[expect(deprecated, reason = "it has no post-quantum key exchange, and nor have the notes")]
+fn provider() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+pub(crate) fn connector(
+    authority: AuthorityKey,
+    identity: Option<&Identity>,
+) -> Result<TlsConnector, Error> {
+    let config = ClientConfig::builder_with_details(provider(), Arc::new(PlausibleTime))
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(RootCertStore { roots: vec![authority.trust_anchor()] });
+    let mut config = match identity {
+        Some(own) => config.with_client_auth_cert(own.certificates()?, own.private_key()?)?,
+        None => config.with_no_client_auth(),
+    };
+    config.alpn_protocols = vec![HTTP_2.into()];
+    // A ticket would let a node tell that two connections come from one wallet.
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config).into())
+}
+
+/// Callers need no certificate, but one that is presented must come from the node's own authority.
+pub(crate) fn acceptor(own: &Identity) -> Result<TlsAcceptor, Error> {
+    let (provider, mut roots) = (provider(), RootCertStore::empty());
+    own.authority_certificates()?.into_iter().try_for_each(|root| roots.add(root))?;
+    let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+    let callers = callers.allow_unauthenticated().build();
+    let mut config = ServerConfig::builder_with_details(provider, Arc::new(PlausibleTime))
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(callers.map_err(|it| rustls::Error::General(it.to_string()))?)
+        .with_single_cert(own.certificates()?, own.private_key()?)?;
+    config.alpn_protocols = vec![HTTP_2.into()];
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::client::WebPkiServerVerifier;
+    use rustls::client::danger::ServerCertVerifier;
+
+    use super::*;
+    use crate::{Authority, Role};
+
+    #[test]
+    fn a_certificate_is_accepted_whatever_the_clock_says() {
+        let (authority, dir) =
+            (Authority::from_seed(&[1; 32]).unwrap(), tempfile::tempdir().unwrap());
+        let node = authority.issue(Role::Ledger, "ledger", dir.path()).unwrap();
+        let roots = RootCertStore { roots: vec![authority.key().trust_anchor()] };
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider());
+        let (verifier, chain) = (verifier.build().unwrap(), node.certificates().unwrap());
+        let name = Role::Ledger.certificate_name().try_into().unwrap();
+        let accepts = |time| verifier.verify_server_cert(&chain[0], &[], &name, &[], time).is_ok();
+        for clock in [0, u64::MAX / 2].map(Duration::from_secs) {
+            assert!(!accepts(UnixTime::since_unix_epoch(clock)));
+            assert!(accepts(plausible(clock)));
+        }
+    }
+}

@@ -16,7 +16,7 @@ mod hash;
 mod inbox;
 #[cfg(feature = "testing")]
 mod midway;
-mod persistent;
+pub mod persistent;
 mod postage;
 mod refusal;
 mod rollup;

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// An ordered map with a canonical encoding.
 #[derive(Clone)]
-pub(crate) struct Map<K, V>(imbl::OrdMap<K, V>);
+pub struct Map<K, V>(imbl::OrdMap<K, V>);
 
 impl<K, V> Default for Map<K, V> {
     fn default() -> Self {

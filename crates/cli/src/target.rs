@@ -19,7 +19,8 @@ pub struct Target {
     /// A gateway of a remote cluster. Repeat it, or separate URLs with commas, for failover.
     #[arg(long, value_name = "URL", value_delimiter = ',', global = true)]
     pub gateway: Vec<NodeUrl>,
-    /// An exchange's URL, or its name in the cluster [default: the cluster's first].
+    /// An exchange's name in the cluster, or its members' URLs with commas between them [default:
+    /// the cluster's first].
     #[arg(long, value_name = "URL", global = true)]
     pub exchange: Option<String>,
 }
@@ -33,21 +34,31 @@ impl Target {
         self.urls(Role::Gateway, &self.gateway)
     }
 
-    /// Each exchange has its own book, so there is no failover between them.
+    /// One member of the exchange, which leads a client to the others.
     pub fn exchange_url(&self) -> anyhow::Result<NodeUrl> {
-        let given = match (&self.exchange, &self.cluster) {
-            (Some(name), Some(dir)) if !name.contains(':') => {
-                ClusterDir::open(dir)?.node(name)?.url.clone()
-            }
-            (given, _) => given.as_deref().map(str::parse).transpose().context("--exchange")?,
-        };
-        let first = self.urls(Role::Exchange, given.as_slice())?.into_iter().next();
-        first.context("the cluster has no exchange; add one with `veil cluster add`")
+        Ok(self.exchange_urls()?.remove(0))
     }
 
-    /// The members of one exchange.
+    /// The members of one exchange. Each exchange has its own book, so there is no failover between them.
     pub fn exchange_urls(&self) -> anyhow::Result<Vec<NodeUrl>> {
-        Ok(vec![self.exchange_url()?])
+        let urls = match (self.exchange.as_deref(), &self.cluster) {
+            (given, Some(dir)) if given.is_none_or(|name| !name.contains(':')) => {
+                let cluster = ClusterDir::open(dir)?;
+                let node = given.map(|name| cluster.node(name)).transpose()?;
+                let node = node.or(cluster.exchanges().next());
+                let node =
+                    node.context("the cluster has no exchange; add one with `veil cluster add`")?;
+                ensure!(node.role == Role::Exchange, "{} is not an exchange", node.name);
+                cluster.member_urls(node)
+            }
+            (given, _) => {
+                let urls = given.into_iter().flat_map(|urls| urls.split(','));
+                urls.map(|url| url.trim().parse())
+                    .collect::<Result<_, _>>()
+                    .context("--exchange")?
+            }
+        };
+        self.urls(Role::Exchange, &urls)
     }
 
     /// The key file that signs the ledger's admin calls.

@@ -1,22 +1,21 @@
 //! An exchange's metrics. They count over all markets, so they tell nothing of any one order.
 
-use veil_monitor::{Gauge, Monitor};
+use std::sync::Arc;
 
-/// Set once for each group of inputs.
-#[derive(Default)]
-pub struct Metrics {
-    pub open_orders: Gauge,
-    pub matches_in_flight: Gauge,
-    pub paused: Gauge,
-}
+use veil_monitor::Monitor;
 
-impl Metrics {
-    pub fn new(monitor: &Monitor) -> Self {
-        let metrics = Self::default();
-        let Self { open_orders, matches_in_flight, paused } = &metrics;
-        monitor.register("exchange_open_orders", "Orders on the books", open_orders);
-        monitor.register("exchange_matches_in_flight", "Not yet answered", matches_in_flight);
-        monitor.register("exchange_paused", "Whether the operator refuses its matches", paused);
-        metrics
-    }
+use crate::machine::Shared;
+
+pub fn report_to(monitor: &Monitor, shared: Arc<Shared>) {
+    monitor.sample(move |samples| {
+        let engine = &shared.state.lock().engine;
+        let (open, in_flight) = (engine.open_orders() as u64, engine.matches_in_flight() as u64);
+        samples.gauge("exchange_open_orders", "Orders on the books", open);
+        samples.gauge("exchange_matches_in_flight", "Not yet answered", in_flight);
+        samples.flag(
+            "exchange_paused",
+            "Whether the operator refuses its matches",
+            engine.is_paused(),
+        );
+    });
 }

@@ -32,7 +32,8 @@ const REST_MS_MAX: u64 = 400;
 
 /// Order flow that crosses all the time, in pieces.
 pub(crate) struct Flow<'a> {
-    pub exchange: NodeUrl,
+    /// Its members.
+    pub exchange: Vec<NodeUrl>,
     pub probes: &'a Probes,
     pub patience: Duration,
     pub until: Instant,
@@ -119,7 +120,8 @@ impl Session<'_> {
     ) -> Result<T, Rejection> {
         loop {
             let Some((client, events)) = &mut self.stream else {
-                let (url, chain) = (&self.flow.exchange, self.flow.rollup().chain());
+                let (members, chain) = (&self.flow.exchange, self.flow.rollup().chain());
+                let url = &members[rand::random_range(0..members.len())];
                 sleep(POLL).await;
                 self.stream = ExchangeClient::sign_in(url, chain, &self.key).await.ok();
                 continue;

@@ -142,7 +142,10 @@ impl Run<'_> {
 
     /// If there is an exchange, for as long as the load trades.
     async fn send_orders(&self, first_trade: Instant) -> Result<()> {
-        let Some(exchange) = self.cluster.public_urls(Role::Exchange).pop() else { return Ok(()) };
+        let exchange = self.cluster.public_urls(Role::Exchange);
+        if exchange.is_empty() {
+            return Ok(());
+        }
         let until = first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks());
         let (probes, patience, orders) = (self.probes, self.cluster.patience(), self.orders);
         Flow { exchange, probes, patience, until, orders }.run(self.schedule.seed).await

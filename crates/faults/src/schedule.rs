@@ -52,6 +52,9 @@ const WALLET_PARTNERS: [&[Scenario]; 12] = {
     ]
 };
 
+const DISK_FAULTS: [Scenario; 4] =
+    [Scenario::WipeDisk, Scenario::OldDisk, Scenario::FlipBit, Scenario::FullDisk];
+
 /// One way to break a cluster. `docs/testing.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Scenario {
@@ -113,12 +116,16 @@ impl Scenario {
         matches!(self, Self::SlowLink | Self::SlowLog)
     }
 
+    pub(crate) fn harms_disk(self) -> bool {
+        DISK_FAULTS.contains(&self)
+    }
+
     /// Whether the promises still apply when the two overlap, and each still tests what it should.
     fn goes_with(self, other: Self) -> bool {
         use Scenario::*;
         let families: [&[Self]; 3] = [
             // Only a minority of the disks may be lost.
-            &[WipeDisk, OldDisk, FlipBit, FullDisk],
+            &DISK_FAULTS,
             // A mock prover would stand in for a stopped pool.
             &[StopPool, FrozenProver, WrongProof, LateProof],
             // The account cannot be emptied or refilled while the ledger stands still.

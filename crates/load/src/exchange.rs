@@ -19,7 +19,7 @@ use veil_api::exchange::{
 };
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
-use veil_protocol::{Height, Seed, SigningKey};
+use veil_protocol::{Height, Seed};
 use veil_rpc::NodeUrl;
 use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, sign_chain};
 
@@ -33,8 +33,7 @@ use crate::{DEFAULT_PATIENCE, Error, Percentiles, Progress};
 const PERIOD: Duration = Duration::from_secs(1);
 const QUOTE_LINKS: usize = 4;
 const QUOTERS_A_STREAM: usize = 512;
-/// As many fills as a resting order takes at any size.
-const MAKER_FILLS: u64 = LINKS_MAX as u64 / 2;
+const MAKER_FILLS: u64 = LINKS_MAX as u64;
 const PRICE: u64 = 1000;
 const FUNDS: u64 = 1 << 40;
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -44,7 +43,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Options {
     pub ledgers: Vec<NodeUrl>,
     pub gateways: Vec<NodeUrl>,
-    pub exchange: NodeUrl,
+    /// The members of one exchange.
+    pub exchange: Vec<NodeUrl>,
     /// Placements and cancels of quotes each second, half of each. The takers' orders come on top.
     pub rate: u32,
     /// Fills each second.
@@ -158,8 +158,8 @@ async fn fund(
 
 impl Bench {
     async fn sign_in(&self, options: &Options) -> Result<(ExchangeClient, Events), ExchangeError> {
-        let key = SigningKey::from_bytes(&rand::random());
-        ExchangeClient::sign_in(&options.exchange, self.rollup.chain(), &key).await
+        let seed = Seed::from_entropy(&rand::random::<[u8; 32]>());
+        ExchangeClient::connect(&options.exchange, self.rollup.chain(), &seed, &[]).await
     }
 
     fn order(&self, side: Side, size: u64, price: u64, kind: Kind) -> LimitOrder {
@@ -237,7 +237,12 @@ impl Trader {
         let order = self.bench.order(Side::Buy, 1, PRICE, Kind::ImmediateOrCancel);
         let report = self.place(order, 1).await.map_err(|error| error.to_string())?;
         let unfilled = || report.ending.as_ref().map(ToString::to_string).unwrap_or_default();
-        let fill = fills.take(report.id).ok_or_else(unfilled)?;
+        let mut fill = fills.take(report.id);
+        if fill.is_none() && report.fills > 0 {
+            // Its event went down with a leader.
+            fill = self.client.fills(report.id, 0).await.map_err(|it| it.to_string())?.pop();
+        }
+        let fill = fill.ok_or_else(unfilled)?;
         let rollup = &self.bench.rollup;
         let receipt = rollup.verify(fill.receipt).map_err(|error| error.to_string())?;
         let next = OwnedNote::successor(

@@ -32,7 +32,7 @@ pub fn sign_chain(
     }
     let (mut keys, mut origin) = (note.keys.clone(), note.origin);
     for index in 0..links {
-        let (head, terms) = (keys.head(origin), chain.terms(index, links, flat_fee)?);
+        let (head, terms) = (keys.head(origin), chain.terms(index, flat_fee)?);
         let (order, next) = seed.order(rollup.chain(), head, terms, Salt(rand::random()));
         let (pad, salt) = (order.pad, order.salt);
         chain.last = order.next;

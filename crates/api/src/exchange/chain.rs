@@ -43,8 +43,8 @@ pub fn fee_share(flat_fee: Fee) -> Fee {
 }
 
 impl Chain {
-    /// The terms of link `index` in a chain of `links`.
-    pub fn terms(&self, index: usize, links: usize, flat_fee: Fee) -> Result<Terms, Flaw> {
+    /// The terms of link `index`. It takes a fill of any size, down to one base unit.
+    pub fn terms(&self, index: usize, flat_fee: Fee) -> Result<Terms, Flaw> {
         let LimitOrder { side, size, expiry, .. } = self.order;
         let (total, (give_asset, get_asset)) = (self.order.total()?, self.order.assets());
         let (give, get) = side.give_and_get(size, total);
@@ -57,11 +57,6 @@ impl Chain {
         let floor = held(self.give_slot, give_asset) - i128::from(give);
         let ceiling = (held(self.get_slot, get_asset) + i128::from(get)).max(0);
         let ceiling = u64::try_from(ceiling).map_err(|_| Breach::Overflow)?;
-        // The first half of the links take a fill of any size. The others ask for enough to finish
-        // the order between them, so dust cannot use the chain up.
-        let large = links.div_ceil(2);
-        let least_size = if index < links - large { 1 } else { size.div_ceil(large as u64) };
-        let least_get = u128::from(least_size) * u128::from(get) / u128::from(size);
         Ok(Terms {
             from_empty: false,
             give_slot: self.give_slot,
@@ -69,7 +64,7 @@ impl Chain {
             get_slot: self.get_slot,
             get_asset,
             price: Price { give, get },
-            least_get: (least_get as u64).max(1),
+            least_get: (get / size).max(1),
             floor: floor.try_into().map_err(|_| Flaw::Unfunded)?,
             ceiling: if side == Side::Buy { ceiling } else { u64::MAX },
             max_fee,
@@ -85,8 +80,8 @@ impl Chain {
             return Err(Flaw::Links);
         }
         // The limits only fall along the chain, so the links between these two are sound too.
-        let first = self.terms(0, links, flat_fee)?;
-        self.terms(links - 1, links, flat_fee)?;
+        let first = self.terms(0, flat_fee)?;
+        self.terms(links - 1, flat_fee)?;
         let Price { give, get } = first.price;
         let whole = veil_protocol::Fill { give, get, fee: Fee::ZERO };
         let (_, after) = first.fill(&self.balances, whole)?;
@@ -100,7 +95,7 @@ impl Chain {
         let link = self.links.get(index)?;
         let order = Order {
             head: self.head(index)?,
-            terms: self.terms(index, self.links.len(), flat_fee).ok()?,
+            terms: self.terms(index, flat_fee).ok()?,
             next: self.head(index + 1).map_or(self.last, |head| head.lock()),
             pad: link.pad,
             salt: link.salt,

@@ -27,7 +27,7 @@ impl Command {
         let Self { rate, fills, seconds, target } = self;
         let (ledgers, gateways) = (target.ledger_urls()?, target.gateway_urls()?);
         let options =
-            Options { ledgers, gateways, exchange: target.exchange_url()?, rate, fills, seconds };
+            Options { ledgers, gateways, exchange: target.exchange_urls()?, rate, fills, seconds };
         eprintln!(
             "Funding traders, which takes about ten blocks, and then sending for {seconds} s"
         );

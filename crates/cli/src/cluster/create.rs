@@ -52,6 +52,8 @@ pub struct Placement {
     pub monitor: String,
     /// For a prover that must share its machine.
     pub slots: Option<NonZeroUsize>,
+    /// For a member of an exchange, how far back in the list its first member is.
+    pub joins: Option<usize>,
 }
 
 impl ChainOptions {
@@ -117,10 +119,11 @@ pub fn add_nodes(
     let authority =
         Authority::from_seed(&*keyfile::read(&cluster.keys_dir().join(AUTHORITY_KEY))?)?;
     let mut added = Vec::new();
-    for Placement { role, address, monitor, .. } in &placements {
+    for Placement { role, address, monitor, joins, .. } in &placements {
         let name = format!("{role}-{}", cluster.with_role(*role).count());
+        let joins = joins.map(|back| cluster.nodes()[cluster.nodes().len() - back].name.clone());
         let url = address.as_ref().map(|address| authority.url(*role, address)).transpose()?;
-        added.push(Node { name, role: *role, url, monitor: monitor.clone() });
+        added.push(Node { name, role: *role, url, monitor: monitor.clone(), joins });
         cluster.manifest.nodes.extend(added.last().cloned());
     }
     for (node, placement) in added.iter().zip(&placements) {

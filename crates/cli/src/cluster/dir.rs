@@ -25,9 +25,21 @@ pub struct Node {
     pub url: Option<NodeUrl>,
     /// The `HOST:PORT` of its health checks and metrics.
     pub monitor: String,
+    /// For each member of an exchange but the first, the first one's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub joins: Option<String>,
 }
 
 impl Node {
+    /// Names the replicated group that it belongs to. An exchange is named after its first member.
+    pub fn group(&self) -> Option<&str> {
+        match self.role {
+            Role::Ledger | Role::Sequencer => Some(self.role.name()),
+            Role::Exchange => Some(self.joins.as_ref().unwrap_or(&self.name)),
+            _ => None,
+        }
+    }
+
     pub fn monitor_url(&self) -> String {
         format!("http://{}/", self.monitor)
     }
@@ -83,6 +95,20 @@ impl ClusterDir {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes().iter().filter(move |node| node.role == role)
+    }
+
+    /// The members of the group that `node` belongs to, if it belongs to one.
+    pub fn members<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Node> {
+        self.nodes().iter().filter(|other| other.group().is_some() && other.group() == node.group())
+    }
+
+    pub fn member_urls(&self, node: &Node) -> Vec<NodeUrl> {
+        self.members(node).filter_map(|member| member.url.clone()).collect()
+    }
+
+    /// The first member of each exchange.
+    pub fn exchanges(&self) -> impl Iterator<Item = &Node> {
+        self.with_role(Role::Exchange).filter(|node| node.joins.is_none())
     }
 
     pub fn node(&self, name: &str) -> anyhow::Result<&Node> {

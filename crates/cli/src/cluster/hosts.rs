@@ -1,4 +1,5 @@
 //! The hosts file of `veil cluster init` and `veil cluster add`: a line `ROLE HOST[:PORT]` for each node.
+//! The members of one exchange share a line.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
@@ -19,6 +20,7 @@ struct Line {
     role: Role,
     host: Host,
     port: Option<u16>,
+    member: usize,
 }
 
 /// The hosts on which each port is in use.
@@ -43,7 +45,7 @@ fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
         !lines.is_empty(),
         "it lists no nodes; write a line such as `gateway host1:7100` for each"
     );
-    let place = |Line { role, host, port }| {
+    let place = |Line { role, host, port, member }| {
         let given = port.map(|port| format!("{host}:{port}"));
         let mut or_spare =
             |given: Option<_>, first| given.map_or_else(|| ports.spare(&host, first), Ok);
@@ -56,18 +58,24 @@ fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
             address,
             monitor: or_spare(monitor, FIRST_MONITOR_PORT)?,
             slots: None,
+            joins: (member > 0).then_some(member),
         })
     };
     lines.into_iter().map(place).collect()
 }
 
-fn parse_line(line: &str, ports: &mut Ports) -> anyhow::Result<Option<Line>> {
+fn parse_line(line: &str, ports: &mut Ports) -> anyhow::Result<Vec<Line>> {
     let content = line.split('#').next().unwrap_or_default().to_lowercase();
     let words = content.split(|c: char| c.is_whitespace() || SEPARATORS.contains(c));
-    let (role, address) = match words.filter(|word| !word.is_empty()).collect::<Vec<_>>()[..] {
-        [] | ["role", _] | ["role", _, "port"] => return Ok(None),
-        [role, address] => (role, address.to_owned()),
-        [role, host, port] if port.parse::<u16>().is_ok() => (role, format!("{host}:{port}")),
+    let (role, addresses) = match words.filter(|word| !word.is_empty()).collect::<Vec<_>>()[..] {
+        [] | ["role", _] | ["role", _, "port"] => return Ok(Vec::new()),
+        [role, address] => (role, vec![address.to_owned()]),
+        [role, host, port] if port.parse::<u16>().is_ok() => (role, vec![format!("{host}:{port}")]),
+        ["exchange", ref members @ ..] => {
+            let count = members.len();
+            ensure!([3, 5].contains(&count), "an exchange has 1, 3 or 5 hosts, not {count}");
+            ("exchange", members.iter().map(|member| member.to_string()).collect())
+        }
         _ => bail!(
             "expected a role and a host, as in `gateway host1:7100`, but found `{}`",
             line.trim()
@@ -75,11 +83,14 @@ fn parse_line(line: &str, ports: &mut Ports) -> anyhow::Result<Option<Line>> {
     };
     let role = role.parse().ok().filter(|role| *role != Role::Admin);
     let role = role.context("the role must be ledger, sequencer, gateway, prover or exchange")?;
-    let (host, port) = Host::with_port(&address)?;
-    if let Some(port) = port {
-        ports.claim(&host, port)?;
-    }
-    Ok(Some(Line { role, host, port }))
+    let claim = |(member, address): (usize, &String)| {
+        let (host, port) = Host::with_port(address)?;
+        if let Some(port) = port {
+            ports.claim(&host, port)?;
+        }
+        Ok(Line { role, host, port, member })
+    };
+    addresses.iter().enumerate().map(claim).collect()
 }
 
 impl Ports {
@@ -153,6 +164,19 @@ mod tests {
         for (first, second) in certain {
             let added = parse(&format!("gateway {second}:80"), [format!("{first}:80")].into());
             assert!(format!("{:#}", added.err().expect(first)).contains("already taken"));
+        }
+    }
+
+    #[test]
+    fn the_hosts_of_one_exchange_share_a_line() {
+        let nodes = parse("exchange a, b:9, a\nexchange c\nexchange c 80", HashSet::new()).unwrap();
+        let found: Vec<_> = nodes
+            .iter()
+            .map(|it| (it.address.as_deref().unwrap(), it.joins.unwrap_or(0)))
+            .collect();
+        assert_eq!(found, [("a:7100", 0), ("b:9", 1), ("a:7101", 2), ("c:7100", 0), ("c:80", 0)]);
+        for line in ["exchange", "exchange a b", "exchange a b c d", "exchange a:1 b a:1"] {
+            assert!(parse(line, HashSet::new()).is_err(), "{line}");
         }
     }
 

@@ -45,7 +45,7 @@ pub enum Command {
     Down(Dir),
     /// Write a folder of configuration and keys for each node of a cluster on many machines.
     Init {
-        /// A line `ROLE HOST[:PORT]` for each node.
+        /// A line `ROLE HOST[:PORT]` for each node, and `exchange HOST HOST HOST` for each exchange.
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
         /// A new directory. Copy each node's folder to its host, and keep the rest private.
@@ -60,7 +60,7 @@ pub enum Command {
     Add {
         #[command(flatten)]
         dir: Dir,
-        /// A line `ROLE HOST[:PORT]` for each new node.
+        /// A line `ROLE HOST[:PORT]` for each new node, or `exchange HOST HOST HOST` for an exchange.
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
     },
@@ -186,6 +186,15 @@ fn print_folders(cluster: &ClusterDir, nodes: &[Node], output: Output) -> anyhow
         let address = node.url.as_ref().map_or("", |url| url.address());
         format!("{:<13} {address:<22} {}\n", node.name, node.monitor_url())
     };
+    for lone in
+        nodes.iter().filter(|it| it.role == Role::Exchange && cluster.members(it).count() == 1)
+    {
+        eprintln!(
+            "warning: {} has one member, so its book lasts only as long as one disk; for a \
+             replicated exchange, put three hosts on its line",
+            lone.name
+        );
+    }
     let lines: String = nodes.iter().map(line).collect();
     let text = format!(
         "{lines}\nCopy each node's folder from {} to its host, and run \

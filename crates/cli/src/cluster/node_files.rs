@@ -32,14 +32,17 @@ pub(super) fn write(
     slots: Option<NonZeroUsize>,
 ) -> anyhow::Result<()> {
     let folder = cluster.node_dir(node);
-    // A folder that goes to another machine must hold its own keys.
-    let keys =
-        if cluster.manifest.local { Path::new("../keys").join(&node.name) } else { "keys".into() };
+    let keys = keys_of(cluster, node);
     durable::create_dir(&folder.join(DATA))?;
     authority.issue(node.role, &node.name, &folder.join(&keys))?;
     durable::write(&folder.join(GENESIS), &std::fs::read(cluster.path().join(GENESIS))?)?;
     let config = NodeFiles { cluster, node, keys }.config(slots)?;
     Ok(durable::write(&folder.join(CONFIG), settings::to_text(&config)?.as_bytes())?)
+}
+
+/// Relative to the node's folder. One that goes to another machine must hold its own keys.
+fn keys_of(cluster: &ClusterDir, node: &Node) -> PathBuf {
+    if cluster.manifest.local { Path::new("../keys").join(&node.name) } else { "keys".into() }
 }
 
 impl NodeFiles<'_> {
@@ -100,10 +103,11 @@ impl NodeFiles<'_> {
             Role::Exchange => NodeConfig::Exchange(veil_exchange::Config {
                 listen: self.listen()?,
                 data_dir: DATA.into(),
-                data_key: self.own_key(DATA_KEY)?,
+                data_key: self.exchange_key()?,
                 genesis,
                 gateways: self.cluster.urls(Role::Gateway),
                 identity,
+                replication: Some(self.replication()),
                 limits: Default::default(),
                 monitor,
             }),
@@ -121,10 +125,15 @@ impl NodeFiles<'_> {
         Ok(Some(UPGRADE.into()))
     }
 
-    /// Makes a key that no other node has.
-    fn own_key(&self, name: &str) -> anyhow::Result<PathBuf> {
-        keyfile::generate(&self.cluster.node_dir(self.node).join(&self.keys).join(name))?;
-        Ok(self.keys.join(name))
+    /// The data key of an exchange, which is made for its first member and is known to no other role.
+    fn exchange_key(&self) -> anyhow::Result<PathBuf> {
+        let path =
+            |node| self.cluster.node_dir(node).join(keys_of(self.cluster, node)).join(DATA_KEY);
+        match self.cluster.members(self.node).next().filter(|first| first.name != self.node.name) {
+            Some(first) => keyfile::write(&path(self.node), &*keyfile::read(&path(first))?)?,
+            None => drop(keyfile::generate(&path(self.node))?),
+        }
+        Ok(self.keys.join(DATA_KEY))
     }
 
     /// Copies one of the cluster's keys to this node.
@@ -139,10 +148,9 @@ impl NodeFiles<'_> {
     }
 
     fn replication(&self) -> veil_replication::Config {
-        let role = self.node.role;
-        let member =
-            self.cluster.with_role(role).take_while(|node| node.name != self.node.name).count();
-        veil_replication::Config::new(Path::new(DATA).join("raft"), self.cluster.urls(role), member)
+        let before = self.cluster.members(self.node).take_while(|node| node.name != self.node.name);
+        let members = self.cluster.member_urls(self.node);
+        veil_replication::Config::new(Path::new(DATA).join("raft"), members, before.count())
     }
 }
 

@@ -4,7 +4,6 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use veil_rpc::Role;
 
 use super::dir::{ClusterDir, Node};
 use super::status::Status;
@@ -22,8 +21,7 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
     };
     // With leaders last, each group changes its leader only once.
     let status = Status::of(cluster).await?;
-    let leads = |node: &Node| status.leader(node.role).is_some_and(|it| it.name == node.name);
-    nodes.sort_by_key(|node| (node.role, leads(node)));
+    nodes.sort_by_key(|node| (node.role, status.leads(node)));
     for node in nodes {
         ensure_spare(cluster, node).await?;
         eprintln!("Restarting {}", node.name);
@@ -36,8 +34,8 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
 
 /// A restarted replica may need all the others to rejoin, so none may be missing.
 async fn ensure_spare(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
-    if matches!(node.role, Role::Ledger | Role::Sequencer) && cluster.pid(node).is_some() {
-        for peer in cluster.with_role(node.role).filter(|peer| peer.name != node.name) {
+    if cluster.pid(node).is_some() {
+        for peer in cluster.members(node).filter(|peer| peer.name != node.name) {
             wait_until_ready(cluster, peer, PEER_PATIENCE).await.with_context(|| {
                 format!(
                     "restarting {} could halt its group; bring {} back first",

@@ -43,6 +43,8 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     pub up: bool,
     pub leader: bool,
+    /// The replicated group that it belongs to: `ledger`, `sequencer`, or an exchange's name.
+    pub group: Option<String>,
     /// What the node needs before it can take part.
     pub waiting_for: Option<String>,
     pub data_dir: PathBuf,
@@ -104,6 +106,10 @@ impl Status {
         })
     }
 
+    pub fn leads(&self, node: &Node) -> bool {
+        self.nodes.iter().any(|it| it.name == node.name && it.leader)
+    }
+
     pub fn leader(&self, role: Role) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.role == role && node.leader)
     }
@@ -161,7 +167,7 @@ impl NodeStatus {
             false => matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))),
         };
         let (leader, waiting_for) = match (&node.url, node.role) {
-            (Some(url), Role::Ledger | Role::Sequencer) if up => {
+            (Some(url), Role::Ledger | Role::Sequencer | Role::Exchange) if up => {
                 match veil_replication::status_of(url, &cluster.admin_identity()).await {
                     Ok(status) => (status.leadership.leading.is_some(), status.waiting_for),
                     Err(_) => (false, Some("it does not answer yet".into())),
@@ -172,7 +178,8 @@ impl NodeStatus {
         };
         let (data_dir, monitor) = (cluster.data_dir(node), node.monitor_url());
         let Node { name, role, url, .. } = node.clone();
-        Self { name, role, pid, up, leader, waiting_for, data_dir, url, monitor }
+        let group = node.group().map(String::from);
+        Self { name, role, pid, up, leader, group, waiting_for, data_dir, url, monitor }
     }
 }
 
@@ -187,7 +194,10 @@ impl fmt::Display for Status {
             };
             let pid = node.pid.map_or(String::new(), |pid| pid.to_string());
             let address = node.url.as_ref().map_or("", NodeUrl::address);
-            writeln!(f, "{:<13} {pid:>8}  {address:<22} {state}", node.name)?;
+            let other =
+                node.group.as_ref().filter(|it| node.role == Role::Exchange && **it != node.name);
+            let joins = other.map_or(String::new(), |group| format!(" (member of {group})"));
+            writeln!(f, "{:<13} {pid:>8}  {address:<22} {state}{joins}", node.name)?;
         }
         let Batches { sealed, proven, included, finalized } = self.batches;
         let counts = [sealed, proven, included, finalized];

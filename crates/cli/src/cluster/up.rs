@@ -44,6 +44,9 @@ pub struct Up {
     /// Exchanges [default: 1].
     #[arg(long, value_name = "N")]
     pub exchanges: Option<usize>,
+    /// Members of each exchange: 1, 3 or 5 [default: 3].
+    #[arg(long, value_name = "N")]
+    pub exchange_members: Option<usize>,
     #[command(flatten)]
     pub chain: ChainOptions,
 }
@@ -72,7 +75,10 @@ impl Up {
         unchanged("--sequencers", self.sequencers, count(Role::Sequencer))?;
         unchanged("--provers", self.provers.map(usize::from), count(Role::Prover))?;
         unchanged("--gateways", self.gateways.map(usize::from), count(Role::Gateway))?;
-        unchanged("--exchanges", self.exchanges, count(Role::Exchange))?;
+        unchanged("--exchanges", self.exchanges, cluster.exchanges().count())?;
+        for first in cluster.exchanges() {
+            unchanged("--exchange-members", self.exchange_members, cluster.members(first).count())?;
+        }
         cluster.ensure_local()?;
         cluster.upgrade()?;
         Ok(cluster)
@@ -82,15 +88,19 @@ impl Up {
     fn placements(&self, claims: &mut Vec<UdpSocket>) -> anyhow::Result<Vec<Placement>> {
         let sequencers = self.sequencers.unwrap_or(3);
         ensure!([1, 3, 5].contains(&sequencers), "--sequencers must be 1, 3 or 5");
+        let members = self.exchange_members.unwrap_or(3);
+        ensure!([1, 3, 5].contains(&members), "--exchange-members must be 1, 3 or 5");
         let gateways = self.gateways.map_or(2, usize::from);
-        let listeners = [
-            (Role::Ledger, LEDGERS),
-            (Role::Sequencer, sequencers),
-            (Role::Gateway, gateways),
-            (Role::Exchange, self.exchanges.unwrap_or(1)),
-        ];
+        let listeners =
+            [(Role::Ledger, LEDGERS), (Role::Sequencer, sequencers), (Role::Gateway, gateways)];
+        let roles = listeners
+            .into_iter()
+            .flat_map(|(role, count)| std::iter::repeat_n((role, None), count));
+        // First members come first, so that `exchange-1` names the second exchange if there is one.
+        let exchanges = self.exchanges.unwrap_or(1);
+        let joins = (0..members).map(|member| (member > 0).then_some(member * exchanges));
         let roles =
-            listeners.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
+            roles.chain(joins.flat_map(|it| std::iter::repeat_n((Role::Exchange, it), exchanges)));
         let mut ports = free_ports();
         let mut free_address = || {
             let (port, claim) = ports.next().context("no loopback port is free")?;
@@ -98,16 +108,22 @@ impl Up {
             anyhow::Ok(format!("{}:{port}", Ipv4Addr::LOCALHOST))
         };
         let mut nodes = Vec::new();
-        for role in roles {
+        for (role, joins) in roles {
             let (address, monitor) = (Some(free_address()?), free_address()?);
-            nodes.push(Placement { role, address, monitor, slots: None });
+            nodes.push(Placement { role, address, monitor, slots: None, joins });
         }
         let slots = veil_prover::slots_for_machine();
         let provers = self.provers.map_or((slots / 2).clamp(2, 4), usize::from);
         for prover in 0..provers {
             let share = NonZeroUsize::new((slots + prover) / provers).unwrap_or(NonZeroUsize::MIN);
             let (monitor, slots) = (free_address()?, self.prover_slots.or(Some(share)));
-            nodes.push(Placement { role: Role::Prover, address: None, monitor, slots });
+            nodes.push(Placement {
+                role: Role::Prover,
+                address: None,
+                monitor,
+                slots,
+                joins: None,
+            });
         }
         Ok(nodes)
     }
@@ -125,7 +141,7 @@ async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<()> {
         if status.accepting
             && all_joined
             && gateways_answer(cluster).await?
-            && exchanges_listen(cluster).await
+            && cluster.exchanges().all(|it| cluster.members(it).any(|member| status.leads(member)))
         {
             return Ok(());
         }
@@ -163,11 +179,4 @@ async fn gateways_answer(cluster: &ClusterDir) -> anyhow::Result<bool> {
         }
     }
     Ok(true)
-}
-
-/// An exchange holds its callers while it restores its book, so an open port is enough.
-async fn exchanges_listen(cluster: &ClusterDir) -> bool {
-    let urls = cluster.urls(Role::Exchange);
-    let connections = urls.iter().map(|url| tokio::net::TcpStream::connect(url.address()));
-    futures::future::try_join_all(connections).await.is_ok()
 }

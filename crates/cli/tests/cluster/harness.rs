@@ -32,7 +32,7 @@ pub struct Trader<'a> {
 
 impl Cluster {
     pub fn up(options: &str) -> Self {
-        Self::up_with("--sequencers 1 --gateways 2", options)
+        Self::up_with("--sequencers 1 --gateways 2 --exchange-members 1", options)
     }
 
     pub fn up_with(nodes: &str, options: &str) -> Self {

@@ -6,6 +6,7 @@ mod deployment;
 mod disputes;
 mod exchange;
 mod exchange_api;
+mod exchange_group;
 mod exits;
 mod fixtures;
 mod harness;

@@ -54,3 +54,8 @@ fn no_fill_is_lost_or_doubled_when_the_exchange_and_the_leader_die() {
     let dir = play(202, &[KillExchange]);
     defects::plant(defects::IN_ORDERS, &RunDir(dir.path().into()));
 }
+
+#[test]
+fn no_order_or_cancel_is_undone_when_a_member_of_the_exchange_comes_back_with_an_old_disk() {
+    play(203, &[KillExchange, OldDisk]);
+}

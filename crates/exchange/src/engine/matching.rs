@@ -1,186 +1,155 @@
-//! Making matches, and taking the operator's answers for them.
+//! Making matches.
 //!
 //! A match builds on the ones before it without waiting for their receipts, so one order can fill
-//! many times in a round trip.
+//! many times in a round trip. No order is ever passed over: each meeting makes a fill or stops one
+//! of the two. So the book is never crossed, and the work is in proportion to what happens.
 
-use std::ops::ControlFlow::{self, Break, Continue};
+use veil_api::exchange::{Ending, Kind};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Ending, Event, Fill, Kind};
-use veil_protocol::{Action, Breach, Leg, Receipt, Refusal};
-
-use super::deal::Deal;
-use super::{Engine, OrderKey};
-
-const TAKER: usize = 1;
-
-/// An action that has no answer yet. In each pair the maker comes first.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Match {
-    orders: [OrderKey; 2],
-    legs: [Leg; 2],
-    deal: Deal,
-    /// Which of the two is the action's first leg.
-    first: usize,
-}
-
-impl Match {
-    pub fn action(&self) -> Action {
-        let legs = [self.first, 1 - self.first].map(|side| self.legs[side].clone());
-        Action::Swap { legs, first: self.deal.fills[self.first] }
-    }
-}
+use super::command::MatchId;
+use super::deal::{Deal, Obstacle};
+use super::flow::{Flow, Match, TAKER};
+use super::order::Standing;
+use super::queue::Pair;
+use super::{Engine, Serial};
 
 impl Engine {
-    pub(super) fn match_waiting(&mut self) {
-        if self.draining && !self.in_flight.is_empty() {
+    pub(super) fn match_waiting(&mut self, pair: Pair) {
+        let flow = self.flow(pair);
+        if flow.draining && !flow.in_flight.is_empty() {
             return;
         }
-        if std::mem::take(&mut self.draining) {
-            for key in self.waiting.values() {
-                self.open.entry(*key).and_modify(|order| order.ahead = order.receipted);
-            }
+        if std::mem::take(&mut flow.draining) {
+            self.put_back(pair);
         }
-        if self.paused.is_none() && !self.unsettled.is_empty() {
-            self.requeue_crossed();
+        while let Some((_, serial)) = self.flow(pair).waiting.pop_first() {
+            self.take(serial);
         }
-        while let Some((_, key)) = self.waiting.pop_first() {
-            self.take(key);
+        if self.flow(pair).is_idle() {
+            self.flows.remove(&pair);
         }
     }
 
-    /// Makes all orders that cross arrive again in their first order, so that the earlier is the maker.
-    fn requeue_crossed(&mut self) {
-        for key in self.waiting.values() {
-            if self.open[key].may_rest() {
-                self.queue.insert(self.open[key].place, *key);
+    pub(super) fn resume(&mut self, pair: Pair) {
+        let flow = self.flow(pair);
+        flow.paused = None;
+        for serial in std::mem::take(&mut flow.held).into_values() {
+            self.make_wait(serial);
+        }
+        self.match_waiting(pair);
+    }
+
+    /// Takes an order out of the queue, to be matched as if it had just arrived. It keeps its place.
+    pub(super) fn make_wait(&mut self, serial: Serial) {
+        let order = &mut self.book[serial];
+        order.standing = Standing::Waiting;
+        let place = order.place;
+        self.book.queue.remove(&place);
+        self.flow(place.pair).waiting.insert(place.arrival, serial);
+    }
+
+    pub(super) fn flow(&mut self, pair: Pair) -> &mut Flow {
+        self.flows.entry(pair).or_default()
+    }
+
+    /// Returns the orders of refused matches to the book. Where it is then crossed, the later order
+    /// arrives again, so that the earlier one is the maker.
+    fn put_back(&mut self, pair: Pair) {
+        for serial in self.flow(pair).waiting.values().copied().collect::<Vec<_>>() {
+            let order = &mut self.book[serial];
+            (order.ahead, order.stop) = (order.receipted, None);
+            if order.may_rest() {
+                let arrival = order.place.arrival;
+                self.flow(pair).waiting.remove(&arrival);
+                self.rest(serial);
             }
         }
-        let markets = std::mem::take(&mut self.unsettled).into_iter();
-        let crossed: Vec<_> = markets.flat_map(|market| self.queue.crossed(market)).collect();
-        let waiting: Vec<_> = self.waiting.values().copied().collect();
-        crossed.into_iter().chain(waiting).for_each(|key| self.make_wait(key));
+        while let [Some(one), Some(other)] =
+            pair.assets().map(|gives| self.book.queue.side(pair, gives).next())
+            && one.0.crosses(&other.0)
+        {
+            self.make_wait(if one.0.arrival > other.0.arrival { one.1 } else { other.1 });
+        }
     }
 
     /// Matches an order against those that rest, and rests what is left.
-    fn take(&mut self, key: OrderKey) {
-        let (place, mut passed) = (self.open[&key].place, None);
-        while self.open[&key].can_fill() {
-            let Some((next, maker)) = self.queue.crossing(&place, passed).next() else { break };
-            passed = Some(next);
-            if let Break(ending) = self.meet(maker, key) {
-                self.order_mut(&key).ending = ending;
+    fn take(&mut self, taker: Serial) {
+        let place = self.book[taker].place;
+        while let Some(maker) = self.book.queue.best_for(&place) {
+            let order = &mut self.book[taker];
+            if !order.can_fill() {
+                if order.ahead.left > 0 {
+                    order.stop.get_or_insert(Ending::OutOfLinks);
+                }
                 break;
             }
+            if let Some(ending) = self.reason_not_to_take(maker, taker) {
+                self.book[taker].stop = Some(ending);
+            } else if self.flow(place.pair).paused.is_some() {
+                self.book[taker].standing = Standing::Held;
+                self.flow(place.pair).held.insert(place.arrival, taker);
+                return self.close_if_over(taker);
+            } else {
+                self.meet([maker, taker]);
+            }
         }
-        let order = self.order_mut(&key);
-        order.waiting = false;
+        self.rest(taker);
+    }
+
+    fn rest(&mut self, serial: Serial) {
+        let order = &mut self.book[serial];
+        order.standing = Standing::Matched;
         if order.may_rest() {
-            self.queue.insert(place, key);
+            let place = order.place;
+            self.book.queue.insert(place, serial);
         }
-        self.close_if_over(key);
+        self.close_if_over(serial);
     }
 
-    /// Trades if the two can. Breaks if the taker must go no further, with its ending if it has one.
-    fn meet(&mut self, maker: OrderKey, taker: OrderKey) -> ControlFlow<Option<Ending>> {
-        if maker.trader == taker.trader {
-            return Break(Some(Ending::SelfTrade));
+    fn reason_not_to_take(&self, maker: Serial, taker: Serial) -> Option<Ending> {
+        let taker = &self.book[taker];
+        if self.book[maker].key.trader == taker.key.trader {
+            return Some(Ending::SelfTrade);
         }
-        let Some(deal) = Deal::between(&self.open[&maker], &self.open[&taker], self.rules.fee)
-        else {
-            return Continue(());
-        };
-        let order = self.open[&taker].chain.order;
-        if order.kind == Kind::PostOnly {
-            return Break(Some(Ending::WouldTake));
+        match taker.order.kind {
+            Kind::PostOnly => Some(Ending::WouldTake),
+            Kind::ImmediateOrCancel => {
+                self.flows.get(&taker.place.pair)?.paused.clone().map(Ending::Refused)
+            }
+            Kind::GoodTillTime => None,
         }
-        if let Some(refusal) = &self.paused {
-            self.unsettled.insert(order.market);
-            let ends = order.kind == Kind::ImmediateOrCancel;
-            return Break(ends.then(|| Ending::Refused(refusal.clone())));
-        }
-        let unsigned = Ending::Refused(Breach::Unsigned.into());
-        match (self.signed_leg(&maker), self.signed_leg(&taker)) {
-            (Some(makers), Some(takers)) => self.send([maker, taker], [makers, takers], deal),
-            (_, None) => return Break(Some(unsigned)),
-            (None, _) => self.end(maker, unsigned),
-        }
-        Continue(())
     }
 
-    /// Most links are never used, so each after the first is checked only when its turn comes.
-    fn signed_leg(&self, key: &OrderKey) -> Option<Leg> {
-        let order = &self.open[key];
-        let leg = order.leg(self.rules.fee)?;
-        (order.ahead.link == 0 || leg.signed.is_signed(&self.rules.chain)).then_some(leg)
+    fn meet(&mut self, orders: [Serial; 2]) {
+        match Deal::between(orders.map(|serial| &self.book[serial]), self.fee) {
+            Ok(deal) => self.send(orders, deal),
+            Err(Obstacle(side, ending)) => self.book[orders[side]].stop = Some(ending),
+        }
+        let [maker, _] = orders;
+        if !self.book[maker].can_fill() {
+            let place = self.book[maker].place;
+            self.book.queue.remove(&place);
+            self.close_if_over(maker);
+        }
     }
 
-    fn send(&mut self, orders: [OrderKey; 2], legs: [Leg; 2], deal: Deal) {
-        for (key, after) in orders.iter().zip(deal.after) {
-            let order = self.order_mut(key);
+    fn send(&mut self, orders: [Serial; 2], deal: Deal) {
+        let legs = orders.map(|serial| self.book[serial].leg());
+        for (serial, after) in orders.into_iter().zip(deal.after) {
+            let order = &mut self.book[serial];
             order.ahead = after;
             order.in_flight += 1;
-            if !order.can_fill() {
-                self.queue.remove(&self.open[key].place);
+            if after.left > 0 && order.is_remnant() {
+                order.stop = Some(order.too_small());
             }
         }
-        let taker = self.order_mut(&orders[TAKER]);
+        let taker = &mut self.book[orders[TAKER]];
         taker.taking += 1;
         // With its legs swapped, an action that was refused for good is a new one.
-        let made = Match { orders, legs, deal, first: usize::from(taker.barred) };
-        self.effects.actions.push(made.action());
-        self.in_flight.push_back(made);
-    }
-
-    pub(super) fn answer(&mut self, answer: Result<Receipt, Refusal>) {
-        let answered = self.in_flight.pop_front().expect("each match is answered once");
-        match answer {
-            Ok(receipt) => (0..2).for_each(|side| self.credit(&answered, side, receipt.clone())),
-            Err(refusal) => self.undo(&answered, refusal),
-        }
-        self.order_mut(&answered.orders[TAKER]).taking -= 1;
-        for key in answered.orders {
-            self.order_mut(&key).in_flight -= 1;
-            self.close_if_over(key);
-        }
-    }
-
-    fn credit(&mut self, answered: &Match, side: usize, receipt: Receipt) {
-        let (key, Deal { size, value, fills, after }) = (answered.orders[side], &answered.deal);
-        let leg = answered.legs[side].fill(fills[side]).expect("a deal keeps to its terms").posted;
-        self.release_note(key);
-        let order = self.order_mut(&key);
-        let (index, fee) = (order.fills.len() as u32, fills[side].fee);
-        let fill = Fill { order: key.id, index, size: *size, value: *value, fee, receipt, leg };
-        (order.receipted, order.barred) = (after[side], false);
-        order.fills.push(fill.clone());
-        if let Some(note) = order.note() {
-            self.by_note.entry(note).or_insert(key);
-        }
-        self.effects.events.push((key.trader, Event::Filled(fill.into())));
-    }
-
-    /// Ends the order at fault, if there is one. The other waits to be matched again.
-    fn undo(&mut self, answered: &Match, refusal: Refusal) {
-        self.draining = true;
-        self.unsettled.insert(self.open[&answered.orders[TAKER]].chain.order.market);
-        answered.orders.into_iter().for_each(|key| self.make_wait(key));
-        let side_of = |leg: u8| usize::from(leg > 0) ^ answered.first;
-        let taker = answered.orders[TAKER];
-        match refusal {
-            Refusal::Spent { leg } => self.end(answered.orders[side_of(leg)], Ending::NoteSpent),
-            Refusal::UnknownNote { leg } => {
-                let (key, after) =
-                    (answered.orders[side_of(leg)], answered.deal.after[side_of(leg)]);
-                // Otherwise the note is missing only because an earlier match was refused.
-                if after.link == self.open[&key].receipted.link + 1 {
-                    self.end(key, Ending::NoteSpent);
-                }
-            }
-            Refusal::Expired { height } => self.expire(height),
-            Refusal::Unavailable { .. } => self.paused = Some(refusal),
-            Refusal::RefusedBefore if answered.first == 0 => self.order_mut(&taker).barred = true,
-            _ => self.end(taker, Ending::Refused(refusal)),
-        }
+        let (pair, first) = (taker.place.pair, usize::from(taker.refused_before));
+        self.matches += 1;
+        let made = Match { number: self.matches, orders, legs, deal, first, answer: None };
+        self.effects.actions.push((MatchId { pair, number: made.number }, made.action()));
+        self.flow(pair).in_flight.push_back(made);
     }
 }

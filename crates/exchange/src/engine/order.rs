@@ -1,12 +1,13 @@
 //! An open order, and how far along its chain it is.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Chain, Ending, Fill, Kind, OrderId, Report};
-use veil_protocol::{Balances, Fee, Leg, Nullifier, Terms};
+use veil_api::exchange::{Chain, Ending, Fill, Kind, LimitOrder, Report};
+use veil_protocol::{Balances, Fee, Leg, Note, Nullifier, Terms};
 
+use super::command::OrderKey;
 use super::queue::Place;
 
-/// A remainder that cannot trade at its own price is given up if it is at most one part in this many.
+/// A remainder that cannot trade is dust if it is at most one part in this many.
 const DUST_PARTS: u64 = 1000;
 
 /// An order's note after some fills.
@@ -19,97 +20,186 @@ pub struct Progress {
     pub left: u64,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+/// Releases up to 0.2.0 signed the second half of a chain with a least fill.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct LargeLinks {
+    pub from: usize,
+    pub least_get: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// It waits to be matched, as a new order or after a refusal.
+    Waiting,
+    /// It would trade, but the operator refuses. It is kept off the book meanwhile.
+    Held,
+    /// It has been matched, and is in the queue for as long as it may rest.
+    Matched,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct OpenOrder {
+    pub key: OrderKey,
+    /// Whether it came from a former key of its trader.
+    pub adopted: bool,
+    /// As it was placed. A renewed chain has a smaller size.
+    pub order: LimitOrder,
     pub chain: Chain,
+    /// The flat fee that the chain was signed for.
+    pub fee: Fee,
+    pub large_links: Option<LargeLinks>,
     pub place: Place,
+    /// When it ends, on the engine's clock.
+    pub deadline: u64,
+    pub standing: Standing,
     /// After the fills that have receipts.
     pub receipted: Progress,
     /// After those in flight too.
     pub ahead: Progress,
+    /// The note of the receipted link.
+    pub note: Option<Nullifier>,
     pub fills: Vec<Fill>,
+    /// The quote units of those fills.
+    pub value: u64,
     pub in_flight: u32,
     /// Those of its matches in flight in which it is the taker.
     pub taking: u32,
-    /// It waits to be matched, as a new order or after a refusal.
-    pub waiting: bool,
     /// Since its last fill, the sequencer turned a match down for having been refused before.
-    pub barred: bool,
-    /// It takes effect once nothing is in flight.
+    pub refused_before: bool,
+    /// Where matching brought it. A refusal undoes this, with the matches that led there.
+    pub stop: Option<Ending>,
+    /// It takes effect once nothing is in flight, whatever the answers.
     pub ending: Option<Ending>,
 }
 
+impl LargeLinks {
+    pub fn apply(this: Option<Self>, link: usize, terms: &mut Terms) {
+        if let Some(large) = this.filter(|large| link >= large.from) {
+            terms.least_get = large.least_get;
+        }
+    }
+}
+
+impl Progress {
+    pub fn start_of(chain: &Chain) -> Self {
+        Self { link: 0, balances: chain.balances, left: chain.order.size }
+    }
+}
+
 impl OpenOrder {
-    pub fn new(chain: Chain, arrival: u64) -> Self {
-        let start = Progress { link: 0, balances: chain.balances, left: chain.order.size };
+    pub fn new(key: OrderKey, chain: Chain, fee: Fee, arrival: u64, deadline: u64) -> Self {
         Self {
+            key,
+            adopted: false,
+            order: chain.order,
+            fee,
+            large_links: None,
             place: Place::new(&chain.order, arrival),
+            deadline,
+            standing: Standing::Waiting,
+            receipted: Progress::start_of(&chain),
+            ahead: Progress::start_of(&chain),
+            note: chain.nullifier(0),
             chain,
-            receipted: start,
-            ahead: start,
             fills: Vec::new(),
+            value: 0,
             in_flight: 0,
             taking: 0,
-            waiting: false,
-            barred: false,
+            refused_before: false,
+            stop: None,
             ending: None,
         }
     }
 
+    /// Takes over the fills of the chain before this one.
+    pub fn with_fills(self, report: &Report, fills: Vec<Fill>) -> Self {
+        Self { order: report.order, value: report.value, fills, ..self }
+    }
+
     pub fn can_fill(&self) -> bool {
-        self.ending.is_none() && self.ahead.left > 0 && self.ahead.link < self.chain.links.len()
+        self.ending.is_none() && self.stop.is_none() && self.ahead.left > 0 && self.has_links()
+    }
+
+    pub fn has_links(&self) -> bool {
+        self.ahead.link < self.chain.links.len()
     }
 
     pub fn may_rest(&self) -> bool {
-        self.can_fill() && self.chain.order.kind != Kind::ImmediateOrCancel
+        self.can_fill() && self.order.kind != Kind::ImmediateOrCancel
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.standing == Standing::Matched && self.may_rest()
+    }
+
+    /// Whether its next fill may be of any size, without which its price is not shown.
+    pub fn takes_any_size(&self) -> bool {
+        self.large_links.is_none_or(|large| self.ahead.link < large.from)
     }
 
     /// Whether its arrival, or its end, still has to play out.
     pub fn is_busy(&self) -> bool {
-        self.waiting || self.taking > 0 || self.ending.is_some()
+        self.standing == Standing::Waiting || self.taking > 0 || !self.can_fill()
     }
 
     /// The terms of the next fill.
-    pub fn terms(&self, flat_fee: Fee) -> Option<Terms> {
-        self.chain.terms(self.ahead.link, self.chain.links.len(), flat_fee).ok()
+    pub fn terms(&self) -> Terms {
+        let terms = self.chain.terms(self.ahead.link, self.fee);
+        let mut terms = terms.expect("the chain was checked on arrival");
+        LargeLinks::apply(self.large_links, self.ahead.link, &mut terms);
+        terms
     }
 
     /// The leg of the next fill.
-    pub fn leg(&self, flat_fee: Fee) -> Option<Leg> {
-        let signed = self.chain.signed(self.ahead.link, flat_fee)?;
-        Some(Leg { signed, balances: self.ahead.balances })
+    pub fn leg(&self) -> Leg {
+        let mut signed = self.chain.signed(self.ahead.link, self.fee).expect("it can fill");
+        signed.order.terms = self.terms();
+        Leg { signed, balances: self.ahead.balances }
     }
 
-    pub fn note(&self) -> Option<Nullifier> {
-        self.chain.nullifier(self.receipted.link)
+    /// The note that holds its funds, unless its links are used up.
+    pub fn whole_note(&self) -> Option<Note> {
+        let head = self.chain.head(self.receipted.link)?;
+        Some(Note { head, balances: self.receipted.balances })
+    }
+
+    /// How it ends if what is left cannot be traded.
+    pub fn too_small(&self) -> Ending {
+        let is_dust = self.ahead.left <= self.order.size / DUST_PARTS;
+        if is_dust { Ending::Dust } else { Ending::Indivisible }
+    }
+
+    /// Whether it is less than a lot, and either dust or too little for anyone to order.
+    pub fn is_remnant(&self) -> bool {
+        let rest = LimitOrder { size: self.ahead.left, ..self.order };
+        rest.size < rest.price.lot() && (self.too_small() == Ending::Dust || rest.total().is_err())
     }
 
     /// Why the order is over, if it is.
     pub fn outcome(&self) -> Option<Ending> {
-        let (Progress { left, .. }, order) = (self.receipted, &self.chain.order);
         if self.in_flight > 0 {
             None
-        } else if left == 0 {
+        } else if self.receipted.left == 0 {
             Some(Ending::Filled)
-        } else if self.ending.is_some() || self.waiting {
+        } else if self.ending.is_some() || self.standing != Standing::Matched {
             self.ending.clone()
-        } else if order.kind == Kind::ImmediateOrCancel {
+        } else if self.stop.is_some() {
+            self.stop.clone()
+        } else if self.order.kind == Kind::ImmediateOrCancel {
             Some(Ending::Unmatched)
-        } else if left < order.price.lot() && left <= order.size / DUST_PARTS {
-            Some(Ending::Dust)
         } else {
-            self.note().is_none().then_some(Ending::OutOfLinks)
+            self.note.is_none().then_some(Ending::OutOfLinks)
         }
     }
 
-    pub fn report(&self, id: OrderId) -> Report {
+    pub fn report(&self) -> Report {
         Report {
-            id,
-            order: self.chain.order,
+            id: self.key.id,
+            order: self.order,
             fills: self.fills.len() as u32,
-            filled: self.fills.iter().map(|fill| fill.size).sum(),
-            value: self.fills.iter().map(|fill| fill.value).fold(0, u64::saturating_add),
-            note: self.note(),
+            filled: self.order.size - self.receipted.left,
+            value: self.value,
+            note: self.note,
             ending: None,
         }
     }

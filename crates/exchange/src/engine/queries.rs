@@ -1,64 +1,133 @@
 //! Reading the engine.
 
-use std::ops::Bound::{Excluded, Unbounded};
+use veil_api::exchange::{Chain, Fill, Market, PAGE_ITEMS, Prices, Rejection, Report};
+use veil_protocol::{Action, Fee, Note, Nullifier, PublicKey};
 
-use veil_api::exchange::{Fill, Market, OrderId, PAGE_ITEMS, Prices, Rejection, Report};
-use veil_protocol::{Action, Height, Note};
-
-use super::{Engine, Match, OrderKey};
+use super::Engine;
+use super::command::{MatchId, OperatorStatus, OrderKey};
+use super::queue::Pair;
 
 impl Engine {
     pub fn knows(&self, key: &OrderKey) -> bool {
-        self.open.contains_key(key) || self.ended.orders.contains_key(key)
+        self.book.find(key).is_some() || self.ended.get(key).is_some()
+    }
+
+    /// Whether `chain` is the last that the order was given.
+    pub fn has_chain(&self, key: &OrderKey, chain: &Chain) -> bool {
+        let first = |chain: &Chain| chain.links.first().map(|link| link.signature);
+        let open = self.book.get(key).and_then(|order| first(&order.chain));
+        let known = open.or_else(|| self.ended.get(key)?.signature);
+        known.is_some() && known == first(chain)
     }
 
     /// The order's report, or `None` until its arrival or its end has played out.
     pub fn report(&self, key: &OrderKey) -> Option<Result<Report, Rejection>> {
-        if let Some(order) = self.open.get(key) {
-            return (!order.is_busy()).then(|| Ok(order.report(key.id)));
+        if let Some(order) = self.book.get(key) {
+            return (!order.is_busy()).then(|| Ok(order.report()));
         }
-        let ended = self.ended.orders.get(key);
-        Some(ended.map(|(report, _)| report.clone()).ok_or(Rejection::NoSuchOrder))
+        Some(self.ended.get(key).map(|order| order.report.clone()).ok_or(Rejection::NoSuchOrder))
     }
 
     /// A page of one trader's orders.
     pub fn orders(&self, from: OrderKey, ended: bool) -> Vec<Report> {
-        let range = from..=OrderKey { id: OrderId(u64::MAX), ..from };
         if ended {
-            self.ended.orders.range(range).take(PAGE_ITEMS).map(|(_, it)| it.0.clone()).collect()
+            self.ended.orders_from(from).take(PAGE_ITEMS).map(|it| it.report.clone()).collect()
         } else {
-            self.open.range(range).take(PAGE_ITEMS).map(|(key, it)| it.report(key.id)).collect()
+            self.book.orders_from(from).take(PAGE_ITEMS).map(|it| it.report()).collect()
         }
     }
 
     /// A page of one order's fills.
     pub fn fills(&self, key: &OrderKey, from: u32) -> Result<Vec<Fill>, Rejection> {
-        let open = self.open.get(key).map(|order| &order.fills);
-        let fills = open.or_else(|| self.ended.orders.get(key).map(|(_, fills)| fills));
+        let open = self.book.get(key).map(|order| &order.fills);
+        let fills = open.or_else(|| self.ended.get(key).map(|order| &order.fills));
         let fills = fills.ok_or(Rejection::NoSuchOrder)?;
         Ok(fills.iter().skip(from as usize).take(PAGE_ITEMS).cloned().collect())
     }
 
     pub fn prices(&self, market: Market) -> Prices {
-        self.queue.prices(market)
+        let best = |gives| {
+            let mut side = self.book.queue.side(Pair::of(market), gives);
+            side.find(|(_, serial)| self.book[*serial].takes_any_size()).map(|(it, _)| it.wants)
+        };
+        Prices { bid: best(market.quote).map(|wants| wants.inverse()), ask: best(market.base) }
     }
 
-    /// The notes of the open orders that follow `after`.
-    pub fn notes(&self, after: Option<OrderKey>) -> impl Iterator<Item = (OrderKey, Note)> {
-        let orders = self.open.range((after.map_or(Unbounded, Excluded), Unbounded));
-        orders.filter_map(|(key, order)| {
-            let head = order.chain.head(order.receipted.link)?;
-            Some((*key, Note { head, balances: order.receipted.balances }))
+    /// A page of the markets with resting orders, each named as one of its best orders names it.
+    pub fn markets(&self, after: Option<Market>) -> Vec<(Market, Prices)> {
+        let first = self.book.queue.first_after(after.map(Pair::of));
+        let all =
+            std::iter::successors(first, |(pair, _)| self.book.queue.first_after(Some(*pair)));
+        let markets = all.take(PAGE_ITEMS).map(|(_, serial)| self.book[serial].order.market);
+        markets.map(|market| (market, self.prices(market))).collect()
+    }
+
+    /// The notes of the open orders, from the one after `after`.
+    pub fn notes(&self, after: Option<Nullifier>) -> impl Iterator<Item = Note> {
+        self.book.orders_after(after).filter_map(|order| order.whole_note())
+    }
+
+    /// The actions that have no answer, each market's oldest first.
+    pub fn unanswered(&self) -> impl Iterator<Item = (MatchId, Action)> {
+        self.flows.iter().flat_map(|(&pair, flow)| {
+            let unanswered = flow.in_flight.iter().filter(|made| made.answer.is_none());
+            unanswered.map(move |made| (MatchId { pair, number: made.number }, made.action()))
         })
     }
 
-    /// The actions that have no answer, oldest first.
-    pub fn unanswered(&self) -> impl Iterator<Item = Action> {
-        self.in_flight.iter().map(Match::action)
+    /// Whether `former` has orders that could pass to `trader`.
+    pub fn can_adopt(&self, former: PublicKey, trader: PublicKey) -> bool {
+        [false, true].into_iter().any(|ended| self.next_to_adopt(former, trader, ended).is_some())
+    }
+
+    pub(super) fn next_to_adopt(
+        &self,
+        former: PublicKey,
+        trader: PublicKey,
+        ended: bool,
+    ) -> Option<OrderKey> {
+        let from = OrderKey::first_of(former);
+        let (id, adopted) = if ended {
+            self.ended.orders_from(from).next().map(|it| (it.report.id, it.adopted))?
+        } else {
+            self.book.orders_from(from).next().map(|it| (it.key.id, it.adopted))?
+        };
+        (!adopted && !self.knows(&OrderKey { trader, id })).then_some(OrderKey { id, ..from })
     }
 
     /// Whether this status of the operator would change anything.
-    pub fn is_news(&self, height: Height, accepting: bool) -> bool {
-        height > self.height || (accepting && self.paused.is_some())
+    pub fn is_news(&self, status: &OperatorStatus) -> bool {
+        status.height > self.height
+            || status.fee != self.fee
+            || status.accepting && self.is_paused()
+    }
+
+    /// Whether this time of day has to be logged even if nothing else happens.
+    pub fn is_due(&self, wall_ms: u64) -> bool {
+        let now = self.clock.at(wall_ms);
+        self.clock.is_ahead_of(wall_ms)
+            || self.book.first_overdue(now).is_some()
+            || self.timers.first_due(now).is_some()
+    }
+
+    /// Whether no order has ever arrived.
+    pub fn is_new(&self) -> bool {
+        self.arrivals == 0
+    }
+
+    pub fn fee(&self) -> Fee {
+        self.fee
+    }
+
+    pub fn open_orders(&self) -> usize {
+        self.book.len()
+    }
+
+    pub fn matches_in_flight(&self) -> usize {
+        self.flows.values().map(|flow| flow.in_flight.len()).sum()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.flows.values().any(|flow| flow.paused.is_some())
     }
 }

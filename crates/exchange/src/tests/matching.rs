@@ -1,5 +1,5 @@
 use veil_api::exchange::Flaw;
-use veil_protocol::{Breach, Fill};
+use veil_protocol::Fill;
 
 use super::*;
 
@@ -28,7 +28,7 @@ fn orders_that_do_not_cross_rest_and_show_only_their_best_prices() {
     }
     let prices = world.engine.prices(MARKET);
     assert!((prices.bid, prices.ask) == (Rate::new(9, 1), Rate::new(10, 1)));
-    assert!(world.engine.prices(Market { base: Asset(1), quote: Asset(2) }).bid.is_none());
+    assert!(world.engine.prices(Market { base: Asset(3), quote: Asset(2) }).bid.is_none());
     assert_eq!(world.receipts, 0);
 }
 
@@ -41,17 +41,6 @@ fn one_order_fills_many_times_before_the_first_receipt() {
     world.settle();
     assert_eq!(world.fills(maker), [(10, 100); 8]);
     assert_eq!(world.ending(takers[8]), None);
-}
-
-#[test]
-fn dust_cannot_use_a_chain_up() {
-    let mut world = World::new();
-    let maker = world.trade(1, sell(8000, 10));
-    let dust = LimitOrder { kind: Kind::ImmediateOrCancel, ..buy(1, 10) };
-    (0..20).for_each(|_| _ = world.trade(2, dust));
-    assert_eq!(world.report(maker).fills, 8);
-    (0..8).for_each(|_| _ = world.trade(2, buy(1000, 10)));
-    assert_eq!(world.ending(maker), Some(Ending::Filled));
 }
 
 #[test]
@@ -76,18 +65,6 @@ fn an_order_stops_at_its_traders_own() {
     let taker = world.trade(1, buy(20, 10));
     assert_eq!(world.ending(taker), Some(Ending::SelfTrade));
     assert_eq!([taker, other, own, behind].map(|key| world.report(key).filled), [5, 5, 0, 0]);
-}
-
-#[test]
-fn an_order_is_good_until_its_expiry() {
-    let mut world = World::new();
-    let order = world.trade(1, sell(5, 10));
-    for (height, ending) in [(EXPIRY, None), (EXPIRY + 1, Some(Ending::Expired))] {
-        world.apply(Command::Status { height, accepting: true }).unwrap();
-        assert_eq!(world.ending(order), ending);
-    }
-    let late = world.sign(2, buy(5, 10), 1);
-    assert_eq!(world.hand_in(2, late).err(), Some(Rejection::Expired));
 }
 
 #[test]

@@ -1,22 +1,26 @@
-//! The engine and its journal, against an operator in memory that applies the protocol's own checks.
+//! The engine, against an operator in memory that applies the protocol's own checks.
 
 mod crashes;
+mod honesty;
+mod lifetimes;
 mod matching;
+mod old_book;
 mod refusals;
+mod replacing;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use veil_api::exchange::{
-    Ending, Kind, LimitOrder, Market, OrderId, Placement, Rate, Rejection, Report, Side,
+    Conditions, Ending, Kind, LimitOrder, Market, OrderId, Placement, Rate, Rejection, Renewal,
+    Report, Side,
 };
 use veil_protocol::{
-    Action, Asset, Balances, Commitment, Nullifier, PostedAction, Promise, PublicKey, Receipt,
-    Refusal, Seed,
+    Action, Asset, Balances, Breach, Commitment, Nullifier, PostedAction, Promise, PublicKey,
+    Receipt, Refusal, Rules, Seed,
 };
 use veil_wallet::{OwnedNote, Rollup, sign_chain};
 
-use crate::engine::{Command, Engine, OrderKey};
-use crate::journal::Journal;
+use crate::engine::{Command, Engine, MatchId, OperatorStatus, OrderKey};
 
 const MARKET: Market = Market { base: Asset(2), quote: Asset(1) };
 const FUNDS: u64 = 1 << 40;
@@ -25,12 +29,13 @@ const EXPIRY: u32 = 100;
 struct World {
     rollup: Rollup,
     engine: Engine,
-    journal: Option<Journal>,
-    sent: VecDeque<Action>,
+    sent: VecDeque<(MatchId, Action)>,
     live: HashSet<Commitment>,
     spent: HashMap<Nullifier, Option<(PostedAction, Receipt)>>,
     notes: Vec<OwnedNote>,
     receipts: u64,
+    rules: Rules,
+    has_forgeries: bool,
 }
 
 fn limit(side: Side, size: u64, price: u128) -> LimitOrder {
@@ -46,6 +51,12 @@ fn buy(size: u64, price: u128) -> LimitOrder {
     limit(Side::Buy, size, price)
 }
 
+/// The same wish with the market named the other way round, for `size` of the new base asset.
+fn turned_round(order: LimitOrder, size: u64) -> LimitOrder {
+    let market = Market { base: order.market.quote, quote: order.market.base };
+    LimitOrder { market, side: order.side.opposite(), size, price: order.price.inverse(), ..order }
+}
+
 fn seed(trader: u8) -> Seed {
     Seed::from_entropy(&[trader])
 }
@@ -53,15 +64,16 @@ fn seed(trader: u8) -> Seed {
 impl World {
     fn new() -> Self {
         let rollup = Rollup::new(veil_testkit::chain::genesis());
-        let engine = Engine::new(rollup.genesis().rules());
-        let (journal, sent, live, spent, notes, receipts) = Default::default();
-        Self { rollup, engine, journal, sent, live, spent, notes, receipts }
+        let engine = Engine::new(rollup.genesis());
+        let (sent, live, spent, notes, receipts, has_forgeries) = Default::default();
+        let rules = rollup.genesis().rules();
+        Self { rollup, engine, sent, live, spent, notes, receipts, rules, has_forgeries }
     }
 
     /// Signs `order` on a new note. Its id is that note's index.
     fn sign(&mut self, trader: u8, order: LimitOrder, links: usize) -> Placement {
         let (seed, id) = (seed(trader), self.notes.len() as u64);
-        let balances = Balances::of(FUNDS, &[(MARKET.base, FUNDS), (MARKET.quote, FUNDS)]).unwrap();
+        let balances = Balances::of(FUNDS, &[1, 2, 3].map(|asset| (Asset(asset), FUNDS))).unwrap();
         let name = (&PublicKey([trader; 32]), id, 0);
         let note = OwnedNote::to_deposit(&seed, self.rollup.chain(), name, balances);
         self.live.insert(note.note().commitment());
@@ -71,8 +83,56 @@ impl World {
     }
 
     fn hand_in(&mut self, trader: u8, placement: Placement) -> Result<OrderKey, Rejection> {
+        self.hand_in_with(trader, placement, Conditions::default())
+    }
+
+    fn hand_in_with(
+        &mut self,
+        trader: u8,
+        placement: Placement,
+        conditions: Conditions,
+    ) -> Result<OrderKey, Rejection> {
         let key = OrderKey { trader: PublicKey([trader; 32]), id: placement.id };
-        self.apply(Command::Place { trader: key.trader, placement: placement.into() }).map(|()| key)
+        let (trader, placement, fee) = (key.trader, placement.into(), self.rollup.genesis().fee);
+        self.apply(Command::Place { trader, placement, conditions, fee }).map(|_| key)
+    }
+
+    /// Places an order with so many links, and answers every match.
+    fn trade_with(&mut self, trader: u8, order: LimitOrder, links: usize) -> OrderKey {
+        let placement = self.sign(trader, order, links);
+        let key = self.hand_in(trader, placement).unwrap();
+        self.settle();
+        key
+    }
+
+    /// New links, on a new note, for what is left of the order.
+    fn renewal(&mut self, key: OrderKey, links: usize) -> Renewal {
+        let Report { order, filled, fills, .. } = self.report(key);
+        let rest = LimitOrder { size: order.size - filled, ..order };
+        Renewal {
+            id: key.id,
+            after_fills: fills,
+            chain: self.sign(key.trader.0[0], rest, links).chain,
+        }
+    }
+
+    fn renew(&mut self, key: OrderKey, renewal: Renewal) -> Result<(), Rejection> {
+        let (renewal, fee) = (renewal.into(), self.rollup.genesis().fee);
+        self.apply(Command::Renew { trader: key.trader, renewal, fee })?;
+        self.settle();
+        Ok(())
+    }
+
+    /// The operator is at `height`, and takes trades.
+    fn observe(&mut self, height: u32) {
+        let status = OperatorStatus { height, accepting: true, fee: self.rollup.genesis().fee };
+        self.apply(Command::Status(status)).unwrap();
+    }
+
+    /// The best bid and ask, which must be whole.
+    fn shown(&self) -> [Option<u64>; 2] {
+        let prices = self.engine.prices(MARKET);
+        [prices.bid, prices.ask].map(|price| Some(price?.lot_value()))
     }
 
     /// Places an order, and leaves its matches unanswered.
@@ -88,11 +148,7 @@ impl World {
         key
     }
 
-    fn apply(&mut self, command: Command) -> Result<(), Rejection> {
-        if let Some(journal) = &mut self.journal {
-            journal.add(&command);
-            journal.sync().unwrap();
-        }
+    fn apply(&mut self, command: Command) -> Result<Vec<OrderId>, Rejection> {
         let result = self.engine.apply(command);
         self.sent.extend(self.engine.take_effects().actions);
         result
@@ -103,19 +159,23 @@ impl World {
     }
 
     fn answer_one(&mut self) -> bool {
-        let Some(action) = self.sent.pop_front() else { return false };
+        let Some((id, action)) = self.sent.pop_front() else { return false };
         let answer = self.execute(action);
-        self.apply(Command::Answer(answer)).is_ok()
+        self.apply(Command::Answer(id, answer)).is_ok()
     }
 
     fn refuse_one(&mut self, refusal: Refusal) {
-        self.sent.pop_front().unwrap();
-        self.apply(Command::Answer(Err(refusal))).unwrap();
+        let (id, _) = self.sent.pop_front().unwrap();
+        self.apply(Command::Answer(id, Err(refusal))).unwrap();
     }
 
-    /// Panics on an action that breaks a signed order.
+    /// Panics on an action that breaks a signed order, or that gives nothing.
     fn execute(&mut self, action: Action) -> Result<Receipt, Refusal> {
-        let checked = action.check(&self.rollup.genesis().rules()).unwrap();
+        assert!(matches!(&action, Action::Swap { first, .. } if first.give > 0 && first.get > 0));
+        let checked = match action.check(&self.rules) {
+            Err(breach @ Breach::Unsigned) if self.has_forgeries => return Err(breach.into()),
+            checked => checked.unwrap(),
+        };
         let posted = *checked.posted();
         for (spend, leg) in checked.spends().iter().zip(0..) {
             match self.spent.get(&spend.nullifier) {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use veil_protocol::{Breach, Unavailable};
+use veil_protocol::Unavailable;
 
 use super::*;
 
@@ -56,8 +56,9 @@ fn both_sides_keep_their_places_while_the_operator_refuses() {
     assert!(world.sent.is_empty());
     assert_eq!([early, late].map(|key| world.ending(key)), [None, None]);
     assert_eq!(world.ending(immediate), Some(Ending::Refused(unavailable())));
+    assert_eq!(world.shown(), [None, Some(10)]);
 
-    world.apply(Command::Status { height: 1, accepting: true }).unwrap();
+    world.observe(1);
     world.settle();
     assert_eq!((world.fills(first), world.fills(second)), (vec![(5, 50)], vec![(2, 20)]));
 }
@@ -67,9 +68,9 @@ fn a_match_that_is_barred_for_good_is_sent_as_another_action() {
     let mut world = World::new();
     let maker = world.trade(1, sell(5, 10));
     world.place(2, buy(5, 10));
-    let barred = world.sent[0].clone();
+    let barred = world.sent[0].1.clone();
     world.refuse_one(Refusal::RefusedBefore);
-    assert!(world.sent[0] != barred);
+    assert!(world.sent[0].1 != barred);
     world.settle();
     assert_eq!(world.fills(maker), [(5, 50)]);
 }
@@ -77,6 +78,7 @@ fn a_match_that_is_barred_for_good_is_sent_as_another_action() {
 #[test]
 fn a_badly_signed_later_link_ends_only_its_own_order() {
     let mut world = World::new();
+    world.has_forgeries = true;
     let mut placement = world.sign(1, sell(10, 9), 4);
     placement.chain.links[1].signature.scalar[0] ^= 1;
     let forged = world.hand_in(1, placement).unwrap();
@@ -93,10 +95,45 @@ fn the_sweep_does_not_take_an_orders_own_fill_for_a_spend_elsewhere() {
     let first_note = world.notes[0].nullifier();
     world.place(2, buy(2, 10));
     for _ in 0..2 {
-        world.apply(Command::Gone(maker, first_note)).unwrap();
+        world.apply(Command::Gone(first_note)).unwrap();
         world.settle();
     }
     assert_eq!(world.ending(maker), None);
-    world.apply(Command::Gone(maker, world.report(maker).note.unwrap())).unwrap();
+    world.apply(Command::Gone(world.report(maker).note.unwrap())).unwrap();
     assert_eq!(world.ending(maker), Some(Ending::NoteSpent));
+}
+
+#[test]
+fn a_refused_or_unanswered_match_holds_up_no_other_market() {
+    let mut world = World::new();
+    let elsewhere = |order| LimitOrder { market: Market { base: Asset(3), ..MARKET }, ..order };
+    let maker = world.trade(1, sell(10, 10));
+    let [cheat, behind] = [2, 3].map(|trader| world.place(trader, buy(4, 10)));
+    world.spend_elsewhere(cheat);
+    world.answer_one();
+    // The operator keeps the second match until it has given up on the first one's notes.
+    let parked = world.sent.pop_front().unwrap();
+
+    let other = world.trade(4, elsewhere(sell(5, 7)));
+    world.trade(5, elsewhere(buy(5, 7)));
+    assert_eq!(world.fills(other), [(5, 35)]);
+    assert!(world.engine.report(&behind).is_none());
+
+    world.sent.push_back(parked);
+    world.settle();
+    assert_eq!(world.fills(maker), [(4, 40)]);
+}
+
+#[test]
+fn answers_may_come_in_any_order_and_more_than_once() {
+    let mut world = World::new();
+    let maker = world.trade(1, sell(10, 10));
+    (1..4).for_each(|size| _ = world.place(2, buy(size, 10)));
+    let sent = std::mem::take(&mut world.sent);
+    let answers: Vec<_> =
+        sent.into_iter().map(|(id, action)| (id, world.execute(action))).collect();
+    for (id, answer) in [2, 1, 2, 0, 0].map(|at| answers[at].clone()) {
+        world.apply(Command::Answer(id, answer)).unwrap();
+    }
+    assert_eq!(world.fills(maker), [(1, 10), (2, 20), (3, 30)]);
 }

@@ -93,7 +93,9 @@ impl Cluster {
             }
             _ => {}
         }
-        if schedule.short_logs && matches!(node.role, Role::Ledger | Role::Sequencer) {
+        if schedule.short_logs
+            && matches!(node.role, Role::Ledger | Role::Sequencer | Role::Exchange)
+        {
             let bytes =
                 if node.role == Role::Ledger { SHORT_LEDGER_LOG_BYTES } else { SHORT_LOG_BYTES };
             set("replication.tuning.snapshot_every_bytes", bytes)?;
@@ -105,12 +107,15 @@ impl Cluster {
 
 fn init(options: &Options, schedule: &Schedule, run: &RunDir, ip: IpAddr) -> Result<()> {
     let (provers, proof_cost_s) = schedule.pool();
-    let exchanges = ("exchange", schedule.has_exchange().into());
-    let listeners = [("ledger", 3), ("sequencer", schedule.sequencers), ("gateway", 2), exchanges];
+    let listeners = [("ledger", 3), ("sequencer", schedule.sequencers), ("gateway", 2)];
     let roles = listeners.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
-    let ports = (10_000..32_000).filter(|port| TcpListener::bind((ip, *port)).is_ok());
+    let mut ports = (10_000..32_000).filter(|port| TcpListener::bind((ip, *port)).is_ok());
     let mut hosts: String =
-        roles.zip(ports).map(|(role, port)| format!("{role} {ip}:{port}\n")).collect();
+        roles.zip(&mut ports).map(|(role, port)| format!("{role} {ip}:{port}\n")).collect();
+    if schedule.has_exchange() {
+        let members: String = ports.take(3).map(|port| format!(" {ip}:{port}")).collect();
+        hosts += &format!("exchange{members}\n");
+    }
     hosts += &format!("prover {ip}\n").repeat(provers as usize);
     let hosts_file = run.0.join("hosts");
     fs::write(&hosts_file, hosts)?;

@@ -66,7 +66,9 @@ impl Cluster {
     }
 
     pub fn replicas(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| matches!(node.role, Role::Ledger | Role::Sequencer))
+        self.nodes
+            .iter()
+            .filter(|node| matches!(node.role, Role::Ledger | Role::Sequencer | Role::Exchange))
     }
 
     /// Addresses that no fault of the network touches.

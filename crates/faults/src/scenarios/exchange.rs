@@ -1,4 +1,4 @@
-//! An exchange that dies with matches in flight.
+//! An exchange whose leader dies with matches in flight.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use veil_rpc::Role;
 
 use super::Stage;
-use crate::cluster::{Flow, Held, Node};
+use crate::cluster::{Flow, Held, Link, Node};
 
 const ROUNDS: u32 = 4;
 /// Long enough for several orders to arrive, and for a round trip on a busy machine.
@@ -16,8 +16,8 @@ const STEP: Duration = Duration::from_millis(200);
 impl<'a> Stage<'a> {
     /// Every second time, the sequencer's leader dies with it. Half of the time it restarts at once.
     pub(super) async fn kill_exchange(&mut self) {
-        let exchange = self.any(&self.cluster.with_role(Role::Exchange));
         for round in 0..ROUNDS {
+            let exchange = self.leader(Role::Exchange).await;
             let leader = self.leader(Role::Sequencer).await;
             let (flow, held) = self.catch_matches(exchange).await;
             let (killed, leader_killed) =
@@ -44,7 +44,8 @@ impl<'a> Stage<'a> {
         let steps = [Flow::Replies, Flow::Requests, Flow::Replies];
         let mut last = (Flow::Replies, Held::until(|| {}));
         for &flow in &steps[..self.rng.random_range(2..=3)] {
-            last = (flow, self.cluster.hold(|link, of| link.from == exchange.name && of == flow));
+            let is_its = |link: &Link| link.from == exchange.name && link.to.starts_with("gateway");
+            last = (flow, self.cluster.hold(|link, of| is_its(link) && of == flow));
             sleep(STEP).await;
         }
         last

@@ -33,7 +33,8 @@ struct Stage<'a> {
     scenario: Scenario,
     /// Whether it is its schedule's only one.
     alone: bool,
-    /// Whether faults of a group go to the exchange's, as they do beside wallet commands.
+    /// Whether faults of a group go to the exchange's, as all do beside wallet commands, and those
+    /// of a disk do beside any orders.
     on_exchange: bool,
     rng: StdRng,
     start: Instant,
@@ -57,7 +58,9 @@ pub(crate) async fn play(
         return Ok(());
     }
     sleep_until(start).await;
-    let (alone, on_exchange) = (schedule.episodes.len() == 1, schedule.has(Scenario::KillWallets));
+    let alone = schedule.episodes.len() == 1;
+    let on_exchange =
+        schedule.has(Scenario::KillWallets) || schedule.has_exchange() && scenario.harms_disk();
     let mut stage = Stage {
         cluster,
         scenario,

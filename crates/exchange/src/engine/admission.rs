@@ -1,0 +1,171 @@
+//! Taking in new orders, replacements and renewals.
+
+use veil_api::exchange::{
+    Chain, Conditions, Ending, Flaw, LimitOrder, Placement, Rejection, Renewal, Report, fee_share,
+};
+use veil_protocol::{Breach, Fee, Height, Note, PublicKey};
+
+use super::book::weight;
+use super::command::OrderKey;
+use super::order::{OpenOrder, Standing};
+use super::queue::{Pair, Place};
+use super::{Engine, Serial};
+
+const BOOK_WEIGHT_MAX: usize = 1 << 23;
+const TRADER_WEIGHT_MAX: usize = 1 << 17;
+/// A market with this many matches unanswered, or orders waiting, refuses new orders.
+const BACKLOG_MAX: usize = 1 << 14;
+
+impl Engine {
+    pub(super) fn place(
+        &mut self,
+        trader: PublicKey,
+        Placement { id, replaces, chain }: Placement,
+        Conditions { lifetime_ms, replaced_after }: Conditions,
+        fee: Fee,
+    ) -> Result<(), Rejection> {
+        let key = OrderKey { trader, id };
+        if self.knows(&key) {
+            return Ok(());
+        }
+        if self.ended.is_barred(&key) {
+            return Err(Rejection::Barred);
+        }
+        let is_unchanged = |old: &OpenOrder| match replaced_after {
+            Some(fills) => old.fills.len() == fills as usize,
+            None => old.whole_note() == first_note(&chain),
+        };
+        let replaced = replaces.map(|id| self.idle_order(OrderKey { trader, id }, is_unchanged));
+        let replaced = replaced.transpose()?;
+        self.admit(trader, &chain, fee, replaced)?;
+
+        let serial = self.next_serial();
+        let mut arrival = serial;
+        if let Some(replaced) = replaced {
+            let old = &self.book[replaced];
+            let same_price = Place::new(&chain.order, old.place.arrival) == old.place;
+            let no_more = chain.order.side == old.order.side && chain.order.size <= old.ahead.left;
+            if same_price && no_more {
+                arrival = old.place.arrival;
+            }
+            self.end(replaced, Ending::Replaced);
+        }
+        let lifetime = lifetime_ms.unwrap_or_else(|| self.time_until(chain.order.expiry));
+        let deadline = self.clock.now().saturating_add(lifetime);
+        self.start(serial, OpenOrder::new(key, chain, fee, arrival, deadline));
+        Ok(())
+    }
+
+    pub(super) fn renew(
+        &mut self,
+        trader: PublicKey,
+        Renewal { id, after_fills, chain }: Renewal,
+        fee: Fee,
+    ) -> Result<(), Rejection> {
+        let key = OrderKey { trader, id };
+        if self.has_chain(&key, &chain) {
+            return Ok(());
+        }
+        let (report, deadline, open) = match self.ended.get(&key) {
+            Some(ended) => {
+                (ended.report.clone(), ended.renewable_until.ok_or(Rejection::Overtaken)?, None)
+            }
+            None if !self.knows(&key) => return Err(Rejection::NoSuchOrder),
+            None => {
+                let serial = self.idle_order(key, |_| true)?;
+                (self.book[serial].report(), self.book[serial].deadline, Some(serial))
+            }
+        };
+        self.check_renewal(&report, after_fills, &chain, deadline)?;
+        self.admit(trader, &chain, fee, open)?;
+
+        let serial = open.unwrap_or_else(|| self.next_serial());
+        let (arrival, fills) = match open.map(|serial| self.book.remove(serial)) {
+            Some(old) => (old.place.arrival, old.fills),
+            None => (serial, self.ended.remove(&key).expect("it was just read").fills),
+        };
+        let renewed = OpenOrder::new(key, chain, fee, arrival, deadline);
+        self.start(serial, renewed.with_fills(&report, fills));
+        Ok(())
+    }
+
+    /// How long the ledger should take to pass the height `expiry`.
+    pub(super) fn time_until(&self, expiry: Height) -> u64 {
+        (u64::from(expiry.saturating_sub(self.height)) + 1) * self.block_time_ms
+    }
+
+    pub(super) fn next_serial(&mut self) -> Serial {
+        self.arrivals += 1;
+        self.arrivals
+    }
+
+    fn check_renewal(
+        &self,
+        report: &Report,
+        after_fills: u32,
+        chain: &Chain,
+        deadline: u64,
+    ) -> Result<(), Rejection> {
+        let rest = LimitOrder { size: report.order.size - report.filled, ..report.order };
+        Err(if report.fills != after_fills {
+            Rejection::Overtaken
+        } else if chain.order != rest {
+            Rejection::OtherTerms
+        } else if deadline <= self.clock.now() {
+            Rejection::Expired
+        } else {
+            return Ok(());
+        })
+    }
+
+    /// An open order with no fill under way, which is as its trader last saw it.
+    fn idle_order(
+        &self,
+        key: OrderKey,
+        is_unchanged: impl FnOnce(&OpenOrder) -> bool,
+    ) -> Result<Serial, Rejection> {
+        let idle = self.book.find(&key).filter(|serial| self.book[*serial].in_flight == 0);
+        idle.filter(|serial| is_unchanged(&self.book[*serial])).ok_or(Rejection::Overtaken)
+    }
+
+    /// `leaving` is the open order whose chain this one takes over from.
+    fn admit(
+        &self,
+        trader: PublicKey,
+        chain: &Chain,
+        fee: Fee,
+        leaving: Option<Serial>,
+    ) -> Result<(), Rejection> {
+        let holder = self.book.holder_of(&chain.nullifier(0).ok_or(Flaw::Links)?);
+        let freed = leaving.map_or(0, |serial| weight(&self.book[serial].chain));
+        let more = weight(chain).saturating_sub(freed);
+        let flow = self.flows.get(&Pair::of(chain.order.market));
+        let backlog = flow.map_or(0, |flow| flow.backlog());
+        Err(if holder.is_some() && holder != leaving {
+            Rejection::NoteInUse
+        } else if chain.order.expiry < self.height {
+            Rejection::Expired
+        } else if fee_share(fee) < fee_share(self.fee) {
+            Flaw::Invalid(Breach::FeeTooHigh).into()
+        } else if self.book.weight_of(&trader) + more > TRADER_WEIGHT_MAX {
+            Rejection::TraderFull
+        } else if self.book.weight() + more > BOOK_WEIGHT_MAX || backlog >= BACKLOG_MAX {
+            Rejection::Overloaded
+        } else {
+            return Ok(());
+        })
+    }
+
+    fn start(&mut self, serial: Serial, order: OpenOrder) {
+        let Place { pair, arrival, .. } = order.place;
+        self.book.insert(serial, OpenOrder { standing: Standing::Waiting, ..order });
+        let flow = self.flows.entry(pair).or_default();
+        flow.held.remove(&arrival);
+        flow.waiting.insert(arrival, serial);
+        self.match_waiting(pair);
+    }
+}
+
+fn first_note(chain: &Chain) -> Option<Note> {
+    Some(Note { head: chain.head(0)?, balances: chain.balances })
+}

@@ -1,0 +1,82 @@
+//! Taking the operator's answers for matches.
+
+use veil_api::exchange::{Ending, Event, Fill};
+use veil_protocol::{Breach, Receipt, Refusal};
+
+use super::Engine;
+use super::command::MatchId;
+use super::deal::posted_leg;
+use super::flow::{MAKER, Match, TAKER};
+use super::queue::Pair;
+
+impl Engine {
+    /// Answers come in any order, and take effect in that of their market's matches.
+    pub(super) fn answer(&mut self, id: MatchId, answer: Result<Receipt, Refusal>) {
+        let Some(flow) = self.flows.get_mut(&id.pair) else { return };
+        let found = flow.in_flight.binary_search_by_key(&id.number, |made| made.number);
+        let Ok(position) = found else { return };
+        flow.in_flight[position].answer.get_or_insert(answer);
+        while let Some(mut made) =
+            self.flow(id.pair).in_flight.pop_front_if(|it| it.answer.is_some())
+        {
+            match made.answer.take().expect("it has an answer") {
+                Ok(receipt) => (0..2).for_each(|side| self.credit(&made, side, receipt.clone())),
+                Err(refusal) => self.undo(id.pair, &made, refusal),
+            }
+            self.book[made.orders[TAKER]].taking -= 1;
+            for serial in made.orders {
+                self.book[serial].in_flight -= 1;
+                self.close_if_over(serial);
+            }
+        }
+        self.match_waiting(id.pair);
+    }
+
+    fn credit(&mut self, made: &Match, side: usize, receipt: Receipt) {
+        let (serial, amounts) = (made.orders[side], made.deal.fills[side]);
+        let leg = posted_leg(&made.legs[side], amounts);
+        self.book.advance(serial, made.deal.after[side]);
+        let order = &mut self.book[serial];
+        // Sorting into given and got is its own inverse.
+        let (size, value) = order.order.side.give_and_get(amounts.give, amounts.get);
+        let (id, index) = (order.key.id, order.fills.len() as u32);
+        let fill = Fill { order: id, index, size, value, fee: amounts.fee, receipt, leg };
+        (order.value, order.refused_before) = (order.value.saturating_add(value), false);
+        order.fills.push(fill.clone());
+        self.effects.events.push((order.key.trader, Event::Filled(fill.into())));
+    }
+
+    /// Ends the order at fault, if there is one. The other waits to be matched again.
+    fn undo(&mut self, pair: Pair, made: &Match, refusal: Refusal) {
+        self.flow(pair).draining = true;
+        made.orders.into_iter().for_each(|serial| self.make_wait(serial));
+        let side_of = |leg: u8| usize::from(leg > 0) ^ made.first;
+        let taker = made.orders[TAKER];
+        match refusal {
+            Refusal::Spent { leg } => self.end(made.orders[side_of(leg)], Ending::NoteSpent),
+            Refusal::UnknownNote { leg } => {
+                let (serial, after) = (made.orders[side_of(leg)], made.deal.after[side_of(leg)]);
+                // Otherwise the note is missing only because an earlier match was refused.
+                if after.link == self.book[serial].receipted.link + 1 {
+                    self.end(serial, Ending::NoteSpent);
+                }
+            }
+            Refusal::Expired { height } => self.expire(height),
+            Refusal::Unavailable { .. } => self.flow(pair).paused = Some(refusal),
+            Refusal::RefusedBefore if made.first == 0 => self.book[taker].refused_before = true,
+            Refusal::Invalid(Breach::Unsigned | Breach::WeakKey) => self.blame_link(made, refusal),
+            _ => self.end(taker, Ending::Refused(refusal)),
+        }
+    }
+
+    /// Most links are never used, so only the first is checked on arrival, and the gateway checks
+    /// the others. A bad one can be reached only through a fill, which its signer pays for.
+    fn blame_link(&mut self, made: &Match, refusal: Refusal) {
+        // One order's many bad links are not each worth a check.
+        if made.orders.iter().all(|serial| self.book[*serial].ending.is_none()) {
+            let makers = &made.legs[MAKER].signed;
+            let is_good = makers.order.head.key.is_strong() && makers.is_signed(&self.chain);
+            self.end(made.orders[if is_good { TAKER } else { MAKER }], Ending::Refused(refusal));
+        }
+    }
+}

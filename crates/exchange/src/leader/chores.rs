@@ -1,0 +1,51 @@
+//! What the leader finds out from the operator by itself.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use crate::engine::Command;
+use crate::machine::Shared;
+use crate::operator::Operator;
+use crate::task::Input;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+const SWEEP_NOTES: usize = 1024;
+
+pub async fn follow_status(
+    shared: &Shared,
+    operator: &Operator,
+    inputs: &mpsc::Sender<Input>,
+) -> Infallible {
+    loop {
+        let fee = *shared.fee.lock();
+        let status = operator.status(fee).await;
+        if let Some(status) = status.filter(|status| shared.state.lock().engine.is_news(status)) {
+            let _ = inputs.send(Input::Command(Command::Status(status))).await;
+        }
+        sleep(STATUS_INTERVAL).await;
+    }
+}
+
+/// Goes round the book for orders whose notes were spent elsewhere, before a taker meets them.
+pub async fn sweep(
+    shared: &Shared,
+    operator: &Operator,
+    inputs: &mpsc::Sender<Input>,
+) -> Infallible {
+    let mut swept = None;
+    loop {
+        sleep(SWEEP_INTERVAL).await;
+        let notes: Vec<_> = shared.state.lock().engine.notes(swept).take(SWEEP_NOTES).collect();
+        swept = notes.get(SWEEP_NOTES - 1).map(|note| note.head.nullifier());
+        let asked: Vec<_> = notes.iter().map(|note| operator.is_live(*note)).collect();
+        for (note, live) in notes.into_iter().zip(asked) {
+            if live.await == Some(false) {
+                let _ = inputs.send(Input::Command(Command::Gone(note.head.nullifier()))).await;
+            }
+        }
+    }
+}

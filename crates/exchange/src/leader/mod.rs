@@ -1,0 +1,80 @@
+//! What a member does while it leads.
+
+mod audience;
+mod chores;
+mod proposer;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+use veil_replication::Replica;
+
+use self::proposer::Proposer;
+use crate::Error;
+use crate::machine::{Applied, Entry, Shared};
+use crate::old_book::OldBook;
+use crate::operator::Operator;
+use crate::task::Lead;
+
+/// Inputs that wait for the leader. Past this, streams are not read.
+const INPUTS_QUEUED: usize = 16_384;
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+pub struct Member {
+    pub replica: Replica<Applied>,
+    pub shared: Arc<Shared>,
+    pub operator: Operator,
+    pub old_book: OldBook,
+    pub lead: watch::Sender<Option<Lead>>,
+}
+
+impl Member {
+    /// Returns only if the member cannot go on.
+    pub async fn run(self) -> Error {
+        tokio::select! {
+            Err(error) = self.lead_when_elected() => error,
+            Err(error) = self.old_book.remove_once_logged() => error,
+        }
+    }
+
+    async fn lead_when_elected(&self) -> Result<Infallible, Error> {
+        let mut leadership = self.replica.leadership();
+        loop {
+            let elected =
+                leadership.wait_for(|it| it.leading.is_some()).await.ok().and_then(|it| it.leading);
+            if let Some(term) = elected {
+                let deposed = leadership.wait_for(|it| it.leading != Some(term)).map(drop);
+                tokio::select! {
+                    led = self.lead(term) => led?,
+                    () = deposed => {}
+                }
+                self.lead.send_replace(None);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Returns when the log fails to confirm something.
+    async fn lead(&self, term: u64) -> Result<(), Error> {
+        // The last of these comes after every entry of an earlier attempt in this term, so the
+        // engine then knows all the matches that those have made.
+        let first = Entry::Commands { wall_ms: proposer::wall_ms(), commands: Vec::new() };
+        for entry in self.old_book.entries()?.iter().chain([&first]) {
+            if self.replica.propose_in(term, self.shared.encrypt(entry).into()).await.is_err() {
+                return Ok(());
+            }
+        }
+        let (inputs, queue) = mpsc::channel(INPUTS_QUEUED);
+        let proposer = Proposer::new(&self.replica, &self.shared, &self.operator.gateway, term);
+        self.lead.send_replace(Some(Lead { term, inputs: inputs.clone() }));
+        tokio::select! {
+            () = proposer.run(queue) => Ok(()),
+            never = chores::follow_status(&self.shared, &self.operator, &inputs) => match never {},
+            never = chores::sweep(&self.shared, &self.operator, &inputs) => match never {},
+        }
+    }
+}

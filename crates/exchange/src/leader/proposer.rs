@@ -1,0 +1,199 @@
+//! Gathers commands into log entries, and acts on each entry once it has been applied.
+
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
+use veil_api::exchange::Reply;
+use veil_api::gateway::{GatewayClient, Pending};
+use veil_replication::Replica;
+
+use super::audience::Audience;
+use crate::engine::{Command, MatchId, OrderKey};
+use crate::machine::{Applied, Entry, Shared};
+use crate::outbox::ReplyTo;
+use crate::task::{Input, Query, Task};
+
+/// While this many are on their way, commands gather for the next.
+const ENTRIES_IN_FLIGHT: usize = 4;
+const ENTRY_ITEMS: usize = 512;
+const ENTRY_BYTES: usize = 1 << 20;
+/// How late an idle exchange ends an order, and how often prices are pushed.
+const TICK: Duration = Duration::from_millis(50);
+
+/// What the result of a command is needed for.
+enum Owed {
+    Report(ReplyTo, OrderKey),
+    Cancelled(ReplyTo),
+    Done(ReplyTo),
+    Nothing,
+}
+
+/// Those who wait for one entry.
+#[derive(Default)]
+struct Waiting {
+    /// One for each command.
+    owed: Vec<Owed>,
+    queries: Vec<(ReplyTo, Query)>,
+}
+
+/// The next entry.
+#[derive(Default)]
+struct Gathered {
+    commands: Vec<Command>,
+    bytes: usize,
+    waiting: Waiting,
+    /// It is needed for its time of day, even if it has no commands.
+    is_due: bool,
+}
+
+pub struct Proposer<'a> {
+    replica: &'a Replica<Applied>,
+    shared: &'a Shared,
+    gateway: &'a GatewayClient,
+    term: u64,
+    next: Gathered,
+    proposed: FuturesOrdered<BoxFuture<'a, Option<(Applied, Waiting)>>>,
+    /// Each becomes the answer to a match.
+    submitted: FuturesUnordered<BoxFuture<'static, Command>>,
+    audience: Audience,
+}
+
+pub fn wall_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+}
+
+impl Gathered {
+    fn has_room(&self) -> bool {
+        self.commands.len() + self.waiting.queries.len() < ENTRY_ITEMS && self.bytes < ENTRY_BYTES
+    }
+
+    fn add(&mut self, command: Command, owed: Owed) {
+        self.bytes += borsh::object_length(&command).unwrap_or(0);
+        self.commands.push(command);
+        self.waiting.owed.push(owed);
+    }
+}
+
+impl<'a> Proposer<'a> {
+    /// Sends the matches that have no answer again, since an earlier leader may have sent them.
+    pub fn new(
+        replica: &'a Replica<Applied>,
+        shared: &'a Shared,
+        gateway: &'a GatewayClient,
+        term: u64,
+    ) -> Self {
+        let resend = |(id, action): (MatchId, veil_protocol::Action)| {
+            answer_to(id, gateway.resubmit(&action.into()))
+        };
+        let submitted = shared.state.lock().engine.unanswered().map(resend).collect();
+        let (next, proposed, audience) = Default::default();
+        Self { replica, shared, gateway, term, next, proposed, submitted, audience }
+    }
+
+    /// Returns when an entry or a read is not confirmed.
+    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let room = self.next.has_room();
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    let engine = &self.shared.state.lock().engine;
+                    self.next.is_due |= engine.is_due(wall_ms());
+                    self.audience.push_prices(engine);
+                }
+                Some(confirmed) = self.proposed.next() => match confirmed {
+                    Some((applied, waiting)) => self.speak(applied, waiting),
+                    None => return,
+                },
+                Some(answer) = self.submitted.next(), if room => self.next.add(answer, Owed::Nothing),
+                Some(input) = inputs.recv(), if room => self.take(input),
+            }
+            if self.proposed.len() < ENTRIES_IN_FLIGHT {
+                self.gather(&mut inputs);
+                self.propose();
+            }
+        }
+    }
+
+    /// Adds all that is ready. Answers go first, as they finish what has been started.
+    fn gather(&mut self, inputs: &mut mpsc::Receiver<Input>) {
+        while self.next.has_room() {
+            let Some(Some(answer)) = self.submitted.next().now_or_never() else { break };
+            self.next.add(answer, Owed::Nothing);
+        }
+        while self.next.has_room() {
+            let Ok(input) = inputs.try_recv() else { break };
+            self.take(input);
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::SignedIn { trader, mut former, outbox } => {
+                self.audience.join(trader, outbox);
+                former.retain(|former| self.shared.state.lock().engine.can_adopt(*former, trader));
+                for former in former {
+                    self.next.add(Command::Adopt { former, trader }, Owed::Nothing);
+                }
+            }
+            Input::SignedOut { trader, stream } => self.audience.leave(trader, stream),
+            Input::Command(command) => self.next.add(command, Owed::Nothing),
+            Input::Request(to, Task::Read(query)) => self.next.waiting.queries.push((to, query)),
+            Input::Request(to, Task::Change(command)) => {
+                let owed = match (command.order(), &command) {
+                    (Some(key), _) => Owed::Report(to, key),
+                    (None, Command::CancelAll { .. }) => Owed::Cancelled(to),
+                    (None, _) => Owed::Done(to),
+                };
+                self.next.add(command, owed);
+            }
+        }
+    }
+
+    fn propose(&mut self) {
+        let Gathered { commands, waiting, is_due, .. } = std::mem::take(&mut self.next);
+        if is_due || !commands.is_empty() {
+            let entry = self.shared.encrypt(&Entry::Commands { wall_ms: wall_ms(), commands });
+            let proposal = self.replica.propose_in(self.term, entry.into());
+            self.proposed.push_back(Box::pin(async { Some((proposal.await.ok()?, waiting)) }));
+        } else if !waiting.queries.is_empty() {
+            // A leader that has been replaced without knowing it must not answer from its old book.
+            let barrier = self.replica.read_barrier().map(Result::ok);
+            let confirmed =
+                barrier.map(|confirmed| confirmed.map(|()| (Applied::default(), waiting)));
+            self.proposed.push_back(Box::pin(confirmed));
+        }
+    }
+
+    fn speak(&mut self, Applied { results, effects, reports }: Applied, waiting: Waiting) {
+        for (id, action) in effects.actions {
+            self.submitted.push(answer_to(id, self.gateway.submit(&action.into())));
+        }
+        self.audience.tell(&effects.events, effects.markets);
+        for (owed, result) in waiting.owed.into_iter().zip(results) {
+            match owed {
+                Owed::Report(to, key) => match result {
+                    Ok(_) => self.audience.await_report(key, to),
+                    Err(rejection) => to.answer(Err(rejection)),
+                },
+                Owed::Cancelled(to) => to.answer(result.map(Reply::Cancelled)),
+                Owed::Done(to) => to.answer(result.map(|_| Reply::Done)),
+                Owed::Nothing => {}
+            }
+        }
+        reports.into_iter().for_each(|(key, report)| self.audience.report(key, report));
+        for (to, query) in waiting.queries {
+            self.audience.serve(&self.shared.state.lock().engine, to, query);
+        }
+    }
+}
+
+fn answer_to(id: MatchId, pending: Pending) -> BoxFuture<'static, Command> {
+    Box::pin(pending.map(move |answer| Command::Answer(id, answer)))
+}

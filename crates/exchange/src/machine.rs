@@ -1,0 +1,172 @@
+//! The engine as a replicated state machine. Its log entries and snapshots are encrypted.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use veil_api::exchange::{OrderId, Rejection, Report};
+use veil_disk::DataKey;
+use veil_disk::durable::at;
+use veil_protocol::{ChainId, Encoded, Fee, Format};
+use veil_replication::{Saved, SnapshotJob, StateMachine, snapshot_job};
+
+use crate::engine::{Command, Effects, Engine, OrderKey};
+
+const SNAPSHOT: &str = "book";
+
+/// One entry of the log.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    /// With the leader's time of day, in milliseconds since 1970.
+    Commands { wall_ms: u64, commands: Vec<Command> },
+    /// Part of an encoded engine that holds the book of an earlier release.
+    OldBook { first: bool, last: bool, part: Vec<u8> },
+}
+
+/// All that the members replicate.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct State {
+    pub engine: Engine,
+    /// Whether the engine started from the book of an earlier release.
+    pub has_old_book: bool,
+    old_book_parts: Vec<u8>,
+}
+
+/// What one entry did.
+#[derive(Default)]
+pub struct Applied {
+    /// One for each command.
+    pub results: Vec<Result<Vec<OrderId>, Rejection>>,
+    pub effects: Effects,
+    /// Of the orders that it touched or asked about, those that have come to rest or ended.
+    pub reports: Vec<(OrderKey, Result<Report, Rejection>)>,
+}
+
+/// What the machine shares with the rest of its member.
+pub struct Shared {
+    pub state: Mutex<State>,
+    /// The engine's, for checks that should not wait for it.
+    pub fee: Mutex<Fee>,
+    pub chain: ChainId,
+    pub key: DataKey,
+}
+
+pub struct Machine {
+    shared: Arc<Shared>,
+    initial: State,
+    /// Stays empty.
+    growing_dir: PathBuf,
+}
+
+impl Encoded for Entry {
+    const FORMAT: Format = Format {
+        name: "exchange's log entry",
+        version: 2,
+        bytes_max: veil_replication::COMMAND_BYTES_MAX,
+    };
+}
+
+impl Encoded for State {
+    const FORMAT: Format = Format { name: "order book", version: 2, bytes_max: usize::MAX };
+}
+
+impl Shared {
+    pub fn new(engine: Engine, chain: ChainId, key: DataKey) -> Arc<Self> {
+        let fee = engine.fee().into();
+        let state = State { engine, has_old_book: false, old_book_parts: Vec::new() }.into();
+        Arc::new(Self { state, fee, chain, key })
+    }
+
+    pub fn encrypt<T: Encoded>(&self, value: &T) -> Vec<u8> {
+        self.key.seal(&self.context::<T>(), &value.encode())
+    }
+
+    /// Neither failure is damage, which the log's own checksums would have found first.
+    fn decrypt<T: Encoded>(&self, bytes: &[u8]) -> io::Result<T> {
+        let wrong_key = |error| format!("{error}; give every member the exchange's own data key");
+        let bytes = self.key.open(&self.context::<T>(), bytes).map_err(wrong_key);
+        T::decode(&bytes.map_err(io::Error::other)?).map_err(io::Error::other)
+    }
+
+    fn context<T: Encoded>(&self) -> Vec<u8> {
+        [&self.chain.0, T::FORMAT.name.as_bytes()].concat()
+    }
+}
+
+impl State {
+    fn apply(&mut self, wall_ms: u64, commands: Vec<Command>) -> Applied {
+        let engine = &mut self.engine;
+        engine.pass_time(wall_ms);
+        let mut asked: Vec<_> = commands.iter().filter_map(Command::order).collect();
+        let results = commands.into_iter().map(|command| engine.apply(command)).collect();
+        let mut effects = engine.take_effects();
+        asked.append(&mut effects.touched);
+        asked.sort_unstable();
+        asked.dedup();
+        let reports = asked.into_iter().filter_map(|key| Some((key, engine.report(&key)?)));
+        Applied { results, effects, reports: reports.collect() }
+    }
+
+    /// A leader that dies midway leaves some parts behind, and the next starts again.
+    fn add_old_book(&mut self, first: bool, last: bool, part: &[u8]) -> io::Result<()> {
+        if first {
+            self.old_book_parts.clear();
+        }
+        self.old_book_parts.extend(part);
+        if last {
+            self.engine = borsh::from_slice(&std::mem::take(&mut self.old_book_parts))?;
+            self.has_old_book = true;
+        }
+        Ok(())
+    }
+}
+
+impl Machine {
+    pub fn new(shared: Arc<Shared>, growing_dir: PathBuf) -> Self {
+        let initial = shared.state.lock().clone();
+        Self { shared, initial, growing_dir }
+    }
+}
+
+impl StateMachine for Machine {
+    type Output = Applied;
+
+    async fn apply(&mut self, _index: u64, entry: Bytes) -> io::Result<Applied> {
+        let entry = self.shared.decrypt(&entry)?;
+        let mut state = self.shared.state.lock();
+        let applied = match entry {
+            Entry::Commands { wall_ms, commands } => state.apply(wall_ms, commands),
+            Entry::OldBook { first, last, part } => {
+                state.add_old_book(first, last, &part).map(|()| Applied::default())?
+            }
+        };
+        *self.shared.fee.lock() = state.engine.fee();
+        Ok(applied)
+    }
+
+    async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
+        let (shared, state) = (self.shared.clone(), self.shared.state.lock().clone());
+        Ok(snapshot_job(move |dir| async move {
+            let path = dir.join(SNAPSHOT);
+            std::fs::write(&path, shared.encrypt(&state)).map_err(at(&path))?;
+            Ok(Saved::default())
+        }))
+    }
+
+    async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
+        let state = match snapshot.map(|dir| dir.join(SNAPSHOT)) {
+            Some(path) => self.shared.decrypt(&std::fs::read(&path).map_err(at(&path))?)?,
+            None => self.initial.clone(),
+        };
+        *self.shared.fee.lock() = state.engine.fee();
+        *self.shared.state.lock() = state;
+        Ok(())
+    }
+
+    fn growing_dir(&self) -> PathBuf {
+        self.growing_dir.clone()
+    }
+}

@@ -1,0 +1,91 @@
+//! The way from the leader to one trader's stream.
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+use veil_api::exchange::proto::{ExchangeMessage, Tagged};
+use veil_api::exchange::{Answer, Event, MESSAGE_BYTES_FULL, Rejection, Reply};
+use veil_protocol::{Encoded, PublicKey};
+
+/// Unsent events and answers. A trader who falls further behind is cut off.
+const OUTBOX_ITEMS: usize = 1 << 16;
+
+pub type Messages = mpsc::Sender<Result<ExchangeMessage, Status>>;
+
+enum Outgoing {
+    Event(Bytes),
+    /// It keeps its request's share of the window until it is sent.
+    Answer(Tagged, Option<OwnedSemaphorePermit>),
+}
+
+#[derive(Clone)]
+pub struct Outbox {
+    /// Tells this stream from every other.
+    pub stream: u64,
+    queue: mpsc::Sender<Outgoing>,
+    overflowed: CancellationToken,
+}
+
+/// Where one request's answer goes.
+pub struct ReplyTo {
+    pub trader: PublicKey,
+    pub tag: u64,
+    pub outbox: Outbox,
+    pub room: Option<OwnedSemaphorePermit>,
+}
+
+impl Outbox {
+    /// Also returns the work that gathers its contents into `messages`.
+    pub fn new(messages: &Messages) -> (Self, impl Future<Output = Result<(), Status>>) {
+        let (queue, unsent) = mpsc::channel(OUTBOX_ITEMS);
+        let overflowed = CancellationToken::new();
+        let outbox = Self { stream: rand::random(), queue, overflowed: overflowed.clone() };
+        let writing = async move {
+            let written = overflowed.run_until_cancelled(write(unsent, messages)).await;
+            written.ok_or_else(|| Status::resource_exhausted("too much lies unread; sign in again"))
+        };
+        (outbox, writing)
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.queue.is_closed()
+    }
+
+    pub fn tell(&self, event: &Event) {
+        self.send(Outgoing::Event(event.encode().into()));
+    }
+
+    fn send(&self, outgoing: Outgoing) {
+        if self.queue.try_send(outgoing).is_err() {
+            self.overflowed.cancel();
+        }
+    }
+}
+
+impl ReplyTo {
+    pub fn answer(self, result: Result<Reply, Rejection>) {
+        let tagged = Tagged { tag: self.tag, body: Answer(result).encode().into() };
+        self.outbox.send(Outgoing::Answer(tagged, self.room));
+    }
+}
+
+async fn write(mut unsent: mpsc::Receiver<Outgoing>, messages: &Messages) {
+    while let (Ok(room), mut next @ Some(_)) = (messages.reserve().await, unsent.recv().await) {
+        let (mut message, mut bytes) = (ExchangeMessage::default(), 0);
+        while let Some(outgoing) = next {
+            match outgoing {
+                Outgoing::Event(event) => {
+                    bytes += event.len();
+                    message.events.push(event);
+                }
+                Outgoing::Answer(answer, _room) => {
+                    bytes += answer.body.len();
+                    message.answers.push(answer);
+                }
+            }
+            next = (bytes < MESSAGE_BYTES_FULL / 4).then(|| unsent.try_recv().ok()).flatten();
+        }
+        room.send(Ok(message));
+    }
+}

@@ -1,0 +1,111 @@
+//! The checks of a chain that need no book: its terms, its first signature and its note. They run
+//! in parallel, before the log, and only on the leader.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+use veil_api::exchange::{Chain, Conditions, Flaw, Placement, Rejection, Request};
+use veil_protocol::{Breach, ChainId, Fee, Note, PublicKey};
+
+use crate::engine::{Command, OrderKey};
+use crate::machine::Shared;
+use crate::operator::Operator;
+use crate::outbox::ReplyTo;
+use crate::task::{Input, Query, Task};
+
+#[derive(Clone)]
+pub struct Checker {
+    shared: Arc<Shared>,
+    operator: Operator,
+    /// One permit for each thread that may check signatures.
+    threads: Arc<Semaphore>,
+}
+
+impl Checker {
+    pub fn new(shared: Arc<Shared>, operator: Operator) -> Self {
+        // With a thread for every waiting check, a backlog would starve the engine and so grow further.
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { shared, operator, threads: Semaphore::new(cores.div_ceil(2)).into() }
+    }
+
+    /// Returns nothing if a check panicked.
+    pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Option<Vec<Input>> {
+        let (chain, fee) = (self.shared.chain, *self.shared.fee.lock());
+        let any_signed = requests.iter().any(|(_, request)| chain_of(request).is_some());
+        let check = move |(reply_to, request)| {
+            let note = note_to_look_up(&request, &chain, fee);
+            (reply_to, request, note)
+        };
+        let check_all = move || requests.into_iter().map(check).collect::<Vec<_>>();
+        let sound = if any_signed {
+            let _turn = self.threads.acquire().await;
+            veil_host::blocking(check_all).await.ok()?
+        } else {
+            check_all()
+        };
+        let inputs = sound.into_iter().map(async |(reply_to, request, note)| {
+            let checked = match note {
+                Ok(Some(note)) => match self.operator.is_live(note).await {
+                    Some(live) => live.then_some(()).ok_or(Rejection::NoSuchNote),
+                    None => Err(Rejection::OperatorDown),
+                },
+                other => other.map(drop),
+            };
+            let task = task_for(reply_to.trader, request, checked, fee);
+            Input::Request(reply_to, task)
+        });
+        Some(futures::future::join_all(inputs).await)
+    }
+}
+
+/// The request's chain, and whether its first note must be that of an open order.
+fn chain_of(request: &Request) -> Option<(&Chain, bool)> {
+    match request {
+        Request::Place(placement) => Some((&placement.chain, placement.replaces.is_some())),
+        Request::PlaceWith(placement, conditions) => {
+            let same_note = placement.replaces.is_some() && conditions.replaced_after.is_none();
+            Some((&placement.chain, same_note))
+        }
+        Request::Renew(renewal) => Some((&renewal.chain, false)),
+        _ => None,
+    }
+}
+
+/// A requote brings no new note onto the book, so the operator is not asked about it.
+fn note_to_look_up(request: &Request, id: &ChainId, fee: Fee) -> Result<Option<Note>, Rejection> {
+    let Some((chain, is_on_book)) = chain_of(request) else { return Ok(None) };
+    chain.check(fee)?;
+    let first = chain.signed(0, fee).filter(|first| first.is_signed(id));
+    let first = first.ok_or(Flaw::Invalid(Breach::Unsigned))?;
+    if !first.order.head.key.is_strong() {
+        return Err(Flaw::Invalid(Breach::WeakKey).into());
+    }
+    Ok((!is_on_book).then_some(Note { head: first.order.head, balances: chain.balances }))
+}
+
+fn task_for(trader: PublicKey, request: Request, checked: Result<(), Rejection>, fee: Fee) -> Task {
+    let place = |placement: Box<Placement>, conditions| match checked.clone() {
+        Ok(()) => Task::Change(Command::Place { trader, placement, conditions, fee }),
+        Err(rejection) => Task::Read(Query::PlacedOr(placement.id, rejection)),
+    };
+    match request {
+        Request::Place(placement) => place(placement, Conditions::default()),
+        Request::PlaceWith(placement, conditions) => place(placement, conditions),
+        Request::Renew(renewal) => match checked {
+            Ok(()) => Task::Change(Command::Renew { trader, renewal, fee }),
+            Err(rejection) => {
+                Task::Read(Query::RenewedOr(renewal.id, renewal.chain.into(), rejection))
+            }
+        },
+        Request::Cancel(id) => Task::Change(Command::Cancel(OrderKey { trader, id })),
+        Request::Resolve(id) => Task::Change(Command::Resolve(OrderKey { trader, id })),
+        Request::CancelAll(market) => Task::Change(Command::CancelAll { trader, market }),
+        Request::CancelAfter(ms) => Task::Change(Command::CancelAfter { trader, ms }),
+        Request::Order(id) => Task::Read(Query::Order(id)),
+        Request::Orders { ended, from } => Task::Read(Query::Orders { ended, from }),
+        Request::Fills { order, from } => Task::Read(Query::Fills { order, from }),
+        Request::Prices(market) => Task::Read(Query::Prices(market)),
+        Request::Markets { after } => Task::Read(Query::Markets { after }),
+        Request::Watch(market) => Task::Read(Query::Watch(market)),
+    }
+}

@@ -1,6 +1,6 @@
 //! A chain that starts in the middle, so that tests can judge one batch with no history before it.
 
-use veil_protocol::{Asset, Genesis, Height, InboxEntry, RollupState, Rules};
+use veil_protocol::{Asset, Genesis, Height, InboxEntry, RollupState, Rules, RulesVersion};
 
 use crate::{Arrival, ChainState, FINALITY_DEPTH};
 
@@ -17,7 +17,12 @@ impl ChainState {
         let genesis = Genesis { operator: rules.operator, state: parent.clone(), ..genesis };
         let mut state = Self::genesis(&genesis);
         state.header.height = height + FINALITY_DEPTH;
-        state.rollup.amend_charter().genesis_rules = *rules;
+        let charter = state.rollup.amend_charter();
+        charter.genesis_rules = *rules;
+        if rules.version == RulesVersion::First {
+            // The batch opened just before the upgrade.
+            charter.since = Some(height + 1);
+        }
         inbox.iter().for_each(|&entry| state.rollup.inbox.push(Arrival { height, entry }));
         (0..=u16::MAX).for_each(|asset| state.rollup.escrow.add(Asset(asset), 1 << 100));
         state

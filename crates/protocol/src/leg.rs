@@ -34,7 +34,7 @@ pub struct FilledLeg {
 hidden_debug!(Leg, Fill, FilledLeg);
 
 impl Terms {
-    /// Checks `fill` against these terms and the note's `balances` (rules L3 to L8 and L14).
+    /// Checks `fill` against these terms and the note's `balances` (rules L3 to L8, L14 and L15).
     /// Returns the change and the successor's balances.
     pub fn fill(&self, balances: &Balances, fill: Fill) -> Result<(Change, Balances), Breach> {
         let Fill { give, get, fee } = fill;
@@ -52,6 +52,8 @@ impl Terms {
         // Without the checks for zero, a finished chain of orders could be run down for its fees.
         let finishes = (give > 0 && left == self.floor) || (get > 0 && total == self.ceiling);
         ensure(get >= self.least_get || finishes, Breach::Underfilled)?;
+        // A sell has no ceiling, so it could otherwise be paid for nothing once it is sold out.
+        ensure(give > 0 || !self.price.is_set(), Breach::GivesNothing)?;
         ensure(fee <= self.max_fee, Breach::FeeTooHigh)?;
         Ok((change, successor))
     }

@@ -88,6 +88,11 @@ impl SignedOrder {
 }
 
 impl Price {
+    /// Whether the order asks for something in return for something (rule L15).
+    pub fn is_set(&self) -> bool {
+        self.give > 0 && self.get > 0
+    }
+
     /// Rule L5.
     pub fn allows(&self, give: u64, get: u64) -> bool {
         u128::from(get) * u128::from(self.give) >= u128::from(give) * u128::from(self.get)

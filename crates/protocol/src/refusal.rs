@@ -43,6 +43,8 @@ pub enum Breach {
     BadSeal,
     #[error("the fill does not keep to both orders; a sealed leg hides which rule it breaks")]
     Mismatch,
+    #[error("an order with a price gives nothing (rule L15)")]
+    GivesNothing,
 }
 
 /// Why the operator cannot now promise that an action will be final in time.

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use p3_air::{AirBuilder, WindowAccess};
 use p3_field::PrimeCharacteristicRing;
 use p3_lookup::Count;
-use veil_protocol::{Fee, Statement};
+use veil_protocol::{Fee, RulesVersion, Statement};
 
 use super::columns::Columns;
 use super::forest::{NEW_NOTE_LEVEL, Node};
@@ -28,6 +28,7 @@ pub struct LegTable {
     pub posted: Vec<Posted<F>>,
     columns: Vec<Vec<F>>,
     constants: Vec<F>,
+    version: RulesVersion,
 }
 
 impl LegTable {
@@ -40,7 +41,8 @@ impl LegTable {
                 column.push(cell);
             }
         }
-        Self { log_height, posted, columns, constants: Constants::of(statement).into_row() }
+        let (constants, version) = (Constants::of(statement).into_row(), statement.rules.version);
+        Self { log_height, posted, columns, constants, version }
     }
 }
 
@@ -69,6 +71,9 @@ impl Table for LegTable {
 
         row.trade.eval(builder);
         row.limits.eval(builder, &row.trade, constants.height.clone());
+        if self.version != RulesVersion::First {
+            row.limits.eval_gives(builder, &row.trade);
+        }
         eval_posted(builder, &row, &posted);
         eval_hashes(builder, &row);
         eval_source(builder, &row, &constants);

@@ -1,4 +1,4 @@
-//! The limits that an order sets on its fill: rules L5 to L9.
+//! The limits that an order sets on its fill: rules L5 to L9 and L15.
 //!
 //! A word that is hashed into the order by itself needs no range check: the signature fixes it, and
 //! an owner who signs one out of range only garbles their own limit.
@@ -122,5 +122,12 @@ impl<V: Copy> Limits<V> {
         let (expiry, blocks_left) =
             (self.expiry.checked(builder), self.blocks_left.checked(builder));
         builder.assert_eq(expiry, height + blocks_left);
+    }
+
+    /// A price's limbs are in range, so their sum is zero only if the price is.
+    pub fn eval_gives<B: Builder<Var = V>>(&self, builder: &mut B, trade: &Trade<V>) {
+        builder.group("L15 gives");
+        let priced = self.price.give.limb_sum::<B::Expr>() * self.price.get.limb_sum::<B::Expr>();
+        builder.assert_zero(priced * (B::Expr::ONE - trade.giving.moves::<B::Expr>()));
     }
 }

@@ -84,6 +84,19 @@ fn l6_allows_a_small_fill_only_if_it_finishes_the_order() {
 }
 
 #[test]
+fn l15_refuses_a_fill_of_an_order_with_a_price_that_gives_nothing() {
+    let priced = |give, get| {
+        breach(|swap| {
+            (swap.fill.give, swap.a.terms.price) = (0, Price { give, get });
+            (swap.b.terms.price.get, swap.b.terms.least_get) = (0, 0);
+        })
+    };
+    assert_eq!(priced(30, 70), Some(Breach::GivesNothing));
+    assert_eq!(priced(1 << 63, 1 << 63), Some(Breach::GivesNothing));
+    assert_eq!([priced(0, 70), priced(30, 0), priced(0, 0)], [None; 3]);
+}
+
+#[test]
 fn l7_refuses_a_fill_past_the_floor_or_the_ceiling() {
     assert_eq!(breach(|swap| swap.a.terms.floor = 71), Some(Breach::Overfilled));
     assert_eq!(breach(|swap| swap.a.terms.ceiling = 69), Some(Breach::Overfilled));

@@ -144,7 +144,7 @@ fn check_seed(seed: u64) {
         *verdicts.entry(name).or_default() += 1;
     }
     assert!(verdicts["Admitted"] > SCENES_PER_SEED / 5, "{verdicts:?}");
-    assert_eq!(verdicts.len(), 14, "{verdicts:?}");
+    assert_eq!(verdicts.len(), 15, "{verdicts:?}");
 }
 
 #[test]
@@ -176,6 +176,7 @@ fn l5_holds_at_the_extremes_of_both_products() {
         scene.a.hold(1, scene.a.terms.give_asset, u64::MAX);
         scene.b.hold(1, scene.b.terms.give_asset, u64::MAX);
         (scene.fill.give, scene.fill.get, scene.a.terms.price) = (give, get, price);
-        assert_eq!(scene.forge().satisfied(), price.allows(give, get), "case {index}");
+        let allowed = price.allows(give, get) && (give > 0 || !price.is_set());
+        assert_eq!(scene.forge().satisfied(), allowed, "case {index}");
     }
 }

@@ -3,12 +3,13 @@
 //! Each batch is signed and has a good nullifier proof, and goes to the verifier, the ledger and
 //! the auditor. Each test also names the only groups that stand in the way.
 
-use p3_field::PrimeCharacteristicRing;
-use veil_protocol::{Asset, HEIGHT_LIMIT, InputSource, Price, Violation};
+use p3_field::{Field, PrimeCharacteristicRing};
+use veil_protocol::{Asset, HEIGHT_LIMIT, InputSource, Price, RulesVersion, Violation};
 
 use super::forgeries::*;
 use super::scene::*;
 use crate::private::circuit::Circuit;
+use crate::private::leg::LegRow;
 use crate::private::numbers::Word;
 use crate::stark::F;
 use crate::stark::audit::{self, Groups};
@@ -48,6 +49,28 @@ fn every_group_is_all_that_stops_some_cheat() {
     let stated = audit::evaluate(&circuit.tables(), &forgery.traces(&circuit).traces).groups;
     let alone = EXPECTED.iter().filter(|groups| groups.len() == 1).map(|groups| groups[0]);
     assert_eq!(stated, alone.collect());
+}
+
+/// A sell order with nothing left to sell, which is paid for one unit and gives none.
+fn sold_out() -> Scene {
+    Scene::swap().with(|s| {
+        (s.a.terms.price, s.a.terms.floor) = (Price { give: 1, get: 7 }, HELD);
+        (s.fill.give, s.fill.get, s.a.terms.least_get) = (0, 7, 7);
+    })
+}
+
+/// Spells the price's 1 with two limbs whose sum is zero.
+fn cancel_price_limbs(row: &mut LegRow<F>) {
+    let high = F::from_u32((1 << 13) - 1).inverse();
+    row.limits.price.give.limbs[..2].copy_from_slice(&[-high, high]);
+}
+
+/// A receipt from before the upgrade must be kept, whatever it was for.
+#[test]
+fn l15_binds_only_under_the_second_rules() {
+    let mut witness = sold_out().forge();
+    witness.statement.rules.version = RulesVersion::First;
+    assert_eq!(witness.submit(|_| ()), (Groups::new(), Ok(())));
 }
 
 cheats! {
@@ -142,6 +165,11 @@ cheats! {
     l13_rejects_reading_flags_as_part_of_an_amount: ["L13 one reading"] => flags_into_least_get();
     l14_rejects_an_empty_note_with_balances: ["L14 empty note"] =>
         Scene::split().with(|s| s.b.hold(2, GOLD, HELD)).forge();
+    l15_rejects_filling_a_sold_out_order: ["L15 gives"] => sold_out().forge();
+    l15_rejects_it_for_a_price_in_the_top_limbs: ["L15 gives"] =>
+        sold_out().with(|s| s.a.terms.price = Price { give: 1 << 63, get: 1 << 52 }).forge();
+    l15_rejects_hiding_a_price_in_limbs_that_add_up_to_zero: ["L13 one reading", "L5 price"] =>
+        sold_out().forge().edit(0, cancel_price_limbs);
 
     a1_rejects_getting_another_asset: ["A1 A2 mirror"] => swap(|s| s.b.terms.get_asset = Asset(77));
     a1_rejects_misreporting_the_asset_got: ["A1 asset moved"] =>

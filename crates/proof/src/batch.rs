@@ -71,7 +71,10 @@ fn check_head_with(
         let checked = check_if_claimed(stark.as_ref(), &head, |stark, head| stark.check_head(head));
         obligations.extend(checked.map_err(rejected(name))?);
     }
-    Ok(CheckedHead { digest: hash_of("veil/head", &(statement.digest(), head)), obligations })
+    Ok(CheckedHead {
+        digest: hash_of("veil/head", &(parts::context(statement), head)),
+        obligations,
+    })
 }
 
 /// A valid proof, cut into what is posted and what the group's STARK proves.

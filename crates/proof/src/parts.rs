@@ -1,7 +1,7 @@
 //! A batch has two STARKs, and so its proof and its head each have two parts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Encoded, Format, Violation};
+use veil_protocol::{Encoded, Format, Statement, Violation, hash_of};
 
 use crate::stark::{self, InvalidProof};
 
@@ -27,6 +27,11 @@ impl Encoded for Proof {
 
 impl Encoded for Heads {
     const FORMAT: Format = Format { name: "head", version: 1, bytes_max: HEAD_BYTES_MAX };
+}
+
+/// What both transcripts start from. A statement's digest leaves out which rules apply.
+pub fn context(statement: &Statement) -> [u8; 32] {
+    hash_of("veil/proof", &(statement.digest(), statement.rules.version))
 }
 
 pub fn decode<T: Encoded>(bytes: &[u8]) -> Result<T, Violation> {

@@ -53,7 +53,10 @@ pub fn prove(
     carry_on()?;
     let nullifiers = nullifiers::prove_v1(witness)?;
     carry_on()?;
-    let proof = v1::Proof { private: private::prove_with(&v1::Hiding, witness)?, nullifiers };
+    let proof = v1::Proof {
+        private: private::prove_with(&v1::Hiding, statement.digest(), witness)?,
+        nullifiers,
+    };
     let real_cpu = meter.used();
 
     let cost = meter::cost_of(statement.batch.actions.len(), cost_per_2000);

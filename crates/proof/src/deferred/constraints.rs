@@ -9,9 +9,11 @@ use std::rc::Rc;
 use p3_batch_stark::StarkGenericConfig;
 use p3_commit::{CommitmentOpening, OpenedValues, OpeningRequest, Pcs, UnivariateStarkPcs};
 use p3_field::{PrimeCharacteristicRing, TwoAdicField};
+use p3_uni_stark::StarkOpeningLayout;
 
 use super::head::{Cap, Head};
 use super::schemes::Deferrable;
+use crate::stark::chunks::join_claims;
 use crate::stark::scheme::with_transcript;
 use crate::stark::system::{degree_bits, seed, verify_with};
 use crate::stark::transcript::Transcript;
@@ -21,6 +23,7 @@ use crate::stark::{Challenge, Domain, F, InvalidProof, Table, Trace};
 pub type Claim = CommitmentOpening<Challenge, Cap, Domain>;
 
 /// The head satisfies its tables if these claims are true.
+#[derive(Clone)]
 pub struct Unopened {
     pub claims: Vec<Claim>,
     /// As the real commitment scheme would have found it.
@@ -49,7 +52,7 @@ impl<S> Clone for Noting<S> {
 #[derive(Debug)]
 struct OnlyVerifies;
 
-impl<S> Pcs<Challenge, Transcript> for Noting<S> {
+impl<S: Deferrable> Pcs<Challenge, Transcript> for Noting<S> {
     type Domain = Domain;
     type Commitment = Cap;
     type ProverData = Infallible;
@@ -61,7 +64,13 @@ impl<S> Pcs<Challenge, Transcript> for Noting<S> {
         Domain::new(F::ONE, degree.ilog2() as usize).expect("the verifier fixes every height")
     }
 
-    fn verify(&self, claims: Vec<Claim>, (): &(), at: &mut Transcript) -> Result<(), Infallible> {
+    fn verify(
+        &self,
+        mut claims: Vec<Claim>,
+        (): &(),
+        at: &mut Transcript,
+    ) -> Result<(), Infallible> {
+        join_claims(&mut claims[StarkOpeningLayout::new(S::HIDING).quotient].matrices);
         self.0.set(Some(Unopened { claims, transcript: at.clone() }));
         Ok(())
     }

@@ -8,7 +8,7 @@ use super::schemes::Deferrable;
 use crate::stark::scheme::{
     CHALLENGE_GRINDING_BITS, Heights, LowDegreeTest, MASK_COLUMNS, SALT_CELLS,
 };
-use crate::stark::shape::shapes;
+use crate::stark::shape::{Shape, shapes};
 use crate::stark::{CHALLENGE_DEGREE, Challenge, F, Table};
 
 /// What a Merkle tree holds. Plonky3 opens the trees in this order.
@@ -64,16 +64,22 @@ impl Layout {
     pub fn of<S: Deferrable, T: Table>(tables: &[T]) -> Self {
         let shapes = shapes(&S::default(), tables);
         let tree = |&kind| {
-            tables.iter().zip(&shapes).flat_map(move |(table, shape)| {
-                let (count, width, points) = match kind {
-                    Kind::Masks => (1, CHALLENGE_DEGREE, 1),
-                    Kind::Trace => (1, table.width(), 1),
-                    Kind::Quotient => (shape.quotient_chunks, CHALLENGE_DEGREE, 1),
-                    Kind::Lookups => (1, (shape.lookups.len() + 1) * CHALLENGE_DEGREE, 2),
+            let matrix = |(table, shape): (&T, &Shape)| {
+                let (width, points) = match kind {
+                    Kind::Masks => (CHALLENGE_DEGREE, 1),
+                    Kind::Trace => (table.width(), 1),
+                    Kind::Quotient => (shape.quotient_chunks * CHALLENGE_DEGREE, 1),
+                    Kind::Lookups => ((shape.lookups.len() + 1) * CHALLENGE_DEGREE, 2),
                 };
-                let log_height = table.log_height() + usize::from(S::HIDING);
-                std::iter::repeat_n((log_height, width, points), count)
-            })
+                (table.log_height() + usize::from(S::HIDING), width, points)
+            };
+            let mut matrices = Vec::from_iter(tables.iter().zip(&shapes).map(matrix));
+            matrices.dedup_by(|(log_height, width, _), run| {
+                let joins = kind == Kind::Quotient && *log_height == run.0;
+                run.1 += if joins { *width } else { 0 };
+                joins
+            });
+            matrices.into_iter()
         };
         Self::new::<S>(Heights::of(tables), Kind::all(S::HIDING).iter().map(tree))
     }

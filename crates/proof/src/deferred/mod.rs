@@ -10,12 +10,14 @@ mod layout;
 mod obligation;
 mod replay;
 mod schemes;
+#[cfg(test)]
+pub(crate) mod tests;
 
 use p3_batch_stark::BatchProof;
 
 use self::constraints::Unopened;
 use self::equations::Equations;
-use self::head::Head;
+use self::head::{Folding, Head};
 use self::layout::Layout;
 pub use self::obligation::{Link, Obligation, Step};
 use self::schemes::Deferrable;
@@ -73,17 +75,8 @@ impl<S: Deferrable, T: Table> Stark for Tables<S, T> {
 
     fn check_head(&self, head: &[u8]) -> Result<Obligation, InvalidProof> {
         let head: Head = encoding::decode(head)?;
-        let Unopened { claims, mut transcript } =
-            constraints::check::<S, _>(&self.context, &self.tables, &head)?;
-        // Plonky3 has checked each of these sizes against the tables.
-        let sizes = claims.iter().map(|claim| {
-            (claim.matrices.iter())
-                .map(|it| (it.domain.log_size(), it.points[0].values.len(), it.points.len()))
-        });
-        let (layout, folding) =
-            (&Layout::new::<S>(Heights::of(&self.tables), sizes), &head.folding);
-        let draws = &replay::replay(layout, folding, &mut transcript)?;
-        Equations { layout, claims: &claims, folding, draws }.combine(transcript)
+        let unopened = constraints::check::<S, _>(&self.context, &self.tables, &head)?;
+        obligation::<S>(Heights::of(&self.tables), unopened, &head.folding)
     }
 
     fn rows(&self) -> usize {
@@ -93,4 +86,20 @@ impl<S: Deferrable, T: Table> Stark for Tables<S, T> {
     fn security(&self) -> Security {
         stark::security(&self.scheme, &self.tables).and(Security::RANDOM_WEIGHTS)
     }
+}
+
+/// Rules G3 to G5: what would make the claims true.
+fn obligation<S: Deferrable>(
+    heights: Heights,
+    Unopened { claims, mut transcript }: Unopened,
+    folding: &Folding,
+) -> Result<Obligation, InvalidProof> {
+    // Plonky3 has checked each of these sizes against the tables.
+    let sizes = claims.iter().map(|claim| {
+        (claim.matrices.iter())
+            .map(|it| (it.domain.log_size(), it.points[0].values.len(), it.points.len()))
+    });
+    let layout = &Layout::new::<S>(heights, sizes);
+    let draws = &replay::replay(layout, folding, &mut transcript)?;
+    Equations { layout, claims: &claims, folding, draws }.combine(transcript)
 }

@@ -14,8 +14,8 @@ use crate::stark::scheme::{
 };
 use crate::stark::{Challenge, F, Scheme};
 
-type Tree = MerkleTreeMmcs<F, F, FieldHash, FieldHash, 2, RATE>;
-type SaltedTree = MerkleTreeHidingMmcs<F, F, FieldHash, FieldHash, StdRng, 2, RATE, SALT_CELLS>;
+pub type Tree = MerkleTreeMmcs<F, F, FieldHash, FieldHash, 2, RATE>;
+pub type SaltedTree = MerkleTreeHidingMmcs<F, F, FieldHash, FieldHash, StdRng, 2, RATE, SALT_CELLS>;
 
 pub type Fri<T> =
     FriProof<Challenge, ExtensionMmcs<F, Challenge, T>, F, Vec<BatchMultiOpening<F, T>>>;

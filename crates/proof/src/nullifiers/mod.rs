@@ -22,6 +22,7 @@ pub(crate) use self::claim::Claim;
 use self::draft::{Draft, Opened};
 use crate::ProveError;
 use crate::deferred::{self, Plain, Stark};
+use crate::parts::context;
 use crate::stark::{self, Builder, F, Table, Trace, log_height_for};
 
 /// Proves the nullifier statement, on the calling thread. A batch of deposits alone needs no proof.
@@ -35,13 +36,13 @@ pub(crate) fn prove(
     }
     let draft = honest_draft(&claim, witness).map_err(ProveError::BadWitness)?;
     let (tables, traces) = (tables(&claim), traces(&claim, &draft));
-    Ok(stark::prove(&Plain::default(), &statement.digest(), &tables, &traces)?)
+    Ok(stark::prove(&Plain::default(), &context(statement), &tables, &traces)?)
 }
 
 /// What checks a proof from [`prove`], unless that is empty.
 pub(crate) fn stark(statement: &Statement) -> Option<Box<dyn Stark>> {
     let claim = Claim::of(statement);
-    (!claim.is_empty()).then(|| deferred::stark::<Plain, _>(statement.digest(), tables(&claim)))
+    (!claim.is_empty()).then(|| deferred::stark::<Plain, _>(context(statement), tables(&claim)))
 }
 
 fn honest_draft(claim: &Claim, witness: &NullifierWitness) -> Result<Draft, &'static str> {

@@ -23,6 +23,7 @@ use self::assignment::Assignment;
 pub use self::circuit::Circuit;
 use crate::ProveError;
 use crate::deferred::{self, Hiding, Stark};
+use crate::parts::context;
 use crate::stark;
 
 const WRONG_WITNESS: ProveError =
@@ -30,10 +31,14 @@ const WRONG_WITNESS: ProveError =
 
 /// Proves the batch's legs. A batch with none claims nothing here, and its proof is empty.
 pub fn prove(witness: &Witness) -> Result<Vec<u8>, ProveError> {
-    prove_with(&Hiding::default(), witness)
+    prove_with(&Hiding::default(), context(&witness.statement), witness)
 }
 
-pub fn prove_with(scheme: &impl stark::Scheme, witness: &Witness) -> Result<Vec<u8>, ProveError> {
+pub fn prove_with(
+    scheme: &impl stark::Scheme,
+    context: [u8; 32],
+    witness: &Witness,
+) -> Result<Vec<u8>, ProveError> {
     let statement = &witness.statement;
     if statement.batch.actions.is_empty() {
         return Ok(Vec::new());
@@ -44,12 +49,12 @@ pub fn prove_with(scheme: &impl stark::Scheme, witness: &Witness) -> Result<Vec<
     if !filled.satisfied {
         return Err(WRONG_WITNESS);
     }
-    Ok(stark::prove(scheme, &statement.digest(), &circuit.tables(), &filled.traces)?)
+    Ok(stark::prove(scheme, &context, &circuit.tables(), &filled.traces)?)
 }
 
 /// What checks a proof from [`prove`], unless that is empty.
 pub fn stark(statement: &Statement) -> Option<Box<dyn Stark>> {
     let tables = || Circuit::new(statement).tables();
     let has_legs = !statement.batch.actions.is_empty();
-    has_legs.then(|| deferred::stark::<Hiding, _>(statement.digest(), tables()))
+    has_legs.then(|| deferred::stark::<Hiding, _>(context(statement), tables()))
 }

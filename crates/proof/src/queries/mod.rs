@@ -3,6 +3,8 @@
 //! Its traces are parts of finished proofs, so it has nothing to hide.
 
 mod table;
+#[cfg(test)]
+mod tests;
 
 use rand::rngs::StdRng;
 

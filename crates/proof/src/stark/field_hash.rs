@@ -27,7 +27,7 @@ type Truncated<P> = TruncatedPermutation<P, 2, RATE, 16>;
 
 static POSEIDON2: LazyLock<Poseidon2KoalaBear<16>> = LazyLock::new(default_koalabear_poseidon2_16);
 
-/// Every permutation that a verifier made. Together they are the paths that it checked.
+/// Every permutation that a hash made. A verifier's are the paths that it checked.
 #[derive(Default)]
 pub struct Record {
     /// For each half of an output, the input that gave it.
@@ -80,8 +80,9 @@ impl FieldHash {
         self.0.as_ref().map(|record| record.lock().expect("nothing panics while it is held"))
     }
 
-    /// Hashes `LANES` messages at a time with `packed`, and those left over with `single`.
+    /// Hashes `LANES` messages at a time with `packed`, and the rest with `single`.
     fn each(
+        &self,
         cells: &[F],
         digests: &mut [Digest],
         packed: impl Fn(&[Packed]) -> [Packed; RATE],
@@ -91,7 +92,7 @@ impl FieldHash {
         let mut columns = Vec::with_capacity(width + LANES);
         for (index, group) in digests.chunks_mut(LANES).enumerate() {
             let messages = &cells[index * LANES * width..];
-            if group.len() == LANES {
+            if group.len() == LANES && self.0.is_none() {
                 read_columns(messages, width, &mut columns);
                 Packed::unpack_into(&packed(&columns), group);
             } else {
@@ -135,7 +136,7 @@ impl Permutation<State> for Single<'_> {
 
 impl CryptographicPermutation<State> for Single<'_> {}
 
-/// Poseidon2 on a state in each lane. Only a prover hashes so, and it keeps no record.
+/// Poseidon2 on a state in each lane. It cannot keep a record.
 #[derive(Clone)]
 struct Lanes;
 
@@ -157,7 +158,7 @@ impl CryptographicHasher<F, Digest> for FieldHash {
 
     fn hash_many(&self, cells: &[F], digests: &mut [Digest]) {
         let packed = |columns: &[Packed]| Sponge::new(Lanes).hash_iter(columns.iter().copied());
-        Self::each(cells, digests, packed, |cells| self.hash_slice(cells));
+        self.each(cells, digests, packed, |cells| self.hash_slice(cells));
     }
 }
 
@@ -174,7 +175,7 @@ impl PseudoCompressionFunction<Digest, 2> for FieldHash {
         }
         let packed = |columns: &[Packed]| Truncated::new(Lanes).compress(pair(columns));
         let cells = children.as_flattened().as_flattened();
-        Self::each(cells, digests, packed, |cells| self.compress(pair(cells)));
+        self.each(cells, digests, packed, |cells| self.compress(pair(cells)));
     }
 }
 

@@ -8,6 +8,7 @@
 pub(crate) mod audit;
 pub mod byte_hash;
 pub(crate) mod check;
+pub mod chunks;
 pub mod dft;
 pub mod encoding;
 pub mod field_hash;

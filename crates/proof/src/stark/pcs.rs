@@ -1,5 +1,5 @@
-//! Wraps one of Plonky3's commitment schemes, to read committed rows faster and to have the
-//! transcript seal what is opened.
+//! Wraps one of Plonky3's commitment schemes, to read committed rows faster. For a proof that will
+//! be cut down to its head, it also seals the out-of-domain values and joins the quotient's chunks.
 
 use p3_commit::{
     CommitmentOpening, OpenedValues, OpeningRequest, Pcs, PeriodicLdeTable, UnivariateStarkPcs,
@@ -8,7 +8,7 @@ use p3_commit::{
 use super::field_hash::FieldHash;
 use super::rows::PackedRows;
 use super::transcript::Transcript;
-use super::{Challenge, Domain, F, Trace};
+use super::{Challenge, Domain, F, Trace, chunks};
 
 type Requests<'a, P> =
     Vec<OpeningRequest<'a, <P as Pcs<Challenge, Transcript>>::ProverData, Challenge>>;
@@ -17,25 +17,26 @@ type Claims<P> =
 type Committed<P> =
     (<P as Pcs<Challenge, Transcript>>::Commitment, <P as Pcs<Challenge, Transcript>>::ProverData);
 
-/// Passes on every call, those with a default too: the hiding scheme overrides them.
+/// Passes on calls with a default too, as the hiding scheme overrides them. The exception is
+/// `commit_quotient`, whose default is made of the others.
 #[derive(Clone)]
 pub struct Wrapped<P> {
     pub inner: P,
-    /// The hash that seals the out-of-domain values, if they are sealed.
-    pub sealing: Option<FieldHash>,
+    pub for_head: Option<ForHead>,
 }
 
-impl<P> Wrapped<P> {
-    /// Opening starts by putting the out-of-domain values in the transcript.
-    fn sealed<'a>(&self, transcript: &'a mut Transcript) -> &'a mut Transcript {
-        if let Some(hash) = &self.sealing {
-            transcript.begin_seal(hash.clone());
-        }
-        transcript
-    }
+#[derive(Clone)]
+pub struct ForHead {
+    pub sealing: FieldHash,
+    /// The place of the quotient among the commitments that are opened.
+    pub quotient: usize,
+    /// The matrices that its chunks are joined into.
+    pub quotient_matrices: usize,
 }
 
-impl<P: Pcs<Challenge, Transcript, Domain = Domain>> Pcs<Challenge, Transcript> for Wrapped<P> {
+impl<P: UnivariateStarkPcs<Challenge, Transcript, Domain = Domain>> Pcs<Challenge, Transcript>
+    for Wrapped<P>
+{
     type Domain = Domain;
     type Commitment = P::Commitment;
     type ProverData = P::ProverData;
@@ -59,7 +60,7 @@ impl<P: Pcs<Challenge, Transcript, Domain = Domain>> Pcs<Challenge, Transcript> 
         requests: Requests<P>,
         transcript: &mut Transcript,
     ) -> Result<(OpenedValues<Challenge>, P::Proof), P::ProverError> {
-        self.inner.open(requests, self.sealed(transcript))
+        self.open_with_preprocessing(requests, transcript, None)
     }
 
     fn verify(
@@ -68,11 +69,10 @@ impl<P: Pcs<Challenge, Transcript, Domain = Domain>> Pcs<Challenge, Transcript> 
         proof: &P::Proof,
         transcript: &mut Transcript,
     ) -> Result<(), P::Error> {
-        self.inner.verify(claims, proof, self.sealed(transcript))
+        self.verify_with_preprocessing(claims, proof, transcript, None)
     }
 }
 
-#[deny(clippy::missing_trait_methods)]
 impl<P: UnivariateStarkPcs<Challenge, Transcript, Domain = Domain>>
     UnivariateStarkPcs<Challenge, Transcript> for Wrapped<P>
 {
@@ -113,15 +113,6 @@ impl<P: UnivariateStarkPcs<Challenge, Transcript, Domain = Domain>>
         self.inner.commit_preprocessing(traces)
     }
 
-    fn commit_quotient(
-        &self,
-        domain: Domain,
-        quotient: Trace,
-        chunks: usize,
-    ) -> Result<Committed<P>, P::ProverError> {
-        self.inner.commit_quotient(domain, quotient, chunks)
-    }
-
     fn get_quotient_ldes(
         &self,
         pieces: impl IntoIterator<Item = (Domain, Trace)>,
@@ -131,7 +122,11 @@ impl<P: UnivariateStarkPcs<Challenge, Transcript, Domain = Domain>>
     }
 
     fn commit_ldes(&self, extended: Vec<Trace>) -> Result<Committed<P>, P::ProverError> {
-        self.inner.commit_ldes(extended)
+        self.inner.commit_ldes(if self.for_head.is_some() {
+            chunks::join(extended)
+        } else {
+            extended
+        })
     }
 
     fn get_opt_randomization_poly_commitment(
@@ -143,21 +138,34 @@ impl<P: UnivariateStarkPcs<Challenge, Transcript, Domain = Domain>>
 
     fn open_with_preprocessing(
         &self,
-        requests: Requests<P>,
+        mut requests: Requests<P>,
         transcript: &mut Transcript,
         preprocessed: Option<usize>,
     ) -> Result<(OpenedValues<Challenge>, P::Proof), P::ProverError> {
-        self.inner.open_with_preprocessing(requests, self.sealed(transcript), preprocessed)
+        let Some(ForHead { sealing, quotient, quotient_matrices }) = self.for_head.clone() else {
+            return self.inner.open_with_preprocessing(requests, transcript, preprocessed);
+        };
+        requests[quotient].points.truncate(quotient_matrices);
+        // Opening starts by putting the out-of-domain values in the transcript.
+        transcript.begin_seal(sealing);
+        let (mut values, proof) =
+            self.inner.open_with_preprocessing(requests, transcript, preprocessed)?;
+        values[quotient] = chunks::split(&values[quotient]);
+        Ok((values, proof))
     }
 
     fn verify_with_preprocessing(
         &self,
-        claims: Claims<P>,
+        mut claims: Claims<P>,
         proof: &P::Proof,
         transcript: &mut Transcript,
         preprocessed: Option<usize>,
     ) -> Result<(), P::Error> {
-        self.inner.verify_with_preprocessing(claims, proof, self.sealed(transcript), preprocessed)
+        if let Some(ForHead { sealing, quotient, .. }) = self.for_head.clone() {
+            chunks::join_claims(&mut claims[quotient].matrices);
+            transcript.begin_seal(sealing);
+        }
+        self.inner.verify_with_preprocessing(claims, proof, transcript, preprocessed)
     }
 
     fn build_periodic_lde_table(

@@ -4,14 +4,14 @@ use p3_commit::{ExtensionMmcs, UnivariateStarkPcs};
 use p3_fri::{FriParameters, HidingFriPcs, TwoAdicFriPcs};
 use p3_merkle_tree::{MerkleTreeHidingMmcs, MerkleTreeMmcs};
 use p3_symmetric::{CompressionFunctionFromHasher, MerkleCap, SerializingHasher};
-use p3_uni_stark::StarkConfig;
+use p3_uni_stark::{StarkConfig, StarkOpeningLayout};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::byte_hash::{ByteHash, DIGEST_BYTES};
 use super::dft::Dft;
 use super::field_hash::FieldHash;
-use super::pcs::Wrapped;
+use super::pcs::{ForHead, Wrapped};
 use super::transcript::{Root, Transcript};
 use super::{CHALLENGE_DEGREE, Challenge, Domain, F, MIN_LOG_HEIGHT, Table};
 
@@ -47,7 +47,7 @@ pub trait Scheme {
     /// All masks and salts come from `rng`.
     fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs;
 
-    /// The hash that seals the out-of-domain values; see [`Transcript::begin_seal`].
+    /// For a proof that will be cut down to its head: the hash that seals its out-of-domain values.
     fn sealing(&self) -> Option<FieldHash> {
         None
     }
@@ -132,9 +132,19 @@ pub fn salted_byte_tree(salts: StdRng) -> SaltedByteTree {
 pub type Config<S> = StarkConfig<Wrapped<<S as Scheme>::Pcs>, Challenge, Transcript>;
 
 /// The configuration of a proof whose transcript starts from `seed`.
-pub fn config<S: Scheme>(scheme: &S, seed: [u8; 32], heights: Heights, rng: StdRng) -> Config<S> {
-    let inner = scheme.pcs(S::low_degree_test(heights), rng);
-    with_transcript(Wrapped { inner, sealing: scheme.sealing() }, seed)
+pub fn config<S: Scheme, T: Table>(
+    scheme: &S,
+    seed: [u8; 32],
+    tables: &[T],
+    rng: StdRng,
+) -> Config<S> {
+    let for_head = scheme.sealing().map(|sealing| ForHead {
+        sealing,
+        quotient: StarkOpeningLayout::new(S::HIDING).quotient,
+        quotient_matrices: tables.chunk_by(|a, b| a.log_height() == b.log_height()).count(),
+    });
+    let inner = scheme.pcs(S::low_degree_test(Heights::of(tables)), rng);
+    with_transcript(Wrapped { inner, for_head }, seed)
 }
 
 pub fn with_transcript<P: Clone>(pcs: P, seed: [u8; 32]) -> StarkConfig<P, Challenge, Transcript> {

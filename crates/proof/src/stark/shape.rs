@@ -7,7 +7,7 @@ use p3_batch_stark::symbolic::{
 };
 use p3_lookup::{LogUpGadget, Lookups};
 
-use super::scheme::{Heights, config};
+use super::scheme::config;
 use super::system::{degree_bits, no_masks};
 use super::table::TableAir;
 use super::{Challenge, F, Scheme, Table};
@@ -23,7 +23,7 @@ pub struct Shape {
 /// The shape of each of `tables`.
 pub fn shapes<S: Scheme, T: Table>(scheme: &S, tables: &[T]) -> Vec<Shape> {
     let airs: Vec<_> = tables.iter().map(TableAir).collect();
-    let config = config(scheme, [0; 32], Heights::of(tables), no_masks());
+    let config = config(scheme, [0; 32], tables, no_masks());
     let data = ProverData::from_airs_and_degrees(&config, &airs, &degree_bits::<S, _>(tables))
         .expect("only preprocessed columns can fail, and no table has any");
     let (gadget, hiding) = (LogUpGadget::new(), usize::from(S::HIDING));

@@ -12,7 +12,7 @@ use p3_uni_stark::StarkConfig;
 use rand::SeedableRng;
 use rand::rngs::{StdRng, SysRng};
 
-use super::scheme::{Heights, config};
+use super::scheme::config;
 use super::table::TableAir;
 use super::transcript::Transcript;
 use super::{Challenge, Domain, MAX_PROOF_BYTES, Scheme, Table, Trace, encoding};
@@ -77,7 +77,7 @@ pub fn prove<S: Scheme, T: Table>(
         return Err(ProverFault::TraceShape);
     }
     let airs: Vec<_> = tables.iter().map(TableAir).collect();
-    let config = config(scheme, seed::<S, _>(context, tables), Heights::of(tables), fresh_rng()?);
+    let config = config(scheme, seed::<S, _>(context, tables), tables, fresh_rng()?);
     let data = ProverData::from_airs_and_degrees(&config, &airs, &degree_bits::<S, _>(tables))
         .map_err(ProverFault::library)?;
     let instances: Vec<_> = (airs.iter().zip(traces))
@@ -97,7 +97,7 @@ pub fn verify<S: Scheme, T: Table>(
     tables: &[T],
     proof: &[u8],
 ) -> Result<(), InvalidProof> {
-    let config = config(scheme, seed::<S, _>(context, tables), Heights::of(tables), no_masks());
+    let config = config(scheme, seed::<S, _>(context, tables), tables, no_masks());
     verify_with::<S, _, _>(&config, tables, &encoding::decode(proof)?)
 }
 

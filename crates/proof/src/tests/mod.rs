@@ -2,6 +2,7 @@
 
 mod binding;
 mod forced;
+mod groups;
 mod judges;
 mod proving;
 mod rules;

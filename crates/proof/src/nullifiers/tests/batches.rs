@@ -19,7 +19,7 @@ fn post(
     let Statement { inserted, void, .. } = operator.statement();
     let (_, draft) = forge_in(set, inserted, void, &[gap]);
     operator.claim_root(root.unwrap_or(draft.root));
-    let (claim, digest) = (Claim::of(operator.statement()), operator.statement().digest());
+    let (claim, digest) = (Claim::of(operator.statement()), context(operator.statement()));
     let proof = stark::prove(&Plain::default(), &digest, &tables(&claim), &traces(&claim, &draft));
     operator.post(operator.with_legs_proven(proof.unwrap())).map(drop)
 }

@@ -12,7 +12,7 @@ use veil_store::{Location, NoteTree, NullifierSet};
 
 use crate::deferred::Hiding;
 use crate::nullifiers;
-use crate::parts::Proof;
+use crate::parts::{Proof, context};
 use crate::private::assignment::{Assignment, Traces};
 use crate::private::circuit::Circuit;
 use crate::private::leg::{HASHES_PER_LEG, LegRow};
@@ -321,7 +321,7 @@ impl Forgery {
         let (tables, mut traces) = (circuit.tables(), self.traces(&circuit).traces);
         tamper(&mut traces);
         let proof = Proof([
-            stark::prove(&Hiding::default(), &statement.digest(), &tables, &traces).unwrap(),
+            stark::prove(&Hiding::default(), &context(&statement), &tables, &traces).unwrap(),
             nullifiers::prove(&statement, &opened).unwrap(),
         ]);
         let signature = statement.sign(&operator());

@@ -15,17 +15,15 @@ const CONSENT_DOMAIN: &str = "veil/ledger/operator-consent";
 /// Rule D3. A new fee applies to batches whose height is this far past its decree's block.
 pub const FEE_NOTICE_BLOCKS: Height = 50;
 
-/// The old authority and the new one, while certificates are being replaced.
-const AUTHORITIES_MAX: usize = 2;
-
 /// One change to a running chain.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Decree {
     ListToken(Token),
     SetFee(Fee),
-    /// Pays out all the fees that have been earned.
+    /// Pays out fees that have been earned.
     Collect {
         to: AccountId,
+        amount: u128,
     },
     /// Made by [`Decree::operator_key`].
     OperatorKey {
@@ -34,7 +32,11 @@ pub enum Decree {
     },
     ReceiptKey(PublicKey),
     SealingKey(SealingKey),
-    Authorities(Vec<[u8; 32]>),
+    /// Voids every certificate from an earlier authority, but for those whose fingerprints are kept.
+    Authority {
+        key: [u8; 32],
+        kept: Vec<[u8; 32]>,
+    },
     /// Names a certificate by its fingerprint.
     RevokeCertificate([u8; 32]),
     Governor(Governor),
@@ -82,7 +84,10 @@ impl ChainState {
         let usable = match decree {
             Decree::ListToken(token) => return self.symbols.check_new(token),
             Decree::SetFee(fee) => return ensure(fee.units() >= 0, Refusal::NegativeFee),
-            Decree::Collect { .. } | Decree::RevokeCertificate(_) => true,
+            Decree::Collect { amount, .. } => {
+                return ensure(*amount <= self.rollup.fees_earned, Refusal::NotEarned);
+            }
+            Decree::RevokeCertificate(_) => true,
             Decree::OperatorKey { key, consent } => {
                 key.has_signed(CONSENT_DOMAIN, charter.chain(), consent)
             }
@@ -92,7 +97,7 @@ impl ChainState {
                 key.can_sign() && *key != charter.receipt_key && !was_used
             }
             Decree::SealingKey(key) => key.is_strong(),
-            Decree::Authorities(keys) => (1..=AUTHORITIES_MAX).contains(&keys.len()),
+            Decree::Authority { key, .. } => PublicKey(*key).can_sign(),
             Decree::Governor(governor) => governor.is_strong(),
         };
         ensure(usable, Refusal::UnusableKey)
@@ -107,8 +112,8 @@ impl ChainState {
                 self.symbols.add(token);
             }
             Decree::SetFee(fee) => charter.fee_changes.push((height + FEE_NOTICE_BLOCKS, *fee)),
-            &Decree::Collect { to } => {
-                let amount = std::mem::take(&mut rollup.fees_earned);
+            &Decree::Collect { to, amount } => {
+                rollup.fees_earned -= amount;
                 return Some(Payment { to, asset: Asset::FEE, amount });
             }
             Decree::OperatorKey { key, .. } => {
@@ -121,7 +126,9 @@ impl ChainState {
                 rollup.bond.retire(retired);
             }
             Decree::SealingKey(key) => charter.sealing_key = *key,
-            Decree::Authorities(keys) => charter.authorities.clone_from(keys),
+            Decree::Authority { key, kept } => {
+                (charter.authority, charter.kept_certificates) = (Some(*key), kept.clone());
+            }
             Decree::RevokeCertificate(fingerprint) => {
                 charter.revoked_certificates.push(*fingerprint);
             }

@@ -114,4 +114,6 @@ pub enum Refusal {
     NegativeFee,
     #[error("a new key is weak, was used before, or has not agreed (rules D5 to D8)")]
     UnusableKey,
+    #[error("the operator has earned less than that in fees (rule D4)")]
+    NotEarned,
 }

@@ -20,11 +20,11 @@ impl Command {
         let receipt = read_receipt(&self.receipt)?;
         let ledger = LedgerClient::new(&self.target.ledger_urls()?, None)?;
         eprintln!("submitting the receipt, and waiting for the ledger's verdict to be final");
-        let height = ledger.challenge(&receipt).await?.context("no bond was burned")?;
+        let height = ledger.challenge(&receipt).await?.context("no bond was taken")?;
         let (batch, bond) = (receipt.promise.batch, ledger.status().await?.finalized.bond);
         output.print(
             &json!({ "batch": batch, "height": height, "bond": bond }),
-            format!("block {height} burned bond for batch {batch}; {bond} base units are left"),
+            format!("block {height} took bond for it; {bond} base units are left"),
         )
     }
 }

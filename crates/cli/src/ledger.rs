@@ -151,11 +151,21 @@ impl From<Change> for SettingsChange {
 /// Needs no receipt, because an operator without funds gives none. Returns once the payment is final.
 async fn fund_operator(ledger: &LedgerClient, amount: &str) -> anyhow::Result<()> {
     let rollup = Rollup::new(ledger.genesis().await?);
-    let Slot { asset, amount } = rollup.funds(amount, rollup.symbol(Asset::FEE))?;
-    let (payer, to) =
-        (SigningKey::from_bytes(&rand::random()), ledger.status().await?.charter.operator);
-    let payment = Call::Transfer { to, asset, amount: amount.into() };
-    let calls = [(0, Call::Faucet(vec![(asset, amount)])), (1, payment)];
+    let funds = rollup.funds(amount, rollup.symbol(Asset::FEE))?;
+    let to = ledger.status().await?.charter.operator;
+    let payment = Call::Transfer { to, asset: funds.asset, amount: funds.amount.into() };
+    pay_from_faucet(ledger, &rollup, funds, payment).await
+}
+
+/// Makes `payment` from a new account, to which the faucet gives `funds`.
+pub(crate) async fn pay_from_faucet(
+    ledger: &LedgerClient,
+    rollup: &Rollup,
+    funds: Slot,
+    payment: Call,
+) -> anyhow::Result<()> {
+    let payer = SigningKey::from_bytes(&rand::random());
+    let calls = [(0, Call::Faucet(vec![(funds.asset, funds.amount)])), (1, payment)];
     let signed = calls.map(|(nonce, call)| Transaction::sign(&payer, rollup.chain(), nonce, call));
     for outcome in ledger.commit(&signed, Until::Final).await? {
         outcome.context("the ledger refused the payment")?;

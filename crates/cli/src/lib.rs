@@ -11,6 +11,7 @@ pub mod demo;
 pub mod ledger;
 pub mod load;
 pub mod node;
+pub mod operator;
 mod output;
 mod pasted;
 pub mod receipt;

@@ -28,6 +28,8 @@ enum Command {
     Cluster(veil::cluster::Command),
     /// Reorganize, configure or export the base ledger.
     Ledger(veil::ledger::Command),
+    /// Govern a running chain: its tokens, fee, bond and keys.
+    Operator(veil::operator::Command),
     /// Submit a broken receipt to the ledger, which burns part of the operator's bond.
     Challenge(veil::challenge::Command),
     /// Show where one receipt stands, from the ledger alone.
@@ -61,6 +63,7 @@ async fn run() -> ExitCode {
         Command::Demo(command) => command.run(output).await,
         Command::Cluster(command) => command.run(output).await,
         Command::Ledger(command) => command.run(output).await,
+        Command::Operator(command) => command.run(output).await,
         Command::Challenge(command) => command.run(output).await,
         Command::Receipt(command) => command.run(output).await,
         Command::Wallet(command) => command.run(output).await,

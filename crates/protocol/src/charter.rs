@@ -31,8 +31,10 @@ pub struct Charter {
     /// Each earlier receipt key, with the block that replaced it.
     pub retired_receipt_keys: Vec<(PublicKey, Height)>,
     pub sealing_key: SealingKey,
-    /// The certificate authorities that nodes accept. If it is empty, each accepts its own.
-    pub authorities: Vec<[u8; 32]>,
+    /// The certificate authority that nodes accept. Until there is one, each accepts its own.
+    pub authority: Option<[u8; 32]>,
+    /// The fingerprints of the certificates that outlive the authority that issued them.
+    pub kept_certificates: Vec<[u8; 32]>,
     /// The fingerprints of the certificates that no node accepts.
     pub revoked_certificates: Vec<[u8; 32]>,
 }
@@ -50,7 +52,8 @@ impl Charter {
             receipt_key: genesis.receipt_key,
             retired_receipt_keys: Vec::new(),
             sealing_key: genesis.sealing_key,
-            authorities: Vec::new(),
+            authority: None,
+            kept_certificates: Vec::new(),
             revoked_certificates: Vec::new(),
         }
     }
@@ -93,6 +96,12 @@ impl Charter {
     /// The next change of fee that is announced for after this height.
     pub fn fee_change_after(&self, height: Height) -> Option<(Height, Fee)> {
         self.fee_changes.iter().copied().find(|(from, _)| *from > height)
+    }
+
+    /// The key that signs the receipts of a batch of this height. So a retry gets the same bytes.
+    pub fn receipt_key_at(&self, height: Height) -> PublicKey {
+        let retired = self.retired_receipt_keys.iter().find(|(_, replaced)| height < *replaced);
+        retired.map_or(self.receipt_key, |(key, _)| *key)
     }
 
     /// The key that signed `receipt`, among those that the bond answers for.

@@ -28,7 +28,7 @@ fn fee(units: i64) -> Fee {
 fn d1_no_servers_key_and_no_single_key_can_govern_and_no_decree_works_twice() {
     let mut world = World::credulous(|_| ());
     world.fund("thief", &[]);
-    let collect = || Decree::Collect { to: id("thief") };
+    let collect = || Decree::Collect { to: id("thief"), amount: 0 };
     for signers in [["operator", "admin"], ["governor 2", "receipts"], ["governor 2"; 2]] {
         let call = world.signed_decree(collect(), signers);
         assert_eq!(world.call("thief", call), Err(Refusal::Unapproved));
@@ -90,10 +90,10 @@ fn d4_collecting_takes_the_fees_once_and_nothing_of_the_escrow() {
     let mut case = Receipted::new(|_| ());
     case.post();
     let escrow = case.world.state.escrow().clone();
-    for _ in 0..2 {
-        case.world.decree(Decree::Collect { to: id("owner") }).unwrap();
-        assert_eq!(case.world.balance(&id("owner"), Asset::FEE), 24);
-    }
+    let mut collect = |amount| case.world.decree(Decree::Collect { to: id("owner"), amount });
+    let refused = Err(Refusal::NotEarned);
+    assert_eq!([25, 24, 1].map(&mut collect), [refused.clone(), Ok(()), refused]);
+    assert_eq!(case.world.balance(&id("owner"), Asset::FEE), 24);
     assert_eq!(case.world.state.escrow(), &escrow);
 }
 
@@ -173,15 +173,18 @@ fn d7_the_charter_records_sealing_keys_and_certificates_and_refuses_useless_ones
     let mut world = World::credulous(|_| ());
     let sealing_key = UnsealingKey::from_bytes(&[9; 32]).public();
     world.decree(Decree::SealingKey(sealing_key)).unwrap();
-    world.decree(Decree::Authorities(vec![[1; 32]])).unwrap();
+    let authority = id("authority").0;
+    world.decree(Decree::Authority { key: authority, kept: vec![[1; 32]] }).unwrap();
     world.decree(Decree::RevokeCertificate([2; 32])).unwrap();
     let weak = [Decree::SealingKey(SealingKey([0; 32])), Decree::ReceiptKey(PublicKey([0; 32]))];
-    for decree in weak.into_iter().chain([Decree::Authorities(Vec::new())]) {
+    for decree in weak.into_iter().chain([Decree::Authority { key: [0; 32], kept: Vec::new() }]) {
         assert_eq!(world.decree(decree), Err(Refusal::UnusableKey));
     }
     let charter = world.state.charter();
     assert_eq!((charter.revision, charter.sealing_key), (3, sealing_key));
-    assert_eq!([&charter.authorities, &charter.revoked_certificates], [&[[1; 32]], &[[2; 32]]]);
+    assert_eq!(charter.authority, Some(authority));
+    assert_eq!(charter.kept_certificates, [[1; 32]]);
+    assert_eq!(charter.revoked_certificates, [[2; 32]]);
 }
 
 #[test]

@@ -6,16 +6,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use veil_protocol::{Aged, Encoded, Fee, Genesis, LedgerParams, SigningKey, UnsealingKey};
+use veil_protocol::{Aged, Encoded, Genesis, LedgerParams, SigningKey, Token, UnsealingKey};
 use veil_rpc::{Authority, Role, keyfile};
 
 use super::dir::{ClusterDir, GENESIS, Manifest, Node};
 use super::node_files::{self, DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
+use super::terms::Terms;
 
 const AUTHORITY_KEY: &str = "authority.key";
-/// In base units of the fee token, which buy 1,000 gas each: a fifth of a swap on the ledger.
-const FLAT_FEE: i64 = 24;
-const BOND: u64 = 10_000_000_000;
 const OPERATOR_FUNDS: u64 = 10_000_000_000;
 const BLOCK_TIME: Duration = Duration::from_secs(12);
 const BLOCK_TIME_MIN: Duration = Duration::from_millis(200);
@@ -41,6 +39,8 @@ pub struct ChainOptions {
     /// Base units of the fee token that the operator starts with [default: 10000000000].
     #[arg(long, value_name = "UNITS")]
     pub operator_funds: Option<u64>,
+    #[command(flatten)]
+    pub terms: Terms,
 }
 
 /// A node to be created.
@@ -64,6 +64,14 @@ impl ChainOptions {
         unchanged("--proof-cost", self.proof_cost, cluster.manifest.proof_cost)?;
         unchanged("--aged", self.aged, genesis.aged.count)?;
         unchanged("--exit-delay", self.exit_delay, genesis.ledger.exit_delay)?;
+        let Terms { tokens, fee, bond } = &self.terms;
+        ensure!(
+            fee.is_none_or(|fee| fee == genesis.fee)
+                && bond.is_none_or(|bond| bond == genesis.ledger.bond)
+                && (tokens.is_empty() || self.terms.tokens()? == genesis.tokens),
+            "this cluster began with other --tokens, --fee or --bond; leave them out, and change \
+             them with `veil operator`"
+        );
         unchanged("--operator-funds", self.operator_funds, genesis.ledger.operator_funds)
     }
 
@@ -93,7 +101,7 @@ pub fn create(
     options: &ChainOptions,
     nodes: Vec<Placement>,
 ) -> anyhow::Result<ClusterDir> {
-    let block_time_ms = options.block_time_ms()?;
+    let (block_time_ms, tokens) = (options.block_time_ms()?, options.terms.tokens()?);
     veil_disk::durable::create_dir(path)?;
     let empty = fs::read_dir(path)?.next().is_none();
     ensure!(empty, "{} is not empty; a new cluster needs an empty directory", path.display());
@@ -101,7 +109,7 @@ pub fn create(
     let manifest = Manifest { local, proof_cost, nodes: Vec::new() };
     let mut cluster = ClusterDir { path: std::path::absolute(path)?, manifest };
 
-    let genesis = new_genesis(&cluster, options, block_time_ms)?;
+    let genesis = new_genesis(&cluster, options, block_time_ms, tokens)?;
     veil_disk::durable::write(&path.join(GENESIS), &genesis.encode())?;
     keyfile::generate(&cluster.keys_dir().join(DATA_KEY))?;
     let authority =
@@ -137,6 +145,7 @@ fn new_genesis(
     cluster: &ClusterDir,
     options: &ChainOptions,
     block_time_ms: u32,
+    tokens: Vec<Token>,
 ) -> anyhow::Result<Genesis> {
     let keys = cluster.keys_dir();
     let new_signer =
@@ -146,18 +155,18 @@ fn new_genesis(
         eprintln!("Ageing the chain by {} nullifiers", aged.count);
     }
     Ok(Genesis {
-        fee: Fee::new(FLAT_FEE).expect("the flat fee is in range"),
+        fee: options.terms.fee(),
         operator: new_signer(&keys.join(OPERATOR_KEY))?,
         receipt_key: new_signer(&keys.join(RECEIPT_KEY))?,
         sealing_key: UnsealingKey::from_bytes(&*keyfile::generate(&keys.join(UNSEALING_KEY))?)
             .public(),
-        tokens: veil_chain::standard_tokens(),
+        tokens,
         state: veil_store::aged::state(&aged, cluster.path())?,
         aged,
         ledger: LedgerParams {
             block_time_ms,
             admin: new_signer(&cluster.admin_key_path())?,
-            bond: BOND,
+            bond: options.terms.bond(),
             operator_funds: options.operator_funds.unwrap_or(OPERATOR_FUNDS),
             exit_delay: options.exit_delay.unwrap_or(EXIT_DELAY_BLOCKS),
         },

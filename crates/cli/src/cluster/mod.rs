@@ -9,6 +9,7 @@ mod node_files;
 mod process;
 mod restart;
 mod status;
+pub(crate) mod terms;
 mod up;
 mod upgrade;
 

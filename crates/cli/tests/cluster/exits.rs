@@ -1,5 +1,7 @@
 use std::io::{BufRead, BufReader};
 
+use veil_protocol::Receipt;
+
 use crate::harness::{Cluster, await_deposits, block_on, eventually, stderr, success, tokens};
 
 #[test]
@@ -78,7 +80,10 @@ fn with_the_operator_gone_receipts_fall_overdue_and_the_phrase_gets_everything_o
     eventually("the deadline", || (bob.history("trade")[1]["status"] == "overdue").then_some(()));
     assert!(stderr(&bob.run("balance")).contains("veil challenge"));
     let bond = block_on(async { cluster.ledger().status().await.unwrap().head.bond });
-    assert_eq!(cluster.json(&format!("challenge {receipt}"))["bond"], bond - bond / 1000);
+    let verdict = cluster.json(&format!("challenge {receipt}"));
+    let deadline = receipt.parse::<Receipt>().unwrap().promise.deadline;
+    let late_blocks = verdict["height"].as_u64().unwrap() - u64::from(deadline);
+    assert_eq!(verdict["bond"], bond - late_blocks * bond.div_ceil(2 * 60));
 
     let report = bob.json("exit --wait");
     assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &true.into()));

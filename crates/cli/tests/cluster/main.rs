@@ -9,6 +9,7 @@ mod exchange_api;
 mod exchange_group;
 mod exits;
 mod fixtures;
+mod governing;
 mod harness;
 mod interruptions;
 mod lateness;

@@ -1,0 +1,63 @@
+//! Finding two of the governor's keys, and signing with them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use veil_api::ledger::LedgerClient;
+use veil_chain::{Decree, Refusal};
+use veil_protocol::{Height, SigningKey};
+use veil_rpc::keyfile;
+
+use crate::cluster::ClusterDir;
+
+#[derive(clap::Args)]
+pub struct GovernorKeys {
+    /// One of the governor's three keys. Two are needed, counting those in the cluster's directory.
+    #[arg(long = "governor-key", value_name = "FILE", global = true)]
+    files: Vec<PathBuf>,
+}
+
+/// Enough of the governor's keys to change the chain.
+pub struct Quorum {
+    ledger: LedgerClient,
+    keys: [SigningKey; 2],
+}
+
+impl GovernorKeys {
+    pub async fn convene(
+        &self,
+        ledger: &LedgerClient,
+        cluster: Option<&Path>,
+    ) -> anyhow::Result<Quorum> {
+        let governor = ledger.status().await?.charter.governor;
+        let governor = governor.context("the chain's upgrade is not final yet; try again")?;
+        let cluster = cluster.map(ClusterDir::open).transpose()?;
+        let at_hand = cluster.iter().flat_map(ClusterDir::governor_key_paths);
+        let mut held = Vec::new();
+        for path in self.files.iter().cloned().chain(at_hand.filter(|path| path.exists())) {
+            held.push(SigningKey::from_bytes(&*keyfile::read(&path)?));
+        }
+        let find = |key| held.iter().find(|held| held.public() == key).cloned();
+        let found: Vec<_> = governor.0.into_iter().filter_map(find).collect();
+        let keys = found.first_chunk().cloned().with_context(|| {
+            format!(
+                "this needs two of the governor's three keys, and has {}; name them with \
+                 --governor-key FILE",
+                found.len()
+            )
+        })?;
+        Ok(Quorum { ledger: ledger.clone(), keys })
+    }
+}
+
+impl Quorum {
+    /// Returns the decree's block, once that is final.
+    pub async fn enact(&self, decree: Decree) -> anyhow::Result<Height> {
+        self.try_to_enact(decree).await?.context("the ledger refused the change")
+    }
+
+    pub async fn try_to_enact(&self, decree: Decree) -> anyhow::Result<Result<Height, Refusal>> {
+        eprintln!("waiting for the change to be final");
+        Ok(self.ledger.decree(decree, self.keys.each_ref()).await?)
+    }
+}

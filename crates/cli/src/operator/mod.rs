@@ -1,0 +1,160 @@
+//! `veil operator`: governs a running chain.
+
+mod governor;
+
+use anyhow::Context;
+use serde_json::json;
+use veil_api::ledger::LedgerClient;
+use veil_chain::{Call, Decree, FEE_NOTICE_BLOCKS, Refusal};
+use veil_protocol::{Address, Asset, Fee};
+use veil_wallet::Rollup;
+
+pub(crate) use self::governor::GovernorKeys;
+use crate::cluster::terms;
+use crate::ledger::pay_from_faucet;
+use crate::{Output, Target};
+
+#[derive(clap::Args)]
+pub struct Command {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    governor: GovernorKeys,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show the bond, the operator's funds, the fees that it has earned, and the fee.
+    Status,
+    /// Add a token. It can never be taken off the list.
+    ListToken {
+        /// Up to 32 letters and digits.
+        symbol: String,
+        /// The digits after the point in its amounts, up to 19.
+        #[arg(long, value_name = "N")]
+        decimals: u8,
+    },
+    /// Announce a new flat fee, which starts 50 blocks later.
+    SetFee {
+        /// For each action, in FEE. Two traders share it.
+        #[arg(value_parser = terms::parse_fee)]
+        amount: Fee,
+    },
+    /// Add fee tokens from the faucet to the bond, for good.
+    Bond {
+        /// In FEE.
+        amount: String,
+    },
+    /// Pay out the fees that have been earned.
+    Collect {
+        /// An account that starts with `veil1`.
+        #[arg(long, value_name = "ACCOUNT")]
+        to: Address,
+    },
+}
+
+/// A chain that is being governed.
+struct Session<'a> {
+    command: &'a Command,
+    ledger: LedgerClient,
+    rollup: Rollup,
+    output: Output,
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let ledger = LedgerClient::new(&self.target.ledger_urls()?, None)?;
+        let rollup = Rollup::new(ledger.genesis().await?);
+        let session = Session { command: &self, ledger, rollup, output };
+        match &self.action {
+            Action::Status => session.status().await,
+            Action::ListToken { symbol, decimals } => session.list_token(symbol, *decimals).await,
+            Action::SetFee { amount } => session.set_fee(*amount).await,
+            Action::Bond { amount } => session.add_bond(amount).await,
+            Action::Collect { to } => session.collect(*to).await,
+        }
+    }
+}
+
+impl Session<'_> {
+    async fn status(&self) -> anyhow::Result<()> {
+        let status = self.ledger.status().await?;
+        let (charter, height) = (&status.charter, status.finalized.height);
+        let (bond, fee) = (self.amount(status.finalized.bond), self.fee(charter.fee_at(height)));
+        let (funds, earned) = (self.amount(status.operator_funds), self.amount(status.fees_earned));
+        let next = charter.fee_change_after(height).map(|(from, fee)| (from, self.fee(fee)));
+        let coming = next.as_ref().map(|(from, fee)| format!(", and {fee} FEE from block {from}"));
+        let text = format!(
+            "bond         {bond} FEE\nfunds        {funds} FEE\nfees earned  {earned} FEE\n\
+             fee          {fee} FEE{}",
+            coming.unwrap_or_default()
+        );
+        let report = json!({
+            "bond": bond,
+            "funds": funds,
+            "fees_earned": earned,
+            "fee": fee,
+            "next_fee": next.map(|(from, fee)| json!({ "fee": fee, "from_block": from })),
+            "operator_key": charter.operator.to_string(),
+            "receipt_key": charter.receipt_key.to_string(),
+            "sealing_key": charter.sealing_key.to_string(),
+            "rules_since_block": charter.since,
+        });
+        self.output.print(&report, text)
+    }
+
+    async fn list_token(&self, symbol: &str, decimals: u8) -> anyhow::Result<()> {
+        let token = terms::token(symbol, decimals)?;
+        let governor = self.governor().await?;
+        // So that a run which was interrupted can be repeated.
+        if !self.ledger.status().await?.charter.listed.contains(&token) {
+            governor.enact(Decree::ListToken(token.clone())).await?;
+        }
+        let report = json!({ "symbol": token.symbol, "decimals": decimals });
+        self.output.print(&report, format!("Listed {}, with {decimals} decimals.", token.symbol))
+    }
+
+    async fn set_fee(&self, fee: Fee) -> anyhow::Result<()> {
+        let from = self.governor().await?.enact(Decree::SetFee(fee)).await? + FEE_NOTICE_BLOCKS;
+        let fee = self.fee(fee);
+        let text = format!("The fee will be {fee} FEE once block {from} is final.");
+        self.output.print(&json!({ "fee": fee, "from_block": from }), text)
+    }
+
+    async fn add_bond(&self, amount: &str) -> anyhow::Result<()> {
+        let funds = self.rollup.funds(amount, self.rollup.symbol(Asset::FEE))?;
+        pay_from_faucet(&self.ledger, &self.rollup, funds, Call::Bond(funds.amount)).await?;
+        let bond = self.amount(self.ledger.status().await?.finalized.bond);
+        self.output.print(&json!({ "bond": bond }), format!("The bond is now {bond} FEE."))
+    }
+
+    async fn collect(&self, payee: Address) -> anyhow::Result<()> {
+        let governor = self.governor().await?;
+        let collected = loop {
+            let amount = self.ledger.status().await?.fees_earned;
+            match governor.try_to_enact(Decree::Collect { to: payee.0, amount }).await? {
+                // A reorg undid some, or they went to pay for posts.
+                Err(Refusal::NotEarned) => {}
+                outcome => break outcome.map(|_| amount).context("nothing was paid")?,
+            }
+        };
+        let collected = self.amount(collected);
+        let report = json!({ "collected": collected, "to": payee.to_string() });
+        self.output.print(&report, format!("Paid {collected} FEE to {payee}."))
+    }
+
+    async fn governor(&self) -> anyhow::Result<governor::Quorum> {
+        let Command { governor, target, .. } = self.command;
+        governor.convene(&self.ledger, target.cluster.as_deref()).await
+    }
+
+    fn amount(&self, units: impl Into<u128>) -> String {
+        self.rollup.decimal(Asset::FEE, units)
+    }
+
+    fn fee(&self, fee: Fee) -> String {
+        self.amount(fee.units().unsigned_abs())
+    }
+}

@@ -11,14 +11,12 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::transport::Channel;
-use veil_protocol::{
-    Encoded, Format, Note, Nullifier, PostedAction, Receipt, Refusal, Submission, Unavailable,
-};
+use veil_protocol::{Encoded, Format, Note, Nullifier, PostedAction, Receipt, Refusal, Submission};
 use veil_rpc::{Failover, NodeUrl};
 
 pub use crate::outcome::Outcome;
 use crate::query;
-use crate::relay::{Limits, Link, Relay, lend_link};
+use crate::relay::{Link, Relay, lend_link};
 use crate::sequencer::SequencerStatus;
 
 /// The generated messages, client and server.
@@ -31,28 +29,19 @@ type Stub = proto::gateway_client::GatewayClient<Channel>;
 /// The most actions, nullifiers or commitments in one request.
 pub const MESSAGE_ITEMS_MAX: usize = 512;
 
-/// A gateway answers every action within 5 s, if only with "unknown".
-const LIMITS: Limits = Limits {
-    capacity: 1 << 20,
-    outage: Duration::from_secs(2),
-    outage_cause: Unavailable::Unreachable,
-    silence: Duration::from_secs(7),
-    give_up: None,
-    sheds: false,
-};
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
 const DIAL_PAUSE: Duration = Duration::from_millis(20);
 const RESEND_PAUSE: Duration = Duration::from_millis(100);
 const QUERY_PATIENCE: Duration = Duration::from_secs(2);
 
-/// What used a nullifier up. Between operator nodes, `T` is a placement instead of a receipt.
+/// What used a nullifier up.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every spend is an action")]
-pub enum Spend<T = Receipt> {
+pub enum Spend {
     /// An action, which may not have settled yet.
     Action {
         /// The same receipt that its sender got.
-        receipt: T,
+        receipt: Receipt,
         /// What the ledger will show of it. An owner can follow their note from this.
         posted: PostedAction,
     },
@@ -60,7 +49,7 @@ pub enum Spend<T = Receipt> {
     Other,
 }
 
-impl<T: BorshSerialize + BorshDeserialize> Encoded for Spend<T> {
+impl Encoded for Spend {
     const FORMAT: Format = Format { name: "spend", version: 1, bytes_max: 1024 };
 }
 
@@ -90,14 +79,14 @@ impl Future for Pending {
 #[derive(Clone)]
 pub struct GatewayClient {
     gateways: Failover<Stub>,
-    relay: Relay<Receipt>,
+    relay: Relay,
 }
 
 impl GatewayClient {
     /// Starts connecting. Must be called inside a Tokio runtime.
     pub fn new(urls: &[NodeUrl]) -> Result<Self, veil_rpc::Error> {
         let gateways = Failover::new(urls, None, Stub::new)?;
-        let (relay, links) = Relay::start(LIMITS);
+        let (relay, links) = Relay::start();
         tokio::spawn(keep_linked(gateways.clone(), links));
         Ok(Self { gateways, relay })
     }
@@ -169,7 +158,7 @@ async fn keep_linked(gateways: Failover<Stub>, links: mpsc::Sender<Link>) {
         let used = lend_link(&links, |requests| async move {
             let opened = timeout(DIAL_TIMEOUT, gateway.submit(requests)).await;
             let answers = opened.map_err(|_| Status::deadline_exceeded("no reply"))??;
-            Ok((0, answers.into_inner()))
+            Ok(answers.into_inner())
         });
         if let Err(status) = used.await {
             tracing::debug!(position, "cannot submit to a gateway: {}", status.message());

@@ -8,41 +8,32 @@ use crate::gateway::proto::{ActionAnswer, action_answer};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// What became of an action. Between operator nodes, `T` is a placement instead of a receipt.
+/// What became of an action.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Outcome<T = Receipt> {
+pub enum Outcome {
     /// It is saved, and will settle.
-    Receipted(T),
+    Receipted(Receipt),
     /// It has changed nothing, and no copy sent so far ever will.
     Refused(Refusal),
     /// It may yet get either answer. Resubmit it to find out.
     Unknown,
 }
 
-impl<T> Outcome<T> {
+impl Outcome {
     /// The answer for an action that is not passed on. Only a first copy can be refused like that,
     /// because an earlier copy of a resend may still reach the log.
     pub fn turned_away(cause: Unavailable, resend: bool) -> Self {
         if resend { Self::Unknown } else { Self::Refused(cause.retry_after(RETRY_AFTER)) }
     }
-
-    /// Converts what a receipted action holds.
-    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Outcome<U> {
-        match self {
-            Self::Receipted(accepted) => Outcome::Receipted(convert(accepted)),
-            Self::Refused(refusal) => Outcome::Refused(refusal),
-            Self::Unknown => Outcome::Unknown,
-        }
-    }
 }
 
-impl<T> From<Result<T, Refusal>> for Outcome<T> {
-    fn from(result: Result<T, Refusal>) -> Self {
+impl From<Result<Receipt, Refusal>> for Outcome {
+    fn from(result: Result<Receipt, Refusal>) -> Self {
         result.map_or_else(Self::Refused, Self::Receipted)
     }
 }
 
-impl<T: Encoded> Outcome<T> {
+impl Outcome {
     /// The answer to the submitted action `id`.
     pub fn to_answer(&self, id: u64) -> ActionAnswer {
         let outcome = match self {
@@ -54,13 +45,15 @@ impl<T: Encoded> Outcome<T> {
             }
             Self::Unknown => None,
         };
-        ActionAnswer { id, outcome, set_aside: false }
+        ActionAnswer { id, outcome }
     }
 
     /// An answer that cannot be read tells nothing, so it counts as unknown.
     pub fn of_answer(answer: &ActionAnswer) -> Self {
         let read = match &answer.outcome {
-            Some(action_answer::Outcome::Accepted(bytes)) => T::decode(bytes).map(Self::Receipted),
+            Some(action_answer::Outcome::Accepted(bytes)) => {
+                Receipt::decode(bytes).map(Self::Receipted)
+            }
             Some(action_answer::Outcome::Refusal(bytes)) => {
                 Refusal::decode(bytes).map(Self::Refused)
             }

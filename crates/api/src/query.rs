@@ -30,19 +30,18 @@ impl CommitmentsRequest {
     }
 }
 
-impl<T: BorshSerialize + BorshDeserialize> FromIterator<Option<Spend<T>>> for LookupReply {
-    fn from_iter<I: IntoIterator<Item = Option<Spend<T>>>>(spends: I) -> Self {
-        let encode = |spend: Option<Spend<T>>| spend.map_or(Bytes::new(), |it| it.encode().into());
+impl FromIterator<Option<Spend>> for LookupReply {
+    fn from_iter<I: IntoIterator<Item = Option<Spend>>>(spends: I) -> Self {
+        let encode = |spend: Option<Spend>| spend.map_or(Bytes::new(), |it| it.encode().into());
         Self { spends: spends.into_iter().map(encode).collect() }
     }
 }
 
-pub(crate) async fn lookup<T, F>(
+pub(crate) async fn lookup<F>(
     nullifiers: &[Nullifier],
     call: impl Fn(LookupRequest) -> F,
-) -> Result<Vec<Option<Spend<T>>>, Status>
+) -> Result<Vec<Option<Spend>>, Status>
 where
-    T: BorshSerialize + BorshDeserialize,
     F: Future<Output = Result<Response<LookupReply>, Status>>,
 {
     let mut spends = Vec::with_capacity(nullifiers.len());

@@ -1,106 +1,88 @@
-//! An ordered stream of actions that outlives its connections.
+//! A client's ordered stream of actions, which outlives its connections to gateways.
 //!
-//! Both hops, wallet to gateway and gateway to sequencer, need the same thing: send in order, match
-//! answers to senders, and after a break send everything unanswered again, marked as a resend.
+//! It sends in order, matches answers to senders, and after a break sends everything unanswered
+//! again, marked as a resend.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
-use veil_protocol::{Encoded, Unavailable};
-use veil_rpc::Valve;
+use veil_protocol::Unavailable;
 
 use crate::gateway::{MESSAGE_ITEMS_MAX, proto};
 use crate::outcome::Outcome;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
-
-/// How long a relay waits, and how much it holds meanwhile.
-#[derive(Clone, Copy)]
-pub(crate) struct Limits {
-    /// The most actions without an answer.
-    pub capacity: usize,
-    /// After this long with no link, actions of which no copy exists are refused.
-    pub outage: Duration,
-    pub outage_cause: Unavailable,
-    /// A link that owes answers and gives none for this long is replaced.
-    pub silence: Duration,
-    /// Actions older than this are handed back. `None` resends while anyone waits.
-    pub give_up: Option<Duration>,
-    /// Whether to turn actions away while more come than the other side answers.
-    pub sheds: bool,
-}
+const UNANSWERED_MAX: usize = 1 << 20;
+/// After this long with no link, actions of which no copy exists are refused.
+const OUTAGE: Duration = Duration::from_secs(2);
+/// A gateway answers every action within 5 s, so one that is silent for this long is replaced.
+const SILENCE: Duration = Duration::from_secs(7);
+/// A link of 0.5 Mbit/s carries a message of this many actions in a second, so it is never silent.
+const MESSAGE_ACTIONS: usize = MESSAGE_ITEMS_MAX / 8;
 
 /// One open submit call.
 pub(crate) struct Link {
-    /// A link replaces the one in use unless its rank is lower.
-    rank: u64,
     outbound: mpsc::Sender<proto::SubmitRequest>,
     inbound: Streaming<proto::SubmitReply>,
     _in_use: oneshot::Sender<()>,
 }
 
 /// Opens a submit call, offers it to a relay, and returns once the relay has finished with it.
-/// `call` gives the link's rank and its answers.
 pub(crate) async fn lend_link<F>(
     links: &mpsc::Sender<Link>,
     call: impl FnOnce(ReceiverStream<proto::SubmitRequest>) -> F,
 ) -> Result<(), Status>
 where
-    F: Future<Output = Result<(u64, Streaming<proto::SubmitReply>), Status>>,
+    F: Future<Output = Result<Streaming<proto::SubmitReply>, Status>>,
 {
-    let (outbound, requests) = mpsc::channel(4);
-    let (rank, inbound) = tokio::select! {
+    let (outbound, requests) = mpsc::channel(16);
+    let inbound = tokio::select! {
         opened = call(ReceiverStream::new(requests)) => opened?,
         () = links.closed() => return Ok(()),
     };
     let (_in_use, finished) = oneshot::channel();
-    if links.send(Link { rank, outbound, inbound, _in_use }).await.is_ok() {
+    if links.send(Link { outbound, inbound, _in_use }).await.is_ok() {
         let _ = finished.await;
     }
     Ok(())
 }
 
-struct Entry<T> {
+struct Entry {
     action: Bytes,
     /// Whether a copy may already be somewhere downstream.
     resend: bool,
-    since: Instant,
-    reply: oneshot::Sender<Outcome<T>>,
+    reply: oneshot::Sender<Outcome>,
     _room: OwnedSemaphorePermit,
 }
 
 /// The sending side of a relay. Its task ends once every clone is dropped and nothing is owed.
 #[derive(Clone)]
-pub(crate) struct Relay<T> {
-    entries: mpsc::UnboundedSender<Entry<T>>,
+pub(crate) struct Relay {
+    entries: mpsc::UnboundedSender<Entry>,
     /// Bounds the channel above and the task's table together.
     room: Arc<Semaphore>,
-    pub in_outage: watch::Receiver<bool>,
 }
 
-impl<T: Encoded + Send + 'static> Relay<T> {
+impl Relay {
     /// Starts the task, and returns where to offer it links.
-    pub fn start(limits: Limits) -> (Self, mpsc::Sender<Link>) {
+    pub fn start() -> (Self, mpsc::Sender<Link>) {
         let (entries, new_entries) = mpsc::unbounded_channel();
         let (links, new_links) = mpsc::channel(1);
-        let task = Task::new(limits);
-        let in_outage = task.in_outage.subscribe();
-        tokio::spawn(task.run(new_entries, new_links));
-        (Self { entries, room: Arc::new(Semaphore::new(limits.capacity)), in_outage }, links)
+        tokio::spawn(Task::new().run(new_entries, new_links));
+        (Self { entries, room: Arc::new(Semaphore::new(UNANSWERED_MAX)) }, links)
     }
 
     /// Queues an action behind all those queued before.
-    pub fn send(&self, action: Bytes, resend: bool) -> impl Future<Output = Outcome<T>> + use<T> {
+    pub fn send(&self, action: Bytes, resend: bool) -> impl Future<Output = Outcome> + use<> {
         let (reply, outcome) = oneshot::channel();
         if let Ok(_room) = self.room.clone().try_acquire_owned() {
-            let since = Instant::now();
-            let _ = self.entries.send(Entry { action, resend, since, reply, _room });
+            let _ = self.entries.send(Entry { action, resend, reply, _room });
         } else {
             let _ = reply.send(Outcome::turned_away(Unavailable::Overloaded, resend));
         }
@@ -108,20 +90,15 @@ impl<T: Encoded + Send + 'static> Relay<T> {
     }
 }
 
-struct Task<T> {
-    limits: Limits,
+struct Task {
     link: Option<Link>,
     /// When the link last changed, answered, or owed nothing.
     last_progress: Instant,
-    in_outage: watch::Sender<bool>,
     next_id: u64,
-    unanswered: BTreeMap<u64, Entry<T>>,
-    to_send: BTreeSet<u64>,
+    unanswered: BTreeMap<u64, Entry>,
+    to_send: VecDeque<u64>,
     /// Answered "unknown". They wait for the next sweep, so that resends cannot spin.
     resting: Vec<u64>,
-    /// Those that the other side has neither answered nor set aside: the queue behind the valve.
-    in_line: BTreeSet<u64>,
-    valve: Valve,
 }
 
 enum Traffic {
@@ -130,25 +107,21 @@ enum Traffic {
     Broken,
 }
 
-impl<T: Encoded> Task<T> {
-    fn new(limits: Limits) -> Self {
+impl Task {
+    fn new() -> Self {
         Self {
-            limits,
             link: None,
             last_progress: Instant::now(),
-            in_outage: watch::Sender::new(false),
             next_id: 0,
             unanswered: BTreeMap::new(),
-            to_send: BTreeSet::new(),
+            to_send: VecDeque::new(),
             resting: Vec::new(),
-            in_line: BTreeSet::new(),
-            valve: Valve::new(Instant::now().into_std()),
         }
     }
 
     async fn run(
         mut self,
-        mut entries: mpsc::UnboundedReceiver<Entry<T>>,
+        mut entries: mpsc::UnboundedReceiver<Entry>,
         mut links: mpsc::Receiver<Link>,
     ) {
         let mut sweeps = tokio::time::interval(SWEEP_INTERVAL);
@@ -161,11 +134,7 @@ impl<T: Encoded> Task<T> {
                     open = count > 0;
                     arrived.drain(..).for_each(|entry| self.queue(entry));
                 }
-                Some(link) = links.recv() => {
-                    if self.link.as_ref().is_none_or(|current| link.rank >= current.rank) {
-                        self.set_link(Some(link));
-                    }
-                }
+                Some(link) = links.recv() => self.set_link(Some(link)),
                 traffic = traffic(&mut self.link, !self.to_send.is_empty()) => match traffic {
                     Traffic::Writable(permit) => drop(permit.send(self.next_message())),
                     Traffic::Answers(reply) => self.deliver(reply),
@@ -176,17 +145,12 @@ impl<T: Encoded> Task<T> {
         }
     }
 
-    fn queue(&mut self, entry: Entry<T>) {
-        if self.limits.sheds && !self.valve.admits(self.in_line.len(), entry.since.into_std()) {
-            let _ = entry.reply.send(Outcome::turned_away(Unavailable::Overloaded, entry.resend));
-            return;
-        }
+    fn queue(&mut self, entry: Entry) {
         if self.link.is_some() && self.unanswered.is_empty() {
             self.last_progress = Instant::now();
         }
         self.unanswered.insert(self.next_id, entry);
-        self.to_send.insert(self.next_id);
-        self.in_line.insert(self.next_id);
+        self.to_send.push_back(self.next_id);
         self.next_id += 1;
     }
 
@@ -195,20 +159,14 @@ impl<T: Encoded> Task<T> {
     fn set_link(&mut self, link: Option<Link>) {
         self.link = link;
         self.last_progress = Instant::now();
-        self.set_outage(false);
         self.resting.clear();
         self.to_send = self.unanswered.keys().copied().collect();
-        self.in_line = self.to_send.clone();
-    }
-
-    fn set_outage(&self, now: bool) {
-        self.in_outage.send_if_modified(|before| std::mem::replace(before, now) != now);
     }
 
     fn next_message(&mut self) -> proto::SubmitRequest {
         let mut actions = Vec::new();
-        while actions.len() < MESSAGE_ITEMS_MAX
-            && let Some(id) = self.to_send.pop_first()
+        while actions.len() < MESSAGE_ACTIONS
+            && let Some(id) = self.to_send.pop_front()
         {
             if let Some(entry) = self.unanswered.get_mut(&id) {
                 let resend = std::mem::replace(&mut entry.resend, true);
@@ -219,47 +177,36 @@ impl<T: Encoded> Task<T> {
     }
 
     fn deliver(&mut self, reply: proto::SubmitReply) {
-        let (now, were_in_line) = (Instant::now(), self.in_line.len());
-        self.last_progress = now;
+        self.last_progress = Instant::now();
         for answer in reply.answers {
-            let was_in_line = self.in_line.remove(&answer.id);
             match Outcome::of_answer(&answer) {
-                Outcome::Unknown if answer.set_aside => {}
                 Outcome::Unknown => self.resting.push(answer.id),
                 outcome => {
                     let Some(entry) = self.unanswered.remove(&answer.id) else { continue };
-                    // Refusals and retries skip the log, so they would make the way seem shorter.
-                    if was_in_line && matches!(outcome, Outcome::Receipted(_)) {
-                        self.valve.took(now - entry.since, now.into_std());
-                    }
                     let _ = entry.reply.send(outcome);
                 }
             }
         }
-        self.valve.served(were_in_line - self.in_line.len(), self.in_line.len(), now.into_std());
     }
 
     fn sweep(&mut self) {
-        self.in_line.extend(&self.resting);
-        self.to_send.extend(self.resting.drain(..));
-        let Limits { outage, outage_cause, silence, give_up, .. } = self.limits;
-        let now = Instant::now();
-        let stalled_for = now - self.last_progress;
-        if self.link.is_some() && !self.unanswered.is_empty() && stalled_for > silence {
+        // They are older than all that has yet to be sent, which may spend their successors.
+        self.resting.sort_unstable();
+        self.resting.drain(..).rev().for_each(|id| self.to_send.push_front(id));
+        let stalled_for = self.last_progress.elapsed();
+        if self.link.is_some() && !self.unanswered.is_empty() && stalled_for > SILENCE {
             return self.set_link(None);
         }
-        let in_outage = self.link.is_none() && stalled_for > outage;
-        let is_over = |_: &u64, entry: &mut Entry<T>| {
-            (if entry.resend { entry.reply.is_closed() } else { in_outage })
-                || give_up.is_some_and(|limit| now - entry.since > limit)
+        let in_outage = self.link.is_none() && stalled_for > OUTAGE;
+        let is_over = |_: &u64, entry: &mut Entry| {
+            if entry.resend { entry.reply.is_closed() } else { in_outage }
         };
-        let cause = if self.link.is_some() { Unavailable::Overloaded } else { outage_cause };
-        for (id, entry) in self.unanswered.extract_if(.., is_over) {
-            self.to_send.remove(&id);
-            self.in_line.remove(&id);
-            let _ = entry.reply.send(Outcome::turned_away(cause, entry.resend));
+        for (_, entry) in self.unanswered.extract_if(.., is_over) {
+            let _ = entry.reply.send(Outcome::turned_away(Unavailable::Unreachable, entry.resend));
         }
-        self.set_outage(in_outage);
+        if in_outage {
+            self.to_send = self.unanswered.keys().copied().collect();
+        }
     }
 }
 

@@ -1,25 +1,22 @@
 //! The sequencer's internal service, and the client that gateways and administrators use.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tonic::Status;
 use tonic::transport::Channel;
-use veil_protocol::{
-    Commitment, Encoded, Format, Height, Nullifier, PostedAction, Promise, Refusal, Unavailable,
-};
+use veil_protocol::{ChainId, Charter, Commitment, Encoded, Format, Height, Nullifier, Refusal};
 use veil_rpc::{Failover, Identity, NodeUrl};
 
+use crate::gateway::Spend;
 use crate::gateway::proto::{SequencerStatusReply, SequencerStatusRequest};
-use crate::gateway::{Outcome, Spend};
 use crate::overview::Overview;
 use crate::query;
-use crate::relay::{Limits, Link, Relay, lend_link};
 
 /// The generated client and server. Most messages are the gateway's.
 pub mod proto {
@@ -31,46 +28,28 @@ pub mod proto {
     }
 }
 
-type Stub = proto::sequencer_client::SequencerClient<Channel>;
+/// The generated client of one replica.
+pub type Stub = proto::sequencer_client::SequencerClient<Channel>;
 
-/// The header in which a leader names its term when it takes a submit stream.
-pub const TERM_HEADER: &str = "veil-term";
+/// The header in which a leader names its epoch when it takes a gateway's stream. Epochs only grow.
+pub const EPOCH_HEADER: &str = "veil-epoch";
+/// The most actions in one parcel.
+pub const PARCEL_ACTIONS_MAX: usize = 64;
 
-/// The outage is longer than an election, so that a failover delays actions instead of refusing them.
-const LIMITS: Limits = Limits {
-    capacity: 1 << 17,
-    outage: Duration::from_secs(2),
-    outage_cause: Unavailable::NoQuorum,
-    silence: Duration::from_secs(10),
-    give_up: Some(Duration::from_secs(5)),
-    sheds: true,
-};
-const DIAL_PAUSE: Duration = Duration::from_millis(25);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const QUERY_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Where the log has put an action. With the action's posted form, it fixes the receipt.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Placement {
-    /// The batch's number.
-    pub batch: u64,
-    /// The action's index in the batch.
-    pub index: u32,
-    /// The batch's ledger height.
+/// What the leader tells gateways to check actions under.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    /// As the log has it.
+    pub charter: Arc<Charter>,
+    /// A height with the rules that a new action's batch would have.
     pub height: Height,
-    /// The note-tree position of the first leg's successor.
-    pub position: u64,
 }
 
-impl Encoded for Placement {
-    const FORMAT: Format = Format { name: "placement", version: 1, bytes_max: 32 };
-}
-
-impl Placement {
-    /// What the receipt for `action` says.
-    pub fn promise(&self, action: &PostedAction) -> Promise {
-        Promise::new(self.batch, self.index, self.height, self.position, action)
-    }
+impl Encoded for Terms {
+    const FORMAT: Format = Format { name: "terms", version: 1, bytes_max: 4 << 20 };
 }
 
 /// How many batches have reached each stage.
@@ -101,6 +80,10 @@ pub struct SequencerStatus {
     pub nullifiers: u64,
     /// The ledger height that a new batch would get. Orders must not expire before it.
     pub height: Height,
+    /// The chain that it serves.
+    pub chain: ChainId,
+    /// Its clock, in milliseconds of Unix time.
+    pub unix_ms: u64,
 }
 
 impl From<SequencerStatus> for SequencerStatusReply {
@@ -115,6 +98,8 @@ impl From<SequencerStatus> for SequencerStatusReply {
             final_batches: status.batches.finalized,
             nullifiers: status.nullifiers,
             height: status.height,
+            chain: Bytes::copy_from_slice(&status.chain.0),
+            unix_ms: status.unix_ms,
         }
     }
 }
@@ -124,6 +109,7 @@ impl TryFrom<SequencerStatusReply> for SequencerStatus {
 
     fn try_from(reply: SequencerStatusReply) -> Result<Self, Status> {
         let refusing = (!reply.refusing.is_empty()).then(|| Refusal::decode(&reply.refusing));
+        let chain = reply.chain[..].try_into();
         Ok(Self {
             leader: reply.leader,
             waiting_for: Some(reply.waiting_for).filter(|text| !text.is_empty()),
@@ -136,6 +122,10 @@ impl TryFrom<SequencerStatusReply> for SequencerStatus {
             },
             nullifiers: reply.nullifiers,
             height: reply.height,
+            chain: ChainId(
+                chain.map_err(|_| Status::internal("the gateway is of an older release"))?,
+            ),
+            unix_ms: reply.unix_ms,
         })
     }
 }
@@ -181,10 +171,7 @@ impl SequencerClient {
     }
 
     /// What spent each nullifier, or `None` for those unspent.
-    pub async fn lookup(
-        &self,
-        nullifiers: &[Nullifier],
-    ) -> Result<Vec<Option<Spend<Placement>>>, Status> {
+    pub async fn lookup(&self, nullifiers: &[Nullifier]) -> Result<Vec<Option<Spend>>, Status> {
         query::lookup(nullifiers, |request| {
             self.replicas.call(QUERY_PATIENCE, move |mut replica| {
                 let request = request.clone();
@@ -206,52 +193,8 @@ impl SequencerClient {
         .await
     }
 
-    /// Opens an ordered stream that follows the leader.
-    pub fn forwarder(&self) -> Forwarder {
-        let (relay, links) = Relay::start(LIMITS);
-        for position in 0..self.replicas.nodes().len() {
-            tokio::spawn(stand_by(self.replicas.clone(), position, links.clone()));
-        }
-        Forwarder(relay)
-    }
-}
-
-/// A gateway's ordered stream of checked actions to whichever replica leads.
-#[derive(Clone)]
-pub struct Forwarder(Relay<Placement>);
-
-impl Forwarder {
-    /// Queues an encoded [`CheckedAction`](veil_protocol::CheckedAction) behind those before it.
-    pub fn forward(
-        &self,
-        action: Bytes,
-        resend: bool,
-    ) -> impl Future<Output = Outcome<Placement>> + use<> {
-        self.0.send(action, resend)
-    }
-
-    /// True while no leader has been reachable for longer than an election takes.
-    pub fn outage(&self) -> watch::Receiver<bool> {
-        self.0.in_outage.clone()
-    }
-}
-
-/// Keeps a submit call waiting at one replica, which takes it as soon as it leads. So a new leader
-/// is found without polling, and without first noticing that the old one is gone.
-async fn stand_by(replicas: Failover<Stub>, position: usize, links: mpsc::Sender<Link>) {
-    let replicas = &replicas;
-    while !links.is_closed() {
-        let used = lend_link(&links, |requests| async move {
-            let response = replicas.nodes()[position].1.clone().submit(requests).await?;
-            let header = response.metadata().get(TERM_HEADER);
-            let term = header.and_then(|term| term.to_str().ok()?.parse().ok());
-            let term = term.ok_or_else(|| Status::internal("the leader named no term"))?;
-            replicas.prefer(position);
-            Ok((term, response.into_inner()))
-        });
-        if let Err(status) = used.await {
-            tracing::debug!(position, "cannot submit to a sequencer: {}", status.message());
-        }
-        sleep(DIAL_PAUSE).await;
+    /// The replicas, for a caller that keeps streams to them.
+    pub fn replicas(&self) -> &Failover<Stub> {
+        &self.replicas
     }
 }

@@ -1,118 +1,87 @@
-//! Decodes, unseals and checks actions, on every core.
+//! Unseals and checks actions, and packs the good ones into parcels.
+//!
+//! Sequencers check them all again. Checking here too keeps the public's bad actions away from the
+//! one part of a cluster that cannot be scaled out.
 
-use std::sync::Arc;
-use std::time::Instant;
+use bytes::Bytes;
+use veil_api::sequencer::Terms;
+use veil_api::sequencer::proto::{Contents, Request};
+use veil_protocol::{Breach, CheckedAction, Encoded, Refusal, Rules, Submission, UnsealingKey};
 
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use veil_api::gateway::proto::SubmittedAction;
-use veil_protocol::{DecodeError, Encoded, PostedAction, Refusal, Rules, Submission, UnsealingKey};
+use crate::outstanding::Parcel;
+use crate::reply::ReplyTo;
 
-use crate::backlog::Backlog;
-
-/// Signatures are cheaper to check together, but a few are finished sooner. So a worker takes its
-/// share of what is waiting, from any streams, within this range.
-const JOB_ACTIONS: usize = 4;
-const SHARE_MAX: usize = 32;
-
-/// An action that obeys every rule that needs no state.
-pub struct Valid {
-    pub posted: PostedAction,
-    /// An encoded [`veil_protocol::CheckedAction`].
-    pub encoded: Vec<u8>,
-}
-
-/// The verdict on one submitted action.
-pub struct Verdict {
-    pub id: u64,
+/// A decoded action, on its way to be checked.
+pub struct Arrival {
+    pub action: Submission,
     pub resend: bool,
-    pub result: Result<Valid, Refusal>,
+    pub reply_to: ReplyTo,
 }
 
-/// The verdicts to come on a few actions, in their order.
-pub type Checking = oneshot::Receiver<Vec<Verdict>>;
-
-type Job = (Vec<SubmittedAction>, oneshot::Sender<Vec<Verdict>>);
-
-/// The queue and the workers that all streams share.
+/// The key, with the rules that the leader last named.
 pub struct Checker {
-    rules: Rules,
     key: UnsealingKey,
-    cores: usize,
-    work: Mutex<Work>,
+    rules: Rules,
+    /// Those of earlier and later batches.
+    other_rules: Vec<Rules>,
 }
 
-struct Work {
-    backlog: Backlog<Job>,
-    workers: usize,
+/// An action that keeps some rules, and why the present ones refuse it, if they do.
+struct Passed {
+    action: CheckedAction,
+    rules: Rules,
+    decline: Option<Refusal>,
 }
 
 impl Checker {
-    pub fn new(rules: Rules, key: UnsealingKey) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let work = Mutex::new(Work { backlog: Backlog::new(Instant::now()), workers: 0 });
-        Self { rules, key, cores, work }
+    pub fn new(key: UnsealingKey, Terms { charter, height }: &Terms) -> Self {
+        let rules = charter.rules_at(*height);
+        let other_rules = charter.all_rules().into_iter().filter(|it| *it != rules).collect();
+        Self { key, rules, other_rules }
     }
 
-    /// Starts on as many of the first `actions` as there is room for, and leaves the rest.
-    pub fn start(self: &Arc<Self>, actions: &mut Vec<SubmittedAction>) -> Vec<Checking> {
-        let (now, mut started) = (Instant::now(), Vec::new());
-        let mut waiting = std::mem::take(actions).into_iter();
-        let mut work = self.work.lock();
-        while waiting.len() > 0 && work.backlog.has_room(now) {
-            let job: Vec<_> = waiting.by_ref().take(JOB_ACTIONS).collect();
-            let (count, (verdicts, checking)) = (job.len(), oneshot::channel());
-            work.backlog.push((job, verdicts), count);
-            started.push(checking);
+    /// Refuses the bad actions, and returns the rest in order.
+    pub fn check(&self, arrivals: Vec<Arrival>) -> Vec<Parcel> {
+        let actions = arrivals.iter().map(|arrival| arrival.action.clone()).collect();
+        let mut passed = Vec::with_capacity(arrivals.len());
+        for (result, arrival) in self.key.check_all(actions, &self.rules).into_iter().zip(arrivals)
+        {
+            let present = result.map(|action| Passed { action, rules: self.rules, decline: None });
+            match present.or_else(|breach| self.under_other_rules(&arrival.action, breach)) {
+                Ok(it) => passed.push((it, arrival)),
+                // Every copy of the same bytes breaks the same rule, so this is final for a resend too.
+                Err(breach) => arrival.reply_to.refuse(breach.into()),
+            }
         }
-        let new_workers = started.len().min(self.cores - work.workers);
-        work.workers += new_workers;
-        drop(work);
-
-        for _ in 0..new_workers {
-            let checker = self.clone();
-            tokio::task::spawn_blocking(move || checker.work_until_idle());
-        }
-        actions.extend(waiting);
-        started
+        let mut passed = passed.into_iter().peekable();
+        std::iter::from_fn(|| {
+            let rules = passed.peek()?.0.rules;
+            Some(pack(&rules, std::iter::from_fn(|| passed.next_if(|(it, _)| it.rules == rules))))
+        })
+        .collect()
     }
 
-    fn work_until_idle(&self) {
-        while let Some(jobs) = self.next_share() {
-            // A crash ends the streams of these jobs. It must not cost the gateway a worker too.
-            let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.answer(jobs)));
-        }
-    }
-
-    fn next_share(&self) -> Option<Vec<Job>> {
-        let mut work = self.work.lock();
-        let share = work.backlog.actions().div_ceil(self.cores).min(SHARE_MAX);
-        if share == 0 {
-            work.workers -= 1;
-            return None;
-        }
-        Some(work.backlog.take(share, Instant::now()))
-    }
-
-    fn answer(&self, jobs: Vec<Job>) {
-        let mut verdicts = self.check(jobs.iter().flat_map(|(actions, _)| actions)).into_iter();
-        for (actions, reply) in jobs {
-            let _ = reply.send(verdicts.by_ref().take(actions.len()).collect());
-        }
-    }
-
-    fn check<'a>(&self, submitted: impl Iterator<Item = &'a SubmittedAction>) -> Vec<Verdict> {
-        let mut actions = Vec::new();
-        let mut decode = |bytes| Submission::decode(bytes).map(|action| actions.push(action));
-        let decoded: Vec<_> = submitted.map(|it| (it.id, it.resend, decode(&it.action))).collect();
-        let mut checked = self.key.check_all(actions, &self.rules).into_iter();
-        let judge = |(id, resend, decoded): (_, _, Result<(), DecodeError>)| {
-            let result = decoded.map_err(Refusal::from).and_then(|()| {
-                let action = checked.next().expect("one for each that was decoded")?;
-                Ok(Valid { posted: *action.posted(), encoded: action.encode() })
-            });
-            Verdict { id, resend, result }
+    /// A copy of `action` may have got a receipt before the fee changed. Only the leader can tell.
+    fn under_other_rules(&self, action: &Submission, breach: Breach) -> Result<Passed, Breach> {
+        let under = |rules: &Rules| {
+            let action = self.key.check_all(vec![action.clone()], rules).pop()?.ok()?;
+            Some(Passed { action, rules: *rules, decline: Some(breach.into()) })
         };
-        decoded.into_iter().map(judge).collect()
+        let may_depend_on_rules = !matches!(breach, Breach::BadSeal | Breach::Unsigned);
+        self.other_rules.iter().filter(|_| may_depend_on_rules).find_map(under).ok_or(breach)
     }
+}
+
+fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parcel {
+    let encode =
+        |value: std::io::Result<Vec<u8>>| Bytes::from(value.expect("memory takes any write"));
+    let mut contents = Contents { rules: encode(borsh::to_vec(rules)), actions: Vec::new() };
+    let mut requests = Vec::new();
+    for ((Passed { action, decline, .. }, arrival), index) in passed.zip(0..) {
+        contents.actions.push(encode(borsh::to_vec(action.action())));
+        let decline = decline.map_or(Bytes::new(), |refusal| refusal.encode().into());
+        let request = Request { index, resend: arrival.resend, until: action.until(), decline };
+        requests.push(Some((request, arrival.reply_to)));
+    }
+    Parcel { contents, requests }
 }

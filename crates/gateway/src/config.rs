@@ -14,8 +14,6 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The chain's genesis file.
     pub genesis: PathBuf,
-    /// The key file behind the receipt key in genesis.
-    pub receipt_key: PathBuf,
     /// The key file behind the sealing key in genesis.
     pub unsealing_key: PathBuf,
     /// Every sequencer replica.

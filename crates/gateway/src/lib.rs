@@ -1,35 +1,47 @@
-//! The stateless front door: checks actions, passes them to the sequencer in order, signs receipts.
+//! The stateless front door: unseals and checks actions, and passes them to the sequencer in order.
 //!
-//! All work on an action that needs no shared state is done here, so a cluster takes more load by
-//! adding gateways.
+//! ```text
+//! sessions ──► door ──► checker ──► outstanding ──► link to the leader
+//!     ▲                                  │
+//!     └────────────── answers ◄──────────┘
+//! ```
+//!
+//! A gateway is trusted with nothing that could stop settlement or cost the bond.
 
-mod backlog;
 mod checker;
 mod config;
-mod notary;
+mod door;
+mod forwarder;
+mod link;
+mod outstanding;
+mod reply;
 mod service;
 mod session;
 mod tally;
+mod unread;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use veil_api::sequencer::SequencerClient;
 use veil_monitor::Monitor;
-use veil_protocol::{Genesis, SigningKey, UnsealingKey};
+use veil_protocol::{Genesis, UnsealingKey};
 use veil_rpc::{Clients, keyfile};
 
-use crate::checker::Checker;
 pub use crate::config::Config;
-use crate::notary::Notary;
+use crate::forwarder::Forwarder;
 use crate::service::Service;
 use crate::tally::Tally;
+use crate::unread::Unread;
 
 const LEADER_POLL: Duration = Duration::from_millis(100);
+/// The forwarder never waits for anything, so these are only what arrives while it works.
+const QUEUED_MESSAGES: usize = 64;
 
 /// Why a gateway cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -48,10 +60,6 @@ pub enum Error {
 /// Serves traders until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let genesis = veil_api::read_genesis(&config.genesis)?;
-    let receipt_key = SigningKey::from_bytes(&*keyfile::read(&config.receipt_key)?);
-    if receipt_key.public() != genesis.receipt_key {
-        return Err(Error::WrongKey(config.receipt_key));
-    }
     let unsealing_key = UnsealingKey::from_bytes(&*keyfile::read(&config.unsealing_key)?);
     if unsealing_key.public() != genesis.sealing_key {
         return Err(Error::WrongKey(config.unsealing_key));
@@ -59,24 +67,29 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let rules = genesis.rules();
     let sequencer = SequencerClient::new(&config.sequencers, &config.identity)?;
+    let (forwarder, arrivals) = mpsc::channel(QUEUED_MESSAGES);
+    let (cut_off, outage) = watch::channel(false);
+    let forwarding = Forwarder::new(unsealing_key, cut_off).run(sequencer.clone(), arrivals);
+    let forwarding = AbortOnDropHandle::new(tokio::spawn(forwarding));
     let service = Service {
         clients: Clients::new(config.limits),
         tally: Arc::new(Tally::new()),
-        checker: Checker::new(rules, unsealing_key).into(),
-        notary: Notary::new(rules.chain, receipt_key).into(),
-        forwarder: sequencer.forwarder(),
-        sequencer,
+        unread: Unread::default(),
         shutdown: shutdown.clone(),
+        sequencer,
+        forwarder,
+        outage,
     };
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = start_monitor(&config, genesis, &service)?;
-    let readiness = become_ready(&monitor, service.sequencer.clone(), service.forwarder.outage());
+    let readiness = become_ready(&monitor, service.sequencer.clone(), service.outage.clone());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
     let serving = veil_rpc::serve_on(port, &config.identity, service.routes(), shutdown);
     tokio::select! {
         served = serving => Ok(served?),
         never = readiness => match never {},
+        Err(crash) = forwarding => std::panic::resume_unwind(crash.into_panic()),
     }
 }
 

@@ -8,20 +8,19 @@ use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
-use veil_api::gateway::Spend;
 use veil_api::gateway::proto::gateway_server::{Gateway, GatewayServer};
 use veil_api::gateway::proto::{
     AreLiveReply, AreLiveRequest, LookupReply, LookupRequest, SequencerStatusReply,
     SequencerStatusRequest, SubmitReply, SubmitRequest,
 };
-use veil_api::sequencer::{Forwarder, SequencerClient};
+use veil_api::sequencer::SequencerClient;
 use veil_protocol::Note;
 use veil_rpc::Clients;
 
-use crate::checker::Checker;
-use crate::notary::Notary;
+use crate::forwarder::Arrivals;
 use crate::session::Session;
 use crate::tally::Tally;
+use crate::unread::Unread;
 
 /// Holds a full message of the largest actions.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
@@ -33,10 +32,10 @@ const PARTING_TIME: Duration = Duration::from_millis(200);
 pub struct Service {
     pub clients: Clients,
     pub tally: Arc<Tally>,
-    pub checker: Arc<Checker>,
-    pub notary: Arc<Notary>,
+    pub unread: Unread,
     pub sequencer: SequencerClient,
-    pub forwarder: Forwarder,
+    pub forwarder: mpsc::Sender<Arrivals>,
+    pub outage: watch::Receiver<bool>,
     pub shutdown: CancellationToken,
 }
 
@@ -60,13 +59,18 @@ impl Gateway for Service {
     ) -> Result<Response<Self::SubmitStream>, Status> {
         let client = self.clients.of(&request)?;
         let stream = client.open_stream()?;
-        let outage = self.forwarder.outage();
+        let outage = self.outage.clone();
         if *outage.borrow() || self.shutdown.is_cancelled() {
             return Err(out_of_service());
         }
         let parting = parting(outage, self.shutdown.clone());
-        let session = Session::new(client, self);
-        let (replies, reply_stream) = mpsc::channel(4);
+        let session = Session {
+            outbox: self.unread.outbox(&client, Instant::now()),
+            forwarder: self.forwarder.clone(),
+            tally: self.tally.clone(),
+            client,
+        };
+        let (replies, reply_stream) = mpsc::channel(1);
         tokio::spawn(async move {
             let ended = tokio::select! {
                 ended = session.run(request.into_inner(), &replies) => ended,
@@ -86,17 +90,7 @@ impl Gateway for Service {
     ) -> Result<Response<LookupReply>, Status> {
         let nullifiers = request.get_ref().parse()?;
         self.charge(&request, nullifiers.len())?;
-        let spends = self.sequencer.lookup(&nullifiers).await?;
-        let notary = self.notary.clone();
-        let sign = move |spend| match spend {
-            Spend::Action { receipt: placement, posted } => {
-                Spend::Action { receipt: notary.receipt(placement, &posted), posted }
-            }
-            Spend::Other => Spend::Other,
-        };
-        let sign_all = move || spends.into_iter().map(|spend| spend.map(&sign)).collect();
-        let signed = tokio::task::spawn_blocking(sign_all).await;
-        signed.map(Response::new).map_err(|_| out_of_service())
+        Ok(Response::new(self.sequencer.lookup(&nullifiers).await?.into_iter().collect()))
     }
 
     async fn are_live(
@@ -106,7 +100,7 @@ impl Gateway for Service {
         let notes = request.get_ref().parse()?;
         self.charge(&request, notes.len())?;
         let commit = move || Vec::from_iter(notes.iter().map(Note::commitment));
-        let notes = tokio::task::spawn_blocking(commit).await.map_err(|_| out_of_service())?;
+        let notes = veil_host::blocking(commit).await.map_err(|_| out_of_service())?;
         Ok(Response::new(AreLiveReply { live: self.sequencer.are_live(&notes).await? }))
     }
 

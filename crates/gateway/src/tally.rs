@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use veil_api::gateway::Outcome;
+use veil_api::gateway::proto::action_answer::Outcome;
 use veil_explorer::{Answers, Refused};
 use veil_monitor::{Counter, Histogram, Monitor};
+use veil_protocol::{Encoded, Refusal};
+
+use crate::reply::Reply;
 
 const RECEIPT_SECONDS: [f64; 12] =
     [0.002, 0.005, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0];
@@ -30,19 +33,21 @@ impl Tally {
         }
     }
 
-    /// Counts the answer to an action that `arrived` then.
-    pub fn count(&self, outcome: &Outcome, arrived: Instant) {
-        match outcome {
-            Outcome::Receipted(_) => {
-                self.receipts.inc();
-                self.receipt_seconds.observe(arrived.elapsed().as_secs_f64());
+    pub fn count(&self, replies: &[Reply], now: Instant) {
+        for (answer, arrived) in replies {
+            match &answer.outcome {
+                Some(Outcome::Accepted(_)) => {
+                    self.receipts.inc();
+                    self.receipt_seconds.observe((now - *arrived).as_secs_f64());
+                }
+                Some(Outcome::Refusal(refusal)) => {
+                    let kind = Refusal::decode(refusal).unwrap_or_else(Refusal::from).kind();
+                    let mut refusals = self.refusals.lock();
+                    let (count, last) = refusals.entry(kind).or_insert((0, now));
+                    (*count, *last) = (*count + 1, now);
+                }
+                None => _ = self.unknown.inc(),
             }
-            Outcome::Refused(refusal) => {
-                let mut refusals = self.refusals.lock();
-                let (count, last) = refusals.entry(refusal.kind()).or_insert((0, arrived));
-                (*count, *last) = (*count + 1, arrived.max(*last));
-            }
-            Outcome::Unknown => _ = self.unknown.inc(),
         }
     }
 

@@ -6,6 +6,7 @@ mod action;
 mod address;
 mod balances;
 mod batch;
+mod bulk;
 mod change;
 mod charter;
 mod encoding;

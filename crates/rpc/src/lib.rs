@@ -19,7 +19,6 @@ mod tls;
 mod traffic;
 mod unread;
 mod url;
-mod valve;
 
 pub use accept::{CONNECTIONS_PER_CLIENT, Port};
 pub use authority::{Authority, AuthorityKey, Identity};
@@ -32,7 +31,6 @@ pub use role::{Role, caller_role, require_role};
 pub use server::{bind, serve, serve_on};
 pub use tonic::transport::Channel;
 pub use url::NodeUrl;
-pub use valve::Valve;
 pub use veil_host::Listener;
 
 use std::time::Duration;

@@ -1,42 +1,47 @@
-//! Builds trees and witnesses behind the receipt path, in two stages that overlap: one changes the
-//! trees, and the next writes each witness and publishes its batch.
+//! Builds trees and witnesses behind the receipt path, in stages that overlap: the first tells
+//! settlement of each sealed batch, the second changes the trees, and the third writes the witness
+//! and publishes the batch.
 //!
-//! Each stage hands its heavy work to threads of low priority, so receipts win the cores. Its own
-//! thread keeps the usual priority, because publishing takes locks that receipts need.
+//! The last two hand their heavy work to threads of low priority, so receipts win the cores. Their
+//! own threads keep the usual priority, because publishing takes settlement's lock.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
-use std::thread::{self, JoinHandle};
 
+use futures::future::BoxFuture;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 use veil_disk::background;
-use veil_protocol::{RollupState, Statement, Witness};
+use veil_protocol::{RollupState, Rules, Statement, Witness};
 use veil_replication::GrowingFile;
 use veil_store::{NoteSnapshot, Trees};
 
 use crate::book::Draft;
-use crate::resources::unbuilt_batches_max;
-use crate::shared::Shared;
+use crate::history::History;
 use crate::witnesses::Witnesses;
 
 /// The witnesses that may wait to be written, so that a slow write does not hold up the trees.
 const UNWRITTEN_MAX: usize = 4;
 
-/// Is told of each batch that starts to wait for the builder.
-pub type Queued = Arc<dyn Fn(&Draft) + Send + Sync>;
+/// Is told of each batch, in order.
+pub trait Audience: Send + Sync + 'static {
+    /// It starts to wait for the builder.
+    fn sealed(&self, draft: &Draft);
 
-/// Takes each built batch, in order, to be proven and posted.
-pub type Settle = Arc<dyn Fn(Arc<Statement>) + Send + Sync>;
+    /// Its witness is on disk.
+    fn built(&self, statement: Arc<Statement>) -> BoxFuture<'_, ()>;
+
+    /// It was built before the snapshot that is being loaded.
+    fn restored(&self, statement: Arc<Statement>);
+}
 
 /// A step for the builder. Steps are taken in the order of the log.
 pub enum Job {
-    Build(Arc<Draft>),
+    Build(Arc<Draft>, Rules),
     /// This many batches are final.
     Forget(u64),
-    Save(Sender<SavedTrees>),
+    Save(oneshot::Sender<SavedTrees>),
 }
 
 /// The trees, as a snapshot holds them.
@@ -46,92 +51,109 @@ pub struct SavedTrees {
     pub nullifiers: GrowingFile,
 }
 
-/// Where the builder's results go.
-#[derive(Clone)]
-pub struct Outputs {
-    pub shared: Arc<Shared>,
-    pub witnesses: Arc<Witnesses>,
-    pub queued: Queued,
-    pub settle: Settle,
-}
-
 /// A [`Job`] that is done with the trees.
 enum Step {
     Publish(Box<Witness>),
     Forget(u64),
     /// It is sent only once the earlier witnesses are written.
-    Save(Sender<SavedTrees>, Box<SavedTrees>),
+    Save(oneshot::Sender<SavedTrees>, Box<SavedTrees>),
 }
 
-/// The handle of the builder's threads.
+/// The handle of the builder's threads. Dropping it stops them.
 pub struct Builder {
-    jobs: SyncSender<Job>,
-    stopping: Arc<AtomicBool>,
-    stages: [JoinHandle<io::Result<()>>; 2],
+    /// Admission bounds it on the leader, and the state machine on a replica that is catching up.
+    pub jobs: mpsc::UnboundedSender<Job>,
+    /// Set by a failure, too.
+    pub stopping: CancellationToken,
+    stages: Vec<veil_host::Thread<io::Result<()>>>,
 }
 
 impl Builder {
-    pub fn start(trees: Trees, outputs: Outputs) -> io::Result<Self> {
-        // Longer than the leader lets it grow, so that only a replica that is catching up waits.
-        let (jobs, queue) = mpsc::sync_channel(unbuilt_batches_max() * 5 / 4 + 64);
-        let (steps, built) = mpsc::sync_channel(UNWRITTEN_MAX);
-        let stopping = Arc::<AtomicBool>::default();
-        let stopped = stopping.clone();
-        let queue = queue.into_iter().take_while(move |_| !stopped.load(Ordering::Relaxed));
-        let named = |name: &str| thread::Builder::new().name(name.into());
-        let stages = [
-            named("builder").spawn(move || change_trees(trees, queue, &steps))?,
-            named("publisher").spawn(move || outputs.take_steps(built))?,
+    /// The witnesses from batch `first_witness` up to the trees' last must be there already.
+    pub fn start(
+        trees: Trees,
+        history: History,
+        witnesses: Arc<Witnesses>,
+        first_witness: u64,
+        audience: Arc<dyn Audience>,
+    ) -> io::Result<Self> {
+        let ((jobs, new_jobs), (announced, queue)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (steps, built) = mpsc::channel(UNWRITTEN_MAX);
+        let stopping = CancellationToken::new();
+        let stage = |name, work: BoxFuture<'static, io::Result<()>>| {
+            let stopping = stopping.clone();
+            veil_host::thread(name, async move {
+                let _stop_the_others = stopping.drop_guard_ref();
+                stopping.run_until_cancelled(work).await.unwrap_or(Ok(()))
+            })
+        };
+        let stages = vec![
+            stage("announcer", Box::pin(announce(new_jobs, announced, audience.clone())))?,
+            stage("builder", Box::pin(change_trees(trees, history, queue, steps)))?,
+            stage("publisher", Box::pin(publish(built, witnesses, first_witness, audience)))?,
         ];
         Ok(Self { jobs, stopping, stages })
     }
 
-    /// Waits while the queue is full. If the builder has failed, the job is dropped.
-    pub fn send(&self, job: Job) {
-        let _ = self.jobs.send(job);
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.stages.iter().any(JoinHandle::is_finished)
-    }
-
     /// Drops the queued jobs, which the log will bring back. Returns the failure if there was one.
-    pub fn stop(self) -> io::Result<()> {
-        self.stopping.store(true, Ordering::Relaxed);
-        drop(self.jobs);
-        let crashed = |_| Err(io::Error::other("the tree builder crashed"));
-        let [changed, published] = self.stages.map(|stage| stage.join().unwrap_or_else(crashed));
-        changed.and(published)
+    pub async fn stop(mut self) -> io::Result<()> {
+        self.stopping.cancel();
+        let ended = futures::future::join_all(self.stages.drain(..)).await;
+        ended.into_iter().try_for_each(|stage| stage?)
     }
 }
 
-/// The first stage.
-fn change_trees(
-    mut trees: Trees,
-    jobs: impl Iterator<Item = Job>,
-    steps: &SyncSender<Step>,
+impl Drop for Builder {
+    fn drop(&mut self) {
+        self.stopping.cancel();
+    }
+}
+
+async fn announce(
+    mut jobs: mpsc::UnboundedReceiver<Job>,
+    announced: mpsc::UnboundedSender<Job>,
+    audience: Arc<dyn Audience>,
 ) -> io::Result<()> {
-    // One batch has too little parallel work for more.
-    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(4);
-    let pool = background::pool("trees", threads)?;
-    for job in jobs {
-        let step = match job {
-            Job::Build(draft) => {
-                Step::Publish(Box::new(pool.install(|| build(&mut trees, &draft))?))
-            }
-            Job::Forget(final_batches) => Step::Forget(final_batches),
-            Job::Save(to) => Step::Save(to, Box::new(save(&trees))),
-        };
-        if steps.send(step).is_err() {
-            // The next stage has failed, and says why.
-            break;
+    while let Some(job) = jobs.recv().await {
+        if let Job::Build(draft, _) = &job {
+            audience.sealed(draft);
         }
+        let _ = announced.send(job);
     }
     Ok(())
 }
 
-fn build(trees: &mut Trees, draft: &Draft) -> io::Result<Witness> {
-    let witness = trees.build(draft.height, draft.inbox.clone(), &draft.actions)?;
+async fn change_trees(
+    mut trees: Trees,
+    history: History,
+    mut jobs: mpsc::UnboundedReceiver<Job>,
+    steps: mpsc::Sender<Step>,
+) -> io::Result<()> {
+    // One batch has too little parallel work for more.
+    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(4);
+    let pool = background::pool("trees", threads)?;
+    while let Some(job) = jobs.recv().await {
+        let step = match job {
+            Job::Build(draft, rules) => {
+                let witness = pool.install(|| build(&mut trees, &draft, rules))?;
+                history.grow_to(witness.statement.next.nullifiers);
+                Step::Publish(Box::new(witness))
+            }
+            Job::Forget(final_batches) => Step::Forget(final_batches.min(trees.state().batches)),
+            Job::Save(to) => Step::Save(to, Box::new(save(&trees))),
+        };
+        let _ = steps.send(step).await;
+        // A stop is noticed only here.
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+fn build(trees: &mut Trees, draft: &Draft, rules: Rules) -> io::Result<Witness> {
+    trees.set_rules(rules);
+    let actions = draft.actions.iter().map(Arc::as_ref);
+    let witness = trees.build(draft.height, draft.inbox.clone(), actions)?;
     let statement = &witness.statement;
     let as_promised = statement.batch.number == draft.number
         && (draft.actions.is_empty() || statement.first_leg_position() == draft.first_leg_position);
@@ -149,47 +171,29 @@ fn save(trees: &Trees) -> SavedTrees {
     }
 }
 
-impl Outputs {
-    /// Makes a batch whose witness is on disk known to queries and to settlement.
-    pub fn publish(&self, statement: Statement) -> Arc<Statement> {
-        let statement = Arc::new(statement);
-        self.shared.unsettled.lock().insert(statement.batch.number, statement.clone());
-        (self.settle)(statement.clone());
-        statement
-    }
-
-    /// The second stage.
-    fn take_steps(&self, steps: Receiver<Step>) -> io::Result<()> {
-        let (files, mut buffer) = (background::pool("witnesses", 1)?, Vec::new());
-        for step in steps {
-            match step {
-                Step::Publish(witness) => {
-                    files.install(|| self.witnesses.write(&witness, &mut buffer))?;
-                    self.mark_built(witness.statement);
-                }
-                Step::Forget(final_batches) => {
-                    let mut settled = self.take_settled(final_batches).into_keys();
-                    files.install(|| settled.try_for_each(|batch| self.witnesses.delete(batch)))?;
-                }
-                Step::Save(to, trees) => drop(to.send(*trees)),
+async fn publish(
+    mut steps: mpsc::Receiver<Step>,
+    witnesses: Arc<Witnesses>,
+    mut first_witness: u64,
+    audience: Arc<dyn Audience>,
+) -> io::Result<()> {
+    let (files, mut buffer) = (background::pool("witnesses", 1)?, Vec::new());
+    while let Some(step) = steps.recv().await {
+        match step {
+            Step::Publish(witness) => {
+                files.install(|| witnesses.write(&witness, &mut buffer))?;
+                let Statement { batch, inbox, .. } = &witness.statement;
+                let (actions, inbox) = (batch.actions.len(), inbox.len());
+                tracing::debug!(batch = batch.number, actions, inbox, "built a batch");
+                audience.built(Arc::new(witness.statement)).await;
             }
+            Step::Forget(final_batches) => {
+                let mut settled = first_witness..final_batches;
+                first_witness = first_witness.max(final_batches);
+                files.install(|| settled.try_for_each(|batch| witnesses.delete(batch)))?;
+            }
+            Step::Save(to, trees) => drop(to.send(*trees)),
         }
-        Ok(())
     }
-
-    fn mark_built(&self, statement: Statement) {
-        // Published first, so that a lookup finds the batch in one place or the other.
-        let statement = self.publish(statement);
-        if let Some(mut book) = self.shared.book() {
-            book.mark_built(&statement.inserted);
-        }
-        let (actions, inbox) = (statement.batch.actions.len(), statement.inbox.len());
-        tracing::debug!(batch = statement.batch.number, actions, inbox, "built a batch");
-    }
-
-    fn take_settled(&self, final_batches: u64) -> BTreeMap<u64, Arc<Statement>> {
-        let mut unsettled = self.shared.unsettled.lock();
-        let later = unsettled.split_off(&final_batches);
-        std::mem::replace(&mut *unsettled, later)
-    }
+    Ok(())
 }

@@ -21,6 +21,8 @@ pub struct Config {
     pub data_key: PathBuf,
     /// The key file behind the operator's key in genesis.
     pub operator_key: PathBuf,
+    /// The key file that signs receipts.
+    pub receipt_key: PathBuf,
     /// Every base-ledger replica.
     pub ledgers: Vec<NodeUrl>,
     /// A certificate with the sequencer role.

@@ -1,56 +1,51 @@
 //! Orders actions on a replicated log, and turns them into provable batches.
 //!
 //! ```text
-//! gateways ──► triage ──► log ──► book ──► placements, back to the gateways
-//!              (leader)            │
-//!                                  └──► builder ──► witnesses ──► settlement
+//! gateways ◄──► session ◄──► core ──► errands ──► log
+//!                            ▲ │ ▲                 │
+//!                            │ │ └──── machine ◄───┘
+//!                            │ ▼
+//!                          builder ──► witnesses ──► settlement
 //! ```
 //!
-//! Under the receipt path there are only the book's lookups and one replicated, synced append.
-//! Every replica runs the book and the builder, so any of them can take over or serve a witness.
+//! Every decision is made in `core`, which has no lock, thread, clock or I/O. The other modules are
+//! shells that feed it, and that do whatever can be done on many cores at once. Every replica runs
+//! the core and the builder, so any of them can take over or serve a witness.
 
 mod archive;
 mod book;
 mod builder;
-mod command;
 mod config;
-mod follower;
-mod leader;
+mod core;
+mod driver;
+mod errands;
+mod history;
+mod ledger_tip;
+mod log;
 mod machine;
 mod metrics;
 mod node;
+mod notary;
+mod parcel;
 mod resources;
 mod service;
-mod shared;
+mod session;
+mod shelf;
+mod start;
 #[cfg(test)]
 mod testing;
-mod triage;
 mod witnesses;
+mod workers;
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
-use veil_api::ledger::LedgerClient;
-use veil_disk::{DataKey, durable};
 use veil_monitor::Monitor;
-use veil_protocol::{BATCH_ACTIONS_MAX, SigningKey};
-use veil_replication::Replica;
-use veil_rpc::keyfile;
-use veil_settlement::{Gate, Pipeline, Setup};
 
-use crate::archive::Archive;
-use crate::book::Draft;
-use crate::builder::Outputs;
 pub use crate::config::{Cache, Config, Reserves};
-use crate::machine::Machine;
-use crate::node::Node;
 use crate::service::Service;
-use crate::shared::Shared;
-use crate::witnesses::Witnesses;
+use crate::start::{Started, start};
 
 /// Why a replica cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -58,7 +53,7 @@ pub enum Error {
     /// The genesis file is missing or damaged.
     #[error(transparent)]
     Genesis(#[from] veil_api::GenesisFileError),
-    /// The operator's key file belongs to another chain.
+    /// A key file belongs to another chain.
     #[error("{0} is not the key named in genesis; use the files of one `veil cluster init`")]
     WrongKey(PathBuf),
     /// A key file, certificate or socket is unusable.
@@ -79,25 +74,22 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     // The server outlives `shutdown`, because handing over the lead needs it.
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
-    let (leading, is_leading) = watch::channel(false);
-    let Some(started) = shutdown.run_until_cancelled(start(&config, is_leading, &stop)).await
-    else {
+    let Some(started) = shutdown.run_until_cancelled(start(&config, &stop)).await else {
         return Ok(());
     };
-    let (node, _following) = started?;
+    let Started { node, driver, mut shells } = started?;
     node.replica.report_to(&monitor);
     metrics::report_to(&monitor, node.clone());
     monitor.watch_disks([config.data_dir.clone(), config.replication.data_dir.clone()]);
     monitor.watch_disks(config.cache.dir.clone());
 
-    let (desk, desks) = watch::channel(None);
-    let routes = Service { node: node.clone(), desk: desks }.routes();
+    let routes = Service::routes(node.clone());
     let routes = node.pipeline.add_routes(node.replica.add_routes(routes));
     let working = async {
         let ended = tokio::select! {
             failure = node.replica.failed() => Err(failure.into()),
-            ended = leader::lead_when_elected(node.clone(), desk, leading) => ended.map_err(Error::Io),
-            never = node.purge_settled() => match never {},
+            ended = driver => ended.flatten().map_err(Error::Io),
+            Some(Err(crash)) = shells.join_next() => Err(Error::Io(crash.into())),
             () = shutdown.cancelled() => Ok(()),
             () = stop.cancelled() => Ok(()),
         };
@@ -112,62 +104,4 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     };
     let (worked, served) = tokio::join!(working, serving);
     worked.and(served.map_err(Error::Rpc))
-}
-
-/// Loads the replica's state, and starts all that runs whether or not it leads.
-async fn start(
-    config: &Config,
-    leading: watch::Receiver<bool>,
-    stop: &CancellationToken,
-) -> Result<(Arc<Node>, AbortOnDropHandle<()>), Error> {
-    let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
-    let operator_key = SigningKey::from_bytes(&*keyfile::read(&config.operator_key)?);
-    if operator_key.public() != genesis.operator {
-        return Err(Error::WrongKey(config.operator_key.clone()));
-    }
-    let key = DataKey::new(*keyfile::read(&config.data_key)?);
-    let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
-    let (observed, statuses) = watch::channel(None);
-    let (sighted, sightings) = watch::channel(None);
-    let following =
-        AbortOnDropHandle::new(tokio::spawn(follower::follow(ledger.clone(), sighted, observed)));
-
-    let shared = Arc::new(Shared::default());
-    let witnesses = Arc::new(Witnesses::new(config.data_dir.join("witnesses"), key.clone()));
-    let setup = Setup {
-        genesis: genesis.clone(),
-        operator_key,
-        ledger: ledger.clone(),
-        witnesses: witnesses.clone(),
-        leading,
-        statuses,
-    };
-    let pipeline = Pipeline::start(setup, stop.clone());
-    let (tracker, settler) = (pipeline.clone(), pipeline.clone());
-    let queued = Arc::new(move |it: &Draft| {
-        tracker.batch_sealed(it.number, it.actions.len(), it.inbox.len())
-    });
-    let settle = Arc::new(move |statement| settler.batch_built(statement));
-    let outputs = Outputs { shared: shared.clone(), witnesses, queued, settle };
-
-    let nullifiers = config.nullifier_location();
-    durable::create_dir(&nullifiers.dir)?;
-    let machine = Machine::new(genesis.clone(), key.clone(), nullifiers, outputs);
-    let replica = Replica::start(config.replication.clone(), &config.identity, machine).await?;
-    let disks = vec![config.data_dir.clone(), config.replication.data_dir.clone()];
-    let node = Node {
-        block_time: genesis.block_time(),
-        archive: Archive::new(shared.clone(), ledger.clone()),
-        short_of_room: resources::watch_shortage(disks, config.reserves, shared.clone()),
-        key,
-        shared,
-        replica,
-        gate: Gate::new(resources::unbuilt_batches_max() * BATCH_ACTIONS_MAX).into(),
-        outlooks: pipeline.outlooks(),
-        pipeline,
-        ledger,
-        sightings,
-    };
-    tracing::info!(listen = %config.listen, "sequencer started");
-    Ok((Arc::new(node), following))
 }

@@ -10,16 +10,18 @@ use veil_settlement::Progress;
 use crate::node::Node;
 
 pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
+    let bad_parcels = "Parcels from gateways that failed the second check";
+    monitor.register("bad_parcels", bad_parcels, &node.bad_parcels);
     let checked = node.clone();
     monitor.ready_when(move || {
-        let mismatch = checked.shared.book().and_then(|book| checked.mismatch(&book));
+        let mismatch = checked.core.summary.borrow().as_ref().and_then(|it| it.mismatch);
         mismatch.map_or(Ok(()), |cause| Err(cause.to_string()))
     });
     monitor.sample(move |samples| {
         report_status(&node.status(), samples);
         report_settlement(&node.pipeline.status(), samples);
         // The ledger's own count, which no restart resets and no clock affects.
-        if let Some(late) = node.sightings.borrow().as_ref().map(|it| it.late_batches) {
+        if let Some(late) = node.ledger.borrow().as_ref().map(|tip| tip.status.late_batches) {
             samples.counter("late_batches", "Final batches that were included too late", late);
         }
         let deadline = node.block_time * DEADLINE_BLOCKS;

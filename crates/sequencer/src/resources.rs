@@ -1,14 +1,16 @@
-//! Watches free disk and memory, so that a replica refuses actions before it runs out.
+//! Watches free disk and memory, so that a leader hands over, or else refuses actions, before it
+//! runs out.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use veil_disk::{Memory, free_disk_bytes};
 
 use crate::Reserves;
-use crate::shared::Shared;
+use crate::core::Summary;
+use crate::history::History;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Several times what can be accepted between two checks.
@@ -24,49 +26,52 @@ pub fn unbuilt_batches_max() -> usize {
     (budget / UNBUILT_BATCH_BYTES).max(64) as usize
 }
 
-/// Starts a thread that reports whether a reserve has been eaten into, until nobody listens.
-pub fn watch_shortage(
-    dirs: Vec<PathBuf>,
-    reserves: Reserves,
-    shared: Arc<Shared>,
-) -> watch::Receiver<bool> {
-    let shortage = move || {
+#[derive(Clone)]
+pub struct Resources {
+    pub dirs: Vec<PathBuf>,
+    pub reserves: Reserves,
+    pub summary: watch::Receiver<Option<Summary>>,
+    pub history: watch::Receiver<Option<History>>,
+}
+
+impl Resources {
+    /// Which reserve has been eaten into, if any. It asks the disks.
+    pub fn shortage(&self) -> Option<&'static str> {
         // What has been promised but not built has yet to take its room.
-        let unbuilt = shared.book().map_or(0, |book| book.unbuilt_actions() as u64);
+        let unbuilt = self.summary.borrow().as_ref().map_or(0, |it| it.unbuilt_actions as u64);
+        let history = self.history.borrow().clone();
         // A disk that cannot even be measured is not one to promise anything on.
-        let free = dirs.iter().map(|dir| free_disk_bytes(dir).unwrap_or(0)).min().unwrap_or(0);
-        if free.saturating_sub(unbuilt * WITNESS_BYTES_PER_ACTION) >> 20 < reserves.disk_mib {
+        let free = self.dirs.iter().map(|dir| free_disk_bytes(dir).unwrap_or(0)).min().unwrap_or(0);
+        let nullifier_room = history.map_or(u64::MAX, |history| history.room().unwrap_or(0));
+        if free.saturating_sub(unbuilt * WITNESS_BYTES_PER_ACTION) >> 20 < self.reserves.disk_mib {
             Some("disk")
-        } else if Memory::available() >> 20 < reserves.memory_mib {
+        } else if Memory::available() >> 20 < self.reserves.memory_mib {
             Some("memory")
-        } else if nullifier_room(&shared) < NULLIFIER_ROOM_MIN + 2 * unbuilt {
+        } else if nullifier_room < NULLIFIER_ROOM_MIN + 2 * unbuilt {
             Some("room for nullifiers")
         } else {
             None
         }
-    };
-    let (short, watcher) = watch::channel(false);
-    let check = move || {
-        let found = shortage();
-        match (short.send_replace(found.is_some()), found) {
-            (false, Some(resource)) => tracing::warn!("short of {resource}: refusing new actions"),
-            (true, None) => tracing::info!("disk and memory are sufficient again"),
-            _ => {}
-        }
-        !short.is_closed()
-    };
-    check();
-    std::thread::spawn(move || {
-        while check() {
-            std::thread::sleep(CHECK_INTERVAL);
-        }
-    });
-    watcher
-}
+    }
 
-fn nullifier_room(shared: &Shared) -> u64 {
-    let history = shared.book().map(|book| book.history().clone());
-    history.map_or(u64::MAX, |history| history.room().unwrap_or(0))
+    /// A shortage first makes the replica unfit to lead, and closes admission only one check later.
+    /// So no action is refused for it while another replica can take over.
+    pub async fn watch(self, set_fit: impl Fn(bool), refuse: watch::Sender<bool>) -> Infallible {
+        let mut was_short = *refuse.borrow();
+        loop {
+            let resources = self.clone();
+            let found = veil_host::blocking(move || resources.shortage()).await.ok().flatten();
+            match (was_short, found) {
+                (false, Some(resource)) => tracing::warn!("short of {resource}"),
+                (true, None) => tracing::info!("disk and memory are sufficient again"),
+                _ => {}
+            }
+            set_fit(found.is_none());
+            refuse.send_replace(was_short && found.is_some());
+            was_short = found.is_some();
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    }
 }
 
 #[cfg(test)]
@@ -74,18 +79,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_reserve_is_checked_before_the_first_action() {
+    fn each_reserve_is_checked() {
         let dir = tempfile::tempdir().unwrap();
-        let is_short = |disk_mib, memory_mib| {
-            *watch_shortage(
-                vec![dir.path().into()],
-                Reserves { disk_mib, memory_mib },
-                Arc::default(),
-            )
-            .borrow()
+        let shortage = |disk_mib, memory_mib| {
+            let (summary, history) = (watch::channel(None).1, watch::channel(None).1);
+            let reserves = Reserves { disk_mib, memory_mib };
+            Resources { dirs: vec![dir.path().into()], reserves, summary, history }.shortage()
         };
-        assert!(!is_short(1, 1));
-        assert!(is_short(u64::MAX, 1));
-        assert!(is_short(1, u64::MAX));
+        assert_eq!(shortage(1, 1), None);
+        assert_eq!(shortage(u64::MAX, 1), Some("disk"));
+        assert_eq!(shortage(1, u64::MAX), Some("memory"));
     }
 }

@@ -1,43 +1,44 @@
 //! The internal gRPC service, for gateways and administrators.
 
-use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tokio::sync::{mpsc, watch};
-use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
-use veil_api::gateway::MESSAGE_ITEMS_MAX;
+use veil_api::gateway::Spend;
 use veil_api::gateway::proto::{
-    ActionAnswer, AreLiveReply, LookupReply, LookupRequest, SequencerStatusReply,
-    SequencerStatusRequest, SubmitReply, SubmitRequest, SubmittedAction,
+    AreLiveReply, LookupReply, LookupRequest, SequencerStatusReply, SequencerStatusRequest,
 };
-use veil_api::sequencer::TERM_HEADER;
-use veil_api::sequencer::proto::CommitmentsRequest;
+use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
-use veil_api::sequencer::proto::{OverviewReply, OverviewRequest};
-use veil_protocol::{CheckedAction, Encoded};
+use veil_api::sequencer::proto::{
+    Answers, CommitmentsRequest, OverviewReply, OverviewRequest, Parcel,
+};
+use veil_protocol::{Encoded, Nullifier};
 use veil_rpc::{Role, require_role};
 
-use crate::archive::loading;
-use crate::book::{Clearance, History};
-use crate::leader::{Asker, Desk};
+use crate::archive::Found;
+use crate::book::{Book, NullifierStatus, Spender};
+use crate::history::Probe;
 use crate::node::Node;
-use crate::triage;
+use crate::session::Session;
 
 const CALLERS: &[Role] = &[Role::Gateway, Role::Admin];
+const QUEUED_ANSWERS: usize = 64;
 
 /// The service of one replica.
 pub struct Service {
-    pub node: Arc<Node>,
-    pub desk: watch::Receiver<Option<Desk>>,
+    node: Arc<Node>,
+    streams_opened: AtomicU64,
 }
 
 impl Service {
-    pub fn routes(self) -> Routes {
-        Routes::new(SequencerServer::new(self))
+    pub fn routes(node: Arc<Node>) -> Routes {
+        Routes::new(SequencerServer::new(Self { node, streams_opened: AtomicU64::new(0) }))
     }
 
     /// Waits until this replica has applied all that any replica has answered for.
@@ -50,30 +51,22 @@ impl Service {
 
 #[tonic::async_trait]
 impl Sequencer for Service {
-    type SubmitStream = BoxStream<'static, Result<SubmitReply, Status>>;
+    type OrderStream = BoxStream<'static, Result<Answers, Status>>;
 
-    async fn submit(
+    async fn order(
         &self,
-        request: Request<Streaming<SubmitRequest>>,
-    ) -> Result<Response<Self::SubmitStream>, Status> {
-        // The book takes a gateway's checks on trust, and one bad action would stop settlement.
+        request: Request<Streaming<Parcel>>,
+    ) -> Result<Response<Self::OrderStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
-        let mut desks = self.desk.clone();
-        let is_open =
-            |desk: &Option<Desk>| desk.as_ref().is_some_and(|it| !it.requests.is_closed());
-        let desk = desks.wait_for(is_open).await.ok().and_then(|desk| desk.clone());
-        let desk = desk.ok_or_else(|| Status::unavailable("this sequencer is stopping"))?;
-        let term = desk.term;
-        let history = self.node.shared.book().ok_or_else(loading)?.history().clone();
+        let mut leading = self.node.core.leading.clone();
+        let epoch = leading.wait_for(Option::is_some).await.ok().and_then(|epoch| *epoch);
+        let epoch = epoch.ok_or_else(|| Status::unavailable("this sequencer is stopping"))?;
 
-        let (answers, answer_stream) = mpsc::unbounded_channel();
-        let reading = tokio::spawn(pass_on(request.into_inner(), desk, history, answers));
-        let replies = UnboundedReceiverStream::new(answer_stream)
-            .ready_chunks(MESSAGE_ITEMS_MAX)
-            .map(|answers| Ok(SubmitReply { answers }))
-            .take_until(reading);
-        let mut response = Response::new(replies.boxed());
-        response.metadata_mut().insert(TERM_HEADER, term.into());
+        let session = Session::new(self.node.clone(), self.streams_opened.fetch_add(1, Relaxed));
+        let (answers, to_send) = mpsc::channel(QUEUED_ANSWERS);
+        tokio::spawn(session.run(epoch, request.into_inner(), answers));
+        let mut response = Response::new(ReceiverStream::new(to_send).map(Ok).boxed());
+        response.metadata_mut().insert(EPOCH_HEADER, epoch.into());
         Ok(response)
     }
 
@@ -82,11 +75,26 @@ impl Sequencer for Service {
         request: Request<LookupRequest>,
     ) -> Result<Response<LookupReply>, Status> {
         self.catch_up(&request).await?;
-        let mut spends = Vec::new();
-        for nullifier in request.get_ref().parse()? {
-            spends.push(self.node.archive.lookup(&nullifier).await?);
+        let (node, nullifiers) = (self.node.clone(), request.get_ref().parse()?);
+        let history = node.history.borrow().clone().ok_or_else(loading)?;
+        let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
+        let spenders =
+            node.core.read(|book| spenders(book, probed)).await.ok_or_else(loading)??;
+        let mut found = Vec::with_capacity(spenders.len());
+        for spender in spenders {
+            found.push(match spender {
+                Some(spender) => Some(node.archive.find(spender).await?),
+                None => None,
+            });
         }
-        Ok(Response::new(spends.into_iter().collect()))
+        let sign = move |found: Found| match found {
+            Some((at, posted)) => {
+                Spend::Action { receipt: node.notary.receipt(at, &posted), posted }
+            }
+            None => Spend::Other,
+        };
+        let sign_all = move || found.into_iter().map(|found| found.map(&sign)).collect();
+        Ok(Response::new(self.node.workers.run(sign_all).await))
     }
 
     async fn are_live(
@@ -95,8 +103,8 @@ impl Sequencer for Service {
     ) -> Result<Response<AreLiveReply>, Status> {
         self.catch_up(&request).await?;
         let notes = request.get_ref().parse()?;
-        let book = self.node.shared.book().ok_or_else(loading)?;
-        let live = notes.iter().map(|note| book.state().live.contains(note)).collect();
+        let look = move |book: &Book| notes.iter().map(|note| book.is_live(note)).collect();
+        let live = self.node.core.read(look).await.ok_or_else(loading)?;
         Ok(Response::new(AreLiveReply { live }))
     }
 
@@ -117,38 +125,21 @@ impl Sequencer for Service {
     }
 }
 
-/// Prepares a gateway's actions for the intake, until the gateway leaves or the term ends. Each
-/// stream has a task, so this work is spread over the cores.
-async fn pass_on(
-    mut messages: Streaming<SubmitRequest>,
-    desk: Desk,
-    history: History,
-    answers: mpsc::UnboundedSender<ActionAnswer>,
-) {
-    loop {
-        let message = tokio::select! {
-            message = messages.message() => message,
-            () = desk.requests.closed() => return,
-        };
-        let Ok(Some(message)) = message else { return };
-        match prepare(message, &history, &answers) {
-            Ok(requests) => drop(desk.requests.send(requests).await),
-            Err(error) => return tracing::error!("dropping a gateway's stream: {error}"),
-        }
-    }
+/// `None` for each nullifier that is not spent.
+fn spenders(
+    book: &Book,
+    (probes, nullifiers): (Vec<Probe>, Vec<Nullifier>),
+) -> std::io::Result<Vec<Option<Spender>>> {
+    let spender = |(nullifier, probe)| {
+        Ok(match book.status_of(nullifier, probe)? {
+            NullifierStatus::Unspent => None,
+            NullifierStatus::SpentBeforeGenesis => Some(Spender::Other),
+            NullifierStatus::Spent(place) => Some(book.spender(place)),
+        })
+    };
+    nullifiers.iter().zip(probes).map(spender).collect()
 }
 
-fn prepare(
-    message: SubmitRequest,
-    history: &History,
-    answers: &mpsc::UnboundedSender<ActionAnswer>,
-) -> io::Result<Vec<triage::Request<Asker>>> {
-    let decode = |SubmittedAction { id, action, resend }| {
-        let action = Box::new(CheckedAction::decode(&action).map_err(io::Error::other)?);
-        let asker = Asker { id, answers: answers.clone() };
-        Ok(triage::Request { action, resend, clearance: Clearance::default(), asker })
-    };
-    let mut requests = message.actions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
-    history.clear_all(&mut requests, |request| (&request.action, &mut request.clearance))?;
-    Ok(requests)
+fn loading() -> Status {
+    Status::unavailable("this sequencer is loading its state")
 }

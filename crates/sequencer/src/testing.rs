@@ -1,122 +1,130 @@
-//! A replica with no log and no network, which a test drives one command at a time.
+//! A book with real trees behind it, which a test drives one command at a time.
 
-use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use futures::executor::block_on;
-use parking_lot::{MappedMutexGuard, Mutex};
 use tempfile::TempDir;
-use veil_disk::DataKey;
-use veil_protocol::{Action, Aged, CheckedAction, Genesis, Height, InboxEntry, Refusal, Statement};
-use veil_replication::StateMachine;
+use veil_api::sequencer::proto;
+use veil_protocol::{Action, Aged, Genesis, Height, InboxEntry, Refusal, Rules, Statement};
 use veil_sample::{Held, Owner, genesis};
-use veil_store::Location;
+use veil_store::{Location, Trees};
 
-use crate::book::{Book, Verdict};
-use crate::builder::Outputs;
-use crate::command::{Command, Entry};
-use crate::machine::Machine;
-use crate::shared::Shared;
-use crate::witnesses::Witnesses;
+use crate::book::{Book, Chore, Command, Entry, State, Verdict};
+use crate::history::History;
+use crate::parcel::{ActionRef, Contents, Parcel};
 
 pub const AGED: Aged = Aged { seed: [7; 32], count: 100 };
 
 pub struct Bench {
-    pub machine: Machine,
+    pub book: Book,
     pub genesis: Arc<Genesis>,
     pub owner: Owner,
-    pub key: DataKey,
-    pub shared: Arc<Shared>,
-    pub witnesses: Arc<Witnesses>,
-    settled: Arc<Mutex<Vec<Arc<Statement>>>>,
+    pub history: History,
+    trees: Trees,
     pub dir: TempDir,
+}
+
+pub fn observe(height: Height, final_batches: u64) -> Command {
+    Command::Chore(Chore::Observe { height, final_batches, charter: None, open_blocks_max: 1 })
+}
+
+/// As a gateway would send them.
+pub fn contents(rules: &Rules, actions: &[Action]) -> Contents {
+    let actions = actions.iter().map(|action| borsh::to_vec(action).unwrap().into()).collect();
+    proto::Contents { rules: borsh::to_vec(rules).unwrap().into(), actions }.try_into().unwrap()
 }
 
 impl Bench {
     pub fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         let genesis = Arc::new(genesis(AGED, dir.path()).unwrap());
-        let (key, shared) = (DataKey::new([1; 32]), Arc::<Shared>::default());
-        let witnesses = Arc::new(Witnesses::new(dir.path().join("witnesses"), key.clone()));
-        let settled = Arc::<Mutex<Vec<_>>>::default();
-        let sink = settled.clone();
-        let outputs = Outputs {
-            shared: shared.clone(),
-            witnesses: witnesses.clone(),
-            queued: Arc::new(|_| {}),
-            settle: Arc::new(move |statement| sink.lock().push(statement)),
-        };
-        let nullifiers = Location::new(dir.path().join("nullifiers"));
-        let mut machine = Machine::new(genesis.clone(), key.clone(), nullifiers, outputs);
-        block_on(machine.restore(None)).unwrap();
-        let owner = Owner::new(genesis.rules(), 1);
-        Self { machine, genesis, owner, key, shared, witnesses, settled, dir }
+        let trees = Trees::at_genesis(&Location::new(dir.path().join("set")), &genesis).unwrap();
+        let history = History::new(trees.nullifiers().reader(), AGED.count);
+        let book = Self::empty_book(&genesis, &history);
+        Self { book, owner: Owner::new(genesis.rules(), 1), genesis, history, trees, dir }
     }
 
-    pub fn book(&self) -> MappedMutexGuard<'_, Book> {
-        self.shared.book().unwrap()
+    pub fn empty_book(genesis: &Genesis, history: &History) -> Book {
+        Book::new(State::at_genesis(genesis), history.clone(), std::iter::empty(), &[]).unwrap()
     }
 
-    pub fn apply(&mut self, command: &Command) -> Vec<Verdict> {
-        block_on(self.machine.apply(0, command.seal(&self.key))).unwrap()
+    pub fn apply(&mut self, command: Command) -> Vec<Verdict> {
+        self.book.apply(command).unwrap()
     }
 
-    pub fn observe(&mut self, height: Height, final_batches: u64, inbox: Vec<InboxEntry>) {
-        let inbox_from = self.book().state().inbox_logged;
-        self.apply(&Command::Observe { height, final_batches, inbox_from, inbox });
+    pub fn observe(&mut self, height: Height, entries: Vec<InboxEntry>) {
+        let from = self.book.state().inbox_logged;
+        self.apply(observe(height, 0));
+        self.apply(Command::Chore(Chore::Inbox { from, entries }));
     }
 
     pub fn deposit<const N: usize>(&mut self) -> [Held; N] {
         let deposits: [_; N] = std::array::from_fn(|_| self.owner.deposit());
-        self.observe(0, 0, deposits.iter().map(|(it, _)| InboxEntry::Deposit(*it)).collect());
+        self.observe(0, deposits.iter().map(|(it, _)| InboxEntry::Deposit(*it)).collect());
         deposits.map(|(_, held)| held)
     }
 
     pub fn exit(&mut self, notes: &[&Held]) {
         let exits = notes.iter().map(|held| InboxEntry::Exit(self.owner.exit(held))).collect();
-        self.observe(0, 0, exits);
+        self.observe(0, exits);
     }
 
-    pub fn check(&self, action: Action) -> CheckedAction {
-        action.check(&self.genesis.rules()).unwrap()
+    pub fn check(&self, action: Action) -> ActionRef {
+        self.check_under(&self.genesis.rules(), action)
     }
 
-    pub fn swap(&mut self, a: &Held, b: &Held) -> (CheckedAction, [Held; 2]) {
+    pub fn check_under(&self, rules: &Rules, action: Action) -> ActionRef {
+        let parcel = Parcel::open(contents(rules, &[action]).into(), Some(&self.history));
+        Arc::new(parcel.unwrap()).action(0)
+    }
+
+    pub fn swap(&mut self, a: &Held, b: &Held) -> (ActionRef, [Held; 2]) {
         let (action, successors) = self.owner.swap(a, b);
         (self.check(action), successors)
     }
 
-    pub fn submit(&mut self, action: &CheckedAction) -> Verdict {
+    /// Swaps that each spend both successors of the one before.
+    pub fn chain(&mut self, mut notes: [Held; 2], length: usize) -> Vec<ActionRef> {
+        let next = |_| {
+            let action;
+            (action, notes) = self.swap(&notes[0], &notes[1]);
+            action
+        };
+        (0..length).map(next).collect()
+    }
+
+    pub fn submit(&mut self, action: &ActionRef) -> Verdict {
         self.log(action, false, None)
     }
 
-    pub fn log(
-        &mut self,
-        action: &CheckedAction,
-        resend: bool,
-        decline: Option<Refusal>,
-    ) -> Verdict {
-        let entries = vec![Entry::new(action.clone(), resend, decline)];
-        self.apply(&Command::Actions { height: 0, entries }).remove(0)
+    pub fn log(&mut self, action: &ActionRef, resend: bool, decline: Option<Refusal>) -> Verdict {
+        let entries = vec![Entry { action: action.clone(), resend, decline }];
+        self.apply(Command::Actions(entries)).remove(0)
     }
 
     pub fn seal(&mut self) {
-        let batch = self.book().state().open.number;
-        self.apply(&Command::Seal { batch });
+        let batch = self.book.state().open.number;
+        self.apply(Command::Chore(Chore::Seal { batch }));
     }
 
-    pub fn save(&mut self, dir: &Path) {
-        let job = block_on(self.machine.snapshot()).unwrap();
-        block_on(job(dir.into())).unwrap();
-    }
-
-    /// Waits for the builder, and takes what it has passed on since the last call.
+    /// Builds the batches sealed since the last call, and has the book let go of their nullifiers.
+    /// It fails on a batch that cannot be proven.
     pub fn built(&mut self) -> Vec<Arc<Statement>> {
-        self.save(tempfile::tempdir().unwrap().path());
-        std::mem::take(&mut self.settled.lock())
+        let (now, mut built) = (Instant::now(), Vec::new());
+        for (draft, rules) in self.book.take_sealed() {
+            self.trees.set_rules(rules);
+            let actions = draft.actions.iter().map(Arc::as_ref);
+            let witness = self.trees.build(draft.height, draft.inbox.clone(), actions).unwrap();
+            let statement = Arc::new(witness.statement);
+            self.history.grow_to(statement.next.nullifiers);
+            self.book.mark_built(statement.clone(), now);
+            built.push(statement);
+        }
+        self.book.tidy(now + Duration::from_secs(60));
+        built
     }
 
     pub fn is_live(&self, held: &Held) -> bool {
-        self.book().state().live.contains(&held.note.commitment())
+        self.book.is_live(&held.note.commitment())
     }
 }

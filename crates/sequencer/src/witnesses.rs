@@ -3,13 +3,16 @@
 //! The folder is derived from the last snapshot and the log, so its files are never synced. They
 //! are kept out of the page cache, because a snapshot lets go of hundreds at once.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use parking_lot::Mutex;
 use veil_disk::durable::{self, at};
 use veil_disk::{DataKey, uncached};
 use veil_protocol::{Encoded, Statement, Witness};
+use veil_replication::HashedFile;
 use veil_settlement::WitnessSource;
 
 /// By the time that this many more are written, a witness has reached the disk.
@@ -19,11 +22,13 @@ const WRITE_BACK_BATCHES: u64 = 8;
 pub struct Witnesses {
     dir: PathBuf,
     key: DataKey,
+    /// Taken as each is written, so that no snapshot has to read it back.
+    hashes: Mutex<BTreeMap<u64, HashedFile>>,
 }
 
 impl Witnesses {
     pub fn new(dir: PathBuf, key: DataKey) -> Self {
-        Self { dir, key }
+        Self { dir, key, hashes: Mutex::default() }
     }
 
     /// `buffer` is scratch space, which is worth keeping from one witness to the next.
@@ -31,8 +36,12 @@ impl Witnesses {
         let name = file_name(witness.statement.batch.number);
         let (draft, path) = (self.dir.join("draft"), self.dir.join(&name));
         self.key.seal_into(buffer, name.as_bytes(), |plain| witness.encode_onto(plain));
-        fs::write(&draft, buffer).map_err(at(&draft))?;
+        fs::write(&draft, &buffer).map_err(at(&draft))?;
         fs::rename(&draft, &path).map_err(at(&path))?;
+        let (length, hash) = (buffer.len() as u64, blake3::hash(buffer).into());
+        self.hashes
+            .lock()
+            .insert(witness.statement.batch.number, HashedFile { name, length, hash });
         self.write_back(witness.statement.batch.number);
         Ok(())
     }
@@ -46,16 +55,20 @@ impl Witnesses {
 
     pub fn delete(&self, batch: u64) -> io::Result<()> {
         let path = self.dir.join(file_name(batch));
+        self.hashes.lock().remove(&batch);
         fs::remove_file(&path).map_err(at(&path))
     }
 
     /// Puts the witnesses of `batches` into `snapshot`, all but those that have since become final.
-    pub fn save(&self, batches: Range<u64>, snapshot: &Path) -> io::Result<()> {
-        share_latest(batches, &self.dir, snapshot).map(drop)
+    /// Returns the hashes that are known.
+    pub fn save(&self, batches: Range<u64>, snapshot: &Path) -> io::Result<Vec<HashedFile>> {
+        let saved = share_latest(batches, &self.dir, snapshot)?;
+        Ok(self.hashes.lock().range(saved).map(|(_, file)| file.clone()).collect())
     }
 
     /// Deletes every witness.
     pub fn clear(&self) -> io::Result<()> {
+        self.hashes.lock().clear();
         if self.dir.exists() {
             fs::remove_dir_all(&self.dir).map_err(at(&self.dir))?;
         }

@@ -71,12 +71,13 @@ impl Trees {
     ///
     /// An exit is paid unless an earlier batch spent its nullifier. A batch that could not be proven
     /// is an error, and changes nothing.
-    pub fn build(
+    pub fn build<'a>(
         &mut self,
         height: Height,
         inbox: Vec<InboxEntry>,
-        actions: &[CheckedAction],
+        actions: impl IntoIterator<Item = &'a CheckedAction>,
     ) -> Result<Witness, Error> {
+        let actions = &Vec::from_iter(actions)[..];
         if actions.iter().any(|action| action.action().expiry() < height) {
             return Err(Error::Expired);
         }
@@ -90,14 +91,14 @@ impl Trees {
         );
         let ((inputs, note_paths), insertion) = (opened?, insertion?);
 
-        let spent = actions.iter().flat_map(CheckedAction::spends).flat_map(|spend| &spend.input);
+        let spent = actions.iter().flat_map(|it| it.spends()).flat_map(|spend| &spend.input);
         let update_notes = || {
             self.notes.extend(&statement.new_notes, |_| true);
             self.notes.forget(spent.chain(statement.exits().map(|(exit, _)| &exit.commitment)));
         };
         let take_actions = || {
             let private = actions.iter().map(|action| action.action().clone()).collect();
-            (private, SignatureSum::of_actions(&self.rules, actions))
+            (private, SignatureSum::of_actions(&self.rules, actions.iter().copied()))
         };
         let (nullifiers, ((), (actions, signature_sum))) = rayon::join(
             || self.nullifiers.apply(insertion),
@@ -117,7 +118,7 @@ impl Trees {
         &self,
         height: Height,
         inbox: &[InboxEntry],
-        actions: &[CheckedAction],
+        actions: &[&CheckedAction],
     ) -> Result<Batch, Error> {
         let spent = self.nullifiers.reader();
         let exits = inbox.iter().filter_map(InboxEntry::exit);
@@ -138,7 +139,7 @@ impl Trees {
     fn open_inputs(
         &self,
         statement: &Statement,
-        actions: &[CheckedAction],
+        actions: &[&CheckedAction],
     ) -> Result<(Vec<InputSource>, MultiProof), Error> {
         let inputs = self.find_inputs(statement, actions)?;
         let under_parent = inputs.iter().filter_map(|input| match input {
@@ -153,11 +154,11 @@ impl Trees {
     fn find_inputs(
         &self,
         statement: &Statement,
-        actions: &[CheckedAction],
+        actions: &[&CheckedAction],
     ) -> Result<Vec<InputSource>, Error> {
         let made_here: HashMap<_, u32> = statement.new_notes.iter().zip(0..).collect();
         let deposits = statement.inbox.iter().filter_map(InboxEntry::deposit).count() as u32;
-        let spends = actions.iter().flat_map(CheckedAction::spends);
+        let spends = actions.iter().flat_map(|it| it.spends());
         let find = |(spend, successor): (&veil_protocol::Spend, u32)| {
             let Some(input) = &spend.input else { return Ok(InputSource::Empty) };
             let earlier = made_here.get(input).copied().filter(|index| *index < successor);

@@ -69,6 +69,7 @@ impl NodeFiles<'_> {
                 genesis,
                 data_key: self.hand_over(DATA_KEY)?,
                 operator_key: self.hand_over(OPERATOR_KEY)?,
+                receipt_key: self.hand_over(RECEIPT_KEY)?,
                 ledgers: self.cluster.urls(Role::Ledger),
                 identity,
                 replication: self.replication(),
@@ -79,7 +80,6 @@ impl NodeFiles<'_> {
             Role::Gateway => NodeConfig::Gateway(veil_gateway::Config {
                 listen: self.listen()?,
                 genesis,
-                receipt_key: self.hand_over(RECEIPT_KEY)?,
                 unsealing_key: self.hand_over(UNSEALING_KEY)?,
                 sequencers,
                 identity,

@@ -14,7 +14,7 @@ use veil_protocol::SigningKey;
 use veil_rpc::{Role, keyfile};
 
 use super::dir::{ClusterDir, Node, UPGRADE};
-use super::node_files::OPERATOR_KEY;
+use super::node_files::{OPERATOR_KEY, RECEIPT_KEY};
 use crate::node::CONFIG;
 use crate::settings;
 
@@ -67,6 +67,25 @@ impl ClusterDir {
             Role::Ledger => {
                 durable::write(&folder.join(UPGRADE), upgrade)?;
                 config.insert("upgrade".into(), UPGRADE.into());
+            }
+            Role::Sequencer => {
+                let operator_key = config.get("operator_key").and_then(toml::Value::as_str);
+                let operator_key = operator_key.context("its operator_key is not set")?;
+                let path = Path::new(operator_key).with_file_name(RECEIPT_KEY);
+                if !folder.join(&path).exists() {
+                    let key = keyfile::read(&self.keys_dir().join(RECEIPT_KEY))?;
+                    keyfile::write(&folder.join(&path), &key)?;
+                }
+                config.insert("receipt_key".into(), path.to_string_lossy().as_ref().into());
+            }
+            Role::Gateway => {
+                let Some(path) = config.remove("receipt_key") else { return Ok(()) };
+                let path = folder.join(path.as_str().context("its receipt_key is not a path")?);
+                // An owner may have pointed it at the cluster's own copy.
+                let own_copy = self.keys_dir().join(RECEIPT_KEY).canonicalize()?;
+                if path.canonicalize().is_ok_and(|path| path != own_copy) {
+                    durable::remove(&path)?;
+                }
             }
             _ => return Ok(()),
         }

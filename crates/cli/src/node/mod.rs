@@ -37,13 +37,21 @@ pub struct Command {
     config: PathBuf,
 }
 
+/// Up to release 0.2.0, gateways had the receipt key and sequencers did not.
+fn advise_upgrade(error: anyhow::Error) -> anyhow::Error {
+    if error.to_string().contains("field `receipt_key`") {
+        return error.context("an earlier release wrote it, so run `veil cluster upgrade` first");
+    }
+    error
+}
+
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         let path = std::path::absolute(&self.config)?;
         let text = std::fs::read_to_string(&path)
             .with_context(|| format!("cannot read {}", path.display()))?;
-        let config: NodeConfig =
-            crate::settings::from_text(&text).with_context(|| format!("in {}", path.display()))?;
+        let read = crate::settings::from_text(&text).map_err(advise_upgrade);
+        let config: NodeConfig = read.with_context(|| format!("in {}", path.display()))?;
         match config {
             NodeConfig::Prover(_) => keep_freed_memory(Duration::from_mins(1)),
             NodeConfig::Sequencer(_) | NodeConfig::Gateway(_) | NodeConfig::Exchange(_) => {

@@ -56,7 +56,7 @@ fn a_local_cluster_listens_on_loopback_only_and_keeps_its_keys_private() {
     }
     assert!(assert_private(&cluster.path("cluster/keys")) > 3 * nodes.len());
 
-    let key = cluster.path("cluster/keys/gateway-0/receipt.key");
+    let key = cluster.path("cluster/keys/gateway-0/unsealing.key");
     fs::set_permissions(key, PermissionsExt::from_mode(0o644)).unwrap();
     cluster.json("cluster restart gateway-0");
     let log = fs::read_to_string(cluster.path("cluster/gateway-0/node.log")).unwrap();

@@ -126,6 +126,8 @@ fn assert_refused(cluster: &Cluster, file: &Path, (at, version): (usize, u8), co
 fn a_file_of_an_unknown_version_is_named_as_such_and_left_alone() {
     let cluster = unpack("0.1.0");
     let node = |name: &str| format!("node --config cluster/{name}/node.toml");
+    assert!(stderr(&cluster.run(&node("gateway-0"), "")).contains("veil cluster upgrade"));
+    cluster.json("cluster upgrade");
     let in_toml = ("version = ".len(), b'9');
     for (file, change, command) in [
         ("cluster/cluster.toml", in_toml, "cluster status".into()),

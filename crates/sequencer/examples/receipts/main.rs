@@ -4,8 +4,7 @@
 //! cargo run --release -p veil-sequencer --example receipts -- --rate 5000 --seconds 20
 //! ```
 //!
-//! Actions are signed beforehand and nothing is proven, so neither takes cores from the path. With
-//! `--direct` they are checked beforehand too, and go straight to the leader.
+//! Actions are signed beforehand and nothing is proven, so neither takes cores from the path.
 
 #[path = "../../tests/loopback/cluster.rs"]
 #[expect(dead_code, reason = "the tests use more of it")]
@@ -17,22 +16,19 @@ use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use clap::Parser;
 use futures::FutureExt;
 use hdrhistogram::Histogram;
 use rayon::prelude::*;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use veil_api::gateway::Outcome;
 use veil_api::ledger::Until;
 use veil_api::proving::proto::{Report, proving_client::ProvingClient};
 use veil_api::proving::{LEASE, SLOTS_MAX};
-use veil_api::sequencer::{SequencerClient, SequencerStatus};
+use veil_api::sequencer::SequencerStatus;
 use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote, Transaction};
 use veil_protocol::{
-    Action, Asset, Balances, CheckedAction, Digest, Encoded, Envelope, Genesis, Lock, SigningKey,
-    Submission,
+    Action, Asset, Balances, Digest, Envelope, Genesis, Lock, SigningKey, Submission,
 };
 use veil_rpc::Role;
 use veil_sample::{Held, Owner};
@@ -64,9 +60,6 @@ struct Args {
     /// Live notes beside those that trade.
     #[arg(long, default_value_t = 0)]
     notes: usize,
-    /// Leaves the gateways out.
-    #[arg(long)]
-    direct: bool,
     /// The most actions without an answer. One refusal ends a chain, so set it to find the top rate.
     #[arg(long, default_value_t = 1 << 20)]
     window: usize,
@@ -87,31 +80,13 @@ async fn main() {
         |(seed, pair): (usize, &[Held; 2])| chain(&cluster.genesis, seed as u64, pair, links);
     let chains = notes.as_chunks().0.par_iter().enumerate().map(sign);
 
-    if args.direct {
-        let rules = cluster.genesis.rules();
-        let encode = |action: Result<CheckedAction, _>| Bytes::from(action.unwrap().encode());
-        let check = |chain| Action::check_all(chain, &rules).into_iter().map(encode).collect();
-        let chains = chains.map(check).collect();
-        let identity = cluster.authority.identity(Role::Gateway);
-        let connect = |()| SequencerClient::new(cluster.sequencer_urls(), &identity).unwrap();
-        let streams = [(); 2].map(connect).map(|client| client.forwarder());
-        let forward = |stream: usize, action: &Bytes| {
-            streams[stream].forward(action.clone(), false).map(|outcome| match outcome {
-                Outcome::Receipted(_) => Ok(()),
-                Outcome::Refused(refusal) => Err(refusal.kind()),
-                Outcome::Unknown => Err("unknown"),
-            })
-        };
-        measure(&mut cluster, chains, &args, forward).await;
-    } else {
-        let seal = |chain: Vec<_>| chain.into_iter().map(|it| seal(&cluster.genesis, it)).collect();
-        let chains = chains.map(seal).collect();
-        let clients = [cluster.client(0), cluster.client(1)];
-        let submit = |gateway: usize, action: &Submission| {
-            clients[gateway].submit(action).map(|it| it.map(drop).map_err(|it| it.kind()))
-        };
-        measure(&mut cluster, chains, &args, submit).await;
-    }
+    let seal = |chain: Vec<_>| chain.into_iter().map(|it| seal(&cluster.genesis, it)).collect();
+    let chains = chains.map(seal).collect();
+    let clients = [cluster.client(0), cluster.client(1)];
+    let submit = |gateway: usize, action: &Submission| {
+        clients[gateway].submit(action).map(|it| it.map(drop).map_err(|it| it.kind()))
+    };
+    measure(&mut cluster, chains, &args, submit).await;
     cluster.sequencers = Default::default();
     // The builders write on for a while, which can make a deletion fail.
     for config in cluster.sequencer_configs.clone() {

@@ -1,35 +1,35 @@
-//! The state machine under the receipt path: which notes are live, and where each action goes.
+//! The state that every replica agrees on: which notes are live, and where each action goes.
 //!
-//! It is deterministic. It has no clock, and knows of the ledger only what the log says.
+//! Its verdicts follow from the log alone. This file judges actions, and `batching` fills batches.
 
-mod history;
+mod batching;
+mod command;
+mod draft;
 mod spent;
 mod state;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
-use veil_api::gateway::Spend;
-use veil_api::sequencer::Placement;
-use veil_protocol::{
-    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, CheckedAction, Commitment, Height, InboxEntry, Nullifier,
-    Refusal,
-};
-use veil_store::NullifierReader;
+use veil_protocol::{CheckedAction, Commitment, Nullifier, Refusal, Rules, Statement};
 
-pub use self::history::{Clearance, History};
-pub use self::spent::SpentIn;
-pub use self::state::{Draft, State};
+pub use self::command::{Chore, Command, Entry};
+pub use self::draft::{Draft, Placement};
+use self::spent::Spent;
+pub use self::spent::{NullifierStatus, SpentIn};
+pub use self::state::{State, Tombstone};
 use self::table::Table;
-use crate::command::{Command, Entry};
+use crate::history::{History, Probe};
+use crate::parcel::Prepared;
 
 /// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
-const TOMBSTONES_MAX: usize = if cfg!(test) { 64 } else { 1 << 20 };
+const TOMBSTONES_MAX: usize = 1 << 20;
 
 /// What this many verdicts need fits well in a core's own cache.
 pub const PREFETCHED_ACTIONS: usize = 32;
@@ -45,61 +45,74 @@ pub enum Verdict {
     Undecided,
 }
 
+/// What spent a nullifier, or where to look for it.
+pub enum Spender {
+    /// An exit, or the history that an aged chain starts with.
+    Other,
+    Unbuilt(Placement, Arc<CheckedAction>),
+    Built(SpentIn, Arc<Statement>),
+    /// Only the ledger still has its batch.
+    Final(SpentIn),
+}
+
 /// The ordering state of one replica.
 pub struct Book {
     state: State,
-    /// The nullifiers of built batches.
-    history: History,
-    /// The index of each later nullifier. A batch leaves here only after it has entered `history`,
-    /// so no verdict depends on how far the builder has come.
-    recent: Table<Nullifier, u64>,
+    /// Those of the open batch.
+    rules: Rules,
+    /// The notes that exist and are not spent.
+    live: Table<Commitment>,
+    spent: Spent,
     unbuilt: VecDeque<Arc<Draft>>,
     /// The actions in `unbuilt`.
     queued_actions: usize,
     /// Sealed, and not yet taken for the builder.
-    newly_sealed: Vec<Arc<Draft>>,
+    newly_sealed: Vec<(Arc<Draft>, Rules)>,
+    /// The batches that are built and not yet final, by number.
+    unsettled: BTreeMap<u64, Arc<Statement>>,
+    tombstones_max: usize,
 }
 
 impl Book {
-    /// `history` must hold the nullifiers of exactly the sealed batches of `state`.
-    pub fn new(state: State, history: NullifierReader) -> io::Result<Self> {
-        let open = &state.open;
-        let mut spent = Vec::new();
-        for exit in open.inbox.iter().filter_map(InboxEntry::exit) {
-            if history.index_of(&exit.nullifier)?.is_none() {
-                spent.push(exit.nullifier);
-            }
-        }
-        spent.extend(open.actions.iter().flat_map(CheckedAction::spends).map(|it| it.nullifier));
-        let recent = spent.into_iter().zip(state.sealed_nullifiers()..).collect();
-        let history = History::new(history, state.sealed_nullifiers());
-        Ok(Self {
-            state,
-            history,
-            recent,
+    /// `history` and `live` must be those after exactly the sealed batches of `state`.
+    pub fn new(
+        state: State,
+        history: History,
+        live: impl Iterator<Item = Commitment>,
+        unsettled: &[Arc<Statement>],
+    ) -> io::Result<Self> {
+        let mut book = Self {
+            rules: state.charter.rules_at(state.height),
+            live: Table::default(),
+            spent: Spent::new(history, state.sealed_nullifiers()),
             unbuilt: VecDeque::new(),
             queued_actions: 0,
             newly_sealed: Vec::new(),
-        })
+            unsettled: unsettled.iter().map(|it| (it.batch.number, it.clone())).collect(),
+            tombstones_max: TOMBSTONES_MAX,
+            state,
+        };
+        live.for_each(|note| book.live.insert(note, ()));
+        book.reopen_batch()?;
+        Ok(book)
     }
 
     pub fn state(&self) -> &State {
         &self.state
     }
 
-    /// A copy of the state that takes about two milliseconds to make, whatever its size.
-    pub fn snapshot(&mut self) -> State {
-        self.state.live.share();
-        self.state.clone()
+    pub fn rules(&self) -> &Rules {
+        &self.rules
     }
 
-    pub fn history(&self) -> &History {
-        &self.history
+    pub fn is_live(&self, note: &Commitment) -> bool {
+        self.live.contains(note)
     }
 
     /// The logged inbox entries that are in no built batch yet.
     pub fn unbuilt_inbox_entries(&self) -> usize {
-        self.state.inbox.len() + self.drafts().map(|draft| draft.inbox.len()).sum::<usize>()
+        let drafts = self.unbuilt.iter().map(Arc::as_ref).chain([&self.state.open]);
+        self.state.inbox.len() + drafts.map(|draft| draft.inbox.len()).sum::<usize>()
     }
 
     /// The accepted actions that are in no built batch yet.
@@ -107,76 +120,76 @@ impl Book {
         self.queued_actions + self.state.open.actions.len()
     }
 
-    /// Returns one verdict for each action in `command`.
-    pub fn apply(&mut self, command: Command) -> io::Result<Vec<Verdict>> {
-        match command {
-            Command::Actions { height, entries } => {
-                self.reach(height)?;
-                return self.decide_all(entries);
-            }
-            Command::Observe { height, final_batches, inbox_from, inbox } => {
-                self.reach(height)?;
-                self.state.final_batches = self.state.final_batches.max(final_batches);
-                self.log_inbox(inbox_from, inbox)?;
-            }
-            Command::Seal { batch } => {
-                if batch == self.state.open.number && !self.state.open.is_empty() {
-                    self.next_batch()?;
-                }
-            }
-        }
-        Ok(Vec::new())
+    pub fn unbuilt_batches(&self) -> usize {
+        self.unbuilt.len()
     }
 
-    /// The batches sealed since the last call.
-    pub fn take_sealed(&mut self) -> Vec<Arc<Draft>> {
+    /// Returns one verdict for each action in `command`.
+    pub fn apply(&mut self, command: Command) -> io::Result<Vec<Verdict>> {
+        let entries = match command {
+            Command::Actions(entries) => entries,
+            Command::Chore(chore) => return self.do_chore(chore).map(|()| Vec::new()),
+        };
+        let mut verdicts = Vec::with_capacity(entries.len());
+        for entries in entries.chunks(PREFETCHED_ACTIONS) {
+            self.prefetch(entries.iter().map(|entry| &*entry.action));
+            for entry in entries {
+                verdicts.push(self.decide(entry)?);
+            }
+        }
+        Ok(verdicts)
+    }
+
+    /// The batches sealed since the last call, each with its rules.
+    pub fn take_sealed(&mut self) -> Vec<(Arc<Draft>, Rules)> {
         std::mem::take(&mut self.newly_sealed)
     }
 
-    /// Lets go of the oldest unbuilt batch, whose `nullifiers` are now in the history.
-    pub fn mark_built(&mut self, nullifiers: &[Nullifier]) {
+    /// Lets go of the oldest unbuilt batch, whose nullifiers are now in the history.
+    pub fn mark_built(&mut self, statement: Arc<Statement>, now: Instant) {
         self.queued_actions -= self.unbuilt.pop_front().map_or(0, |draft| draft.actions.len());
-        self.history.extend(nullifiers.len());
-        for nullifier in nullifiers {
-            self.recent.remove(nullifier);
-        }
+        self.unsettled.insert(statement.batch.number, statement.clone());
+        self.spent.mark_built(statement, now);
+    }
+
+    /// Frees what is no longer needed. No verdict depends on when this is called.
+    pub fn tidy(&mut self, now: Instant) {
+        self.spent.trim(now);
+        self.unsettled = self.unsettled.split_off(&self.state.final_batches);
     }
 
     /// Brings what the next few verdicts need into the processor's cache. Here the misses overlap,
     /// while each verdict would wait for its own.
-    pub fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a CheckedAction> + Clone) {
-        let actions = actions.take(PREFETCHED_ACTIONS);
-        let spends = actions.clone().flat_map(CheckedAction::spends);
-        let successors = actions.flat_map(|it| it.posted().legs()).map(|leg| &leg.commitment);
-        let notes = spends.clone().filter_map(|spend| spend.input.as_ref()).chain(successors);
-        black_box(spends.filter(|spend| self.recent.contains(&spend.nullifier)).count());
-        black_box(notes.filter(|note| self.state.live.contains(note)).count());
+    pub fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a Prepared> + Clone) {
+        let legs = actions.take(PREFETCHED_ACTIONS).flat_map(Prepared::legs);
+        black_box(legs.clone().filter(|leg| self.spent.is_recent(&leg.nullifier)).count());
+        let notes = legs.flat_map(|leg| leg.input.iter().chain([&leg.successor]));
+        black_box(notes.filter(|note| self.live.contains(note)).count());
     }
 
     /// The verdict that `action` will get whatever is logged from now on, if there is one. It can be
     /// given without the log, to a resend too.
-    pub fn lasting_verdict(
-        &self,
-        action: &CheckedAction,
-        clearance: Clearance,
-    ) -> io::Result<Option<Verdict>> {
+    pub fn lasting_verdict(&self, action: &Prepared) -> io::Result<Option<Verdict>> {
         let mut spent = [None; 2];
-        let spent = &mut spent[..action.spends().len()];
-        for (index, spend) in spent.iter_mut().zip(action.spends()) {
-            *index = self.index_of(&spend.nullifier, clearance)?;
+        let spent = &mut spent[..action.legs().len()];
+        for (index, leg) in spent.iter_mut().zip(action.legs()) {
+            *index = self.spent.index_of(&leg.nullifier, leg.probe)?;
         }
         if let Some(first) = spent[0]
             && spent.iter().zip(first..).all(|(index, next)| *index == Some(next))
-            && let Some(place) = self.place_of(first)
+            && let NullifierStatus::Spent(place) = self.status_at(first)
         {
             return Ok(Some(Verdict::SpentTogether(place)));
         }
-        let State { height, tombstones, .. } = &self.state;
+        let State { height, tombstones, first_tombstones, .. } = &self.state;
         let refusal = if let Some(leg) = spent.iter().position(Option::is_some) {
             Refusal::Spent { leg: leg as u8 }
-        } else if action.action().expiry() < *height {
+        } else if action.expiry < *height {
             Refusal::Expired { height: *height }
-        } else if !tombstones.is_empty() && tombstones.contains(&tombstone_of(action)) {
+        } else if tombstones.contains(&(action.expiry, action.id))
+            || (!first_tombstones.is_empty()
+                && first_tombstones.contains(&(action.expiry, action.checked.posted().id())))
+        {
             Refusal::RefusedBefore
         } else {
             return Ok(None);
@@ -187,188 +200,61 @@ impl Book {
     /// The first leg whose input is neither live nor `expected`, and that input.
     pub fn missing_input(
         &self,
-        action: &CheckedAction,
+        action: &Prepared,
         expected: impl Fn(&Commitment) -> bool,
     ) -> Option<(u8, Commitment)> {
-        let inputs =
-            (0..).zip(action.spends()).filter_map(|(leg, spend)| Some((leg, spend.input?)));
-        inputs.into_iter().find(|(_, input)| !expected(input) && !self.state.live.contains(input))
+        let mut inputs = (0..).zip(action.legs()).filter_map(|(at, leg)| Some((at, leg.input?)));
+        inputs.find(|(_, input)| !expected(input) && !self.live.contains(input))
     }
 
     pub fn has_room_for_tombstone(&self) -> bool {
-        self.state.tombstones.len() < TOMBSTONES_MAX
+        self.state.tombstones.len() < self.tombstones_max
     }
 
-    /// Whether `nullifier` is spent, and if so where, unless that was before the first batch.
-    pub fn find(&self, nullifier: &Nullifier) -> io::Result<Option<Option<SpentIn>>> {
-        Ok(self.index_of(nullifier, Clearance::default())?.map(|index| self.place_of(index)))
+    pub fn status_of(&self, nullifier: &Nullifier, probe: Probe) -> io::Result<NullifierStatus> {
+        let index = self.spent.index_of(nullifier, probe)?;
+        Ok(index.map_or(NullifierStatus::Unspent, |index| self.status_at(index)))
     }
 
-    /// What is at `place`, if that is in a batch that is not built yet.
-    pub fn unbuilt_spend(&self, place: SpentIn) -> Option<Spend<Placement>> {
-        let draft = self.drafts().find(|draft| draft.number == place.batch)?;
-        let actions = draft.actions.iter().map(CheckedAction::posted);
-        Some(place.among(actions, draft.height, draft.paid_exits, draft.first_leg_position))
+    pub fn spender(&self, place: SpentIn) -> Spender {
+        let open = &self.state.open;
+        let first_unbuilt = self.unbuilt.front().map_or(open.number, |draft| draft.number);
+        let Some(position) = place.batch.checked_sub(first_unbuilt) else {
+            let built = self.unsettled.get(&place.batch).cloned();
+            return built.map_or(Spender::Final(place), |it| Spender::Built(place, it));
+        };
+        let draft = self.unbuilt.get(position as usize).map_or(open, Arc::as_ref);
+        let found = draft.spender(place.nullifier);
+        found.map_or(Spender::Other, |(at, action)| Spender::Unbuilt(at, action.clone()))
     }
 
-    fn drafts(&self) -> impl Iterator<Item = &Draft> {
-        self.unbuilt.iter().map(Arc::as_ref).chain([&self.state.open])
-    }
-
-    fn index_of(&self, nullifier: &Nullifier, clearance: Clearance) -> io::Result<Option<u64>> {
-        match self.recent.get(nullifier) {
-            Some(index) => Ok(Some(index)),
-            None => self.history.index_of(nullifier, clearance),
-        }
-    }
-
-    fn place_of(&self, index: u64) -> Option<SpentIn> {
+    fn status_at(&self, index: u64) -> NullifierStatus {
         let starts = &self.state.nullifiers_before;
         let (Ok(next) | Err(next)) =
             starts.binary_search_by(|start| start.cmp(&index).then(std::cmp::Ordering::Less));
-        let batch = next.checked_sub(1)?;
-        Some(SpentIn { batch: batch as u64, nullifier: index - starts[batch] })
+        let Some(batch) = next.checked_sub(1) else { return NullifierStatus::SpentBeforeGenesis };
+        NullifierStatus::Spent(SpentIn { batch: batch as u64, nullifier: index - starts[batch] })
     }
 
-    fn decide_all(&mut self, entries: Vec<Entry>) -> io::Result<Vec<Verdict>> {
-        let (mut verdicts, mut entries) = (Vec::with_capacity(entries.len()), entries.into_iter());
-        while entries.len() > 0 {
-            self.prefetch(entries.as_slice().iter().map(|entry| &*entry.action));
-            for entry in entries.by_ref().take(PREFETCHED_ACTIONS) {
-                verdicts.push(self.decide(entry)?);
-            }
-        }
-        Ok(verdicts)
-    }
-
-    fn decide(&mut self, entry: Entry) -> io::Result<Verdict> {
-        let Entry { action, resend, decline, clearance } = entry;
-        if let Some(verdict) = self.lasting_verdict(&action, clearance)? {
+    fn decide(&mut self, Entry { action, resend, decline }: &Entry) -> io::Result<Verdict> {
+        if let Some(verdict) = self.lasting_verdict(action)? {
             return Ok(verdict);
         }
-        let missing = || self.missing_input(&action, |_| false);
+        // The rules changed on its way here. Its next copy is checked under the new ones.
+        if decline.is_none() && action.parcel.rules != self.rules {
+            return Ok(Verdict::Undecided);
+        }
+        let missing = || self.missing_input(action, |_| false);
         let unknown_note = || missing().map(|(leg, _)| Refusal::UnknownNote { leg });
-        let Some(refusal) = decline.or_else(unknown_note) else {
+        let Some(refusal) = decline.clone().or_else(unknown_note) else {
             return self.accept(action).map(Verdict::Placed);
         };
-        if resend {
+        if *resend {
             if !self.has_room_for_tombstone() {
                 return Ok(Verdict::Undecided);
             }
-            self.state.tombstones.insert(tombstone_of(&action));
+            self.state.tombstones.insert((action.expiry, action.id));
         }
         Ok(Verdict::Refused(refusal))
     }
-
-    fn accept(&mut self, action: Box<CheckedAction>) -> io::Result<Placement> {
-        let State { open, height, notes, .. } = &mut self.state;
-        if open.actions.is_empty() {
-            (open.height, open.first_leg_position) = (*height, *notes);
-            open.actions.reserve_exact(BATCH_ACTIONS_MAX);
-        }
-        let index = open.actions.len() as u32;
-        let placement =
-            Placement { batch: open.number, index, height: open.height, position: *notes };
-        for (spend, leg) in action.spends().iter().zip(action.posted().legs()) {
-            self.spend(spend.nullifier, spend.input);
-            self.create(leg.commitment);
-        }
-        self.state.open.actions.push(*action);
-        if self.state.open.actions.len() == BATCH_ACTIONS_MAX {
-            self.next_batch()?;
-        }
-        Ok(placement)
-    }
-
-    fn spend(&mut self, nullifier: Nullifier, note: Option<Commitment>) {
-        self.recent.insert(nullifier, self.state.nullifiers);
-        self.state.nullifiers += 1;
-        if let Some(note) = note {
-            self.state.live.remove(&note);
-        }
-    }
-
-    fn create(&mut self, note: Commitment) {
-        self.state.live.insert(note, ());
-        self.state.notes += 1;
-    }
-
-    fn reach(&mut self, height: Height) -> io::Result<()> {
-        if height <= self.state.height {
-            return Ok(());
-        }
-        self.state.height = height;
-        let State { tombstones, open, .. } = &mut self.state;
-        while tombstones.get_min().is_some_and(|(expiry, _)| *expiry < height) {
-            tombstones.remove_min();
-        }
-        // A batch left open through an outage must not pass its old deadline on to new receipts.
-        if !open.actions.is_empty() && height > open.height + 1 {
-            self.next_batch()?;
-        }
-        Ok(())
-    }
-
-    /// Two leaders may both log the same entries, so those already here are skipped.
-    fn log_inbox(&mut self, from: u64, entries: Vec<InboxEntry>) -> io::Result<()> {
-        let Some(known) = self.state.inbox_logged.checked_sub(from) else { return Ok(()) };
-        for entry in entries.into_iter().skip(known as usize) {
-            self.state.inbox.push_back(entry);
-            self.state.inbox_logged += 1;
-        }
-        if self.state.inbox.len() >= BATCH_INBOX_MAX && !self.state.open.actions.is_empty() {
-            self.seal();
-        }
-        self.take_inbox()
-    }
-
-    fn next_batch(&mut self) -> io::Result<()> {
-        self.seal();
-        self.take_inbox()
-    }
-
-    fn seal(&mut self) {
-        let State { open, height, nullifiers, nullifiers_before, .. } = &mut self.state;
-        if open.actions.is_empty() {
-            open.height = *height;
-        }
-        open.actions.shrink_to_fit();
-        self.queued_actions += open.actions.len();
-        let next = Draft { number: open.number + 1, ..Draft::default() };
-        let sealed = Arc::new(std::mem::replace(open, next));
-        nullifiers_before.push_back(*nullifiers);
-        self.unbuilt.push_back(sealed.clone());
-        self.newly_sealed.push(sealed);
-    }
-
-    /// Inbox entries come first in a batch (rule B3), so they wait while the open one has actions.
-    fn take_inbox(&mut self) -> io::Result<()> {
-        while self.state.open.actions.is_empty()
-            && let Some(entry) = self.state.inbox.pop_front()
-        {
-            if self.state.open.inbox.len() == BATCH_INBOX_MAX {
-                self.seal();
-            }
-            match entry {
-                InboxEntry::Deposit(deposit) => self.create(deposit.commitment()),
-                InboxEntry::Exit(exit) => {
-                    match self.index_of(&exit.nullifier, Clearance::default())? {
-                        None => {
-                            self.spend(exit.nullifier, Some(exit.commitment));
-                            self.state.open.paid_exits += 1;
-                        }
-                        // A void exit is proven against the parent state, which must hold its nullifier.
-                        Some(index) if index >= self.state.sealed_nullifiers() => self.seal(),
-                        Some(_) => {}
-                    }
-                }
-            }
-            self.state.open.inbox.push(entry);
-        }
-        Ok(())
-    }
-}
-
-fn tombstone_of(action: &CheckedAction) -> state::Tombstone {
-    (action.action().expiry(), action.posted().id())
 }

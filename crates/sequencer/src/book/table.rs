@@ -1,35 +1,26 @@
-//! A hash table for millions of entries that never stops for long, neither to grow nor to be cloned.
+//! A hash table for millions of entries that never stops for long to grow.
 
 use std::hash::{BuildHasher, Hash};
-use std::sync::Arc;
 
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 
-/// With a few million entries, a shard is some kilobytes.
-const SHARDS: usize = 1 << 14;
+/// With a few million entries, a shard grows in about a tenth of a millisecond.
+const SHARDS: usize = 1 << 10;
 
 /// Many small tables, each of which grows by itself.
 ///
 /// The hasher is fast rather than strong. It is seeded, and every key is itself the output of a
 /// cryptographic hash, which nobody can give a chosen form.
-#[derive(Clone)]
 pub struct Table<K, V = ()> {
-    shards: Vec<Shard<(K, V)>>,
+    shards: Vec<HashTable<(K, V)>>,
     hasher: RandomState,
-}
-
-/// Not always an `Arc`: its atomic check makes each change wait for the cache misses of the last.
-#[derive(Clone)]
-enum Shard<T> {
-    Own(HashTable<T>),
-    Shared(Arc<HashTable<T>>),
 }
 
 impl<K: Copy + Eq + Hash, V: Copy> Table<K, V> {
     pub fn get(&self, key: &K) -> Option<V> {
         let (shard, hash) = self.locate(key);
-        self.shards[shard].entries().find(hash, |(other, _)| other == key).map(|(_, value)| *value)
+        self.shards[shard].find(hash, |(other, _)| other == key).map(|(_, value)| *value)
     }
 
     pub fn contains(&self, key: &K) -> bool {
@@ -39,29 +30,13 @@ impl<K: Copy + Eq + Hash, V: Copy> Table<K, V> {
     pub fn insert(&mut self, key: K, value: V) {
         let (shard, hash) = self.locate(&key);
         let rehash = |(key, _): &(K, V)| self.hasher.hash_one(key);
-        let entries = self.shards[shard].entries_mut();
-        entries.entry(hash, |(other, _)| *other == key, rehash).insert((key, value));
+        self.shards[shard].entry(hash, |(other, _)| *other == key, rehash).insert((key, value));
     }
 
     pub fn remove(&mut self, key: &K) {
         let (shard, hash) = self.locate(key);
-        let entries = self.shards[shard].entries_mut();
-        if let Ok(entry) = entries.find_entry(hash, |(other, _)| other == key) {
+        if let Ok(entry) = self.shards[shard].find_entry(hash, |(other, _)| other == key) {
             entry.remove();
-        }
-    }
-
-    /// In an order that differs between replicas.
-    pub fn keys(&self) -> impl Iterator<Item = &K> {
-        self.shards.iter().flat_map(Shard::entries).map(|(key, _)| key)
-    }
-
-    /// Makes the next clone quick. Each shard is then copied when it first changes.
-    pub fn share(&mut self) {
-        for shard in &mut self.shards {
-            if let Shard::Own(entries) = shard {
-                *shard = Shard::Shared(Arc::new(std::mem::take(entries)));
-            }
         }
     }
 
@@ -72,35 +47,10 @@ impl<K: Copy + Eq + Hash, V: Copy> Table<K, V> {
     }
 }
 
-impl<T: Clone> Shard<T> {
-    fn entries(&self) -> &HashTable<T> {
-        match self {
-            Self::Own(entries) => entries,
-            Self::Shared(entries) => entries,
-        }
-    }
-
-    fn entries_mut(&mut self) -> &mut HashTable<T> {
-        if let Self::Shared(shared) = self {
-            *self = Self::Own(std::mem::take(Arc::make_mut(shared)));
-        }
-        let Self::Own(entries) = self else { unreachable!("it was made so above") };
-        entries
-    }
-}
-
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        let shards = (0..SHARDS).map(|_| Shard::Own(HashTable::new())).collect();
+        let shards = (0..SHARDS).map(|_| HashTable::new()).collect();
         Self { shards, hasher: RandomState::default() }
-    }
-}
-
-impl<K: Copy + Eq + Hash, V: Copy> FromIterator<(K, V)> for Table<K, V> {
-    fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
-        let mut table = Self::default();
-        entries.into_iter().for_each(|(key, value)| table.insert(key, value));
-        table
     }
 }
 
@@ -113,10 +63,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_table_and_each_earlier_clone_match_their_models() {
+    fn a_table_matches_its_model() {
         let mut rng = StdRng::seed_from_u64(1);
         let (mut table, mut model) = (Table::default(), BTreeMap::new());
-        let mut clones = Vec::new();
         for step in 0..200_000_u32 {
             let key = rng.random_range(0..50_000_u32);
             if rng.random() {
@@ -126,14 +75,7 @@ mod tests {
                 table.remove(&key);
                 model.remove(&key);
             }
-            if step % 40_000 == 0 {
-                table.share();
-                clones.push((table.clone(), model.clone()));
-            }
         }
-        for (table, model) in clones.into_iter().chain([(table, model)]) {
-            assert_eq!(table.keys().count(), model.len());
-            assert!((0..50_000).all(|key| table.get(&key) == model.get(&key).copied()));
-        }
+        assert!((0..50_000).all(|key| table.get(&key) == model.get(&key).copied()));
     }
 }

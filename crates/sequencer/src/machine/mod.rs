@@ -1,154 +1,133 @@
-//! Joins the book and the builder to the replicated log, and saves and restores them.
+//! Joins the core and the builder to the replicated log, and saves and restores them.
 
+mod snapshot;
 #[cfg(test)]
 mod tests;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use veil_disk::{DataKey, uncached};
-use veil_protocol::{Encoded, Format, Genesis, RollupState, Rules};
+use tokio::sync::watch;
+use veil_disk::background;
+use veil_protocol::{BATCH_ACTIONS_MAX, Genesis};
 use veil_replication::{Saved, SnapshotJob, StateMachine, snapshot_job};
-use veil_store::{Location, NoteTree, Trees};
+use veil_store::{Location, Trees};
 
-use crate::book::{Book, History, State, Verdict};
-use crate::builder::{Builder, Job, Outputs};
-use crate::command::Command;
-
-/// A snapshot's files, beside the witnesses. Both are encrypted: they show which notes are spent.
-const BOOK_FILE: &str = "book";
-const NOTES_FILE: &str = "notes";
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct SavedBook {
-    rules: Rules,
-    /// The rollup's state after the last sealed batch.
-    sealed: RollupState,
-    book: State,
-}
-
-impl Encoded for SavedBook {
-    const FORMAT: Format = Format { name: "snapshot", version: 2, bytes_max: usize::MAX };
-
-    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| Rules::add_version(body, 0))
-    }
-}
+use self::snapshot::SavedBook;
+use crate::book::{Book, Command, State};
+use crate::builder::{Audience, Builder};
+use crate::core::{Admission, Core, Input, Summary};
+use crate::driver::CoreHandle;
+use crate::history::History;
+use crate::log::{Codec, Outline};
+use crate::shelf::Shelf;
+use crate::witnesses::Witnesses;
 
 /// The sequencer's replicated state machine.
 pub struct Machine {
-    genesis: Arc<Genesis>,
-    key: DataKey,
-    nullifiers: Location,
-    outputs: Outputs,
-    builder: Option<Builder>,
-    history: Option<History>,
+    pub genesis: Arc<Genesis>,
+    pub codec: Codec,
+    pub nullifiers: Location,
+    pub witnesses: Arc<Witnesses>,
+    pub shelf: Arc<Shelf>,
+    pub core: CoreHandle,
+    pub audience: Arc<dyn Audience>,
+    pub unbuilt_batches_max: usize,
+    /// These two are `None` while no state is loaded.
+    pub history: watch::Sender<Option<History>>,
+    pub builder: Option<Builder>,
 }
 
 impl Machine {
-    pub fn new(
-        genesis: Arc<Genesis>,
-        key: DataKey,
-        nullifiers: Location,
-        outputs: Outputs,
-    ) -> Self {
-        Self { genesis, key, nullifiers, outputs, builder: None, history: None }
-    }
-
-    /// The builder, or the failure that has ended it.
-    fn builder(&mut self) -> io::Result<&Builder> {
-        self.builder.take_if(|builder| builder.has_failed()).map(Builder::stop).transpose()?;
-        self.builder.as_ref().ok_or_else(not_restored)
-    }
-
-    fn load(&self, snapshot: &Path) -> io::Result<(State, Trees)> {
-        let SavedBook { rules, sealed, book } = self.read(snapshot, BOOK_FILE)?;
-        if rules != self.genesis.rules() {
-            let advice = "the data directory belongs to another chain; check the genesis file";
-            return Err(io::Error::other(advice));
+    async fn commands_in(&self, entry: &[u8]) -> io::Result<Vec<Command>> {
+        if let Some((head, _)) = Outline::split(entry)
+            && let Some(command) = self.shelf.take(Outline::of_head(head)?).await
+        {
+            return Ok(vec![command]);
         }
-        let notes: NoteTree = self.read(snapshot, NOTES_FILE)?;
-        let trees = Trees::open(&self.nullifiers, &self.genesis, sealed, notes)?;
-        for statement in self.outputs.witnesses.restore(snapshot, trees.state().batches)? {
-            self.outputs.publish(statement);
-        }
-        Ok((book, trees))
+        let history = self.history.borrow().clone().ok_or_else(not_restored)?;
+        self.codec.decode(entry, &history)
     }
 
-    /// Replication has checked the files' hashes. So a failure here means a wrong key or release,
-    /// and must not be reported as damage, which would discard the replica's data.
-    fn read<T: Encoded>(&self, snapshot: &Path, name: &str) -> io::Result<T> {
-        let plain = self.key.read_file(&snapshot.join(name), name.as_bytes());
-        T::decode(&plain.map_err(io::Error::other)?).map_err(io::Error::other)
+    /// Fails if the builder has. Its queue may be longer than the leader lets it grow, so only a
+    /// replica that is catching up waits here.
+    async fn wait_for_builder(&mut self) -> io::Result<()> {
+        let stopping = &self.builder.as_ref().ok_or_else(not_restored)?.stopping;
+        let limit = self.unbuilt_batches_max * 5 / 4 + 64;
+        let has_room =
+            |it: &Option<Summary>| it.as_ref().is_none_or(|it| it.unbuilt_batches < limit);
+        if stopping.run_until_cancelled(self.core.summary.wait_for(has_room)).await.is_some() {
+            return Ok(());
+        }
+        self.builder.take().ok_or_else(not_restored)?.stop().await?;
+        Err(builder_failed())
+    }
+
+    fn load(&self, dir: &Path) -> io::Result<(State, Trees)> {
+        let (SavedBook { sealed, state, .. }, notes) =
+            snapshot::read(dir, &self.codec.key, &self.genesis)?;
+        Ok((state, Trees::open(&self.nullifiers, &self.genesis, sealed, notes)?))
     }
 }
 
 impl StateMachine for Machine {
-    type Output = Vec<Verdict>;
+    /// The core gives the answers.
+    type Output = ();
 
-    async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Vec<Verdict>> {
-        let mut command = Command::open(&self.key, &command)?;
-        command.clear(self.history.as_ref().ok_or_else(not_restored)?)?;
-        let mut book = self.outputs.shared.book().ok_or_else(not_restored)?;
-        let was_final = book.state().final_batches;
-        let verdicts = book.apply(command)?;
-        let (sealed, now_final) = (book.take_sealed(), book.state().final_batches);
-        // The builder needs the book too, and may be waited for below.
-        drop(book);
-
-        sealed.iter().for_each(|draft| (self.outputs.queued)(draft));
-        let builder = self.builder()?;
-        sealed.into_iter().for_each(|draft| builder.send(Job::Build(draft)));
-        if now_final > was_final {
-            builder.send(Job::Forget(now_final));
+    /// The core takes its messages in order, so whatever asks it later finds this applied.
+    async fn apply(&mut self, _index: u64, entry: Bytes) -> io::Result<()> {
+        self.wait_for_builder().await?;
+        for command in self.commands_in(&entry).await? {
+            self.core.send(Input::Committed(command)).await;
         }
-        Ok(verdicts)
+        Ok(())
     }
 
     /// The trees are saved when the builder reaches this point of the log, so receipts do not wait.
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
-        let book = self.outputs.shared.book().ok_or_else(not_restored)?.snapshot();
-        let (saved, trees) = mpsc::channel();
-        self.builder()?.send(Job::Save(saved));
-        let (key, witnesses) = (self.key.clone(), self.outputs.witnesses.clone());
-        let rules = self.genesis.rules();
+        let (state, trees) = self.core.save().await.ok_or_else(not_restored)?;
+        let (key, witnesses) = (self.codec.key.clone(), self.witnesses.clone());
         Ok(snapshot_job(move |dir| async move {
-            let trees =
-                trees.recv().map_err(|_| io::Error::other("the tree builder has failed"))?;
-            let write = |name: &str, bytes| {
-                uncached::write(&dir.join(name), &key.seal(name.as_bytes(), bytes))
-            };
-            witnesses.save(book.final_batches..trees.state.batches, &dir)?;
-            let book = SavedBook { rules, sealed: trees.state, book }.encode();
-            let notes = trees.notes.encode();
-            write(BOOK_FILE, &book)?;
-            write(NOTES_FILE, &notes)?;
-            Ok(Saved { growing: vec![trees.nullifiers], ..Saved::default() })
+            let trees = trees.await.map_err(|_| builder_failed())?;
+            let hashed = witnesses.save(state.final_batches..trees.state.batches, &dir)?;
+            let book = SavedBook { chain: *state.charter.chain(), sealed: trees.state, state };
+            let write = || snapshot::write(&dir, &key, &book, trees.notes);
+            background::pool("snapshot", 1)?.install(write)?;
+            Ok(Saved { growing: vec![trees.nullifiers], hashed })
         }))
     }
 
     async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         self.close().await;
-        self.outputs.witnesses.clear()?;
+        self.witnesses.clear()?;
         let (state, trees) = match snapshot {
             Some(snapshot) => self.load(snapshot)?,
-            None => (
-                State::at_genesis(&self.genesis.state),
-                Trees::at_genesis(&self.nullifiers, &self.genesis)?,
-            ),
+            None => {
+                let trees = Trees::at_genesis(&self.nullifiers, &self.genesis)?;
+                (State::at_genesis(&self.genesis), trees)
+            }
         };
-        tracing::info!(
-            batches = state.open.number,
-            nullifiers = state.nullifiers,
-            "loaded the state"
-        );
-        let book = Book::new(state, trees.nullifiers().reader())?;
-        self.history = Some(book.history().clone());
-        self.outputs.shared.set_book(Some(book));
-        self.builder = Some(Builder::start(trees, self.outputs.clone())?);
+        let (batches, nullifiers) = (state.open.number, state.nullifiers);
+        let unsettled = snapshot.map(|snapshot| self.witnesses.restore(snapshot, batches));
+        let unsettled: Vec<_> =
+            unsettled.transpose()?.into_iter().flatten().map(Arc::new).collect();
+        unsettled.iter().for_each(|statement| self.audience.restored(statement.clone()));
+        tracing::info!(batches, nullifiers, "loaded the state");
+
+        let history = History::new(trees.nullifiers().reader(), state.sealed_nullifiers());
+        let live = trees.notes().live().map(|(_, note)| *note);
+        let book = Book::new(state, history.clone(), live, &unsettled)?;
+        let unbuilt_max = self.unbuilt_batches_max * BATCH_ACTIONS_MAX;
+        let core = Core::new(book, Admission::new(self.genesis.block_time(), unbuilt_max));
+        self.history.send_replace(Some(history.clone()));
+
+        let (witnesses, first_witness) = (self.witnesses.clone(), batches - unsettled.len() as u64);
+        let builder =
+            Builder::start(trees, history, witnesses, first_witness, self.audience.clone())?;
+        self.core.load(core, builder.jobs.clone()).await;
+        self.builder = Some(builder);
         Ok(())
     }
 
@@ -157,15 +136,20 @@ impl StateMachine for Machine {
     }
 
     async fn close(&mut self) {
-        if let Some(Err(error)) = self.builder.take().map(Builder::stop) {
+        if let Some(builder) = self.builder.take()
+            && let Err(error) = builder.stop().await
+        {
             tracing::warn!("the tree builder had failed: {error}");
         }
-        self.history = None;
-        self.outputs.shared.set_book(None);
-        self.outputs.shared.unsettled.lock().clear();
+        self.history.send_replace(None);
+        self.core.unload().await;
     }
 }
 
 fn not_restored() -> io::Error {
     io::Error::other("the sequencer's state is not loaded")
+}
+
+fn builder_failed() -> io::Error {
+    io::Error::other("the tree builder has failed")
 }

@@ -1,149 +1,271 @@
 use std::fs;
 
-use futures::executor::block_on;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use veil_protocol::{InboxEntry, Witness};
+use veil_disk::DataKey;
+use veil_protocol::{Encoded, InboxEntry, Statement, Witness};
 use veil_sample::Held;
 use veil_settlement::WitnessSource;
 
 use super::*;
-use crate::command::Entry;
-use crate::testing::Bench;
+use crate::book::{Chore, Draft, Entry};
+use crate::driver::Driver;
+use crate::testing::{Bench, contents, observe};
+use crate::workers::Workers;
+
+/// A replica with no log and no network.
+struct Replica {
+    machine: Machine,
+    audience: Arc<Recorder>,
+    bench: Bench,
+}
+
+struct Recorder {
+    core: CoreHandle,
+    built: Mutex<Vec<Arc<Statement>>>,
+}
+
+impl Audience for Recorder {
+    fn sealed(&self, _: &Draft) {}
+
+    fn built(&self, statement: Arc<Statement>) -> BoxFuture<'_, ()> {
+        self.restored(statement.clone());
+        Box::pin(self.core.send(Input::Built(statement)))
+    }
+
+    fn restored(&self, statement: Arc<Statement>) {
+        self.built.lock().push(statement);
+    }
+}
+
+impl Replica {
+    async fn new() -> Self {
+        let (bench, key) = (Bench::new(), DataKey::new([1; 32]));
+        let ((driver, core, _), (history, loaded)) = (Driver::new(), watch::channel(None));
+        tokio::spawn(driver.run());
+        let audience = Arc::new(Recorder { core: core.clone(), built: Mutex::default() });
+        let mut machine = Machine {
+            genesis: bench.genesis.clone(),
+            nullifiers: Location::new(bench.dir.path().join("nullifiers")),
+            witnesses: Arc::new(Witnesses::new(bench.dir.path().join("witnesses"), key.clone())),
+            codec: Codec { key, genesis_rules: bench.genesis.rules() },
+            shelf: Arc::new(Shelf::new(Workers::new(), loaded)),
+            audience: audience.clone(),
+            unbuilt_batches_max: 64,
+            builder: None,
+            core,
+            history,
+        };
+        machine.restore(None).await.unwrap();
+        Self { machine, audience, bench }
+    }
+
+    async fn apply(&mut self, commands: &[Command]) {
+        for command in commands {
+            self.machine.apply(0, self.machine.codec.encode(command)).await.unwrap();
+        }
+    }
+
+    /// Seals a batch that holds two deposits, as batch `number` of a chain of such batches.
+    async fn deposit_batch(&mut self, number: u64) -> [Held; 2] {
+        let deposits = [(); 2].map(|()| self.bench.owner.deposit());
+        let entries = deposits.iter().map(|(deposit, _)| InboxEntry::Deposit(*deposit)).collect();
+        self.apply(&[Command::Chore(Chore::Inbox { from: 2 * number, entries }), seal(number)])
+            .await;
+        deposits.map(|(_, held)| held)
+    }
+
+    async fn save(&mut self, dir: &Path) -> Saved {
+        self.machine.snapshot().await.unwrap()(dir.into()).await.unwrap()
+    }
+
+    /// Waits for the builder, and takes what it has passed on since the last call.
+    async fn built(&mut self) -> Vec<Arc<Statement>> {
+        self.save(tempfile::tempdir().unwrap().path()).await;
+        std::mem::take(&mut self.audience.built.lock())
+    }
+
+    /// All that later verdicts depend on, among `notes`.
+    async fn state(&self, notes: &[Held]) -> (Vec<u8>, Vec<bool>) {
+        let notes: Vec<_> = notes.iter().map(|held| held.note.commitment()).collect();
+        let look = move |book: &Book| {
+            let state = borsh::to_vec(&(book.state(), &book.state().open.positions)).unwrap();
+            (state, notes.iter().map(|note| book.is_live(note)).collect())
+        };
+        self.machine.core.read(look).await.unwrap()
+    }
+}
+
+fn seal(batch: u64) -> Command {
+    Command::Chore(Chore::Seal { batch })
+}
 
 /// Commands of every kind, on notes that are live, spent, or were never created.
-fn random_log(bench: &mut Bench, rng: &mut StdRng) -> Vec<Command> {
+fn random_log(bench: &mut Bench, rng: &mut StdRng) -> (Vec<Command>, Vec<Held>) {
     let (mut notes, mut actions) = (Vec::<Held>::new(), Vec::new());
-    let (mut log, mut inbox_from, mut height) = (Vec::new(), 0, 0);
+    let (mut log, mut from, mut height) = (Vec::new(), 0, 0);
     for step in 0..150 {
         let recent = |rng: &mut StdRng, back| notes.len() - 1 - rng.random_range(0..back);
         match if step == 0 { 0 } else { rng.random_range(0..10) } {
             0 => {
                 let deposits: Vec<_> = (0..8).map(|_| bench.owner.deposit()).collect();
-                let mut inbox: Vec<_> =
+                let mut entries: Vec<_> =
                     deposits.iter().map(|it| InboxEntry::Deposit(it.0)).collect();
                 let exit = InboxEntry::Exit(bench.owner.exit(&deposits[0].1));
-                inbox.extend(std::iter::repeat_n(exit, rng.random_range(0..3)));
+                entries.extend(std::iter::repeat_n(exit, rng.random_range(0..3)));
                 notes.extend(deposits.into_iter().map(|(_, held)| held));
                 height += rng.random_range(0..3);
-                let count = inbox.len() as u64;
-                log.push(Command::Observe { height, final_batches: 0, inbox_from, inbox });
-                inbox_from += count;
+                let count = entries.len() as u64;
+                log.extend([observe(height, 0), Command::Chore(Chore::Inbox { from, entries })]);
+                from += count;
             }
-            1 | 2 => log.extend((0..40).map(|batch| Command::Seal { batch }).rev()),
+            1 | 2 => log.extend((0..40).map(seal).rev()),
             kind => {
                 let (a, b) = (recent(rng, 4), recent(rng, 4) - 4);
-                let (action, successors) = bench.owner.swap(&notes[a], &notes[b]);
+                let (action, successors) = bench.swap(&notes[a], &notes[b]);
                 notes.extend(successors);
-                actions.push(bench.check(action));
+                actions.push(action);
                 let again =
                     if kind == 3 { rng.random_range(0..actions.len()) } else { actions.len() - 1 };
-                let entry = Entry::new(actions[again].clone(), rng.random(), None);
-                log.push(Command::Actions { height, entries: vec![entry] });
+                let (action, resend) = (actions[again].clone(), rng.random());
+                log.push(Command::Actions(vec![Entry { action, resend, decline: None }]));
             }
         }
     }
-    log
+    (log, notes)
 }
 
-#[test]
-fn a_replica_restored_at_any_point_gives_the_same_verdicts_and_batches() {
+#[tokio::test]
+async fn a_replica_restored_at_any_point_has_the_same_state_and_batches() {
     for seed in 0..12 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let (mut steady, mut restarted) = (Bench::new(), Bench::new());
-        let log = random_log(&mut steady, &mut rng);
-        let verdicts: Vec<_> = log.iter().map(|command| steady.apply(command)).collect();
-        assert!(
-            verdicts.iter().flatten().any(|it| matches!(it, Verdict::Placed(_))),
-            "seed {seed}"
-        );
-
-        let (saved_at, snapshot) = (rng.random_range(0..log.len()), tempfile::tempdir().unwrap());
-        log[..saved_at].iter().for_each(|command| drop(restarted.apply(command)));
+        let (mut steady, mut restarted) = (Replica::new().await, Replica::new().await);
+        let (log, notes) = random_log(&mut steady.bench, &mut rng);
+        let (before, after) = log.split_at(rng.random_range(0..log.len()));
+        restarted.apply(before).await;
         // The job runs after later commands, as it does under load.
-        let job = block_on(restarted.machine.snapshot()).unwrap();
-        log[saved_at..].iter().for_each(|command| drop(restarted.apply(command)));
-        block_on(job(snapshot.path().into())).unwrap();
-        restarted.built();
+        let (job, snapshot) = (restarted.machine.snapshot().await, tempfile::tempdir().unwrap());
+        restarted.apply(after).await;
+        job.unwrap()(snapshot.path().into()).await.unwrap();
+        restarted.built().await;
 
-        block_on(restarted.machine.restore(Some(snapshot.path()))).unwrap();
-        let again: Vec<_> =
-            log[saved_at..].iter().map(|command| restarted.apply(command)).collect();
-        assert_eq!(again, verdicts[saved_at..], "seed {seed}");
-        assert_eq!(restarted.built(), steady.built(), "seed {seed}");
+        restarted.machine.restore(Some(snapshot.path())).await.unwrap();
+        steady.apply(before).await;
+        for commands in after.chunks(25) {
+            assert!(restarted.state(&notes).await == steady.state(&notes).await, "seed {seed}");
+            steady.apply(commands).await;
+            restarted.apply(commands).await;
+        }
+        assert!(restarted.state(&notes).await == steady.state(&notes).await, "seed {seed}");
+        let built = steady.built().await;
+        assert!(built.iter().any(|it| !it.batch.actions.is_empty()), "seed {seed}");
+        assert_eq!(restarted.built().await, built, "seed {seed}");
     }
 }
 
-#[test]
-fn a_witness_is_encrypted_on_disk_and_deleted_once_its_batch_is_final() {
-    let mut bench = Bench::new();
-    let [a, b] = bench.deposit();
-    bench.seal();
-    let (action, _) = bench.swap(&a, &b);
-    bench.submit(&action);
-    bench.seal();
-    let snapshot = tempfile::tempdir().unwrap();
-    bench.save(snapshot.path());
+#[tokio::test]
+async fn actions_from_the_shelf_have_the_same_effect_as_those_read_from_the_log() {
+    let (mut shelved, mut bare) = (Replica::new().await, Replica::new().await);
+    let [notes, _] = [shelved.deposit_batch(0).await, bare.deposit_batch(0).await];
+    let chain = shelved.bench.chain(notes, 4);
+    let actions: Vec<_> = chain.iter().map(|it| it.checked.action().clone()).collect();
+    let (rules, shelf) = (shelved.bench.genesis.rules(), shelved.machine.shelf.clone());
+    let mut parcels = Vec::new();
+    for links in [[2, 0], [1, 3]] {
+        let contents = contents(&rules, &links.map(|link| actions[link].clone()));
+        parcels.push(shelf.open(&shelf.put(contents, std::time::Instant::now())).await.unwrap());
+    }
+    let entry = |(parcel, index): (usize, _)| Entry {
+        action: parcels[parcel].action(index),
+        resend: false,
+        decline: None,
+    };
+    let command = Command::Actions([(0, 1), (1, 0), (0, 0), (1, 1)].map(entry).to_vec());
+    bare.apply(&[command.clone(), seal(1)]).await;
 
-    let witness = Witness::decode(&bench.witnesses.witness(1).unwrap()).unwrap();
-    assert_eq!(witness.actions, [action.action().clone()]);
-    let commitment = borsh::to_vec(&action.posted().legs()[0].commitment).unwrap();
+    // Without its body the entry can be applied only from the shelf, and only once.
+    let entry = shelved.machine.codec.encode(&command);
+    let head = Bytes::copy_from_slice(Outline::split(&entry).unwrap().0);
+    shelved.machine.apply(0, head.clone()).await.unwrap();
+    assert!(shelved.machine.apply(0, head).await.is_err());
+    shelved.apply(&[seal(1)]).await;
+    let built = shelved.built().await;
+    assert_eq!((built[1].batch.actions.len(), &built), (4, &bare.built().await));
+}
+
+#[tokio::test]
+async fn the_log_and_a_witness_are_encrypted_and_a_witness_is_deleted_once_its_batch_is_final() {
+    let mut replica = Replica::new().await;
+    let [a, b] = replica.deposit_batch(0).await;
+    let (action, _) = replica.bench.swap(&a, &b);
+    let command =
+        Command::Actions(vec![Entry { action: action.clone(), resend: false, decline: None }]);
+    let entry = replica.machine.codec.encode(&command);
+    assert!(!entry.windows(32).any(|bytes| bytes == a.note.head.key.0));
+    replica.apply(&[command, seal(1)]).await;
+    let snapshot = tempfile::tempdir().unwrap();
+    let hashed = replica.save(snapshot.path()).await.hashed;
+
+    let witnesses = replica.machine.witnesses.clone();
+    let witness = Witness::decode(&witnesses.witness(1).unwrap()).unwrap();
+    assert_eq!(witness.actions, [action.checked.action().clone()]);
+    let commitment = borsh::to_vec(&action.legs()[0].successor).unwrap();
     let files: Vec<_> =
         fs::read_dir(snapshot.path()).unwrap().map(|file| file.unwrap().path()).collect();
-    assert_eq!(files.len(), 4);
+    assert_eq!((files.len(), hashed.len()), (4, 2));
     for file in files {
         assert!(!fs::read(file).unwrap().windows(32).any(|bytes| bytes == commitment));
     }
-
-    bench.observe(9, 1, Vec::new());
-    bench.built();
-    assert!(bench.witnesses.witness(0).is_err() && bench.witnesses.witness(1).is_ok());
-    bench.observe(10, 2, Vec::new());
-    bench.built();
-    assert_eq!(fs::read_dir(bench.dir.path().join("witnesses")).unwrap().count(), 0);
-    assert!(bench.shared.unsettled.lock().is_empty());
-}
-
-#[test]
-fn a_snapshot_does_without_the_witnesses_that_became_final_while_it_was_taken() {
-    let mut bench = Bench::new();
-    for _ in 0..3 {
-        let [_] = bench.deposit();
-        bench.seal();
+    for file in hashed {
+        let bytes = fs::read(snapshot.path().join(file.name)).unwrap();
+        assert_eq!((file.length, file.hash), (bytes.len() as u64, blake3::hash(&bytes).into()));
     }
-    let (job, snapshot) =
-        (block_on(bench.machine.snapshot()).unwrap(), tempfile::tempdir().unwrap());
-    bench.observe(9, 2, Vec::new());
-    let built = bench.built();
-    block_on(job(snapshot.path().into())).unwrap();
 
-    block_on(bench.machine.restore(Some(snapshot.path()))).unwrap();
-    bench.observe(9, 2, Vec::new());
-    assert_eq!(bench.built(), built[2..]);
+    replica.apply(&[observe(9, 1)]).await;
+    replica.built().await;
+    assert!(witnesses.witness(0).is_err() && witnesses.witness(1).is_ok());
+    replica.apply(&[observe(10, 2)]).await;
+    replica.built().await;
+    assert_eq!(fs::read_dir(replica.bench.dir.path().join("witnesses")).unwrap().count(), 0);
 }
 
-#[test]
-fn a_wrong_data_key_stops_the_replica_without_being_taken_for_damage() {
-    let mut bench = Bench::new();
-    let (command, snapshot) =
-        (Command::Seal { batch: 0 }.seal(&bench.key), tempfile::tempdir().unwrap());
-    bench.save(snapshot.path());
-    bench.machine.key = DataKey::new([2; 32]);
+#[tokio::test]
+async fn a_snapshot_does_without_the_witnesses_that_became_final_while_it_was_taken() {
+    let mut replica = Replica::new().await;
+    for batch in 0..3 {
+        replica.deposit_batch(batch).await;
+    }
+    let (job, snapshot) = (replica.machine.snapshot().await.unwrap(), tempfile::tempdir().unwrap());
+    replica.apply(&[observe(9, 2)]).await;
+    let built = replica.built().await;
+    job(snapshot.path().into()).await.unwrap();
 
-    let error = block_on(bench.machine.apply(0, command)).unwrap_err();
+    replica.machine.restore(Some(snapshot.path())).await.unwrap();
+    replica.apply(&[observe(9, 2)]).await;
+    assert_eq!(replica.built().await, built[2..]);
+}
+
+#[tokio::test]
+async fn a_wrong_data_key_stops_the_replica_without_being_taken_for_damage() {
+    let mut replica = Replica::new().await;
+    let (entry, snapshot) = (replica.machine.codec.encode(&seal(0)), tempfile::tempdir().unwrap());
+    replica.save(snapshot.path()).await;
+    replica.machine.codec.key = DataKey::new([2; 32]);
+
+    let error = replica.machine.apply(0, entry).await.unwrap_err();
     assert!(error.to_string().contains("same data key"), "{error}");
-    let error = block_on(bench.machine.restore(Some(snapshot.path()))).unwrap_err();
+    let error = replica.machine.restore(Some(snapshot.path())).await.unwrap_err();
     assert_ne!(error.kind(), io::ErrorKind::InvalidData);
 }
 
-#[test]
-fn a_builder_that_cannot_write_stops_the_replica_and_names_the_file() {
-    let mut bench = Bench::new();
-    fs::remove_dir(bench.dir.path().join("witnesses")).unwrap();
-    let [_] = bench.deposit();
-    bench.seal();
-    let command = Command::Seal { batch: 0 }.seal(&bench.key);
-    let error = std::iter::repeat_with(|| block_on(bench.machine.apply(0, command.clone())))
-        .find_map(Result::err);
-    assert!(error.unwrap().to_string().contains("witnesses"));
+#[tokio::test]
+async fn a_builder_that_cannot_write_stops_the_replica_and_names_the_file() {
+    let mut replica = Replica::new().await;
+    fs::remove_dir(replica.bench.dir.path().join("witnesses")).unwrap();
+    replica.deposit_batch(0).await;
+    replica.machine.builder.as_ref().unwrap().stopping.cancelled().await;
+    let error = replica.machine.apply(0, replica.machine.codec.encode(&seal(0))).await.unwrap_err();
+    assert!(error.to_string().contains("witnesses"), "{error}");
 }

@@ -90,7 +90,6 @@ impl Cluster {
         let gateway = |_| veil_gateway::Config {
             listen: free_address(),
             genesis: dir.path().join("genesis"),
-            receipt_key: dir.path().join("key"),
             unsealing_key: dir.path().join("key"),
             sequencers: sequencer_configs[0].replication.members.clone(),
             identity: authority.identity(Role::Gateway),
@@ -273,6 +272,7 @@ fn sequencer_configs(
             genesis: dir.join("genesis"),
             data_key: dir.join("key"),
             operator_key: dir.join("key"),
+            receipt_key: dir.join("key"),
             ledgers: ledgers.to_vec(),
             identity: authority.identity(Role::Sequencer),
             reserves: veil_sequencer::Reserves { disk_mib: 1, memory_mib: 1 },

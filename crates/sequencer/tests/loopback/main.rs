@@ -1,5 +1,6 @@
 //! Gateways and sequencers over loopback, with a real ledger and real proofs.
 
+mod bad_gateway;
 mod cluster;
 mod faults;
 mod refusals;

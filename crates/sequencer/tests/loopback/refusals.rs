@@ -134,7 +134,7 @@ async fn only_gateways_submit_to_a_sequencer_and_only_they_and_admins_query_it()
         (cluster.authority.identity(Role::Admin), cluster.authority.identity(Role::Prover));
     for identity in [None, Some(&admin), Some(&prover)] {
         let mut sequencer = RawSequencer::new(veil_rpc::channel(url, identity).unwrap());
-        let refused = sequencer.submit(futures::stream::empty()).await.unwrap_err();
+        let refused = sequencer.order(futures::stream::empty()).await.unwrap_err();
         assert!(refused.message().contains("role gateway"), "{refused}");
     }
     let sequencer = SequencerClient::new(std::slice::from_ref(url), &prover).unwrap();

@@ -1,13 +1,14 @@
-use veil_sample::Held;
-
 use super::*;
-use crate::command::Command;
+use crate::book::Command;
 use crate::testing::Bench;
+
+const STREAM: StreamId = 7;
+const UNIX_SECONDS: u64 = 1000;
 
 /// A leader whose log commits when the test says so. Actions are named by number.
 struct Leader {
     bench: Bench,
-    triage: Triage<usize>,
+    triage: Triage,
     now: Instant,
     admission: Result<(), Refusal>,
 }
@@ -26,38 +27,31 @@ impl Leader {
         Self { bench: Bench::new(), triage: Triage::new(now), now, admission: Ok(()) }
     }
 
-    /// Swaps that each spend both successors of the one before.
-    fn chain(&mut self, length: usize) -> Vec<CheckedAction> {
-        let mut notes: [Held; 2] = self.bench.deposit();
-        let next = |_| {
-            let action;
-            (action, notes) = self.bench.swap(&notes[0], &notes[1]);
-            action
-        };
-        (0..length).map(next).collect()
+    fn chain(&mut self, length: usize) -> Vec<ActionRef> {
+        let notes = self.bench.deposit();
+        self.bench.chain(notes, length)
     }
 
-    fn send(&mut self, asker: usize, action: &CheckedAction, resend: bool) {
-        self.triage.arrive(
-            Request {
-                action: action.clone().into(),
-                resend,
-                clearance: Clearance::default(),
-                asker,
-            },
-            self.now,
-        );
+    fn arrive(&mut self, id: usize, action: &ActionRef, resend: bool, until: Option<u64>) {
+        let request =
+            Request { id: id as u64, action: action.clone(), resend, until, decline: None };
+        self.triage.arrive(STREAM, self.now, request, self.now);
+    }
+
+    fn send(&mut self, id: usize, action: &ActionRef, resend: bool) {
+        self.arrive(id, action, resend, None);
         self.wait(Duration::ZERO);
     }
 
     fn wait(&mut self, time: Duration) {
         self.now += time;
-        self.triage.sort(&self.bench.book(), &|_| self.admission.clone(), self.now).unwrap();
+        let admit = &mut |_| self.admission.clone();
+        self.triage.sort(&self.bench.book, admit, self.now, UNIX_SECONDS).unwrap();
     }
 
     fn commit(&mut self) {
         let (entries, tickets): (_, Vec<_>) = self.triage.for_log.drain(..).unzip();
-        let verdicts = self.bench.apply(&Command::Actions { height: 0, entries });
+        let verdicts = self.bench.apply(Command::Actions(entries));
         for (ticket, verdict) in tickets.into_iter().zip(verdicts) {
             self.triage.logged(ticket, verdict);
         }
@@ -65,13 +59,14 @@ impl Leader {
     }
 
     fn answers(&mut self) -> Vec<(usize, Verdict)> {
-        self.triage.decided.drain(..).map(|(ticket, verdict)| (ticket.asker, verdict)).collect()
+        let decided = self.triage.decided.drain(..);
+        decided.map(|(ticket, verdict)| (ticket.id as usize, verdict)).collect()
     }
 
     fn placed(&mut self) -> Vec<usize> {
         let answers = self.answers();
         assert!(answers.iter().all(|(_, it)| matches!(it, Verdict::Placed(_))), "{answers:?}");
-        answers.into_iter().map(|(asker, _)| asker).collect()
+        answers.into_iter().map(|(id, _)| id).collect()
     }
 }
 
@@ -95,7 +90,7 @@ fn an_action_whose_input_never_comes_is_refused_after_the_parking_time() {
     let chain = leader.chain(2);
     leader.send(1, &chain[1], false);
     leader.wait(PARKING_TIME / 2);
-    assert_eq!((leader.answers(), &leader.triage.newly_parked), (vec![], &vec![1]));
+    assert_eq!((leader.answers(), &leader.triage.newly_parked), (vec![], &vec![STREAM]));
     leader.wait(PARKING_TIME / 2);
     assert_eq!(leader.answers(), [(1, unknown_note())]);
 
@@ -177,27 +172,41 @@ fn of_two_spends_of_a_note_in_one_group_the_second_and_its_child_are_refused() {
 #[test]
 fn admission_counts_the_actions_that_the_log_has_not_applied() {
     let mut leader = Leader::new();
-    for (asker, action) in leader.chain(3).into_iter().enumerate() {
-        leader.triage.arrive(
-            Request {
-                action: action.into(),
-                resend: false,
-                clearance: Clearance::default(),
-                asker,
-            },
-            leader.now,
-        );
+    for (id, action) in leader.chain(3).iter().enumerate() {
+        leader.arrive(id, action, false, None);
     }
-    let room_for_two = |in_flight| if in_flight < 2 { Ok(()) } else { Err(busy()) };
-    leader.triage.sort(&leader.bench.book(), &room_for_two, leader.now).unwrap();
+    let room_for_two = &mut |in_flight| if in_flight < 2 { Ok(()) } else { Err(busy()) };
+    leader.triage.sort(&leader.bench.book, room_for_two, leader.now, UNIX_SECONDS).unwrap();
     assert_eq!(leader.answers(), [(2, Verdict::Refused(busy()))]);
 }
 
 #[test]
 fn a_full_parking_refuses_at_once() {
     let mut leader = Leader::new();
-    let chain = leader.chain(PARKED_MAX + 2);
+    leader.triage.parked_max = 64;
+    let chain = leader.chain(66);
     (1..chain.len()).for_each(|link| leader.send(link, &chain[link], false));
     let overloaded = Verdict::Refused(Unavailable::Overloaded.retry_after(PARKING_TIME));
-    assert_eq!(leader.answers(), [(PARKED_MAX + 1, overloaded)]);
+    assert_eq!(leader.answers(), [(65, overloaded)]);
+}
+
+#[test]
+fn an_offer_lapses_by_the_clock_unless_it_has_a_receipt() {
+    let mut leader = Leader::new();
+    let chain = leader.chain(2);
+    leader.arrive(0, &chain[0], false, Some(UNIX_SECONDS));
+    leader.wait(Duration::ZERO);
+    leader.commit();
+    assert_eq!(leader.placed(), [0]);
+    for (id, link, resend) in [(1, 0, true), (2, 1, false), (3, 1, true)] {
+        leader.arrive(id, &chain[link], resend, Some(UNIX_SECONDS - 1));
+    }
+    leader.wait(Duration::ZERO);
+    let answers = leader.answers();
+    let [(1, Verdict::SpentTogether(_)), (2, Verdict::Refused(Refusal::Lapsed))] = answers[..]
+    else {
+        panic!("{answers:?}");
+    };
+    leader.commit();
+    assert_eq!(leader.answers(), [(3, Verdict::Refused(Refusal::Lapsed))]);
 }

@@ -1,7 +1,8 @@
 //! Signs receipts.
 
-use veil_api::sequencer::Placement;
 use veil_protocol::{ChainId, PostedAction, Receipt, SigningKey};
+
+use crate::book::Placement;
 
 /// The holder of the receipt key.
 pub struct Notary {
@@ -14,8 +15,8 @@ impl Notary {
         Self { chain, key }
     }
 
-    /// A placement exists only once a quorum has stored the action. Ed25519 is deterministic, so
-    /// every gateway gives the same bytes for it.
+    /// A placement exists only once a majority has synced the action. Ed25519 is deterministic, so
+    /// every replica gives the same bytes for it.
     pub fn receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
         placement.promise(action).sign(&self.chain, &self.key)
     }

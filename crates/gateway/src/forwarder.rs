@@ -1,0 +1,177 @@
+//! The one task that takes every client's actions from the door, through the cores, to the leader.
+
+use std::convert::Infallible;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::future::{Join, Ready, join, ready};
+use futures::stream::FuturesOrdered;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::MissedTickBehavior;
+use veil_api::sequencer::proto::Answers;
+use veil_api::sequencer::{PARCEL_ACTIONS_MAX, SequencerClient, Terms};
+use veil_protocol::{Encoded, Unavailable, UnsealingKey};
+
+use crate::checker::{Arrival, Checker};
+use crate::door::{Door, PATIENCE};
+use crate::link::{Link, stand_by};
+use crate::outstanding::{Outstanding, Parcel};
+
+const TICK: Duration = Duration::from_millis(5);
+/// A leader that owes answers and gives none for this long is dialled again.
+const SILENCE: Duration = Duration::from_secs(10);
+/// A parcel waits until it holds this share of the actions in flight. So parcels grow with the
+/// load, no timer is needed, and gathering adds this share of a receipt's wait at most.
+const GATHERED_SHARE: usize = 16;
+/// Signatures are cheaper to check together, so fewer than this are not split between cores.
+const SPLIT_ACTIONS_MIN: usize = 4;
+
+/// A client's message, less the actions that have their answer already.
+pub type Arrivals = Vec<Arrival>;
+
+pub struct Forwarder {
+    key: UnsealingKey,
+    cores: usize,
+    door: Door<Arrival>,
+    /// `None` until a leader has named the terms.
+    checker: Option<Arc<Checker>>,
+    /// Each job's number of actions, and its parcels.
+    checking: FuturesOrdered<Join<Ready<usize>, JoinHandle<Vec<Parcel>>>>,
+    being_checked: usize,
+    outstanding: Outstanding,
+    link: Option<Link>,
+    link_changed_at: Instant,
+    /// True while no leader has been reachable for longer than an election takes.
+    outage: watch::Sender<bool>,
+}
+
+impl Forwarder {
+    pub fn new(key: UnsealingKey, outage: watch::Sender<bool>) -> Self {
+        let now = Instant::now();
+        Self {
+            key,
+            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            door: Door::new(now),
+            checker: None,
+            checking: FuturesOrdered::new(),
+            being_checked: 0,
+            outstanding: Outstanding::default(),
+            link: None,
+            link_changed_at: now,
+            outage,
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        sequencer: SequencerClient,
+        mut arrivals: mpsc::Receiver<Arrivals>,
+    ) -> Infallible {
+        let (links, mut new_links) = mpsc::channel(1);
+        let members = 0..sequencer.replicas().nodes().len();
+        let _standing_by: JoinSet<_> =
+            members.map(|member| stand_by(sequencer.clone(), member, links.clone())).collect();
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(arrivals) = arrivals.recv() => self.line_up(arrivals),
+                Some((actions, parcels)) = self.checking.next() => {
+                    self.being_checked -= actions;
+                    parcels.into_iter().flatten().for_each(|parcel| self.outstanding.push(parcel));
+                }
+                answers = receive(&mut self.link) => match answers {
+                    Some(answers) => self.deliver(answers),
+                    None => self.set_link(None),
+                },
+                Some(link) = new_links.recv() => {
+                    if self.link.as_ref().is_none_or(|current| link.epoch >= current.epoch) {
+                        self.set_link(Some(link));
+                    }
+                }
+                _ = ticks.tick() => self.sweep(),
+            }
+            self.send();
+            self.start_checks();
+        }
+    }
+
+    fn line_up(&mut self, arrivals: Arrivals) {
+        let now = Instant::now();
+        for arrival in arrivals.into_iter().filter_map(|arrival| self.door.join(arrival, now)) {
+            arrival.reply_to.turn_away(Unavailable::Overloaded, arrival.resend);
+        }
+    }
+
+    /// An action takes its credit before it is checked, so none is checked only to be refused.
+    fn start_checks(&mut self) {
+        let (Some(link), Some(checker)) = (&self.link, &self.checker) else { return };
+        // More jobs than cores, because a finished one waits for those before it.
+        while self.checking.len() < self.cores + self.cores.div_ceil(2) {
+            let in_flight = link.in_flight() + self.being_checked;
+            let available = self.door.len().min(link.window().saturating_sub(in_flight));
+            let gathered = (in_flight / GATHERED_SHARE).clamp(1, PARCEL_ACTIONS_MAX);
+            if available < gathered {
+                return;
+            }
+            let share = available.div_ceil(self.cores).max(gathered).max(SPLIT_ACTIONS_MIN);
+            let count = share.min(available).min(PARCEL_ACTIONS_MAX);
+            let (arrivals, checker) = (self.door.admit(count), checker.clone());
+            let job = veil_host::blocking(move || checker.check(arrivals));
+            self.checking.push_back(join(ready(count), job));
+            self.being_checked += count;
+        }
+    }
+
+    fn send(&mut self) {
+        if let Some(link) = &mut self.link {
+            self.outstanding.send().for_each(|parcel| link.send(parcel));
+        }
+    }
+
+    fn deliver(&mut self, Answers { answers, terms, .. }: Answers) {
+        if !terms.is_empty() {
+            let terms = Terms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
+            self.checker = terms.ok().map(|terms| Checker::new(self.key.clone(), &terms).into());
+        }
+        answers.into_iter().for_each(|answer| self.outstanding.deliver(answer));
+    }
+
+    /// Answers on the old link are never read, so the refusal of an earlier copy cannot be taken
+    /// for the fate of a later one.
+    fn set_link(&mut self, link: Option<Link>) {
+        (self.link, self.link_changed_at) = (link, Instant::now());
+        self.door.excuse(self.link_changed_at);
+        self.outstanding.rewind();
+    }
+
+    fn sweep(&mut self) {
+        let now = Instant::now();
+        let silent_for = match &self.link {
+            Some(link) => link.silent_for(now),
+            None => now - self.link_changed_at,
+        };
+        let is_cut_off = self.link.is_none() || silent_for > PATIENCE * 3 / 4;
+        let cause = if is_cut_off { Unavailable::NoQuorum } else { Unavailable::Overloaded };
+        for arrival in self.door.turn_away(now) {
+            arrival.reply_to.turn_away(cause, arrival.resend);
+        }
+        self.outstanding.give_up(now, cause);
+
+        let outage = self.link.is_none() && silent_for > PATIENCE;
+        self.outage.send_if_modified(|before| std::mem::replace(before, outage) != outage);
+        if self.link.is_some() && silent_for > SILENCE {
+            self.set_link(None);
+        }
+    }
+}
+
+async fn receive(link: &mut Option<Link>) -> Option<Answers> {
+    match link {
+        Some(link) => link.receive().await,
+        None => std::future::pending().await,
+    }
+}

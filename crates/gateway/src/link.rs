@@ -1,0 +1,92 @@
+//! The gateway's stream to whichever sequencer leads.
+
+use std::time::{Duration, Instant};
+
+use tokio::sync::{mpsc, oneshot};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::{Status, Streaming};
+use veil_api::sequencer::proto::{Answers, Parcel};
+use veil_api::sequencer::{EPOCH_HEADER, SequencerClient};
+
+const DIAL_PAUSE: Duration = Duration::from_millis(25);
+
+/// One open call to a leader, with the credit that it has granted.
+pub struct Link {
+    pub epoch: u64,
+    /// When it last answered, or owed nothing.
+    heard_at: Instant,
+    /// Bounded by the credit, and by what was outstanding when it opened.
+    outbound: mpsc::UnboundedSender<Parcel>,
+    inbound: Streaming<Answers>,
+    sent: u64,
+    cleared: u64,
+    window: usize,
+    _in_use: oneshot::Sender<()>,
+}
+
+impl Link {
+    /// The actions that take up credit.
+    pub fn in_flight(&self) -> usize {
+        self.sent.saturating_sub(self.cleared) as usize
+    }
+
+    pub fn window(&self) -> usize {
+        self.window
+    }
+
+    /// For how long the leader has owed answers and given none.
+    pub fn silent_for(&self, now: Instant) -> Duration {
+        if self.in_flight() > 0 { now - self.heard_at } else { Duration::ZERO }
+    }
+
+    pub fn send(&mut self, parcel: Parcel) {
+        if self.in_flight() == 0 {
+            self.heard_at = Instant::now();
+        }
+        self.sent += parcel.requests.len() as u64;
+        // A broken call also ends the answers, and is dealt with there.
+        let _ = self.outbound.send(parcel);
+    }
+
+    /// `None` once the call has ended.
+    pub async fn receive(&mut self) -> Option<Answers> {
+        let answers = self.inbound.message().await.ok()??;
+        (self.cleared, self.window) = (answers.cleared, answers.window as usize);
+        self.heard_at = Instant::now();
+        Some(answers)
+    }
+}
+
+/// Keeps a call waiting at one replica, which takes it as soon as it leads. So a new leader is found
+/// without polling, and without first noticing that the old one is gone.
+pub async fn stand_by(sequencer: SequencerClient, member: usize, links: mpsc::Sender<Link>) {
+    loop {
+        if let Err(status) = lend(&sequencer, member, &links).await {
+            tracing::debug!(member, "cannot submit to a sequencer: {}", status.message());
+        }
+        tokio::time::sleep(DIAL_PAUSE).await;
+    }
+}
+
+/// Returns once the link is no longer in use.
+async fn lend(
+    sequencer: &SequencerClient,
+    member: usize,
+    links: &mpsc::Sender<Link>,
+) -> Result<(), Status> {
+    let (outbound, parcels) = mpsc::unbounded_channel();
+    let mut replica = sequencer.replicas().nodes()[member].1.clone();
+    let response = replica.order(UnboundedReceiverStream::new(parcels)).await?;
+    let header = response.metadata().get(EPOCH_HEADER);
+    let epoch = header.and_then(|epoch| epoch.to_str().ok()?.parse().ok());
+    let epoch = epoch.ok_or_else(|| Status::internal("the leader named no epoch"))?;
+    sequencer.replicas().prefer(member);
+
+    let (inbound, heard_at) = (response.into_inner(), Instant::now());
+    let (_in_use, finished) = oneshot::channel();
+    let link = Link { epoch, heard_at, outbound, inbound, sent: 0, cleared: 0, window: 0, _in_use };
+    if links.send(link).await.is_ok() {
+        let _ = finished.await;
+    }
+    Ok(())
+}

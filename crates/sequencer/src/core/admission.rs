@@ -1,0 +1,87 @@
+//! Whether one more action can be promised.
+
+use std::time::{Duration, Instant};
+
+use veil_protocol::{Height, Refusal, Unavailable};
+use veil_settlement::{Gate, Outlook};
+
+use super::messages::Surroundings;
+use crate::book::Book;
+use crate::ledger_tip::LedgerTip;
+
+/// For causes that an operator must put right.
+const LONG_WAIT: Duration = Duration::from_secs(60);
+/// More than can pass while a tip is fresh, even at the shortest block time.
+const LAG_BLOCKS_MAX: Height = 10;
+
+/// The latest surroundings, and settlement's rule for judging them.
+pub struct Admission {
+    block_time: Duration,
+    gate: Gate,
+    /// `None` until the first tick, before which nothing leads.
+    surroundings: Option<Surroundings>,
+}
+
+impl Admission {
+    /// At most `unbuilt_max` actions may wait for the builder.
+    pub fn new(block_time: Duration, unbuilt_max: usize) -> Self {
+        Self { block_time, gate: Gate::new(unbuilt_max), surroundings: None }
+    }
+
+    pub(super) fn observe(&mut self, surroundings: Surroundings) {
+        self.surroundings = Some(surroundings);
+    }
+
+    pub(super) fn foresee(&mut self, outlook: Outlook) {
+        if let Some(surroundings) = &mut self.surroundings {
+            surroundings.outlook = outlook;
+        }
+    }
+
+    pub(super) fn block_time(&self) -> Duration {
+        self.block_time
+    }
+
+    pub(super) fn surroundings(&self) -> Option<&Surroundings> {
+        self.surroundings.as_ref()
+    }
+
+    pub(super) fn ledger(&self) -> Option<&LedgerTip> {
+        self.surroundings.as_ref()?.ledger.as_ref()
+    }
+
+    /// Which of the log and the ledger has gone back to an earlier copy of its data, if either has.
+    pub(super) fn mismatch(&self, book: &Book, now: Instant) -> Option<Unavailable> {
+        let (tip, logged) = (self.ledger()?, book.state());
+        // Only what the log has sealed is ever posted. An old copy may have sealed as many batches,
+        // but with fewer actions.
+        let included = &tip.status.head.rollup;
+        if included.batches > logged.open.number || included.nullifiers > logged.nullifiers {
+            return Some(Unavailable::BehindLedger);
+        }
+        // The leader may have seen a few blocks more than this replica has.
+        let lost_blocks = tip.status.finalized.height + LAG_BLOCKS_MAX < logged.height;
+        let has_lost = lost_blocks || included.batches < logged.final_batches;
+        (has_lost && tip.is_fresh(now, self.block_time)).then_some(Unavailable::LedgerRolledBack)
+    }
+
+    /// How many more actions can be promised, at least one, after `in_flight` that `book` lacks.
+    pub(super) fn room(
+        &mut self,
+        book: &Book,
+        in_flight: usize,
+        now: Instant,
+    ) -> Result<usize, Refusal> {
+        let is_fresh = self.ledger().is_some_and(|tip| tip.is_fresh(now, self.block_time));
+        if let Some(cause) = self.mismatch(book, now).filter(|_| is_fresh) {
+            return Err(cause.retry_after(self.block_time));
+        }
+        let is_ledger_full = self.ledger().is_some_and(|tip| tip.status.short_of_room);
+        match self.surroundings.as_ref().filter(|_| is_fresh) {
+            None => Err(Unavailable::LedgerStalled.retry_after(self.block_time)),
+            Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
+            Some(it) if it.short_of_room => Err(Unavailable::NoRoom.retry_after(LONG_WAIT)),
+            Some(it) => self.gate.room(&it.outlook, book.unbuilt_actions() + in_flight),
+        }
+    }
+}

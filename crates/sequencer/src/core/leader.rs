@@ -1,0 +1,206 @@
+//! What a replica keeps while it leads. All of it is dropped when the epoch ends.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::time::Instant;
+
+use veil_api::sequencer::Terms;
+use veil_protocol::{Rules, Unavailable};
+
+use super::admission::Admission;
+use super::chores::Chores;
+use super::credit::Credit;
+use super::messages::{Decision, Output, Reply, Request, StreamId};
+use super::triage::{Logged, Ticket, Triage};
+use crate::book::{Book, Command, Verdict};
+
+/// An entry waits until it holds this share of the actions in the log's hands. So entries grow with
+/// the load, no timer is needed, and gathering adds this share of a commit's time at most.
+const GATHERED_SHARE: usize = 16;
+/// About 100 KB, so that encrypting, sending, syncing and applying overlap.
+const ENTRY_ACTIONS_MAX: usize = 128;
+/// About 12 MB. Credit keeps far below it, unless gateways are very many.
+const IN_LOG_MAX: usize = 1 << 14;
+
+pub struct Leader {
+    pub epoch: u64,
+    pub chores: Chores,
+    triage: Triage,
+    /// The groups of actions that are proposed and not yet applied, in order.
+    in_log: VecDeque<Vec<Logged>>,
+    actions_in_log: usize,
+    streams: BTreeMap<StreamId, Stream>,
+}
+
+struct Stream {
+    credit: Credit,
+    decisions: Vec<(u64, Decision)>,
+    has_news: bool,
+    /// The charter's revision and the rules, as the gateway knows them.
+    terms: Option<(u64, Rules)>,
+}
+
+impl Leader {
+    pub fn new(epoch: u64, book: &Book, now: Instant) -> Self {
+        Self {
+            epoch,
+            chores: Chores::new(book, now),
+            triage: Triage::new(now),
+            in_log: VecDeque::new(),
+            actions_in_log: 0,
+            streams: BTreeMap::new(),
+        }
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.keys().copied()
+    }
+
+    pub fn join(&mut self, id: StreamId, now: Instant) {
+        let (credit, decisions) = (Credit::new(now), Vec::new());
+        self.streams.insert(id, Stream { credit, decisions, has_news: true, terms: None });
+    }
+
+    pub fn leave(&mut self, stream: StreamId) {
+        self.streams.remove(&stream);
+    }
+
+    pub fn take(&mut self, id: StreamId, arrived: Instant, requests: Vec<Request>, now: Instant) {
+        if self.streams.contains_key(&id) {
+            requests.into_iter().for_each(|request| self.triage.arrive(id, arrived, request, now));
+        }
+    }
+
+    /// The actions may be sound, and only the gateway at fault. So clients are asked to resend.
+    pub fn reject(&mut self, stream: StreamId, ids: Vec<u64>) {
+        let Some(stream) = self.streams.get_mut(&stream) else { return };
+        for id in ids {
+            stream.credit.clear();
+            stream.decisions.push((id, Decision::Unknown));
+            stream.has_news = true;
+        }
+    }
+
+    /// The tickets of `command`, if it is the next group that this leader proposed. A leader that
+    /// has not yet heard of its fall applies its successor's commands too.
+    pub fn take_proposed(&mut self, command: &Command) -> Option<Vec<Logged>> {
+        let Command::Actions(entries) = command else { return None };
+        let is_it = |group: &mut Vec<Logged>| {
+            group.len() == entries.len() && group.iter().zip(entries).all(|(a, b)| a.is_for(b))
+        };
+        self.in_log.pop_front_if(is_it)
+    }
+
+    pub fn decided(&mut self, group: Vec<Logged>, verdicts: Vec<Verdict>) {
+        self.actions_in_log -= group.len();
+        group.into_iter().zip(verdicts).for_each(|(it, verdict)| self.triage.logged(it, verdict));
+    }
+
+    /// Does all that has become possible.
+    pub fn work(
+        &mut self,
+        book: &Book,
+        admission: &mut Admission,
+        now: Instant,
+        outputs: &mut Vec<Output>,
+    ) -> io::Result<()> {
+        self.do_chores(book, admission, now, outputs);
+        let unix_seconds = admission.surroundings().map_or(0, |it| it.unix_time.as_secs());
+        let mut limit = 0;
+        let mut admit = |in_flight| {
+            if in_flight >= limit {
+                limit = in_flight + admission.room(book, in_flight, now)?;
+            }
+            Ok(())
+        };
+        self.triage.sort(book, &mut admit, now, unix_seconds)?;
+        self.propose(outputs);
+        self.reply(book, now, outputs);
+        Ok(())
+    }
+
+    fn do_chores(
+        &mut self,
+        book: &Book,
+        admission: &Admission,
+        now: Instant,
+        outputs: &mut Vec<Output>,
+    ) {
+        // More batches would hide that this log has lost some, and could never settle.
+        let is_behind = admission.mismatch(book, now) == Some(Unavailable::BehindLedger);
+        let usable = admission.surroundings().filter(|_| !is_behind);
+        let Some((outlook, ledger)) =
+            usable.and_then(|it| Some((&it.outlook, it.ledger.as_ref()?)))
+        else {
+            return;
+        };
+        let chores = [
+            self.chores.observe(&ledger.status),
+            self.chores.log_inbox(book, &ledger.status),
+            self.chores.seal(book, outlook, admission.block_time(), now),
+        ];
+        let commands = chores.into_iter().flatten().map(Command::Chore);
+        outputs.extend(commands.map(|command| Output::Propose { epoch: self.epoch, command }));
+        let read = self.chores.read_inbox(&ledger.status, now);
+        outputs.extend(read.map(|from| Output::ReadInbox { from }));
+    }
+
+    fn propose(&mut self, outputs: &mut Vec<Output>) {
+        loop {
+            let count = self.triage.for_log.len().min(ENTRY_ACTIONS_MAX);
+            let gathered = (self.actions_in_log / GATHERED_SHARE).clamp(1, ENTRY_ACTIONS_MAX);
+            if count < gathered || self.actions_in_log >= IN_LOG_MAX {
+                return;
+            }
+            let (entries, group) = self.triage.for_log.drain(..count).unzip();
+            outputs.push(Output::Propose { epoch: self.epoch, command: Command::Actions(entries) });
+            self.in_log.push_back(group);
+            self.actions_in_log += count;
+        }
+    }
+
+    fn reply(&mut self, book: &Book, now: Instant, outputs: &mut Vec<Output>) {
+        for stream in self.triage.newly_parked.drain(..) {
+            let Some(stream) = self.streams.get_mut(&stream) else { continue };
+            stream.credit.clear();
+            stream.has_news = true;
+        }
+        for (ticket, verdict) in self.triage.decided.drain(..) {
+            let Some(stream) = self.streams.get_mut(&ticket.stream) else { continue };
+            stream.answer(book, ticket, verdict, now);
+        }
+        let state = book.state();
+        let terms = Some((state.charter.revision, *book.rules()));
+        for (&id, stream) in &mut self.streams {
+            let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
+            if std::mem::take(&mut stream.has_news) || has_new_terms {
+                let terms = || Terms { charter: state.charter.clone(), height: state.height };
+                let reply = Reply {
+                    decisions: std::mem::take(&mut stream.decisions),
+                    grant: stream.credit.grant(now),
+                    terms: has_new_terms.then(terms),
+                };
+                outputs.push(Output::Reply { stream: id, reply });
+            }
+        }
+    }
+}
+
+impl Stream {
+    fn answer(&mut self, book: &Book, ticket: Ticket, verdict: Verdict, now: Instant) {
+        if ticket.parked_at.is_none() {
+            self.credit.clear();
+        }
+        self.credit.answered(now - ticket.since, matches!(verdict, Verdict::Placed(_)));
+        let decision = match verdict {
+            Verdict::Placed(placement) => {
+                Decision::Placed(placement, ticket.action.checked.clone())
+            }
+            Verdict::Refused(refusal) => Decision::Refused(refusal),
+            Verdict::SpentTogether(place) => Decision::Retry(ticket.action.id, book.spender(place)),
+            Verdict::Undecided => Decision::Unknown,
+        };
+        self.decisions.push((ticket.id, decision));
+        self.has_news = true;
+    }
+}

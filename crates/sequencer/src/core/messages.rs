@@ -1,0 +1,135 @@
+//! All that goes into the core, and all that comes out.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use veil_api::sequencer::Terms;
+use veil_protocol::{CheckedAction, Height, InboxEntry, Refusal, Rules, Statement, Unavailable};
+use veil_settlement::Outlook;
+
+use crate::book::{Command, Draft, Placement, Spender};
+use crate::ledger_tip::LedgerTip;
+use crate::parcel::{ActionId, ActionRef};
+
+/// Names one gateway's stream to this replica.
+pub type StreamId = u64;
+
+pub enum Input {
+    /// Comes every few milliseconds, and whenever the lead or the ledger changes.
+    Tick(Surroundings),
+    /// The next command of the log.
+    Committed(Command),
+    /// Comes before [`Self::Built`] and counts that batch, so that admission never overlooks it.
+    Outlook(Outlook),
+    /// The next batch is built.
+    Built(Arc<Statement>),
+    /// The reply to [`Output::ReadInbox`]. It is empty after a failure.
+    InboxRead {
+        from: u64,
+        entries: Vec<InboxEntry>,
+    },
+    /// A gateway has opened a stream to the leader of `epoch`.
+    Joined {
+        stream: StreamId,
+        epoch: u64,
+    },
+    /// Actions whose signatures a sequencer has checked.
+    Requests {
+        stream: StreamId,
+        arrived: Instant,
+        requests: Vec<Request>,
+    },
+    /// The actions of a parcel that failed the second check.
+    Rejected {
+        stream: StreamId,
+        ids: Vec<u64>,
+    },
+    Left {
+        stream: StreamId,
+    },
+}
+
+/// What the core knows of the world outside the log.
+#[derive(Clone)]
+pub struct Surroundings {
+    /// The epoch in which this replica leads. Every earlier command has been given to the core.
+    pub leading: Option<u64>,
+    pub ledger: Option<LedgerTip>,
+    pub outlook: Outlook,
+    pub short_of_room: bool,
+    pub unix_time: Duration,
+}
+
+/// A gateway's wish to have one action ordered.
+pub struct Request {
+    /// The gateway's name for it.
+    pub id: u64,
+    pub action: ActionRef,
+    pub resend: bool,
+    /// The Unix time in seconds after which it must not be accepted.
+    pub until: Option<u64>,
+    /// Its refusal, unless it has a receipt already.
+    pub decline: Option<Refusal>,
+}
+
+pub enum Output {
+    /// For the log, behind all proposed before. If one is lost, so are the rest, and the epoch ends.
+    Propose {
+        epoch: u64,
+        command: Command,
+    },
+    Reply {
+        stream: StreamId,
+        reply: Reply,
+    },
+    /// The stream's epoch is over.
+    Close {
+        stream: StreamId,
+    },
+    Build(Arc<Draft>, Rules),
+    /// This many batches are final.
+    Forget(u64),
+    /// Asks for the ledger's inbox entries from this number on.
+    ReadInbox {
+        from: u64,
+    },
+}
+
+/// What a gateway is told in one message.
+pub struct Reply {
+    pub decisions: Vec<(u64, Decision)>,
+    pub grant: Grant,
+    /// Only when they are new to it.
+    pub terms: Option<Terms>,
+}
+
+pub enum Decision {
+    Placed(Placement, Arc<CheckedAction>),
+    Refused(Refusal),
+    /// If the spender is this very action it gets that receipt, and otherwise a refusal.
+    Retry(ActionId, Spender),
+    Unknown,
+}
+
+/// A gateway may have sent `window` more actions than are `cleared`: answered or parked.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Grant {
+    pub cleared: u64,
+    pub window: u32,
+}
+
+/// The core's state in brief, for status, metrics and the shells' own limits.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Summary {
+    pub leading: Option<u64>,
+    /// The refusal that a valid new action would get.
+    pub refusing: Option<Refusal>,
+    /// Why the ledger would take none of the batches that follow from this state, if that is so.
+    pub mismatch: Option<Unavailable>,
+    pub height: Height,
+    pub sealed_batches: u64,
+    pub final_batches: u64,
+    pub unbuilt_batches: usize,
+    pub unbuilt_actions: usize,
+    pub nullifiers: u64,
+}

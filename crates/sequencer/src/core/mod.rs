@@ -1,0 +1,116 @@
+//! Every decision of a sequencer, in one value with one owner.
+//!
+//! [`Core::step`] takes the time and one input, and returns what to do. It has no lock, thread,
+//! clock or socket, so the same inputs always give the same outputs. Its only view of anything else
+//! is the read-only [`History`](crate::history::History), for exits and for probes that have aged.
+
+mod admission;
+mod chores;
+mod credit;
+mod leader;
+mod messages;
+mod triage;
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use veil_protocol::Unavailable;
+
+pub use self::admission::Admission;
+pub use self::credit::WINDOW_MAX;
+use self::leader::Leader;
+pub use self::messages::{
+    Decision, Grant, Input, Output, Reply, Request, StreamId, Summary, Surroundings,
+};
+use crate::book::{Book, Command};
+
+const ELECTION_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Core {
+    book: Book,
+    admission: Admission,
+    leader: Option<Leader>,
+}
+
+impl Core {
+    pub fn new(book: Book, admission: Admission) -> Self {
+        Self { book, admission, leader: None }
+    }
+
+    /// All of it is committed, so any answer from it may be given out.
+    pub fn book(&self) -> &Book {
+        &self.book
+    }
+
+    /// Fails only if the nullifier set cannot be read, which must stop the replica.
+    pub fn step(&mut self, now: Instant, input: Input) -> io::Result<Vec<Output>> {
+        let mut outputs = Vec::new();
+        match (input, &mut self.leader) {
+            (Input::Tick(surroundings), _) => self.tick(now, surroundings, &mut outputs),
+            (Input::Committed(command), _) => self.apply(command, &mut outputs)?,
+            (Input::Outlook(outlook), _) => self.admission.foresee(outlook),
+            (Input::Built(statement), _) => self.book.mark_built(statement, now),
+            (Input::Joined { stream, epoch }, Some(leader)) if epoch == leader.epoch => {
+                leader.join(stream, now);
+            }
+            (Input::Joined { stream, .. }, _) => outputs.push(Output::Close { stream }),
+            (Input::Requests { stream, arrived, requests }, Some(leader)) => {
+                leader.take(stream, arrived, requests, now);
+            }
+            (Input::Rejected { stream, ids }, Some(leader)) => leader.reject(stream, ids),
+            (Input::Left { stream }, Some(leader)) => leader.leave(stream),
+            (Input::InboxRead { from, entries }, Some(leader)) => {
+                leader.chores.take_inbox(from, entries, now);
+            }
+            (_, None) => {}
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.work(&self.book, &mut self.admission, now, &mut outputs)?;
+        }
+        Ok(outputs)
+    }
+
+    pub fn summary(&mut self, now: Instant) -> Summary {
+        let (book, state) = (&self.book, self.book.state());
+        let ledger_height = self.admission.ledger().map_or(0, |tip| tip.status.finalized.height);
+        Summary {
+            leading: self.leader.as_ref().map(|leader| leader.epoch),
+            refusing: match self.leader {
+                Some(_) => self.admission.room(book, 0, now).err(),
+                None => Some(Unavailable::NoQuorum.retry_after(ELECTION_WAIT)),
+            },
+            mismatch: self.admission.mismatch(book, now),
+            height: state.height.max(ledger_height),
+            sealed_batches: state.open.number,
+            final_batches: state.final_batches,
+            unbuilt_batches: book.unbuilt_batches(),
+            unbuilt_actions: book.unbuilt_actions(),
+            nullifiers: state.nullifiers,
+        }
+    }
+
+    fn tick(&mut self, now: Instant, surroundings: Surroundings, outputs: &mut Vec<Output>) {
+        if surroundings.leading != self.leader.as_ref().map(|leader| leader.epoch) {
+            let next = surroundings.leading.map(|epoch| Leader::new(epoch, &self.book, now));
+            if let Some(ended) = std::mem::replace(&mut self.leader, next) {
+                outputs.extend(ended.streams().map(|stream| Output::Close { stream }));
+            }
+        }
+        self.admission.observe(surroundings);
+        self.book.tidy(now);
+    }
+
+    fn apply(&mut self, command: Command, outputs: &mut Vec<Output>) -> io::Result<()> {
+        let was_final = self.book.state().final_batches;
+        let own = self.leader.as_mut().and_then(|leader| leader.take_proposed(&command));
+        let verdicts = self.book.apply(command)?;
+        if let (Some(leader), Some(tickets)) = (&mut self.leader, own) {
+            leader.decided(tickets, verdicts);
+        }
+        let sealed = self.book.take_sealed().into_iter();
+        outputs.extend(sealed.map(|(draft, rules)| Output::Build(draft, rules)));
+        let now_final = self.book.state().final_batches;
+        outputs.extend((now_final > was_final).then_some(Output::Forget(now_final)));
+        Ok(())
+    }
+}

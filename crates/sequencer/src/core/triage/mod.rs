@@ -1,0 +1,233 @@
+//! The leader's first look at each action: answer it now, park it, or pass it to the log.
+//!
+//! An action may spend the successor of one that is still on its way to the log, so triage runs
+//! ahead of the book. It only chooses the order: the book checks everything again when it applies.
+
+mod parking;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use veil_protocol::{Commitment, Refusal, Unavailable};
+
+use self::parking::{Deadline, Parking};
+use super::messages::{Request, StreamId};
+use crate::book::{Book, Entry, PREFETCHED_ACTIONS, Verdict};
+use crate::parcel::{ActionId, ActionRef};
+
+/// How long an action waits for its input, which may be coming through a slower gateway.
+pub const PARKING_TIME: Duration = Duration::from_secs(1);
+/// About 170 MB.
+const PARKED_MAX: usize = 1 << 16;
+
+/// What is kept of a request until it is answered.
+pub struct Ticket {
+    pub stream: StreamId,
+    pub id: u64,
+    pub action: ActionRef,
+    /// When it arrived, made later by the time that it has spent in parking.
+    pub since: Instant,
+    /// When it was last parked. From the first time on it takes up no credit.
+    pub parked_at: Option<Instant>,
+}
+
+/// The ticket of an action in the log.
+pub struct Logged {
+    ticket: Ticket,
+    /// The action's id, and what the entry asks for it.
+    entry: (ActionId, bool, Option<Refusal>),
+}
+
+struct Unsorted {
+    ticket: Ticket,
+    resend: bool,
+    until: Option<u64>,
+    decline: Option<Refusal>,
+    deadline: Deadline,
+}
+
+/// Says whether one more action can be promised, after this many that the book does not have yet.
+pub type Admit<'a> = &'a mut dyn FnMut(usize) -> Result<(), Refusal>;
+
+pub struct Triage {
+    arrivals: u64,
+    to_sort: VecDeque<Unsorted>,
+    parking: Parking<Unsorted>,
+    parked_max: usize,
+    /// The successors of admitted actions that the book has not applied, with their copies.
+    expected: HashMap<Commitment, usize>,
+    admitted: usize,
+    /// The successors of lately refused actions, in two generations. Nothing waits for these.
+    /// A refusal that says when to retry is kept, for the actions built on them.
+    doomed: [HashMap<Commitment, Option<Refusal>>; 2],
+    doomed_since: Instant,
+    /// For the log, in order. Each must come back through [`Self::logged`].
+    pub for_log: VecDeque<(Entry, Logged)>,
+    /// Ready to be answered.
+    pub decided: Vec<(Ticket, Verdict)>,
+    /// The stream of each action that has just been parked for the first time.
+    pub newly_parked: Vec<StreamId>,
+}
+
+impl Logged {
+    /// Whether the verdict on `entry` is one on this ticket.
+    pub fn is_for(&self, entry: &Entry) -> bool {
+        let (id, resend, decline) = &self.entry;
+        (id, resend, decline) == (&entry.action.id, &entry.resend, &entry.decline)
+            && self.ticket.action.parcel.rules == entry.action.parcel.rules
+    }
+}
+
+impl Triage {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            arrivals: 0,
+            to_sort: VecDeque::new(),
+            parking: Parking::new(),
+            parked_max: PARKED_MAX,
+            expected: HashMap::default(),
+            admitted: 0,
+            doomed: Default::default(),
+            doomed_since: now,
+            for_log: VecDeque::new(),
+            decided: Vec::new(),
+            newly_parked: Vec::new(),
+        }
+    }
+
+    pub fn arrive(&mut self, stream: StreamId, since: Instant, request: Request, now: Instant) {
+        let Request { id, action, resend, until, decline } = request;
+        let ticket = Ticket { stream, id, action, since, parked_at: None };
+        self.arrivals += 1;
+        let deadline = (now + PARKING_TIME, self.arrivals);
+        self.to_sort.push_back(Unsorted { ticket, resend, until, decline, deadline });
+    }
+
+    /// Takes back an action with the verdict of the log.
+    pub fn logged(&mut self, Logged { ticket, entry: (_, _, decline) }: Logged, verdict: Verdict) {
+        if decline.is_none() {
+            self.admitted -= 1;
+            for leg in ticket.action.legs() {
+                match self.expected.get_mut(&leg.successor) {
+                    Some(copies) if *copies > 1 => *copies -= 1,
+                    _ => drop(self.expected.remove(&leg.successor)),
+                }
+            }
+        }
+        self.decide(ticket, verdict);
+    }
+
+    /// Sorts all that has arrived, been woken or waited long enough.
+    pub fn sort(
+        &mut self,
+        book: &Book,
+        admit: Admit,
+        now: Instant,
+        unix_seconds: u64,
+    ) -> io::Result<()> {
+        if now >= self.doomed_since + PARKING_TIME {
+            self.doomed.swap(0, 1);
+            self.doomed[0].clear();
+            self.doomed_since = now;
+        }
+        loop {
+            book.prefetch(self.to_sort.iter().map(|it| &*it.ticket.action));
+            for _ in 0..self.to_sort.len().clamp(1, PREFETCHED_ACTIONS) {
+                let next = self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now));
+                let Some(mut next) = next else { return Ok(()) };
+                next.ticket.since += next.ticket.parked_at.map_or(Duration::ZERO, |at| now - at);
+                if next.until.is_some_and(|until| unix_seconds > until) {
+                    next.decline = Some(Refusal::Lapsed);
+                }
+                self.sort_one(book, admit, next, now)?;
+            }
+        }
+    }
+
+    fn sort_one(
+        &mut self,
+        book: &Book,
+        admit: Admit,
+        mut request: Unsorted,
+        now: Instant,
+    ) -> io::Result<()> {
+        // This comes before admission, so that a retry gets its receipt even while all else is refused.
+        if let Some(verdict) = book.lasting_verdict(&request.ticket.action)? {
+            self.decide(request.ticket, verdict);
+            return Ok(());
+        }
+        let is_expected = |note: &Commitment| self.expected.contains_key(note);
+        let missing = book.missing_input(&request.ticket.action, is_expected);
+        match (request.decline.take().map_or_else(|| admit(self.admitted), Err), missing) {
+            (Err(refusal), _) => self.decline(book, request, refusal),
+            (Ok(()), None) => self.admit(request),
+            (Ok(()), Some((leg, note))) => match (self.doom_of(&note), request.deadline.0 > now) {
+                (Some(Some(inherited)), _) => self.decline(book, request, inherited),
+                (Some(None), _) | (_, false) => {
+                    self.decline(book, request, Refusal::UnknownNote { leg });
+                }
+                _ if self.parking.len() >= self.parked_max => {
+                    self.decline(book, request, Unavailable::Overloaded.retry_after(PARKING_TIME));
+                }
+                (None, true) => {
+                    if request.ticket.parked_at.replace(now).is_none() {
+                        self.newly_parked.push(request.ticket.stream);
+                    }
+                    self.parking.park(note, request.deadline, request);
+                }
+            },
+        }
+        Ok(())
+    }
+
+    fn admit(&mut self, request: Unsorted) {
+        self.admitted += 1;
+        for leg in request.ticket.action.legs() {
+            *self.expected.entry(leg.successor).or_default() += 1;
+            self.wake(&leg.successor);
+        }
+        self.log(request, None);
+    }
+
+    /// Refuses for a cause that may pass. Only the log can do that to an action with other copies.
+    fn decline(&mut self, book: &Book, mut request: Unsorted, refusal: Refusal) {
+        let legs = request.ticket.action.legs();
+        request.resend |= legs.iter().any(|leg| self.expected.contains_key(&leg.successor));
+        if !request.resend {
+            self.decide(request.ticket, Verdict::Refused(refusal));
+        } else if book.has_room_for_tombstone() {
+            self.log(request, Some(refusal));
+        } else {
+            self.decide(request.ticket, Verdict::Undecided);
+        }
+    }
+
+    fn log(&mut self, Unsorted { ticket, resend, .. }: Unsorted, decline: Option<Refusal>) {
+        let entry = Entry { action: ticket.action.clone(), resend, decline: decline.clone() };
+        let logged = Logged { entry: (ticket.action.id, resend, decline), ticket };
+        self.for_log.push_back((entry, logged));
+    }
+
+    fn decide(&mut self, ticket: Ticket, verdict: Verdict) {
+        if let Verdict::Refused(refusal) = &verdict {
+            let passing = matches!(refusal, Refusal::Unavailable { .. }).then_some(refusal);
+            for leg in ticket.action.legs() {
+                self.doomed[0].insert(leg.successor, passing.cloned());
+                self.wake(&leg.successor);
+            }
+        }
+        self.decided.push((ticket, verdict));
+    }
+
+    fn wake(&mut self, note: &Commitment) {
+        self.to_sort.extend(self.parking.release(note));
+    }
+
+    fn doom_of(&self, note: &Commitment) -> Option<Option<Refusal>> {
+        self.doomed.iter().find_map(|generation| generation.get(note)).cloned()
+    }
+}

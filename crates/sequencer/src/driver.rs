@@ -1,0 +1,182 @@
+//! The thread that owns the core: it feeds it one input at a time, and posts each output to the
+//! shell that carries it out. It waits for nothing but its inbox, so no shell can hold it up.
+
+use std::collections::HashMap;
+use std::io;
+use std::time::Instant;
+
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::book::{Book, Command, State};
+use crate::builder::{Job, SavedTrees};
+use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
+
+/// Each holds up to a few hundred actions.
+const INBOX_MESSAGES: usize = 256;
+
+/// What the core wants of the log or the ledger.
+pub enum Errand {
+    Propose { epoch: u64, command: Command },
+    ReadInbox { from: u64 },
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly every message is an input")]
+enum Message {
+    Input(Input),
+    Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
+    Read(Box<dyn FnOnce(&Book) + Send>),
+    Save(oneshot::Sender<State>, oneshot::Sender<SavedTrees>),
+    Load(Option<Box<Loaded>>),
+}
+
+struct Loaded {
+    core: Core,
+    builder: mpsc::UnboundedSender<Job>,
+}
+
+/// The way to the core. Messages reach it in the order sent, from whichever clones.
+#[derive(Clone)]
+pub struct CoreHandle {
+    inbox: mpsc::Sender<Message>,
+    /// `None` while the replica is loading its state.
+    pub summary: watch::Receiver<Option<Summary>>,
+    /// The epoch in which the core takes gateways' streams.
+    pub leading: watch::Receiver<Option<u64>>,
+}
+
+pub struct Driver {
+    inbox: mpsc::Receiver<Message>,
+    loaded: Option<Box<Loaded>>,
+    /// A session reads no more from its gateway until it has written these.
+    streams: HashMap<StreamId, mpsc::UnboundedSender<Reply>>,
+    /// The core bounds what it has in the log's hands.
+    errands: mpsc::UnboundedSender<Errand>,
+    summary: watch::Sender<Option<Summary>>,
+    leading: watch::Sender<Option<u64>>,
+}
+
+impl CoreHandle {
+    /// Waits while the inbox is full. Without a state, the core ignores it.
+    pub async fn send(&self, input: Input) {
+        self.post(Message::Input(input)).await;
+    }
+
+    /// The replies for a new stream. They end when `epoch` does.
+    pub async fn join(&self, stream: StreamId, epoch: u64) -> mpsc::UnboundedReceiver<Reply> {
+        let (replies, received) = mpsc::unbounded_channel();
+        self.post(Message::Join { stream, epoch, replies }).await;
+        received
+    }
+
+    /// Looks at the book after all that was sent before. `None` if there is none.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Book) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, seen) = oneshot::channel();
+        self.post(Message::Read(Box::new(|book| drop(reply.send(look(book)))))).await;
+        seen.await.ok()
+    }
+
+    /// The book's state now, and the trees once the builder has come as far.
+    pub async fn save(&self) -> Option<(State, oneshot::Receiver<SavedTrees>)> {
+        let ((state, saved_state), (trees, saved_trees)) = (oneshot::channel(), oneshot::channel());
+        self.post(Message::Save(state, trees)).await;
+        Some((saved_state.await.ok()?, saved_trees))
+    }
+
+    pub async fn load(&self, core: Core, builder: mpsc::UnboundedSender<Job>) {
+        self.post(Message::Load(Some(Box::new(Loaded { core, builder })))).await;
+        self.read(|_| ()).await;
+    }
+
+    /// Returns once the core is gone, with its hold on the nullifier set.
+    pub async fn unload(&self) {
+        self.post(Message::Load(None)).await;
+        self.read(|_| ()).await;
+    }
+
+    /// Fails only once the driver has, which stops the replica.
+    async fn post(&self, message: Message) {
+        let _ = self.inbox.send(message).await;
+    }
+}
+
+impl Driver {
+    pub fn new() -> (Self, CoreHandle, mpsc::UnboundedReceiver<Errand>) {
+        let (to_inbox, inbox) = mpsc::channel(INBOX_MESSAGES);
+        let (errands, to_run) = mpsc::unbounded_channel();
+        let (summary, leading) = (watch::Sender::new(None), watch::Sender::new(None));
+        let handle = CoreHandle {
+            inbox: to_inbox,
+            summary: summary.subscribe(),
+            leading: leading.subscribe(),
+        };
+        let streams = HashMap::new();
+        (Self { inbox, loaded: None, streams, errands, summary, leading }, handle, to_run)
+    }
+
+    /// Returns when the last handle is gone, or the core fails.
+    pub async fn run(mut self) -> io::Result<()> {
+        while let Some(message) = self.inbox.recv().await {
+            self.take(message)?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, message: Message) -> io::Result<()> {
+        match (message, &self.loaded) {
+            (Message::Load(loaded), _) => {
+                self.loaded = loaded;
+                self.streams.clear();
+                self.publish(Instant::now());
+            }
+            (_, None) => {}
+            (Message::Input(input), _) => self.step(input)?,
+            (Message::Join { stream, epoch, replies }, _) => {
+                self.streams.retain(|_, replies| !replies.is_closed());
+                self.streams.insert(stream, replies);
+                self.step(Input::Joined { stream, epoch })?;
+            }
+            (Message::Read(look), Some(loaded)) => look(loaded.core.book()),
+            (Message::Save(state, trees), Some(loaded)) => {
+                let _ = state.send(loaded.core.book().state().clone());
+                let _ = loaded.builder.send(Job::Save(trees));
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, input: Input) -> io::Result<()> {
+        let (Some(loaded), now) = (&mut self.loaded, Instant::now()) else { return Ok(()) };
+        let outputs = loaded.core.step(now, input)?;
+        // First, so that whoever has an answer finds it in the status too.
+        self.publish(now);
+        outputs.into_iter().for_each(|output| self.post(output));
+        Ok(())
+    }
+
+    fn publish(&mut self, now: Instant) {
+        let summary = self.loaded.as_mut().map(|loaded| loaded.core.summary(now));
+        let leading = summary.as_ref().and_then(|summary| summary.leading);
+        self.summary.send_replace(summary);
+        self.leading.send_if_modified(|before| std::mem::replace(before, leading) != leading);
+    }
+
+    /// A shell that has gone has failed or is stopping, and says so itself.
+    fn post(&mut self, output: Output) {
+        let build = |job| drop(self.loaded.as_ref().map(|loaded| loaded.builder.send(job)));
+        match output {
+            Output::Propose { epoch, command } => {
+                let _ = self.errands.send(Errand::Propose { epoch, command });
+            }
+            Output::ReadInbox { from } => drop(self.errands.send(Errand::ReadInbox { from })),
+            Output::Reply { stream, reply } => {
+                let _ = self.streams.get(&stream).map(|replies| replies.send(reply));
+            }
+            Output::Close { stream } => drop(self.streams.remove(&stream)),
+            Output::Build(draft, rules) => build(Job::Build(draft, rules)),
+            Output::Forget(final_batches) => build(Job::Forget(final_batches)),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! A gateway's actions, with all that ordering needs of them worked out beforehand on any core.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tonic::Status;
+use veil_api::sequencer::{PARCEL_ACTIONS_MAX, proto};
+use veil_protocol::{
+    Action, Breach, CheckedAction, Commitment, Encoded, Height, Nullifier, PostedAction, Rules,
+    Submission, hash_of,
+};
+
+use crate::history::{History, Probe};
+
+/// The hash of a parcel's contents.
+pub type ParcelId = [u8; 32];
+
+/// Equal for an action and its retries, whatever fee each was checked under.
+pub type ActionId = [u8; 32];
+
+/// A parcel as it arrived. Nothing is known of it yet but its hash.
+#[derive(Default)]
+pub struct Contents {
+    pub id: ParcelId,
+    pub rules: Bytes,
+    pub actions: Vec<Bytes>,
+}
+
+/// Actions that keep every rule that needs no state, but for their signatures.
+pub struct Parcel {
+    /// Empty for actions that were read from the log.
+    pub contents: Arc<Contents>,
+    pub rules: Rules,
+    pub actions: Vec<Prepared>,
+}
+
+/// What ordering reads of an action, in a few cache lines, and the action itself for the builder.
+pub struct Prepared {
+    pub checked: Arc<CheckedAction>,
+    pub id: ActionId,
+    pub expiry: Height,
+    legs: [LegHeader; 2],
+    leg_count: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct LegHeader {
+    pub nullifier: Nullifier,
+    pub probe: Probe,
+    /// `None` for an empty note.
+    pub input: Option<Commitment>,
+    pub successor: Commitment,
+}
+
+/// One action of a parcel. Clones are cheap.
+#[derive(Clone)]
+pub struct ActionRef {
+    pub parcel: Arc<Parcel>,
+    pub index: usize,
+}
+
+/// What a sound gateway never sends.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum BadParcel {
+    #[error("it is malformed")]
+    Malformed,
+    #[error(transparent)]
+    Invalid(#[from] Breach),
+}
+
+impl TryFrom<proto::Contents> for Contents {
+    type Error = Status;
+
+    fn try_from(proto::Contents { rules, actions }: proto::Contents) -> Result<Self, Status> {
+        let fits = |piece: &Bytes| piece.len() <= Submission::FORMAT.bytes_max;
+        if !(1..=PARCEL_ACTIONS_MAX).contains(&actions.len())
+            || !actions.iter().chain([&rules]).all(fits)
+        {
+            return Err(Status::invalid_argument("a parcel is empty or too large"));
+        }
+        let pieces: Vec<&[u8]> = actions.iter().map(Deref::deref).collect();
+        Ok(Self { id: hash_of("veil/parcel", &(&rules[..], pieces)), rules, actions })
+    }
+}
+
+impl Parcel {
+    /// Takes nothing on trust: each action is executed again, and its nullifiers are looked up.
+    pub fn open(contents: Arc<Contents>, history: Option<&History>) -> Result<Self, BadParcel> {
+        let rules = borsh::from_slice(&contents.rules).map_err(|_| BadParcel::Malformed)?;
+        let actions = contents.actions.iter().map(|bytes| borsh::from_slice(bytes));
+        let actions = actions.collect::<Result<_, _>>().map_err(|_| BadParcel::Malformed)?;
+        Ok(Self { contents, ..Self::execute(rules, actions, history)? })
+    }
+
+    pub fn execute(
+        rules: Rules,
+        actions: Vec<Action>,
+        history: Option<&History>,
+    ) -> Result<Self, Breach> {
+        let checked = Action::execute_all(actions, &rules).into_iter().collect::<Result<_, _>>()?;
+        Ok(Self::of_checked(rules, checked, history))
+    }
+
+    pub fn of_checked(
+        rules: Rules,
+        checked: Vec<CheckedAction>,
+        history: Option<&History>,
+    ) -> Self {
+        let spends = checked.iter().flat_map(CheckedAction::spends);
+        let nullifiers: Vec<_> = spends.map(|spend| spend.nullifier).collect();
+        let mut probes = history.map_or(Vec::new(), |it| it.probe_all(&nullifiers)).into_iter();
+        let actions = checked.into_iter().map(|it| Prepared::new(it, &mut probes)).collect();
+        Self { contents: Arc::default(), rules, actions }
+    }
+
+    /// Rule S2.
+    pub fn is_signed(&self) -> bool {
+        CheckedAction::are_signed(self.actions.iter().map(|it| &*it.checked), &self.rules)
+    }
+
+    pub fn action(self: &Arc<Self>, index: usize) -> ActionRef {
+        ActionRef { parcel: self.clone(), index }
+    }
+}
+
+impl Prepared {
+    fn new(checked: CheckedAction, probes: &mut impl Iterator<Item = Probe>) -> Self {
+        let mut legs = checked.spends().iter().zip(checked.posted().legs()).map(|(spend, leg)| {
+            let (nullifier, input) = (spend.nullifier, spend.input);
+            let probe = probes.next().unwrap_or_default();
+            LegHeader { nullifier, probe, input, successor: leg.commitment }
+        });
+        let first = legs.next().expect("an action has a leg");
+        Self {
+            legs: [first, legs.next().unwrap_or(first)],
+            leg_count: checked.spends().len(),
+            id: action_id(checked.posted()),
+            expiry: checked.action().expiry(),
+            checked: Arc::new(checked),
+        }
+    }
+
+    pub fn legs(&self) -> &[LegHeader] {
+        &self.legs[..self.leg_count]
+    }
+}
+
+impl Deref for ActionRef {
+    type Target = Prepared;
+
+    fn deref(&self) -> &Prepared {
+        &self.parcel.actions[self.index]
+    }
+}
+
+/// The last leg pays the rest of the fee, so its successor is left out. All else fixes it.
+pub fn action_id(posted: &PostedAction) -> ActionId {
+    let (last, earlier) = posted.legs().split_last().expect("an action has a leg");
+    hash_of("veil/action-id", &(earlier, last.key, last.salt, last.order, posted.withdrawal()))
+}

@@ -1,0 +1,201 @@
+//! One gateway's stream to the leader: the second check on the way in, and signing on the way out.
+//!
+//! Both run on every core, and both keep the order.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::{Status, Streaming};
+use veil_api::gateway::Outcome;
+use veil_api::gateway::proto::ActionAnswer;
+use veil_api::sequencer::proto::{self, Answers};
+use veil_protocol::{Breach, Encoded, Refusal};
+
+use crate::book::Spender;
+use crate::core::{Decision, Grant, Input, Reply, Request, StreamId, WINDOW_MAX};
+use crate::node::Node;
+use crate::parcel::{ActionId, BadParcel, Contents, Parcel, action_id};
+
+/// The parcels being checked at once, and likewise the replies being signed.
+const AT_ONCE: usize = 256;
+/// Receipts signed in one job: about half a millisecond.
+const SIGNING_CHUNK: usize = 32;
+/// Past this many retries being looked up, further ones are answered "unknown" and come back.
+const RETRIES_MAX: usize = 1 << 14;
+
+pub struct Session {
+    node: Arc<Node>,
+    stream: StreamId,
+    /// A gateway that ignores its credit, or does not read, is not read either.
+    room: Semaphore,
+}
+
+impl Session {
+    pub fn new(node: Arc<Node>, stream: StreamId) -> Self {
+        Self { node, stream, room: Semaphore::new(2 * WINDOW_MAX as usize) }
+    }
+
+    /// Returns when the gateway leaves, or `epoch` ends.
+    pub async fn run(
+        self,
+        epoch: u64,
+        parcels: Streaming<proto::Parcel>,
+        answers: mpsc::Sender<Answers>,
+    ) {
+        let replies = self.node.core.join(self.stream, epoch).await;
+        tokio::select! {
+            Err(status) = self.read(parcels) => tracing::debug!("a gateway has left: {status}"),
+            _ = self.write(replies, &answers) => {}
+            () = answers.closed() => {}
+        }
+        self.node.core.send(Input::Left { stream: self.stream }).await;
+    }
+
+    async fn read(&self, parcels: Streaming<proto::Parcel>) -> Result<Infallible, Status> {
+        let admitted = parcels.and_then(|parcel| self.admit(parcel)).boxed();
+        let checked = admitted.map_ok(|(contents, parcel)| self.check(contents, parcel).map(Ok));
+        let mut checked = std::pin::pin!(checked.try_buffered(AT_ONCE));
+        while let Some(input) = checked.try_next().await? {
+            self.node.core.send(input).await;
+        }
+        Err(Status::cancelled("it closed its stream"))
+    }
+
+    async fn admit(&self, mut parcel: proto::Parcel) -> Result<(Contents, proto::Parcel), Status> {
+        let contents = Contents::try_from(parcel.contents.take().unwrap_or_default())?;
+        if !(1..=contents.actions.len()).contains(&parcel.requests.len()) {
+            return Err(Status::invalid_argument("a parcel's requests do not fit its actions"));
+        }
+        let room = self.room.acquire_many(parcel.requests.len() as u32).await;
+        room.expect("it is never closed").forget();
+        Ok((contents, parcel))
+    }
+
+    /// The book takes nothing on a gateway's word, as one bad action would stop settlement for good.
+    async fn check(&self, contents: Contents, parcel: proto::Parcel) -> Input {
+        let proto::Parcel { first_id, requests, .. } = parcel;
+        let (node, stream, arrived) = (&self.node, self.stream, Instant::now());
+        let id_of = |request: &proto::Request| first_id.wrapping_add(request.index.into());
+        let checked = async {
+            let parcel = node.shelf.open(&node.shelf.put(contents, arrived)).await?;
+            let signed = parcel.clone();
+            if !node.workers.run(move || signed.is_signed()).await {
+                return Err(Breach::Unsigned.into());
+            }
+            requests.iter().map(|request| to_core(&parcel, id_of(request), request)).collect()
+        };
+        match checked.await {
+            Ok(requests) => Input::Requests { stream, arrived, requests },
+            Err(fault) => {
+                // A faulty gateway sends thousands a second.
+                if (node.bad_parcels.inc() + 1).is_power_of_two() {
+                    tracing::error!("a gateway sent a bad parcel, so check its machine: {fault}");
+                }
+                Input::Rejected { stream, ids: requests.iter().map(id_of).collect() }
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        replies: mpsc::UnboundedReceiver<Reply>,
+        answers: &mpsc::Sender<Answers>,
+    ) -> Option<()> {
+        let signing = UnboundedReceiverStream::new(replies).map(|reply| self.sign(reply));
+        let mut signed = std::pin::pin!(signing.buffered(AT_ONCE));
+        let (mut retries, mut last) = (JoinSet::new(), Grant::default());
+        loop {
+            let mut message = Answers::default();
+            tokio::select! {
+                next = signed.next() => {
+                    let Signed { answers, to_look_up, grant, terms } = next?;
+                    self.room.add_permits((grant.cleared - last.cleared) as usize);
+                    (message.answers, message.terms, last) = (answers, terms.into(), grant);
+                    for (id, action, spender) in to_look_up {
+                        if retries.len() < RETRIES_MAX {
+                            retries.spawn(retry(self.node.clone(), id, action, spender));
+                        } else {
+                            message.answers.push(Outcome::Unknown.to_answer(id));
+                        }
+                    }
+                }
+                Some(first) = retries.join_next() => {
+                    let ready = std::iter::from_fn(|| retries.try_join_next()).take(SIGNING_CHUNK);
+                    message.answers.extend([first].into_iter().chain(ready).flatten());
+                }
+            }
+            (message.cleared, message.window) = (last.cleared, last.window);
+            answers.send(message).await.ok()?;
+        }
+    }
+
+    async fn sign(&self, Reply { decisions, grant, terms }: Reply) -> Signed {
+        let terms = terms.map_or(Vec::new(), |terms| terms.encode());
+        let mut signed = Signed { answers: Vec::new(), to_look_up: Vec::new(), grant, terms };
+        let mut placed = Vec::new();
+        for (id, decision) in decisions {
+            match decision {
+                Decision::Placed(placement, action) => placed.push((id, placement, action)),
+                Decision::Retry(action, spender) => signed.to_look_up.push((id, action, spender)),
+                Decision::Refused(it) => signed.answers.push(Outcome::Refused(it).to_answer(id)),
+                Decision::Unknown => signed.answers.push(Outcome::Unknown.to_answer(id)),
+            }
+        }
+        let mut jobs = Vec::new();
+        while !placed.is_empty() {
+            let chunk: Vec<_> = placed.drain(..placed.len().min(SIGNING_CHUNK)).collect();
+            let node = self.node.clone();
+            jobs.push(self.node.workers.run(move || {
+                Vec::from_iter(chunk.into_iter().map(|(id, placement, action)| {
+                    Outcome::Receipted(node.notary.receipt(placement, action.posted()))
+                        .to_answer(id)
+                }))
+            }));
+        }
+        signed.answers.extend(stream::iter(jobs).buffered(AT_ONCE).concat().await);
+        signed
+    }
+}
+
+/// A [`Reply`] with its receipts.
+struct Signed {
+    answers: Vec<ActionAnswer>,
+    /// Retries may have to wait for the ledger, so they are answered apart.
+    to_look_up: Vec<(u64, ActionId, Spender)>,
+    grant: Grant,
+    terms: Vec<u8>,
+}
+
+fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Request, BadParcel> {
+    let proto::Request { index, resend, until, ref decline } = *request;
+    let decline = (!decline.is_empty()).then(|| Refusal::decode(decline)).transpose();
+    match decline {
+        // Other refusals hold free text, which must not get into the log.
+        Ok(decline @ (None | Some(Refusal::Invalid(_))))
+            if (index as usize) < parcel.actions.len() =>
+        {
+            Ok(Request { id, action: parcel.action(index as usize), resend, until, decline })
+        }
+        _ => Err(BadParcel::Malformed),
+    }
+}
+
+/// The answer for an action whose first note `spender` has spent.
+async fn retry(node: Arc<Node>, id: u64, action: ActionId, spender: Spender) -> ActionAnswer {
+    let outcome = match node.archive.find(spender).await {
+        Ok(Some((placement, posted))) if action_id(&posted) == action => {
+            let signer = node.clone();
+            Outcome::Receipted(
+                node.workers.run(move || signer.notary.receipt(placement, &posted)).await,
+            )
+        }
+        Ok(_) => Outcome::Refused(Refusal::Spent { leg: 0 }),
+        Err(_) => Outcome::Unknown,
+    };
+    outcome.to_answer(id)
+}

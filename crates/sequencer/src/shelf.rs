@@ -1,0 +1,115 @@
+//! The parcels that have arrived lately, so that none is executed twice on one replica.
+//!
+//! It is only a cache. The log holds whole actions, and whatever is missing here is read from there.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, watch};
+
+use crate::book::Command;
+use crate::history::History;
+use crate::log::Outline;
+use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
+use crate::workers::Workers;
+
+/// Longer than an action is parked. A parcel leaves sooner once all of it is applied.
+const KEPT_FOR: Duration = Duration::from_secs(2);
+/// About 160 MB.
+const ACTIONS_MAX: usize = 1 << 16;
+
+pub struct Shelf {
+    held: Mutex<Held>,
+    workers: Workers,
+    history: watch::Receiver<Option<History>>,
+}
+
+#[derive(Default)]
+struct Held {
+    by_id: HashMap<ParcelId, Arc<Shelved>>,
+    /// The oldest first. It may name parcels that have left.
+    arrivals: VecDeque<(Instant, ParcelId)>,
+    actions: usize,
+}
+
+pub struct Shelved {
+    pub contents: Arc<Contents>,
+    opened: OnceCell<Result<Arc<Parcel>, BadParcel>>,
+    applied: AtomicUsize,
+}
+
+impl Shelf {
+    pub fn new(workers: Workers, history: watch::Receiver<Option<History>>) -> Self {
+        Self { held: Mutex::default(), workers, history }
+    }
+
+    /// Returns the parcel that is there already, if there is one.
+    pub fn put(&self, contents: Contents, now: Instant) -> Arc<Shelved> {
+        let mut held = self.held.lock();
+        // Freed after the lock.
+        let _old = held.make_room(now);
+        if let Some(known) = held.by_id.get(&contents.id).cloned() {
+            drop(held);
+            return known;
+        }
+        held.actions += contents.actions.len();
+        held.arrivals.push_back((now, contents.id));
+        let (contents, opened) = (Arc::new(contents), OnceCell::new());
+        let shelved = Arc::new(Shelved { contents, opened, applied: AtomicUsize::new(0) });
+        held.by_id.insert(shelved.contents.id, shelved.clone());
+        drop(held);
+        shelved
+    }
+
+    /// Executes the parcel's actions, unless that has been done.
+    pub async fn open(&self, shelved: &Shelved) -> Result<Arc<Parcel>, BadParcel> {
+        let open = || {
+            let (contents, history) = (shelved.contents.clone(), self.history.borrow().clone());
+            self.workers.run(move || Parcel::open(contents, history.as_ref()).map(Arc::new))
+        };
+        shelved.opened.get_or_init(open).await.clone()
+    }
+
+    /// The command that `outline` stands for, if all its parcels are here. It is about to be applied.
+    pub async fn take(&self, outline: Outline) -> Option<Command> {
+        let shelved = self.all(outline.parcels())?;
+        let mut parcels = Vec::with_capacity(shelved.len());
+        for shelved in &shelved {
+            parcels.push(self.open(shelved).await.ok()?);
+        }
+        let take = |(position, index): (usize, usize)| {
+            let parcel = parcels.get(position).filter(|parcel| index < parcel.actions.len())?;
+            if shelved[position].applied.fetch_add(1, Relaxed) + 1 == parcel.actions.len() {
+                self.held.lock().remove(&parcel.contents.id);
+            }
+            Some(parcel.action(index))
+        };
+        let actions = outline.picks().map(take).collect::<Option<_>>()?;
+        Some(outline.command(actions))
+    }
+
+    fn all(&self, ids: &[ParcelId]) -> Option<Vec<Arc<Shelved>>> {
+        let held = self.held.lock();
+        ids.iter().map(|id| held.by_id.get(id).cloned()).collect()
+    }
+}
+
+impl Held {
+    fn make_room(&mut self, now: Instant) -> Vec<Arc<Shelved>> {
+        let mut removed = Vec::new();
+        while let Some(&(since, id)) = self.arrivals.front()
+            && (now >= since + KEPT_FOR || self.actions >= ACTIONS_MAX)
+        {
+            self.arrivals.pop_front();
+            removed.extend(self.remove(&id));
+        }
+        removed
+    }
+
+    fn remove(&mut self, id: &ParcelId) -> Option<Arc<Shelved>> {
+        self.by_id.remove(id).inspect(|it| self.actions -= it.contents.actions.len())
+    }
+}

@@ -1,0 +1,120 @@
+//! Puts a replica together.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use veil_api::ledger::LedgerClient;
+use veil_disk::{DataKey, durable};
+use veil_protocol::SigningKey;
+use veil_replication::Replica;
+use veil_rpc::keyfile;
+use veil_settlement::{Pipeline, Setup};
+
+use crate::archive::Archive;
+use crate::driver::Driver;
+use crate::errands::{self, Senses, Settle};
+use crate::log::Codec;
+use crate::machine::Machine;
+use crate::node::Node;
+use crate::notary::Notary;
+use crate::resources::{Resources, unbuilt_batches_max};
+use crate::shelf::Shelf;
+use crate::witnesses::Witnesses;
+use crate::workers::Workers;
+use crate::{Config, Error, ledger_tip};
+
+/// A replica whose state is loaded.
+pub struct Started {
+    pub node: Arc<Node>,
+    /// Ends if the core fails.
+    pub driver: veil_host::Thread<io::Result<()>>,
+    /// They end only by a crash, or when this is dropped.
+    pub shells: JoinSet<Infallible>,
+}
+
+pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started, Error> {
+    let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
+    let (genesis_rules, block_time) = (genesis.rules(), genesis.block_time());
+    let codec = Codec { key: DataKey::new(*keyfile::read(&config.data_key)?), genesis_rules };
+    let notary =
+        Notary::new(genesis_rules.chain, signing_key(&config.receipt_key, genesis.receipt_key)?);
+    let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
+    let mut shells = JoinSet::new();
+
+    let ((tips, tip), (observed, statuses)) = (watch::channel(None), watch::channel(None));
+    shells.spawn(ledger_tip::follow(ledger.clone(), tips, observed));
+    let witnesses = Arc::new(Witnesses::new(config.data_dir.join("witnesses"), codec.key.clone()));
+    let (leads, leading) = watch::channel(false);
+    let setup = Setup {
+        genesis: genesis.clone(),
+        operator_key: signing_key(&config.operator_key, genesis.operator)?,
+        ledger: ledger.clone(),
+        witnesses: witnesses.clone(),
+        leading,
+        statuses,
+    };
+    let pipeline = Pipeline::start(setup, stop.clone());
+
+    let (driver, core, to_run) = Driver::new();
+    let driver = veil_host::thread("core", driver.run())?;
+    let (workers, (loaded, history)) = (Workers::new(), watch::channel(None));
+    let shelf = Arc::new(Shelf::new(workers.clone(), history.clone()));
+    let machine = Machine {
+        genesis,
+        codec: codec.clone(),
+        nullifiers: config.nullifier_location(),
+        witnesses,
+        shelf: shelf.clone(),
+        core: core.clone(),
+        audience: Arc::new(Settle { pipeline: pipeline.clone(), core: core.clone() }),
+        unbuilt_batches_max: unbuilt_batches_max(),
+        history: loaded,
+        builder: None,
+    };
+    durable::create_dir(&machine.nullifiers.dir)?;
+    let replica = Replica::start(config.replication.clone(), &config.identity, machine).await?;
+
+    let resources = Resources {
+        dirs: vec![config.data_dir.clone(), config.replication.data_dir.clone()],
+        reserves: config.reserves,
+        summary: core.summary.clone(),
+        history: history.clone(),
+    };
+    let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
+    let member = replica.clone();
+    shells.spawn(resources.watch(move |is_fit| member.set_fit_to_lead(is_fit), refuse));
+    let (leadership, outlook) = (replica.leadership(), pipeline.outlooks());
+    shells.spawn(
+        Senses { leadership, ledger: tip.clone(), outlook, short_of_room }
+            .tick(core.clone(), leads),
+    );
+    shells.spawn(errands::run(to_run, core.clone(), codec, replica.clone(), ledger.clone()));
+    shells.spawn(errands::purge_settled(core.clone(), replica.clone(), block_time));
+
+    let node = Node {
+        chain: genesis_rules.chain,
+        archive: Archive::new(ledger),
+        bad_parcels: Default::default(),
+        block_time,
+        core,
+        replica,
+        pipeline,
+        ledger: tip,
+        history,
+        shelf,
+        workers,
+        notary,
+    };
+    tracing::info!(listen = %config.listen, "sequencer started");
+    Ok(Started { node: Arc::new(node), driver, shells })
+}
+
+fn signing_key(path: &Path, expected: veil_protocol::PublicKey) -> Result<SigningKey, Error> {
+    let key = SigningKey::from_bytes(&*keyfile::read(path)?);
+    (key.public() == expected).then_some(key).ok_or_else(|| Error::WrongKey(path.into()))
+}

@@ -1,0 +1,27 @@
+//! The cores that execute actions, check signatures and sign receipts.
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+/// Runs one job on each core, in the order asked. Clones share the cores.
+#[derive(Clone)]
+pub struct Workers(Arc<Semaphore>);
+
+impl Workers {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get))))
+    }
+
+    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let core = self.0.clone().acquire_owned().await;
+        let done = veil_host::blocking(move || (job(), drop(core)).0).await;
+        match done.map_err(|error| error.try_into_panic()) {
+            Ok(output) => output,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is stopping, and drops the caller next.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+}

@@ -13,15 +13,16 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Parser;
 use veil::Target;
-use veil_api::exchange::{Kind, Market, Rate, Report, Side};
+use veil_api::exchange::{Kind, Market, Rate, Side};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
-use veil_rpc::NodeUrl;
-use veil_wallet::{Connection, Limit, OrderRequest, Vault, Wallet};
+use veil_wallet::{
+    Amount, Connection, Limit, Order, OrderRequest, ReplaceRequest, Request, Vault, Wallet,
+};
 
 const ROUND: Duration = Duration::from_millis(500);
 /// Short, so that the quotes of a bot that has died soon go.
-const LIFETIME: Duration = Duration::from_secs(600);
+const LIFETIME_MS: u64 = 600_000;
 const BASIS_POINTS: i128 = 10_000;
 
 /// Quotes both sides of a market until it is interrupted.
@@ -50,7 +51,6 @@ pub struct Options {
 
 struct Bot {
     wallet: Wallet,
-    exchange: NodeUrl,
     market: Market,
     middle: Rate,
     size: u64,
@@ -78,7 +78,10 @@ pub async fn run(options: Options, stop: impl Future<Output = ()>) -> anyhow::Re
         }
     }
     for order in bot.open_orders().await? {
-        bot.wallet.cancel(&bot.exchange, order.id, false).await?;
+        bot.wallet
+            .run(Request::Cancel { order: Some(order.id), hard: false })
+            .await
+            .into_result()?;
     }
     Ok(())
 }
@@ -88,13 +91,13 @@ impl Bot {
         let ledger = LedgerClient::new(&options.target.ledger_urls()?, None)?;
         let gateway = GatewayClient::new(&options.target.gateway_urls()?)?;
         let connection = Connection::open(ledger, Some(gateway), |it| eprintln!("{it}")).await?;
+        let connection = connection.with_exchange(options.target.exchange_urls()?);
         let vault = Vault::open(&options.wallet, &options.passphrase)?;
         let mut wallet = Wallet::open(vault, connection).await?;
         let market = wallet.rollup().market(&options.market)?;
         let neutral = held(&mut wallet, market).await?;
         let rollup = wallet.rollup();
         Ok(Self {
-            exchange: options.target.exchange_url()?,
             middle: rollup.price(&options.price, market)?,
             size: rollup.funds(&options.size, rollup.symbol(market.base))?.amount,
             spread: options.spread.into(),
@@ -111,20 +114,23 @@ impl Bot {
         let open = self.open_orders().await?;
         for (side, offset) in [(Side::Buy, -self.spread), (Side::Sell, self.spread)] {
             let price = self.price_at(offset - lean).context("the position is too large")?;
-            match open.iter().find(|report| report.order.side == side) {
-                Some(report) if report.order.price == price => {}
-                Some(report) => {
-                    self.wallet.replace(&self.exchange, report.id, None, Some(price)).await?;
-                }
-                None => drop(self.wallet.place(&self.exchange, self.request(side, price)).await?),
-            }
+            let request = match open.iter().find(|order| order.terms.side == side) {
+                Some(order) if order.terms.price == price => continue,
+                Some(order) => Request::Replace(ReplaceRequest {
+                    order: order.id,
+                    size: None,
+                    price: Some(price),
+                }),
+                None => Request::Place(self.request(side, price)),
+            };
+            self.wallet.run(request).await.into_result()?;
         }
         Ok(())
     }
 
-    async fn open_orders(&mut self) -> anyhow::Result<Vec<Report>> {
-        let mut orders = self.wallet.orders(&self.exchange, false).await?;
-        orders.retain(|report| report.order.market == self.market);
+    async fn open_orders(&mut self) -> anyhow::Result<Vec<Order>> {
+        let mut orders = self.wallet.orders(false).await?.orders;
+        orders.retain(|order| order.terms.market == self.market);
         Ok(orders)
     }
 
@@ -138,10 +144,10 @@ impl Bot {
         OrderRequest {
             market: self.market,
             side,
-            size: self.size,
+            size: Amount::Units(self.size),
             limit: Limit::Price(price),
             kind: Kind::PostOnly,
-            lifetime: LIFETIME,
+            lifetime_ms: LIFETIME_MS,
             // Quotes are replaced often, and each link costs a signature.
             fills: Some(16),
         }

@@ -66,7 +66,7 @@ async fn run() -> ExitCode {
         Command::Operator(command) => command.run(output).await,
         Command::Challenge(command) => command.run(output).await,
         Command::Receipt(command) => command.run(output).await,
-        Command::Wallet(command) => command.run(output).await,
+        Command::Wallet(command) => return command.run(output).await,
         Command::Account(command) => command.run(output),
         Command::Audit(command) => command.run(output).await,
         Command::Load(command) => command.run(output).await,
@@ -80,7 +80,7 @@ async fn run() -> ExitCode {
             if error.is::<veil::audit::Invalid>() {
                 return veil::audit::Invalid::EXIT_STATUS.into();
             }
-            veil::wallet::exit_code(&error)
+            ExitCode::FAILURE
         }
     }
 }

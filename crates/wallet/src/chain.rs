@@ -1,9 +1,9 @@
 //! Signing a limit order as a chain of orders, each on the successor of the one before.
 
 use veil_api::exchange::{Chain, Flaw, LINKS_MAX, LimitOrder, Link};
-use veil_protocol::{Breach, Salt, Seed};
+use veil_protocol::{Breach, Seed};
 
-use crate::{OwnedNote, Rollup, slot_for};
+use crate::{Mark, OwnedNote, Rollup, slot_for};
 
 /// Signs `order` on `note`, to fill up to `links` times. Every successor follows from `seed`, so the
 /// phrase recovers the note wherever the chain stops.
@@ -33,8 +33,12 @@ pub fn sign_chain(
     let (mut keys, mut origin) = (note.keys.clone(), note.origin);
     for index in 0..links {
         let (head, terms) = (keys.head(origin), chain.terms(index, flat_fee)?);
-        let (order, next) = seed.order(rollup.chain(), head, terms, Salt(rand::random()));
-        let (pad, salt) = (order.pad, order.salt);
+        let salt = match index {
+            0 => Mark::Order.salt(seed, &head.key),
+            _ => Mark::link_salt(seed, &head.key),
+        };
+        let (order, next) = seed.order(rollup.chain(), head, terms, salt);
+        let pad = order.pad;
         chain.last = order.next;
         let signature = keys.sign(rollup.chain(), order, None).signature;
         chain.links.push(Link { key: head.key, secret: head.secret, pad, salt, signature });

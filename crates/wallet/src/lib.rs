@@ -6,6 +6,7 @@
 
 mod amount;
 mod chain;
+mod mark;
 mod market;
 mod note;
 mod offer;
@@ -22,6 +23,7 @@ mod wallet;
 
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use chain::sign_chain;
+pub use mark::Mark;
 pub use market::MarketError;
 pub use note::{OwnedNote, Totals, totals};
 pub use offer::{Offer, Swap};
@@ -32,6 +34,8 @@ pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, recover_
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
-    Accepted, Awaiting, Balance, Cancelled, Connection, Entry, Error, ExitRound, Failure, Limit,
-    Notice, OrderRequest, Paid, Placed, Status, Unreported, Wallet, WithdrawRequest, Withdrawn,
+    Amount, BadRequestId, Balance, Command, Connection, Cost, Effect, Entry, Error, Exited, Limit,
+    Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, Orders, Outcome,
+    ReplaceRequest, Request, RequestId, RevokeRequest, Status, Unfinished, Untold, Verdict, Wallet,
+    WithdrawRequest, Withdrawn, may_have_run,
 };

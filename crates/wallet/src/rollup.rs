@@ -28,6 +28,9 @@ pub enum BadAnswer {
     /// The receipt names other notes.
     #[error("the gateway sent a receipt for a different action")]
     WrongAction,
+    /// The receipt spends the right notes, and makes others than were expected.
+    #[error("the action was filled on other terms than the wallet expected")]
+    OtherFill,
     /// An action was receipted although it, or one that it builds on, was refused.
     #[error("the gateway both refused an action and gave a receipt that depends on it")]
     Contradiction,
@@ -97,6 +100,11 @@ impl Rollup {
         let verify =
             |receipt| if all_good { Ok(GenuineReceipt(receipt)) } else { self.verify(receipt) };
         receipts.into_iter().map(verify).collect()
+    }
+
+    /// Every token, in the order of their assets' numbers.
+    pub fn tokens(&self) -> &[veil_protocol::Token] {
+        &self.genesis.tokens
     }
 
     /// The asset with this symbol, in any case.

@@ -15,8 +15,12 @@ use unicode_normalization::UnicodeNormalization;
 use veil_disk::{DataKey, OpenError, durable};
 use zeroize::Zeroizing;
 
+use crate::recovery::off_thread;
+
 const MAGIC: &[u8] = b"veilwallet";
-const VERSION: u8 = 1;
+const KEY_VERSION: u8 = 1;
+/// Of every other file.
+const VERSION: u8 = 2;
 const KEY_FILE: &str = "key";
 const LOCK_FILE: &str = "lock";
 /// A damaged header must not make the wallet allocate or hash without bound.
@@ -41,7 +45,7 @@ pub enum VaultError {
     #[error("another command is using the wallet in {0}; try again when it has finished")]
     Busy(PathBuf),
     /// Written by a later release.
-    #[error("{0} has format version {1}, but this release reads version {VERSION}; upgrade veil")]
+    #[error("{0} has format version {1}, which this release cannot read; upgrade veil")]
     UnknownVersion(PathBuf, u8),
     /// A file fails its checks.
     #[error("{0} is damaged; run `veil wallet restore` in a new directory")]
@@ -70,14 +74,9 @@ pub struct Vault {
     dir: PathBuf,
     key: DataKey,
     phrase: Zeroizing<String>,
-    _lock: File,
-}
-
-/// A file that one process has taken charge of. The claim outlasts the directory's lock, and ends
-/// when it is dropped or the process dies.
-pub(crate) struct Claim {
-    path: PathBuf,
-    _lock: File,
+    /// `None` while others may use the directory.
+    lock: Option<File>,
+    observer: Option<Box<dyn Fn() -> io::Result<()> + Send + Sync>>,
 }
 
 impl Vault {
@@ -105,9 +104,10 @@ impl Vault {
         let key =
             stretch(&spellings(passphrase)[0], &salt, cost).expect("the default cost is valid");
         let sealed_phrase = key.seal(KEY_FILE.as_bytes(), phrase.as_bytes());
-        let body = encode(&KeyFile { cost, salt, sealed_phrase });
+        let body = encode(KEY_VERSION, &KeyFile { cost, salt, sealed_phrase });
         durable::write(&dir.join(KEY_FILE), &[MAGIC, &body].concat())?;
-        Ok(Self { dir: dir.to_owned(), key, phrase: phrase.to_owned().into(), _lock: lock })
+        let phrase = phrase.to_owned().into();
+        Ok(Self { dir: dir.to_owned(), key, phrase, lock: Some(lock), observer: None })
     }
 
     /// Unlocks the wallet in `dir`, waiting a while if another process is using it.
@@ -115,13 +115,17 @@ impl Vault {
         let path = dir.join(KEY_FILE);
         let bytes = read(&path)?.ok_or_else(|| VaultError::Missing(dir.to_owned()))?;
         let damaged = || VaultError::Damaged(path.clone());
-        let file: KeyFile = decode(&path, bytes.strip_prefix(MAGIC).ok_or_else(damaged)?)?;
+        let file: KeyFile = match bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
+            Some((&KEY_VERSION, body)) => borsh::from_slice(body).map_err(|_| damaged())?,
+            Some((&version, _)) => return Err(VaultError::UnknownVersion(path, version)),
+            None => return Err(damaged()),
+        };
         for spelling in spellings(passphrase).iter() {
             let key = stretch(spelling, &file.salt, file.cost).ok_or_else(damaged)?;
             if let Ok(phrase) = key.open(KEY_FILE.as_bytes(), &file.sealed_phrase) {
                 let phrase = String::from_utf8(phrase).map_err(|_| damaged())?.into();
-                let _lock = lock(dir, Self::PATIENCE)?;
-                return Ok(Self { dir: dir.to_owned(), key, phrase, _lock });
+                let lock = Some(lock(dir, Self::PATIENCE)?);
+                return Ok(Self { dir: dir.to_owned(), key, phrase, lock, observer: None });
             }
         }
         Err(VaultError::WrongPassphrase)
@@ -132,19 +136,66 @@ impl Vault {
         &self.phrase
     }
 
-    /// Replaces the file `name`, atomically and durably.
-    pub fn save(&self, name: &str, value: &impl BorshSerialize) -> Result<(), VaultError> {
-        Ok(self.key.write_file(&self.dir.join(name), name.as_bytes(), &encode(value))?)
+    /// Calls `observer` just before and just after each write. Its error counts as the disk's.
+    pub fn observed_by(
+        self,
+        observer: impl Fn() -> io::Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        Self { observer: Some(Box::new(observer)), ..self }
     }
 
-    /// Reads what [`Self::save`] stored, if anything.
+    /// Lets others use the directory, until [`Self::take_back`].
+    pub(crate) fn release(&mut self) {
+        self.lock = None;
+    }
+
+    pub(crate) fn is_released(&self) -> bool {
+        self.lock.is_none()
+    }
+
+    /// Waits for the directory again. Its files may have changed meanwhile.
+    pub(crate) async fn take_back(&mut self) -> Result<(), VaultError> {
+        let dir = self.dir.clone();
+        self.lock = Some(off_thread(move || lock(&dir, Self::PATIENCE)).await?);
+        Ok(())
+    }
+
+    /// Replaces the file `name`, atomically and durably.
+    pub fn save(&self, name: &str, value: &impl BorshSerialize) -> Result<(), VaultError> {
+        if self.is_released() {
+            return Err(VaultError::Busy(self.dir.clone()));
+        }
+        let observe = || self.observer.as_ref().map_or(Ok(()), |observer| observer());
+        observe()?;
+        self.key.write_file(&self.dir.join(name), name.as_bytes(), &encode(VERSION, value))?;
+        Ok(observe()?)
+    }
+
+    /// Reads what [`Self::save`] stored, if anything, where both versions have one layout.
     pub fn load<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, VaultError> {
+        self.load_migrating(name, Ok)
+    }
+
+    /// Reads a file whose first version holds a `First`.
+    pub(crate) fn load_migrating<First: BorshDeserialize, T: BorshDeserialize>(
+        &self,
+        name: &str,
+        migrate: impl FnOnce(First) -> Result<T, VaultError>,
+    ) -> Result<Option<T>, VaultError> {
         let path = self.dir.join(name);
         let Some(sealed) = read(&path)? else { return Ok(None) };
-        match self.key.open(name.as_bytes(), &sealed) {
-            Ok(bytes) => decode(&path, &Zeroizing::new(bytes)).map(Some),
-            Err(OpenError::UnknownVersion(found)) => Err(VaultError::UnknownVersion(path, found)),
-            Err(OpenError::NotAuthentic) => Err(VaultError::Damaged(path)),
+        let damaged = || VaultError::Damaged(path.clone());
+        let bytes = match self.key.open(name.as_bytes(), &sealed) {
+            Ok(bytes) => Zeroizing::new(bytes),
+            Err(OpenError::UnknownVersion(found)) => {
+                return Err(VaultError::UnknownVersion(path, found));
+            }
+            Err(OpenError::NotAuthentic) => return Err(damaged()),
+        };
+        match bytes.split_first().ok_or_else(damaged)? {
+            (&VERSION, body) => borsh::from_slice(body).map(Some).map_err(|_| damaged()),
+            (1, body) => migrate(borsh::from_slice(body).map_err(|_| damaged())?).map(Some),
+            (&version, _) => Err(VaultError::UnknownVersion(path, version)),
         }
     }
 
@@ -153,46 +204,9 @@ impl Vault {
         self.load(name)?.ok_or_else(|| VaultError::Damaged(self.dir.join(name)))
     }
 
-    /// The names of the saved files that start with `prefix`.
-    pub(crate) fn names(&self, prefix: &str) -> Result<Vec<String>, VaultError> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.dir).map_err(durable::at(&self.dir))? {
-            let name = entry?.file_name().into_string().unwrap_or_default();
-            // One with an extension is a draft that a kill left behind.
-            if name.starts_with(prefix) && !name.contains('.') {
-                names.push(name);
-            }
-        }
-        Ok(names)
-    }
-
-    /// Claims and reads the file `name`, unless it is gone or someone else has a claim on it.
-    pub(crate) fn claim<T: BorshDeserialize>(
-        &self,
-        name: &str,
-    ) -> Result<Option<(Claim, T)>, VaultError> {
-        let path = self.dir.join(name);
-        let file = match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            opened => opened.map_err(durable::at(&path))?,
-        };
-        match file.try_lock() {
-            Ok(()) => Ok(self.load(name)?.map(|value| (Claim { path, _lock: file }, value))),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(durable::at(&path)(error).into()),
-        }
-    }
-
     /// The directory, for scratch files that are too large for memory.
     pub fn dir(&self) -> &Path {
         &self.dir
-    }
-}
-
-impl Claim {
-    /// Deletes the file, durably.
-    pub fn delete(self) -> Result<(), VaultError> {
-        Ok(durable::remove(&self.path)?)
     }
 }
 
@@ -247,16 +261,8 @@ fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
-fn encode(value: &impl BorshSerialize) -> Zeroizing<Vec<u8>> {
-    borsh::to_vec(&(VERSION, value)).expect("writing to memory cannot fail").into()
-}
-
-fn decode<T: BorshDeserialize>(path: &Path, bytes: &[u8]) -> Result<T, VaultError> {
-    let damaged = || VaultError::Damaged(path.to_owned());
-    match bytes.split_first().ok_or_else(damaged)? {
-        (&VERSION, body) => borsh::from_slice(body).map_err(|_| damaged()),
-        (&version, _) => Err(VaultError::UnknownVersion(path.to_owned(), version)),
-    }
+fn encode(version: u8, value: &impl BorshSerialize) -> Zeroizing<Vec<u8>> {
+    borsh::to_vec(&(version, value)).expect("writing to memory cannot fail").into()
 }
 
 #[cfg(test)]

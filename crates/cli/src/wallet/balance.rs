@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use veil_protocol::Height;
-use veil_wallet::{Balance, Wallet};
+use veil_wallet::{Balance, Rollup, Wallet};
 
 use super::Session;
 use super::session::Funds;
@@ -24,6 +24,14 @@ struct Report {
     offers: Vec<OpenOffer>,
     account: String,
     ledger_balances: Vec<Funds>,
+    unfinished: Vec<Unfinished>,
+    up_to_date: bool,
+}
+
+#[derive(Serialize)]
+struct Unfinished {
+    command: &'static str,
+    request_id: Option<String>,
 }
 
 /// An offer, seen from the maker's side.
@@ -36,11 +44,10 @@ pub struct OpenOffer {
 
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        if self.wait {
-            let deposits = session.open().await?.balance().await?.deposits;
-            deposits.wait().await?;
-        }
         let mut wallet = session.open().await?;
+        if self.wait {
+            wallet.await_usable_deposits().await?;
+        }
         let balance = wallet.balance().await?;
         print(session, &wallet, &balance)
     }
@@ -48,15 +55,21 @@ impl Command {
 
 pub fn print(session: &Session, wallet: &Wallet, balance: &Balance) -> anyhow::Result<()> {
     let list = |totals| Funds::list(wallet.rollup(), totals);
+    let unfinished = |it: &veil_wallet::Unfinished| Unfinished {
+        command: it.request.verb(),
+        request_id: it.id.as_ref().map(|id| id.as_str().into()),
+    };
     let report = Report {
         balances: list(&balance.total),
         in_offers: list(&balance.in_offers),
         in_orders: list(&balance.in_orders),
         exiting: list(&balance.exiting),
         arriving: list(&balance.arriving),
-        offers: balance.offers.iter().map(|offer| OpenOffer::of(wallet, offer)).collect(),
+        offers: balance.offers.iter().map(|offer| OpenOffer::of(wallet.rollup(), offer)).collect(),
         account: veil_protocol::Address(wallet.account()).to_string(),
         ledger_balances: list(&balance.account),
+        unfinished: balance.unfinished.iter().map(unfinished).collect(),
+        up_to_date: balance.up_to_date,
     };
     session.output.print(&report, report.lines().join("\n"))
 }
@@ -85,8 +98,8 @@ impl Report {
 }
 
 impl OpenOffer {
-    pub fn of(wallet: &Wallet, offer: &veil_wallet::Offer) -> Self {
-        let [give, get] = [offer.swap.give, offer.swap.get].map(|f| Funds::of(wallet.rollup(), f));
+    pub fn of(rollup: &Rollup, offer: &veil_wallet::Offer) -> Self {
+        let [give, get] = [offer.swap.give, offer.swap.get].map(|f| Funds::of(rollup, f));
         Self { give, get, expires_at_height: offer.expiry }
     }
 }

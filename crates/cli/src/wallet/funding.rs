@@ -1,34 +1,38 @@
 //! Funds in and out: `faucet`, `deposit`, `withdraw` and `exit`.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde_json::json;
-use veil_protocol::{Address, Slot};
-use veil_wallet::{Awaiting, Error, Rollup, Totals, Wallet, WithdrawRequest};
+use veil_protocol::{Address, Asset, Slot};
+use veil_wallet::{Amount, Effect, Exited, Request, Rollup, WithdrawRequest, Withdrawn};
 
 use super::Session;
-use super::session::Funds;
-
-/// Leaves the directory unlocked for other commands between two tries at a ledger that is down.
-const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
+use super::outcome::{Ended, Naming, Shown, other_effect, report};
+use super::session::{Funds, amount};
 
 #[derive(clap::Args)]
 pub struct Faucet {
-    #[command(flatten)]
-    funds: FundsList,
+    /// One or more amounts and symbols, as in "100 USDC 1 FEE".
+    #[arg(value_names = ["AMOUNT", "ASSET"], num_args = 2.., required = true, allow_negative_numbers = true)]
+    funds: Vec<String>,
     /// Return once the tokens are in the account.
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    naming: Naming,
 }
 
 #[derive(clap::Args)]
 pub struct Deposit {
-    #[command(flatten)]
-    funds: FundsList,
+    /// One or more amounts and symbols, as in "100 USDC all ETH 1 FEE", or just "all".
+    #[arg(value_name = "AMOUNT ASSET", num_args = 1.., required = true, allow_negative_numbers = true)]
+    funds: Vec<String>,
     /// Return once the funds can be traded, and not as soon as the deposit is in a block.
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    naming: Naming,
 }
 
 #[derive(clap::Args)]
@@ -44,6 +48,8 @@ pub struct Withdraw {
     /// Return once the payment is final, and not as soon as it has a receipt.
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    naming: Naming,
 }
 
 #[derive(clap::Args)]
@@ -51,133 +57,91 @@ pub struct Exit {
     /// Go on until everything is in the ledger account, through a freeze if it comes to that.
     #[arg(long)]
     wait: bool,
-}
-
-#[derive(clap::Args)]
-struct FundsList {
-    /// One or more amounts and symbols, as in "100 USDC 1 FEE".
-    #[arg(value_names = ["AMOUNT", "ASSET"], num_args = 2.., required = true, allow_negative_numbers = true)]
-    funds: Vec<String>,
-}
-
-impl FundsList {
-    fn parse(&self, rollup: &Rollup) -> anyhow::Result<(Vec<Slot>, Vec<Funds>)> {
-        let (pairs, rest) = self.funds.as_chunks();
-        ensure!(
-            rest.is_empty(),
-            "give an amount and a symbol for each asset, as in 100 USDC 1 FEE"
-        );
-        let slots = pairs.iter().map(|[amount, symbol]| rollup.funds(amount, symbol));
-        let slots = slots.collect::<Result<Vec<_>, _>>()?;
-        let shown = slots.iter().map(|&slot| Funds::of(rollup, slot)).collect();
-        Ok((slots, shown))
-    }
+    #[command(flatten)]
+    naming: Naming,
 }
 
 impl Faucet {
-    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let mut wallet = session.open().await?;
-        let (slots, funds) = self.funds.parse(wallet.rollup())?;
-        let tokens = wallet.faucet(&slots).await?;
-        close(wallet, self.wait.then_some(tokens)).await?;
-        let when = if self.wait { "now" } else { "with the next block" };
-        let text = format!("{} in the ledger account {when}.", Funds::sentence(&funds));
-        session.output.print(&json!({ "funds": funds, "usable": self.wait }), text)
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "faucet").await?;
+        let slot = |(asset, amount)| match amount {
+            Amount::Units(amount) => Ok(Slot { asset, amount }),
+            Amount::All => bail!("the faucet needs an amount, as in 100 USDC"),
+        };
+        let slots = read_funds(wallet.rollup(), &self.funds)?.into_iter().map(slot);
+        let request = Request::Faucet(slots.collect::<anyhow::Result<_>>()?);
+        let outcome = wallet.run(self.naming.command(request, self.wait)).await;
+        report(session, wallet.rollup(), outcome, |effect| {
+            let Effect::Minted(funds) = effect else { return Err(other_effect()) };
+            let funds = Funds::list(wallet.rollup(), &funds);
+            let when = if self.wait { "now" } else { "with the next block" };
+            let text = format!("{} in the ledger account {when}.", Funds::sentence(&funds));
+            Ok(Shown { json: json!({ "funds": funds, "usable": self.wait }), text })
+        })
     }
 }
 
 impl Deposit {
-    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let mut wallet = session.open().await?;
-        let (slots, funds) = self.funds.parse(wallet.rollup())?;
-        let notes = wallet.deposit(&slots).await?;
-        close(wallet, self.wait.then_some(notes)).await?;
-        let when = if self.wait { "now" } else { "once three more blocks make it final" };
-        let text = format!("Deposited {}. It can be traded {when}.", Funds::sentence(&funds));
-        session.output.print(&json!({ "funds": funds, "usable": self.wait }), text)
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "deposit").await?;
+        let funds = match &self.funds[..] {
+            [word] if word.trim().eq_ignore_ascii_case("all") => None,
+            words => Some(read_funds(wallet.rollup(), words)?),
+        };
+        let outcome = wallet.run(self.naming.command(Request::Deposit(funds), self.wait)).await;
+        report(session, wallet.rollup(), outcome, |effect| {
+            let Effect::Deposited(funds) = effect else { return Err(other_effect()) };
+            let funds = Funds::list(wallet.rollup(), &funds);
+            let when = if self.wait { "now" } else { "once three more blocks make it final" };
+            let text = format!("Deposited {}. It can be traded {when}.", Funds::sentence(&funds));
+            Ok(Shown { json: json!({ "funds": funds, "usable": self.wait }), text })
+        })
     }
 }
 
 impl Withdraw {
-    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let mut wallet = session.open().await?;
-        let rollup = wallet.rollup().clone();
-        let asset = rollup.asset(&self.asset)?;
-        let all = self.amount.trim().eq_ignore_ascii_case("all");
-        let amount = (!all).then(|| rollup.funds(&self.amount, &self.asset)).transpose()?;
-        let payee = self.to.map(|address| address.0).unwrap_or(wallet.account());
-        let request = WithdrawRequest { asset, amount: amount.map(|funds| funds.amount), payee };
-
-        let done = wallet.withdraw(request).await?;
-        if done.repeated {
-            eprintln!(
-                "an interrupted command made this same withdrawal, so it is not made again; for \
-                 another, run the command once more"
-            );
-        }
-        if done.left_behind > 0 {
-            let left = rollup.show(asset, done.left_behind);
-            eprintln!(
-                "{left} stays, in open offers or orders, or in deposits that cannot be used yet"
-            );
-        }
-        if self.wait {
-            eprintln!(
-                "the withdrawal has its receipt, and goes through even if this command is stopped"
-            );
-        }
-        if let Err(error) = close(wallet, self.wait.then_some(done.payment)).await {
-            // Only this failure is a last word, which a rerun would otherwise repeat for ever.
-            if matches!(error.downcast_ref(), Some(Error::BrokenReceipt)) {
-                done.unreported.reported()?;
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "withdraw").await?;
+        let asset = wallet.rollup().asset(&self.asset).map_err(anyhow::Error::from)?;
+        let amount = amount(wallet.rollup(), &self.amount, asset)?;
+        let payee = self.to.map_or(wallet.account(), |address| address.0);
+        let request = Request::Withdraw(WithdrawRequest { asset, amount, payee });
+        let outcome = wallet.run(self.naming.command(request, self.wait)).await;
+        let (rollup, payee) = (wallet.rollup(), Address(payee).to_string());
+        report(session, rollup, outcome, |effect| {
+            let Effect::Withdrew(Withdrawn { units, receipts, left_behind }) = effect else {
+                return Err(other_effect());
+            };
+            if left_behind > 0 {
+                let left = rollup.show(asset, left_behind);
+                eprintln!(
+                    "{left} stays, in open offers or orders, or in deposits that cannot be used yet"
+                );
             }
-            return Err(error);
-        }
-
-        let funds = Funds::new(&rollup, asset, done.units);
-        let receipts: Vec<_> = done.receipts.iter().map(ToString::to_string).collect();
-        let when = if self.wait { "now" } else { "once its batch settles" };
-        let text = format!(
-            "Withdrew {funds}. It is on the ledger {when}.\nReceipt: {}",
-            receipts.join("\nReceipt: ")
-        );
-        let report = json!({ "funds": [funds], "receipts": receipts, "usable": self.wait, "repeated": done.repeated });
-        session.output.print(&report, text)?;
-        if let Err(error) = done.unreported.reported() {
-            eprintln!("the next such withdrawal will be taken for a repeat of this one: {error}");
-        }
-        Ok(())
+            let funds = Funds::new(rollup, asset, units);
+            let receipts: Vec<_> = receipts.iter().map(ToString::to_string).collect();
+            let when = if self.wait { "now" } else { "once its batch settles" };
+            let text = format!(
+                "Withdrew {funds} to {payee}. It is on the ledger {when}.\nReceipt: {}",
+                receipts.join("\nReceipt: ")
+            );
+            let json = json!({ "funds": [funds], "payee": payee, "receipts": receipts, "usable": self.wait });
+            Ok(Shown { json, text })
+        })
     }
 }
 
 impl Exit {
-    /// With `--wait` it outlasts any outage of a ledger that it has reached once. Starting over is
-    /// safe, because a round saves its transactions before it sends them.
-    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        loop {
-            let Err(error) = self.run_rounds(session).await else { return Ok(()) };
-            let is_outage = error.downcast_ref().is_some_and(Error::is_ledger_outage);
-            if !(self.wait && is_outage && session.has_connected()) {
-                return Err(error);
-            }
-            eprintln!("{error}\nwaiting for the ledger to come back");
-            tokio::time::sleep(OUTAGE_PAUSE).await;
-        }
-    }
-
-    async fn run_rounds(&self, session: &Session) -> anyhow::Result<()> {
-        loop {
-            let mut wallet = session.open().await?;
-            let round = wallet.exit().await?;
-            let demanded = Funds::list(wallet.rollup(), &round.demanded);
-            if self.wait && !round.finished {
-                close(wallet, Some(round.next_round)).await?;
-                continue;
-            }
-            let balance = wallet.balance().await?;
-            let list = |totals: &Totals| Funds::list(wallet.rollup(), totals);
-            let (left, on_ledger) = (list(&balance.total), list(&balance.account));
-            let finished = round.finished || (round.frozen && left.is_empty());
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "exit").await?;
+        let outcome = wallet.run(self.naming.command(Request::Exit, self.wait)).await;
+        report(session, wallet.rollup(), outcome, |effect| {
+            let Effect::Exited(Exited { demanded, frozen, finished, left, account }) = effect
+            else {
+                return Err(other_effect());
+            };
+            let [demanded, left, on_ledger] =
+                [demanded, left, account].map(|totals| Funds::list(wallet.rollup(), &totals));
             let text = if finished {
                 format!("Nothing is left in the rollup. On the ledger: {}", or_nothing(&on_ledger))
             } else {
@@ -189,25 +153,36 @@ impl Exit {
                     or_nothing(&left),
                 )
             };
-            let report = json!({
+            let json = json!({
                 "finished": finished,
-                "frozen": round.frozen,
+                "frozen": frozen,
                 "demanded": demanded,
                 "balances": left,
                 "ledger_balances": on_ledger,
             });
-            return session.output.print(&report, text);
-        }
+            Ok(Shown { json, text })
+        })
     }
 }
 
-/// Unlocks the directory for other commands before a long wait.
-async fn close(wallet: Wallet, awaiting: Option<Awaiting>) -> anyhow::Result<()> {
-    drop(wallet);
-    if let Some(awaiting) = awaiting {
-        awaiting.wait().await?;
+/// Amounts of one asset add up, so the order of the words is no part of the terms.
+fn read_funds(rollup: &Rollup, words: &[String]) -> anyhow::Result<BTreeMap<Asset, Amount>> {
+    let (pairs, rest) = words.as_chunks();
+    ensure!(rest.is_empty(), "give an amount and a symbol for each asset, as in 100 USDC 1 FEE");
+    let mut funds = BTreeMap::new();
+    for [text, symbol] in pairs {
+        let asset = rollup.asset(symbol)?;
+        let sum = match (funds.get(&asset), amount(rollup, text, asset)?) {
+            (None, first) => Some(first),
+            (Some(&Amount::Units(before)), Amount::Units(more)) => {
+                before.checked_add(more).map(Amount::Units)
+            }
+            _ => None,
+        };
+        let Some(sum) = sum else { bail!("name {} only once", rollup.symbol(asset)) };
+        funds.insert(asset, sum);
     }
-    Ok(())
+    Ok(funds)
 }
 
 fn or_nothing(list: &[Funds]) -> String {

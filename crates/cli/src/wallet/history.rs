@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde_json::json;
-use veil_protocol::{Asset, Height, Slot};
+use veil_protocol::{Address, Asset, Height, Slot};
 use veil_wallet::{Activity, Entry, Rollup, Status};
 
 use super::Session;
@@ -28,6 +28,8 @@ struct Row<'a> {
     block: Option<Height>,
     deadline: Option<Height>,
     receipt: Option<String>,
+    /// The ledger account that a withdrawal paid.
+    payee: Option<String>,
 }
 
 impl Command {
@@ -72,6 +74,10 @@ fn rows<'a>(rollup: &'a Rollup, entry: &Entry) -> Vec<Row<'a>> {
         block: entry.block,
         deadline: entry.receipt.as_ref().map(|receipt| receipt.promise.deadline),
         receipt: entry.receipt.as_ref().map(ToString::to_string),
+        payee: match entry.event.activity {
+            Activity::Withdrawal(paid) => Some(Address(paid.payee).to_string()),
+            _ => None,
+        },
     };
     flows.into_iter().map(row).collect()
 }
@@ -84,6 +90,7 @@ fn status_name(status: Status) -> &'static str {
         Status::Final => "final",
         Status::Late => "late",
         Status::Broken => "broken",
+        Status::Dropped => "dropped",
     }
 }
 
@@ -111,15 +118,17 @@ fn to_table(rows: &[Row]) -> String {
             Some(row.status.to_owned()),
             row.batch.map(|batch| batch.to_string()),
             row.block.map(|block| block.to_string()),
+            row.payee.clone(),
         ]
         .map(|cell| cell.unwrap_or_else(|| "-".into()))
     };
-    let header = ["KIND", "GAVE", "GOT", "FEE", "STATUS", "BATCH", "BLOCK"].map(String::from);
+    let header =
+        ["KIND", "GAVE", "GOT", "FEE", "STATUS", "BATCH", "BLOCK", "PAYEE"].map(String::from);
     let lines: Vec<_> = [header].into_iter().chain(rows.iter().map(cells)).collect();
-    let widths: [usize; 7] = std::array::from_fn(|column| {
+    let widths: [usize; 8] = std::array::from_fn(|column| {
         lines.iter().map(|line| line[column].len()).fold(0, usize::max)
     });
-    let aligned = |line: &[String; 7]| {
+    let aligned = |line: &[String; 8]| {
         let padded = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
         padded.collect::<Vec<_>>().join("  ").trim_end().to_owned()
     };

@@ -26,7 +26,7 @@ pub fn new(session: &Session) -> anyhow::Result<()> {
 
 pub async fn restore(session: &Session) -> anyhow::Result<()> {
     let phrase = Zeroizing::new(read_phrase()?.parse::<Phrase>()?.to_string());
-    let connection = session.connect(false).await?;
+    let connection = session.connect().await?;
     // With the same phrase, this resumes a restore that was interrupted.
     let vault =
         if Vault::exists(&session.dir) { session.unlock()? } else { session.create(&phrase)? };

@@ -1,21 +1,23 @@
 //! `veil wallet`: one owner's funds.
 
 mod balance;
-mod failure;
 mod funding;
 mod history;
 mod keys;
+mod markets;
 mod order_rows;
 mod orders;
+mod outcome;
 mod phrase_prompt;
 mod session;
 mod swaps;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use veil_api::exchange::Side;
 
-pub use self::failure::exit_code;
+use self::outcome::{Ended, Failure};
 use self::session::Session;
 use crate::{Output, Target};
 
@@ -49,7 +51,7 @@ enum Verb {
     Offer(swaps::Offer),
     /// Take an offer, and return with the receipt.
     Accept(swaps::Accept),
-    /// Take back an offer that nobody has accepted.
+    /// Take back offers that nobody has accepted, or with --all everything that was ever signed.
     Revoke(swaps::Revoke),
     /// Buy on an exchange. Returns once the order has filled or rests.
     Buy(orders::Place),
@@ -57,12 +59,15 @@ enum Verb {
     Sell(orders::Place),
     /// List open orders, or one order's fills.
     Orders(orders::List),
-    /// Take an order off the book.
+    /// Take an order, or all of them, off the book.
     Cancel(orders::Cancel),
     /// Change an open order's price or amount.
     Replace(orders::Replace),
-    /// Show a market's best bid and ask.
-    Prices(orders::Prices),
+    /// List the tokens, and the markets that have resting orders.
+    Markets,
+    /// Show the best prices at which a market can be traded.
+    #[command(visible_alias = "prices")]
+    Book(markets::Book),
     /// List deposits, trades and withdrawals, with their receipts and status.
     History(history::Command),
     /// Force all funds out to the ledger account, without the operator's help.
@@ -70,36 +75,41 @@ enum Verb {
 }
 
 impl Command {
-    pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        self.run_verb(output).await.inspect_err(|error| {
-            if output.json {
-                // The error goes to standard error too, so it is not lost if this fails.
-                let _ = output.print(&failure::report(error), "");
-            }
-        })
-    }
-
-    async fn run_verb(self, output: Output) -> anyhow::Result<()> {
-        let session = &Session::new(self.wallet, self.target, output)?;
-        let result = match self.verb {
-            Verb::New => keys::new(session),
-            Verb::Restore => keys::restore(session).await,
-            Verb::Faucet(command) => command.run(session).await,
-            Verb::Deposit(command) => command.run(session).await,
-            Verb::Withdraw(command) => command.run(session).await,
-            Verb::Balance(command) => command.run(session).await,
-            Verb::Offer(command) => command.run(session).await,
-            Verb::Accept(command) => command.run(session).await,
-            Verb::Revoke(command) => command.run(session).await,
-            Verb::Buy(command) => command.run(session, Side::Buy).await,
-            Verb::Sell(command) => command.run(session, Side::Sell).await,
-            Verb::Orders(command) => command.run(session).await,
-            Verb::Cancel(command) => command.run(session).await,
-            Verb::Replace(command) => command.run(session).await,
-            Verb::Prices(command) => command.run(session).await,
-            Verb::History(command) => command.run(session).await,
-            Verb::Exit(command) => command.run(session).await,
+    /// Prints its own failure, because a script has to be told more than the cause.
+    pub async fn run(self, output: Output) -> ExitCode {
+        let session = match Session::new(self.wallet, self.target, output) {
+            Ok(session) => session,
+            Err(error) => return Failure::from(error).print(output, None),
         };
-        result.map_err(|error| session.advise(error))
+        match self.verb.run(&session).await {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(failure) => failure.print(output, Some(&session)),
+        }
+    }
+}
+
+impl Verb {
+    async fn run(self, session: &Session) -> Ended {
+        match self {
+            Self::New => keys::new(session)?,
+            Self::Restore => keys::restore(session).await?,
+            Self::Faucet(command) => command.run(session).await?,
+            Self::Deposit(command) => command.run(session).await?,
+            Self::Withdraw(command) => command.run(session).await?,
+            Self::Balance(command) => command.run(session).await?,
+            Self::Offer(command) => command.run(session).await?,
+            Self::Accept(command) => command.run(session).await?,
+            Self::Revoke(command) => command.run(session).await?,
+            Self::Buy(command) => command.run(session, Side::Buy).await?,
+            Self::Sell(command) => command.run(session, Side::Sell).await?,
+            Self::Orders(command) => command.run(session).await?,
+            Self::Cancel(command) => command.run(session).await?,
+            Self::Replace(command) => command.run(session).await?,
+            Self::Markets => markets::list(session).await?,
+            Self::Book(command) => command.run(session).await?,
+            Self::History(command) => command.run(session).await?,
+            Self::Exit(command) => command.run(session).await?,
+        }
+        Ok(())
     }
 }

@@ -3,84 +3,137 @@
 use std::fmt;
 
 use serde::Serialize;
-use veil_api::exchange::{Ending, Fill, Market, Rate, Report, Side};
+use veil_api::exchange::{Ending, Market, Rate, Side};
 use veil_protocol::Height;
-use veil_wallet::Rollup;
+use veil_wallet::{Order, OrderFill, OrderState, Rollup};
 
+use super::outcome::Shown;
 use super::session::Funds;
 
 #[derive(Serialize)]
-pub struct OrderRow {
+struct OrderRow {
     id: String,
     market: String,
     side: &'static str,
     amount: String,
-    price: String,
+    /// The owner's limit. A market order has none, so this is what it traded at.
+    price: Option<String>,
+    /// The worst price that was signed.
+    limit: String,
+    average_price: Option<String>,
     filled: String,
     /// What the filled part was traded for, in the quote asset.
     value: String,
     status: &'static str,
     reason: Option<String>,
     expires_at_height: Height,
+    #[serde(skip)]
+    at_market: bool,
 }
 
 #[derive(Serialize)]
-pub struct FillRow {
+struct FillRow {
     base: Funds,
     quote: Funds,
     price: Option<String>,
-    receipt: String,
+    receipt: Option<String>,
+}
+
+/// One order, with its fills and their receipts.
+pub fn with_fills(rollup: &Rollup, order: &Order) -> anyhow::Result<Shown> {
+    let fills = order.fills.iter().map(|fill| FillRow::new(rollup, order.terms.market, fill));
+    let (row, fills) = (OrderRow::new(rollup, order), Vec::from_iter(fills));
+    let lines: String = fills.iter().map(|fill| format!("\n  {fill}")).collect();
+    let mut json = serde_json::to_value(&row)?;
+    json["fills"] = serde_json::to_value(fills)?;
+    Ok(Shown { json, text: format!("{row}{lines}") })
+}
+
+/// A line for each order.
+pub fn listed(rollup: &Rollup, orders: &[Order]) -> Shown {
+    let rows: Vec<_> = orders.iter().map(|order| OrderRow::new(rollup, order)).collect();
+    let lines: Vec<_> = rows.iter().map(OrderRow::to_string).collect();
+    let text = if lines.is_empty() { "No order is open.".into() } else { lines.join("\n") };
+    Shown { json: serde_json::json!({ "orders": rows }), text }
 }
 
 impl OrderRow {
-    pub fn new(rollup: &Rollup, report: &Report) -> Self {
-        let (order, market) = (&report.order, report.order.market);
+    fn new(rollup: &Rollup, order: &Order) -> Self {
+        let (terms, market) = (&order.terms, order.terms.market);
+        let limit = rollup.show_price(terms.price, market);
+        let average = Rate::new(order.value(), order.filled().into());
+        let average_price = average.map(|price| rollup.show_price(price, market));
+        let (status, reason) = status(&order.state);
         Self {
-            id: report.id.to_string(),
+            id: order.id.to_string(),
             market: rollup.show_market(market),
-            side: if order.side == Side::Buy { "buy" } else { "sell" },
-            amount: rollup.decimal(market.base, order.size),
-            price: rollup.show_price(order.price, market),
-            filled: rollup.decimal(market.base, report.filled),
-            value: rollup.decimal(market.quote, report.value),
-            status: match report.ending {
-                None => "open",
-                Some(Ending::Filled | Ending::Dust) => "filled",
-                Some(Ending::Expired) => "expired",
-                Some(Ending::Replaced) => "replaced",
-                Some(_) => "cancelled",
-            },
-            reason: report.ending.as_ref().map(Ending::to_string),
-            expires_at_height: order.expiry,
+            side: if terms.side == Side::Buy { "buy" } else { "sell" },
+            amount: rollup.decimal(market.base, terms.size),
+            price: if order.at_market { average_price.clone() } else { Some(limit.clone()) },
+            limit,
+            average_price,
+            filled: rollup.decimal(market.base, order.filled()),
+            value: rollup.decimal(market.quote, order.value()),
+            status,
+            reason,
+            expires_at_height: terms.expiry,
+            at_market: order.at_market,
         }
     }
 }
 
+fn status(state: &OrderState) -> (&'static str, Option<String>) {
+    let (status, reason) = match state {
+        OrderState::Open => return ("open", None),
+        OrderState::Sent => ("unknown", "it was sent, and its exchange has not answered".into()),
+        OrderState::Lost => ("lost", "its exchange no longer has it".into()),
+        OrderState::Rejected => ("cancelled", "its exchange never took it".into()),
+        OrderState::Ended(ending) => {
+            let status = match ending {
+                Ending::Filled | Ending::Dust => "filled",
+                Ending::Expired => "expired",
+                Ending::Replaced => "replaced",
+                _ => "cancelled",
+            };
+            (status, ending.to_string())
+        }
+    };
+    (status, Some(reason))
+}
+
 impl FillRow {
-    pub fn new(rollup: &Rollup, market: Market, fill: &Fill) -> Self {
+    fn new(rollup: &Rollup, market: Market, fill: &OrderFill) -> Self {
         let price = Rate::new(fill.value.into(), fill.size.into());
         Self {
             base: Funds::new(rollup, market.base, fill.size.into()),
             quote: Funds::new(rollup, market.quote, fill.value.into()),
             price: price.map(|price| rollup.show_price(price, market)),
-            receipt: fill.receipt.to_string(),
+            receipt: fill.receipt.as_ref().map(ToString::to_string),
         }
     }
 }
 
 impl fmt::Display for OrderRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, side, amount, market, price, filled, .. } = self;
-        write!(f, "{id}  {side} {amount} {market} at {price}, {filled} traded: ")?;
+        let Self { id, side, amount, market, limit, filled, .. } = self;
+        write!(f, "{id}  {side} {amount} {market} at ")?;
+        if self.at_market {
+            f.write_str("the market, no worse than ")?;
+        }
+        write!(f, "{limit}, {filled} traded")?;
+        if let Some(average) = &self.average_price {
+            write!(f, " at {average}")?;
+        }
         match &self.reason {
-            None => write!(f, "open until block {}", self.expires_at_height),
-            Some(reason) => f.write_str(reason),
+            None => write!(f, ": open until block {}", self.expires_at_height),
+            Some(reason) => write!(f, ": {reason}"),
         }
     }
 }
 
 impl fmt::Display for FillRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} for {}. Receipt: {}", self.base, self.quote, self.receipt)
+        write!(f, "{} for {}.", self.base, self.quote)?;
+        self.receipt.iter().try_for_each(|receipt| write!(f, " Receipt: {receipt}"))
     }
 }

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use veil_api::exchange::{ExchangeError, Rejection};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::{Asset, Slot};
-use veil_wallet::{Connection, Error, Rollup, Totals, Vault, VaultError, Wallet};
+use veil_rpc::NodeUrl;
+use veil_wallet::{Amount, Connection, Error, Rollup, Totals, Vault, VaultError, Wallet};
 use zeroize::Zeroizing;
 
+use crate::cluster::ClusterDir;
 use crate::{Output, Target};
 
 const PASSPHRASE_VARIABLE: &str = "VEIL_PASSPHRASE";
@@ -44,11 +45,9 @@ impl Session {
         Ok(Self { dir, output, target, passphrase: OnceCell::new(), connection: OnceCell::new() })
     }
 
-    /// Unlocks the wallet and connects it to the ledger and, if one is named, the operator.
     pub async fn open(&self) -> anyhow::Result<Wallet> {
         let vault = self.unlock()?;
-        let named = self.target.cluster.is_some() || !self.target.gateway.is_empty();
-        Ok(Wallet::open(vault, self.connect(named).await?).await?)
+        Ok(Wallet::open(vault, self.connect().await?).await?)
     }
 
     pub fn unlock(&self) -> anyhow::Result<Vault> {
@@ -61,21 +60,34 @@ impl Session {
         Ok(Vault::create(&self.dir, self.passphrase(true)?, phrase)?)
     }
 
-    pub async fn connect(&self, with_operator: bool) -> anyhow::Result<Connection> {
+    /// Connects to the ledger, and to the operator and the exchanges if they are named.
+    pub async fn connect(&self) -> anyhow::Result<Connection> {
         if let Some(connection) = self.connection.get() {
             return Ok(connection.clone());
         }
         let ledger = LedgerClient::new(&self.target.ledger_urls()?, None)?;
-        let gateways = with_operator.then(|| self.target.gateway_urls()).transpose()?;
+        let is_named = self.target.cluster.is_some() || !self.target.gateway.is_empty();
+        let gateways = is_named.then(|| self.target.gateway_urls()).transpose()?;
         let gateway = gateways.map(|urls| GatewayClient::new(&urls)).transpose()?;
-        let ledger = ledger.with_patience(LEDGER_PATIENCE);
+        let (ledger, exchanges) = (ledger.with_patience(LEDGER_PATIENCE), self.exchanges()?);
         let connection = Connection::open(ledger, gateway, |notice| eprintln!("{notice}")).await?;
+        let connection = exchanges.into_iter().fold(connection, Connection::with_exchange);
         Ok(self.connection.get_or_init(|| connection).clone())
     }
 
-    /// Whether the ledger has answered, which shows that its address is right.
-    pub fn has_connected(&self) -> bool {
-        self.connection.get().is_some()
+    /// The members of the chosen exchange, and then of each other that the cluster has.
+    fn exchanges(&self) -> anyhow::Result<Vec<Vec<NodeUrl>>> {
+        let cluster = self.target.cluster.as_deref().map(ClusterDir::open).transpose()?;
+        let groups = |cluster: &ClusterDir| {
+            cluster.exchanges().map(|first| cluster.member_urls(first)).collect()
+        };
+        let mut exchanges: Vec<_> = cluster.as_ref().map_or_else(Vec::new, groups);
+        if self.target.exchange.is_some() {
+            let chosen = self.target.exchange_urls()?;
+            exchanges.retain(|members| *members != chosen);
+            exchanges.insert(0, chosen);
+        }
+        Ok(exchanges)
     }
 
     /// Adds the exact commands to run, to an error that they would cure.
@@ -88,9 +100,6 @@ impl Session {
             }
             Some(&Error::AccountShort { asset, missing }) => {
                 vec![format!("faucet {}", rollup.show(asset, missing))]
-            }
-            Some(Error::Exchange(ExchangeError::Rejected(Rejection::NoSuchOrder))) => {
-                vec!["orders --all".into()]
             }
             _ => return error,
         };
@@ -132,6 +141,21 @@ fn prompt_for_passphrase(is_new: bool) -> anyhow::Result<Zeroizing<String>> {
     let passphrase = prompt(if is_new { "New passphrase: " } else { "Passphrase: " })?;
     ensure!(!is_new || prompt("Again: ")? == passphrase, "the passphrases differ; try again");
     Ok(passphrase)
+}
+
+/// Reads a decimal amount of `asset`, or "all".
+pub fn amount(rollup: &Rollup, text: &str, asset: Asset) -> anyhow::Result<Amount> {
+    if text.trim().eq_ignore_ascii_case("all") {
+        return Ok(Amount::All);
+    }
+    Ok(Amount::Units(rollup.funds(text, rollup.symbol(asset))?.amount))
+}
+
+/// Reads how long an offer or order is to last.
+pub fn lifetime_ms(text: &str) -> anyhow::Result<u64> {
+    let lifetime = humantime::parse_duration(text.trim())?.as_millis();
+    ensure!(lifetime > 0, "it must be longer than zero");
+    Ok(lifetime.try_into().unwrap_or(u64::MAX))
 }
 
 /// A path as a shell takes it.

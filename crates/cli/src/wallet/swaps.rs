@@ -3,17 +3,16 @@
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde_json::{Value, json};
 use veil_disk::durable;
-use veil_protocol::{Asset, Receipt};
-use veil_wallet::{Paid, Rollup, Swap};
+use veil_wallet::{Effect, OfferRequest, Outcome, Request, RevokeRequest, Rollup, Swap, Wallet};
 
 use super::Session;
 use super::balance::OpenOffer;
-use super::session::Funds;
+use super::outcome::{Ended, Naming, Shown, other_effect, report};
+use super::session::{Funds, lifetime_ms};
 
 #[derive(clap::Args)]
 pub struct Offer {
@@ -27,93 +26,150 @@ pub struct Offer {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// How long the offer stays open.
-    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
-    expires: Duration,
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = lifetime_ms)]
+    expires: u64,
+    #[command(flatten)]
+    naming: Naming,
 }
 
 #[derive(clap::Args)]
 pub struct Accept {
     /// A file that `veil wallet offer` wrote.
     file: PathBuf,
+    #[command(flatten)]
+    naming: Naming,
 }
 
 #[derive(clap::Args)]
 pub struct Revoke {
     /// The offer's file. Without one, every open offer is revoked.
     file: Option<PathBuf>,
+    /// Make every offer and order that the phrase ever signed unusable, on whatever device. It
+    /// spends every note, for one fee for each two.
+    #[arg(long, conflicts_with = "file")]
+    all: bool,
+    #[command(flatten)]
+    naming: Naming,
 }
 
 impl Offer {
-    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        // Checked first, because making the offer costs a fee and sets funds aside.
-        let folder = std::path::absolute(&self.out)?.with_file_name("");
-        ensure!(
-            folder.is_dir() && !self.out.is_dir(),
-            "--out must name a file in a folder that exists"
-        );
-        ensure!(!self.expires.is_zero(), "--expires must be longer than zero");
-        let mut wallet = session.open().await?;
+    pub async fn run(self, session: &Session) -> Ended {
+        let path = self.path()?;
+        let mut wallet = self.naming.open(session, "offer").await?;
         let funds = |words: &[String]| wallet.rollup().funds(&words[0], &words[1]);
         let swap = Swap {
             give: funds(&self.give).context("--give")?,
             get: funds(&self.get).context("--get")?,
         };
+        let label = path.to_string_lossy().into();
+        let request = Request::Offer(OfferRequest { swap, lifetime_ms: self.expires, label });
+        let command = self.naming.command(request, false);
+        let unstarted = |cause| self.naming.unstarted(session, "offer", cause);
+        let is_free = is_free(&path, &mut wallet).await.map_err(unstarted)?;
+        if !is_free && !wallet.is_rerun(&command)? {
+            return Err(self.occupied().into());
+        }
 
-        let Paid { result: offer, receipts } = wallet.offer(swap, self.expires).await?;
-        durable::write(&self.out, offer.to_text(wallet.rollup()).as_bytes())
-            .context("cannot write the offer; free its funds with `veil wallet revoke`")?;
-        let terms = OpenOffer::of(&wallet, &offer);
-        let text = format!("Offered {terms}. Send {} to the taker.", self.out.display());
-        print_paid(session, wallet.rollup(), serde_json::to_value(terms)?, text, &receipts)
+        let outcome = wallet.run(command).await;
+        let (rollup, receipts) = (wallet.rollup(), receipts_of_moves(&outcome));
+        report(session, rollup, outcome, |effect| {
+            let Effect::Offered(offer) = effect else { return Err(other_effect()) };
+            let (terms, out) = (OpenOffer::of(rollup, &offer), self.out.display());
+            let mut text = format!("Offered {terms}. Send {out} to the taker.");
+            if is_free {
+                let written = durable::write(&path, offer.to_text(rollup).as_bytes());
+                written.context("the offer is made, but its file cannot be written")?;
+            } else if read_offer(&path, rollup).ok().as_ref() != Some(&offer) {
+                ensure!(self.naming.request_id.is_some(), self.occupied());
+                let offer = offer.to_text(rollup);
+                text = format!("Offered {terms}. {out} now holds something else. It was:\n{offer}");
+            }
+            let mut json = serde_json::to_value(terms)?;
+            json["receipts"] = receipts;
+            json["file"] = serde_json::from_str(&offer.to_text(rollup))?;
+            Ok(Shown { json, text })
+        })
+    }
+
+    /// Checked first, because making the offer costs a fee and sets funds aside.
+    fn path(&self) -> anyhow::Result<PathBuf> {
+        let path = std::path::absolute(&self.out)?;
+        let folder = path.parent().and_then(|folder| folder.canonicalize().ok());
+        let path = folder.zip(path.file_name()).map(|(folder, name)| folder.join(name));
+        let path = path.filter(|path| path.parent().is_some_and(Path::is_dir));
+        let path = path.filter(|path| path.is_file() || !path.exists());
+        path.context("--out must name a file in a folder that exists")
+    }
+
+    fn occupied(&self) -> anyhow::Error {
+        anyhow!(
+            "{} holds an offer that may still be open, or something that is no offer; move it \
+             away, or give another --out",
+            self.out.display()
+        )
     }
 }
 
 impl Accept {
-    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let mut wallet = session.open().await?;
-        let offer = read_offer(&self.file, wallet.rollup())?;
-        let accepted = wallet.accept(&offer).await?;
-        if accepted.repeated {
-            eprintln!("this wallet has already accepted the offer, so nothing more is paid");
-        }
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "accept").await?;
+        let offer = read_offer(&self.file, wallet.rollup());
+        let offer = offer.map_err(|cause| self.naming.unstarted(session, "accept", cause))?;
         let [gave, got] = [offer.swap.get, offer.swap.give].map(|f| Funds::of(wallet.rollup(), f));
-        let receipt = accepted.receipt.to_string();
-        let text = format!("Gave {gave} and got {got}.\nReceipt: {receipt}");
-        let report =
-            json!({ "gave": gave, "got": got, "receipt": receipt, "repeated": accepted.repeated });
-        session.output.print(&report, text)
+        let outcome = wallet.run(self.naming.command(Request::Accept(offer.into()), false)).await;
+        report(session, wallet.rollup(), outcome, |effect| {
+            let Effect::Accepted(receipt) = effect else { return Err(other_effect()) };
+            let text = format!("Gave {gave} and got {got}.\nReceipt: {receipt}");
+            let json = json!({ "gave": gave, "got": got, "receipt": receipt.to_string() });
+            Ok(Shown { json, text })
+        })
     }
 }
 
 impl Revoke {
-    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let mut wallet = session.open().await?;
-        let offer = self.file.map(|file| read_offer(&file, wallet.rollup())).transpose()?;
-        let Paid { result: revoked, receipts } = wallet.revoke(offer.as_ref()).await?;
-        let revoked: Vec<_> = revoked.iter().map(|offer| OpenOffer::of(&wallet, offer)).collect();
-        let lines: Vec<_> =
-            revoked.iter().map(|o| format!("Revoked {} for {}.", o.give, o.get)).collect();
-        let text = if lines.is_empty() { "No offer is open.".into() } else { lines.join("\n") };
-        print_paid(session, wallet.rollup(), json!({ "revoked": revoked }), text, &receipts)
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "revoke").await?;
+        let unstarted = |cause| self.naming.unstarted(session, "revoke", cause);
+        let request = match &self.file {
+            Some(file) => {
+                RevokeRequest::Offer(read_offer(file, wallet.rollup()).map_err(unstarted)?.into())
+            }
+            None if self.all => RevokeRequest::Everything,
+            None => RevokeRequest::Offers,
+        };
+        let outcome = wallet.run(self.naming.command(Request::Revoke(request), false)).await;
+        let (has_moved, receipts) = (!outcome.cost.moves.is_empty(), receipts_of_moves(&outcome));
+        let ended: Vec<_> = outcome.ended_orders.iter().map(ToString::to_string).collect();
+        report(session, wallet.rollup(), outcome, |effect| {
+            let Effect::Revoked(revoked) = effect else { return Err(other_effect()) };
+            let revoked: Vec<_> =
+                revoked.iter().map(|offer| OpenOffer::of(wallet.rollup(), offer)).collect();
+            let offers = revoked.iter().map(|it| format!("Revoked {} for {}.", it.give, it.get));
+            let orders = ended.iter().map(|id| format!("Cancelled order {id}."));
+            let last = match (self.all, &self.file, has_moved) {
+                (true, ..) => Some("Nothing that this phrase has signed can trade any more."),
+                (_, Some(_), _) => None,
+                (.., true) => Some("No offer is open now, from this device or another."),
+                (.., false) => Some("No offer is open."),
+            };
+            let lines: Vec<_> = offers.chain(orders).chain(last.map(String::from)).collect();
+            let json = json!({ "revoked": revoked, "ended_orders": ended, "receipts": receipts });
+            Ok(Shown { json, text: lines.join("\n") })
+        })
     }
 }
 
-/// Prints a result with the fee and the receipts of the moves that it took.
-fn print_paid(
-    session: &Session,
-    rollup: &Rollup,
-    mut report: Value,
-    mut text: String,
-    receipts: &[Receipt],
-) -> anyhow::Result<()> {
-    let fee = Funds::new(rollup, Asset::FEE, receipts.len() as u128 * u128::from(rollup.fee()));
-    if !receipts.is_empty() {
-        text += &format!("\nThat cost {fee}.");
+fn receipts_of_moves(outcome: &Outcome) -> Value {
+    outcome.cost.moves.iter().map(ToString::to_string).collect()
+}
+
+/// Whether writing to `path` would lose nothing: it is empty, or holds an offer that has ended.
+async fn is_free(path: &Path, wallet: &mut Wallet) -> anyhow::Result<bool> {
+    if !path.exists() || path.metadata()?.len() == 0 {
+        return Ok(true);
     }
-    text.extend(receipts.iter().map(|receipt| format!("\nReceipt: {receipt}")));
-    report["fee"] = serde_json::to_value(fee)?;
-    report["receipts"] = receipts.iter().map(ToString::to_string).collect();
-    session.output.print(&report, text)
+    let Ok(offer) = read_offer(path, wallet.rollup()) else { return Ok(false) };
+    Ok(!wallet.is_open(&offer).await?)
 }
 
 fn read_offer(path: &Path, rollup: &Rollup) -> anyhow::Result<veil_wallet::Offer> {

@@ -146,7 +146,8 @@ fn an_exchange_that_is_down_is_not_said_to_know_no_such_order() {
     bob.fails(&format!("orders {ended}"), "knows no such order");
 
     cluster.json("cluster stop exchange-0");
-    let message = alice.fails(&format!("orders {ended}"), "the exchange is out of reach");
+    assert_eq!(alice.json(&format!("orders {ended}"))["status"], "cancelled");
+    let message = bob.fails(&format!("orders {ended}"), "the exchange is out of reach");
     assert!(!message.contains("no such order"), "{message}");
     assert_eq!(alice.json(&format!("orders {open}"))["status"], "open");
 }

@@ -179,11 +179,20 @@ impl Trader<'_> {
 
     /// The same wallet through the library.
     pub async fn open(&self) -> Wallet {
+        self.open_vault(self.vault()).await
+    }
+
+    pub fn vault(&self) -> Vault {
+        Vault::open(&self.cluster.path(self.name), PASSPHRASE).unwrap()
+    }
+
+    pub async fn open_vault(&self, vault: Vault) -> Wallet {
         let (target, ledger) = (self.cluster.target(), self.cluster.ledger());
         let gateway = GatewayClient::new(&target.gateway_urls().unwrap()).unwrap();
         let connection = Connection::open(ledger, Some(gateway), drop).await.unwrap();
-        let vault = Vault::open(&self.cluster.path(self.name), PASSPHRASE).unwrap();
-        Wallet::open(vault, connection).await.unwrap()
+        Wallet::open(vault, connection.with_exchange(target.exchange_urls().unwrap()))
+            .await
+            .unwrap()
     }
 }
 

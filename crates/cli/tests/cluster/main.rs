@@ -12,6 +12,7 @@ mod fixtures;
 mod governing;
 mod harness;
 mod interruptions;
+mod kills;
 mod lateness;
 mod ledger;
 mod load;

@@ -13,7 +13,7 @@ mod view;
 
 use veil_protocol::{Asset, Slot};
 
-pub use layout::deposit_layout;
+pub use layout::{deposit_layout, deposit_layout_within};
 use mover::Mover;
 use view::{View, Want};
 

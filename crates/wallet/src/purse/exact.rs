@@ -6,7 +6,7 @@ use veil_protocol::{
 };
 
 use super::Draft;
-use crate::OwnedNote;
+use crate::{Mark, OwnedNote};
 
 /// Exactly what one leg is to do.
 #[derive(Clone, Copy)]
@@ -17,6 +17,7 @@ pub(super) struct Exact {
     pub expiry: Height,
     pub counterparty: Option<Nullifier>,
     pub withdrawal: Option<Withdrawal>,
+    pub mark: Option<Mark>,
 }
 
 /// A leg, and the note that it will make.
@@ -40,7 +41,7 @@ impl Exact {
         let terms = self.terms(note, fill)?;
         let (_, balances) = terms.fill(&note.balances, fill)?;
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
-        let salt = Salt(rand::random());
+        let salt = self.mark.map_or_else(|| Salt(rand::random()), |it| it.salt(seed, &note.key()));
         let (order, keys) = seed.order(chain, note.keys.head(note.origin), terms, salt);
         let draft = Draft {
             keys: note.keys.clone(),

@@ -4,23 +4,24 @@ mod draft;
 mod exact;
 mod orders;
 mod pending;
+mod setting_aside;
 #[cfg(test)]
 mod tests;
 
 use veil_api::exchange::Flaw;
 use veil_protocol::{
-    Action, Asset, Balances, Breach, Fee, Fill, Height, NoteKeys, Nullifier, PublicKey, Seed, Slot,
-    Submission, Withdrawal,
+    Action, Balances, Breach, Fee, Fill, Height, NoteKeys, Nullifier, PostedAction, PublicKey,
+    Seed, Slot, Submission, Withdrawal,
 };
 
 pub use self::draft::{Acceptance, Draft};
 pub use self::exact::slot_for;
 use self::exact::{Drafted, Exact};
-pub(crate) use self::orders::LINKS_WANTED;
+pub(crate) use self::orders::{LINKS_FEW, LINKS_WANTED};
 use self::pending::Ahead;
 pub use self::pending::Ticket;
 use crate::planner::{self, Move, Need, Shortfall, Step};
-use crate::{BadAnswer, GenuineReceipt, Offer, OwnedNote, Rollup, Swap, Totals, totals};
+use crate::{BadAnswer, GenuineReceipt, Mark, Offer, OwnedNote, Rollup, Swap, Totals, totals};
 
 /// One owner's notes.
 ///
@@ -150,7 +151,8 @@ impl Purse {
         if offer.chain != *rollup.chain() {
             return Err(PurseError::WrongChain);
         }
-        let drafted = self.draft_acceptance(rollup, offer.swap, expiry.min(offer.expiry))?;
+        let (expiry, mark) = (expiry.min(offer.expiry), Some(Mark::accepting(offer)));
+        let drafted = self.draft_marked_acceptance(rollup, offer.swap, expiry, mark)?;
         Ok(drafted.map(|acceptance| acceptance.sign(rollup, offer.clone())))
     }
 
@@ -162,7 +164,17 @@ impl Purse {
         swap: Swap,
         expiry: Height,
     ) -> Result<Prepared<Acceptance>, PurseError> {
-        let exact = swap_leg(swap.mirrored(), rollup.taker_fee(), expiry)?;
+        self.draft_marked_acceptance(rollup, swap, expiry, None)
+    }
+
+    fn draft_marked_acceptance(
+        &mut self,
+        rollup: &Rollup,
+        swap: Swap,
+        expiry: Height,
+        mark: Option<Mark>,
+    ) -> Result<Prepared<Acceptance>, PurseError> {
+        let exact = Exact { mark, ..swap_leg(swap.mirrored(), rollup.taker_fee(), expiry)? };
         let prepared = self.spend_one(rollup, exact, expiry)?;
         Ok(prepared.map(|(ticket, draft, fill)| Acceptance { ticket, draft, fill }))
     }
@@ -184,6 +196,7 @@ impl Purse {
             expiry,
             counterparty: None,
             withdrawal: Some(withdrawal),
+            mark: None,
         };
         Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, draft, _)| {
             let spends = vec![draft.order.head.nullifier()];
@@ -192,65 +205,31 @@ impl Purse {
         }))
     }
 
-    /// Makes a note that holds just what `need` takes, for an order that will stay open, and returns
-    /// its key. If nothing is left to pay for a split, the note holds more.
-    pub fn isolate(
-        &mut self,
-        rollup: &Rollup,
-        need: Need,
-        expiry: Height,
-    ) -> Result<Prepared<PublicKey>, PurseError> {
-        let given = |asset| need.give.filter(|give| give.0 == asset).map_or(0, |give| give.1);
-        let fee_tokens = given(Asset::FEE).saturating_add(need.fee);
-        let send = need.give.filter(|give| give.0 != Asset::FEE);
-        let exact = Balances::of(fee_tokens, send.as_slice());
-        if let Some(note) = self.notes().iter().find(|note| Some(note.balances) == exact) {
-            return Ok(Prepared { moves: Vec::new(), then: note.key() });
-        }
-        let fee = need.fee + rollup.fee();
-        let from_pays = i64::try_from(fee).map_err(|_| Breach::FeeTooHigh)?;
-        let with_split = Need { give: need.give, get: None, fee };
-        let split = self.prepare(rollup, with_split, expiry, |purse, from| {
-            let split = Move { from, to: None, send: need.give, from_pays };
-            purse.make_move(rollup, &split, expiry)
-        });
-        match split {
-            Ok(Prepared { mut moves, then: (split, key) }) => {
-                moves.push(split);
-                Ok(Prepared { moves, then: key })
-            }
-            Err(PurseError::Short(_)) => {
-                self.prepare(rollup, need, expiry, |purse, index| Ok(purse.notes()[index].key()))
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Spends the note under `key`, which kills every order signed on it. Another note pays the fee
-    /// if this one cannot.
-    pub fn hard_cancel(
-        &mut self,
-        rollup: &Rollup,
-        key: &PublicKey,
-        expiry: Height,
-    ) -> Result<Outgoing, PurseError> {
-        let notes = self.notes();
-        let from =
-            notes.iter().position(|note| note.key() == *key).ok_or(PurseError::NoSuchNote)?;
-        let fee_tokens = |index: usize| notes[index].balances.slots()[0].amount;
-        let from_pays = fee_tokens(from).min(rollup.fee());
-        let others = (0..notes.len()).filter(|&index| index != from && from_pays < rollup.fee());
-        let to = others.max_by_key(|&index| fee_tokens(index));
-        if from_pays + to.map_or(0, fee_tokens).min(rollup.fee()) < rollup.fee() {
-            return Err(Shortfall::Fees.into());
-        }
-        let step = Move { from, to, send: None, from_pays: from_pays as i64 };
-        Ok(self.make_move(rollup, &step, expiry)?.0)
-    }
-
     /// Accepts `receipt` for `ticket`, if it promises exactly the notes that the purse expects.
+    ///
+    /// [`BadAnswer::OtherFill`] means that an offer was taken on better terms than it asked for, such
+    /// as a smaller share of the fee. Look the action up, and give it to [`Self::correct`].
     pub fn confirm(&mut self, ticket: Ticket, receipt: &GenuineReceipt) -> Result<(), BadAnswer> {
         self.ahead.confirm(ticket, receipt)
+    }
+
+    /// Accepts `receipt` for `ticket`, with the note that `posted` really made. Returns the tickets
+    /// that built on the note that the purse had expected. They are undone, as they can never fill.
+    pub fn correct(
+        &mut self,
+        rollup: &Rollup,
+        ticket: Ticket,
+        receipt: &GenuineReceipt,
+        posted: &PostedAction,
+    ) -> Result<Vec<Ticket>, BadAnswer> {
+        let input = self.ahead.only_input(ticket).ok_or(BadAnswer::Contradiction)?;
+        let leg = posted.legs().iter().find(|leg| leg.key == input.key());
+        let leg = leg.filter(|leg| receipt.promises(&leg.nullifier(), &leg.commitment));
+        let made = leg.and_then(|leg| {
+            OwnedNote::successor(&self.seed, rollup.chain(), &input.balances, &leg.into())
+        });
+        let (successor, _) = made.ok_or(BadAnswer::WrongAction)?;
+        self.ahead.correct(ticket, input.key(), successor)
     }
 
     /// Undoes a refused or unsent action and all that build on it, and returns their tickets,
@@ -294,7 +273,7 @@ impl Purse {
             let notes = self.notes().iter().map(|note| &note.balances.slots()[..]).enumerate();
             match planner::next_step(notes, &need, rollup.fee())? {
                 Step::Use(index) => return finish(self, index),
-                Step::Move(step) => moves.push(self.make_move(rollup, &step, expiry)?.0),
+                Step::Move(step) => moves.push(self.make_move(rollup, &step, None, expiry)?.0),
             }
         };
         match attempt() {
@@ -307,10 +286,12 @@ impl Purse {
     }
 
     /// Signs both legs of a move, and returns it with the key of the receiving note's successor.
+    /// That leg gets the `mark`.
     fn make_move(
         &mut self,
         rollup: &Rollup,
         step: &Move,
+        mark: Option<Mark>,
         expiry: Height,
     ) -> Result<(Outgoing, PublicKey), PurseError> {
         let from = &self.notes()[step.from];
@@ -319,13 +300,13 @@ impl Purse {
         let to_pays = from_pays.rest_of(rollup.genesis().fee).ok_or(Breach::FeeTooHigh)?;
         let send = step.send.map(|(asset, amount)| Slot { asset, amount });
         // Each leg names the other, or anyone could take what it gives for nothing.
-        let draft = |note, give, get, fee, other: &OwnedNote| {
+        let draft = |note, give, get, fee, other: &OwnedNote, mark| {
             let counterparty = Some(other.nullifier());
-            let exact = Exact { give, get, fee, expiry, counterparty, withdrawal: None };
+            let exact = Exact { give, get, fee, expiry, counterparty, withdrawal: None, mark };
             exact.draft(&self.seed, rollup.chain(), note)
         };
-        let first = draft(from, send, None, from_pays, to)?;
-        let second = draft(to, None, send, to_pays, from)?;
+        let first = draft(from, send, None, from_pays, to, None)?;
+        let second = draft(to, None, send, to_pays, from, mark)?;
         let (spends, made) =
             (vec![first.successor.origin, second.successor.origin], second.successor.key());
         let ticket =
@@ -377,6 +358,7 @@ fn swap_leg(Swap { give, get }: Swap, fee: Fee, expiry: Height) -> Result<Exact,
         expiry,
         counterparty: None,
         withdrawal: None,
+        mark: None,
     })
 }
 

@@ -1,29 +1,32 @@
 //! Choosing the note for a limit order, and how many times the order may fill.
 
 use veil_api::exchange::{Flaw, Kind, LINKS_MAX, LimitOrder, fee_share};
-use veil_protocol::{Asset, Height, PublicKey, SlotIndex};
+use veil_protocol::{Asset, Height, Nullifier, PublicKey, SlotIndex};
 
 use super::{Prepared, Purse, PurseError, slot_for};
 use crate::planner::Need;
-use crate::{OwnedNote, Rollup, totals};
+use crate::{Mark, OwnedNote, Rollup, totals};
 
 /// How often an order may fill unless told otherwise. Signing this many links takes a few milliseconds.
 pub(crate) const LINKS_WANTED: u64 = 256;
 /// The fees of all its fills are set aside with an order. It takes at most this part of the richest
 /// note's fee tokens, unless that leaves it fewer than [`LINKS_FEW`] fills.
 const FEE_PARTS: u64 = 16;
-const LINKS_FEW: u64 = 16;
+pub(crate) const LINKS_FEW: u64 = 16;
 /// A note is used as it is if, of each asset, this many times its surplus stays free elsewhere.
 const SURPLUS_PARTS: u128 = 4;
 
 impl Purse {
     /// Finds or splits off a note for `order`. Returns its key, and the links to sign on it:
     /// `links` if given, or else as many as the fee tokens comfortably pay for.
+    ///
+    /// An exchange sees the note. Those in `hidden` are used only if nothing can pay for a split.
     pub fn note_for_order(
         &mut self,
         rollup: &Rollup,
         order: &LimitOrder,
         links: Option<usize>,
+        hidden: &[Nullifier],
         expiry: Height,
     ) -> Result<Prepared<(PublicKey, usize)>, PurseError> {
         let (give, get) = order.side.give_and_get(order.size, order.total()?);
@@ -39,13 +42,15 @@ impl Purse {
         let rests = order.kind != Kind::ImmediateOrCancel;
         let enough = links.unwrap_or(wanted.div_ceil(2));
         let usable = self.notes().iter().filter(|note| note.links_for(rollup, order) >= enough);
-        let snug = usable.filter(|note| !rests || self.has_little_surplus(note, &need));
+        let (unfit, usable): (Vec<_>, Vec<_>) =
+            usable.partition(|note| hidden.contains(&note.nullifier()));
+        let snug = usable.into_iter().filter(|note| !rests || self.has_little_surplus(note, &need));
         if let Some(note) = snug.min_by_key(|note| note.held(give_asset)) {
             let then = (note.key(), note.links_for(rollup, order).min(wanted));
             return Ok(Prepared { moves: Vec::new(), then });
         }
-        let Prepared { moves, then: key } = if rests {
-            self.isolate(rollup, need, expiry)?
+        let Prepared { moves, then: key } = if rests || !unfit.is_empty() {
+            self.isolate(rollup, need, Mark::Order, hidden, expiry)?
         } else {
             self.prepare(rollup, need, expiry, |purse, index| Ok(purse.notes()[index].key()))?
         };
@@ -60,7 +65,7 @@ impl Purse {
             .max((spare / 2).min(cost * u128::from(LINKS_FEW)));
         let links = budget.checked_div(cost).unwrap_or(u128::MAX);
         // Each fill trades at least one unit.
-        links.min(LINKS_WANTED.min(order.size.saturating_mul(2)).into()).max(1) as usize
+        links.min(LINKS_WANTED.min(order.size).into()).max(1) as usize
     }
 
     fn has_little_surplus(&self, note: &OwnedNote, need: &Need) -> bool {
@@ -124,7 +129,7 @@ mod tests {
             (Market { base: Asset(1), quote: Asset(2) }, Rate::new(3, 1).unwrap());
         let order = LimitOrder { market, side: Side::Sell, size, price, kind, expiry: EXPIRY };
         let Prepared { moves, then: (key, links) } =
-            purse.note_for_order(&operator.rollup, &order, None, EXPIRY).unwrap();
+            purse.note_for_order(&operator.rollup, &order, None, &[], EXPIRY).unwrap();
         let count = moves.len();
         operator.settle(purse, moves);
         let note = purse.notes().iter().find(|note| note.key() == key).unwrap();

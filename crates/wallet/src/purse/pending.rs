@@ -66,10 +66,33 @@ impl Ahead {
     pub fn confirm(&mut self, ticket: Ticket, receipt: &GenuineReceipt) -> Result<(), BadAnswer> {
         let legs = self.pending.get(&ticket).ok_or(BadAnswer::Contradiction)?;
         if !legs.iter().all(|leg| receipt.promises(&leg.nullifier, &leg.commitment)) {
-            return Err(BadAnswer::WrongAction);
+            let named = |leg: &PendingLeg| {
+                receipt.promise.legs.iter().any(|promised| promised.nullifier == leg.nullifier)
+            };
+            let its_own = legs.iter().all(named);
+            return Err(if its_own { BadAnswer::OtherFill } else { BadAnswer::WrongAction });
         }
         self.forget(ticket);
         Ok(())
+    }
+
+    /// The note that `ticket` spends, if it has one leg in this purse.
+    pub fn only_input(&self, ticket: Ticket) -> Option<&OwnedNote> {
+        let [leg] = &self.pending.get(&ticket)?[..] else { return None };
+        leg.input.as_ref()
+    }
+
+    /// Closes `ticket` as having made `successor`, and returns the later tickets that this undoes.
+    pub fn correct(
+        &mut self,
+        ticket: Ticket,
+        input: PublicKey,
+        successor: OwnedNote,
+    ) -> Result<Vec<Ticket>, BadAnswer> {
+        let stranded = self.refuse(ticket)?.split_off(1);
+        self.remove(&input);
+        self.add(successor);
+        Ok(stranded)
     }
 
     pub fn refuse(&mut self, ticket: Ticket) -> Result<Vec<Ticket>, BadAnswer> {

@@ -4,6 +4,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{Envelope, Refusal};
 
+use veil_protocol::Asset;
+
 use super::*;
 use crate::testing::{EXPIRY, Operator, seed, swap};
 
@@ -83,7 +85,8 @@ fn both_legs_of_a_move_name_each_other() {
     let mut operator = Operator::new();
     let mut purse = operator.purse(1, 100, &[(1, 50)]);
     let need = Need { give: Some((Asset(1), 20)), get: Some((Asset(2), 1)), fee: 12 };
-    let Prepared { moves, then: key } = purse.isolate(&operator.rollup, need, EXPIRY).unwrap();
+    let Prepared { moves, then: key } =
+        purse.isolate(&operator.rollup, need, Mark::Offer, &[], EXPIRY).unwrap();
 
     let [split] = &moves[..] else { panic!("one split is enough") };
     for (leg, other) in split.submission.legs().iter().zip(split.spends.iter().rev()) {
@@ -93,7 +96,9 @@ fn both_legs_of_a_move_name_each_other() {
     operator.settle(&mut purse, moves);
     let note = purse.notes().iter().find(|note| note.key() == key).unwrap();
     assert_eq!(Some(note.balances), Balances::of(12, &[(Asset(1), 20)]));
-    assert!(purse.isolate(&operator.rollup, need, EXPIRY).unwrap().moves.is_empty());
+    assert!(
+        purse.isolate(&operator.rollup, need, Mark::Offer, &[], EXPIRY).unwrap().moves.is_empty()
+    );
 
     let cancel = purse.hard_cancel(&operator.rollup, &key, EXPIRY).unwrap();
     operator.settle(&mut purse, vec![cancel]);

@@ -33,6 +33,13 @@ pub struct Found {
     pub position: Option<u64>,
 }
 
+/// An own leg that a scan has followed.
+#[derive(Clone, Copy)]
+pub(crate) struct Succession {
+    pub leg: ScanLeg,
+    pub successor: Nullifier,
+}
+
 /// How far a scan has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
@@ -61,6 +68,8 @@ pub struct Scanner {
     notes: HashMap<PublicKey, Box<Found>>,
     /// An exit shows a nullifier and not a key.
     keys: HashMap<Nullifier, PublicKey>,
+    /// The legs followed since it was last taken, if anyone has asked for them.
+    trail: Option<Vec<Succession>>,
 }
 
 impl Checkpoint {
@@ -77,9 +86,14 @@ impl Scanner {
         let accounts = seeds.iter().map(|seed| seed.account_key().public()).zip(0..).collect();
         let (chain, cursor) = (*rollup.chain(), checkpoint.cursor);
         let (notes, keys) = Default::default();
-        let mut scanner = Self { chain, cursor, seeds, accounts, notes, keys };
+        let mut scanner = Self { chain, cursor, seeds, accounts, notes, keys, trail: None };
         checkpoint.notes.into_iter().for_each(|found| scanner.keep(found));
         scanner
+    }
+
+    /// The legs that it has followed since the last call. It keeps none before the first.
+    pub(crate) fn take_trail(&mut self) -> Vec<Succession> {
+        self.trail.replace(Vec::new()).unwrap_or_default()
     }
 
     /// What [`Self::new`] needs to go on from here.
@@ -95,6 +109,11 @@ impl Scanner {
     /// Every unspent note, in no order.
     pub fn notes(&self) -> impl Iterator<Item = &Found> {
         self.notes.values().map(Box::as_ref)
+    }
+
+    /// The unspent note that has this nullifier.
+    pub fn note(&self, nullifier: &Nullifier) -> Option<&OwnedNote> {
+        Some(&self.notes[self.keys.get(nullifier)?].note)
     }
 
     /// Whether an unspent note has this nullifier.
@@ -179,6 +198,9 @@ impl Scanner {
         position: Option<u64>,
     ) -> Option<Change> {
         let (note, change) = OwnedNote::successor(&self.seeds[owner], &self.chain, before, leg)?;
+        if let Some(trail) = &mut self.trail {
+            trail.push(Succession { leg: *leg, successor: note.nullifier() });
+        }
         self.keep(Found { owner, note, position });
         Some(change)
     }

@@ -1,91 +1,117 @@
-//! Long waits, which need no secrets and so do not keep the wallet locked.
+//! Long waits. They only read, so other commands can use the directory meanwhile.
 
 use std::time::{Duration, Instant};
 
-use futures::TryStreamExt;
-use tokio::time::sleep;
-use veil_api::ledger::Until;
-use veil_chain::Transaction;
+use tokio::time::{sleep, timeout};
+use veil_api::ledger::LedgerStatus;
 use veil_protocol::{Note, Nullifier, Receipt};
 
 use super::connection::ask;
-use super::history::{is_overdue, keeps};
+use super::receipts::is_overdue;
 use super::{Connection, Error, Notice, Wallet};
 use crate::OwnedNote;
 
 /// A running operator takes a final deposit in at once. This covers a restart.
 const TAKE_IN_PATIENCE: Duration = Duration::from_secs(90);
+/// The wait for a block, before the ledger counts as stalled, is this much beyond two block times.
+const BLOCK_SLACK: Duration = Duration::from_secs(20);
+const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
-/// Funds that are on their way. Drop the [`Wallet`] before waiting, so that others can use it.
-pub struct Awaiting {
-    connection: Connection,
-    transactions: Vec<Transaction>,
-    goal: Goal,
-}
-
 pub(super) enum Goal {
-    /// The transactions are in a block, which is enough for the next one to build on them.
-    Included,
+    /// The head is another than this one, and it does not take much longer than it should.
+    Block(Box<LedgerStatus>),
+    /// The same, however long it takes, for something that is on its way to being final.
+    Finality(Box<LedgerStatus>),
     /// The sequencer knows these deposited notes.
-    Usable(Vec<OwnedNote>),
-    /// These actions are final.
+    TakenIn(Vec<OwnedNote>),
+    /// The batches of these actions are final, or never will be.
     Settled(Vec<Receipt>),
     /// All that is in the inbox has been consumed, or the rollup has frozen.
     InboxDrained,
+    /// This batch is sealed, and a random time has passed since.
+    Distance(u64),
+    /// The ledger has had some time to recover.
+    LedgerBack,
 }
 
 impl Wallet {
-    pub(super) fn awaiting(&self, goal: Goal) -> Awaiting {
-        let (connection, transactions) = (self.connection.clone(), self.state.transactions.clone());
-        Awaiting { connection, transactions, goal }
+    /// Saves, and leaves the directory to other commands until `goal` is reached.
+    pub(super) async fn wait_for(&mut self, goal: Goal) -> Result<(), Error> {
+        let is_concluded = |wallet: &Self| {
+            wallet.running_index().map(|index| wallet.state.intents[index].conclusion.is_some())
+        };
+        let was_concluded = is_concluded(self);
+        self.save()?;
+        self.vault.release();
+        if std::mem::replace(&mut self.awaited, goal.name()) != goal.name() {
+            self.connection.notify(Notice::Waiting(goal.name()));
+        }
+        let reached = self.connection.reach(goal).await;
+        self.take_directory().await?;
+        // Another process may have been given the same request id.
+        if is_concluded(self) == was_concluded { reached } else { Err(Error::ConcludedMeanwhile) }
+    }
+}
+
+impl Goal {
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Block(_) => "a ledger block",
+            Self::Finality(_) => "the ledger to make it final",
+            Self::TakenIn(_) => "the operator to take the deposit in",
+            Self::Settled(_) => "the batch to be proven and final",
+            Self::InboxDrained => "the operator to pay, or the rollup to freeze",
+            Self::Distance(_) => {
+                "a later batch, so that no offer or order points to the withdrawal"
+            }
+            Self::LedgerBack => "the ledger to come back",
+        }
     }
 }
 
 impl Connection {
-    /// Whether the batch that `receipt` names, which must be final, holds its action as promised.
-    pub(super) async fn has_kept(&self, receipt: &Receipt) -> Result<bool, Error> {
-        let batch = self.ledger.scan(receipt.promise.batch).try_next().await?;
-        Ok(batch.is_some_and(|batch| keeps(&batch, receipt)))
-    }
-}
-
-impl Awaiting {
-    /// Returns when the funds can be used. It is safe to give up at any time.
-    pub async fn wait(self) -> Result<(), Error> {
-        match &self.goal {
-            Goal::Included => self.commit(Until::Included, "a ledger block").await,
-            Goal::Usable(notes) if notes.is_empty() => Ok(()),
-            Goal::Usable(notes) => {
-                self.commit(Until::Final, "the deposit to be final").await?;
-                self.taken_in(notes).await
+    async fn reach(&self, goal: Goal) -> Result<(), Error> {
+        let block_time = self.rollup.genesis().block_time();
+        match goal {
+            Goal::Block(seen) => {
+                let next = timeout(2 * block_time + BLOCK_SLACK, self.other_head(*seen)).await;
+                next.map_err(|_| Error::LedgerStalled)?
             }
-            Goal::Settled(receipts) => {
-                self.connection.notify(Notice::Waiting("the batch to be proven and final"));
-                for receipt in receipts {
-                    self.settled(receipt).await?;
-                }
+            Goal::Finality(seen) => self.other_head(*seen).await,
+            Goal::TakenIn(notes) => self.taken_in(&notes).await,
+            Goal::Settled(receipts) => self.settled(&receipts).await,
+            Goal::InboxDrained => self.inbox_drained().await,
+            Goal::Distance(batch) => {
+                // A working operator seals a batch within one block time.
+                let _ = timeout(2 * block_time, self.sealed(batch)).await;
+                sleep(block_time.mul_f64(rand::random())).await;
                 Ok(())
             }
-            Goal::InboxDrained => {
-                self.commit(Until::Final, "the ledger to make it final").await?;
-                self.inbox_drained().await
+            Goal::LedgerBack => {
+                sleep(OUTAGE_PAUSE).await;
+                Ok(())
             }
         }
     }
 
-    async fn commit(&self, until: Until, what: &'static str) -> Result<(), Error> {
-        if !self.transactions.is_empty() {
-            self.connection.notify(Notice::Waiting(what));
+    async fn other_head(&self, seen: LedgerStatus) -> Result<(), Error> {
+        let mut status = seen.clone();
+        while status.head == seen.head {
+            status = self.ledger.next_status(&status).await?;
         }
-        for outcome in self.connection.ledger.commit(&self.transactions, until).await? {
-            outcome?;
+        Ok(())
+    }
+
+    async fn sealed(&self, batch: u64) -> Result<(), Error> {
+        while ask(self.gateway()?.status()).await?.batches.sealed <= batch {
+            sleep(POLL_PAUSE).await;
         }
         Ok(())
     }
 
     async fn taken_in(&self, notes: &[OwnedNote]) -> Result<(), Error> {
-        let Ok(gateway) = self.connection.gateway() else { return Ok(()) };
+        let gateway = self.gateway()?;
         let opened: Vec<Note> = notes.iter().map(OwnedNote::note).collect();
         let nullifiers: Vec<Nullifier> = notes.iter().map(OwnedNote::nullifier).collect();
         let started = Instant::now();
@@ -102,32 +128,25 @@ impl Awaiting {
         Err(Error::NotTakenIn)
     }
 
-    async fn settled(&self, receipt: &Receipt) -> Result<(), Error> {
-        let ledger = &self.connection.ledger;
-        let (mut status, mut warned) = (ledger.status().await?, false);
-        while status.finalized.rollup.batches <= receipt.promise.batch {
-            if status.finalized.frozen {
-                return Err(Error::Frozen);
-            }
-            if !warned && is_overdue(receipt, &status.head) {
-                self.connection.notify(Notice::Overdue(receipt.promise.deadline));
+    async fn settled(&self, receipts: &[Receipt]) -> Result<(), Error> {
+        let Some(last) = receipts.iter().max_by_key(|it| it.promise.batch) else { return Ok(()) };
+        let (mut status, mut warned) = (self.ledger.status().await?, false);
+        while status.finalized.rollup.batches <= last.promise.batch && !status.finalized.frozen {
+            if !warned && is_overdue(last, &status.head) {
+                self.notify(Notice::Overdue(last.promise.deadline));
                 warned = true;
             }
-            status = ledger.next_status(&status).await?;
+            status = self.ledger.next_status(&status).await?;
         }
-        self.connection.has_kept(receipt).await?.then_some(()).ok_or(Error::BrokenReceipt)
+        Ok(())
     }
 
     async fn inbox_drained(&self) -> Result<(), Error> {
-        let ledger = &self.connection.ledger;
-        let mut status = ledger.status().await?;
+        let mut status = self.ledger.status().await?;
         let entries = status.finalized.inbox_entries;
-        if !status.finalized.frozen && status.finalized.rollup.inbox_cursor < entries {
-            self.connection.notify(Notice::Waiting("the operator to pay, or the rollup to freeze"));
-        }
         loop {
             // At least one block, so that a caller that repeats its round does not spin.
-            status = ledger.next_status(&status).await?;
+            status = self.ledger.next_status(&status).await?;
             if status.finalized.frozen || status.finalized.rollup.inbox_cursor >= entries {
                 return Ok(());
             }

@@ -10,6 +10,7 @@ use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::SequencerStatus;
 use veil_protocol::{Height, Refusal};
+use veil_rpc::NodeUrl;
 
 use super::Error;
 use crate::{BadAnswer, Rollup};
@@ -25,6 +26,8 @@ pub struct Connection {
     pub(super) ledger: LedgerClient,
     pub(super) rollup: Arc<Rollup>,
     pub(super) checkpoint_every: Duration,
+    /// The members of each exchange.
+    pub(super) exchanges: Vec<Vec<NodeUrl>>,
     gateway: Option<GatewayClient>,
     listener: Arc<dyn Fn(Notice) + Send + Sync>,
 }
@@ -38,16 +41,20 @@ pub enum Notice {
     Waiting(&'static str),
     /// The operator did not answer, or not to the end.
     OperatorSilent,
+    /// There is no gateway to ask.
+    OperatorUnasked,
     /// An exchange did not answer.
     ExchangeSilent,
     /// The operator gave an answer that cannot be right, so it was asked no more.
     Distrusted(BadAnswer),
-    /// What an earlier command left in flight has its receipt.
-    Completed,
     /// What an earlier command left in flight was refused.
     Abandoned(Refusal),
-    /// What an earlier command left in flight still has no answer.
-    Unresolved,
+    /// An earlier command with this verb has or may have taken effect, and did not say so.
+    Unfinished(&'static str),
+    /// The command spends a note that another device made for an offer.
+    SpendsOfferedNote,
+    /// The operator says that it has no action for a receipt.
+    Disowned,
     /// The ledger refused a transaction that an earlier command sent.
     Dropped(veil_chain::Refusal),
     /// A receipt's deadline, this block, has passed.
@@ -67,7 +74,14 @@ impl Connection {
     ) -> Result<Self, Error> {
         let rollup = Arc::new(Rollup::new(ledger.genesis().await?));
         let (checkpoint_every, listener) = (CHECKPOINT_EVERY, Arc::new(listener));
-        Ok(Self { ledger, rollup, checkpoint_every, gateway, listener })
+        Ok(Self { ledger, rollup, checkpoint_every, exchanges: Vec::new(), gateway, listener })
+    }
+
+    /// Adds the exchange that has these `members`. Every command asks it for the owner's open orders.
+    /// New orders go to the first that is added.
+    pub fn with_exchange(mut self, members: Vec<NodeUrl>) -> Self {
+        self.exchanges.push(members);
+        self
     }
 
     /// Sets how often a long scan saves its place and reports. An interruption loses no more than
@@ -103,7 +117,8 @@ impl Connection {
             })
         });
         let first = select_all(questions);
-        ask_within(patience, async { first.await.0 }).await
+        let status = ask_within(patience, async { first.await.0 }).await?;
+        (status.chain == *self.rollup.chain()).then_some(status).ok_or(Error::OtherChain)
     }
 }
 
@@ -135,17 +150,30 @@ impl fmt::Display for Notice {
                 "the operator did not answer, so recent trades that this wallet has no receipt for \
                  show only once they are final",
             ),
+            Self::OperatorUnasked => f.write_str(
+                "no gateway was given, so recent trades that this wallet has no receipt for show \
+                 only once they are final",
+            ),
             Self::Distrusted(answer) => write!(f, "{answer}, so its answers are left out"),
             Self::ExchangeSilent => {
-                f.write_str("the exchange did not answer, so these are the orders last known")
+                f.write_str("an exchange did not answer, so its orders are as last known here")
             }
-            Self::Completed => write!(f, "{EARLIER} went through; see `veil wallet history`"),
             Self::Abandoned(refusal) => write!(f, "{EARLIER} was refused: {refusal}"),
-            Self::Unresolved => {
-                write!(f, "{EARLIER} may still go through; the next command asks again")
-            }
+            Self::Unfinished(verb) => write!(
+                f,
+                "an earlier `{verb}` was interrupted, and has or may have taken effect; run it again \
+                 to see how it ended"
+            ),
+            Self::SpendsOfferedNote => f.write_str(
+                "this needs a note that another device made for an offer, which ends if it was open",
+            ),
+            Self::Disowned => write!(
+                f,
+                "the operator denies an action that it gave a receipt for, so that is not counted; \
+                 {CHALLENGE}"
+            ),
             Self::Dropped(refusal) => {
-                write!(f, "the ledger refused an earlier transaction: {refusal}")
+                write!(f, "the ledger refused an earlier transaction, which will never take effect: {refusal}")
             }
             Self::Overdue(deadline) => {
                 write!(f, "a receipt was due by block {deadline} and has not settled; {CHALLENGE}")

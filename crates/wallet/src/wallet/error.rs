@@ -1,10 +1,13 @@
 //! Why a wallet command failed, and what to do about it. No message holds an amount.
 
-use veil_api::exchange::{ExchangeError, OrderId};
+use veil_api::exchange::{Ending, ExchangeError, OrderId, Rejection};
 use veil_api::ledger::LedgerError;
 use veil_protocol::{Asset, Refusal};
 
 use crate::{BadAnswer, PhraseError, PurseError, VaultError};
+
+/// What an exchange's passing rejections ask for.
+const EXCHANGE_RETRY_MS: u32 = 1000;
 
 /// Why a wallet command failed.
 #[derive(Debug, thiserror::Error)]
@@ -26,15 +29,26 @@ pub enum Error {
     NoGateway,
     #[error("the operator is out of reach ({0}); try again, or leave with `veil wallet exit`")]
     OperatorDown(String),
-    #[error("the operator refused, and nothing was traded: {0}")]
+    #[error("the gateway serves another chain than the ledger; check --gateway and --ledger")]
+    OtherChain,
+    #[error("the operator refused: {0}")]
     Refused(Refusal),
-    #[error("another device spent the note first, and nothing was traded; run the command again")]
+    #[error("a fill or another device spent the note first; give the command anew")]
     SpentElsewhere,
-    #[error(
-        "the operator has not answered, so the outcome is unknown; the action is saved, and the \
-         next command (such as `veil wallet balance`) finds out without paying twice"
-    )]
+    #[error("the operator has not answered")]
     Unknown,
+    #[error(
+        "an action of an earlier command has no answer yet, so this one was not started; try again"
+    )]
+    Blocked,
+    #[error("this request id was used with other terms; give each request an id of its own")]
+    OtherTerms,
+    #[error(
+        "the first run with this request id was refused, and a new try needs a new id: {cause}"
+    )]
+    RefusedEarlier { cause: String, retry_after_ms: Option<u32> },
+    #[error("another command with the same request id has finished it meanwhile")]
+    ConcludedMeanwhile,
     #[error("the rollup is frozen; claim your funds with `veil wallet exit`")]
     Frozen,
 
@@ -50,6 +64,10 @@ pub enum Error {
         "the funds or fee tokens for this are set aside for an open offer or order; free them with `veil wallet revoke` or `veil wallet cancel`"
     )]
     SetAside,
+    #[error(
+        "the funds or fee tokens for this may back another device's order, and not every exchange could be asked; give --exchange, try again, or end every order with `veil wallet revoke --all`"
+    )]
+    MaybeOrdered,
     #[error("the funds or fee tokens for this are leaving by forced exit")]
     Exiting,
 
@@ -64,49 +82,56 @@ pub enum Error {
     #[error("this wallet made the offer; to take it back, run `veil wallet revoke`")]
     OwnOffer,
     #[error(
-        "the offer is not open in this wallet: it was taken, revoked or made elsewhere; see `veil wallet history`"
+        "the offer is not open in this wallet: it was taken, revoked or made with another phrase; see `veil wallet history`"
     )]
     NotOpen,
 
     #[error(transparent)]
     Exchange(#[from] ExchangeError),
     #[error(
-        "the exchange has not answered, so order {0} may or may not be placed; run the same command \
-         again, which cannot place it twice, or see `veil wallet orders`"
+        "this needs an exchange; give --exchange URL, or --cluster DIR of a cluster that has one"
     )]
+    NoExchange,
+    #[error("the exchange has not answered, so order {0} may or may not be placed")]
     OrderUnknown(OrderId),
+    #[error("nothing was traded, and the order is not on the book: {0}")]
+    NotPlaced(Ending),
+    #[error("the exchange knows no such order of this wallet; see `veil wallet orders --all`")]
+    NoSuchOrder,
+    #[error("several orders have ids that start like that; give more of the digits")]
+    AmbiguousOrder,
     #[error(
-        "{0}, and this directory does not know the order, so it cannot spend its note; check \
-         --exchange and try again, or cancel from the directory that placed it"
-    )]
-    CannotCancel(ExchangeError),
-    #[error(
-        "{0}, and the order is not open in this directory; check --exchange and try again, or see \
-         its fills in `veil wallet history`"
+        "{0}, and this directory does not know the order; check --exchange and try again, or end \
+         every order with `veil wallet revoke --all`"
     )]
     CannotLookUp(ExchangeError),
+    #[error(
+        "{0}, so only the orders that this directory knows were cancelled; end any that another \
+         device placed there with `veil wallet revoke --all`"
+    )]
+    NotAllCancelled(ExchangeError),
     #[error("the order has filled or ended; see `veil wallet orders --all`")]
     OrderNotOpen,
     #[error(
         "nobody is on the other side of this market; give --price to place an order that rests"
     )]
     NoPrice,
-    #[error("the exchange reports a fill that has no good receipt; trust `veil wallet history`")]
-    FalseFill,
 
     /// The ledger account lacks this many base units, gas included.
     #[error("the ledger account holds too little for this deposit and its gas")]
     AccountShort { asset: Asset, missing: u128 },
-    #[error("one deposit can hold less than 2^64 base units of an asset; make several")]
-    DepositTooLarge,
+    #[error("the ledger account holds none of that beyond its gas; see `veil wallet balance`")]
+    NothingToDeposit,
+    #[error("one deposit can hold up to {0} assets; make several")]
+    TooManyAssets(usize),
     #[error("the ledger refused: {0}")]
     LedgerRefused(#[from] veil_chain::Refusal),
-    #[error(
-        "the ledger makes no blocks; the transaction is saved, and `veil wallet balance` shows when it has gone through"
-    )]
+    #[error("a reorg undid the transaction, and the ledger then refused it: {0}")]
+    Dropped(veil_chain::Refusal),
+    #[error("the ledger makes no blocks")]
     LedgerStalled,
     #[error(
-        "the ledger no longer shows a batch that it called final; check --ledger, or run `veil wallet restore` in a new directory"
+        "this wallet is ahead of the ledger, which no longer shows blocks that it called final; check --ledger, or see what the ledger has now with `veil wallet restore` in a new directory"
     )]
     LedgerForgot,
     #[error(
@@ -117,57 +142,60 @@ pub enum Error {
         "the operator broke its receipt; take it from `veil wallet history --json` to `veil challenge`"
     )]
     BrokenReceipt,
-}
-
-/// What an error says about whether the command took effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Failure {
-    /// The wallet or a node said no. Only fees for moves that prepared it may have been paid.
-    Refused,
-    /// It was sent and has no answer, so it may still take effect.
-    Unknown,
-    /// Anything else, which says nothing either way.
-    Failed,
+    #[error("the operator gave a receipt for this, and now denies it; see `veil wallet history`")]
+    Disowned,
 }
 
 impl Error {
-    /// Sorts the error for a program that must decide what to do next.
-    pub fn failure(&self) -> Failure {
-        match self {
-            Self::Unknown | Self::OrderUnknown(_) | Self::LedgerStalled => Failure::Unknown,
+    /// Whether the wallet or a node said no, as opposed to a fault on the way.
+    pub fn is_refusal(&self) -> bool {
+        matches!(
+            self,
             Self::Purse(_)
-            | Self::Refused(_)
-            | Self::SpentElsewhere
-            | Self::NoFeeTokens
-            | Self::NoFunds
-            | Self::DepositArriving
-            | Self::SetAside
-            | Self::Exiting
-            | Self::OfferGone
-            | Self::OfferExpired
-            | Self::OfferUnsound
-            | Self::OwnOffer
-            | Self::NotOpen
-            | Self::Exchange(ExchangeError::Rejected(_))
-            | Self::OrderNotOpen
-            | Self::NoPrice
-            | Self::AccountShort { .. }
-            | Self::DepositTooLarge
-            | Self::LedgerRefused(_) => Failure::Refused,
-            _ => Failure::Failed,
-        }
+                | Self::Refused(_)
+                | Self::RefusedEarlier { .. }
+                | Self::SpentElsewhere
+                | Self::Frozen
+                | Self::NoFeeTokens
+                | Self::NoFunds
+                | Self::DepositArriving
+                | Self::SetAside
+                | Self::MaybeOrdered
+                | Self::Exiting
+                | Self::OfferGone
+                | Self::OfferExpired
+                | Self::OfferUnsound
+                | Self::OwnOffer
+                | Self::NotOpen
+                | Self::Exchange(ExchangeError::Rejected(_))
+                | Self::NoSuchOrder
+                | Self::NotAllCancelled(_)
+                | Self::OrderNotOpen
+                | Self::NotPlaced(_)
+                | Self::NoPrice
+                | Self::AccountShort { .. }
+                | Self::NothingToDeposit
+                | Self::TooManyAssets(_)
+                | Self::LedgerRefused(_)
+        )
     }
 
     /// Whether the ledger is down or makes no blocks, which waiting may cure.
-    pub fn is_ledger_outage(&self) -> bool {
+    pub(super) fn is_ledger_outage(&self) -> bool {
         matches!(self, Self::Ledger(LedgerError::Unavailable(_)) | Self::LedgerStalled)
     }
 
-    /// How long the operator asked to be left, if its refusal was for a cause that passes.
+    /// How long a node asked to be left, if its refusal was for a cause that passes.
     pub fn retry_after_ms(&self) -> Option<u32> {
         match self {
-            Self::Refused(Refusal::Unavailable { retry_after_ms, .. }) => Some(*retry_after_ms),
+            Self::Refused(Refusal::Unavailable { retry_after_ms, .. })
+            | Self::NotPlaced(Ending::Refused(Refusal::Unavailable { retry_after_ms, .. })) => {
+                Some(*retry_after_ms)
+            }
+            Self::Exchange(ExchangeError::Rejected(
+                Rejection::Overloaded | Rejection::RateLimited | Rejection::OperatorDown,
+            )) => Some(EXCHANGE_RETRY_MS),
+            Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,
             _ => None,
         }
     }

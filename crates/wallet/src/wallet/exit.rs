@@ -4,28 +4,17 @@ use std::collections::HashSet;
 
 use futures::TryStreamExt;
 use veil_api::ledger::{LedgerStatus, ScanBatch};
-use veil_chain::{Call, Refusal, gas};
+use veil_chain::{Call, Refusal};
 use veil_protocol::{Asset, Deposit, Exit, Nullifier};
 use veil_store::{Location, NoteTree, NullifierSet};
 
 use super::awaiting::Goal;
-use super::history::is_credible;
+use super::receipts::is_credible;
 use super::sync::View;
-use super::{Awaiting, Error, Notice, Wallet};
+use super::transactions::{add, cost_of};
+use super::{Error, Exited, Notice, Wallet};
 use crate::recovery::off_thread;
 use crate::{OwnedNote, Totals, totals};
-
-/// One call of [`Wallet::exit`].
-pub struct ExitRound {
-    /// What this round asked the ledger for.
-    pub demanded: Totals,
-    /// The rollup is frozen, so the ledger has paid `demanded` itself.
-    pub frozen: bool,
-    /// Nothing was left in the rollup when the round began.
-    pub finished: bool,
-    /// Waits until another round can do more.
-    pub next_round: Awaiting,
-}
 
 /// The trees of the last final state, as far as some notes' exits need them.
 struct Trees {
@@ -39,32 +28,67 @@ struct Trees {
 impl Wallet {
     /// Demands every settled note. The operator must pay, or the rollup freezes and another round
     /// claims the notes. Another round also collects whatever was still settling during this one.
-    pub async fn exit(&mut self) -> Result<ExitRound, Error> {
-        let mut view = self.sync().await?;
-        while view.ledger.head.frozen && !view.ledger.finalized.frozen {
-            self.connection.notify(Notice::Waiting("the freeze to be final"));
-            self.connection.ledger.next_status(&view.ledger).await?;
-            view = self.sync().await?;
+    pub(super) async fn exit(&mut self, until_empty: bool) -> Result<Exited, Error> {
+        loop {
+            match self.exit_rounds(until_empty).await {
+                Err(error) if until_empty && error.is_ledger_outage() => {
+                    self.wait_for(Goal::LedgerBack).await?;
+                }
+                result => return result,
+            }
         }
+    }
+
+    async fn exit_rounds(&mut self, until_empty: bool) -> Result<Exited, Error> {
+        loop {
+            let mut view = self.sync().await?;
+            if view.ledger.head.frozen && !view.ledger.finalized.frozen {
+                self.wait_for(Goal::Finality(view.ledger.into())).await?;
+                continue;
+            }
+            let before = self.intent().calls.len();
+            self.demand_notes(&view).await?;
+            if !self.intent().calls.is_empty() {
+                self.await_inclusion().await?;
+                view = self.sync().await?;
+            }
+            let calls = &self.intent().calls;
+            let round = &calls[if until_empty { before } else { 0 }..];
+            let mut refusals = round.iter().filter_map(|call| call.as_ref().err());
+            if let Some(refusal) = refusals.find(|refusal| !is_overtaken(refusal)) {
+                return Err(refusal.clone().into());
+            }
+            let exited = self.exited(&view).await?;
+            if exited.finished || !until_empty {
+                return Ok(exited);
+            }
+            let is_final = self.state.transactions.is_empty();
+            let goal =
+                if is_final { Goal::InboxDrained } else { Goal::Finality(view.ledger.into()) };
+            self.wait_for(goal).await?;
+        }
+    }
+
+    async fn demand_notes(&mut self, view: &View) -> Result<(), Error> {
+        let leaving = self.leaving(view);
+        if leaving.is_empty() {
+            return Ok(());
+        }
+        let trees = self.rebuild_trees(&leaving, view.ledger.finalized.frozen).await?;
+        let calls = leaving.iter().map(|(position, note)| self.demand(&trees, *position, note));
+        let calls = calls.collect::<Result<_, _>>()?;
+        self.transact_with_gas(view, calls).await
+    }
+
+    async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
         let frozen = view.ledger.finalized.frozen;
+        let mut demanded = Totals::new();
+        self.intent().calls.iter().flatten().for_each(|funds| add(&mut demanded, funds.clone()));
         // A receipted withdrawal of everything empties the view, and may still never settle.
         let settled_out = frozen || self.settled.notes().next().is_none();
         let finished = settled_out && view.notes().next().is_none() && self.depositing().is_empty();
-        let mut leaving = self.leaving(&view);
-        if !leaving.is_empty() {
-            let trees = self.rebuild_trees(&leaving, frozen).await?;
-            let calls = leaving.iter().map(|(position, note)| self.demand(&trees, *position, note));
-            let calls = calls.collect::<Result<_, _>>()?;
-            match self.transact_with_gas(calls).await {
-                // Another device got in first. A later round sees its work, and demands the rest.
-                Err(Error::LedgerRefused(Refusal::DuplicateExit | Refusal::NonceUsed { .. })) => {
-                    leaving.clear();
-                }
-                sent => sent?,
-            }
-        }
-        let demanded = totals(leaving.iter().map(|(_, note)| note));
-        Ok(ExitRound { demanded, frozen, finished, next_round: self.awaiting(Goal::InboxDrained) })
+        let account = self.account_ahead().await?.staying();
+        Ok(Exited { demanded, frozen, finished, left: totals(view.notes()), account })
     }
 
     /// The settled notes to demand, with their positions.
@@ -74,9 +98,11 @@ impl Wallet {
         let LedgerStatus { head, finalized, .. } = &view.ledger;
         let settling = view.operator.as_ref().is_ok_and(|status| status.refusing.is_none())
             && !self.state.history.has_broken()
-            && self.state.receipted.iter().all(|held| is_credible(&held.receipt, head, finalized));
+            && (self.state.receipted.iter())
+                .all(|held| !held.disowned && is_credible(&held.receipt, head, finalized));
         let wanted = |note: &OwnedNote| {
-            !self.is_exiting(view, note.key()) && (view.holds(&note.nullifier()) || !settling)
+            !self.is_exiting(view, &note.nullifier())
+                && (view.holds(&note.nullifier()) || !settling)
         };
         let notes = self.settled.notes().filter(|found| wanted(&found.note));
         notes.filter_map(|found| Some((found.position?, found.note.clone()))).collect()
@@ -117,16 +143,20 @@ impl Wallet {
     }
 
     /// An empty ledger account must not keep an owner in, so the faucet's allowance pays if need be.
-    async fn transact_with_gas(&mut self, mut calls: Vec<Call>) -> Result<(), Error> {
-        let account = self.account_status().await?;
-        let cost: u64 = calls.iter().map(|call| gas::cost(gas::of_call(call))).sum();
+    async fn transact_with_gas(&mut self, view: &View, mut calls: Vec<Call>) -> Result<(), Error> {
+        let account = self.account_ahead().await?.available();
+        let cost: u64 = calls.iter().map(cost_of).sum();
         // Twice, because the inbox's price rises as it fills.
-        if account.balance(Asset::FEE) < 2 * u128::from(cost) {
+        if account.get(&Asset::FEE).is_none_or(|&held| held < 2 * u128::from(cost)) {
             calls.insert(0, Call::Faucet(vec![(Asset::FEE, 2 * cost)]));
         }
-        self.transact(account.next_nonce, calls).await?;
-        self.await_block().await
+        self.transact(view, calls).await
     }
+}
+
+/// Whether another device or a freeze got in first. A later round sees that, and demands the rest.
+fn is_overtaken(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::DuplicateExit | Refusal::Frozen | Refusal::UnknownAnchor)
 }
 
 impl Trees {

@@ -3,59 +3,50 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
+use veil_api::exchange::Ending;
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{
-    Action, Breach, Envelope, Fee, Nullifier, Receipt, Refusal, Submission, Withdrawal,
+    Action, Breach, Envelope, Fee, Height, Receipt, Refusal, Submission, Withdrawal,
 };
 
 use super::sync::View;
-use super::{Error, Notice, Wallet, WithdrawRequest};
-use crate::{BadAnswer, Event, Outgoing, PurseError};
+use super::{Error, Notice, Request, Wallet};
+use crate::{Outgoing, PurseError};
 
 /// Long enough for several failovers.
 pub(super) const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
 /// A command that only finishes another's work should not be held up for long.
 const RESUME_PATIENCE: Duration = Duration::from_secs(6);
+/// How long an action that is sent at once stays valid. It has to outlast an outage.
+const ACTION_LIFETIME: Duration = Duration::from_secs(600);
 
-/// The actions of one command, in order.
+/// Actions that may have been sent, in order.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Flight {
     pub actions: Vec<Submission>,
-    /// Tells a repeat of an interrupted `withdraw` from a new one.
-    pub request: Option<WithdrawRequest>,
-}
-
-/// A flight with a receipt for every action.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Landed {
-    pub flight: Flight,
-    pub receipts: Vec<Receipt>,
-}
-
-/// An action between its receipt and its settlement.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Receipted {
-    pub receipt: Receipt,
-    pub event: Event,
-    /// At least the owner's legs, as they will be posted.
-    pub legs: Vec<ScanLeg>,
-    pub withdrawal: Option<Withdrawal>,
+    /// The flat fee that they were signed for.
+    pub fee: Fee,
+    pub intent: Option<String>,
 }
 
 impl Wallet {
-    /// Saves `actions`, sends them, and waits for all their answers.
+    /// Saves `actions` for the running intent, sends them, and adds their receipts to its record.
+    /// Fails with the first refusal.
     pub(super) async fn send(
         &mut self,
         view: &mut View,
         actions: Vec<Outgoing>,
-        request: Option<WithdrawRequest>,
-    ) -> Result<Landed, Error> {
-        let actions = actions.into_iter().map(|action| action.submission).collect();
-        let flight = Flight { actions, request };
-        if flight.actions.is_empty() {
-            return Ok(Landed { flight, receipts: Vec::new() });
+    ) -> Result<(), Error> {
+        let actions: Vec<_> = actions.into_iter().map(|action| action.submission).collect();
+        if actions.is_empty() {
+            return Ok(());
         }
+        if !actions.iter().all(is_move) {
+            self.begin_afresh();
+        }
+        let (fee, intent) = (self.rollup().genesis().fee, Some(self.intent().name.clone()));
+        let flight = Flight { actions, fee, intent };
         // Saved first: once a copy is out, only these very bytes may be sent again.
         self.state.flight = Some(flight.clone());
         self.save()?;
@@ -63,62 +54,72 @@ impl Wallet {
     }
 
     /// Gets the answers that an interrupted command did not, if the operator gives them.
-    pub(super) async fn resume(&mut self, view: &mut View) -> Result<(), Error> {
+    pub(super) async fn resume_flight(&mut self, view: &mut View) -> Result<(), Error> {
         let Some(flight) = self.state.flight.clone() else { return Ok(()) };
         match self.fly(view, flight, true).await {
-            Ok(_) => self.connection.notify(Notice::Completed),
             Err(Error::Refused(refusal)) => self.connection.notify(Notice::Abandoned(refusal)),
-            Err(Error::Unknown) => {}
+            Ok(()) | Err(Error::Unknown) => {}
             Err(error) => return Err(error),
         }
         Ok(())
     }
 
-    async fn fly(&mut self, view: &mut View, flight: Flight, again: bool) -> Result<Landed, Error> {
+    pub(super) fn action_expiry(&self, view: &View) -> Height {
+        self.rollup().expiry(view.height(), ACTION_LIFETIME)
+    }
+
+    async fn fly(&mut self, view: &mut View, flight: Flight, again: bool) -> Result<(), Error> {
         let gateway = self.connection.gateway()?;
         let send = |action| if again { gateway.resubmit(action) } else { gateway.submit(action) };
         let answers = futures::future::join_all(flight.actions.iter().map(send));
-        let deadline = Instant::now() + if again { RESUME_PATIENCE } else { ANSWER_PATIENCE };
-        let answers = timeout_at(deadline, answers).await.map_err(|_| Error::Unknown)?;
+        let patience = if again { RESUME_PATIENCE } else { ANSWER_PATIENCE };
+        let answers = timeout(patience, answers).await.map_err(|_| Error::Unknown)?;
 
-        for (action, answer) in flight.actions.iter().zip(&answers) {
-            if let Ok(receipt) = answer {
-                let legs =
-                    own_legs(action, self.rollup().genesis().fee).map_err(PurseError::from)?;
-                self.record(view, receipt.clone(), legs, withdrawal_in(action))?;
-            }
+        let receipted = || {
+            let answered = flight.actions.iter().zip(&answers);
+            answered.filter_map(|(action, answer)| Some((action, answer.as_ref().ok()?)))
+        };
+        for (action, receipt) in receipted() {
+            let legs = own_legs(action, flight.fee).map_err(PurseError::from)?;
+            self.record(view, receipt.clone(), legs, withdrawal_in(action))?;
         }
-        let receipts: Result<_, Refusal> = answers.into_iter().collect();
-        let landed = receipts.map(|receipts| Landed { flight, receipts });
-        if let Ok(landed @ Landed { flight: Flight { request: Some(_), .. }, .. }) = &landed {
-            self.save_unreported(landed)?;
-        }
+        // Apart, because a bad receipt leaves the whole flight to be sent again.
+        receipted().for_each(|(action, receipt)| self.credit(view, &flight, action, receipt));
         self.state.flight = None;
         self.save()?;
-        landed.map_err(Error::Refused)
+        answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Error::Refused)
     }
 
-    /// Checks `receipt` against `legs` and applies them. Returns whether they were news.
-    pub(super) fn record(
-        &mut self,
-        view: &mut View,
-        receipt: Receipt,
-        legs: Vec<ScanLeg>,
-        withdrawal: Option<Withdrawal>,
-    ) -> Result<bool, Error> {
-        let genuine = self.rollup().verify(receipt.clone())?;
-        if !legs.iter().all(|leg| genuine.promises(&Nullifier::of_key(&leg.key), &leg.commitment)) {
-            return Err(BadAnswer::WrongAction.into());
+    /// Adds a receipt to the record of the intent that its action was sent for.
+    fn credit(&mut self, view: &View, flight: &Flight, action: &Submission, receipt: &Receipt) {
+        if is_move(action) {
+            self.state.exposures.moved(receipt, view.notes());
         }
-        let mut news = None;
-        view.ahead.action(&legs, withdrawal.as_ref(), None, &mut |_, event| news = Some(event));
-        match news {
-            Some(event) => {
-                self.state.receipted.push(Receipted { receipt, event, legs, withdrawal })
+        let mut intents = self.state.intents.iter_mut();
+        let Some(intent) = intents.find(|it| Some(&it.name) == flight.intent.as_ref()) else {
+            return;
+        };
+        if !is_move(action) {
+            return intent.payments.push((receipt.clone(), withdrawal_in(action)));
+        }
+        intent.cost.fee += flight.fee.units().unsigned_abs();
+        intent.cost.moves.push(receipt.clone());
+        let is_replacing = matches!(intent.request, Request::Replace(_));
+        let ending = if is_replacing { Ending::Replaced } else { Ending::Cancelled };
+        for order in &mut self.state.orders {
+            let is_target = intent.orders.iter().any(|target| target.id == order.id);
+            if is_target && receipt.promise.legs.iter().any(|leg| order.is_on(&leg.nullifier)) {
+                order.withdraw(ending.clone());
             }
-            None => self.state.history.attach(&receipt),
         }
-        Ok(news.is_some())
+    }
+}
+
+/// Puts the refusal of an action on the wallet's own notes in the user's terms.
+pub(super) fn explain_own(error: Error) -> Error {
+    match error {
+        Error::Refused(Refusal::Spent { .. }) => Error::SpentElsewhere,
+        other => other,
     }
 }
 
@@ -127,6 +128,11 @@ pub(super) fn withdrawal_in(action: &Submission) -> Option<Withdrawal> {
         Action::Swap { .. } => None,
         Action::Withdrawal { withdrawal, .. } => Some(*withdrawal),
     }
+}
+
+/// In a trade, the other side's leg is sealed.
+fn is_move(action: &Submission) -> bool {
+    matches!(action, Action::Swap { legs: [Envelope::Open(_), Envelope::Open(_)], .. })
 }
 
 /// The legs of `action` that a purse signed. In a trade its own comes first, and the other is sealed.

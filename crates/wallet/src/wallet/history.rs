@@ -1,16 +1,16 @@
 //! Everything that has happened to a wallet, and how far each thing has come.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::gateway::Spend;
 use veil_api::ledger::ScanBatch;
-use veil_chain::Header;
-use veil_protocol::{DEADLINE_BLOCKS, Height, Nullifier, Receipt, ReceiptLeg};
+use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::connection::ask;
 use super::{Error, Wallet, state_file};
-use crate::{Activity, Event, Swap, Vault, VaultError};
+use crate::{Activity, Event, OwnedNote, Swap, Vault, VaultError};
 
 /// Old entries go into files of this many, so that neither memory nor a save grows with the past.
 const SEGMENT_ENTRIES: usize = if cfg!(test) { 4 } else { 4096 };
@@ -33,6 +33,8 @@ pub enum Status {
     Late,
     /// It will never settle, and is not counted. The receipt can be challenged.
     Broken,
+    /// A deposit that a reorg undid, and that the ledger then refused. The funds stayed in the account.
+    Dropped,
 }
 
 /// One line of history.
@@ -79,6 +81,24 @@ impl History {
 
     pub fn broken(&mut self, event: Event, receipt: Receipt) {
         self.recent.push(Entry::promised(event, receipt, Status::Broken));
+    }
+
+    pub fn dropped(&mut self, deposit: &OwnedNote) {
+        let event =
+            Event { activity: Activity::Deposit(deposit.balances), fee: 0, id: deposit.origin };
+        let status = Status::Dropped;
+        self.recent.push(Entry { event, status, batch: None, block: None, receipt: None });
+    }
+
+    /// The entries that are in memory.
+    pub fn recent(&self) -> &[Entry] {
+        &self.recent
+    }
+
+    /// Whether `receipt` is among those that the operator has lately broken.
+    pub fn is_broken(&self, receipt: &Receipt) -> bool {
+        let mut broken = self.recent.iter().filter(|entry| entry.status == Status::Broken);
+        broken.any(|entry| entry.receipt.as_ref() == Some(receipt))
     }
 
     /// Whether the operator has lately broken a receipt.
@@ -132,27 +152,29 @@ impl Wallet {
         let unsettled = |&event| Entry { event, status, batch: None, block: None, receipt: None };
         entries.extend(view.unsettled.iter().map(unsettled));
         entries.extend(self.state.receipted.iter().map(|held| {
-            let late = view.is_overdue(&held.receipt);
-            let status = if late { Status::Overdue } else { Status::Receipted };
+            let status = match held.disowned {
+                true => Status::Broken,
+                false if view.is_overdue(&held.receipt) => Status::Overdue,
+                false => Status::Receipted,
+            };
             Entry::promised(held.event, held.receipt.clone(), status)
         }));
         Ok(entries)
     }
 
-    /// The nullifier and terms of this wallet's side, if `receipt` is for one of its trades.
-    pub(super) fn own_side(&self, receipt: &Receipt) -> Result<Option<(Nullifier, Swap)>, Error> {
+    /// This wallet's side of each trade that stands, by the note that it spent.
+    pub(super) fn own_trades(&self) -> Result<HashMap<Nullifier, Swap>, Error> {
         let closed = self.closed_entries()?;
-        let standing = closed.iter().filter(|entry| entry.status != Status::Broken);
-        let receipted = self.state.receipted.iter().map(|held| &held.event);
-        let mut events = standing.map(|entry| &entry.event).chain(receipted);
-        let named = |id| receipt.promise.legs.iter().any(|leg| leg.nullifier == id);
-        Ok(events.find_map(|event| match event.activity {
-            Activity::Trade(swap) if named(event.id) => Some((event.id, swap)),
+        let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
+        let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
+        let trade = |event: &Event| match event.activity {
+            Activity::Trade(swap) => Some((event.id, swap)),
             _ => None,
-        }))
+        };
+        Ok(settled.chain(receipted.map(|held| &held.event)).filter_map(trade).collect())
     }
 
-    fn closed_entries(&self) -> Result<Vec<Entry>, VaultError> {
+    pub(super) fn closed_entries(&self) -> Result<Vec<Entry>, VaultError> {
         self.state.history.all(&self.vault, &state_file(self.rollup()))
     }
 
@@ -181,37 +203,6 @@ impl Wallet {
     }
 }
 
-/// Whether the last block that could have kept `receipt` has been made without it.
-pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
-    head.rollup.batches <= receipt.promise.batch && head.height >= receipt.promise.deadline
-}
-
-/// Whether `receipt` is worth waiting for. The operator chooses its batch and its deadline, and
-/// could name a batch that is already final, or a block that is years away.
-pub(super) fn is_credible(receipt: &Receipt, head: &Header, finalized: &Header) -> bool {
-    let promise = &receipt.promise;
-    // Twice, because the receipt may be newer than the headers.
-    let soon = promise.deadline <= head.height.saturating_add(2 * DEADLINE_BLOCKS);
-    soon && promise.batch >= finalized.rollup.batches && !is_overdue(receipt, head)
-}
-
-/// Whether `batch` holds the action that `receipt` promised, in the promised place.
-pub(super) fn keeps(batch: &ScanBatch, receipt: &Receipt) -> bool {
-    let promise = &receipt.promise;
-    let Some((before, [action, ..])) = batch.actions.split_at_checked(promise.index as usize)
-    else {
-        return false;
-    };
-    let legs_before: usize = before.iter().map(|action| action.legs().len()).sum();
-    let positions = batch.first_leg_position() + legs_before as u64..;
-    let settled = action.legs().iter().zip(positions).map(|(leg, position)| ReceiptLeg {
-        nullifier: Nullifier::of_key(&leg.key),
-        commitment: leg.commitment,
-        position,
-    });
-    batch.number == promise.batch && settled.eq(promise.legs.iter().copied())
-}
-
 fn segment_file(state_file: &str, segment: u32) -> String {
     format!("{state_file}-history-{segment}")
 }
@@ -222,6 +213,7 @@ mod tests {
 
     use super::*;
     use crate::testing::{Operator, seed, swap};
+    use crate::wallet::receipts::{is_credible, keeps};
     use crate::{Checkpoint, Scanner};
 
     /// An operator after `trades` trades, and their receipts.

@@ -3,43 +3,52 @@
 //! Only two things are stored as facts: what the final ledger showed, and the receipts that have not
 //! settled yet. Every command works out the present from those, so nothing is ever rolled back.
 
-mod account;
 mod awaiting;
 mod balance;
 mod connection;
 mod error;
 mod exit;
+mod exposure;
+mod first_version;
 mod flight;
+mod funding;
 mod history;
+mod intent;
+mod notes;
+mod offers;
 mod orders;
-mod placing;
+mod receipts;
+mod revoke;
 mod sync;
-mod trading;
-mod unreported;
+mod transactions;
 mod withdraw;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::OrderId;
-use veil_chain::Transaction;
 use veil_protocol::{AccountId, Seed};
 
-pub use self::awaiting::Awaiting;
 pub use self::balance::Balance;
 pub use self::connection::{Connection, Notice};
-pub use self::error::{Error, Failure};
-pub use self::exit::ExitRound;
-use self::flight::{Flight, Receipted};
+pub use self::error::Error;
+use self::exposure::Exposures;
+use self::flight::Flight;
 use self::history::History;
 pub use self::history::{Entry, Status};
-pub use self::orders::Cancelled;
+pub use self::intent::{
+    Amount, BadRequestId, Command, Cost, Effect, Exited, Limit, OfferRequest, OrderRequest,
+    Outcome, ReplaceRequest, Request, RequestId, RevokeRequest, Unfinished, Untold, Verdict,
+    WithdrawRequest, Withdrawn, may_have_run,
+};
+use self::intent::{Intent, Running};
+use self::offers::OpenOffer;
 use self::orders::Tracked;
-pub use self::placing::{Limit, OrderRequest, Placed};
-pub use self::trading::{Accepted, Paid};
-pub use self::unreported::Unreported;
-pub use self::withdraw::{WithdrawRequest, Withdrawn};
-use crate::{Checkpoint, Offer, Phrase, Rollup, Scanner, Vault};
+pub use self::orders::{Order, OrderFill, OrderName, OrderState, Orders};
+use self::receipts::Receipted;
+use self::sync::Landmark;
+use self::transactions::Sending;
+use crate::{Checkpoint, Phrase, Rollup, Scanner, Vault};
 
-/// One owner's funds on one chain. It keeps its directory locked until it is dropped.
+/// One owner's funds on one chain. It keeps its directory locked until it is dropped, except while a
+/// command waits for the ledger.
 pub struct Wallet {
     connection: Connection,
     vault: Vault,
@@ -47,41 +56,42 @@ pub struct Wallet {
     /// The notes according to the final ledger.
     settled: Scanner,
     state: State,
+    running: Option<Running>,
+    /// What the user was last told that the wallet waits for.
+    awaited: &'static str,
 }
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct State {
     history: History,
+    /// The last final block seen. A ledger without it has gone back.
+    landmark: Option<Landmark>,
     /// Actions with a receipt that the scan has not reached. Each comes after those it builds on.
     receipted: Vec<Receipted>,
     /// Actions that may have been sent, and have no answer yet.
     flight: Option<Flight>,
-    /// Ledger transactions that are not final, in nonce order. A reorg may drop them.
-    transactions: Vec<Transaction>,
+    /// Ledger transactions whose nonces are not final, in nonce order. A reorg may drop them.
+    transactions: Vec<Sending>,
     /// Offers whose notes are set aside.
-    offers: Vec<Offer>,
-    /// Orders that an exchange could still fill. The notes of the open ones are set aside.
+    offers: Vec<OpenOffer>,
+    /// The open orders, whose notes are set aside, and those that ended lately.
     orders: Vec<Tracked>,
-    /// The hash and id of an order whose command has not finished. It tells a repeat from a new one.
-    placing: Option<([u8; 32], OrderId)>,
+    exposures: Exposures,
+    intents: Vec<Intent>,
 }
 
 impl Wallet {
     /// Loads what `vault` knows of the chain behind `connection`.
     pub async fn open(vault: Vault, connection: Connection) -> Result<Self, Error> {
         let seed = vault.phrase().parse::<Phrase>()?.seed();
-        let (checkpoint, state) = match vault.load(&state_file(&connection.rollup))? {
-            Some(saved) => saved,
-            None => (first_checkpoint(&connection, &seed).await?, State::default()),
-        };
-        let settled = Scanner::new(&connection.rollup, vec![seed.clone()], checkpoint);
-        Ok(Self { connection, vault, seed, settled, state })
+        let (settled, state) = load(&vault, &connection, &seed).await?;
+        Ok(Self { connection, vault, seed, settled, state, running: None, awaited: "" })
     }
 
     /// The chain that the wallet is on.
     pub fn rollup(&self) -> &Rollup {
-        &self.connection.rollup
+        self.connection.rollup()
     }
 
     /// The owner's ledger account, which pays for deposits and receives withdrawals.
@@ -90,15 +100,48 @@ impl Wallet {
     }
 
     fn save(&mut self) -> Result<(), Error> {
-        let name = state_file(&self.connection.rollup);
+        let name = state_file(self.rollup());
         self.state.history.spill(&self.vault, &name)?;
         Ok(self.vault.save(&name, &(self.settled.checkpoint(), &self.state))?)
     }
+
+    /// Locks the directory again after a wait, and reads what other commands have done meanwhile.
+    async fn take_directory(&mut self) -> Result<(), Error> {
+        if self.vault.is_released() {
+            self.vault.take_back().await?;
+            let loaded = load(&self.vault, &self.connection, &self.seed).await;
+            // What is in memory is stale, and must not be saved.
+            (self.settled, self.state) = loaded.inspect_err(|_| self.vault.release())?;
+            self.recall_running()?;
+        }
+        Ok(())
+    }
+}
+
+async fn load(
+    vault: &Vault,
+    connection: &Connection,
+    seed: &Seed,
+) -> Result<(Scanner, State), Error> {
+    let rollup = connection.rollup();
+    let migrate =
+        |(checkpoint, first)| Ok((checkpoint, first_version::migrate(first, vault, rollup)?));
+    let (checkpoint, state) = match vault.load_migrating(&state_file(rollup), migrate)? {
+        Some(saved) => saved,
+        None => (first_checkpoint(connection, seed).await?, State::default()),
+    };
+    let mut settled = Scanner::new(rollup, vec![seed.clone()], checkpoint);
+    settled.take_trail();
+    Ok((settled, state))
 }
 
 /// One directory can serve several chains.
+fn chain_tag(rollup: &Rollup) -> String {
+    hex::encode(&rollup.chain().0[..8])
+}
+
 fn state_file(rollup: &Rollup) -> String {
-    format!("chain-{}", hex::encode(&rollup.chain().0[..8]))
+    format!("chain-{}", chain_tag(rollup))
 }
 
 /// Every note descends from a deposit, so an account that has never been used has no past to scan.

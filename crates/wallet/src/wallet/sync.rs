@@ -1,21 +1,20 @@
-//! Catching up: the final ledger first, then its inbox, saved receipts, and the operator.
+//! Catching up: the final ledger first, then its inbox, saved receipts, the operator and exchanges.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
-use veil_api::gateway::Spend;
 use veil_api::ledger::{LedgerStatus, ScanBatch};
 use veil_api::sequencer::SequencerStatus;
-use veil_protocol::{Change, Height, Nullifier, PostedAction, PostedLeg, Receipt};
+use veil_chain::{Hash, Header};
+use veil_protocol::{Height, Nullifier, Receipt};
 
-use super::connection::{OPERATOR_PATIENCE, ask};
+use super::connection::OPERATOR_PATIENCE;
+use super::orders::Visit;
 use super::{Error, Notice, Wallet};
-use crate::recovery::add_unsettled;
-use crate::{Activity, BadAnswer, Event, OwnedNote, Scanner};
-
-/// Another device may trade faster than one lookup a step can follow.
-const FOLLOW_FOR: Duration = Duration::from_secs(20);
+use crate::recovery::{Succession, add_unsettled};
+use crate::{Activity, Event, OwnedNote, Scanner};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
 const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
@@ -29,11 +28,24 @@ pub(super) struct View {
     pub ahead: Scanner,
     /// Deposits and exits that wait in the inbox, or the claims paid since a freeze.
     pub unsettled: Vec<Event>,
+    /// One for each exchange, the connection's first among them first.
+    pub visits: Vec<Visit>,
+}
+
+/// A final block.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Landmark {
+    height: Height,
+    hash: Hash,
 }
 
 impl View {
     pub fn notes(&self) -> impl Iterator<Item = &OwnedNote> {
         self.ahead.notes().map(|found| &found.note)
+    }
+
+    pub fn note(&self, nullifier: &Nullifier) -> Option<&OwnedNote> {
+        self.ahead.note(nullifier)
     }
 
     pub fn holds(&self, nullifier: &Nullifier) -> bool {
@@ -46,34 +58,91 @@ impl View {
         events.any(|event| matches!(event.activity, Activity::Exit(_)) && event.id == *nullifier)
     }
 
+    /// Whether `note` is a deposit that no final batch has consumed.
+    pub fn is_queued(&self, note: &OwnedNote) -> bool {
+        let mut events = self.unsettled.iter();
+        events.any(|it| matches!(it.activity, Activity::Deposit(_)) && it.id == note.origin)
+    }
+
     /// The least height that a batch opened from now on can have.
     pub fn height(&self) -> Height {
         self.ledger.finalized.height
     }
 
+    /// The operator's clock, in Unix seconds. It is the one that offers end by.
+    pub fn now(&self) -> Option<u64> {
+        self.operator.as_ref().ok().map(|status| status.unix_ms / 1000)
+    }
+
     /// Whether the last block that could have kept `receipt` has been made without it.
     pub fn is_overdue(&self, receipt: &Receipt) -> bool {
-        super::history::is_overdue(receipt, &self.ledger.head)
+        super::receipts::is_overdue(receipt, &self.ledger.head)
     }
 }
 
 impl Wallet {
-    /// Catches up with everything. An operator that is down is noted in the view, and no error.
+    /// Catches up with everything. A node that is down is noted in the view, and no error.
     pub(super) async fn sync(&mut self) -> Result<View, Error> {
         self.sync_within(OPERATOR_PATIENCE).await
     }
 
+    /// [`Self::sync`] for a command that is likely to sign actions.
+    pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
+        self.sync_within(PATIENCE_TO_ACT).await
+    }
+
+    /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
+    pub(super) async fn sync_to_read(&mut self) -> Result<View, Error> {
+        self.running = None;
+        let view = self.sync().await?;
+        let mut notices = Vec::from_iter(match &view.operator {
+            Ok(_) => None,
+            Err(Error::BadAnswer(answer)) => Some(Notice::Distrusted(*answer)),
+            Err(Error::Frozen) => Some(Notice::Frozen),
+            Err(Error::NoGateway) => Some(Notice::OperatorUnasked),
+            Err(_) => Some(Notice::OperatorSilent),
+        });
+        notices.extend(view.silent_exchange().map(|_| Notice::ExchangeSilent));
+        notices.extend(self.unfinished().iter().map(|it| Notice::Unfinished(it.request.verb())));
+        let mut receipts = self.state.receipted.iter().map(|receipted| &receipted.receipt);
+        let late = receipts.find(|receipt| view.is_overdue(receipt));
+        notices.extend(late.map(|receipt| Notice::Overdue(receipt.promise.deadline)));
+        notices.into_iter().for_each(|notice| self.connection.notify(notice));
+        Ok(view)
+    }
+
+    /// Fails unless actions can be signed on `view`, which must not start on an unknown.
+    pub(super) fn require_operator(&self, view: &mut View) -> Result<(), Error> {
+        view.operator = Ok(std::mem::replace(&mut view.operator, Err(Error::NoGateway))?);
+        match &self.state.flight {
+            None => Ok(()),
+            Some(flight) if flight.intent.as_ref() == Some(&self.intent().name) => {
+                Err(Error::Unknown)
+            }
+            Some(_) => Err(Error::Blocked),
+        }
+    }
+
     async fn sync_within(&mut self, patience: Duration) -> Result<View, Error> {
+        self.take_directory().await?;
         let connection = self.connection.clone();
-        let operator = connection.operator_status(patience);
-        let (operator, view) = tokio::join!(operator, self.sync_with_ledger());
+        let (operator, visits) = (connection.operator_status(patience), self.visit_exchanges());
+        let (operator, visits, view) = tokio::join!(operator, visits, self.sync_with_ledger());
+        // An unreachable operator is bad luck, but another chain's is a mistake to be mended.
+        if let Err(error @ Error::OtherChain) = operator {
+            return Err(error);
+        }
         let mut view = View { operator, ..view? };
         if view.ledger.finalized.frozen {
             view.operator = Err(Error::Frozen);
         }
+        if view.operator.is_ok()
+            && let Err(error) = self.find_disowned_receipts(&view).await
+        {
+            view.operator = Err(error);
+        }
+        self.apply_receipts(&mut view);
         if view.operator.is_ok() {
-            // First, so that the last fills of an order that has ended are found too.
-            self.visit_exchanges().await;
             // An operator that lies must not be able to stop a balance or an exit.
             match self.sync_with_operator(&mut view).await {
                 Err(error @ (Error::OperatorDown(_) | Error::BadAnswer(_))) => {
@@ -82,45 +151,35 @@ impl Wallet {
                 other => other?,
             }
         }
-        // Past its expiry an offer could be filled only late, and spending its note ends even that.
-        self.state
-            .offers
-            .retain(|offer| view.holds(&offer.nullifier) && offer.expiry >= view.height());
+        self.follow_exchanges(&mut view, visits).await?;
+        self.state.offers.retain(|open| open.can_be_taken(&view));
+        self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
         self.follow_orders(&view);
+        self.retire_intents()?;
         self.save()?;
         Ok(view)
     }
 
-    /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
-    pub(super) async fn sync_to_read(&mut self) -> Result<View, Error> {
-        let view = self.sync().await?;
-        match view.operator {
-            Err(Error::OperatorDown(_)) => self.connection.notify(Notice::OperatorSilent),
-            Err(Error::BadAnswer(answer)) => self.connection.notify(Notice::Distrusted(answer)),
-            Err(Error::Frozen) => self.connection.notify(Notice::Frozen),
-            _ => {}
-        }
-        if self.state.flight.is_some() {
-            self.connection.notify(Notice::Unresolved);
-        }
-        let mut receipts = self.state.receipted.iter().map(|receipted| &receipted.receipt);
-        if let Some(late) = receipts.find(|receipt| view.is_overdue(receipt)) {
-            self.connection.notify(Notice::Overdue(late.promise.deadline));
-        }
-        Ok(view)
+    async fn sync_with_operator(&mut self, view: &mut View) -> Result<(), Error> {
+        self.resume_flight(view).await?;
+        self.follow_operator(view).await
     }
 
-    /// [`Self::sync`] for a command that signs actions, which must not start on an unknown.
-    pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
-        let view = self.sync_within(PATIENCE_TO_ACT).await?;
-        let view = View { operator: Ok(view.operator?), ..view };
-        if self.state.flight.is_some() { Err(Error::Unknown) } else { Ok(view) }
-    }
-
-    async fn sync_with_ledger(&mut self) -> Result<View, Error> {
-        self.resend_transactions().await?;
-        let ledger = self.connection.ledger.status().await?;
-        self.scan(ledger.finalized.rollup.batches).await?;
+    /// Catches up with the ledger alone. The view lacks the actions that are not final.
+    pub(super) async fn sync_with_ledger(&mut self) -> Result<View, Error> {
+        self.take_directory().await?;
+        let final_nonce = match self.state.transactions.is_empty() {
+            true => 0,
+            false => self.connection.ledger.final_nonce(&self.account()).await?,
+        };
+        let mut ledger = self.connection.ledger.status().await?;
+        self.check_landmark(&ledger.finalized).await?;
+        self.scan(&ledger.finalized).await?;
+        if self.settled.cursor().batch > ledger.finalized.rollup.batches {
+            ledger = self.connection.ledger.status().await?;
+            self.state.landmark = Some(Landmark::of(&ledger.finalized));
+            self.scan(&ledger.finalized).await?;
+        }
         let frozen = ledger.finalized.frozen;
         if frozen {
             self.state.flight = None;
@@ -129,19 +188,36 @@ impl Wallet {
         let (mut ahead, mut unsettled) = ([self.settled.clone()], Vec::new());
         let seen = |_, event| unsettled.push(event);
         add_unsettled(&self.connection.ledger, &mut ahead, frozen, seen).await?;
-        let [mut ahead] = ahead;
-        for receipted in &self.state.receipted {
-            ahead.action(&receipted.legs, receipted.withdrawal.as_ref(), None, &mut |_, _| ());
+        let ([ahead], operator) = (ahead, Err(Error::NoGateway));
+        let view = View { ledger, operator, ahead, unsettled, visits: Vec::new() };
+        self.follow_transactions(&view, final_nonce).await?;
+        Ok(view)
+    }
+
+    /// Fails if the ledger has lost blocks that the wallet saw as final, as after going back to a backup.
+    async fn check_landmark(&mut self, finalized: &Header) -> Result<(), Error> {
+        let is_there = match self.state.landmark {
+            Some(Landmark { height, hash }) if height == finalized.height => {
+                hash == finalized.hash()
+            }
+            Some(Landmark { height, hash }) if height > 0 => {
+                let header = self.connection.ledger.header(height).await?;
+                header.is_some_and(|header| header.hash() == hash)
+            }
+            _ => true,
+        };
+        if !is_there || finalized.rollup.batches < self.settled.cursor().batch {
+            return Err(Error::LedgerForgot);
         }
-        Ok(View { ledger, operator: Err(Error::NoGateway), ahead, unsettled })
+        self.state.landmark = Some(Landmark::of(finalized));
+        Ok(())
     }
 
-    async fn sync_with_operator(&mut self, view: &mut View) -> Result<(), Error> {
-        self.resume(view).await?;
-        self.follow_operator(view).await
-    }
-
-    async fn scan(&mut self, batches: u64) -> Result<(), Error> {
+    async fn scan(&mut self, finalized: &Header) -> Result<(), Error> {
+        let batches = finalized.rollup.batches;
+        if self.settled.cursor().batch >= batches {
+            return Ok(());
+        }
         let mut stream = self.connection.ledger.scan(self.settled.cursor().batch);
         let mut saved = Instant::now();
         while let Some(batch) = stream.try_next().await? {
@@ -157,61 +233,38 @@ impl Wallet {
     }
 
     fn take_batch(&mut self, batch: &ScanBatch) {
-        let history = &mut self.state.history;
-        self.settled.scan(batch, |_, event| history.settled(event, batch));
+        let mut events = Vec::new();
+        self.settled.scan(batch, |_, event| events.push(event));
+        events.iter().for_each(|&event| self.state.history.settled(event, batch));
+        // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(batch.number, Some(batch));
+        let trail = self.settled.take_trail();
+        self.witness(trail, &events, None);
     }
 
-    /// Moves the receipts for batches up to `number` into the history, as kept by `batch` or broken.
-    fn close_receipts(&mut self, number: u64, batch: Option<&ScanBatch>) {
-        let due = self.state.receipted.extract_if(.., |held| held.receipt.promise.batch <= number);
-        for receipted in due {
-            if batch.is_some_and(|batch| super::history::keeps(batch, &receipted.receipt)) {
-                self.state.history.attach(&receipted.receipt);
-            } else {
-                self.state.history.broken(receipted.event, receipted.receipt);
-                self.connection.notify(Notice::Broken);
-            }
-        }
-    }
-
-    /// Finds the actions that this directory did not send: offers that were taken, and other devices.
-    async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
-        let started = Instant::now();
-        while started.elapsed() < FOLLOW_FOR {
-            let spends = self.next_spends(view).await?;
-            if spends.is_empty() {
-                return Ok(());
-            }
-            for (receipt, posted) in spends {
-                let legs = posted.legs().iter().map(Into::into).collect();
-                if !self.record(view, receipt, legs, posted.withdrawal().copied())? {
-                    return Err(BadAnswer::WrongAction.into());
+    /// Learns what some own legs mean for orders, and for who knows of their successors.
+    pub(super) fn witness(
+        &mut self,
+        trail: Vec<Succession>,
+        events: &[Event],
+        receipt: Option<&Receipt>,
+    ) {
+        let activities: HashMap<_, _> = events.iter().map(|it| (it.id, it.activity)).collect();
+        for step in trail {
+            let spent = Nullifier::of_key(&step.leg.key);
+            let (activity, mut is_own_link) = (activities.get(&spent), false);
+            if let Some(&Activity::Trade(swap)) = activity {
+                for order in &mut self.state.orders {
+                    is_own_link |= order.observe(spent, step.successor, swap, receipt);
                 }
             }
+            self.state.exposures.follow(&self.seed, &step, activity, is_own_link);
         }
-        Err(Error::OperatorDown("another device trades too fast to follow".into()))
     }
+}
 
-    /// The actions that spend the notes in `view` and can be applied now, in order.
-    async fn next_spends(&self, view: &View) -> Result<Vec<(Receipt, PostedAction)>, Error> {
-        let nullifiers: Vec<_> = view.notes().map(OwnedNote::nullifier).collect();
-        let spends = ask(self.connection.gateway()?.lookup(&nullifiers)).await?;
-        let by_place = spends.into_iter().flatten().filter_map(|spend| match spend {
-            Spend::Action { receipt, posted } => {
-                Some(((receipt.promise.batch, receipt.promise.index), (receipt, posted)))
-            }
-            Spend::Other => None,
-        });
-        // An own leg on an unknown note is a split, or a merge with a note that is yet to be found.
-        // Only in the earliest action can it not be the second.
-        let is_unfound = |leg: &PostedLeg| {
-            let pad = self.seed.pad(self.rollup().chain(), &leg.key, &leg.salt);
-            !view.holds(&leg.nullifier()) && Change::decrypt(&leg.ciphertext, &pad).is_some()
-        };
-        let mut actions = BTreeMap::from_iter(by_place).into_values();
-        let earliest = actions.next();
-        let clear = actions.filter(|(_, posted)| !posted.legs().iter().any(is_unfound));
-        Ok(earliest.into_iter().chain(clear).collect())
+impl Landmark {
+    fn of(header: &Header) -> Self {
+        Self { height: header.height, hash: header.hash() }
     }
 }

@@ -1,91 +1,98 @@
 //! Paying funds out to the ledger.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{AccountId, Asset, Height, Receipt, Withdrawal};
+use veil_protocol::{Asset, Height, Nullifier, Withdrawal};
 
 use super::awaiting::Goal;
-use super::flight::{Landed, withdrawal_in};
-use super::trading::explain_own;
-use super::{Awaiting, Error, Unreported, Wallet};
+use super::flight::{explain_own, withdrawal_in};
+use super::notes::Notes;
+use super::sync::View;
+use super::{Amount, Error, Wallet, WithdrawRequest, Withdrawn};
 use crate::planner::Shortfall;
 use crate::{Outgoing, Purse, PurseError, Rollup, totals};
-
-/// What to withdraw, and where to.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct WithdrawRequest {
-    /// The asset.
-    pub asset: Asset,
-    /// Its base units, or `None` for all that are free to spend.
-    pub amount: Option<u64>,
-    /// The ledger account to pay.
-    pub payee: AccountId,
-}
-
-/// A withdrawal that has its receipts.
-pub struct Withdrawn {
-    /// The base units that the payee gets.
-    pub units: u128,
-    /// One, unless the amount did not fit a note.
-    pub receipts: Vec<Receipt>,
-    /// An interrupted command had asked for just this, so nothing more was paid.
-    pub repeated: bool,
-    /// Base units of the asset that open offers and unfinished deposits kept out of "all".
-    pub left_behind: u128,
-    /// Waits until the payment is final.
-    pub payment: Awaiting,
-    /// Guards against paying twice until the result has reached whoever asked for it.
-    pub unreported: Unreported,
-}
 
 impl Wallet {
     /// Pays out of as many notes as it takes, and returns with the receipts.
     ///
-    /// If an earlier call for the same request was cut off before [`Unreported::reported`], this
-    /// returns that withdrawal and pays nothing. If the operator has since broken its receipt, this
-    /// fails once with [`Error::BrokenReceipt`].
-    pub async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
+    /// A withdrawal posts its note's key beside the payee. So a note whose key a counterparty has seen
+    /// is first spent in a move, and the withdrawal follows in a later batch.
+    pub(super) async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         let mut view = self.sync_to_act().await?;
-        if let Some((unreported, landed)) = self.claim_abandoned(request)? {
-            let final_batches = view.ledger.finalized.rollup.batches;
-            return self.repeat(self.withdrawn(unreported, landed), final_batches).await;
-        }
-        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
-        let notes = self.spendable(&view).await?;
-        let actions = self.plan(&notes, |purse| request.sign(purse, &rollup, soon))?;
-        let landed = self.send(&mut view, actions, Some(request)).await.map_err(explain_own)?;
-
-        let busy = totals(notes.set_aside.iter().chain(&notes.arriving));
-        let left_behind = busy.get(&request.asset).filter(|_| request.amount.is_none());
-        Ok(Withdrawn {
-            left_behind: left_behind.map_or(0, |units| *units),
-            ..self.withdrawn(self.claim_own(&landed)?, landed)
-        })
-    }
-
-    /// An interrupted withdrawal may be old, and must not be shown as on its way if it never settled.
-    async fn repeat(&self, earlier: Withdrawn, final_batches: u64) -> Result<Withdrawn, Error> {
-        for receipt in earlier.receipts.iter().filter(|it| it.promise.batch < final_batches) {
-            if !self.connection.has_kept(receipt).await? {
-                earlier.unreported.reported()?;
-                return Err(Error::BrokenReceipt);
+        let mut kept_distance = None;
+        while self.intent().payments.is_empty() {
+            self.require_operator(&mut view)?;
+            let notes = self.spendable(&view).await?;
+            let (actions, is_last) = self.plan_withdrawal(&view, notes, request)?;
+            let recent = self.state.exposures.last_spent_in;
+            let recent = recent.filter(|batch| *batch >= view.ledger.finalized.rollup.batches);
+            if let Some(batch) = recent.filter(|_| is_last && kept_distance != recent) {
+                kept_distance = recent;
+                self.wait_for(Goal::Distance(batch)).await?;
+                self.state.exposures.last_spent_in.take_if(|latest| *latest == batch);
+                view = self.sync_to_act().await?;
+                continue;
+            }
+            let sent = self.send(&mut view, actions).await.map_err(explain_own);
+            // "All" may take several payments, and those that were made stand.
+            if self.intent().payments.is_empty() || self.state.flight.is_some() {
+                sent?;
             }
         }
-        Ok(Withdrawn { repeated: true, ..earlier })
+        let paid = self.intent().payments.iter();
+        let (receipts, amounts): (Vec<_>, Vec<_>) = paid
+            .filter_map(|(receipt, payment)| {
+                Some((receipt.clone(), u128::from(payment.as_ref()?.amount)))
+            })
+            .unzip();
+        let left_behind = match request.amount {
+            Amount::All => self.left_behind(&view, request.asset),
+            Amount::Units(_) => 0,
+        };
+        Ok(Withdrawn { units: amounts.into_iter().sum(), receipts, left_behind })
     }
 
-    fn withdrawn(&self, unreported: Unreported, Landed { flight, receipts }: Landed) -> Withdrawn {
-        let actions = flight.actions.iter().zip(receipts);
-        let paying =
-            actions.filter_map(|(action, receipt)| Some((withdrawal_in(action)?, receipt)));
-        let (payments, receipts): (Vec<_>, Vec<_>) = paying.unzip();
-        Withdrawn {
-            units: payments.iter().map(|payment| u128::from(payment.amount)).sum(),
-            payment: self.awaiting(Goal::Settled(receipts.clone())),
-            receipts,
-            repeated: false,
-            left_behind: 0,
-            unreported,
+    /// The actions to send next, and whether they include the payment.
+    fn plan_withdrawal(
+        &self,
+        view: &View,
+        mut notes: Notes,
+        request: WithdrawRequest,
+    ) -> Result<(Vec<Outgoing>, bool), Error> {
+        let (rollup, soon) = (self.rollup(), self.action_expiry(view));
+        let is_shown = |note: &Nullifier| self.state.exposures.is_shown(note);
+        let sign = |purse: &mut Purse| request.sign(purse, rollup, soon);
+        if request.amount == Amount::All {
+            notes.use_last_resort();
+        } else {
+            let unseen = notes.free.iter().filter(|note| !is_shown(&note.nullifier())).cloned();
+            if let Ok(actions) = sign(&mut Purse::new(self.seed.clone(), unseen)) {
+                return Ok((actions, true));
+            }
         }
+        let mut actions = self.plan(&notes, sign)?;
+        let spends = actions.iter().flat_map(|action| &action.spends);
+        let shown: Vec<_> = spends.copied().filter(is_shown).collect();
+        let payment = actions.iter().position(|it| withdrawal_in(&it.submission).is_some());
+        if shown.is_empty() {
+            return Ok((actions, true));
+        }
+        actions.truncate(payment.unwrap_or(0));
+        if actions.is_empty() {
+            // Tried with the payment, so that no fee is paid for a withdrawal that cannot follow.
+            actions = self.plan(&notes, |purse| {
+                let moves = purse.hard_cancel_all(rollup, &shown, soon)?;
+                sign(purse).map(|_| moves)
+            })?;
+        }
+        Ok((actions, false))
+    }
+
+    /// What stays of `asset`, other than dust that would not pay for its own withdrawal.
+    fn left_behind(&self, view: &View, asset: Asset) -> u128 {
+        let (notes, fee) = (self.sort(view), u128::from(self.rollup().fee()));
+        let dust = if asset == Asset::FEE { fee } else { 0 };
+        let free = notes.free.iter().filter(|&note| totals([note]).get(&asset) > Some(&dust));
+        let busy = notes.set_aside.iter().chain(&notes.maybe_ordered).chain(&notes.arriving);
+        totals(busy.chain(free)).get(&asset).map_or(0, |units| *units)
     }
 }
 
@@ -98,11 +105,14 @@ impl WithdrawRequest {
     ) -> Result<Vec<Outgoing>, PurseError> {
         let Self { asset, payee, .. } = *self;
         let mut actions = Vec::new();
-        let mut next = self.amount.or_else(|| most(purse, asset, rollup.fee()));
+        let mut next = match self.amount {
+            Amount::All => most(purse, asset, rollup.fee()),
+            Amount::Units(units) => Some(units),
+        };
         while let Some(amount) = next {
             let signed = purse.withdraw(rollup, Withdrawal { asset, amount, payee }, expiry)?;
             actions.extend(signed.into_actions());
-            next = most(purse, asset, rollup.fee()).filter(|_| self.amount.is_none());
+            next = most(purse, asset, rollup.fee()).filter(|_| self.amount == Amount::All);
         }
         if actions.is_empty() { Err(Shortfall::Funds.into()) } else { Ok(actions) }
     }
@@ -132,7 +142,7 @@ mod tests {
         let deposit = |&(fees, amount)| operator.deposit(&seed(1), fees, &[(1, amount)]);
         let mut purse = Purse::new(seed(1), notes.iter().map(deposit).collect::<Vec<_>>());
         let request =
-            WithdrawRequest { asset, amount: None, payee: seed(1).account_key().public() };
+            WithdrawRequest { asset, amount: Amount::All, payee: seed(1).account_key().public() };
         let actions = request.sign(&mut purse, &operator.rollup, EXPIRY).unwrap();
         let payments = actions.iter().filter_map(|action| withdrawal_in(&action.submission));
         let paid = payments.map(|payment| u128::from(payment.amount)).sum();

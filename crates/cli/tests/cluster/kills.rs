@@ -1,0 +1,284 @@
+//! Every command that moves money, killed before and after each of its saves, and run again.
+//!
+//! A wallet saves before it sends anything and after it has the answer, so these are also the moments
+//! before and after each send. The ledger reorganizes throughout, and between a kill and its rerun
+//! come other commands, from the same directory or from a second device.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde_json::Value;
+use veil_api::exchange::{Kind, OrderId, Side};
+use veil_protocol::Slot;
+use veil_wallet::{
+    Amount, Command, Effect, Limit, Offer, OfferRequest, OrderRequest, ReplaceRequest, Request,
+    RevokeRequest, Rollup, Swap, Verdict, WithdrawRequest,
+};
+
+use crate::harness::{Cluster, Trader, block_on, eventually, sentence};
+
+/// The second device spends the last of these, and the fee tokens beside it.
+const FUNDS: &str = "100 FEE 100000 T1 100000 T2 1000 T3";
+
+struct Killed;
+
+/// One phrase on two devices.
+struct Owner<'a> {
+    laptop: Trader<'a>,
+    phone: Trader<'a>,
+    rollup: Rollup,
+}
+
+fn reorganizing_cluster() -> Cluster {
+    let cluster = Cluster::up("--block-time 500ms");
+    cluster.json("ledger set --reorg-rate 0.1");
+    cluster
+}
+
+impl<'a> Owner<'a> {
+    fn new(cluster: &'a Cluster, [laptop, phone]: [&'static str; 2]) -> Self {
+        let (laptop, phrase) = cluster.trader(laptop, FUNDS);
+        laptop.json("balance --wait");
+        let rollup = Rollup::new(block_on(async { cluster.ledger().genesis().await.unwrap() }));
+        Self { laptop, phone: cluster.restore(phone, &phrase).0, rollup }
+    }
+
+    /// For each moment, with a request id and without: kills a new request there, and sees it through.
+    /// Returns the number of requests.
+    fn kill_everywhere(
+        &self,
+        mut request: impl FnMut(u64) -> Request,
+        mut check: impl FnMut(u64, Effect),
+    ) -> u64 {
+        let mut given = 0;
+        for moment in 0.. {
+            let mut was_cut_short = false;
+            for is_named in [false, true] {
+                let id = is_named.then(|| format!("{:x}", rand::random::<u64>()).parse().unwrap());
+                let command = Command { id, ..request(given).into() };
+                was_cut_short |= self.kill_at(moment, &command);
+                self.do_something_else(given);
+                given += 1;
+                check(given, self.see_through(command));
+            }
+            if !was_cut_short {
+                assert!(moment >= 4, "the command saves nothing");
+                break;
+            }
+        }
+        assert_eq!(self.laptop.json("balance")["unfinished"], serde_json::json!([]));
+        given
+    }
+
+    /// A command that has fewer moments is killed at its last: done, and about to print.
+    fn kill_at(&self, moment: u64, command: &Command) -> bool {
+        let passed = AtomicU64::new(0);
+        let vault = self.laptop.vault().observed_by(move || {
+            if passed.fetch_add(1, Ordering::Relaxed) == moment {
+                resume_unwind(Box::new(Killed));
+            }
+            Ok(())
+        });
+        let run = async { drop(self.laptop.open_vault(vault).await.run(command.clone()).await) };
+        match catch_unwind(AssertUnwindSafe(|| block_on(run))) {
+            Err(cause) if !cause.is::<Killed>() => resume_unwind(cause),
+            ended => ended.is_err(),
+        }
+    }
+
+    /// Five kinds, so that each meets odd and even moments, with and without an id.
+    fn do_something_else(&self, turn: u64) {
+        match turn % 5 {
+            0 => {}
+            1 => drop(self.laptop.json("balance")),
+            2 => drop(self.phone.json("faucet 1 T4")),
+            3 => drop(self.phone.run("withdraw 1 T3")),
+            _ => drop(self.laptop.json("faucet 1 T4")),
+        }
+    }
+
+    /// As the manual says: the same command while it is unknown, and a new one after a passing refusal.
+    fn see_through(&self, mut command: Command) -> Effect {
+        eventually("an outcome", || {
+            let outcome = block_on(async { self.laptop.open().await.run(command.clone()).await });
+            match (outcome.verdict, outcome.into_result()) {
+                (_, Ok(effect)) => return Some(effect),
+                (Verdict::Unknown | Verdict::Failed, _) => {}
+                (_, Err(error)) => {
+                    assert!(error.retry_after_ms().is_some(), "{error}");
+                    command.id =
+                        command.id.take().map(|id| format!("{}+", id.as_str()).parse().unwrap());
+                }
+            }
+            None
+        })
+    }
+
+    fn funds(&self, amount: u64, symbol: &str) -> Slot {
+        Slot { asset: self.rollup.asset(symbol).unwrap(), amount }
+    }
+
+    fn order(&self, side: Side, size: u64, market: &str) -> Request {
+        let market = self.rollup.market(market).unwrap();
+        Request::Place(OrderRequest {
+            market,
+            side,
+            size: Amount::Units(size),
+            limit: Limit::Price(self.rollup.price("2", market).unwrap()),
+            kind: Kind::GoodTillTime,
+            lifetime_ms: OrderRequest::USUAL_LIFETIME_MS,
+            fills: None,
+        })
+    }
+
+    fn rest(&self, size: u64) -> OrderId {
+        let order = self.laptop.json(&format!("sell {size} T1/T2 --price 2"));
+        order["id"].as_str().unwrap().parse().unwrap()
+    }
+
+    fn offer(&self, file: &str) -> Box<Offer> {
+        self.laptop.json(&format!("offer --give 7 T1 --get 3 T2 --out {file}"));
+        let text = std::fs::read(self.laptop.cluster.path(file)).unwrap();
+        Offer::from_text(&text, &self.rollup).unwrap().into()
+    }
+
+    /// The sizes of the open orders, as the other device finds them on the exchange.
+    fn open_orders(&self) -> Vec<u64> {
+        let orders = self.phone.json("orders")["orders"].as_array().unwrap().clone();
+        orders.iter().map(|order| order["amount"].as_str().unwrap().parse().unwrap()).collect()
+    }
+
+    /// What both devices show of `symbol`, in the rollup and in the account, once all is final.
+    fn settled(&self, symbol: &str) -> [u64; 2] {
+        let units = |list: &Value| {
+            let funds = list.as_array().unwrap().iter().find(|funds| funds["asset"] == symbol);
+            funds.map_or(0, |funds| funds["units"].as_str().unwrap().parse().unwrap())
+        };
+        // The transactions before a final deposit are final too.
+        self.laptop.json("faucet 1 T5");
+        self.laptop.json("deposit 1 T5 --wait");
+        self.laptop.await_final();
+        let [laptop, phone] = [&self.laptop, &self.phone].map(|device| {
+            let balance = device.json("balance");
+            [&balance["balances"], &balance["ledger_balances"]].map(units)
+        });
+        assert_eq!(laptop, phone);
+        laptop
+    }
+}
+
+#[test]
+fn a_faucet_call_and_a_deposit_take_effect_once() {
+    let cluster = reorganizing_cluster();
+    let owner = Owner::new(&cluster, ["laptop", "phone"]);
+    let minted =
+        owner.kill_everywhere(|_| Request::Faucet(vec![owner.funds(1000, "T6")]), |_, _| ());
+    let deposit = [(owner.funds(0, "T6").asset, Amount::Units(7))];
+    let deposited = owner.kill_everywhere(|_| Request::Deposit(Some(deposit.into())), |_, _| ());
+    assert_eq!(owner.settled("T6"), [7 * deposited, 1000 * minted - 7 * deposited]);
+}
+
+#[test]
+fn a_withdrawal_pays_once() {
+    let cluster = reorganizing_cluster();
+    let owner = Owner::new(&cluster, ["laptop", "phone"]);
+    let payee = block_on(async { owner.laptop.open().await.account() });
+    let request =
+        WithdrawRequest { asset: owner.funds(0, "T1").asset, amount: Amount::Units(7), payee };
+    let paid = owner.kill_everywhere(|_| Request::Withdraw(request), |_, _| ());
+    assert_eq!(owner.settled("T1"), [100_000 - 7 * paid, 7 * paid]);
+}
+
+#[test]
+fn an_offer_is_made_once_and_taken_once() {
+    let cluster = reorganizing_cluster();
+    let [maker, taker] = [["a", "b"], ["c", "d"]].map(|names| Owner::new(&cluster, names));
+    let swap = Swap { give: maker.funds(7, "T1"), get: maker.funds(3, "T2") };
+    let request = OfferRequest { swap, lifetime_ms: 3_600_000, label: String::new() };
+    let made = maker.kill_everywhere(|_| Request::Offer(request.clone()), |_, _| ());
+    assert_eq!(maker.laptop.json("balance")["offers"].as_array().unwrap().len() as u64, made);
+
+    let taken = taker.kill_everywhere(|n| Request::Accept(maker.offer(&n.to_string())), |_, _| ());
+    assert_eq!(taker.settled("T1")[0], 100_000 + 7 * taken);
+    assert_eq!(maker.settled("T2")[0], 100_000 + 3 * taken);
+}
+
+#[test]
+fn a_revoked_offer_is_dead_for_one_fee() {
+    let cluster = reorganizing_cluster();
+    let [maker, taker] = [["a", "b"], ["c", "d"]].map(|names| Owner::new(&cluster, names));
+    let is_dead = |file: String| drop(taker.laptop.fails(&format!("accept {file}"), "or revoked"));
+    let revoke = |n| Request::Revoke(RevokeRequest::Offer(maker.offer(&format!("one-{}", n + 1))));
+    let revoked = maker.kill_everywhere(revoke, |n, _| is_dead(format!("one-{n}")));
+    assert_eq!(maker.laptop.history("move").len() as u64, 2 * revoked);
+
+    let revoke_all = |n| {
+        maker.offer(&format!("all-{}", n + 1));
+        maker.rest(7);
+        Request::Revoke(RevokeRequest::Everything)
+    };
+    maker.kill_everywhere(revoke_all, |n, _| {
+        is_dead(format!("all-{n}"));
+        assert_eq!(maker.open_orders(), [0; 0]);
+    });
+}
+
+#[test]
+fn an_order_rests_once_and_fills_once() {
+    let cluster = reorganizing_cluster();
+    let [maker, taker] = [["a", "b"], ["c", "d"]].map(|names| Owner::new(&cluster, names));
+    let rested = maker.kill_everywhere(|_| maker.order(Side::Sell, 700, "T1/T2"), |_, _| ());
+    assert_eq!(maker.open_orders(), vec![700; rested as usize]);
+
+    let bought = taker.kill_everywhere(|_| taker.order(Side::Buy, 7, "T1/T2"), |_, _| ());
+    eventually("the last fill", || taker.open_orders().is_empty().then_some(()));
+    assert_eq!(taker.settled("T1")[0], 100_000 + 7 * bought);
+    assert_eq!(maker.settled("T2")[0], 100_000 + 14 * bought);
+}
+
+#[test]
+fn a_replacement_leaves_one_order() {
+    let cluster = reorganizing_cluster();
+    let owner = Owner::new(&cluster, ["laptop", "phone"]);
+    // In turn: the old note will do, another will, and only both together.
+    let sizes = |n: u64| [(70, 60), (70, 700), (60_000, 70_000)][n as usize % 3];
+    let replace = |n| {
+        let (old, new) = sizes(n);
+        Request::Replace(ReplaceRequest { order: owner.rest(old), size: Some(new), price: None })
+    };
+    owner.kill_everywhere(replace, |n, effect| {
+        let Effect::Placed(order) = effect else { panic!("another effect") };
+        assert_eq!(owner.open_orders(), [sizes(n - 1).1]);
+        owner.laptop.json(&format!("cancel {}", order.id));
+    });
+}
+
+#[test]
+fn a_cancelled_order_is_off_the_book() {
+    let cluster = reorganizing_cluster();
+    let owner = Owner::new(&cluster, ["laptop", "phone"]);
+    let cancel = |n: u64| {
+        let order = Some(owner.rest(7)).filter(|_| n % 3 != 2);
+        Request::Cancel { order, hard: n % 3 == 1 }
+    };
+    owner.kill_everywhere(cancel, |_, effect| {
+        assert!(matches!(effect, Effect::Cancelled { orders, .. } if orders.len() == 1));
+        assert_eq!(owner.open_orders(), [0; 0]);
+    });
+    assert_eq!(sentence(&owner.laptop.json("balance")["in_orders"]), "");
+}
+
+#[test]
+fn an_exit_pays_once() {
+    let cluster = reorganizing_cluster();
+    let owner = Owner::new(&cluster, ["laptop", "phone"]);
+    owner.laptop.json("exit --wait");
+    let exit = |_| {
+        owner.laptop.json("deposit 7 T1 --wait");
+        owner.laptop.await_final();
+        Request::Exit
+    };
+    owner.kill_everywhere(exit, |_, _| ());
+    eventually("the last payment", || owner.phone.holds().is_empty().then_some(()));
+    assert_eq!(owner.settled("T1"), [0, 100_000]);
+}

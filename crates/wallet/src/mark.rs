@@ -1,0 +1,92 @@
+//! Notes to self in the salt of a leg, which the ledger keeps and only the seed can read.
+//!
+//! A salt starts with random bytes, which make it differ between the orders on one key. The rest is a
+//! keyed hash of what the leg was for. To anyone else that looks just as random.
+
+use borsh::BorshSerialize;
+use veil_protocol::{PublicKey, Salt, SealedLeg, Seed, hash_of};
+
+use crate::Offer;
+
+/// A maker may sign a million orders on one key, and no two should share a successor.
+const RANDOM_BYTES: usize = 5;
+/// A taker signs few, and needs the room to tell one offer from another.
+const ACCEPTANCE_RANDOM_BYTES: usize = 3;
+const ACCEPTANCE_KIND_BYTES: usize = 2;
+
+/// What a leg was signed for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum Mark {
+    /// Its successor is to back an offer.
+    Offer,
+    /// Its successor is to back a limit order, or is the next note of one.
+    Order,
+    /// It takes the offer whose sealed leg has this hash.
+    Acceptance([u8; 32]),
+}
+
+impl Mark {
+    /// The mark of a leg that takes `offer`.
+    pub fn accepting(offer: &Offer<SealedLeg>) -> Self {
+        Self::Acceptance(hash_of("veil/accepted-offer", &offer.leg))
+    }
+
+    /// A fresh salt with this mark, for a leg that spends the note under `key`.
+    pub fn salt(self, seed: &Seed, key: &PublicKey) -> Salt {
+        self.stamped(seed, key, Salt(rand::random()))
+    }
+
+    /// The salt of a chain's link, other than its first. As nothing in it is random, the seed and
+    /// one note of a chain give all the notes that follow.
+    pub fn link_salt(seed: &Seed, key: &PublicKey) -> Salt {
+        let [a, b, c, d, e, ..] = hash_of("veil/link-salt", &(seed, key));
+        Self::Order.stamped(seed, key, Salt([a, b, c, d, e, 0, 0, 0]))
+    }
+
+    /// Whether the leg that was posted under `key` and `salt` has this mark.
+    pub fn is_on(self, seed: &Seed, key: &PublicKey, salt: &Salt) -> bool {
+        self.stamped(seed, key, *salt) == *salt
+    }
+
+    /// Whether that leg took an offer, whichever it was.
+    pub fn is_any_acceptance(seed: &Seed, key: &PublicKey, salt: &Salt) -> bool {
+        let expected = Self::Acceptance([0; 32]).stamped(seed, key, *salt);
+        salt.0.starts_with(&expected.0[..ACCEPTANCE_RANDOM_BYTES + ACCEPTANCE_KIND_BYTES])
+    }
+
+    /// Keeps the random start of `salt`, and writes the mark after it.
+    fn stamped(self, seed: &Seed, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
+        let mut stamp_from = |start: usize, mark: Self| {
+            let (head, rest) = salt.split_at_mut(start);
+            rest.copy_from_slice(&hash_of("veil/mark", &(seed, key, &*head, mark))[..rest.len()]);
+        };
+        if matches!(self, Self::Acceptance(_)) {
+            stamp_from(ACCEPTANCE_RANDOM_BYTES, Self::Acceptance([0; 32]));
+        }
+        stamp_from(RANDOM_BYTES, self);
+        Salt(salt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::seed;
+
+    #[test]
+    fn a_mark_is_read_only_under_its_own_seed_and_key() {
+        let (key, other_key) = (PublicKey([1; 32]), PublicKey([2; 32]));
+        let salt = Mark::Offer.stamped(&seed(1), &key, Salt([7; 8]));
+        assert!(Mark::Offer.is_on(&seed(1), &key, &salt));
+        assert!(!Mark::Order.is_on(&seed(1), &key, &salt));
+        assert!(!Mark::Offer.is_on(&seed(2), &key, &salt));
+        assert!(!Mark::Offer.is_on(&seed(1), &other_key, &salt));
+        assert!(Mark::Order.is_on(&seed(1), &key, &Mark::link_salt(&seed(1), &key)));
+
+        let [taken, other] = [[1; 32], [2; 32]].map(Mark::Acceptance);
+        let salt = taken.stamped(&seed(1), &key, Salt([7; 8]));
+        assert!(taken.is_on(&seed(1), &key, &salt) && !other.is_on(&seed(1), &key, &salt));
+        assert!(Mark::is_any_acceptance(&seed(1), &key, &salt));
+        assert!(!Mark::is_any_acceptance(&seed(1), &key, &Salt([7; 8])));
+    }
+}

@@ -1,0 +1,81 @@
+//! Who else knows of each note, which decides what it can be used for without giving its owner away.
+//!
+//! A taker or an exchange that has seen a note's key recognizes the action that spends it. A deposit or
+//! a withdrawal names a ledger account. No note may be on both sides.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_protocol::{Nullifier, Receipt, Seed};
+
+use crate::recovery::Succession;
+use crate::{Activity, Mark, OwnedNote};
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Exposure {
+    /// This directory split it off for an offer or order, and has signed none on it.
+    Prepared,
+    /// This directory has given its key out, and so knows whether that offer or order is open.
+    Shown,
+    /// The ledger shows that it was made for an offer, and this directory did not make it.
+    OfferedElsewhere,
+    /// The same for an order.
+    OrderedElsewhere,
+    /// It is what a withdrawal left over, so its origin stands beside an account on the ledger.
+    Change,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Exposures {
+    notes: BTreeMap<Nullifier, Exposure>,
+    /// The batch of the latest move that spent a shown note, until a withdrawal has kept clear of it.
+    pub last_spent_in: Option<u64>,
+}
+
+impl Exposures {
+    pub fn of(&self, note: &Nullifier) -> Option<Exposure> {
+        self.notes.get(note).copied()
+    }
+
+    /// Whether a counterparty may have seen the note's key.
+    pub fn is_shown(&self, note: &Nullifier) -> bool {
+        !matches!(self.of(note), None | Some(Exposure::Prepared | Exposure::Change))
+    }
+
+    pub fn show(&mut self, note: Nullifier) {
+        self.notes.insert(note, Exposure::Shown);
+    }
+
+    /// Reads what a leg says of its successor. `is_own_link` if it filled an order signed here.
+    pub fn follow(
+        &mut self,
+        seed: &Seed,
+        Succession { leg, successor }: &Succession,
+        activity: Option<&Activity>,
+        is_own_link: bool,
+    ) {
+        let exposure = match activity {
+            _ if is_own_link => Exposure::Shown,
+            Some(Activity::Withdrawal(_)) => Exposure::Change,
+            _ if Mark::Offer.is_on(seed, &leg.key, &leg.salt) => Exposure::OfferedElsewhere,
+            _ if Mark::Order.is_on(seed, &leg.key, &leg.salt) => Exposure::OrderedElsewhere,
+            _ => return,
+        };
+        self.notes.entry(*successor).or_insert(exposure);
+    }
+
+    /// Takes note of a move that this directory sent, whose successors may be among `held`.
+    pub fn moved<'a>(&mut self, receipt: &Receipt, held: impl Iterator<Item = &'a OwnedNote>) {
+        let spent: Vec<_> = receipt.promise.legs.iter().map(|leg| leg.nullifier).collect();
+        if spent.iter().any(|note| self.is_shown(note)) {
+            self.last_spent_in = Some(receipt.promise.batch);
+        }
+        for note in held.filter(|note| spent.contains(&note.origin)) {
+            self.notes.entry(note.nullifier()).and_modify(|it| *it = Exposure::Prepared);
+        }
+    }
+
+    pub fn keep(&mut self, is_held: impl Fn(&Nullifier) -> bool) {
+        self.notes.retain(|note, _| is_held(note));
+    }
+}

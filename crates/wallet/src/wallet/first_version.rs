@@ -1,0 +1,163 @@
+//! Reading the state that releases 0.1.0 and 0.2.0 saved.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::{OrderId, Report};
+use veil_api::ledger::ScanLeg;
+use veil_chain::Transaction;
+use veil_protocol::{
+    AccountId, Asset, Balances, Nullifier, Receipt, Submission, Withdrawal, hash_of,
+};
+use veil_rpc::NodeUrl;
+
+use super::flight::{self, withdrawal_in};
+use super::history::History;
+use super::intent::claim::{self, Claim};
+use super::intent::{Intent, unreported_name};
+use super::offers::OpenOffer;
+use super::orders::{OrderState, Venue};
+use super::transactions::Sending;
+use super::{Amount, Limit, OrderRequest, Request, orders, receipts, state_file};
+use crate::{Activity, Event, Offer, Rollup, Vault, VaultError};
+
+#[derive(BorshDeserialize)]
+pub(super) struct State {
+    history: History,
+    receipted: Vec<Receipted>,
+    flight: Option<Flight>,
+    transactions: Vec<Transaction>,
+    offers: Vec<Offer>,
+    orders: Vec<Tracked>,
+    /// The hash of the request of an order whose command had not finished, and its id.
+    placing: Option<([u8; 32], OrderId)>,
+}
+
+#[derive(BorshDeserialize)]
+struct Receipted {
+    receipt: Receipt,
+    event: Event,
+    legs: Vec<ScanLeg>,
+    withdrawal: Option<Withdrawal>,
+}
+
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct Flight {
+    actions: Vec<Submission>,
+    request: Option<WithdrawRequest>,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct WithdrawRequest {
+    asset: Asset,
+    amount: Option<u64>,
+    payee: AccountId,
+}
+
+#[derive(BorshDeserialize)]
+struct Tracked {
+    exchange: String,
+    report: Report,
+    /// The note that each link spends. Of another device's order, only the present one.
+    notes: Vec<Nullifier>,
+    /// What the first note held, if the directory signed the order.
+    start: Option<Balances>,
+}
+
+/// Each guard against a repeat becomes an intent. Doing it twice is harmless.
+pub(super) fn migrate(
+    first: State,
+    vault: &Vault,
+    rollup: &Rollup,
+) -> Result<super::State, VaultError> {
+    let mut state = super::State { history: first.history, ..Default::default() };
+    let adopt = |intents: &mut Vec<Intent>, request: Request| {
+        let name = unreported_name(&request, intents.len() as u64, rollup);
+        Claim::create(&vault.dir().join(&name))?;
+        intents.push(Intent::new(name, None, request));
+        Ok::<_, VaultError>(intents.len() - 1)
+    };
+    for name in claim::names(vault.dir(), &(state_file(rollup) + "-withdrawal-"))? {
+        let (flight, receipts): (Flight, Vec<Receipt>) = vault.require(&name)?;
+        if let Some(request) = flight.request.filter(|_| first.flight.as_ref() != Some(&flight)) {
+            // The old file goes on as the claim, so it is deleted once the outcome is reported.
+            let mut intent = Intent::new(name, None, request.into());
+            let payments = receipts.into_iter().zip(flight.actions.iter().map(withdrawal_in));
+            intent.payments = payments.filter(|(_, payment)| payment.is_some()).collect();
+            state.intents.push(intent);
+        }
+    }
+    if let Some(Flight { actions, request }) = first.flight {
+        let index = request.map(|request| adopt(&mut state.intents, request.into())).transpose()?;
+        let intent = index.map(|index| state.intents[index].name.clone());
+        state.flight = Some(flight::Flight { actions, fee: rollup.genesis().fee, intent });
+    }
+    for Receipted { receipt, event, legs, withdrawal } in first.receipted {
+        let disowned = false;
+        state.receipted.push(receipts::Receipted { receipt, event, legs, withdrawal, disowned });
+    }
+    for transaction in first.transactions {
+        let (intent, refusal) = (None, None);
+        let sending =
+            Sending { transaction, intent, part: 0, signed_at: 0, refusal, included: false };
+        state.transactions.push(sending);
+    }
+    for offer in first.offers {
+        state.exposures.show(offer.nullifier);
+        state.offers.push(OpenOffer { offer, until: None });
+    }
+    for old in first.orders {
+        let mut order = old.migrated(&state);
+        old.notes.iter().for_each(|note| state.exposures.show(*note));
+        if let Some(request) = first.placing.and_then(|placing| old.request(placing)) {
+            let index = adopt(&mut state.intents, Request::Place(request))?;
+            state.intents[index].attempts.push(order.id);
+            order.state = OrderState::Sent;
+        }
+        state.orders.push(order);
+    }
+    Ok(state)
+}
+
+impl Tracked {
+    fn migrated(&self, state: &super::State) -> orders::Tracked {
+        let Report { id, order, fills, note, ending, .. } = self.report.clone();
+        let venue = Venue { id: None, urls: vec![self.exchange.clone()] };
+        let standing = ending.map_or(OrderState::Open, OrderState::Ended);
+        let mut tracked = orders::Tracked::new(id, order, venue, standing);
+        if self.start.is_none() {
+            tracked.reported = note;
+            return tracked;
+        }
+        // The last link's successor was not kept. The exchange tells of that fill.
+        tracked.chains.push([&self.notes[..], &[Nullifier::MIN]].concat());
+        let settled = state.history.recent().iter().filter(|entry| entry.block.is_some());
+        let settled = settled.map(|entry| (&entry.event, entry.receipt.as_ref()));
+        let receipted = state.receipted.iter().map(|held| (&held.event, Some(&held.receipt)));
+        let spent = &self.notes[..self.notes.len().min(fills as usize)];
+        for (event, receipt) in settled.chain(receipted).filter(|(it, _)| spent.contains(&it.id)) {
+            if let Activity::Trade(swap) = event.activity {
+                tracked.count_fill(event.id, swap, receipt);
+            }
+        }
+        tracked
+    }
+
+    /// The request that placed the order, of which only a hash was kept.
+    fn request(&self, (hash, id): ([u8; 32], OrderId)) -> Option<OrderRequest> {
+        let url: NodeUrl = self.exchange.parse().ok().filter(|_| id == self.report.id)?;
+        let order = self.report.order;
+        let (market, side, kind) = (order.market, order.side, order.kind);
+        let mut limits =
+            [Limit::Price(order.price)].into_iter().chain((0..1_000_000).map(Limit::Slippage));
+        let terms = |limit| (url.address(), market, side, order.size, limit, kind);
+        let limit = limits.find(|&limit| hash_of("veil/order-request", &terms(limit)) == hash)?;
+        let (size, lifetime_ms) = (Amount::Units(order.size), OrderRequest::USUAL_LIFETIME_MS);
+        Some(OrderRequest { market, side, size, limit, kind, lifetime_ms, fills: None })
+    }
+}
+
+impl From<WithdrawRequest> for Request {
+    fn from(WithdrawRequest { asset, amount, payee }: WithdrawRequest) -> Self {
+        let amount = amount.map_or(Amount::All, Amount::Units);
+        Self::Withdraw(super::WithdrawRequest { asset, amount, payee })
+    }
+}

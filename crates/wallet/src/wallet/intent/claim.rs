@@ -1,0 +1,73 @@
+//! An empty file that stands for an outcome which nobody has been told yet.
+//!
+//! A live command holds a lock on its file, so one that nobody holds belongs to a command that died
+//! or gave up. Deleting it needs neither the wallet's key nor its directory's lock.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use veil_disk::durable;
+
+/// The lock on such a file.
+pub struct Claim {
+    path: PathBuf,
+    file: File,
+}
+
+pub enum Standing {
+    /// No live command had it, and now the caller does.
+    Abandoned(Claim),
+    /// A live command has it.
+    Held,
+    /// The outcome has been reported.
+    Gone,
+}
+
+impl Claim {
+    pub fn create(path: &Path) -> io::Result<Self> {
+        durable::write(path, &[])?;
+        let file = File::open(path).map_err(durable::at(path))?;
+        file.lock().map_err(durable::at(path))?;
+        Ok(Self { path: path.to_owned(), file })
+    }
+
+    /// Only the holder of the directory's lock may ask, or a rerun could mistake it for a live command.
+    pub fn take(path: &Path) -> io::Result<Standing> {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Standing::Gone),
+            opened => opened.map_err(durable::at(path))?,
+        };
+        match file.try_lock() {
+            // Its last holder may have deleted it just before letting go.
+            Ok(()) if !fs::exists(path)? => Ok(Standing::Gone),
+            Ok(()) => Ok(Standing::Abandoned(Self { path: path.to_owned(), file })),
+            Err(TryLockError::WouldBlock) => Ok(Standing::Held),
+            Err(TryLockError::Error(error)) => Err(durable::at(path)(error)),
+        }
+    }
+
+    pub fn delete(self) -> io::Result<()> {
+        durable::remove(&self.path)
+    }
+}
+
+impl Drop for Claim {
+    /// Closing is not enough while another thread is starting a process, which shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
+/// The names of the files in `dir` that start with `prefix`.
+pub fn names(dir: &Path, prefix: &str) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(dir).map_err(durable::at(dir))? {
+        let name = entry?.file_name().into_string().unwrap_or_default();
+        // One with an extension is a draft that a kill left behind.
+        if name.starts_with(prefix) && !name.contains('.') {
+            names.push(name);
+        }
+    }
+    Ok(names)
+}

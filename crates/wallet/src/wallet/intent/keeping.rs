@@ -1,0 +1,226 @@
+//! Finding the intent of an earlier run, and forgetting those that no run can need.
+
+use std::path::Path;
+
+use veil_api::exchange::OrderId;
+use veil_protocol::hash_of;
+
+use super::claim::{self, Claim, Standing};
+use super::{Command, Intent, Request, RequestId};
+use crate::wallet::orders::{OrderState, Tracked};
+use crate::wallet::{Error, Wallet, chain_tag};
+use crate::{Rollup, VaultError};
+
+const UNREPORTED: &str = "unreported-";
+
+/// The command that a wallet is carrying out.
+pub(in crate::wallet) struct Running {
+    pub name: String,
+    /// It took an intent over, and has itself started nothing.
+    pub repeated: bool,
+}
+
+/// A command that has, or may have, taken effect without saying so.
+pub struct Unfinished {
+    /// Run it again to learn the outcome.
+    pub request: Request,
+    /// Its id, if it had one.
+    pub id: Option<RequestId>,
+}
+
+/// Whether a command with this `verb` or `id` could be a rerun. One that cannot open the wallet in
+/// `dir` must then not say that it has had no effect.
+pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
+    let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
+    claim::names(dir, &prefix).is_ok_and(|names| !names.is_empty())
+}
+
+pub(in crate::wallet) fn unreported_name(
+    request: &Request,
+    number: u64,
+    rollup: &Rollup,
+) -> String {
+    format!("{UNREPORTED}{}-{number:016x}-{}", request.verb(), chain_tag(rollup))
+}
+
+fn request_prefix(id: &RequestId) -> String {
+    format!("request-{}-", hex::encode(&hash_of("veil/request-id", id)[..16]))
+}
+
+impl Wallet {
+    /// Whether running `command` would take an earlier one over.
+    pub fn is_rerun(&self, command: &Command) -> Result<bool, Error> {
+        match &command.id {
+            Some(id) => Ok(self.intent_of(id)?.is_some()),
+            None => Ok(self.abandoned(&command.request)?.is_some()),
+        }
+    }
+
+    /// Makes the intent for `command` the running one: an earlier run's, or else a new one.
+    pub(super) fn take_up(&mut self, command: Command) -> Result<Option<Claim>, Error> {
+        let Command { request, id, .. } = command;
+        let (name, claim, repeated) = match &id {
+            Some(id) => {
+                let earlier = self.intent_of(id)?;
+                if earlier.as_ref().is_some_and(|earlier| earlier.request != request) {
+                    return Err(Error::OtherTerms);
+                }
+                (self.request_name(id), None, earlier.is_some())
+            }
+            None => match self.abandoned(&request)? {
+                Some((name, claim)) => (name, Some(claim), true),
+                None => {
+                    let name = unreported_name(&request, rand::random(), self.rollup());
+                    let claim = Claim::create(&self.vault.dir().join(&name));
+                    (name, Some(claim.map_err(VaultError::from)?), false)
+                }
+            },
+        };
+        if !repeated {
+            let intent = Intent::new(name.clone(), id, request);
+            if intent.id.is_some() {
+                self.vault.save(&name, &intent)?;
+            }
+            self.state.intents.push(intent);
+        }
+        self.running = Some(Running { name, repeated });
+        self.recall_running()?;
+        Ok(claim)
+    }
+
+    /// Brings the running intent back from its own file, if it has been put away there.
+    pub(in crate::wallet) fn recall_running(&mut self) -> Result<(), Error> {
+        if let Some(Running { name, .. }) = &self.running
+            && self.state.intents.iter().all(|intent| intent.name != *name)
+        {
+            self.state.intents.push(self.vault.require(name)?);
+        }
+        Ok(())
+    }
+
+    pub(in crate::wallet) fn intent(&self) -> &Intent {
+        &self.state.intents[self.running_index().expect("a command is running")]
+    }
+
+    pub(in crate::wallet) fn intent_mut(&mut self) -> &mut Intent {
+        let index = self.running_index().expect("a command is running");
+        &mut self.state.intents[index]
+    }
+
+    pub(in crate::wallet) fn running_index(&self) -> Option<usize> {
+        let name = &self.running.as_ref()?.name;
+        self.state.intents.iter().position(|intent| intent.name == *name)
+    }
+
+    /// Notes that this run, and not an earlier one, is about to do what was asked.
+    pub(in crate::wallet) fn begin_afresh(&mut self) {
+        self.running.iter_mut().for_each(|running| running.repeated = false);
+    }
+
+    pub(in crate::wallet) fn intent_of(&self, id: &RequestId) -> Result<Option<Intent>, Error> {
+        let name = self.request_name(id);
+        match self.state.intents.iter().find(|intent| intent.name == name) {
+            Some(intent) => Ok(Some(intent.clone())),
+            None => Ok(self.vault.load(&name)?),
+        }
+    }
+
+    /// Takes out of the state each intent that has been reported, came to nothing, or has an id and
+    /// can no longer change. The caller saves.
+    pub(in crate::wallet) fn retire_intents(&mut self) -> Result<(), VaultError> {
+        let running = self.running.as_ref().map(|running| running.name.clone());
+        for index in (0..self.state.intents.len()).rev() {
+            let mut intent = self.state.intents[index].clone();
+            intent.attempts.retain(|id| self.tracked(*id).is_some_and(Tracked::can_matter));
+            if Some(&intent.name) != running.as_ref() && self.retire(&intent)? {
+                self.state.intents.remove(index);
+            } else {
+                self.state.intents[index] = intent;
+            }
+        }
+        // A command that died before its first save left only its claim.
+        let mut names = claim::names(self.vault.dir(), UNREPORTED)?;
+        names.retain(|name| name.ends_with(&chain_tag(self.rollup())));
+        names.retain(|name| self.state.intents.iter().all(|intent| intent.name != *name));
+        for name in names {
+            if let Standing::Abandoned(claim) = Claim::take(&self.vault.dir().join(name))? {
+                claim.delete()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The commands, other than the running one, whose effect nobody has been told of.
+    pub(in crate::wallet) fn unfinished(&self) -> Vec<Unfinished> {
+        let untold = |intent: &&Intent| intent.id.is_none() || intent.conclusion.is_none();
+        let acted = |intent: &&Intent| self.is_awaited(intent) || self.has_acted(intent);
+        let intents = self.state.intents.iter().filter(untold).filter(acted);
+        intents.map(|it| Unfinished { request: it.request.clone(), id: it.id.clone() }).collect()
+    }
+
+    /// Whether something that was sent for `intent` has no lasting answer yet.
+    pub(super) fn is_awaited(&self, intent: &Intent) -> bool {
+        let is_its = |name: &Option<String>| name.as_ref() == Some(&intent.name);
+        let is_sent = |order: &Tracked| order.state() == OrderState::Sent;
+        self.state.flight.as_ref().is_some_and(|flight| is_its(&flight.intent))
+            || self.state.transactions.iter().any(|sending| is_its(&sending.intent))
+            || intent.attempts.iter().any(|id| self.tracked(*id).is_some_and(is_sent))
+    }
+
+    /// Whether `intent` has done, or may have done, the very thing that was asked for.
+    pub(super) fn is_committed(&self, intent: &Intent) -> bool {
+        matches!(intent.conclusion, Some(Ok(_)))
+            || intent.cancelling
+            || !intent.payments.is_empty()
+            || intent.calls.iter().any(Result::is_ok)
+            || intent.attempts.iter().any(|id| self.tracked(*id).is_some_and(Tracked::was_placed))
+    }
+
+    /// Whether it has done anything but prepare.
+    pub(super) fn has_acted(&self, intent: &Intent) -> bool {
+        self.is_committed(intent)
+            || intent.doomed.iter().any(|note| intent.has_spent(note))
+            || !self.ended_orders(intent).is_empty()
+    }
+
+    pub(in crate::wallet) fn ended_orders(&self, intent: &Intent) -> Vec<OrderId> {
+        if let Some(Err(rebuff)) = &intent.conclusion {
+            return rebuff.ended_orders.clone();
+        }
+        let were_open = intent.orders.iter().filter(|target| target.was_open).map(|it| it.id);
+        were_open.filter(|id| self.tracked(*id).is_some_and(Tracked::is_withdrawn)).collect()
+    }
+
+    /// Returns whether the state can do without `intent`.
+    fn retire(&self, intent: &Intent) -> Result<bool, VaultError> {
+        if intent.id.is_some() {
+            let orders = intent.attempts.len() + intent.orders.len();
+            let is_still = !self.is_awaited(intent) && (intent.conclusion.is_some() || orders == 0);
+            return is_still
+                .then(|| self.vault.save(&intent.name, intent))
+                .transpose()
+                .map(|_| is_still);
+        }
+        let is_void =
+            !self.is_awaited(intent) && !self.has_acted(intent) && intent.attempts.is_empty();
+        match Claim::take(&self.vault.dir().join(&intent.name))? {
+            Standing::Gone => Ok(true),
+            Standing::Abandoned(claim) if is_void => Ok(claim.delete().map(|()| true)?),
+            Standing::Abandoned(_) | Standing::Held => Ok(false),
+        }
+    }
+
+    fn abandoned(&self, request: &Request) -> Result<Option<(String, Claim)>, VaultError> {
+        let equal = |intent: &&Intent| intent.id.is_none() && intent.request == *request;
+        for intent in self.state.intents.iter().filter(equal) {
+            if let Standing::Abandoned(claim) = Claim::take(&self.vault.dir().join(&intent.name))? {
+                return Ok(Some((intent.name.clone(), claim)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn request_name(&self, id: &RequestId) -> String {
+        request_prefix(id) + &chain_tag(self.rollup())
+    }
+}

@@ -1,0 +1,96 @@
+//! The one mechanism that makes a command take effect once.
+//!
+//! An intent is a request and a record of all that has been done for it. It is saved with whatever is
+//! sent for it, before that is sent. Any command gets the answers and adds them to the record, but only
+//! a run of the same request takes the next step, and it chooses that step from the record alone. So a
+//! first run and a rerun are the same code.
+
+pub(super) mod claim;
+mod keeping;
+mod outcome;
+mod request;
+mod run;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::{Market, OrderId};
+use veil_protocol::{Nullifier, Receipt, Withdrawal};
+
+pub(super) use self::keeping::{Running, unreported_name};
+pub use self::keeping::{Unfinished, may_have_run};
+pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
+pub use self::request::{
+    Amount, BadRequestId, Command, Limit, OfferRequest, OrderRequest, ReplaceRequest, Request,
+    RequestId, RevokeRequest, WithdrawRequest,
+};
+use crate::{Offer, Totals};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Intent {
+    /// Of its file: the claim, or with an id the place where it is kept for ever.
+    pub name: String,
+    pub id: Option<RequestId>,
+    pub request: Request,
+    pub cost: Cost,
+    /// The trades and withdrawals that have receipts.
+    pub payments: Vec<(Receipt, Option<Withdrawal>)>,
+    /// What each of its ledger transactions moves, or why it never will.
+    pub calls: Vec<Result<Totals, veil_chain::Refusal>>,
+    /// The orders that it has signed. Only the last can be on a book.
+    pub attempts: Vec<OrderId>,
+    /// The orders that it is to end, or found ended.
+    pub orders: Vec<Target>,
+    /// The offers that it is to end.
+    pub offers: Vec<Offer>,
+    /// The notes that it last set out to spend for that.
+    pub doomed: Vec<Nullifier>,
+    /// A cancellation may be on its way to an exchange.
+    pub cancelling: bool,
+    pub conclusion: Option<Result<Effect, Rebuff>>,
+}
+
+/// An order that an intent is about.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Target {
+    pub id: OrderId,
+    pub market: Market,
+    pub was_open: bool,
+}
+
+/// A refusal, as it is kept for a request id.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Rebuff {
+    pub cause: String,
+    pub retry_after_ms: Option<u32>,
+    pub ended_orders: Vec<OrderId>,
+}
+
+impl Intent {
+    pub fn new(name: String, id: Option<RequestId>, request: Request) -> Self {
+        Self {
+            name,
+            id,
+            request,
+            cost: Cost::default(),
+            payments: Vec::new(),
+            calls: Vec::new(),
+            attempts: Vec::new(),
+            orders: Vec::new(),
+            offers: Vec::new(),
+            doomed: Vec::new(),
+            cancelling: false,
+            conclusion: None,
+        }
+    }
+
+    /// Whether one of its own moves spent `note`.
+    pub fn has_spent(&self, note: &Nullifier) -> bool {
+        let mut legs = self.cost.moves.iter().flat_map(|receipt| &receipt.promise.legs);
+        legs.any(|leg| leg.nullifier == *note)
+    }
+
+    /// Whether it still needs the wallet to remember `order`.
+    pub fn needs(&self, order: OrderId) -> bool {
+        self.conclusion.is_none()
+            && (self.attempts.contains(&order) || self.orders.iter().any(|it| it.id == order))
+    }
+}

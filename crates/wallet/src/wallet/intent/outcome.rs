@@ -1,0 +1,131 @@
+//! How a command that moves money ended.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::OrderId;
+use veil_protocol::Receipt;
+
+use super::claim::Claim;
+use crate::wallet::Error;
+use crate::wallet::orders::Order;
+use crate::{Offer, Totals};
+
+/// The result of [`Wallet::run`](crate::Wallet::run).
+#[must_use = "until it is reported, the same request counts as a rerun of this one"]
+pub struct Outcome {
+    /// What the command did, or why it did not.
+    pub result: Result<Effect, Error>,
+    /// What a program can conclude from that.
+    pub verdict: Verdict,
+    /// An earlier run did the work, and this one only finished or reported it.
+    pub repeated: bool,
+    /// The moves that it paid for, whatever the verdict.
+    pub cost: Cost,
+    /// The orders that it took off a book, whatever the verdict.
+    pub ended_orders: Vec<OrderId>,
+    /// Keeps the outcome for a rerun, until it has been reported.
+    pub untold: Untold,
+}
+
+/// An outcome that nobody has been told yet. If it is dropped, the same request counts as a rerun.
+#[derive(Default)]
+pub struct Untold(pub(super) Option<Claim>);
+
+/// Whether a command took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// It did.
+    Done,
+    /// The wallet or a node said no. It has not taken effect, and never will.
+    Refused,
+    /// It could not start. It has not taken effect, and never will.
+    Failed,
+    /// It may have, or may yet. Run it again.
+    Unknown,
+}
+
+/// Moves between the wallet's own notes.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Cost {
+    /// Their fees, in base units of the fee token.
+    pub fee: u64,
+    /// Their receipts.
+    pub moves: Vec<Receipt>,
+}
+
+/// What a command did. Each kind of request has its own variant.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Effect {
+    /// The ledger has taken the faucet call.
+    Minted(Totals),
+    /// The deposit is in a block.
+    Deposited(Totals),
+    /// The withdrawal has its receipts.
+    Withdrew(Withdrawn),
+    /// The offer is open.
+    Offered(Box<Offer>),
+    /// The swap has this receipt.
+    Accepted(Receipt),
+    /// These of the directory's open offers can never be taken.
+    Revoked(Vec<Offer>),
+    /// The order, or the replacement, rests or has ended.
+    Placed(Order),
+    /// The orders have ended, perhaps in another way first. With `hard`, their notes were spent.
+    Cancelled { orders: Vec<Order>, hard: bool },
+    /// The demands are in a block.
+    Exited(Exited),
+}
+
+/// A withdrawal that has its receipts.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Withdrawn {
+    /// The base units that the payee gets.
+    pub units: u128,
+    /// One, unless the amount did not fit a note.
+    pub receipts: Vec<Receipt>,
+    /// Base units of the asset that offers, orders and unfinished deposits kept out of "all".
+    pub left_behind: u128,
+}
+
+/// How far a forced exit has come.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Exited {
+    /// What the command asked the ledger for.
+    pub demanded: Totals,
+    /// The rollup is frozen, so the ledger itself pays.
+    pub frozen: bool,
+    /// Nothing is left in the rollup.
+    pub finished: bool,
+    /// What is.
+    pub left: Totals,
+    /// What the ledger account holds.
+    pub account: Totals,
+}
+
+impl Untold {
+    /// Call it when the outcome has been shown or stored. The same request is then a new one, unless
+    /// the verdict was [`Verdict::Unknown`].
+    pub fn reported(self) -> std::io::Result<()> {
+        self.0.map_or(Ok(()), Claim::delete)
+    }
+}
+
+impl Outcome {
+    /// Counts as reporting it, for a caller that keeps nothing across a crash.
+    pub fn into_result(self) -> Result<Effect, Error> {
+        self.untold.reported().map_err(crate::VaultError::from)?;
+        self.result
+    }
+}
+
+impl Effect {
+    /// The operator's promises that it rests on.
+    pub(super) fn receipts(&self) -> Vec<&Receipt> {
+        match self {
+            Self::Withdrew(withdrawn) => withdrawn.receipts.iter().collect(),
+            Self::Accepted(receipt) => vec![receipt],
+            Self::Placed(order) => order.fills.iter().flat_map(|fill| &fill.receipt).collect(),
+            _ => Vec::new(),
+        }
+    }
+}

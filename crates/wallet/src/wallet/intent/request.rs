@@ -1,0 +1,197 @@
+//! What an owner can ask a wallet to do with money.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::{Kind, Market, OrderId, Rate, Side};
+use veil_protocol::{AccountId, Asset, Slot};
+
+use crate::{Offer, Swap};
+
+/// A request, and how to treat it.
+#[derive(Clone)]
+pub struct Command {
+    /// The terms. A rerun is recognized by them.
+    pub request: Request,
+    /// With an id, the first outcome is kept for ever. Without, it is kept until it is reported.
+    pub id: Option<RequestId>,
+    /// Return from a faucet call, deposit or withdrawal only when the funds can be used, and go on with
+    /// an exit until nothing is left.
+    pub wait: bool,
+}
+
+/// A caller's name for one request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestId(String);
+
+/// The terms of a command that moves money.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Mint test tokens in the ledger account. The faucet adds fee tokens for gas.
+    Faucet(Vec<Slot>),
+    /// Move these from the ledger account into notes. `None` is all that the account holds.
+    Deposit(Option<BTreeMap<Asset, Amount>>),
+    /// Pay a ledger account.
+    Withdraw(WithdrawRequest),
+    /// Make an offer, on a note of its own.
+    Offer(OfferRequest),
+    /// Take an offer.
+    Accept(Box<Offer>),
+    /// Spend notes, so that what was signed on them can never fill.
+    Revoke(RevokeRequest),
+    /// Place a limit order on the connection's first exchange.
+    Place(OrderRequest),
+    /// Put a new order in the place of an open one.
+    Replace(ReplaceRequest),
+    /// Take one order off its book, or with `None` every open one. With `hard`, or if the exchange
+    /// does not answer, its note is spent too, which costs a fee and needs no trust.
+    Cancel { order: Option<OrderId>, hard: bool },
+    /// Demand every settled note on the ledger.
+    Exit,
+}
+
+/// How much of an asset.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Amount {
+    /// All that is free to move.
+    All,
+    /// This many base units.
+    Units(u64),
+}
+
+/// What to withdraw, and where to.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WithdrawRequest {
+    /// The asset.
+    pub asset: Asset,
+    /// How much of it.
+    pub amount: Amount,
+    /// The ledger account to pay.
+    pub payee: AccountId,
+}
+
+/// An offer to make.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OfferRequest {
+    /// The maker's side.
+    pub swap: Swap,
+    /// How long it stays open.
+    pub lifetime_ms: u64,
+    /// Tells equal offers apart, such as the name of the file that it is for.
+    pub label: String,
+}
+
+/// What to make unusable.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RevokeRequest {
+    /// This offer.
+    Offer(Box<Offer>),
+    /// This directory's open offers, and those that the ledger shows other devices to have made.
+    Offers,
+    /// Every offer and order that the phrase has signed, by spending every note.
+    Everything,
+}
+
+/// An order to place.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderRequest {
+    /// The book.
+    pub market: Market,
+    /// Whether to buy or sell the base asset.
+    pub side: Side,
+    /// Of the base asset. Only a sale can be of all.
+    pub size: Amount,
+    /// The worst price.
+    pub limit: Limit,
+    /// Whether it may take, rest or both.
+    pub kind: Kind,
+    /// How long it may rest.
+    pub lifetime_ms: u64,
+    /// The most times that it may fill. `None` leaves that to the wallet.
+    pub fills: Option<u16>,
+}
+
+/// The worst price that an order accepts.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Limit {
+    /// This one.
+    Price(Rate),
+    /// The best price on the other side now, made worse by this many parts in a million.
+    Slippage(u32),
+}
+
+/// A change to an open order.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplaceRequest {
+    /// The old order.
+    pub order: OrderId,
+    /// `None` for what is left of it.
+    pub size: Option<u64>,
+    /// `None` for its price.
+    pub price: Option<Rate>,
+}
+
+/// Why some text is not a request id.
+#[derive(Debug, thiserror::Error)]
+#[error("a request id is 1 to {} bytes of text, and not blank", RequestId::BYTES_MAX)]
+pub struct BadRequestId;
+
+impl From<Request> for Command {
+    fn from(request: Request) -> Self {
+        Self { request, id: None, wait: false }
+    }
+}
+
+impl Request {
+    /// The name of the command that makes it.
+    pub fn verb(&self) -> &'static str {
+        match self {
+            Self::Faucet(_) => "faucet",
+            Self::Deposit(_) => "deposit",
+            Self::Withdraw(_) => "withdraw",
+            Self::Offer(_) => "offer",
+            Self::Accept(_) => "accept",
+            Self::Revoke(_) => "revoke",
+            Self::Place(OrderRequest { side: Side::Buy, .. }) => "buy",
+            Self::Place(OrderRequest { side: Side::Sell, .. }) => "sell",
+            Self::Replace(_) => "replace",
+            Self::Cancel { .. } => "cancel",
+            Self::Exit => "exit",
+        }
+    }
+
+    /// Whether it is about all that the wallet has at the time, and doing it twice is harmless.
+    pub(super) fn is_sweeping(&self) -> bool {
+        matches!(
+            self,
+            Self::Cancel { order: None, .. }
+                | Self::Revoke(RevokeRequest::Offers | RevokeRequest::Everything)
+                | Self::Exit
+        )
+    }
+}
+
+impl OrderRequest {
+    /// How long an order rests unless its owner says otherwise: a day.
+    pub const USUAL_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
+}
+
+impl RequestId {
+    const BYTES_MAX: usize = 200;
+
+    /// The id as it was given.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for RequestId {
+    type Err = BadRequestId;
+
+    /// Space around it is dropped, as a line's end that came along must not make it another id.
+    fn from_str(text: &str) -> Result<Self, BadRequestId> {
+        let text = text.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
+        (1..=Self::BYTES_MAX).contains(&text.len()).then(|| Self(text.into())).ok_or(BadRequestId)
+    }
+}

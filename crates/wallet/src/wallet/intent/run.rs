@@ -1,0 +1,158 @@
+//! Carrying a command out, and judging how it ended.
+
+use super::{Command, Cost, Effect, Outcome, Rebuff, Request, Untold, Verdict, may_have_run};
+use crate::wallet::awaiting::Goal;
+use crate::wallet::{Error, Wallet};
+
+impl Wallet {
+    /// Carries `command` out, or finishes an earlier run of it. Others can use the directory during
+    /// its long waits. It is safe to drop the future, or to kill the process, at any moment.
+    pub async fn run(&mut self, command: impl Into<Command>) -> Outcome {
+        let command = command.into();
+        let (wait, verb, id) = (command.wait, command.request.verb(), command.id.clone());
+        self.running = None;
+        let claim = match self.take_directory().await.and_then(|()| self.take_up(command)) {
+            Ok(claim) => claim,
+            Err(error) => {
+                let is_rerun = !matches!(error, Error::OtherTerms)
+                    && may_have_run(self.vault.dir(), verb, id.as_ref());
+                return unstarted(error, if is_rerun { Verdict::Unknown } else { Verdict::Failed });
+            }
+        };
+        let result = loop {
+            match self.carry_out(wait).await {
+                Err(Error::ConcludedMeanwhile) => {}
+                result => break result,
+            }
+        };
+        let outcome = self.judge(result);
+        self.running = None;
+        Outcome { untold: Untold(claim.filter(|_| outcome.verdict != Verdict::Unknown)), ..outcome }
+    }
+
+    async fn carry_out(&mut self, wait: bool) -> Result<Effect, Error> {
+        // "All are cancelled" must be true when it is said, whatever was signed since an earlier run.
+        if self.intent().id.is_none() && self.intent().request.is_sweeping() {
+            self.intent_mut().conclusion = None;
+        }
+        let effect = match self.intent().conclusion.clone() {
+            Some(Err(Rebuff { cause, retry_after_ms, .. })) => {
+                return Err(Error::RefusedEarlier { cause, retry_after_ms });
+            }
+            Some(Ok(effect)) => {
+                self.sync().await?;
+                self.brought_up_to_date(effect)
+            }
+            None => {
+                let effect = self.perform(wait).await?;
+                self.intent_mut().conclusion = Some(Ok(effect.clone()));
+                self.save()?;
+                effect
+            }
+        };
+        if self.running.as_ref().is_some_and(|running| running.repeated) {
+            self.check_standing(&effect)?;
+        }
+        if wait {
+            self.await_funds(&effect).await?;
+            self.check_standing(&effect)?;
+        }
+        Ok(effect)
+    }
+
+    async fn perform(&mut self, wait: bool) -> Result<Effect, Error> {
+        Ok(match self.intent().request.clone() {
+            Request::Faucet(funds) => Effect::Minted(self.faucet(&funds).await?),
+            Request::Deposit(funds) => Effect::Deposited(self.deposit(funds.as_ref()).await?),
+            Request::Withdraw(request) => Effect::Withdrew(self.withdraw(request).await?),
+            Request::Offer(request) => Effect::Offered(self.offer(&request).await?.into()),
+            Request::Accept(offer) => Effect::Accepted(self.accept(&offer).await?),
+            Request::Revoke(what) => Effect::Revoked(self.revoke(&what).await?),
+            Request::Place(request) => Effect::Placed(self.place(request).await?),
+            Request::Replace(request) => Effect::Placed(self.replace(request).await?),
+            Request::Cancel { order, hard } => self.cancel(order, hard).await?,
+            Request::Exit => Effect::Exited(self.exit(wait).await?),
+        })
+    }
+
+    /// A request id gets the first outcome again. Without one, nobody has seen that yet.
+    fn brought_up_to_date(&self, effect: Effect) -> Effect {
+        match effect {
+            Effect::Placed(order) if self.intent().id.is_none() => {
+                Effect::Placed(self.tracked(order.id).map_or(order, |tracked| tracked.shown()))
+            }
+            other => other,
+        }
+    }
+
+    async fn await_funds(&mut self, effect: &Effect) -> Result<(), Error> {
+        match effect {
+            Effect::Minted(_) => self.await_inclusion().await,
+            Effect::Deposited(_) => self.await_usable_deposits().await,
+            Effect::Withdrew(withdrawn) => {
+                self.wait_for(Goal::Settled(withdrawn.receipts.clone())).await?;
+                self.sync_with_ledger().await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An effect may be old, and must not be reported if it has since been undone.
+    fn check_standing(&self, effect: &Effect) -> Result<(), Error> {
+        if let (Effect::Minted(_) | Effect::Deposited(_), [Err(refusal)]) =
+            (effect, &self.intent().calls[..])
+        {
+            return Err(Error::Dropped(refusal.clone()));
+        }
+        self.check_receipts_stand(&effect.receipts())
+    }
+
+    fn judge(&mut self, result: Result<Effect, Error>) -> Outcome {
+        // Without the directory, the state is as it was before the wait.
+        let Some(index) = self.running_index() else {
+            return Outcome { result, ..unstarted(Error::Unknown, Verdict::Unknown) };
+        };
+        let intent = &self.state.intents[index];
+        let (cost, ended_orders) = (intent.cost.clone(), self.ended_orders(intent));
+        let mut verdict = match &result {
+            Ok(_) => Verdict::Done,
+            Err(Error::RefusedEarlier { .. } | Error::Dropped(_) | Error::BrokenReceipt) => {
+                Verdict::Refused
+            }
+            Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
+            Err(error) if error.is_refusal() => Verdict::Refused,
+            Err(_) if self.has_acted(intent) => Verdict::Unknown,
+            Err(_) => Verdict::Failed,
+        };
+        let repeated = match &result {
+            Ok(_) => self.running.as_ref().is_some_and(|running| running.repeated),
+            Err(error) => matches!(error, Error::RefusedEarlier { .. }),
+        };
+        if let Err(error) = &result
+            && verdict == Verdict::Refused
+            && intent.id.is_some()
+            && !repeated
+        {
+            let (cause, retry_after_ms) = (error.to_string(), error.retry_after_ms());
+            let rebuff = Rebuff { cause, retry_after_ms, ended_orders: ended_orders.clone() };
+            self.state.intents[index].conclusion = Some(Err(rebuff));
+            // A refusal that is not saved does not bind a rerun.
+            if self.save().is_err() {
+                verdict = Verdict::Unknown;
+            }
+        }
+        Outcome { result, verdict, repeated, cost, ended_orders, untold: Untold(None) }
+    }
+}
+
+fn unstarted(error: Error, verdict: Verdict) -> Outcome {
+    let (cost, ended_orders) = (Cost::default(), Vec::new());
+    Outcome {
+        result: Err(error),
+        verdict,
+        repeated: false,
+        cost,
+        ended_orders,
+        untold: Untold(None),
+    }
+}

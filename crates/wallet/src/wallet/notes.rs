@@ -1,0 +1,133 @@
+//! Which notes a command may spend.
+
+use std::collections::HashSet;
+
+use veil_protocol::Nullifier;
+
+use super::connection::ask;
+use super::exposure::Exposure;
+use super::sync::View;
+use super::transactions::demanded;
+use super::{Error, Notice, Wallet};
+use crate::planner::Shortfall;
+use crate::{OwnedNote, Purse, PurseError};
+
+/// Notes, by what stands between them and being spent.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub free: Vec<OwnedNote>,
+    /// Made for another device's offer, which may be open. They are spent only if no others will do.
+    pub last_resort: Vec<OwnedNote>,
+    pub arriving: Vec<OwnedNote>,
+    pub set_aside: Vec<OwnedNote>,
+    /// Made for another device's order, while an exchange could not be asked about it.
+    pub maybe_ordered: Vec<OwnedNote>,
+    pub exiting: Vec<OwnedNote>,
+}
+
+impl Notes {
+    /// Frees those of `wanted` that an offer or order holds back.
+    pub fn release(&mut self, wanted: &[Nullifier]) {
+        for held in [&mut self.last_resort, &mut self.set_aside, &mut self.maybe_ordered] {
+            self.free.extend(held.extract_if(.., |note| wanted.contains(&note.nullifier())));
+        }
+    }
+
+    pub fn use_last_resort(&mut self) {
+        self.free.append(&mut self.last_resort);
+    }
+}
+
+impl Wallet {
+    /// Sorts the notes, asking the operator which deposits it has taken in.
+    pub(super) async fn spendable(&self, view: &View) -> Result<Notes, Error> {
+        let mut notes = self.sort(view);
+        let queued: Vec<_> = notes.free.extract_if(.., |note| view.is_queued(note)).collect();
+        let opened: Vec<_> = queued.iter().map(OwnedNote::note).collect();
+        let live = ask(self.connection.gateway()?.are_live(&opened)).await?;
+        for (note, live) in queued.into_iter().zip(live) {
+            if live { &mut notes.free } else { &mut notes.arriving }.push(note);
+        }
+        Ok(notes)
+    }
+
+    /// Runs `plan` on the free notes. If they fall short, says which others would have been enough.
+    pub(super) fn plan<T>(
+        &self,
+        notes: &Notes,
+        plan: impl Fn(&mut Purse) -> Result<T, PurseError>,
+    ) -> Result<T, Error> {
+        let mut pool = notes.free.clone();
+        let attempt = |pool: &[OwnedNote]| plan(&mut Purse::new(self.seed.clone(), pool.to_vec()));
+        let mut shortfall = match attempt(&pool) {
+            Err(PurseError::Short(shortfall)) => shortfall,
+            other => return Ok(other?),
+        };
+        for (more, obstacle) in [
+            (&notes.last_resort, None),
+            (&notes.arriving, Some(Error::DepositArriving)),
+            (&notes.set_aside, Some(Error::SetAside)),
+            (&notes.maybe_ordered, Some(Error::MaybeOrdered)),
+            (&notes.exiting, Some(Error::Exiting)),
+        ] {
+            pool.extend_from_slice(more);
+            match (attempt(&pool), obstacle) {
+                (Err(PurseError::Short(still)), _) => shortfall = still,
+                (_, Some(obstacle)) => return Err(obstacle),
+                (planned, None) => {
+                    self.connection.notify(Notice::SpendsOfferedNote);
+                    return Ok(planned?);
+                }
+            }
+        }
+        Err(if shortfall == Shortfall::Fees { Error::NoFeeTokens } else { Error::NoFunds })
+    }
+
+    /// Whether the note is on its way out, by an exit or claim that may not be final yet.
+    pub(super) fn is_exiting(&self, view: &View, note: &Nullifier) -> bool {
+        let mut calls = self.state.transactions.iter().map(|sending| sending.transaction.call());
+        view.is_exiting(note) || calls.any(|call| demanded(call) == Some(*note))
+    }
+
+    /// The notes in which whoever sees one could find the owner's ledger account.
+    pub(super) fn unfit_for_orders(&self, view: &View) -> Vec<Nullifier> {
+        let chain = self.rollup().chain();
+        let is_unfit = |note: &&OwnedNote| {
+            self.state.exposures.of(&note.nullifier()) == Some(Exposure::Change)
+                || self.seed.deposit_keys(chain, &note.origin).key() == note.key()
+        };
+        view.notes().filter(is_unfit).map(OwnedNote::nullifier).collect()
+    }
+
+    pub(super) fn notes_in_orders(&self, view: &View) -> HashSet<Nullifier> {
+        let open = self.state.orders.iter().filter(|order| order.state().is_open());
+        open.flat_map(|order| order.live_notes(view)).collect()
+    }
+
+    pub(super) fn sort(&self, view: &View) -> Notes {
+        let mut aside = self.notes_in_orders(view);
+        aside.extend(self.state.offers.iter().map(|open| open.offer.nullifier));
+        let all_answered = !view.visits.is_empty() && view.silent_exchange().is_none();
+        let is_unaccounted =
+            |note| !all_answered && !self.state.orders.iter().any(|it| it.is_on(note));
+        let mut notes = Notes { arriving: self.depositing(), ..Notes::default() };
+        // One may have become final while the wallet was catching up.
+        notes.arriving.retain(|note| !view.is_queued(note) && !view.holds(&note.nullifier()));
+        let held: Vec<_> = view.notes().map(|note| (note.nullifier(), note)).collect();
+        for (nullifier, note) in &held {
+            let kind = match self.state.exposures.of(nullifier) {
+                _ if self.is_exiting(view, nullifier) => &mut notes.exiting,
+                _ if aside.contains(nullifier) => &mut notes.set_aside,
+                Some(Exposure::OfferedElsewhere) => &mut notes.last_resort,
+                Some(Exposure::OrderedElsewhere) if is_unaccounted(nullifier) => {
+                    &mut notes.maybe_ordered
+                }
+                _ => &mut notes.free,
+            };
+            kind.push((*note).clone());
+        }
+        // In a fixed order, so that a retry picks the note on which the refused order was signed.
+        notes.free.sort_by_key(OwnedNote::key);
+        notes
+    }
+}

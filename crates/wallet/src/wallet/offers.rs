@@ -1,0 +1,132 @@
+//! Direct swaps: making and taking offers.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::gateway::Spend;
+use veil_protocol::{Breach, PostedLeg, Receipt, Refusal};
+
+use super::connection::ask;
+use super::exposure::Exposure;
+use super::flight::explain_own;
+use super::sync::View;
+use super::{Error, OfferRequest, Wallet};
+use crate::{BadAnswer, Mark, Offer, OwnedNote, Purse};
+
+/// An offer that this directory made.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct OpenOffer {
+    pub offer: Offer,
+    /// The Unix second after which the operator refuses it.
+    pub until: Option<u64>,
+}
+
+impl OpenOffer {
+    /// Past its expiry an offer could be filled only late, and spending its note ends even that.
+    pub fn can_be_taken(&self, view: &View) -> bool {
+        let has_lapsed = view.now().zip(self.until).is_some_and(|(now, until)| now > until);
+        view.holds(&self.offer.nullifier) && self.offer.expiry >= view.height() && !has_lapsed
+    }
+}
+
+impl Wallet {
+    /// Whether anyone could still take `offer`, whoever made it.
+    pub async fn is_open(&mut self, offer: &Offer) -> Result<bool, Error> {
+        self.running = None;
+        let mut view = self.sync_to_act().await?;
+        if self.state.exposures.of(&offer.nullifier) == Some(Exposure::Shown) {
+            return Ok(self.state.offers.iter().any(|open| open.offer == *offer));
+        }
+        view.operator = Ok(view.operator?);
+        let spend = ask(self.connection.gateway()?.lookup(&[offer.nullifier])).await?.pop();
+        Ok(spend.flatten().is_none() && offer.expiry >= view.height())
+    }
+
+    pub(super) async fn offer(&mut self, request: &OfferRequest) -> Result<Offer, Error> {
+        let mut view = self.sync_to_act().await?;
+        self.require_operator(&mut view)?;
+        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
+        let need = request.swap.need(rollup.maker_fee())?;
+        // A second offer on a note would tell its holders that the two have one maker.
+        let is_fresh = |note: &_| self.state.exposures.of(note) == Some(Exposure::Prepared);
+        let hidden = view.notes().map(OwnedNote::nullifier).filter(|note| !is_fresh(note));
+        let (hidden, notes) = (Vec::from_iter(hidden), self.spendable(&view).await?);
+        let isolated =
+            self.plan(&notes, |purse| purse.isolate(&rollup, need, Mark::Offer, &hidden, soon))?;
+        self.send(&mut view, isolated.moves).await.map_err(explain_own)?;
+
+        let note = view.notes().filter(|note| note.key() == isolated.then).cloned();
+        let lifetime = Duration::from_millis(request.lifetime_ms);
+        let expiry = rollup.expiry(view.height(), lifetime);
+        let until = view.now().map(|now| now.saturating_add(request.lifetime_ms.div_ceil(1000)));
+        let drafted =
+            Purse::new(self.seed.clone(), note).draft_offer(&rollup, request.swap, expiry);
+        let offer = drafted?.then.1.seal_until(&rollup, until)?;
+        self.begin_afresh();
+        self.state.exposures.show(offer.nullifier);
+        self.state.offers.push(OpenOffer { offer: offer.clone(), until });
+        Ok(offer)
+    }
+
+    /// Takes `offer`, and returns with the receipt. Taking it again gives the same receipt.
+    pub(super) async fn accept(&mut self, offer: &Offer) -> Result<Receipt, Error> {
+        let mut view = self.sync_to_act().await?;
+        if self.intent().payments.is_empty() {
+            self.require_operator(&mut view)?;
+            if view.holds(&offer.nullifier) {
+                return Err(Error::OwnOffer);
+            }
+            if let Some(receipt) = self.taken_before(offer).await? {
+                self.running.iter_mut().for_each(|running| running.repeated = true);
+                return Ok(receipt);
+            }
+            if offer.expiry < view.height() {
+                return Err(Error::OfferExpired);
+            }
+            let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
+            let notes = self.spendable(&view).await?;
+            let actions = self.plan(&notes, |purse| purse.accept(&rollup, offer, soon))?;
+            // Apart, so that a refusal of the swap is known to be about the offer.
+            self.send(&mut view, actions.moves).await.map_err(explain_own)?;
+            self.send(&mut view, vec![actions.then]).await.map_err(explain_swap)?;
+        }
+        Ok(self.intent().payments[0].0.clone())
+    }
+
+    /// The receipt, if this wallet has taken `offer`. An error if anything else has spent its note.
+    async fn taken_before(&self, offer: &Offer) -> Result<Option<Receipt>, Error> {
+        let spend = ask(self.connection.gateway()?.lookup(&[offer.nullifier])).await?.pop();
+        let (receipt, posted) = match spend.flatten() {
+            None => return Ok(None),
+            Some(Spend::Other) => return Err(Error::OfferGone),
+            Some(Spend::Action { receipt, posted }) => (self.rollup().verify(receipt)?, posted),
+        };
+        let (makers, takers): (Vec<&PostedLeg>, Vec<_>) =
+            posted.legs().iter().partition(|leg| leg.nullifier() == offer.nullifier);
+        let is_promised = |leg: &PostedLeg| receipt.promises(&leg.nullifier(), &leg.commitment);
+        if makers.is_empty() || !posted.legs().iter().all(is_promised) {
+            return Err(BadAnswer::WrongAction.into());
+        }
+        let Some(taker) = takers.first() else { return Err(Error::OfferGone) };
+        // Equal offers can stand on one note, and the mark tells which of them was taken. A leg of
+        // release 0.2.0 has none.
+        let mark = Mark::accepting(offer);
+        let was_another = Mark::is_any_acceptance(&self.seed, &taker.key, &taker.salt)
+            && !mark.is_on(&self.seed, &taker.key, &taker.salt);
+        let is_own = self.own_trades()?.get(&taker.nullifier()) == Some(&offer.swap.mirrored());
+        if is_own && !was_another { Ok(Some((*receipt).clone())) } else { Err(Error::OfferGone) }
+    }
+}
+
+/// Puts the refusal of a swap, whose second leg is the maker's, in the user's terms.
+fn explain_swap(error: Error) -> Error {
+    match error {
+        Error::Refused(Refusal::Spent { leg: 1 }) => Error::OfferGone,
+        Error::Refused(Refusal::Expired { .. } | Refusal::Lapsed) => Error::OfferExpired,
+        Error::Refused(Refusal::Invalid(Breach::SameNoteTwice)) => Error::OwnOffer,
+        Error::Refused(Refusal::UnknownNote { leg: 1 } | Refusal::Invalid(_)) => {
+            Error::OfferUnsound
+        }
+        other => explain_own(other),
+    }
+}

@@ -1,0 +1,121 @@
+//! Taking orders off their books.
+
+use veil_api::exchange::{Ending, ExchangeError, OrderId};
+
+use super::visits::within;
+use super::{OrderState, Tracked};
+use crate::wallet::intent::Target;
+use crate::wallet::sync::View;
+use crate::wallet::{Effect, Error, Wallet};
+
+impl Wallet {
+    /// Asks the exchange to forget an order, or every open one, which is free. If `hard` is set, or
+    /// the exchange does not answer, it also spends the order's note, which needs no trust.
+    pub(in crate::wallet) async fn cancel(
+        &mut self,
+        order: Option<OrderId>,
+        hard: bool,
+    ) -> Result<Effect, Error> {
+        let mut view = self.sync_to_act().await?;
+        match order {
+            Some(id) => self.target_order(&mut view, id).await?,
+            None => self.target_open_orders(),
+        }
+        let ids: Vec<_> = self.intent().orders.iter().map(|target| target.id).collect();
+        self.ask_to_cancel(&mut view, &ids).await?;
+
+        let doomed = |wallet: &Self, view: &View| {
+            let orders = ids.iter().filter_map(|id| wallet.tracked(*id));
+            let doomed = orders.filter(|order| hard || order.state().is_open());
+            let mut notes: Vec<_> = doomed.flat_map(|order| order.live_notes(view)).collect();
+            notes.dedup();
+            notes
+        };
+        self.spend_notes(&mut view, doomed).await?;
+        for id in &ids {
+            let order = self.tracked_mut(*id).expect("its intent needs it");
+            order.follow(&view);
+            if order.state().is_open() {
+                // Another device's, on a note that the wallet has not found.
+                return Err(Error::OrderUnknown(*id));
+            }
+        }
+        self.intent_mut().cancelling = false;
+        match view.silent_exchange().filter(|_| order.is_none()) {
+            Some(silence) => return Err(Error::NotAllCancelled(silence.clone())),
+            None if order.is_none() && view.visits.is_empty() => return Err(Error::NoExchange),
+            None => {}
+        }
+        let orders = ids.iter().filter_map(|id| self.tracked(*id)).map(Tracked::shown).collect();
+        Ok(Effect::Cancelled { orders, hard: !self.intent().cost.moves.is_empty() })
+    }
+
+    /// Makes the running intent about the order `id`.
+    pub(super) async fn target_order(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {
+        if self.intent().orders.is_empty() {
+            if self.tracked(id).is_none() {
+                self.find(view, &id.into()).await?;
+            }
+            let target = Target::of(self.tracked(id).expect("it was just found"));
+            self.intent_mut().orders.push(target);
+        }
+        Ok(())
+    }
+
+    /// Makes the running intent about every open order too.
+    pub(in crate::wallet) fn target_open_orders(&mut self) {
+        let open = self.state.orders.iter().filter(|order| order.state().is_open());
+        let new = open.filter(|order| !self.intent().needs(order.id)).map(Target::of);
+        let new: Vec<_> = new.collect();
+        self.intent_mut().orders.extend(new);
+    }
+
+    /// Tells the exchanges of the running intent's orders whose notes it has spent. They would find
+    /// out anyway, so their answers do not matter.
+    pub(in crate::wallet) async fn tell_exchanges_of_endings(&self, view: &View) {
+        for order in self.intent().orders.iter().filter_map(|target| self.tracked(target.id)) {
+            if order.is_withdrawn()
+                && let Ok(client) = view.exchange_at(&order.venue)
+            {
+                let _ = within(client.cancel(order.id)).await;
+            }
+        }
+    }
+
+    /// An order whose exchange does not answer stays open.
+    async fn ask_to_cancel(&mut self, view: &mut View, ids: &[OrderId]) -> Result<(), Error> {
+        let orders = ids.iter().filter_map(|id| self.tracked(*id));
+        let open =
+            orders.filter(|order| order.state().is_open() || order.state == OrderState::Lost);
+        let reachable = open.filter_map(|it| Some((it.id, view.exchange_at(&it.venue).ok()?)));
+        let reachable: Vec<_> = reachable.collect();
+        if reachable.is_empty() {
+            return Ok(());
+        }
+        let was_cancelling = std::mem::replace(&mut self.intent_mut().cancelling, true);
+        self.begin_afresh();
+        self.save()?;
+        let asked = reachable.iter().map(|(id, client)| within(client.cancel(*id)));
+        let answers = futures::future::join_all(asked).await;
+        let mut is_in_doubt = was_cancelling;
+        for ((id, client), answer) in reachable.iter().zip(answers) {
+            match self.absorb_answer(view, client, *id, answer).await {
+                Err(Error::Exchange(ExchangeError::Rejected(_))) => {}
+                Err(Error::Exchange(ExchangeError::Unreachable(_))) => is_in_doubt = true,
+                absorbed => absorbed?,
+            }
+            let order = self.tracked_mut(*id).expect("its intent needs it");
+            if matches!(order.state, OrderState::Lost | OrderState::Rejected) {
+                order.state = OrderState::Ended(Ending::Cancelled);
+            }
+        }
+        self.intent_mut().cancelling = is_in_doubt;
+        self.save()
+    }
+}
+
+impl Target {
+    fn of(order: &Tracked) -> Self {
+        Self { id: order.id, market: order.terms.market, was_open: order.state().is_open() }
+    }
+}

@@ -1,0 +1,211 @@
+//! The orders that a wallet has on exchanges, and looking at them.
+
+mod cancel;
+mod place;
+mod replace;
+mod tracked;
+mod visits;
+
+use std::str::FromStr;
+
+use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices, Rejection};
+use veil_api::gateway::Spend;
+
+pub use self::tracked::{Order, OrderFill, OrderState};
+pub(super) use self::tracked::{Tracked, Venue};
+pub(super) use self::visits::Visit;
+use self::visits::within;
+use super::connection::ask;
+use super::sync::View;
+use super::{Error, RequestId, Wallet};
+
+const ID_DIGITS: usize = 16;
+/// Ended orders are forgotten, oldest first, beyond about this many bytes of the state file.
+const ENDED_BYTES_KEPT: usize = 1 << 20;
+
+/// A list of orders.
+pub struct Orders {
+    /// The open ones come last.
+    pub orders: Vec<Order>,
+    /// Every exchange answered, so no order is missing.
+    pub up_to_date: bool,
+}
+
+/// An order's id, or as much of its start as tells it from the owner's other orders.
+#[derive(Clone, Debug)]
+pub struct OrderName(String);
+
+impl Wallet {
+    /// Catches up, and lists the open orders on every exchange. `ended` adds those that ended lately.
+    pub async fn orders(&mut self, ended: bool) -> Result<Orders, Error> {
+        let mut view = self.sync_to_read().await?;
+        let mut orders = Vec::new();
+        let mut up_to_date = !view.visits.is_empty() && view.silent_exchange().is_none();
+        if ended {
+            let known = self.state.orders.len();
+            up_to_date &= self.absorb_ended(&mut view, |_| true).await?.is_none();
+            // Other devices' old orders must not push this directory's own out.
+            orders.extend(self.state.orders.drain(known..).map(|order| order.shown()));
+        }
+        orders.extend(self.state.orders.iter().map(Tracked::shown));
+        orders.retain(|it| it.state.is_open() || (ended && it.state != OrderState::Rejected));
+        orders.sort_by_key(|order| order.state.is_open());
+        Ok(Orders { orders, up_to_date })
+    }
+
+    /// Catches up, and finds one order, open or ended, with the receipts of its fills.
+    pub async fn order(&mut self, name: &OrderName) -> Result<Order, Error> {
+        let mut view = self.sync_to_read().await?;
+        let id = self.find(&mut view, name).await?;
+        let mut order = self.tracked(id).expect("it was just found").shown();
+        let mut lacking: Vec<_> =
+            order.fills.iter_mut().filter(|it| it.receipt.is_none()).collect();
+        let spent: Vec<_> = lacking.iter().map(|fill| fill.spent).collect();
+        if view.operator.is_ok()
+            && let Ok(spends) = ask(self.connection.gateway()?.lookup(&spent)).await
+        {
+            for (fill, spend) in lacking.iter_mut().zip(spends) {
+                if let Some(Spend::Action { receipt, .. }) = spend {
+                    fill.receipt = Some((*self.rollup().verify(receipt)?).clone());
+                }
+            }
+        }
+        Ok(order)
+    }
+
+    /// The order that `name` stands for, in a command that has the request id `rerun`, if any.
+    pub async fn identify(
+        &mut self,
+        name: &OrderName,
+        rerun: Option<&RequestId>,
+    ) -> Result<(OrderId, Market), Error> {
+        self.running = None;
+        self.take_directory().await?;
+        // The order may be long forgotten, or a newer one may start with the same digits.
+        let earlier = rerun.map(|id| self.intent_of(id)).transpose()?.flatten();
+        let mut targets = earlier.iter().flat_map(|intent| &intent.orders);
+        if let Some(target) = targets.find(|target| name.fits(target.id)) {
+            return Ok((target.id, target.market));
+        }
+        let known = name.whole().and_then(|id| self.tracked(id)).map(|order| order.id);
+        let id = match known {
+            Some(id) => id,
+            None => {
+                let mut view = self.sync().await?;
+                self.find(&mut view, name).await?
+            }
+        };
+        Ok((id, self.tracked(id).expect("it was just found").terms.market))
+    }
+
+    /// The best resting prices in `market`, on the connection's first exchange.
+    pub async fn prices(&self, market: Market) -> Result<Prices, Error> {
+        Ok(within(self.sign_in().await?.prices(market)).await?)
+    }
+
+    /// The markets that have resting orders there.
+    pub async fn markets(&self) -> Result<Vec<(Market, Prices)>, Error> {
+        Ok(within(self.sign_in().await?.markets()).await?)
+    }
+
+    pub(super) fn tracked(&self, id: OrderId) -> Option<&Tracked> {
+        self.state.orders.iter().find(|order| order.id == id)
+    }
+
+    /// Ends the orders that can never fill again, and forgets those that ended long ago.
+    pub(super) fn follow_orders(&mut self, view: &View) {
+        self.state.orders.iter_mut().for_each(|order| order.follow(view));
+        let (intents, mut bytes) = (&self.state.intents, 0);
+        self.state.orders.reverse();
+        self.state.orders.retain(|order| {
+            if order.state().is_open() || intents.iter().any(|intent| intent.needs(order.id)) {
+                return true;
+            }
+            bytes += borsh::object_length(order).unwrap_or(0);
+            bytes <= ENDED_BYTES_KEPT
+        });
+        self.state.orders.reverse();
+    }
+
+    fn tracked_mut(&mut self, id: OrderId) -> Option<&mut Tracked> {
+        self.state.orders.iter_mut().find(|order| order.id == id)
+    }
+
+    /// Leaves the order among the tracked ones.
+    async fn find(&mut self, view: &mut View, name: &OrderName) -> Result<OrderId, Error> {
+        let fitting = |wallet: &Self| -> Vec<_> {
+            let shown = wallet.state.orders.iter().filter(|it| it.state() != OrderState::Rejected);
+            shown.map(|order| order.id).filter(|id| name.fits(*id)).collect()
+        };
+        let mut silence = view.silent_exchange().cloned();
+        if fitting(self).is_empty() {
+            silence = silence.or(self.absorb_ended(view, |id| name.fits(id)).await?);
+        }
+        match (&fitting(self)[..], silence) {
+            (&[id], _) => Ok(id),
+            ([], Some(silence)) => Err(Error::CannotLookUp(silence)),
+            ([], None) if view.visits.is_empty() => Err(Error::NoExchange),
+            ([], None) => Err(Error::NoSuchOrder),
+            _ => Err(Error::AmbiguousOrder),
+        }
+    }
+
+    /// Adds the ended orders that only the exchanges remember. Returns why one did not answer, if so.
+    async fn absorb_ended(
+        &mut self,
+        view: &mut View,
+        is_wanted: impl Fn(OrderId) -> bool,
+    ) -> Result<Option<ExchangeError>, Error> {
+        let mut silence = None;
+        for client in view.exchanges() {
+            let absorbed = async {
+                for report in within(client.orders(true)).await? {
+                    if is_wanted(report.id) && self.tracked(report.id).is_none() {
+                        self.absorb(view, &client, &report).await?;
+                    }
+                }
+                Ok(())
+            };
+            match absorbed.await {
+                Err(Error::Exchange(ExchangeError::Rejected(Rejection::NoSuchOrder))) => {}
+                Err(Error::Exchange(error)) => silence = Some(error),
+                other => other?,
+            }
+        }
+        Ok(silence)
+    }
+
+    async fn sign_in(&self) -> Result<ExchangeClient, Error> {
+        let members = self.connection.exchanges.first().ok_or(Error::NoExchange)?;
+        Ok(self.caller().sign_in(members).await?)
+    }
+}
+
+impl OrderName {
+    fn fits(&self, id: OrderId) -> bool {
+        id.to_string().starts_with(&self.0)
+    }
+
+    fn whole(&self) -> Option<OrderId> {
+        self.0.parse().ok().filter(|_| self.0.len() == ID_DIGITS)
+    }
+}
+
+impl From<OrderId> for OrderName {
+    fn from(id: OrderId) -> Self {
+        Self(id.to_string())
+    }
+}
+
+impl FromStr for OrderName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.trim_matches(|c: char| !c.is_alphanumeric()).to_ascii_lowercase();
+        let digits = text.strip_prefix("0x").unwrap_or(&text);
+        let is_id = (1..=ID_DIGITS).contains(&digits.len())
+            && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+        let name = is_id.then(|| Self(digits.into()));
+        name.ok_or("an order's id is 16 hex digits, or the first few; see `veil wallet orders`")
+    }
+}

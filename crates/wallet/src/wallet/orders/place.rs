@@ -1,0 +1,259 @@
+//! Placing a limit order, and renewing one that runs out of links on arrival.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use veil_api::exchange::{
+    Chain, Conditions, Ending, ExchangeClient, ExchangeError, Flaw, Kind, LimitOrder, OrderId,
+    Placement, Rate, Renewal, Report, Side,
+};
+use veil_protocol::{Asset, Nullifier};
+
+use super::visits::within;
+use super::{Order, OrderState, Tracked, Venue};
+use crate::planner::Shortfall;
+use crate::purse::LINKS_FEW;
+use crate::wallet::flight::{ANSWER_PATIENCE, explain_own};
+use crate::wallet::notes::Notes;
+use crate::wallet::sync::View;
+use crate::wallet::{Amount, Error, Limit, OrderRequest, Wallet};
+use crate::{OwnedNote, Purse, PurseError, Rollup, sign_chain};
+
+/// An exchange could hold even an immediate order back for as long as its signatures are good.
+const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
+const MILLION: u128 = 1_000_000;
+
+/// An order, and the note and number of links that it is to be signed for.
+pub(super) struct Backed {
+    pub order: LimitOrder,
+    pub note: OwnedNote,
+    pub links: usize,
+}
+
+impl Wallet {
+    /// Places an order, and returns once it rests or has ended.
+    pub(in crate::wallet) async fn place(&mut self, request: OrderRequest) -> Result<Order, Error> {
+        let mut has_waited = false;
+        loop {
+            let mut view = self.sync_to_act().await?;
+            let placed = match self.attempt()? {
+                Some(id) => Ok(id),
+                None => self.place_anew(&mut view, request).await,
+            };
+            match placed {
+                Err(Error::DepositArriving) if !has_waited => self.await_usable_deposits().await?,
+                placed => {
+                    return self.see_through(&mut view, placed?, request.fills.is_none()).await;
+                }
+            }
+            has_waited = true;
+        }
+    }
+
+    /// The order that the running intent has placed, if any has arrived.
+    pub(super) fn attempt(&self) -> Result<Option<OrderId>, Error> {
+        let mut attempts = self.intent().attempts.iter().filter_map(|id| self.tracked(*id));
+        match attempts.find(|order| order.was_placed() || order.state == OrderState::Sent) {
+            Some(order) if order.state() == OrderState::Sent => Err(Error::OrderUnknown(order.id)),
+            found => Ok(found.map(|order| order.id)),
+        }
+    }
+
+    /// An earlier attempt's order on its own note, if that is still free. Of two orders on one note
+    /// only one can fill, so not even an exchange that lied about the first can trade both.
+    pub(super) fn on_earlier_note(&self, view: &View) -> Option<Backed> {
+        let earlier = self.tracked(*self.intent().attempts.last()?)?;
+        let chain = earlier.chains.first()?;
+        let note =
+            view.note(&chain[0]).filter(|_| !self.notes_in_orders(view).contains(&chain[0]))?;
+        let links = note.links_for(self.rollup(), &earlier.terms).min(chain.len() - 1);
+        (links > 0).then(|| Backed { order: earlier.terms, note: note.clone(), links })
+    }
+
+    async fn place_anew(
+        &mut self,
+        view: &mut View,
+        request: OrderRequest,
+    ) -> Result<OrderId, Error> {
+        self.require_operator(view)?;
+        if self.connection.exchanges.is_empty() {
+            return Err(Error::NoExchange);
+        }
+        let client = view.chosen_exchange()?;
+        let OrderRequest { market, side, size, limit, kind, lifetime_ms, fills } = request;
+        let is_immediate = kind == Kind::ImmediateOrCancel;
+        let lifetime_ms = if is_immediate { IMMEDIATE_LIFETIME_MS } else { lifetime_ms };
+        let expiry = self.rollup().expiry(view.height(), Duration::from_millis(lifetime_ms));
+        let backed = match self.on_earlier_note(view) {
+            Some(backed) => Backed { order: LimitOrder { expiry, ..backed.order }, ..backed },
+            None => {
+                let (price, slippage) = match limit {
+                    Limit::Price(price) => (price, None),
+                    Limit::Slippage(parts) => {
+                        let prices = within(client.prices(market)).await?;
+                        let best = if side == Side::Buy { prices.ask } else { prices.bid };
+                        (best.ok_or(Error::NoPrice)?, Some(parts))
+                    }
+                };
+                let mut notes = self.spendable(view).await?;
+                if size == Amount::All {
+                    notes.use_last_resort();
+                }
+                let rollup = self.connection.rollup.clone();
+                let order = |purse: &Purse| {
+                    let size = match size {
+                        Amount::Units(units) => units,
+                        Amount::All => all_to_sell(purse, &rollup, market.base, fills)?,
+                    };
+                    let price = slippage.map_or(Ok(price), |it| slipped(price, side, size, it))?;
+                    Ok(LimitOrder { market, side, size, price, kind, expiry })
+                };
+                self.back(view, &notes, order, fills.map(usize::from)).await?
+            }
+        };
+        let conditions = Conditions { lifetime_ms: Some(lifetime_ms), replaced_after: None };
+        let at_market = matches!(limit, Limit::Slippage(_));
+        self.hand_in(view, &client, backed, at_market, (None, conditions)).await
+    }
+
+    /// Makes any moves that it takes to have a note for the order that `order` works out.
+    pub(super) async fn back(
+        &mut self,
+        view: &mut View,
+        notes: &Notes,
+        order: impl Fn(&Purse) -> Result<LimitOrder, PurseError>,
+        links: Option<usize>,
+    ) -> Result<Backed, Error> {
+        let (soon, hidden) = (self.action_expiry(view), self.unfit_for_orders(view));
+        let (order, found) = self.plan(notes, |purse| {
+            let order = order(purse)?;
+            Ok((order, purse.note_for_order(self.rollup(), &order, links, &hidden, soon)?))
+        })?;
+        self.send(view, found.moves).await.map_err(explain_own)?;
+        let (key, links) = found.then;
+        let note = view.note(&Nullifier::of_key(&key)).ok_or(PurseError::NoSuchNote)?;
+        Ok(Backed { order, note: note.clone(), links })
+    }
+
+    /// Signs an order for the running intent, saves it, and sends it.
+    pub(super) async fn hand_in(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        backed: Backed,
+        at_market: bool,
+        (replaces, conditions): (Option<OrderId>, Conditions),
+    ) -> Result<OrderId, Error> {
+        let id = OrderId(rand::random());
+        let (chain, notes) = self.sign(&backed)?;
+        let order = Tracked::new(id, backed.order, Venue::of(client), OrderState::Sent);
+        self.state.orders.push(Tracked { at_market, chains: vec![notes], ..order });
+        self.intent_mut().attempts.push(id);
+        self.begin_afresh();
+        self.save()?;
+        let answer = client.place_with(Placement { id, replaces, chain }, conditions);
+        self.await_answer(view, client, id, answer, OrderState::Rejected).await.map(|()| id)
+    }
+
+    /// Renews the order for as long as it has links to run out of, and judges how it ended.
+    pub(super) async fn see_through(
+        &mut self,
+        view: &mut View,
+        id: OrderId,
+        may_renew: bool,
+    ) -> Result<Order, Error> {
+        let shown = |wallet: &Self| wallet.tracked(id).expect("its intent needs it").shown();
+        let mut fills = 0;
+        while may_renew
+            && shown(self).state == OrderState::Ended(Ending::OutOfLinks)
+            && std::mem::replace(&mut fills, shown(self).fills.len()) < fills
+        {
+            match self.renew(view, id).await {
+                // The order has ended with its reason, and what it traded stands.
+                Err(_) if self.state.flight.is_none() && shown(self).state != OrderState::Sent => {}
+                renewed => renewed?,
+            }
+        }
+        match shown(self) {
+            Order { state: OrderState::Ended(ending), .. }
+                if !self.tracked(id).is_some_and(Tracked::was_placed) =>
+            {
+                Err(Error::NotPlaced(ending))
+            }
+            order => Ok(order),
+        }
+    }
+
+    async fn renew(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {
+        self.require_operator(view)?;
+        let order = self.tracked(id).expect("its intent needs it");
+        let (client, after_fills) = (view.exchange_at(&order.venue)?, order.fills.len() as u32);
+        let rest = LimitOrder { size: order.left(), ..order.terms };
+        let notes = self.spendable(view).await?;
+        let backed = self.back(view, &notes, |_| Ok(rest), None).await?;
+        let (chain, notes) = self.sign(&backed)?;
+        let order = self.tracked_mut(id).expect("its intent needs it");
+        order.chains.push(notes);
+        let before = std::mem::replace(&mut order.state, OrderState::Sent);
+        self.save()?;
+        let answer = client.renew(Renewal { id, after_fills, chain });
+        self.await_answer(view, &client, id, answer, before).await
+    }
+
+    /// Waits for the answer about an order that is saved as sent. A rejection leaves it `if_rejected`.
+    async fn await_answer(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        id: OrderId,
+        answer: impl Future<Output = Result<Report, ExchangeError>>,
+        if_rejected: OrderState,
+    ) -> Result<(), Error> {
+        let result = match timeout(ANSWER_PATIENCE, answer).await {
+            Ok(Ok(report)) => self.absorb(view, client, &Report { id, ..report }).await,
+            Ok(Err(rejection @ ExchangeError::Rejected(_))) => {
+                self.tracked_mut(id).expect("it was just saved").state = if_rejected;
+                Err(rejection.into())
+            }
+            Ok(Err(ExchangeError::Unreachable(_))) | Err(_) => Err(Error::OrderUnknown(id)),
+        };
+        self.save().and(result)
+    }
+
+    /// Also returns the note that each link spends, and the last one's successor.
+    fn sign(&mut self, backed: &Backed) -> Result<(Chain, Vec<Nullifier>), PurseError> {
+        let chain =
+            sign_chain(&self.seed, self.rollup(), &backed.note, backed.order, backed.links)?;
+        let last = chain.links.last().expect("a chain has links");
+        let last = self.seed.successor_keys(self.rollup().chain(), &last.key, &last.salt).key();
+        let keys = chain.links.iter().map(|link| link.key).chain([last]);
+        let notes = keys.map(|key| Nullifier::of_key(&key)).collect();
+        self.state.exposures.show(backed.note.nullifier());
+        Ok((chain, notes))
+    }
+}
+
+/// All of `asset` that one order can sell. Fee tokens have to pay for the order's moves and fills too.
+fn all_to_sell(
+    purse: &Purse,
+    rollup: &Rollup,
+    asset: Asset,
+    fills: Option<u16>,
+) -> Result<u64, PurseError> {
+    let actions = purse.notes().len() as u64 + 1 + fills.map_or(LINKS_FEW, u64::from);
+    let kept = if asset == Asset::FEE { actions * rollup.fee() } else { 0 };
+    let held = purse.totals().get(&asset).map_or(0, |held| held.saturating_sub(kept.into()));
+    let size = u64::try_from(held).unwrap_or(u64::MAX - kept);
+    (size > 0).then_some(size).ok_or(Shortfall::Funds.into())
+}
+
+/// The limit for a market order: a whole total, rounded to within the slippage where possible.
+fn slipped(best: Rate, side: Side, size: u64, parts: u32) -> Result<Rate, PurseError> {
+    let value = best.value(size, side.opposite());
+    let slack = value.saturating_mul(parts.into()) / MILLION;
+    let total = match side {
+        Side::Buy => value.saturating_add(slack),
+        Side::Sell => value.saturating_sub(slack),
+    };
+    Ok(Rate::new(total, size.into()).ok_or(Flaw::TotalOutOfRange)?)
+}

@@ -1,0 +1,277 @@
+//! Asking exchanges about the owner's orders, and checking what they say.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use veil_api::exchange::{ExchangeClient, ExchangeError, Fill, OrderId, Rejection, Report};
+use veil_protocol::{ChainId, Seed};
+use veil_rpc::NodeUrl;
+
+use super::{OrderState, Tracked, Venue};
+use crate::OwnedNote;
+use crate::wallet::sync::View;
+use crate::wallet::{Error, Wallet};
+
+/// How long an exchange may take over something that needs no receipt.
+const EXCHANGE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// One exchange, as a sync found it.
+pub(in crate::wallet) struct Visit {
+    urls: Vec<NodeUrl>,
+    client: Result<ExchangeClient, ExchangeError>,
+    /// The orders that it called open, before the wallet caught up with the operator.
+    open: Vec<Report>,
+}
+
+/// What it takes to sign in, apart from the wallet, which is busy scanning meanwhile.
+pub(super) struct Caller {
+    seed: Seed,
+    chain: ChainId,
+    former_addresses: Vec<String>,
+}
+
+impl View {
+    /// Why some exchange has not told of its orders, if one has not.
+    pub(in crate::wallet) fn silent_exchange(&self) -> Option<&ExchangeError> {
+        self.visits.iter().find_map(|visit| visit.client.as_ref().err())
+    }
+
+    /// Where new orders go.
+    pub(super) fn chosen_exchange(&self) -> Result<ExchangeClient, Error> {
+        Ok(self.visits.first().ok_or(Error::NoExchange)?.client.clone()?)
+    }
+
+    pub(super) fn exchanges(&self) -> Vec<ExchangeClient> {
+        self.visits.iter().filter_map(|visit| visit.client.clone().ok()).collect()
+    }
+
+    pub(super) fn exchange_at(&self, venue: &Venue) -> Result<ExchangeClient, ExchangeError> {
+        let found = self.visits.iter().find(|visit| visit.is_at(venue)).map(|it| it.client.clone());
+        let silence = || self.silent_exchange().cloned();
+        let unnamed = || ExchangeError::Unreachable("its address was not given".into());
+        found.unwrap_or_else(|| Err(silence().unwrap_or_else(unnamed)))
+    }
+}
+
+impl Visit {
+    fn is_at(&self, venue: &Venue) -> bool {
+        match (&self.client, venue.id) {
+            (Ok(client), Some(id)) if client.exchange() == id => true,
+            _ => self.urls.iter().any(|url| venue.urls.contains(&url.to_string())),
+        }
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        let Ok(client) = &self.client else { return false };
+        match &other.client {
+            Ok(others) => others.exchange() == client.exchange(),
+            Err(_) => other.urls.iter().any(|url| client.members().contains(url)),
+        }
+    }
+}
+
+impl Venue {
+    pub(super) fn of(client: &ExchangeClient) -> Self {
+        let urls = client.members().iter().map(ToString::to_string).collect();
+        Self { id: Some(client.exchange()), urls }
+    }
+
+    fn members(&self) -> Vec<NodeUrl> {
+        self.urls.iter().filter_map(|url| url.parse().ok()).collect()
+    }
+}
+
+impl Caller {
+    pub async fn sign_in(&self, urls: &[NodeUrl]) -> Result<ExchangeClient, ExchangeError> {
+        let signing_in =
+            ExchangeClient::connect(urls, &self.chain, &self.seed, &self.former_addresses);
+        Ok(within(signing_in).await?.0)
+    }
+
+    async fn visit(&self, urls: Vec<NodeUrl>) -> Visit {
+        let mut open = Vec::new();
+        let client = async {
+            let client = self.sign_in(&urls).await?;
+            open = within(client.orders(false)).await?;
+            Ok(client)
+        };
+        Visit { client: client.await, urls, open }
+    }
+}
+
+impl Wallet {
+    pub(super) fn caller(&self) -> Caller {
+        let old = self.state.orders.iter().filter(|order| order.venue.id.is_none());
+        let members = old.flat_map(|order| order.venue.members());
+        let former_addresses = members.map(|url| url.address().to_owned()).collect();
+        Caller { seed: self.seed.clone(), chain: *self.rollup().chain(), former_addresses }
+    }
+
+    /// Lists the open orders on the connection's exchanges, and on any other that holds signatures.
+    pub(in crate::wallet) fn visit_exchanges(&self) -> impl Future<Output = Vec<Visit>> + use<> {
+        let (caller, named) = (self.caller(), self.connection.exchanges.clone());
+        let open = self.state.orders.iter().filter(|order| order.state().is_open());
+        let mut remembered = Vec::new();
+        for venue in open.map(|order| &order.venue) {
+            remembered.extend((!remembered.contains(venue)).then(|| venue.clone()));
+        }
+        async move {
+            let mut visits = join_all(named.into_iter().map(|urls| caller.visit(urls))).await;
+            remembered.retain(|venue| !visits.iter().any(|visit| visit.is_at(venue)));
+            visits.extend(join_all(remembered.iter().map(|it| caller.visit(it.members()))).await);
+            visits
+        }
+    }
+
+    /// Brings the orders up to date with `visits`, and puts those in the view.
+    pub(in crate::wallet) async fn follow_exchanges(
+        &mut self,
+        view: &mut View,
+        mut visits: Vec<Visit>,
+    ) -> Result<(), Error> {
+        // Several addresses may lead to one exchange.
+        for index in (1..visits.len()).rev() {
+            let mut others = visits.iter().enumerate().filter(|(other, _)| *other != index);
+            if others.any(|(_, other)| other.covers(&visits[index])) {
+                visits.remove(index);
+            }
+        }
+        for visit in &mut visits {
+            match self.follow_exchange(view, visit).await {
+                Err(Error::Exchange(error)) => visit.client = Err(error),
+                other => other?,
+            }
+        }
+        view.visits = visits;
+        Ok(())
+    }
+
+    async fn follow_exchange(&mut self, view: &mut View, visit: &Visit) -> Result<(), Error> {
+        let client = visit.client.clone()?;
+        let mut unlisted = Vec::new();
+        for order in &mut self.state.orders {
+            let is_listed = visit.open.iter().any(|report| report.id == order.id);
+            if is_listed || visit.is_at(&order.venue) {
+                order.venue = Venue::of(&client);
+                unlisted.extend((!is_listed && order.state.is_open()).then_some(order.id));
+            }
+        }
+        for report in &visit.open {
+            let Some(known) = self.tracked(report.id) else {
+                self.absorb(view, &client, report).await?;
+                continue;
+            };
+            // An old disk can bring back an order that its owner was told is over.
+            if known.is_withdrawn() || known.state == OrderState::Rejected {
+                self.absorb_answer(
+                    view,
+                    &client,
+                    report.id,
+                    within(client.cancel(report.id)).await,
+                )
+                .await?;
+            } else if known.state == OrderState::Sent {
+                unlisted.push(report.id);
+            } else {
+                self.absorb(view, &client, report).await?;
+            }
+        }
+        for id in unlisted {
+            let answer = match self.tracked(id).is_some_and(|it| it.state == OrderState::Sent) {
+                true => within(client.resolve(id)).await,
+                false => within(client.order(id)).await,
+            };
+            self.absorb_answer(view, &client, id, answer).await?;
+        }
+        Ok(())
+    }
+
+    /// [`Self::absorb`], for an answer that may be that there is no such order.
+    pub(super) async fn absorb_answer(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        id: OrderId,
+        answer: Result<Report, ExchangeError>,
+    ) -> Result<(), Error> {
+        match (answer, self.tracked_mut(id)) {
+            (Ok(report), _) => return self.absorb(view, client, &Report { id, ..report }).await,
+            (Err(ExchangeError::Rejected(Rejection::NoSuchOrder)), Some(order)) => {
+                order.state = match order.state.clone() {
+                    OrderState::Sent => OrderState::Rejected,
+                    OrderState::Open => OrderState::Lost,
+                    ended => ended,
+                }
+            }
+            (Err(error), _) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Takes a report in, which may be of an order that another device placed.
+    pub(super) async fn absorb(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        report: &Report,
+    ) -> Result<(), Error> {
+        let known = self.tracked(report.id).map_or(0, |order| order.fills.len());
+        let mut fills = Vec::new();
+        if report.fills as usize > known {
+            fills = within(client.fills(report.id, 0)).await?;
+        }
+        if self.tracked(report.id).is_none() {
+            let venue = Venue::of(client);
+            self.state.orders.push(Tracked::new(report.id, report.order, venue, OrderState::Sent));
+        }
+        if !fills.is_empty() {
+            self.count_fills(view, report.id, fills)?;
+        }
+        self.tracked_mut(report.id).expect("it was just found or added").hear(report);
+        Ok(())
+    }
+
+    /// Counts those of `fills` that have the operator's receipt, and are the owner's own trades.
+    fn count_fills(&mut self, view: &mut View, id: OrderId, fills: Vec<Fill>) -> Result<(), Error> {
+        let mut genuine = Vec::new();
+        for Fill { receipt, leg, .. } in fills {
+            let (spent, leg) = (leg.nullifier(), (&leg).into());
+            // The receipt does not cover the ciphertext, and a false one would hide the note.
+            let follows = |note: &OwnedNote| {
+                OwnedNote::successor(&self.seed, self.rollup().chain(), &note.balances, &leg)
+                    .is_some()
+            };
+            let is_denied =
+                self.state.receipted.iter().any(|it| it.disowned && it.receipt == receipt);
+            if view.note(&spent).is_none_or(follows)
+                && !is_denied
+                && !self.state.history.is_broken(&receipt)
+                && self.record(view, receipt.clone(), vec![leg], None).is_ok()
+            {
+                genuine.push((spent, receipt));
+            }
+        }
+        let trades = self.own_trades()?;
+        let others = self.state.orders.iter().filter(|order| order.id != id);
+        let taken: Vec<_> = others.flat_map(|order| &order.fills).map(|fill| fill.spent).collect();
+        let order = self.tracked_mut(id).expect("the caller has added it");
+        for (spent, receipt) in genuine.iter().filter(|(spent, _)| !taken.contains(spent)) {
+            // An order that was signed here starts on its own note. Another device may have renewed it.
+            let can_be_its =
+                order.chains.is_empty() || order.is_on(spent) || !order.fills.is_empty();
+            if let Some(swap) = trades.get(spent).filter(|_| can_be_its) {
+                order.count_fill(*spent, *swap, Some(receipt));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Bounds a question to an exchange.
+pub(super) async fn within<T>(
+    question: impl Future<Output = Result<T, ExchangeError>>,
+) -> Result<T, ExchangeError> {
+    let late = |_| ExchangeError::Unreachable("it did not answer in time".into());
+    timeout(EXCHANGE_PATIENCE, question).await.map_err(late)?
+}

@@ -1,0 +1,218 @@
+//! Actions between their receipts and their settlement, whoever sent them.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::gateway::Spend;
+use veil_api::ledger::{ScanBatch, ScanLeg};
+use veil_chain::Header;
+use veil_protocol::{
+    Change, DEADLINE_BLOCKS, Nullifier, PostedAction, PostedLeg, Receipt, ReceiptLeg, Withdrawal,
+};
+
+use super::connection::ask;
+use super::sync::View;
+use super::{Error, Notice, Status, Wallet};
+use crate::{BadAnswer, Event, OwnedNote};
+
+/// Another device may trade faster than one lookup a step can follow.
+const FOLLOW_FOR: Duration = Duration::from_secs(20);
+
+/// An action with a receipt, which the scan has not reached.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Receipted {
+    pub receipt: Receipt,
+    pub event: Event,
+    /// At least the owner's legs, as they will be posted.
+    pub legs: Vec<ScanLeg>,
+    pub withdrawal: Option<Withdrawal>,
+    /// The operator says that its note is unspent, as it would after going back to a backup.
+    pub disowned: bool,
+}
+
+impl Wallet {
+    /// Checks `receipt` against `legs` and applies them. Returns what they did, if they were news.
+    pub(super) fn record(
+        &mut self,
+        view: &mut View,
+        receipt: Receipt,
+        legs: Vec<ScanLeg>,
+        withdrawal: Option<Withdrawal>,
+    ) -> Result<Option<Event>, Error> {
+        let genuine = self.rollup().verify(receipt.clone())?;
+        if !legs.iter().all(|leg| genuine.promises(&Nullifier::of_key(&leg.key), &leg.commitment)) {
+            return Err(BadAnswer::WrongAction.into());
+        }
+        let news = self.apply(view, &receipt, &legs, withdrawal.as_ref());
+        match news {
+            Some(event) => {
+                self.state.receipted.retain(|held| held.receipt != receipt);
+                let disowned = false;
+                self.state.receipted.push(Receipted { receipt, event, legs, withdrawal, disowned });
+            }
+            None => self.state.history.attach(&receipt),
+        }
+        Ok(news)
+    }
+
+    /// Lays the saved receipts over the settled notes.
+    pub(super) fn apply_receipts(&mut self, view: &mut View) {
+        let receipted = std::mem::take(&mut self.state.receipted);
+        for held in receipted.iter().filter(|held| !held.disowned) {
+            self.apply(view, &held.receipt, &held.legs, held.withdrawal.as_ref());
+        }
+        self.state.receipted = receipted;
+    }
+
+    /// Asks whether the operator still knows the actions that it gave receipts for.
+    pub(super) async fn find_disowned_receipts(&mut self, view: &View) -> Result<(), Error> {
+        // The operator's log only grows, so the latest receipt speaks for the others.
+        let Some(last) = self.state.receipted.len().checked_sub(1) else { return Ok(()) };
+        let is_doubted = self.state.receipted.iter().any(|held| held.disowned);
+        if !is_doubted && !self.are_disowned(last).await?[0] {
+            return Ok(());
+        }
+        let verdicts = self.are_disowned(0).await?;
+        for (held, disowned) in self.state.receipted.iter_mut().zip(verdicts) {
+            held.disowned = disowned;
+            if disowned {
+                self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
+            }
+        }
+        if self.state.receipted.iter().any(|held| held.disowned) {
+            self.connection.notify(Notice::Disowned);
+        }
+        let is_lost = |held: &mut Receipted| held.disowned && view.is_overdue(&held.receipt);
+        for held in self.state.receipted.extract_if(.., is_lost) {
+            self.state.history.broken(held.event, held.receipt);
+        }
+        Ok(())
+    }
+
+    /// Fails if the operator has broken or disowned any of `receipts`.
+    pub(super) fn check_receipts_stand(&self, receipts: &[&Receipt]) -> Result<(), Error> {
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        let closed = self.closed_entries()?;
+        let broken = closed.iter().filter(|entry| entry.status == Status::Broken);
+        if broken.flat_map(|entry| &entry.receipt).any(|receipt| receipts.contains(&receipt)) {
+            return Err(Error::BrokenReceipt);
+        }
+        let mut disowned = self.state.receipted.iter().filter(|held| held.disowned);
+        if disowned.any(|held| receipts.contains(&&held.receipt)) {
+            return Err(Error::Disowned);
+        }
+        Ok(())
+    }
+
+    /// Moves the receipts for batches up to `number` into the history, as kept by `batch` or broken.
+    pub(super) fn close_receipts(&mut self, number: u64, batch: Option<&ScanBatch>) {
+        let due = self.state.receipted.extract_if(.., |held| held.receipt.promise.batch <= number);
+        for held in due {
+            if batch.is_some_and(|batch| keeps(batch, &held.receipt)) {
+                self.state.history.attach(&held.receipt);
+            } else {
+                self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
+                self.state.history.broken(held.event, held.receipt);
+                self.connection.notify(Notice::Broken);
+            }
+        }
+    }
+
+    /// Finds the actions that this directory did not send: offers that were taken, and other devices.
+    pub(super) async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
+        let started = Instant::now();
+        while started.elapsed() < FOLLOW_FOR {
+            let spends = self.next_spends(view).await?;
+            if spends.is_empty() {
+                return Ok(());
+            }
+            for (receipt, posted) in spends {
+                let legs = posted.legs().iter().map(Into::into).collect();
+                let news = self.record(view, receipt, legs, posted.withdrawal().copied())?;
+                news.ok_or(BadAnswer::WrongAction)?;
+            }
+        }
+        Err(Error::OperatorDown("another device trades too fast to follow".into()))
+    }
+
+    fn apply(
+        &mut self,
+        view: &mut View,
+        receipt: &Receipt,
+        legs: &[ScanLeg],
+        withdrawal: Option<&Withdrawal>,
+    ) -> Option<Event> {
+        let mut news = None;
+        view.ahead.action(legs, withdrawal, None, &mut |_, event| news = Some(event));
+        self.witness(view.ahead.take_trail(), news.as_slice(), Some(receipt));
+        news
+    }
+
+    /// For each saved receipt from number `first` on, whether the operator has no such action.
+    async fn are_disowned(&self, first: usize) -> Result<Vec<bool>, Error> {
+        let held = &self.state.receipted[first..];
+        let spent: Vec<_> = held.iter().map(|held| held.event.id).collect();
+        let spends = ask(self.connection.gateway()?.lookup(&spent)).await?;
+        let is_other = |(held, spend): (&Receipted, Option<Spend>)| match spend {
+            Some(Spend::Action { receipt, .. }) => receipt.promise != held.receipt.promise,
+            Some(Spend::Other) | None => true,
+        };
+        Ok(held.iter().zip(spends).map(is_other).collect())
+    }
+
+    /// The actions that spend the notes in `view` and can be applied now, in order.
+    async fn next_spends(&self, view: &View) -> Result<Vec<(Receipt, PostedAction)>, Error> {
+        let nullifiers: Vec<_> = view.notes().map(OwnedNote::nullifier).collect();
+        let spends = ask(self.connection.gateway()?.lookup(&nullifiers)).await?;
+        let by_place = spends.into_iter().flatten().filter_map(|spend| match spend {
+            Spend::Action { receipt, posted } => {
+                Some(((receipt.promise.batch, receipt.promise.index), (receipt, posted)))
+            }
+            Spend::Other => None,
+        });
+        // An own leg on an unknown note is a split, or a merge with a note that is yet to be found.
+        // Only in the earliest action can it not be the second.
+        let is_unfound = |leg: &PostedLeg| {
+            let pad = self.seed.pad(self.rollup().chain(), &leg.key, &leg.salt);
+            !view.holds(&leg.nullifier()) && Change::decrypt(&leg.ciphertext, &pad).is_some()
+        };
+        let mut actions = BTreeMap::from_iter(by_place).into_values();
+        let earliest = actions.next();
+        let clear = actions.filter(|(_, posted)| !posted.legs().iter().any(is_unfound));
+        Ok(earliest.into_iter().chain(clear).collect())
+    }
+}
+
+/// Whether the last block that could have kept `receipt` has been made without it.
+pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
+    head.rollup.batches <= receipt.promise.batch && head.height >= receipt.promise.deadline
+}
+
+/// Whether `receipt` is worth waiting for. The operator chooses its batch and its deadline, and
+/// could name a batch that is already final, or a block that is years away.
+pub(super) fn is_credible(receipt: &Receipt, head: &Header, finalized: &Header) -> bool {
+    let promise = &receipt.promise;
+    // Twice, because the receipt may be newer than the headers.
+    let soon = promise.deadline <= head.height.saturating_add(2 * DEADLINE_BLOCKS);
+    soon && promise.batch >= finalized.rollup.batches && !is_overdue(receipt, head)
+}
+
+/// Whether `batch` holds the action that `receipt` promised, in the promised place.
+pub(super) fn keeps(batch: &ScanBatch, receipt: &Receipt) -> bool {
+    let promise = &receipt.promise;
+    let Some((before, [action, ..])) = batch.actions.split_at_checked(promise.index as usize)
+    else {
+        return false;
+    };
+    let legs_before: usize = before.iter().map(|action| action.legs().len()).sum();
+    let positions = batch.first_leg_position() + legs_before as u64..;
+    let settled = action.legs().iter().zip(positions).map(|(leg, position)| ReceiptLeg {
+        nullifier: Nullifier::of_key(&leg.key),
+        commitment: leg.commitment,
+        position,
+    });
+    batch.number == promise.batch && settled.eq(promise.legs.iter().copied())
+}

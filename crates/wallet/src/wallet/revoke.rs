@@ -1,0 +1,101 @@
+//! Making signed offers and orders unusable, by spending their notes.
+
+use veil_protocol::{Nullifier, Refusal};
+
+use super::exposure::Exposure;
+use super::flight::explain_own;
+use super::sync::View;
+use super::{Error, RevokeRequest, Wallet};
+use crate::{Offer, OwnedNote};
+
+/// A fill may spend a note just before the wallet does, which leaves its successor to be spent.
+const TRIES: usize = 16;
+
+impl Wallet {
+    /// Returns those of this directory's offers that it revoked.
+    pub(super) async fn revoke(&mut self, request: &RevokeRequest) -> Result<Vec<Offer>, Error> {
+        let mut view = self.sync_to_act().await?;
+        let open = self.state.offers.iter().map(|open| open.offer.clone());
+        let offers: Vec<_> = match request {
+            RevokeRequest::Offer(offer) => vec![(**offer).clone()],
+            RevokeRequest::Offers | RevokeRequest::Everything => open.collect(),
+        };
+        let known = &mut self.intent_mut().offers;
+        known.extend(Vec::from_iter(offers.into_iter().filter(|it| !known.contains(it))));
+        if *request == RevokeRequest::Everything {
+            self.target_open_orders();
+        }
+        // Without the operator, the notes in the view may have been spent.
+        if !(matches!(request, RevokeRequest::Offer(_)) && self.has_spent_doomed()) {
+            self.require_operator(&mut view)?;
+        }
+        self.spend_notes(&mut view, |wallet, view| wallet.to_revoke(view, request)).await?;
+        // Only so that the books do not show what can no longer fill.
+        self.tell_exchanges_of_endings(&view).await;
+        let intent = self.intent();
+        let revoked = intent.offers.iter().filter(|offer| intent.has_spent(&offer.nullifier));
+        let revoked: Vec<_> = revoked.cloned().collect();
+        self.state.offers.retain(|open| !revoked.contains(&open.offer));
+        match request {
+            RevokeRequest::Offer(_) if revoked.is_empty() => Err(Error::NotOpen),
+            _ => Ok(revoked),
+        }
+    }
+
+    /// Spends the notes that `doomed` names, until it names none.
+    pub(super) async fn spend_notes(
+        &mut self,
+        view: &mut View,
+        doomed: impl Fn(&Self, &View) -> Vec<Nullifier>,
+    ) -> Result<(), Error> {
+        for _ in 0..TRIES {
+            let mut doomed = doomed(self, view);
+            if doomed.is_empty() {
+                return Ok(());
+            }
+            self.require_operator(view)?;
+            let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
+            let mut notes = self.spendable(view).await?;
+            notes.release(&doomed);
+            // Nothing can have been signed on a deposit that the operator has yet to take in.
+            doomed.retain(|note| notes.arriving.iter().all(|it| it.nullifier() != *note));
+            // An offer or order can outrun an exit, so a note that is leaving is spent like any other.
+            notes.free.extend(notes.exiting.extract_if(.., |it| doomed.contains(&it.nullifier())));
+            let actions =
+                self.plan(&notes, |purse| purse.hard_cancel_all(&rollup, &doomed, soon))?;
+            if !actions.is_empty() {
+                self.begin_afresh();
+                self.intent_mut().doomed = doomed;
+            }
+            match self.send(view, actions).await {
+                Err(Error::Refused(Refusal::Spent { .. })) => self.follow_operator(view).await?,
+                sent => return sent.map_err(explain_own),
+            }
+        }
+        Err(Error::SpentElsewhere)
+    }
+
+    /// Whether the running intent's last list of notes was spent whole.
+    fn has_spent_doomed(&self) -> bool {
+        let intent = self.intent();
+        !intent.doomed.is_empty() && intent.doomed.iter().all(|note| intent.has_spent(note))
+    }
+
+    fn to_revoke(&self, view: &View, request: &RevokeRequest) -> Vec<Nullifier> {
+        let (intent, ordered) = (self.intent(), self.notes_in_orders(view));
+        let is_doomed = |note: &&OwnedNote| {
+            let is_listed = intent.offers.iter().any(|offer| offer.nullifier == note.nullifier());
+            let exposure = self.state.exposures.of(&note.nullifier());
+            match request {
+                RevokeRequest::Offer(_) => is_listed,
+                RevokeRequest::Offers => is_listed || exposure == Some(Exposure::OfferedElsewhere),
+                RevokeRequest::Everything => {
+                    !intent.has_spent(&note.origin)
+                        || exposure.is_some()
+                        || ordered.contains(&note.nullifier())
+                }
+            }
+        };
+        view.notes().filter(is_doomed).map(OwnedNote::nullifier).collect()
+    }
+}

@@ -1,0 +1,343 @@
+//! Seeing ledger transactions through refusals, reorgs and other devices.
+//!
+//! A refused or dropped transaction can still be included, until another takes its nonce. So its fate
+//! is known only when that nonce is final, and the wallet gives the nonce of a refused one to a blank.
+
+use veil_api::ledger::{AccountStatus, Progress};
+use veil_chain::{Call, NewNote, Refusal, Transaction, gas};
+use veil_protocol::{Asset, Balances, Height, Nullifier};
+
+use super::awaiting::Goal;
+use super::sync::View;
+use super::{Error, Notice, Request, Wallet};
+use crate::{Activity, OwnedNote, Totals};
+
+/// The ledger can tell what became of a transaction for at least this many blocks, unless it is flooded.
+const REMEMBERED_BLOCKS: Height = 7200;
+
+/// A transaction whose nonce is not final.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(super) struct Sending {
+    pub transaction: Transaction,
+    pub intent: Option<String>,
+    /// Its place among the intent's calls.
+    pub part: usize,
+    pub signed_at: Height,
+    /// Once it has one, it is never sent again.
+    pub refusal: Option<Refusal>,
+    /// Whether it was in a block when the ledger was last asked.
+    #[borsh(skip)]
+    pub included: bool,
+}
+
+impl Wallet {
+    /// Signs `calls` for the running intent, saves them and sends them.
+    pub(super) async fn transact(&mut self, view: &View, calls: Vec<Call>) -> Result<(), Error> {
+        let account = self.connection.ledger.account(&self.account()).await?;
+        self.begin_afresh();
+        for call in calls {
+            let intent = self.intent_mut();
+            let (name, part) = (intent.name.clone(), intent.calls.len());
+            // A faucet call that only brings gas is no part of what was asked for.
+            let is_gas =
+                matches!(call, Call::Faucet(_)) && !matches!(intent.request, Request::Faucet(_));
+            intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(&call) }));
+            self.enqueue(view, &account, &call, Some(name), part);
+        }
+        self.save()?;
+        self.send_transactions().await
+    }
+
+    /// Returns once each of the running intent's transactions is in a block, or has come to nothing.
+    pub(super) async fn await_inclusion(&mut self) -> Result<(), Error> {
+        loop {
+            let view = self.sync_with_ledger().await?;
+            let name = Some(&self.intent().name);
+            let mut own = self.state.transactions.iter().filter(|it| it.intent.as_ref() == name);
+            if own.all(|sending| sending.included) {
+                return Ok(());
+            }
+            self.wait_for(Goal::Block(view.ledger.into())).await?;
+        }
+    }
+
+    /// Closes the transactions below `final_nonce`, and sends again whichever others need it.
+    /// `view` must be no older than `final_nonce`.
+    pub(super) async fn follow_transactions(
+        &mut self,
+        view: &View,
+        final_nonce: u64,
+    ) -> Result<(), Error> {
+        let count = self.state.transactions.partition_point(|it| it.nonce() < final_nonce);
+        if count > 0 {
+            let progress = self.progress().await?;
+            let account = self.connection.ledger.account(&self.account()).await?;
+            let mut took_effect = Vec::new();
+            for (sending, progress) in self.state.transactions[..count].iter().zip(progress) {
+                let is_final = matches!(progress, Progress::Final { .. });
+                took_effect.push(is_final || self.has_left_traces(view, sending)?);
+            }
+            let closed: Vec<_> = self.state.transactions.drain(..count).collect();
+            for (sending, _) in closed.into_iter().zip(took_effect).filter(|(_, done)| !done) {
+                match sending.refusal.clone() {
+                    Some(refusal) => self.drop_transaction(&sending, refusal),
+                    // Another device has taken its nonce.
+                    None => {
+                        let Sending { transaction, intent, part, .. } = sending;
+                        self.enqueue(view, &account, transaction.call(), intent, part);
+                    }
+                }
+            }
+            self.save()?;
+        }
+        self.send_transactions().await
+    }
+
+    /// The ledger account, less the deposits and with the faucet calls that are in no block yet.
+    pub(super) async fn account_ahead(&mut self) -> Result<AccountAhead, Error> {
+        let in_blocks = |progress: Vec<_>| progress.iter().map(is_included).collect::<Vec<_>>();
+        let mut included = in_blocks(self.progress().await?);
+        let account = loop {
+            let account = self.connection.ledger.account(&self.account()).await?;
+            let since = in_blocks(self.progress().await?);
+            // Otherwise a block came in between, and the account may or may not show it.
+            if std::mem::replace(&mut included, since) == included {
+                break account;
+            }
+        };
+        let held: Totals = account.balances.into_iter().collect();
+        let mut ahead = AccountAhead { held, coming: Totals::new(), going: Totals::new() };
+        let waiting = self.state.transactions.iter().zip(included);
+        for (sending, _) in waiting.filter(|(it, included)| !included && it.refusal.is_none()) {
+            let call = sending.transaction.call();
+            add(&mut ahead.going, [(Asset::FEE, cost_of(call).into())]);
+            match call {
+                Call::Faucet(_) => {
+                    add(&mut ahead.coming, funds_of(call));
+                    add(&mut ahead.coming, [(Asset::FEE, gas::FAUCET_ALLOWANCE.into())]);
+                }
+                _ if sending.is_deposit() => add(&mut ahead.going, funds_of(call)),
+                _ => {}
+            }
+        }
+        Ok(ahead)
+    }
+
+    /// The notes of deposits that are not final yet.
+    pub(super) fn depositing(&self) -> Vec<OwnedNote> {
+        let standing =
+            self.state.transactions.iter().filter(|it| it.refusal.is_none() || it.included);
+        standing.flat_map(|it| self.deposit_notes(it.nonce(), it.transaction.call())).collect()
+    }
+
+    /// Signs `call` with the next free nonce. A deposit's locks depend on that, so they are set here.
+    fn enqueue(
+        &mut self,
+        view: &View,
+        account: &AccountStatus,
+        call: &Call,
+        intent: Option<String>,
+        part: usize,
+    ) {
+        let last = self.state.transactions.last().map(Sending::nonce);
+        let nonce = last.map_or(0, |last| last + 1).max(account.next_nonce);
+        let new = |note: &OwnedNote| NewNote { lock: note.keys.lock(), balances: note.balances };
+        let call = match deposited(call) {
+            Some(_) => deposit_call(self.deposit_notes(nonce, call).iter().map(new).collect()),
+            None => call.clone(),
+        };
+        let (transaction, signed_at) = (self.sign_call(nonce, call), view.ledger.head.height);
+        let sending =
+            Sending { transaction, intent, part, signed_at, refusal: None, included: false };
+        self.state.transactions.push(sending);
+    }
+
+    /// Sends what the ledger does not have. A blank goes in the place of each refused transaction,
+    /// and of each that another device has lost, as nothing after a missing nonce can be included.
+    async fn send_transactions(&mut self) -> Result<(), Error> {
+        let Some(last) = self.state.transactions.last().map(Sending::nonce) else { return Ok(()) };
+        let progress = self.progress().await?;
+        let account = self.connection.ledger.account(&self.account()).await?;
+        self.note_progress(&progress)?;
+        let is_lost =
+            |progress: &Progress| matches!(progress, Progress::Unknown | Progress::Refused(_));
+        let own = |nonce| self.state.transactions.iter().position(|it| it.nonce() == nonce);
+        let mut outgoing = Vec::new();
+        for nonce in account.next_nonce..=last {
+            outgoing.push(
+                match own(nonce).map(|at| (&self.state.transactions[at], &progress[at])) {
+                    Some((_, progress)) if !is_lost(progress) => continue,
+                    Some((sending, _)) if sending.refusal.is_none() => sending.transaction.clone(),
+                    _ => self.sign_call(nonce, self.blank_call(&account)),
+                },
+            );
+        }
+        let answers = self.connection.ledger.submit(&outgoing).await?;
+        let answer = |sending: &Sending| {
+            let at = outgoing.iter().position(|sent| *sent == sending.transaction)?;
+            Some(answers[at].clone())
+        };
+        let latest = self.state.transactions.iter().zip(progress);
+        let latest: Vec<_> = latest.map(|(it, before)| answer(it).unwrap_or(before)).collect();
+        self.note_progress(&latest)
+    }
+
+    fn note_progress(&mut self, progress: &[Progress]) -> Result<(), Error> {
+        let mut refused = false;
+        for (sending, progress) in self.state.transactions.iter_mut().zip(progress) {
+            sending.included = is_included(progress);
+            match progress {
+                Progress::Refused(
+                    Refusal::Busy | Refusal::NonceAhead { .. } | Refusal::NonceUsed { .. },
+                ) => {}
+                Progress::Refused(refusal) if sending.refusal.is_none() => {
+                    (sending.refusal, refused) = (Some(refusal.clone()), true);
+                }
+                _ => {}
+            }
+        }
+        if refused { self.save() } else { Ok(()) }
+    }
+
+    /// Whether a transaction that the ledger does not call final is only too old to be remembered.
+    fn has_left_traces(&self, view: &View, sending: &Sending) -> Result<bool, Error> {
+        let call = sending.transaction.call();
+        if let Some(note) = self.deposit_notes(sending.nonce(), call).first() {
+            let closed = self.closed_entries()?;
+            let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
+            let mut events = settled.chain(&view.unsettled);
+            let made = Activity::Deposit(note.balances);
+            return Ok(events.any(|event| event.id == note.origin && event.activity == made));
+        }
+        if let Some(note) = demanded(call) {
+            return Ok(view.is_exiting(&note) || !self.settled.holds(&note));
+        }
+        Ok(sending.refusal.is_none() && view.height() >= sending.signed_at + REMEMBERED_BLOCKS)
+    }
+
+    /// Records that a transaction will never take effect.
+    fn drop_transaction(&mut self, sending: &Sending, refusal: Refusal) {
+        let is_running = self.running.as_ref().map(|it| &it.name) == sending.intent.as_ref();
+        let mut intents = self.state.intents.iter_mut();
+        let intent = intents.find(|intent| Some(&intent.name) == sending.intent.as_ref());
+        let was_done = intent.as_ref().is_none_or(|intent| intent.conclusion.is_some());
+        if let Some(intent) = intent {
+            intent.calls[sending.part] = Err(refusal.clone());
+        }
+        if was_done {
+            for note in self.deposit_notes(sending.nonce(), sending.transaction.call()) {
+                self.state.history.dropped(&note);
+            }
+        }
+        if !(is_running && sending.intent.is_some()) {
+            self.connection.notify(Notice::Dropped(refusal));
+        }
+    }
+
+    async fn progress(&self) -> Result<Vec<Progress>, Error> {
+        let ids: Vec<_> = self.state.transactions.iter().map(|it| it.transaction.id()).collect();
+        Ok(self.connection.ledger.progress(&ids).await?)
+    }
+
+    /// The cheapest call that `account` can make.
+    fn blank_call(&self, account: &AccountStatus) -> Call {
+        let blank = Call::Transfer { to: self.account(), asset: Asset::FEE, amount: 0 };
+        let can_pay = account.balance(Asset::FEE) >= cost_of(&blank).into();
+        if can_pay { blank } else { Call::Faucet(Vec::new()) }
+    }
+
+    fn sign_call(&self, nonce: u64, call: Call) -> Transaction {
+        Transaction::sign(&self.seed.account_key(), self.rollup().chain(), nonce, call)
+    }
+
+    fn deposit_notes(&self, nonce: u64, call: &Call) -> Vec<OwnedNote> {
+        let (account, chain) = (self.account(), self.rollup().chain());
+        let note = |(note, index): (&NewNote, _)| {
+            OwnedNote::to_deposit(&self.seed, chain, (&account, nonce, index), note.balances)
+        };
+        deposited(call).unwrap_or_default().iter().zip(0..).map(note).collect()
+    }
+}
+
+/// A ledger account, and what this wallet's transactions that are in no block will do to it.
+pub(super) struct AccountAhead {
+    held: Totals,
+    coming: Totals,
+    going: Totals,
+}
+
+impl AccountAhead {
+    /// What is in the account and will stay.
+    pub fn staying(&self) -> Totals {
+        less(self.held.clone(), &self.going)
+    }
+
+    /// What a transaction that is signed now will find there.
+    pub fn available(&self) -> Totals {
+        let mut all = self.held.clone();
+        add(&mut all, self.coming.clone());
+        less(all, &self.going)
+    }
+}
+
+impl Sending {
+    pub fn is_deposit(&self) -> bool {
+        deposited(self.transaction.call()).is_some()
+    }
+
+    fn nonce(&self) -> u64 {
+        self.transaction.nonce()
+    }
+}
+
+/// The fee tokens that the sender of `call` pays, with an inbox that is nearly empty.
+pub(super) fn cost_of(call: &Call) -> u64 {
+    gas::cost(gas::of_call(call))
+}
+
+pub(super) fn deposit_call(notes: Vec<NewNote>) -> Call {
+    Call::Deposit(notes)
+}
+
+fn deposited(call: &Call) -> Option<&[NewNote]> {
+    if let Call::Deposit(notes) = call { Some(notes) } else { None }
+}
+
+/// The note that `call` takes out of the rollup by force.
+pub(super) fn demanded(call: &Call) -> Option<Nullifier> {
+    match call {
+        Call::Exit(exit) | Call::Claim(exit, _) => Some(exit.note.head.nullifier()),
+        _ => None,
+    }
+}
+
+/// What `call` mints, deposits or demands.
+pub(super) fn funds_of(call: &Call) -> Totals {
+    let held = |balances: &Balances| -> Vec<_> {
+        balances.held().map(|slot| (slot.asset, slot.amount)).collect()
+    };
+    let amounts = match call {
+        Call::Faucet(amounts) => amounts.clone(),
+        Call::Exit(exit) | Call::Claim(exit, _) => held(&exit.note.balances),
+        _ => deposited(call).unwrap_or_default().iter().flat_map(|it| held(&it.balances)).collect(),
+    };
+    let mut totals = Totals::new();
+    add(&mut totals, amounts.into_iter().map(|(asset, amount)| (asset, amount.into())));
+    totals
+}
+
+pub(super) fn add(totals: &mut Totals, more: impl IntoIterator<Item = (Asset, u128)>) {
+    more.into_iter().for_each(|(asset, units)| *totals.entry(asset).or_default() += units);
+}
+
+fn less(mut totals: Totals, taken: &Totals) -> Totals {
+    totals.retain(|asset, units| {
+        *units = units.saturating_sub(taken.get(asset).map_or(0, |taken| *taken));
+        *units > 0
+    });
+    totals
+}
+
+fn is_included(progress: &Progress) -> bool {
+    matches!(progress, Progress::Included { .. } | Progress::Final { .. })
+}

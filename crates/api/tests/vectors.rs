@@ -103,7 +103,7 @@ fn every_kind_of_transaction_matches_the_vectors() {
     let vectors = vectors();
     let (key, chain) = (SigningKey::from_bytes(&[1; 32]), decoded(&vectors["chain"]));
     let signed = calls(&vectors).map(|call| Transaction::sign(&key, &chain, 7, call));
-    let pieces = Transaction::pieces(&key, &chain, 8, b"a batch", 4096);
+    let pieces = Transaction::pieces(&key, &chain, Call::Piece, 8, b"a batch", 4096);
     let describe = |it: &Transaction| json!({"encoding": encoded(it), "id": encoded(&it.id())});
     let all: Value = signed.iter().chain(&pieces).map(describe).collect();
     assert_eq!(all, vectors["wire"]["transactions"]);

@@ -7,11 +7,9 @@ use veil_chain::{
     Block, Call, ChainState, FINALITY_DEPTH, Limits, OpenBlock, Transaction, Verifier, export,
     final_height,
 };
-use veil_protocol::{
-    Aged, Balances, Digest, Exit, Fee, Genesis, InboxEntry, PostedAction, PostedBatch,
-};
+use veil_protocol::{Aged, Balances, Digest, Exit, Fee, Genesis, InboxEntry, PostedAction};
 use veil_store::{Location, aged};
-use veil_testkit::chain::{self as testing, TestRollup};
+use veil_testkit::chain::{self as testing, Group, TestRollup};
 
 const AGED: Aged = Aged { seed: [3; 32], count: 1_000 };
 
@@ -19,7 +17,7 @@ const AGED: Aged = Aged { seed: [3; 32], count: 1_000 };
 struct Chain {
     genesis: Genesis,
     blocks: Vec<Block>,
-    batches: Vec<PostedBatch>,
+    groups: Vec<Group>,
     /// A valid exit after the last block.
     exit: Box<Exit>,
 }
@@ -40,13 +38,14 @@ static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
     let (split, [live, _]) = owner.split(&a);
     let steps = [(inbox, swap), (Vec::new(), split), (Vec::new(), owner.withdraw(&b).0)];
     let height = final_height(ledger.state.header().height);
-    let batch = |(inbox, action)| testing::prove(&rollup.build(height, inbox, vec![action]));
-    let batches = Vec::from(steps.map(batch));
-    ledger.add(posts(&genesis, &batches[..1]));
-    ledger.add(posts(&genesis, &batches[1..]));
+    let batch = |(inbox, action)| rollup.build(height, inbox, vec![action]);
+    let witnesses = steps.map(batch);
+    let groups = Vec::from([&witnesses[..1], &witnesses[1..]].map(Group::prove));
+    ledger.add(posts(&genesis, &groups[..1]));
+    ledger.add(posts(&genesis, &groups[1..]));
     ledger.add(Vec::new());
     let exit = rollup.exit(&live, testing::key("payee").public());
-    Chain { genesis, blocks: ledger.blocks, batches, exit }
+    Chain { genesis, blocks: ledger.blocks, groups, exit }
 });
 
 /// The height of the block with batches 1 and 2.
@@ -86,9 +85,9 @@ fn genesis() -> Genesis {
     Genesis { aged: AGED, state, ..testing::genesis() }
 }
 
-fn posts(genesis: &Genesis, batches: &[PostedBatch]) -> Vec<Transaction> {
+fn posts(genesis: &Genesis, groups: &[Group]) -> Vec<Transaction> {
     let (chain, limit) = (genesis.rules().chain, Limits::default().max_post_bytes);
-    batches.iter().flat_map(|posted| testing::pieces(&chain, posted, limit)).collect()
+    groups.iter().flat_map(|posted| testing::pieces(&chain, posted, limit)).collect()
 }
 
 fn export(genesis: &Genesis, blocks: &[Block]) -> Vec<u8> {
@@ -110,12 +109,13 @@ fn bad_link(bytes: &[u8]) -> BadLink {
     link
 }
 
-/// The bad link once the operator, with a ledger that lets it, has changed batch 2 and posted it.
-fn bad_link_after(change: impl FnOnce(&mut PostedBatch)) -> BadLink {
-    let (mut blocks, mut batches) = (CHAIN.blocks.clone(), CHAIN.batches.clone());
-    change(&mut batches[2]);
+/// The bad link once the operator, with a ledger that lets it, has changed the group of batches 1
+/// and 2 and posted it. A group stands or falls whole, so its first batch is named.
+fn bad_link_after(change: impl FnOnce(&mut Group)) -> BadLink {
+    let (mut blocks, mut groups) = (CHAIN.blocks.clone(), CHAIN.groups.clone());
+    change(&mut groups[1]);
     let block = &mut blocks[TWO_BATCHES as usize - 1];
-    block.transactions = posts(&CHAIN.genesis, &batches[1..]);
+    block.transactions = posts(&CHAIN.genesis, &groups[1..]);
     block.header.transactions = block.transactions.len() as u32;
     bad_link(&export(&CHAIN.genesis, &blocks))
 }
@@ -124,7 +124,7 @@ fn bad_link_after(change: impl FnOnce(&mut PostedBatch)) -> BadLink {
 fn an_honest_chain_is_valid_and_its_figures_add_up() {
     let report = audit(&export(&CHAIN.genesis, &CHAIN.blocks)).unwrap();
     let last = &CHAIN.blocks.last().unwrap().header;
-    let posted: u64 = posts(&CHAIN.genesis, &CHAIN.batches).iter().map(Transaction::size).sum();
+    let posted: u64 = posts(&CHAIN.genesis, &CHAIN.groups).iter().map(Transaction::size).sum();
 
     assert!(report.valid, "{report:?}");
     assert_eq!((report.batches, report.actions, report.nullifiers), (3, 3, AGED.count + 5));
@@ -136,18 +136,18 @@ fn an_honest_chain_is_valid_and_its_figures_add_up() {
 
 #[test]
 fn b6_a_batch_with_another_batchs_proof_is_named() {
-    let link = bad_link_after(|posted| posted.proof.clone_from(&CHAIN.batches[1].proof));
-    assert_eq!((link.height, link.batch), (TWO_BATCHES, Some(2)));
+    let link = bad_link_after(|group| group.proof.heads[1] = group.proof.heads[0].clone());
+    assert_eq!((link.height, link.batch), (TWO_BATCHES, Some(1)));
     assert!(link.reason.contains("rule B6"), "{link}");
 }
 
 #[test]
 fn a_batch_with_a_raised_withdrawal_is_named() {
-    let link = bad_link_after(|posted| match &mut posted.batch.actions[0] {
+    let link = bad_link_after(|group| match &mut group.batches[1].actions[0] {
         PostedAction::Withdrawal(_, withdrawal) => withdrawal.amount += 1,
         PostedAction::Swap(_) => unreachable!("batch 2 is a withdrawal"),
     });
-    assert_eq!((link.height, link.batch), (TWO_BATCHES, Some(2)));
+    assert_eq!((link.height, link.batch), (TWO_BATCHES, Some(1)));
 }
 
 #[test]

@@ -6,10 +6,9 @@ use veil_protocol::{AccountId, Asset, Deposit, Height, InboxEntry, Nullifier, Re
 
 use crate::accounts::Payment;
 use crate::postage::Postage;
-use crate::upload::Assembled;
 use crate::{
-    Account, Arrival, Call, ChainState, DEPOSIT_NOTES_MAX, Hash, Header, Limits, NewNote, Piece,
-    Place, Refusal, Settled, Settlement, Signed, Transaction, Verifier, ensure, final_height, gas,
+    Account, Arrival, Call, ChainState, DEPOSIT_NOTES_MAX, Hash, Header, Limits, NewNote, Place,
+    Refusal, Settled, Signed, Transaction, Verifier, ensure, final_height, gas,
 };
 
 /// What a block did to the rollup.
@@ -54,7 +53,8 @@ impl OpenBlock {
 
     /// Executes `transaction` and adds it to the block. A refusal changes nothing.
     ///
-    /// [`Refusal::Busy`] and [`Refusal::BatchAhead`] mean that a later block may take it.
+    /// [`Refusal::Busy`], [`Refusal::BatchAhead`] and [`Refusal::DataMissing`] mean that it may be
+    /// taken later.
     pub fn push(&mut self, transaction: &Signed, verifier: &Verifier) -> Result<(), Refusal> {
         let limits = self.state.header.limits;
         self.state.screen(transaction, &limits)?;
@@ -144,7 +144,9 @@ impl OpenBlock {
             Call::Decree(decree) => return self.state.govern(decree),
             Call::BatchChallenge(challenge) => self.state.challenge_batch(challenge)?,
             Call::Upgrade(upgrade) => self.state.upgrade(upgrade)?,
-            Call::Piece(piece) => return self.post(sender, piece, gas, verifier),
+            call @ (Call::Data(_) | Call::Group(_) | Call::Piece(_)) => {
+                return self.post(sender, call, gas, verifier);
+            }
         }
         Ok(Vec::new())
     }
@@ -213,52 +215,28 @@ impl OpenBlock {
         Ok(())
     }
 
-    /// Rule P2, and P3 for the piece that completes a batch.
+    /// Rule P2, and P3 for the piece that completes a group.
     fn post(
         &mut self,
         operator: &mut Account,
-        piece: &Piece,
+        call: &Call,
         gas: &mut u64,
         verifier: &Verifier,
     ) -> Result<Vec<Payment>, Refusal> {
-        let next = self.state.rollup.state.batches;
-        ensure(piece.batch == next, Refusal::BatchAhead { next })?;
-        let place = Place { height: self.height(), index: self.state.header.transactions };
-        let (uploads, assembled) = self.state.rollup.uploads.with(piece, place)?;
-        let payments = match assembled {
-            Some(assembled) => self.settle(operator, assembled, gas, verifier)?,
-            None => Vec::new(),
-        };
-        self.state.rollup.uploads = uploads;
-        Ok(payments)
-    }
-
-    fn settle(
-        &mut self,
-        operator: &mut Account,
-        Assembled { bytes, places }: Assembled,
-        gas: &mut u64,
-        verifier: &Verifier,
-    ) -> Result<Vec<Payment>, Refusal> {
-        let included = self.height();
-        let mut rollup = self.state.rollup.clone();
-        let candidate = rollup.candidate(&bytes, final_height(included - 1))?;
-        let checking = gas::of_batch(candidate.statement.batch.legs().count() as u64);
-        operator.pay(gas::cost(checking))?;
-        verifier.verdict(&candidate)?;
-        let statement = candidate.statement;
-        let payments = rollup.settle(&statement, included)?;
-
+        let (included, mut rollup) = (self.height(), self.state.rollup.clone());
+        let place = Place { height: included, index: self.state.header.transactions };
+        let (mut payments, mut settled) = (Vec::new(), Vec::new());
+        if let Some(candidate) = rollup.receive(call, place, final_height(included - 1))? {
+            operator.pay(gas::cost(candidate.gas()))?;
+            verifier.verdict(&candidate)?;
+            *gas += candidate.gas();
+            for (statement, pieces) in candidate.statements.into_iter().zip(candidate.places) {
+                payments.extend(rollup.settle(&statement, included)?);
+                settled.push(Settled::new(statement, included, pieces));
+            }
+        }
         self.state.rollup = rollup;
-        *gas += checking;
-        let settlement = Settlement {
-            included,
-            pieces: places,
-            inbox_cursor: statement.parent.inbox_cursor,
-            first_position: statement.parent.notes.leaves(),
-            first_leg_position: statement.first_leg_position(),
-        };
-        self.effects.settled.push(Settled { statement, settlement });
+        self.effects.settled.extend(settled);
         Ok(payments)
     }
 

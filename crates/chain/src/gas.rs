@@ -17,13 +17,13 @@ pub const PER_FEE_UNIT: u64 = 1_000;
 /// The fee-token base units that the faucet adds to every request, to pay for what follows it.
 pub const FAUCET_ALLOWANCE: u64 = 1_000_000;
 
-/// The gas of `call`. The piece that completes a batch also pays [`of_batch`].
+/// The gas of `call`. The piece that completes a group also pays [`of_batch`] for each batch.
 pub fn of_call(call: &Call) -> u64 {
     let data = TRANSACTION + BYTE * encoded_len(call);
     match call {
         Call::Faucet(_) | Call::Upgrade(_) => 0,
         Call::Transfer { .. } => TRANSACTION,
-        Call::Deposit(_) | Call::Piece(_) | Call::Bond(_) => data,
+        Call::Deposit(_) | Call::Bond(_) | Call::Data(_) | Call::Group(_) | Call::Piece(_) => data,
         Call::Exit(_) | Call::Claim(..) | Call::ClaimParked(_) => data + SIGNATURE,
         Call::BatchChallenge(_) | Call::Challenge(_) | Call::Compensate(_) => data + SIGNATURE,
         Call::Revoke(keys) => data + SIGNATURE * keys.len() as u64,
@@ -31,9 +31,9 @@ pub fn of_call(call: &Call) -> u64 {
     }
 }
 
-/// The gas for checking a batch: its proof, the operator's signature and one for each leg.
+/// The gas for checking a batch: its proof, and a signature for each leg.
 pub fn of_batch(legs: u64) -> u64 {
-    PROOF + SIGNATURE * (1 + legs)
+    PROOF + SIGNATURE * legs
 }
 
 /// What `gas` costs, in base units of the fee token.

@@ -13,8 +13,8 @@ impl Hash {
         Self(veil_protocol::hash_of(domain, value))
     }
 
-    /// Names an encoded batch in its [`Piece`](crate::Piece)s.
-    pub(crate) fn of_batch(encoded: &[u8]) -> Self {
+    /// Names an encoded batch or group in its [`Piece`](crate::Piece)s.
+    pub fn of_upload(encoded: &[u8]) -> Self {
         Self::of("veil/ledger/batch", &encoded)
     }
 }

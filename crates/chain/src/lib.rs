@@ -14,12 +14,15 @@ pub mod gas;
 mod governance;
 mod hash;
 mod inbox;
+mod lookahead;
 #[cfg(feature = "testing")]
 mod midway;
 pub mod persistent;
 mod postage;
+mod posting;
 mod refusal;
 mod rollup;
+mod staged;
 mod state;
 mod tokens;
 mod transaction;
@@ -36,14 +39,16 @@ pub use inbox::{
     Arrival, BLOCK_DEPOSITS_MAX, BLOCK_EXITS_MAX, BLOCK_REVOCATIONS_MAX, DEPOSIT_NOTES_MAX,
     REVOCATIONS_MAX, WAITING_PER_FEE_UNIT,
 };
+pub use lookahead::Lookahead;
 pub use postage::{LONE_BATCH_BYTES, lone_batch_cost};
 pub use refusal::Refusal;
 pub use rollup::{ANCHOR_BLOCKS, POSTING_FLOAT, Settled, Settlement};
+pub use staged::{STAGED_AHEAD_BYTES, STAGED_BYTES_MAX, UPLOAD_BYTES_MIN};
 pub use state::{BadBlock, ChainState};
 pub use tokens::standard_tokens;
 pub use transaction::{Call, NewNote, Signed, Transaction};
 pub use upload::Piece;
-pub use verifier::{Check, Lookahead, Verifier};
+pub use verifier::{Check, Verifier};
 
 /// The canonical encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

@@ -45,7 +45,7 @@ pub enum Refusal {
     AlreadyPosted,
     #[error("batch {next} must settle first (rule P2)")]
     BatchAhead { next: u64 },
-    #[error("the batch is cut into too many pieces (rule P2)")]
+    #[error("the ledger holds too many pieces that have not settled (rules P2 and P7)")]
     TooManyPieces,
     #[error("the pieces do not add up to the hash that they name (rule P2)")]
     PiecesMismatch,
@@ -116,4 +116,12 @@ pub enum Refusal {
     UnusableKey,
     #[error("the operator has earned less than that in fees (rule D4)")]
     NotEarned,
+
+    #[error("the data that the group names for batch {batch} must be posted first (rule P3)")]
+    DataMissing { batch: u64 },
+    #[error(
+        "a group must have 1 to {} batches, each with a head (rule P3)",
+        veil_protocol::GROUP_BATCHES_MAX
+    )]
+    MalformedGroup,
 }

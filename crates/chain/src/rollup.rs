@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    AbsenceProof, Asset, Charter, Encoded, Exit, Frontier, Genesis, Height, InboxEntry, Nullifier,
-    PostedBatch, QueuedExit, RollupState, Statement,
+    AbsenceProof, Asset, Charter, Exit, Frontier, Genesis, Height, InboxEntry, Nullifier,
+    QueuedExit, RollupState, Statement,
 };
 
 use crate::accounts::Payment;
 use crate::bond::Bond;
 use crate::challenge::Disputes;
-use crate::first_rules::BatchRecords;
+use crate::first_rules::{BatchRecords, Uploads};
 use crate::inbox::Inbox;
 use crate::persistent::Map;
-use crate::upload::Uploads;
-use crate::{Hash, Holdings, Place, Refusal, ensure};
+use crate::staged::Staged;
+use crate::{Holdings, Place, Refusal, ensure};
 
 /// Rule I2. A day of 12-second blocks. It does not count batches, or an operator could post enough
 /// of them to make every exit stale before it arrives.
@@ -28,9 +28,9 @@ pub const POSTING_FLOAT: u128 = 100_000_000;
 /// Where a batch settled, and where its effects are in the inbox and the note tree.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settlement {
-    /// The block that holds its last piece.
+    /// The block that holds the last piece of its group's proof.
     pub included: Height,
-    /// Its pieces, in the order that they were included.
+    /// The pieces of its data, in the order that they were included.
     pub pieces: Vec<Place>,
     /// The number of the first inbox entry that it consumed.
     pub inbox_cursor: u64,
@@ -46,12 +46,17 @@ pub struct Settled {
     pub settlement: Settlement,
 }
 
-/// A batch that has passed every check but those of its signatures and its proof.
-pub(crate) struct Candidate {
-    pub statement: Statement,
-    pub posted: PostedBatch,
-    /// Names all that the remaining checks depend on.
-    pub key: Hash,
+impl Settled {
+    pub(crate) fn new(statement: Statement, included: Height, pieces: Vec<Place>) -> Self {
+        let settlement = Settlement {
+            included,
+            pieces,
+            inbox_cursor: statement.parent.inbox_cursor,
+            first_position: statement.parent.notes.leaves(),
+            first_leg_position: statement.first_leg_position(),
+        };
+        Self { statement, settlement }
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -59,6 +64,7 @@ pub(crate) struct Rollup {
     pub charter: Arc<Charter>,
     pub exit_delay: Height,
     pub state: RollupState,
+    pub staged: Staged,
     pub uploads: Uploads,
     pub inbox: Inbox,
     /// What backs the notes in the tree. Deposits that still wait are not in it, so not even a
@@ -85,6 +91,7 @@ impl Rollup {
             charter: Arc::new(Charter::at_genesis(genesis)),
             exit_delay: genesis.ledger.exit_delay,
             state: genesis.state.clone(),
+            staged: Staged::default(),
             uploads: Uploads::default(),
             inbox: Inbox::starting_at(genesis.state.inbox_cursor, Map::default()),
             escrow: Holdings::default(),
@@ -112,25 +119,9 @@ impl Rollup {
         charter
     }
 
-    /// Forgets whatever is half posted.
+    /// Forgets whatever is posted and not settled.
     pub fn drop_uploads(&mut self) {
-        self.uploads = Uploads::default();
-    }
-
-    /// Rules P3 to P5, short of signatures and proof, for a batch that claims to follow `state`.
-    pub fn candidate(&self, encoded: &[u8], final_height: Height) -> Result<Candidate, Refusal> {
-        let posted = PostedBatch::decode(encoded)
-            .map_err(|error| Refusal::MalformedBatch(error.to_string()))?;
-        let batch = &posted.batch;
-        ensure(batch.height <= final_height, Refusal::HeightAhead { final_height })?;
-        // So an operator that holds the height back can take no later entry, and is frozen by F1.
-        let arrived_by = if self.is_under_first_rules() { final_height } else { batch.height };
-        let inbox =
-            self.inbox.entries_by(self.state.inbox_cursor, batch.inbox_entries, arrived_by)?;
-        let rules = self.charter.rules_at(batch.height);
-        let key = Hash::of("veil/ledger/verdict", &(&rules, &self.state, &inbox, encoded));
-        let statement = self.state.advance(&rules, inbox, batch.clone())?;
-        Ok(Candidate { statement, posted, key })
+        (self.staged, self.uploads) = Default::default();
     }
 
     /// Acts on a verified batch, and returns what it pays out. After an error, discard `self`.
@@ -167,8 +158,13 @@ impl Rollup {
         }
         let revoked = statement.exits().filter(|(exit, paid)| *paid && exit.is_revocation());
         self.parked.extend(revoked.map(|(exit, _)| (exit.nullifier, ())));
-        self.state = statement.next.clone();
+        self.advance_to(&statement.next);
         Ok(payments)
+    }
+
+    pub fn advance_to(&mut self, next: &RollupState) {
+        self.state = next.clone();
+        self.staged.settled(next.batches);
     }
 
     /// Lets exits name the state that block `height` ends with.

@@ -144,16 +144,14 @@ impl ChainState {
         self.account(id).map_or(0, |account| account.nonce)
     }
 
-    /// Checks every rule for the next block, its batches in parallel, and moves on to the state
+    /// Checks every rule for the next block, its groups in parallel, and moves on to the state
     /// after it. An error changes nothing.
     pub fn replay(&mut self, block: &Block, verifier: &Verifier) -> Result<Effects, BadBlock> {
         let Block { header, transactions } = block;
         ensure(header.parent == self.header.hash(), BadBlock::WrongParent)?;
         ensure(header.limits.are_valid(), BadBlock::WrongLimits)?;
         let mut lookahead = Lookahead::new(self);
-        for piece in transactions.iter().filter_map(Transaction::piece) {
-            lookahead.offer(piece, verifier);
-        }
+        transactions.iter().for_each(|transaction| lookahead.offer(transaction, verifier));
         let chain = self.rules().chain;
         let checked: Vec<_> =
             transactions.par_iter().map(|each| each.check_signature(&chain)).collect();

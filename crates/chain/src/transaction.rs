@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    AbsenceProof, AccountId, Asset, Balances, ChainId, CompensationClaim, Exit, Lock, Revocation,
-    Signature, SigningKey,
+    AbsenceProof, AccountId, Asset, Balances, Batch, ChainId, CompensationClaim, Encoded, Exit,
+    Lock, PostedGroup, Revocation, Signature, SigningKey,
 };
 
 use crate::first_rules::{BatchChallenge, Upgrade};
@@ -33,7 +33,7 @@ pub enum Call {
     Claim(Box<Exit>, AbsenceProof),
     /// Only in blocks under the first rules.
     BatchChallenge(Box<BatchChallenge>),
-    /// Part of the next batch. Made by [`Transaction::pieces`].
+    /// Part of the next batch with a proof of its own. Only in blocks under the first rules.
     Piece(Piece),
     /// Ends the first rules.
     Upgrade(Box<Upgrade>),
@@ -47,6 +47,10 @@ pub enum Call {
     /// Adds the sender's fee tokens to the operator's bond, for good.
     Bond(u64),
     Decree(Box<SignedDecree>),
+    /// Part of a batch that has not settled. Made by [`Transaction::data_pieces`].
+    Data(Piece),
+    /// Part of the proof of the next batches. Made by [`Transaction::group_pieces`].
+    Group(Piece),
 }
 
 impl Call {
@@ -54,8 +58,8 @@ impl Call {
     pub(crate) fn is_known(&self, under_first_rules: bool) -> bool {
         match self {
             Self::Faucet(_) | Self::Transfer { .. } | Self::Deposit(_) => true,
-            Self::Exit(_) | Self::Claim(..) | Self::Piece(_) => true,
-            Self::BatchChallenge(_) | Self::Upgrade(_) => under_first_rules,
+            Self::Exit(_) | Self::Claim(..) => true,
+            Self::BatchChallenge(_) | Self::Piece(_) | Self::Upgrade(_) => under_first_rules,
             _ => !under_first_rules,
         }
     }
@@ -98,22 +102,44 @@ impl Transaction {
         Self::new(body, |id| key.sign(SIGNATURE_DOMAIN, &(chain, id)))
     }
 
-    /// Cuts an encoded `PostedBatch` into posts of at most `max_post_bytes`.
+    /// The posts of a batch's data. They are the same whoever makes them, with the same key and limit.
+    pub fn data_pieces(
+        operator: &SigningKey,
+        chain: &ChainId,
+        batch: &Batch,
+        limit: u32,
+    ) -> Vec<Self> {
+        Self::pieces(operator, chain, Call::Data, batch.number, &batch.encode(), limit)
+    }
+
+    /// The posts of the proof of a group that starts with batch `first`.
+    pub fn group_pieces(
+        operator: &SigningKey,
+        chain: &ChainId,
+        first: u64,
+        group: &PostedGroup,
+        limit: u32,
+    ) -> Vec<Self> {
+        Self::pieces(operator, chain, Call::Group, first, &group.encode(), limit)
+    }
+
+    /// Cuts `encoded` into posts of at most `max_post_bytes`, and makes a `call` of each.
     ///
     /// Pieces need no nonce, and may be sent in any order, any number of times.
     pub fn pieces(
         operator: &SigningKey,
         chain: &ChainId,
+        call: fn(Piece) -> Call,
         batch: u64,
         encoded: &[u8],
         max_post_bytes: u32,
     ) -> Vec<Self> {
         let piece_bytes = max_post_bytes.max(Limits::POST_BYTES.0) - Self::PIECE_OVERHEAD;
         let pieces = Piece::cut(batch, encoded, piece_bytes as usize).into_iter();
-        pieces.map(|piece| Self::sign(operator, chain, 0, Call::Piece(piece))).collect()
+        pieces.map(|piece| Self::sign(operator, chain, 0, call(piece))).collect()
     }
 
-    /// The bytes of a piece's transaction that are not the batch's.
+    /// The bytes of a piece's transaction that are not the encoding's.
     pub(crate) const PIECE_OVERHEAD: u32 = 157;
 
     fn new(body: Body, sign: impl FnOnce(&Hash) -> Signature) -> Self {
@@ -147,7 +173,7 @@ impl Transaction {
 
     pub fn piece(&self) -> Option<&Piece> {
         match self.call() {
-            Call::Piece(piece) => Some(piece),
+            Call::Data(piece) | Call::Group(piece) | Call::Piece(piece) => Some(piece),
             _ => None,
         }
     }

@@ -1,27 +1,24 @@
-//! Batches travel in pieces, because one batch may be larger than the largest post.
+//! Data and proofs travel in pieces, because they may be larger than the largest post.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Encoded, PostedBatch};
 
 use crate::{Hash, Place, Refusal, ensure};
 
-/// Encodings of the next batch that may be half posted at once. Two leaders can hold different
-/// proofs of one batch, and would undo each other's pieces if there were room for only one.
-const VARIANTS_MAX: usize = 4;
-
+/// The longest encoding.
+const UPLOAD_BYTES_MAX: usize = 2 << 20;
 /// Bounds the bookkeeping for one encoding. The smallest post limit needs about a quarter as many.
 const SPANS_MAX: usize = 2048;
 
-/// A run of bytes from one encoded batch.
+/// A run of bytes from one encoded batch or group.
 ///
 /// Pieces may overlap, so a batch can be cut again when the post limit drops.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
-    /// The batch's number, from 0.
+    /// The number of the batch, or of the group's first, from 0.
     pub batch: u64,
     /// The hash of the whole encoding.
     pub whole: Hash,
@@ -32,9 +29,9 @@ pub struct Piece {
 }
 
 impl Piece {
-    /// Cuts an encoded batch into pieces of at most `piece_bytes`.
+    /// Cuts an encoding into pieces of at most `piece_bytes`.
     pub fn cut(batch: u64, encoded: &[u8], piece_bytes: usize) -> Vec<Piece> {
-        let whole = Hash::of_batch(encoded);
+        let whole = Hash::of_upload(encoded);
         let total_bytes = u32::try_from(encoded.len()).unwrap_or(u32::MAX);
         let offsets = (0..total_bytes).step_by(piece_bytes);
         let runs = offsets.zip(encoded.chunks(piece_bytes));
@@ -42,10 +39,10 @@ impl Piece {
             .collect()
     }
 
-    fn check_bounds(&self) -> Result<(), Refusal> {
+    pub(crate) fn check_bounds(&self) -> Result<(), Refusal> {
         let end = u64::from(self.offset) + self.bytes.len() as u64;
         let inside = !self.bytes.is_empty() && end <= u64::from(self.total_bytes);
-        let small = self.total_bytes as usize <= PostedBatch::FORMAT.bytes_max;
+        let small = self.total_bytes as usize <= UPLOAD_BYTES_MAX;
         ensure(inside && small, Refusal::PieceOutOfBounds)
     }
 
@@ -67,43 +64,15 @@ impl fmt::Debug for Piece {
     }
 }
 
-/// What has been posted of the next batch.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Uploads {
-    /// The one that grew last is at the end.
-    variants: Vec<Upload>,
-}
-
-/// A batch whose last piece has arrived.
+/// An encoding whose last piece has arrived.
 pub(crate) struct Assembled {
     pub bytes: Vec<u8>,
     pub places: Vec<Place>,
 }
 
-impl Uploads {
-    /// The uploads with `piece` added, and the whole encoding if it was the last one missing.
-    pub fn with(&self, piece: &Piece, place: Place) -> Result<(Self, Option<Assembled>), Refusal> {
-        let mut variants = self.variants.clone();
-        let known = variants.iter().position(|upload| {
-            (upload.whole, upload.total_bytes) == (piece.whole, piece.total_bytes)
-        });
-        let mut upload = known.map_or_else(|| Upload::of(piece), |at| variants.remove(at));
-        upload.fill(piece)?;
-        upload.places.push(place);
-
-        if let Some(bytes) = upload.assemble()? {
-            return Ok((Self::default(), Some(Assembled { bytes, places: upload.places })));
-        }
-        if variants.len() == VARIANTS_MAX {
-            variants.remove(0);
-        }
-        variants.push(upload);
-        Ok((Self { variants }, None))
-    }
-}
-
+/// What has been posted of one encoding.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Upload {
+pub(crate) struct Upload {
     whole: Hash,
     total_bytes: u32,
     /// Disjoint runs by offset. Only bytes that were new are kept, so overlaps cost no memory.
@@ -112,14 +81,44 @@ struct Upload {
 }
 
 impl Upload {
-    fn of(piece: &Piece) -> Self {
+    pub fn of(piece: &Piece) -> Self {
         let Piece { whole, total_bytes, .. } = *piece;
         Self { whole, total_bytes, spans: BTreeMap::new(), places: Vec::new() }
+    }
+
+    pub fn is_of(&self, piece: &Piece) -> bool {
+        (self.whole, self.total_bytes) == (piece.whole, piece.total_bytes)
+    }
+
+    pub fn total_bytes(&self) -> u32 {
+        self.total_bytes
+    }
+
+    /// Those of its pieces, in the order that they were included.
+    pub fn places(&self) -> &[Place] {
+        &self.places
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.gaps(0, self.total_bytes).is_empty()
+    }
+
+    /// The encoding, once it is whole.
+    pub fn bytes(&self) -> Vec<u8> {
+        self.spans.values().map(|run| &run[..]).collect::<Vec<_>>().concat()
+    }
+
+    /// Returns the encoding if `piece` was the last one missing. After an error, discard `self`.
+    pub fn add(&mut self, piece: &Piece, place: Place) -> Result<Option<Assembled>, Refusal> {
+        self.fill(piece)?;
+        self.places.push(place);
+        Ok(self.assemble()?.map(|bytes| Assembled { bytes, places: self.places.clone() }))
     }
 
     /// Refuses a piece that adds nothing, or anyone could replay it at the operator's cost.
     fn fill(&mut self, piece: &Piece) -> Result<(), Refusal> {
         piece.check_bounds()?;
+        ensure(self.is_of(piece), Refusal::PiecesMismatch)?;
         let gaps = self.gaps(piece.offset, piece.offset + piece.bytes.len() as u32);
         if gaps.is_empty() {
             return Err(Refusal::AlreadyPosted);
@@ -150,12 +149,10 @@ impl Upload {
     }
 
     fn assemble(&self) -> Result<Option<Vec<u8>>, Refusal> {
-        if !self.gaps(0, self.total_bytes).is_empty() {
-            return Ok(None);
-        }
-        let bytes = self.spans.values().map(|run| &run[..]).collect::<Vec<_>>().concat();
-        ensure(Hash::of_batch(&bytes) == self.whole, Refusal::PiecesMismatch)?;
-        Ok(Some(bytes))
+        let bytes = self.is_whole().then(|| self.bytes());
+        let matches = bytes.as_ref().is_none_or(|bytes| Hash::of_upload(bytes) == self.whole);
+        ensure(matches, Refusal::PiecesMismatch)?;
+        Ok(bytes)
     }
 }
 
@@ -176,28 +173,15 @@ mod tests {
             pieces.extend(Piece::cut(0, &encoded, rng.random_range(1..90)));
             pieces.shuffle(&mut rng);
 
-            let (mut uploads, mut used) = (Uploads::default(), Vec::new());
+            let (mut upload, mut used) = (Upload::of(&pieces[0]), Vec::new());
             let assembled = pieces.iter().find_map(|piece| {
-                let (next, assembled) = uploads.with(piece, PLACE).ok()?;
-                uploads = next;
+                let assembled = upload.add(piece, PLACE).ok()?;
                 used.push(piece);
                 assembled
             });
             assert_eq!(assembled.unwrap().bytes, encoded);
             assert_eq!(Piece::join(used).unwrap(), encoded);
         }
-    }
-
-    #[test]
-    fn only_the_latest_variants_are_kept() {
-        let mut uploads = Uploads::default();
-        for variant in 0..20 {
-            uploads = uploads.with(&Piece::cut(0, &[variant; 10], 5)[0], PLACE).unwrap().0;
-        }
-        assert_eq!(uploads.variants.len(), VARIANTS_MAX);
-        let finish = |variant| uploads.with(&Piece::cut(0, &[variant; 10], 5)[1], PLACE).unwrap().1;
-        assert!(finish(19).is_some());
-        assert!(finish(0).is_none());
     }
 
     #[test]

@@ -1,22 +1,22 @@
-//! Checking batches' signatures and proofs: in parallel, ahead of their block, and only once.
+//! Checking groups' signatures and proofs: in parallel, ahead of their block, and only once.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
-use veil_protocol::{Height, PostedBatch, Statement, Violation};
+use veil_protocol::{PostedProof, Statement, Violation};
 
-use crate::rollup::{Candidate, Rollup};
-use crate::{ChainState, Hash, Piece, Place};
+use crate::Hash;
+use crate::posting::Candidate;
 
-/// Enough for the blocks that a reorg can undo and a full pool, with batches of the smallest size.
+/// Enough for the blocks that a reorg can undo and a full pool, with groups of the smallest size.
 const VERDICTS_MAX: usize = 16_384;
 
 type Verdict = Arc<OnceLock<Result<(), Violation>>>;
-/// Checks a posted batch's signatures and proof. It is passed in, so that a client of the ledger
+/// Checks the signatures and the proof of consecutive batches. It is passed in, so that a client of the ledger
 /// need not compile the proof system.
-pub type Check = fn(&Statement, &PostedBatch) -> Result<(), Violation>;
+pub type Check = fn(&[Statement], &PostedProof) -> Result<(), Violation>;
 
 /// Runs a [`Check`], and remembers its verdicts so that a reorg repeats no work.
 ///
@@ -24,7 +24,7 @@ pub type Check = fn(&Statement, &PostedBatch) -> Result<(), Violation>;
 pub struct Verifier {
     check: Check,
     /// Not the global pool, where quick jobs would queue behind seconds of proofs.
-    threads: ThreadPool,
+    threads: Option<ThreadPool>,
     verdicts: Mutex<Verdicts>,
 }
 
@@ -38,22 +38,29 @@ impl Verifier {
     /// A verifier with a thread for each core.
     pub fn new(check: Check) -> Result<Self, ThreadPoolBuildError> {
         let threads = ThreadPoolBuilder::new().thread_name(|n| format!("verifier-{n}")).build()?;
-        Ok(Self { check, threads, verdicts: Mutex::default() })
+        Ok(Self { threads: Some(threads), ..Self::without_threads(check) })
+    }
+
+    /// A verifier that checks nothing ahead of its block.
+    pub fn without_threads(check: Check) -> Self {
+        Self { check, threads: None, verdicts: Mutex::default() }
     }
 
     /// Waits for the check if it is running, and runs it here if it has not started.
     pub(crate) fn verdict(&self, candidate: &Candidate) -> Result<(), Violation> {
         self.slot(candidate.key)
             .0
-            .get_or_init(|| (self.check)(&candidate.statement, &candidate.posted))
+            .get_or_init(|| (self.check)(&candidate.statements, &candidate.proof))
             .clone()
     }
 
-    fn start(&self, candidate: Candidate) {
-        if let (verdict, true) = self.slot(candidate.key) {
+    pub(crate) fn start(&self, candidate: Candidate) {
+        if let Some(threads) = &self.threads
+            && let (verdict, true) = self.slot(candidate.key)
+        {
             let check = self.check;
-            self.threads.spawn(move || {
-                verdict.get_or_init(|| check(&candidate.statement, &candidate.posted));
+            threads.spawn_fifo(move || {
+                verdict.get_or_init(|| check(&candidate.statements, &candidate.proof));
             });
         }
     }
@@ -71,40 +78,5 @@ impl Verifier {
             verdicts.by_key.remove(&oldest);
         }
         (verdicts.by_key.entry(key).or_default().clone(), true)
-    }
-}
-
-/// Runs ahead of the chain on the assumption that every proof is good, and starts their checks.
-///
-/// A batch's successor state needs no proof, so this is how a chain of batches is checked in
-/// parallel. It decides nothing: a wrong guess only wastes work.
-pub struct Lookahead {
-    rollup: Rollup,
-}
-
-impl Lookahead {
-    pub fn new(state: &ChainState) -> Self {
-        Self { rollup: state.rollup.clone() }
-    }
-
-    /// The batch whose pieces it needs next.
-    pub fn next_batch(&self) -> u64 {
-        self.rollup.state.batches
-    }
-
-    /// Takes in a piece that the operator signed. One that is of no use is ignored.
-    pub fn offer(&mut self, piece: &Piece, verifier: &Verifier) {
-        if piece.batch != self.next_batch() {
-            return;
-        }
-        let nowhere = Place { height: 0, index: 0 };
-        let Ok((uploads, assembled)) = self.rollup.uploads.with(piece, nowhere) else { return };
-        self.rollup.uploads = uploads;
-        if let Some(assembled) = assembled
-            && let Ok(candidate) = self.rollup.candidate(&assembled.bytes, Height::MAX)
-        {
-            self.rollup.state = candidate.statement.next.clone();
-            verifier.start(candidate);
-        }
     }
 }

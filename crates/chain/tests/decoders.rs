@@ -164,7 +164,7 @@ fn e1_damaged_posts_are_never_taken_as_signed() {
         })),
     ];
     let posts = calls.map(|call| Transaction::sign(key, &chain, 0, call));
-    let pieces = Transaction::pieces(key, &chain, 0, &[7; 40], u32::MAX);
+    let pieces = Transaction::pieces(key, &chain, Call::Group, 0, &[7; 40], u32::MAX);
     let originals = Vec::from_iter(posts.iter().chain(&pieces).map(encode));
     fuzz(&originals, 2_000, DECODING_BYTES_MAX, |bytes| {
         let Ok(post) = borsh::from_slice::<Transaction>(bytes) else { return false };
@@ -173,7 +173,7 @@ fn e1_damaged_posts_are_never_taken_as_signed() {
         // Anyone can sign their own exit or piece, so these meet the same bytes.
         match post.call() {
             Call::Exit(exit) => assert!(exit.check(&chain, &witness.statement.next.notes).is_err()),
-            Call::Piece(piece) => drop(Piece::join([piece])),
+            Call::Data(piece) | Call::Group(piece) => drop(Piece::join([piece])),
             _ => {}
         }
         true

@@ -3,8 +3,7 @@
 use std::collections::HashSet;
 
 use veil_protocol::{
-    Action, Asset, Balances, Batch, Deposit, InboxEntry, PostedAction, PostedBatch, Seed, Slot,
-    UnsealingKey,
+    Action, Asset, Balances, Batch, Deposit, InboxEntry, PostedAction, Seed, Slot, UnsealingKey,
 };
 use veil_store::{Location, Trees};
 use veil_testkit::chain as testing;
@@ -52,7 +51,7 @@ impl Run {
     }
 
     /// The batch of the first [`ACTIONS`] actions, which follows that of the deposits.
-    fn post(self) -> PostedBatch {
+    fn post(self) -> testing::Group {
         let (dir, genesis) = (tempfile::tempdir().unwrap(), self.rollup.genesis());
         let mut trees = Trees::at_genesis(&Location::new(dir.path()), genesis).unwrap();
         trees.build(1, self.deposits, &[]).unwrap();
@@ -69,14 +68,14 @@ fn slot(asset: usize, amount: u64) -> Slot {
 }
 
 /// Two owners make the very same trade of one unit, again and again.
-fn monotonous() -> PostedBatch {
+fn monotonous() -> testing::Group {
     let mut run = Run::new(1, |owner| slot(1 + owner, 1_000));
     (0..ACTIONS).for_each(|_| run.trade(0, 1, Swap { give: slot(1, 1), get: slot(2, 1) }));
     run.post()
 }
 
 /// Everyone trades huge amounts of many assets, and spends empty notes in between.
-fn varied() -> PostedBatch {
+fn varied() -> testing::Group {
     let asset = |owner| 1_003 - 23 * owner;
     let mut run = Run::new(2, |owner| slot(asset(owner), u64::MAX));
     for turn in 0..ACTIONS {
@@ -101,21 +100,21 @@ fn bit_counts(batch: &Batch) -> Vec<usize> {
 #[test]
 fn runs_with_other_owners_assets_and_amounts_post_the_same_shape_and_repeat_no_field() {
     let runs = [monotonous(), varied()];
-    let [one, other] = runs.each_ref().map(|run| borsh::object_length(&run.batch).unwrap());
+    let [one, other] = runs.each_ref().map(|run| borsh::object_length(&run.batches[0]).unwrap());
     assert_eq!(one, other);
     // Proofs differ a little in length even for one witness, as their random queries share paths.
-    let [one, other] = runs.each_ref().map(|run| run.proof.len());
+    let [one, other] = runs.each_ref().map(|run| borsh::object_length(&run.proof).unwrap());
     assert!(one.abs_diff(other) < one / 20, "proofs of {one} and {other} bytes");
 
     // A bit is zero throughout both runs, or like a fair coin in both, to 7 standard deviations.
     let fair = |count: usize| count.abs_diff(ACTIONS / 2) <= 50;
-    let [one, other] = runs.each_ref().map(|run| bit_counts(&run.batch));
+    let [one, other] = runs.each_ref().map(|run| bit_counts(&run.batches[0]));
     for (bit, (one, other)) in one.into_iter().zip(other).enumerate() {
         assert!((one, other) == (0, 0) || fair(one) && fair(other), "bit {bit}: {one}, {other}");
     }
 
     // The shortest field has 8 bytes, so no field repeats, and no longer one in part.
-    let legs = runs.iter().flat_map(|run| run.batch.legs());
+    let legs = runs.iter().flat_map(|run| run.batches[0].legs());
     let legs = Vec::from_iter(legs.map(|leg| borsh::to_vec(leg).unwrap()));
     let mut seen = HashSet::new();
     assert!(legs.iter().flat_map(|leg| leg.windows(8)).all(|run| seen.insert(run)));

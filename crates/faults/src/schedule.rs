@@ -32,6 +32,16 @@ const LATER_COUNT: usize = 3;
 /// What those meet. Each makes clients or gateways resend.
 const LATER_PARTNERS: [Scenario; 4] =
     [Scenario::KillLeader, Scenario::DropReplies, Scenario::LoseGateway, Scenario::PauseLeader];
+/// These seeds play the faults of groups: each alone, and then with each of its partners in turn.
+const GROUP_SEEDS: Range<u64> = 250..298;
+const GROUP_SCENARIOS: [Scenario; 4] = {
+    use Scenario::*;
+    [CrashAggregator, StallAggregator, WrongGroup, TinyPosts]
+};
+const GROUP_PARTNERS: [Scenario; 5] = {
+    use Scenario::*;
+    [KillLeader, SplitHeads, PauseLeader, CrashProvers, KillAll]
+};
 /// These seeds kill wallet commands: alone, and then with each of their partners in turn.
 const WALLET_SEEDS: Range<u64> = 300..348;
 const WALLET_PARTNERS: [&[Scenario]; 12] = {
@@ -88,6 +98,10 @@ pub enum Scenario {
     SlowLog,
     KillExchange,
     KillWallets,
+    CrashAggregator,
+    StallAggregator,
+    WrongGroup,
+    TinyPosts,
 }
 
 /// A scenario's place in a schedule.
@@ -120,6 +134,11 @@ impl Scenario {
         DISK_FAULTS.contains(&self)
     }
 
+    /// Whether a mock prover proves batches well, and misbehaves on groups.
+    pub(crate) fn spoils_groups(self) -> bool {
+        matches!(self, Self::CrashAggregator | Self::StallAggregator | Self::WrongGroup)
+    }
+
     /// Whether the promises still apply when the two overlap, and each still tests what it should.
     fn goes_with(self, other: Self) -> bool {
         use Scenario::*;
@@ -137,6 +156,7 @@ impl Scenario {
     fn blocks(self, rng: &mut StdRng) -> Range<f64> {
         match self {
             Self::StopPool | Self::StallLedger | Self::FrozenProver | Self::DryAccount => STORM,
+            _ if self.spoils_groups() => STORM,
             Self::Overload => OVERLOAD,
             Self::SlowLink | Self::SlowLog => BURST,
             _ => {
@@ -152,7 +172,10 @@ impl Schedule {
     pub fn of_seed(seed: u64) -> Self {
         let (all, later) = Scenario::value_variants().split_at(LAST_DRAWN as usize + 1);
         if LATER_SEEDS.contains(&seed) {
-            return Self::of_later_seed(seed, &later[..LATER_COUNT]);
+            return Self::in_turn(seed, LATER_SEEDS, &later[..LATER_COUNT], &LATER_PARTNERS);
+        }
+        if GROUP_SEEDS.contains(&seed) {
+            return Self::in_turn(seed, GROUP_SEEDS, &GROUP_SCENARIOS, &GROUP_PARTNERS);
         }
         if WALLET_SEEDS.contains(&seed) {
             let partners =
@@ -177,10 +200,10 @@ impl Schedule {
     }
 
     /// Each of `later` alone, and then with each partner in turn.
-    fn of_later_seed(seed: u64, later: &[Scenario]) -> Self {
-        let turn = (seed - LATER_SEEDS.start) as usize;
-        let round = turn / later.len() % (LATER_PARTNERS.len() + 1);
-        let partner = round.checked_sub(1).map(|at| LATER_PARTNERS[at]);
+    fn in_turn(seed: u64, seeds: Range<u64>, later: &[Scenario], partners: &[Scenario]) -> Self {
+        let turn = (seed - seeds.start) as usize;
+        let round = turn / later.len() % (partners.len() + 1);
+        let partner = round.checked_sub(1).map(|at| partners[at]);
         Self::with(seed, &Vec::from_iter([later[turn % later.len()]].into_iter().chain(partner)))
     }
 
@@ -246,7 +269,8 @@ mod tests {
 
     #[test]
     fn the_later_seeds_play_every_later_scenario_alone_and_overlapping() {
-        let schedules: Vec<_> = LATER_SEEDS.chain(WALLET_SEEDS).map(Schedule::of_seed).collect();
+        let schedules: Vec<_> =
+            LATER_SEEDS.chain(GROUP_SEEDS).chain(WALLET_SEEDS).map(Schedule::of_seed).collect();
         play_alone_and_overlapping(&schedules, |scenario| scenario > LAST_DRAWN);
     }
 

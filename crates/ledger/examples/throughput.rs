@@ -13,10 +13,11 @@ use veil_chain::{Call, NewNote, Transaction};
 use veil_protocol::{Asset, BATCH_ACTIONS_MAX, Balances, ChainId, Digest, Lock};
 use veil_testkit::TestAuthority;
 use veil_testkit::TestLedger;
-use veil_testkit::chain::{self as testing, TestRollup, key};
+use veil_testkit::chain::{self as testing, Group, TestRollup, key};
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
+const GROUP_BATCHES: usize = 14;
 const SCANS: usize = 50;
 
 // As in `veil`.
@@ -59,8 +60,8 @@ async fn prove(
     }
     let chain = rollup.trees.rules().chain;
     let threads = rayon::ThreadPoolBuilder::new().num_threads(provers).build()?;
-    let pieces = |witness| testing::pieces(&chain, &testing::prove(witness), 1 << 20);
-    Ok(threads.install(|| witnesses.par_iter().flat_map_iter(pieces).collect()))
+    let pieces = |group| testing::pieces(&chain, &Group::prove(group), 1 << 20);
+    Ok(threads.install(|| witnesses.par_chunks(GROUP_BATCHES).flat_map_iter(pieces).collect()))
 }
 
 /// Sends everything at once, and then has the same blocks built again by a reorg.

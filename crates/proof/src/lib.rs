@@ -13,6 +13,7 @@ mod group;
 mod meter;
 mod nullifiers;
 mod parts;
+mod posted;
 mod private;
 mod queries;
 mod single;
@@ -27,9 +28,8 @@ pub use crate::group::{
     security, verify_group, verify_queries,
 };
 pub use crate::parts::{BATCH_PROOF_BYTES_MAX, HEAD_BYTES_MAX};
-pub use crate::single::{
-    MAX_PROOF_BYTES, Proven, Verified, prove, verify, verify_posted, verify_proof,
-};
+pub use crate::posted::verify_posted;
+pub use crate::single::{MAX_PROOF_BYTES, Proven, Verified, prove, verify, verify_proof};
 pub use crate::stark::{ProverFault, Security};
 
 /// Why [`prove_batch`] gave no proof.

@@ -81,12 +81,7 @@ pub fn verify(
     posted: &PostedBatch,
 ) -> Result<Verified, Violation> {
     let statement = parent.advance(rules, inbox, posted.batch.clone())?;
-    verify_posted(&statement, posted)?;
-    Ok(Verified(statement))
-}
-
-/// Checks the signatures and the proof of `posted`, whose statement came from [`RollupState::advance`].
-pub fn verify_posted(statement: &Statement, posted: &PostedBatch) -> Result<(), Violation> {
     statement.check_signatures(&posted.signature)?;
-    verify_proof(statement, &posted.proof)
+    verify_proof(&statement, &posted.proof)?;
+    Ok(Verified(statement))
 }

@@ -9,6 +9,7 @@ use crate::{
 
 pub const BATCH_ACTIONS_MAX: usize = 2000;
 pub const BATCH_INBOX_MAX: usize = 4096;
+pub const GROUP_BATCHES_MAX: usize = 64;
 
 /// One step of the rollup. Its inbox entries take effect first, then its actions.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +28,36 @@ pub struct Batch {
     pub nullifier_root: Digest,
 }
 
+/// Version 1 of a posted batch is a [`PostedBatch`].
+impl Encoded for Batch {
+    const FORMAT: Format = Format { name: "batch", version: 2, bytes_max: 2 << 20 };
+}
+
+/// The proof of consecutive batches, whose data is posted apart.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PostedGroup {
+    /// The hash of each batch's encoding.
+    pub data: Vec<[u8; 32]>,
+    /// The head of each batch's proof.
+    pub heads: Vec<Vec<u8>>,
+    /// The proof that answers the queries of all the heads.
+    pub queries: Vec<u8>,
+}
+
+impl Encoded for PostedGroup {
+    const FORMAT: Format = Format { name: "group", version: 1, bytes_max: 2 << 20 };
+}
+
+/// What shows that some batches are valid.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum PostedProof {
+    Group(PostedGroup),
+    /// Only in blocks under the first rules.
+    Single(Box<PostedBatch>),
+}
+
+/// A batch with a proof of its own, as the first rules had it. The ledger also hands out a group's
+/// batches in this form, with a blank signature and no proof.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PostedBatch {
     pub batch: Batch,
@@ -37,6 +68,12 @@ pub struct PostedBatch {
 
 impl Encoded for PostedBatch {
     const FORMAT: Format = Format { name: "batch", version: 1, bytes_max: 2 << 20 };
+}
+
+impl From<Batch> for PostedBatch {
+    fn from(batch: Batch) -> Self {
+        Self { batch, signature: Signature { point: [0; 32], scalar: [0; 32] }, proof: Vec::new() }
+    }
 }
 
 impl Batch {

@@ -35,7 +35,10 @@ mod witness;
 pub use action::{Action, CheckedAction, Spend};
 pub use address::{Address, AddressError};
 pub use balances::{Asset, Balances, SLOTS, Slot, SlotIndex, amount_elements};
-pub use batch::{BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, PostedBatch};
+pub use batch::{
+    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, GROUP_BATCHES_MAX, PostedBatch, PostedGroup,
+    PostedProof,
+};
 pub use change::{Change, Ciphertext, Fee, Pad};
 pub use charter::{Charter, UPGRADE_GRACE_BLOCKS};
 pub use encoding::{DecodeError, Encoded, Format, hash_of};

@@ -179,6 +179,11 @@ impl Statement {
         let signed =
             self.rules.operator.has_signed(BATCH_DOMAIN, &self.digest(), operator_signature);
         ensure(signed, Violation::UnsignedBatch)?;
+        self.check_leg_signatures()
+    }
+
+    /// Rules S1 and S2.
+    pub fn check_leg_signatures(&self) -> Result<(), Violation> {
         let actions = self.batch.actions.iter();
         let items: Vec<_> =
             actions.flat_map(|action| action.signed_items(&self.rules.chain)).collect();

@@ -1,8 +1,12 @@
-//! A worker that proves batches under a lease.
+//! A worker that proves batches, and aggregates groups of them, under a lease.
 //!
 //! It stores nothing, and checks in with every sequencer replica, so its work survives a change of
 //! leader. Witnesses are only ever in memory.
 
+mod attend;
+mod download;
+mod engine;
+mod meter;
 mod replica;
 mod slots;
 mod worker;
@@ -11,13 +15,16 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use veil_api::proving::SLOTS_MAX;
 use veil_monitor::Monitor;
 use veil_rpc::{Identity, NodeUrl};
 
-use crate::replica::Replica;
+pub use crate::engine::{Engine, Failure};
+pub use crate::meter::{Meter, cost_of};
+pub use crate::replica::Replica;
 pub use crate::slots::slots_for_machine;
 use crate::worker::Worker;
 
@@ -29,17 +36,26 @@ pub struct Config {
     pub name: String,
     pub identity: Identity,
     pub sequencers: Vec<NodeUrl>,
-    /// CPU time that each proof is topped up to, for every 2,000 actions.
+    /// CPU time that 2,000 actions are topped up to, with their share of their group's proof.
     #[serde(with = "humantime_serde")]
     pub proof_cost: Duration,
-    /// Batches to prove at once. The default is one for each core, as far as memory allows.
+    /// Jobs to work on at once. The default is one for each core, as far as memory allows.
     pub slots: Option<NonZeroUsize>,
     /// Health checks and metrics.
     pub monitor: Option<veil_monitor::Config>,
 }
 
-/// Proves batches until `shutdown`.
+/// Works for the sequencers until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), veil_rpc::Error> {
+    run_with(config, Engine::REAL, shutdown).await
+}
+
+/// [`run`], with a simulator's stand-in for the proof system.
+pub async fn run_with(
+    config: Config,
+    engine: Engine,
+    shutdown: CancellationToken,
+) -> Result<(), veil_rpc::Error> {
     let slots = config.slots.map_or_else(slots_for_machine, NonZeroUsize::get).min(SLOTS_MAX);
     let replicas = config.sequencers.iter().map(|url| Replica::new(url, &config.identity));
     let replicas: Arc<[Replica]> = replicas.collect::<Result<_, _>>()?;
@@ -55,8 +71,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), veil
         heard.then_some(()).ok_or_else(|| "no sequencer answers".into())
     });
     tracing::info!(worker = worker.id, slots, "ready to prove");
-    let attending =
-        (0..replicas.len()).map(|position| replica::attend(&replicas, position, &worker));
-    shutdown.run_until_cancelled(futures::future::join_all(attending)).await;
+    let attending = join_all(replicas.iter().map(|replica| attend::run(replica, &worker)));
+    shutdown.run_until_cancelled(join(attending, download::run(&replicas, &worker, engine))).await;
+    worker.abandon_all();
     Ok(())
 }

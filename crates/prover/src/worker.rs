@@ -1,6 +1,6 @@
-//! The jobs that this worker is proving, and the proofs that it holds.
+//! The jobs that this worker has, and the proofs that it holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,62 +8,78 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
-use veil_api::proving::{JobId, proto};
+use veil_api::proving::{JobId, Task, proto};
 use veil_monitor::{Counter, Histogram, Monitor};
-use veil_proof::ProveError;
-use veil_protocol::{Encoded, Witness};
+
+use crate::engine::Failure;
+use crate::slots::Link;
 
 const PROOF_SECONDS: [f64; 9] = [1.0, 5.0, 15.0, 25.0, 35.0, 45.0, 60.0, 120.0, 300.0];
+const GROUP_SECONDS: [f64; 7] = [0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 60.0];
 
 #[derive(Default)]
 struct Jobs {
     working: BTreeMap<JobId, CancellationToken>,
+    /// Those of them whose download has not begun.
+    queued: BTreeSet<JobId>,
+    downloading: bool,
     finished: BTreeMap<JobId, (Bytes, Duration)>,
+    link: Link,
 }
 
 pub(crate) struct Worker {
     pub id: u64,
-    /// Notified when a proof is done, so that the next check-in need not wait.
+    pub proof_cost: Duration,
+    /// Notified when the report has news, so that the next check-in need not wait.
     pub changed: Notify,
-    name: String,
-    slots: usize,
-    proof_cost: Duration,
-    jobs: Mutex<Jobs>,
-    proof_seconds: Histogram,
     /// Proofs that could not be made, or that a replica rejected.
     pub failures: Counter,
+    name: String,
+    slots: usize,
+    jobs: Mutex<Jobs>,
+    accepted: Notify,
+    proof_seconds: Histogram,
+    group_seconds: Histogram,
 }
 
-/// A slot taken for a job. Dropping it frees the slot, also if proving panics.
-pub(crate) struct Claim {
+/// A job from the start of its download. Dropping it frees the slot, also if proving panics.
+pub(crate) struct Slot {
     worker: Arc<Worker>,
     pub job: JobId,
     pub abandoned: CancellationToken,
     since: Instant,
+    download: Option<Duration>,
 }
 
 impl Worker {
     pub fn new(name: String, slots: usize, proof_cost: Duration) -> Self {
         Self {
             id: rand::random(),
-            changed: Notify::new(),
-            slots,
             proof_cost,
-            name,
-            jobs: Mutex::default(),
-            proof_seconds: Histogram::new(PROOF_SECONDS),
+            changed: Notify::new(),
             failures: Counter::default(),
+            name,
+            slots,
+            jobs: Mutex::default(),
+            accepted: Notify::new(),
+            proof_seconds: Histogram::new(PROOF_SECONDS),
+            group_seconds: Histogram::new(GROUP_SECONDS),
         }
     }
 
     pub fn report_to(self: &Arc<Self>, monitor: &Monitor) {
         monitor.register("prover_proof_seconds", "From job to proof", &self.proof_seconds);
+        monitor.register(
+            "prover_group_seconds",
+            "From job to a group's proof",
+            &self.group_seconds,
+        );
         monitor.register("prover_failures", "Proofs not made, or rejected", &self.failures);
         let worker = self.clone();
         monitor.sample(move |samples| {
             let busy = worker.jobs.lock().working.len();
-            samples.gauge("prover_slots", "Batches that it can prove at once", worker.slots as u64);
-            samples.gauge("prover_busy_slots", "Batches that it is proving", busy as u64);
+            samples.gauge("prover_slots", "Jobs that it can work on at once", worker.slots as u64);
+            samples.gauge("prover_busy_slots", "Jobs that it is working on", busy as u64);
         });
     }
 
@@ -72,26 +88,60 @@ impl Worker {
         proto::Report {
             worker: self.id,
             name: self.name.clone(),
-            slots: self.slots as u32,
+            slots: jobs.link.feeds(self.slots) as u32,
+            room: self.room_beside(&jobs) as u32,
             proof_cost_ms: millis(self.proof_cost),
             working: JobId::to_wire(jobs.working.keys().copied()),
             finished: JobId::to_wire(jobs.finished.keys().copied()),
         }
     }
 
-    /// `None` if the job is here already or no slot is free, as when two leaders overlap.
-    pub fn claim(self: &Arc<Self>, job: JobId) -> Option<Claim> {
+    /// The jobs that it can start now.
+    pub fn room(&self) -> usize {
+        self.room_beside(&self.jobs.lock())
+    }
+
+    /// A job that waits for this worker's link could have gone to another worker, so it takes only one
+    /// for each download.
+    fn room_beside(&self, jobs: &Jobs) -> usize {
+        usize::from(!jobs.downloading && jobs.queued.is_empty() && jobs.working.len() < self.slots)
+    }
+
+    /// Ignores a job that is here already or finds no free slot, as when two leaders overlap.
+    pub fn accept(&self, job: JobId) {
         let mut jobs = self.jobs.lock();
         let known = jobs.working.contains_key(&job) || jobs.finished.contains_key(&job);
-        if known || jobs.working.len() >= self.slots {
-            return None;
+        if !known && jobs.working.len() < self.slots {
+            jobs.working.insert(job, CancellationToken::new());
+            jobs.queued.insert(job);
+            self.accepted.notify_one();
         }
-        let abandoned = jobs.working.entry(job).or_default().clone();
-        Some(Claim { worker: self.clone(), job, abandoned, since: Instant::now() })
+    }
+
+    /// Waits for the most urgent job whose download has not begun.
+    pub async fn next_download(self: &Arc<Self>) -> Slot {
+        loop {
+            if let Some(slot) = self.start_download() {
+                return slot;
+            }
+            self.accepted.notified().await;
+        }
+    }
+
+    fn start_download(self: &Arc<Self>) -> Option<Slot> {
+        let mut jobs = self.jobs.lock();
+        let job = jobs.queued.pop_first()?;
+        jobs.downloading = true;
+        let (worker, abandoned) = (self.clone(), jobs.working[&job].clone());
+        Some(Slot { worker, job, abandoned, since: Instant::now(), download: None })
     }
 
     pub fn abandon(&self, job: &JobId) {
         self.jobs.lock().working.get(job).inspect(|abandoned| abandoned.cancel());
+    }
+
+    pub fn abandon_all(&self) {
+        self.jobs.lock().working.values().for_each(CancellationToken::cancel);
     }
 
     pub fn delivery(&self, job: JobId) -> Option<proto::Delivery> {
@@ -110,48 +160,46 @@ impl Worker {
     }
 }
 
-impl Claim {
-    /// Proves on the calling thread, which it makes yield to any other work on the machine.
-    pub fn prove(self, witness: Bytes) {
-        let batch = self.job.batch;
-        if let Err(error) = rustix::process::setpriority_process(None, 19) {
-            tracing::debug!(%error, "could not lower the proving thread's priority");
-        }
-        let witness = match Witness::decode(&Vec::from(witness)) {
-            Ok(witness) => witness,
-            Err(error) => return tracing::error!(batch, %error, "could not read a witness"),
-        };
-        match veil_proof::prove(&witness, self.worker.proof_cost, || self.abandoned.is_cancelled())
-        {
-            Ok(proven) => {
-                let (real_cpu, total_cpu, took) =
-                    (proven.real_cpu, proven.total_cpu, self.since.elapsed());
-                tracing::info!(
-                    batch,
-                    actions = witness.actions.len(),
-                    ?real_cpu,
-                    ?total_cpu,
-                    ?took,
-                    "proven"
-                );
-                self.worker.proof_seconds.observe(took.as_secs_f64());
-                self.worker.jobs.lock().finished.insert(self.job, (proven.proof.into(), took));
-                let worker = self.worker.clone();
-                drop(self);
-                worker.changed.notify_waiters();
+impl Slot {
+    /// Frees the link for the next job.
+    pub fn downloaded(mut self, took: Duration) -> Self {
+        self.download = Some(took);
+        self.worker.jobs.lock().downloading = false;
+        self.worker.changed.notify_waiters();
+        self
+    }
+
+    pub fn finish(self, outcome: Result<Vec<u8>, Failure>) {
+        let (worker, job, took) = (self.worker.clone(), self.job, self.since.elapsed());
+        match outcome {
+            Ok(proof) => {
+                let mut jobs = worker.jobs.lock();
+                jobs.finished.insert(job, (proof.into(), took));
+                if job.task == Task::Prove {
+                    jobs.link.record(self.download.unwrap_or_default(), took);
+                    worker.proof_seconds.observe(took.as_secs_f64());
+                } else {
+                    worker.group_seconds.observe(took.as_secs_f64());
+                }
             }
-            Err(ProveError::Cancelled) => tracing::info!(batch, "abandoned"),
+            Err(_) if self.abandoned.is_cancelled() => {
+                tracing::info!(batch = job.first, "abandoned")
+            }
             Err(error) => {
-                self.worker.failures.inc();
-                tracing::error!(batch, %error, "could not prove");
+                worker.failures.inc();
+                return tracing::error!(batch = job.first, %error, "could not prove");
             }
         }
+        drop(self);
+        worker.changed.notify_waiters();
     }
 }
 
-impl Drop for Claim {
+impl Drop for Slot {
     fn drop(&mut self) {
-        self.worker.jobs.lock().working.remove(&self.job);
+        let mut jobs = self.worker.jobs.lock();
+        jobs.working.remove(&self.job);
+        jobs.downloading &= self.download.is_some();
     }
 }
 

@@ -13,7 +13,7 @@ use veil_disk::{DataKey, durable};
 use veil_protocol::SigningKey;
 use veil_replication::Replica;
 use veil_rpc::keyfile;
-use veil_settlement::{Pipeline, Setup};
+use veil_settlement::{Pipeline, ProofCheck, Setup};
 
 use crate::archive::Archive;
 use crate::driver::Driver;
@@ -57,6 +57,7 @@ pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started,
         witnesses: witnesses.clone(),
         leading,
         statuses,
+        verifier: ProofCheck::REAL,
     };
     let pipeline = Pipeline::start(setup, stop.clone());
 

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 
 use crate::outlook::{BUDGET_BLOCKS, Outlook, Posting};
-use crate::speed::Work;
+use crate::speed::{FULL_BATCH_ROWS, Work};
 
-/// A batch that is ready gets into the next block. After this many, posting has failed.
+/// A group that is ready gets into the next block. After this many, posting has failed.
 const POSTING_PATIENCE_BLOCKS: u32 = 5;
 
 /// Decides on new actions. Once a backlog has shut it, it stays shut until there is room for a
@@ -49,10 +49,12 @@ impl Gate {
         unbuilt: usize,
     ) -> Result<usize, Refusal> {
         let Outlook { pool, build_pace, block_time, .. } = outlook;
+        let share_of_group = pool.group_pace.time_for(Work::of_rows(FULL_BATCH_ROWS));
         let queues = [
             Queue {
                 backlog: outlook.wait_for_slot(),
-                per_batch: pool.pace.time_for(Work::FULL) / pool.trusted_slots as u32,
+                per_batch: (pool.pace.time_for(Work::FULL) + share_of_group)
+                    / pool.trusted_slots as u32,
                 cause: Unavailable::ProvingBacklog,
             },
             Queue {

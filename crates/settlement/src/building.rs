@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use crate::posting_cost::PostingCost;
 use crate::speed::{Pace, Work};
-use crate::tracker::Postage;
 
 /// For a full batch. It counts as one more sample, so that a few small batches do not set the pace.
 const ASSUMED: Duration = Duration::from_millis(400);
@@ -15,7 +15,7 @@ const SAMPLES: usize = 64;
 #[derive(Debug, Clone, Copy)]
 pub struct Unbuilt {
     pub work: Work,
-    pub postage: Postage,
+    pub cost: PostingCost,
     pub since: Instant,
 }
 
@@ -77,10 +77,10 @@ mod tests {
     #[test]
     fn the_pace_counts_neither_queueing_nor_idling_but_does_count_a_hang() {
         let (mut building, mut now) = (Building::default(), Instant::now());
-        let postage = Postage { bytes: 0, fee_tokens: 0 };
+        let cost = PostingCost::of(0);
         for burst in [0..50, 50..100] {
             now += Duration::from_secs(60);
-            let batch = Unbuilt { work: Work::FULL, postage, since: now };
+            let batch = Unbuilt { work: Work::FULL, cost, since: now };
             burst.clone().for_each(|number| building.add(number, batch));
             for number in burst {
                 now += Duration::from_millis(100);
@@ -88,7 +88,7 @@ mod tests {
             }
         }
         assert_eq!(full_batch_ms(&building, now + Duration::from_secs(65)), 104);
-        building.add(100, Unbuilt { work: Work::FULL, postage, since: now });
+        building.add(100, Unbuilt { work: Work::FULL, cost, since: now });
         assert_eq!(full_batch_ms(&building, now + Duration::from_secs(65)), 1104);
     }
 }

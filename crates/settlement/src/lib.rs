@@ -1,24 +1,37 @@
 //! Takes sealed batches to finality, and admits only what can get there in time.
 //!
 //! Every sequencer replica runs a [`Pipeline`]. All of them hear from the provers and keep verified
-//! proofs; the leader also grants leases and posts. Nothing here is stored: after a restart the
-//! sequencer hands its batches over again, the provers their proofs, and the ledger says what is next.
+//! proofs of batches; the leader also grants leases, forms groups and posts. Nothing here is stored:
+//! after a restart the sequencer hands its batches over again, the provers their proofs, and the
+//! ledger says what is next. `docs/settlement.md` has the rules.
+//!
+//! The decisions are made in modules with no clock or I/O. `pipeline`, `service` and `poster` feed them.
 
 mod admission;
+mod batches;
 mod building;
+mod checks;
 mod dispatch;
+mod grouping;
+mod jobs;
+mod outbox;
 mod outlook;
 mod overview;
 mod pipeline;
-mod roster;
+mod poster;
+mod posting_cost;
+mod provers;
 mod service;
-mod settler;
+mod shared;
+mod shelf;
 #[cfg(test)]
 mod simulation;
 mod speed;
 mod tracker;
 
 pub use admission::Gate;
+pub use checks::ProofCheck;
 pub use outlook::{OPEN_BLOCKS_MAX, Outlook};
-pub use pipeline::{Pipeline, Setup, WitnessSource};
-pub use tracker::Progress;
+pub use overview::Progress;
+pub use pipeline::Pipeline;
+pub use shared::{Setup, WitnessSource};

@@ -25,12 +25,14 @@ pub struct Outlook {
     pub(crate) exit_delay: Height,
     pub(crate) build_pace: Pace,
     pub(crate) pool: Pool,
+    /// What the next action's group will take to aggregate.
+    pub(crate) aggregating: Duration,
     /// `None` until the ledger has answered.
     pub(crate) posting: Option<Posting>,
 }
 
 /// What the ledger's last status and the unsettled batches say about posting.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Posting {
     pub winding_down: bool,
     /// Whether the operator can pay for every sealed batch, and for some more.
@@ -39,13 +41,27 @@ pub struct Posting {
     pub backlog: Duration,
     /// The same for one full batch.
     pub per_batch: Duration,
-    /// How long the next batch for the ledger has been ready without getting in.
+    /// How long the next group for the ledger has been ready without getting in.
     pub next_waited: Duration,
     /// The age of the oldest batch that is not in a block.
     pub oldest_age: Duration,
 }
 
 impl Outlook {
+    /// With a healthy ledger, nothing to prove, and `slots` that take half a block for a full batch.
+    pub fn at_rest(now: Instant, block_time: Duration, slots: usize) -> Self {
+        let pace = Pace::of(Work::FULL, block_time / 2);
+        Self {
+            at: now,
+            block_time,
+            exit_delay: Height::MAX,
+            build_pace: Pace::default(),
+            pool: Pool { slots, trusted_slots: slots, pace, ..Pool::default() },
+            aggregating: Duration::ZERO,
+            posting: Some(Posting { funded: true, ..Posting::default() }),
+        }
+    }
+
     /// How long a batch of `actions` stays open, from when it first holds anything.
     ///
     /// A batch costs the operator about 1,500 fees whatever it holds, so it waits for more while its
@@ -56,14 +72,15 @@ impl Outlook {
         if inbox_waiting || self.pool.trusted_slots == 0 {
             return block;
         }
-        let proving = self.wait_for_slot() + self.pool.pace.time_for(Work::of(actions, 0));
+        let own_proof = self.pool.pace.time_for(Work::of(actions, 0));
+        let proving = self.wait_for_slot() + own_proof + self.aggregating;
         let slack = (block * OPEN_BLOCKS_MAX - block / 2).saturating_sub(proving);
         slack.min(block * (self.exit_delay / 4)).max(block)
     }
 
     /// The time for an action's batch to be built and proven.
     pub(crate) fn allowed(&self) -> Duration {
-        self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)
+        (self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)).saturating_sub(self.aggregating)
     }
 
     /// Until the built batches have left a prover free.

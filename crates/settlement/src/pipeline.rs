@@ -1,6 +1,5 @@
-//! The running pipeline: a [`Tracker`] shared by the prover service, the settler and admission.
+//! The running pipeline, as the sequencer sees it.
 
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,132 +7,129 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
-use veil_api::ledger::{LedgerClient, LedgerStatus};
+use veil_api::ledger::LedgerStatus;
 use veil_api::overview::Overview;
 use veil_api::proving::JobId;
 use veil_api::proving::proto::proving_server::ProvingServer;
-use veil_protocol::{BATCH_ACTIONS_MAX, Genesis, SigningKey, Statement};
+use veil_protocol::Statement;
 
-use crate::building::Unbuilt;
+use crate::batches::Built;
 use crate::outlook::Outlook;
-use crate::roster::Roster;
+use crate::overview::{Progress, overview};
+use crate::poster;
 use crate::service::Service;
-use crate::settler::{self, Post, postage};
+use crate::shared::{Setup, Shared, State};
+use crate::shelf::Shelf;
 use crate::speed::Work;
-use crate::tracker::{Progress, Tracker, Unsettled};
+use crate::tracker::{LedgerView, Tracker};
 
 const OUTLOOK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Where the witnesses of sealed batches are kept.
-pub trait WitnessSource: Send + Sync + 'static {
-    /// The encoded witness. It is called on a thread that may block.
-    fn witness(&self, batch: u64) -> io::Result<Vec<u8>>;
-}
-
-pub struct Setup {
-    pub genesis: Arc<Genesis>,
-    pub operator_key: SigningKey,
-    pub ledger: LedgerClient,
-    pub witnesses: Arc<dyn WitnessSource>,
-    /// Whether this replica leads.
-    pub leading: watch::Receiver<bool>,
-    /// The ledger's latest status, from whoever follows it.
-    pub statuses: watch::Receiver<Option<LedgerStatus>>,
-}
-
-pub(crate) enum Stage {
-    Sealed(Arc<Statement>),
-    Proven(Arc<Post>),
-}
-
-pub(crate) struct Shared {
-    pub setup: Setup,
-    pub tracker: Mutex<Tracker<Stage>>,
-    /// Locked after the tracker.
-    pub roster: Mutex<Roster>,
-    /// Wakes the settler for a new proof or news from the ledger.
-    pub news: Notify,
-    outlooks: watch::Sender<Outlook>,
-}
-
 /// One replica's view of proving and posting. Clones share it.
 #[derive(Clone)]
-pub struct Pipeline(Arc<Shared>);
+pub struct Pipeline {
+    shared: Arc<Shared>,
+    outlooks: watch::Sender<Outlook>,
+}
 
 impl Pipeline {
     /// Starts tracking batches and, while leading, posting them to the ledger.
     pub fn start(setup: Setup, shutdown: CancellationToken) -> Self {
-        let now = Instant::now();
-        let full = postage(BATCH_ACTIONS_MAX);
-        let mut tracker =
-            Tracker::new(now, setup.genesis.block_time(), setup.genesis.ledger.exit_delay, full);
+        let (now, genesis) = (Instant::now(), &setup.genesis);
+        let mut tracker = Tracker::new(now, genesis.block_time(), genesis.ledger.exit_delay);
         let outlooks = watch::Sender::new(tracker.outlook(now));
-        let pipeline = Self(Arc::new(Shared {
-            setup,
-            tracker: Mutex::new(tracker),
-            roster: Mutex::default(),
-            news: Notify::new(),
-            outlooks,
-        }));
+        let state = Mutex::new(State { tracker, shelf: Shelf::default() });
+        let shared = Arc::new(Shared { setup, state, news: Notify::new() });
+        let pipeline = Self { shared, outlooks };
         let running = pipeline.clone();
         tokio::spawn(shutdown.run_until_cancelled_owned(async move {
-            tokio::join!(settler::run(&running.0), running.refresh_outlook())
+            tokio::join!(running.observe(), running.keep_outlook(), poster::run(&running.shared))
         }));
         pipeline
     }
 
     /// Takes note of a sealed batch whose trees are yet to be built.
     pub fn batch_sealed(&self, number: u64, actions: usize, inbox_entries: usize) {
-        let (work, postage) = (Work::of(actions, inbox_entries), postage(actions));
-        self.0.tracker.lock().queue(number, Unbuilt { work, postage, since: Instant::now() });
+        self.shared.state.lock().tracker.batch_sealed(
+            Instant::now(),
+            number,
+            actions,
+            inbox_entries,
+        );
     }
 
     /// Takes a built batch. Call it in order, and again after a restart for batches not yet final.
+    /// It computes for a few milliseconds.
     pub fn batch_built(&self, statement: Arc<Statement>) {
-        let actions = statement.batch.actions.len();
-        let work = Work::of(actions, statement.inbox.len());
-        let batch = Unsettled {
-            id: JobId { batch: statement.batch.number, digest: statement.digest() },
-            height: statement.batch.height,
-            actions: actions as u32,
-            postage: postage(actions),
-            sealed_at: Instant::now(),
-            proven_at: None,
-            contents: Stage::Sealed(statement),
+        let batch = &statement.batch;
+        let built = Built {
+            id: JobId::of_batch(batch.number, statement.digest()),
+            height: batch.height,
+            actions: batch.actions.len(),
+            work: Work::of(batch.actions.len(), statement.inbox.len()),
+            rows: (self.shared.setup.verifier.rows)(&statement),
         };
-        self.0.tracker.lock().seal(batch, work);
+        let State { tracker, shelf } = &mut *self.shared.state.lock();
+        if tracker.batch_built(Instant::now(), built) {
+            shelf.statements.insert(batch.number, statement);
+        }
         // The caller is about to stop counting these actions as unbuilt.
-        self.update_outlook();
+        self.outlooks.send_replace(tracker.outlook(Instant::now()));
     }
 
     /// What admitting and sealing go by. It counts every batch given to [`Self::batch_built`].
     pub fn outlooks(&self) -> watch::Receiver<Outlook> {
-        self.0.outlooks.subscribe()
+        self.outlooks.subscribe()
     }
 
     pub fn status(&self) -> Progress {
-        self.0.tracker.lock().progress(Instant::now())
+        Progress::of(&self.shared.state.lock().tracker, Instant::now())
     }
 
     pub fn overview(&self) -> Overview {
-        let (mut tracker, mut roster) = (self.0.tracker.lock(), self.0.roster.lock());
-        crate::overview::overview(&mut tracker, &mut roster, Instant::now())
+        overview(&mut self.shared.state.lock().tracker, Instant::now())
     }
 
     /// Adds the service that provers call.
     pub fn add_routes(&self, routes: Routes) -> Routes {
-        routes.add_service(ProvingServer::new(Service::new(self.0.clone())))
+        routes.add_service(ProvingServer::new(Service::new(self.shared.clone())))
     }
 
-    fn update_outlook(&self) {
-        let mut tracker = self.0.tracker.lock();
-        self.0.outlooks.send_replace(tracker.outlook(Instant::now()));
+    async fn observe(&self) {
+        let mut statuses = self.shared.setup.statuses.clone();
+        statuses.mark_changed();
+        while statuses.changed().await.is_ok() {
+            let Some(status) = statuses.borrow_and_update().clone() else { continue };
+            let view = view_of(&status);
+            let settled = {
+                let State { tracker, shelf } = &mut *self.shared.state.lock();
+                tracker.observe(Instant::now(), view);
+                shelf.take_final(view.finalized)
+            };
+            self.shared.news.notify_one();
+            if !settled.statements.is_empty() {
+                veil_host::blocking(move || drop(settled));
+            }
+        }
     }
 
-    async fn refresh_outlook(&self) {
+    async fn keep_outlook(&self) {
         loop {
             tokio::time::sleep(OUTLOOK_INTERVAL).await;
-            self.update_outlook();
+            let tracker = &mut self.shared.state.lock().tracker;
+            self.outlooks.send_replace(tracker.outlook(Instant::now()));
         }
+    }
+}
+
+fn view_of(status: &LedgerStatus) -> LedgerView {
+    LedgerView {
+        height: status.head.height,
+        included: status.head.rollup.batches,
+        finalized: status.finalized.rollup.batches,
+        block_bytes: status.settings.limits.max_block_bytes.into(),
+        funds: status.operator_funds,
+        stalled: status.settings.stalled,
+        winding_down: status.head.bond == 0 || status.head.frozen,
     }
 }

@@ -3,97 +3,125 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 use veil_api::proving::proto::proving_server::Proving;
-use veil_api::proving::{JobId, SLOTS_MAX, proto};
-use veil_protocol::Statement;
+use veil_api::proving::{CHUNK_BYTES, JobId, SLOTS_MAX, Task, proto};
+use veil_proof::GroupProof;
+use veil_protocol::{Statement, Violation};
 use veil_rpc::{Role, require_role};
 
+use crate::checks::ProofCheck;
 use crate::dispatch::Report;
-use crate::pipeline::{Shared, Stage};
-use crate::settler::Post;
+use crate::provers::Claims;
+use crate::shared::{Shared, State};
 
-/// Witness reads and proof checks at once. More would take cores from the receipt path.
-const HEAVY_CALLS_MAX: usize = 2;
 /// Jobs in one report. It is above the batches that can be unsettled within the deadline.
-const REPORTED_JOBS_MAX: usize = 8192;
+const REPORTED_JOBS_MAX: usize = 16_384;
+/// A follower is often a moment behind the leader that granted a job, and is asked first.
+const CATCH_UP: Duration = Duration::from_millis(250);
+const CATCH_UP_POLL: Duration = Duration::from_millis(10);
+
+type Chunks = BoxStream<'static, Result<proto::Chunk, Status>>;
 
 pub(crate) struct Service {
     shared: Arc<Shared>,
-    heavy_calls: Arc<Semaphore>,
+    reads: Workers,
+    checks: Workers,
+}
+
+/// Runs a few calls at once on threads that may block. More would take cores from the receipt path.
+#[derive(Clone)]
+struct Workers(Arc<Semaphore>);
+
+impl Workers {
+    fn for_a_quarter_of_the_cores() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self(Arc::new(Semaphore::new((cores / 4).max(2))))
+    }
+
+    async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        let permit = self.0.acquire_owned().await.expect("it is never closed");
+        let done = veil_host::blocking(move || (work(), permit).0).await;
+        done.map_err(|error| Status::internal(error.to_string()))
+    }
 }
 
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, heavy_calls: Arc::new(Semaphore::new(HEAVY_CALLS_MAX)) }
+        let workers = Workers::for_a_quarter_of_the_cores;
+        Self { shared, reads: workers(), checks: workers() }
     }
 
-    fn statement(&self, job: &JobId) -> Option<Arc<Statement>> {
-        match self.shared.tracker.lock().wanted(job)? {
-            Stage::Sealed(statement) => Some(statement.clone()),
-            Stage::Proven(_) => None,
+    async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T, Status> {
+        let since = Instant::now();
+        loop {
+            let found = find(&self.shared.state.lock());
+            match found {
+                Some(found) => return Ok(found),
+                None if since.elapsed() < CATCH_UP => tokio::time::sleep(CATCH_UP_POLL).await,
+                None => {
+                    return Err(Status::not_found("this replica does not have the job's input"));
+                }
+            }
         }
     }
 
-    async fn heavy<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&Shared) -> T + Send + 'static,
-    ) -> Result<T, Status> {
-        let permit = self.heavy_calls.clone().acquire_owned().await.expect("it is never closed");
-        let shared = self.shared.clone();
-        let done = spawn_blocking(move || (work(&shared), permit)).await;
-        Ok(done.map_err(|error| Status::internal(error.to_string()))?.0)
+    async fn witness(&self, job: JobId) -> Result<Chunks, Status> {
+        self.wait_for(|state| state.tracker.knows(&job).then_some(())).await?;
+        let witnesses = self.shared.setup.witnesses.clone();
+        let witness = self.reads.clone().run(move || witnesses.witness(job.first)).await?;
+        Ok(chunks(witness.map_err(|error| Status::unavailable(error.to_string()))?.into()))
+    }
+
+    /// Each member is encoded when its turn comes, so a slow reader holds only one.
+    async fn members(&self, job: JobId) -> Result<Chunks, Status> {
+        let members = self.wait_for(|State { tracker, shelf }| {
+            shelf.statements_of(&job).zip(shelf.proofs_of(&job)).filter(|_| tracker.knows(&job))
+        });
+        let ((statements, proofs), reads) = (members.await?, self.reads.clone());
+        let encoded = stream::iter(statements.into_iter().zip(proofs)).then(move |(of, proof)| {
+            reads.clone().run(move || chunks(veil_chain::encode(&(&*of, &proof[..])).into()))
+        });
+        Ok(encoded.try_flatten().boxed())
     }
 }
 
 #[tonic::async_trait]
 impl Proving for Service {
+    type FetchStream = Chunks;
+
     async fn check_in(
         &self,
         request: Request<proto::Report>,
     ) -> Result<Response<proto::Instructions>, Status> {
         require_role(&request, &[Role::Prover])?;
-        let report = request.into_inner();
-        let slots = report.slots as usize;
-        if slots > SLOTS_MAX || report.working.len() + report.finished.len() > REPORTED_JOBS_MAX {
-            return Err(Status::invalid_argument("the report has too many slots or jobs"));
-        }
-        self.shared.roster.lock().check_in(
-            Instant::now(),
-            report.worker,
-            &report.name,
-            report.slots,
-        );
-        let report = Report {
-            worker: report.worker,
-            slots,
-            proof_cost: Duration::from_millis(report.proof_cost_ms.into()),
-            working: JobId::from_wire(report.working)?,
-            finished: JobId::from_wire(report.finished)?,
-        };
+        let report = read_report(request.into_inner())?;
         let leading = *self.shared.setup.leading.borrow();
-        let mut tracker = self.shared.tracker.lock();
+        let tracker = &mut self.shared.state.lock().tracker;
         let instructions = tracker.check_in(Instant::now(), &report, leading);
         Ok(Response::new(proto::Instructions {
             start: JobId::to_wire(instructions.start),
             abandon: JobId::to_wire(instructions.abandon),
             deliver: JobId::to_wire(instructions.deliver),
-            final_batches: tracker.finalized(),
+            final_batches: tracker.ledger().finalized,
+            leading,
         }))
     }
 
-    async fn get_witness(
-        &self,
-        request: Request<proto::Job>,
-    ) -> Result<Response<proto::WitnessReply>, Status> {
+    async fn fetch(&self, request: Request<proto::Job>) -> Result<Response<Chunks>, Status> {
         require_role(&request, &[Role::Prover])?;
         let job = JobId::try_from(request.into_inner())?;
-        self.statement(&job).ok_or_else(|| Status::not_found("no such job is open here"))?;
-        let witness = self.heavy(move |shared| shared.setup.witnesses.witness(job.batch)).await?;
-        let witness = witness.map_err(|error| Status::unavailable(error.to_string()))?;
-        Ok(Response::new(proto::WitnessReply { witness: witness.into() }))
+        Ok(Response::new(match job.task {
+            Task::Prove => self.witness(job).await?,
+            Task::Aggregate => self.members(job).await?,
+        }))
     }
 
     async fn deliver(
@@ -103,27 +131,76 @@ impl Proving for Service {
         require_role(&request, &[Role::Prover])?;
         let proto::Delivery { worker, job, proof, took_ms } = request.into_inner();
         let job = JobId::try_from(job.unwrap_or_default())?;
-        let Some(statement) = self.statement(&job) else {
-            return Ok(Response::new(proto::Delivered {}));
+        let statements = {
+            let State { tracker, shelf } = &*self.shared.state.lock();
+            shelf.statements_of(&job).filter(|_| tracker.takes(worker, &job))
         };
-        let checked = self.heavy(move |shared| {
-            let verified = veil_proof::verify_proof(&statement, &proof);
-            verified.map(|()| Post::new(&statement, proof.into(), &shared.setup.operator_key))
-        });
-        let checked = checked.await?;
-        let mut tracker = self.shared.tracker.lock();
-        let post = checked.map_err(|violation| {
-            tracing::warn!(batch = job.batch, worker, %violation, "a prover returned a wrong proof");
-            tracker.bar(Instant::now(), worker);
+        let Some(statements) = statements else { return Ok(Response::new(proto::Delivered {})) };
+        let verifier = self.shared.setup.verifier;
+        let checking = move || check(verifier, job.task, &statements, &proof);
+        let checked = self.checks.clone().run(checking).await?;
+
+        let (batch, batches, task) = (job.first, job.end - job.first, job.task);
+        let State { tracker, shelf } = &mut *self.shared.state.lock();
+        let checked = checked.map_err(|violation| {
+            tracing::warn!(batch, ?task, worker, %violation, "a prover returned a wrong proof");
+            tracker.dispatcher.bar(Instant::now(), worker);
             Status::invalid_argument(violation.to_string())
         })?;
-        let took = Duration::from_millis(took_ms.into());
-        if let Some(stage) = tracker.proven(Instant::now(), worker, &job, took) {
-            tracing::info!(batch = job.batch, worker, took_ms, "proven");
-            *stage = Stage::Proven(Arc::new(post));
-            self.shared.roster.lock().credit_proof(worker);
+        if tracker.proven(Instant::now(), worker, &job, Duration::from_millis(took_ms.into())) {
+            match checked {
+                Checked::Batch(proof) => {
+                    tracing::info!(batch, worker, took_ms, "proven");
+                    shelf.proofs.insert(batch, proof);
+                }
+                Checked::Group(proof) => {
+                    tracing::info!(batch, batches, worker, took_ms, "aggregated");
+                    shelf.groups.insert(job, Arc::new(proof));
+                }
+            }
             self.shared.news.notify_one();
         }
         Ok(Response::new(proto::Delivered {}))
     }
+}
+
+enum Checked {
+    Batch(Bytes),
+    Group(GroupProof),
+}
+
+fn check(
+    verifier: ProofCheck,
+    task: Task,
+    statements: &[Arc<Statement>],
+    proof: &[u8],
+) -> Result<Checked, Violation> {
+    if task == Task::Prove {
+        // A copy, or the proof would keep its request's whole buffer until it is final.
+        let keep = |()| Checked::Batch(Bytes::copy_from_slice(proof));
+        return (verifier.batch)(&statements[0], proof).map(keep);
+    }
+    let proof = borsh::from_slice(proof).map_err(|error| Violation::BadProof(error.to_string()))?;
+    (verifier.group)(&Vec::from_iter(statements.iter().map(Arc::as_ref)), &proof)?;
+    Ok(Checked::Group(proof))
+}
+
+fn read_report(report: proto::Report) -> Result<Report, Status> {
+    let proto::Report { worker, slots, proof_cost_ms, working, finished, name, room } = report;
+    if slots as usize > SLOTS_MAX || working.len() + finished.len() > REPORTED_JOBS_MAX {
+        return Err(Status::invalid_argument("the report has too many slots or jobs"));
+    }
+    let proof_cost = Duration::from_millis(proof_cost_ms.into());
+    Ok(Report {
+        worker,
+        claims: Claims { name, slots: slots as usize, proof_cost },
+        room: room as usize,
+        working: JobId::from_wire(working)?,
+        finished: JobId::from_wire(finished)?,
+    })
+}
+
+fn chunks(mut rest: Bytes) -> Chunks {
+    let next = move || (!rest.is_empty()).then(|| rest.split_to(rest.len().min(CHUNK_BYTES)));
+    stream::iter(std::iter::from_fn(next).map(|bytes| Ok(proto::Chunk { bytes }))).boxed()
 }

@@ -3,22 +3,36 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use veil_proof::GROUP_ROWS_MAX;
 use veil_protocol::BATCH_ACTIONS_MAX;
 
-/// Assumed for a full batch until proofs have been timed, if the top-up asks for less.
-const REAL_PROVING: Duration = Duration::from_secs(15);
+/// What a full batch takes of a group's proof, which is padded to a power of two of rows.
+pub const FULL_BATCH_ROWS: usize = 18_700;
+
 const SAMPLES_MIN: usize = 8;
 const SAMPLES_MAX: usize = 128;
 
-/// The size of a proving job, in actions. Even the smallest proof costs about as much as 50.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// The size of a job. A full batch and a full group are both about 2,000.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Work(u32);
 
 impl Work {
     pub const FULL: Self = Self::of(BATCH_ACTIONS_MAX, 0);
+    pub const FULL_GROUP: Self = Self::of_group(GROUP_ROWS_MAX);
 
+    /// Of proving a batch, in actions. Even the smallest proof costs about as much as 50.
     pub const fn of(actions: usize, inbox_entries: usize) -> Self {
         Self((50 + actions + inbox_entries / 8) as u32)
+    }
+
+    /// Of aggregating one group.
+    pub const fn of_group(rows: usize) -> Self {
+        Self::of_rows(rows.next_power_of_two())
+    }
+
+    /// Of aggregating, in groups with no padding.
+    pub const fn of_rows(rows: usize) -> Self {
+        Self(rows.div_ceil(128) as u32)
     }
 }
 
@@ -68,13 +82,10 @@ impl Timings {
         self.samples.push_back((now, work, Pace::of(work, took)));
     }
 
-    /// The median by work, so that one paused prover does not sway it. `proof_cost` is what provers
-    /// top a full batch up to.
-    ///
-    /// It looks back one proof for each of the pool's `slots`, to notice a slowdown within a round.
-    pub fn pace(&self, now: Instant, proof_cost: Duration, slots: usize) -> Pace {
-        let assumed = (Pace::of(Work::FULL, proof_cost.max(REAL_PROVING)), Work::of(50, 0));
-        let latest = self.samples.iter().rev().take(slots.max(SAMPLES_MIN));
+    /// The median by work of the last `lookback` or so, so that one paused prover does not sway it.
+    pub fn pace(&self, now: Instant, assumed: Pace, lookback: usize) -> Pace {
+        let assumed = (assumed, Work::of(50, 0));
+        let latest = self.samples.iter().rev().take(lookback.max(SAMPLES_MIN));
         let recent = latest.filter(|(at, ..)| now - *at <= self.lifetime);
         // Small proofs, above all those of deposits alone, cost far less than their share of a full one.
         let credible = |&(_, work, pace): &(_, Work, Pace)| {
@@ -98,7 +109,8 @@ mod tests {
     const COST: Duration = Duration::from_secs(30);
 
     fn full_batch_s(timings: &Timings, now: Instant) -> u64 {
-        timings.pace(now, COST, 32).time_for(Work::FULL).as_secs_f64().round() as u64
+        timings.pace(now, Pace::of(Work::FULL, COST), 32).time_for(Work::FULL).as_secs_f64().round()
+            as u64
     }
 
     #[test]

@@ -1,65 +1,27 @@
 //! Where each batch stands between sealed and final. Pure: time and the ledger's news are passed in.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use veil_api::proving::JobId;
-use veil_protocol::{DEADLINE_BLOCKS, Height};
+use veil_api::proving::{JobId, Task};
+use veil_protocol::{BATCH_ACTIONS_MAX, DEADLINE_BLOCKS, Height};
 
+use crate::batches::{Batches, Built, Unsettled};
 use crate::building::{Building, Unbuilt};
-use crate::dispatch::{Dispatcher, Instructions, Report, WorkerId};
+use crate::dispatch::{Dispatcher, Report};
+use crate::grouping::{Groups, Rhythm};
+use crate::outbox::Post;
 use crate::outlook::{Outlook, Posting};
-use crate::speed::{Pace, Work};
+use crate::posting_cost::PostingCost;
+use crate::provers::WorkerId;
+use crate::speed::{FULL_BATCH_ROWS, Work};
 
 /// Fee tokens must cover this many more batches than are sealed, so that refusals start in time.
 const SPARE_BATCHES: u128 = 32;
 
-/// Counts of batches from genesis, and the state of the prover pool.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Progress {
-    pub sealed: u64,
-    pub proven: u64,
-    pub included: u64,
-    pub finalized: u64,
-    /// Batches that the pool can prove at once.
-    pub provers: usize,
-    /// The part of that which admission counts on.
-    pub trusted_provers: usize,
-    /// Sealed batches whose trees are not built yet.
-    pub unbuilt: usize,
-    /// Batches being proven now.
-    pub proving: usize,
-    /// Proofs that arrived before an earlier batch's, since this replica started.
-    pub out_of_order: u64,
-    /// The blocks that the oldest batch not yet included has used of its deadline, as time.
-    pub oldest_age: Duration,
-    pub(crate) pace: Pace,
-    build_pace: Pace,
-}
-
-impl Progress {
-    /// What a full batch takes to prove, as measured.
-    pub fn full_proof(&self) -> Duration {
-        self.pace.time_for(Work::FULL)
-    }
-
-    /// What a full batch takes to build, as measured.
-    pub fn full_build(&self) -> Duration {
-        self.build_pace.time_for(Work::FULL)
-    }
-}
-
-/// What a batch takes to post.
-#[derive(Debug, Clone, Copy)]
-pub struct Postage {
-    pub bytes: u64,
-    pub fee_tokens: u128,
-}
-
 /// The part of the ledger's status that settlement depends on.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct LedgerView {
-    pub final_height: u64,
+    pub height: Height,
     pub included: u64,
     pub finalized: u64,
     pub block_bytes: u64,
@@ -68,261 +30,249 @@ pub struct LedgerView {
     pub winding_down: bool,
 }
 
-/// A batch that is sealed and not final. `C` is whatever the caller keeps with it.
-pub struct Unsettled<C> {
-    pub id: JobId,
-    pub height: Height,
-    pub actions: u32,
-    pub postage: Postage,
-    pub sealed_at: Instant,
-    pub proven_at: Option<Instant>,
-    pub contents: C,
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Instructions {
+    pub start: Vec<JobId>,
+    pub abandon: Vec<JobId>,
+    pub deliver: Vec<JobId>,
 }
 
-pub struct Tracker<C> {
-    block_time: Duration,
+pub struct Tracker {
+    pub batches: Batches,
+    pub building: Building,
+    pub dispatcher: Dispatcher,
+    pub groups: Groups,
+    /// Proofs that arrived before an earlier batch's.
+    pub out_of_order: u64,
     exit_delay: Height,
-    full_postage: Postage,
-    batches: BTreeMap<u64, Unsettled<C>>,
-    building: Building,
-    dispatcher: Dispatcher,
+    rhythm: Rhythm,
     ledger: Option<LedgerView>,
-    /// When the ledger's count of batches last changed, or it last made no block for a while.
+    /// When the ledger's count of batches last changed, or it was last stalled.
     last_inclusion: Instant,
-    out_of_order: u64,
 }
 
-impl<C> Tracker<C> {
-    pub fn new(
-        now: Instant,
-        block_time: Duration,
-        exit_delay: Height,
-        full_postage: Postage,
-    ) -> Self {
+impl Tracker {
+    pub fn new(now: Instant, block_time: Duration, exit_delay: Height) -> Self {
         Self {
-            block_time,
-            exit_delay,
-            full_postage,
-            batches: BTreeMap::new(),
+            batches: Batches::new(),
             building: Building::default(),
             dispatcher: Dispatcher::new(block_time * DEADLINE_BLOCKS),
+            groups: Groups::default(),
+            out_of_order: 0,
+            exit_delay,
+            rhythm: Rhythm { last_block: now, block_time },
             ledger: None,
             last_inclusion: now,
-            out_of_order: 0,
         }
     }
 
-    /// Takes note of a batch that the builder has been given.
-    pub fn queue(&mut self, number: u64, batch: Unbuilt) {
-        self.building.add(number, batch);
+    pub fn batch_sealed(
+        &mut self,
+        now: Instant,
+        number: u64,
+        actions: usize,
+        inbox_entries: usize,
+    ) {
+        let (work, cost) = (Work::of(actions, inbox_entries), PostingCost::of(actions));
+        self.building.add(number, Unbuilt { work, cost, since: now });
     }
 
-    /// Takes a batch that was built at its `sealed_at`. Its age includes its wait for the builder.
-    pub fn seal(&mut self, mut batch: Unsettled<C>, work: Work) {
-        let queued_at = self.building.built(batch.sealed_at, batch.id.batch);
-        batch.sealed_at = queued_at.unwrap_or(batch.sealed_at);
-        if batch.id.batch >= self.finalized() && !self.batches.contains_key(&batch.id.batch) {
-            self.dispatcher.add(batch.id, work);
-            self.batches.insert(batch.id.batch, batch);
+    /// Returns whether the batch is new, and not final.
+    pub fn batch_built(&mut self, now: Instant, built: Built) -> bool {
+        let number = built.id.first;
+        let sealed_at = self.building.built(now, number).unwrap_or(now);
+        let is_new = number >= self.ledger().finalized && !self.batches.contains_key(&number);
+        if is_new {
+            self.dispatcher.batches.add(built.id, built.work);
+            self.batches.insert(number, Unsettled { built, sealed_at, proven: false });
         }
+        is_new
     }
 
     pub fn observe(&mut self, now: Instant, view: LedgerView) {
         let before = self.ledger.replace(view);
+        if before.is_none_or(|before| before.height != view.height) {
+            self.rhythm.last_block = now;
+        }
         if before.is_none_or(|before| before.included != view.included || before.stalled) {
             self.last_inclusion = now;
         }
         self.batches = self.batches.split_off(&view.finalized);
         self.building.finalized(view.finalized);
-        self.dispatcher.finalized(view.finalized);
+        self.groups.finalized(view.finalized);
+        self.groups.cancel(&mut self.dispatcher.groups, |id| id.first < view.included);
+        self.dispatcher.batches.retain(|id| id.first >= view.finalized);
     }
 
+    /// Takes a worker's report. Jobs start after the ledger's head: earlier batches need a proof only
+    /// if a reorg undoes them.
     pub fn check_in(&mut self, now: Instant, report: &Report, leading: bool) -> Instructions {
-        let grant_from = leading.then(|| self.included());
-        self.dispatcher.check_in(now, report, grant_from)
+        let Report { worker, claims, room, working, finished } = report;
+        if !self.dispatcher.take_report(now, report) {
+            return Instructions { abandon: Vec::from_iter(working.clone()), ..Default::default() };
+        }
+        let deliver: Vec<_> =
+            finished.iter().copied().filter(|id| self.takes(*worker, id)).collect();
+        if !leading || self.ledger.is_none() {
+            self.groups.cancel(&mut self.dispatcher.groups, |_| true);
+            return Instructions { deliver, ..Instructions::default() };
+        }
+        let included = self.ledger().included;
+        let Dispatcher { batches, groups, .. } = &mut self.dispatcher;
+        self.groups.close_ready(now, included, self.rhythm, &self.batches, (batches, groups));
+
+        // A slot stays taken until its proof is in, so that it is free for the group that this closes.
+        let free = claims.slots.saturating_sub(working.len() + deliver.len()).min(*room);
+        let mut start = self.dispatcher.grant(now, *worker, included, free);
+        if free > 0 && start.is_empty() && working.is_empty() && deliver.is_empty() {
+            start.extend(self.start_trial(*worker));
+        }
+        let abandon = working.iter().copied().filter(|id| self.is_moot(*worker, id)).collect();
+        Instructions { start, abandon, deliver }
     }
 
-    /// The batch of a job that still needs a proof.
-    pub fn wanted(&self, job: &JobId) -> Option<&C> {
-        let batch = self.batches.get(&job.batch).filter(|_| self.dispatcher.wants(job))?;
-        Some(&batch.contents)
+    /// Whether a proof of `id` from `worker` is worth checking.
+    pub fn takes(&self, worker: WorkerId, id: &JobId) -> bool {
+        let is_trial = || id.task == Task::Prove && !self.dispatcher.provers.delivers(worker);
+        self.dispatcher.wants(id) || (is_trial() && self.knows(id))
     }
 
-    /// Records a verified proof, and gives the batch to store it with. `None` if another came first.
-    pub fn proven(
-        &mut self,
-        now: Instant,
-        worker: WorkerId,
-        job: &JobId,
-        took: Duration,
-    ) -> Option<&mut C> {
-        self.wanted(job)?;
-        self.dispatcher.proven(now, worker, job.batch, took);
-        let overtook =
-            self.waiting().any(|batch| batch.id.batch < job.batch && batch.proven_at.is_none());
-        self.out_of_order += u64::from(overtook);
-        let batch = self.batches.get_mut(&job.batch)?;
-        batch.proven_at = Some(now);
-        Some(&mut batch.contents)
+    /// Whether `id` is of this replica's unsettled batches.
+    pub fn knows(&self, id: &JobId) -> bool {
+        self.batches.get(&(id.end - 1)).is_some_and(|last| last.built.id.digest == id.digest)
     }
 
-    pub fn bar(&mut self, now: Instant, worker: WorkerId) {
-        self.dispatcher.bar(now, worker);
+    /// Records a verified proof. Returns whether it is the job's first.
+    pub fn proven(&mut self, now: Instant, worker: WorkerId, id: &JobId, took: Duration) -> bool {
+        if !self.dispatcher.finish(now, worker, id, took) {
+            return false;
+        }
+        if id.task == Task::Aggregate {
+            self.groups.proven(now, id);
+        } else {
+            let overtook = self.waiting().any(|it| it.built.id.first < id.first && !it.proven);
+            self.out_of_order += u64::from(overtook);
+            self.batches.entry(id.first).and_modify(|batch| batch.proven = true);
+        }
+        true
     }
 
-    /// The proven batches that follow the ledger's head without a gap, up to about a block's worth.
-    pub fn postable(&self) -> impl Iterator<Item = &Unsettled<C>> {
-        self.ready_within(self.block_bytes())
+    /// All that the ledger should have, in the order that it needs it, each with about its size.
+    ///
+    /// A batch's data goes as soon as it or a later one is proven, so that blocks stay full while its
+    /// group is still being aggregated, or waits for a slow batch.
+    pub fn to_post(&self) -> Vec<(Post, u64)> {
+        let included = self.ledger().included;
+        let mut proven =
+            self.groups.line(included).take_while(|it| it.proven_at.is_some()).peekable();
+        let last = self.batches.iter().rfind(|(_, batch)| batch.proven).map(|(number, _)| number);
+        let mut posts = Vec::new();
+        for (number, batch) in self.batches.range(included..).take_while(|it| Some(it.0) <= last) {
+            posts.push((Post::Data(*number), PostingCost::of(batch.built.actions).bytes));
+            let group = proven.next_if(|group| group.id.end == number + 1);
+            posts.extend(group.map(|group| (Post::Group(group.id), 0)));
+        }
+        posts
     }
 
-    /// [`Self::postable`], and half as much again. Postage overstates a batch's size, so a block's
-    /// worth would leave the block short, and the next one's posts need not wait for this one.
-    pub fn to_post(&self) -> impl Iterator<Item = &Unsettled<C>> {
-        self.ready_within(self.block_bytes() * 3 / 2)
-    }
-
-    fn block_bytes(&self) -> u64 {
-        self.ledger.map_or(0, |ledger| ledger.block_bytes)
-    }
-
-    fn ready_within(&self, mut room: u64) -> impl Iterator<Item = &Unsettled<C>> {
-        let in_line = self.waiting().zip(self.included()..);
-        in_line.map_while(move |(batch, number)| {
-            let ready = batch.id.batch == number && batch.proven_at.is_some() && room > 0;
-            room = room.saturating_sub(batch.postage.bytes);
-            ready.then_some(batch)
-        })
-    }
-
+    /// Also brings leases and estimates up to `now`, so call it a few times a second.
     pub fn outlook(&mut self, now: Instant) -> Outlook {
-        let pool = self.dispatcher.pool(now, self.included());
-        let posting = self.ledger.map(|ledger| self.posting(now, &ledger));
+        self.dispatcher.refresh(now);
+        let included = self.ledger().included;
+        let mut pool = self.dispatcher.pool(now, included);
+        let ungrouped = self.batches.range(self.groups.end_of_line(included)..);
+        let rows: usize = ungrouped.map(|(_, batch)| batch.built.rows).sum();
+        pool.backlog += pool.group_pace.time_for(Work::of_rows(rows));
+
+        // With the group in hand, so that aggregators that hang look ever slower.
+        let own_group =
+            Work::of_group((rows + FULL_BATCH_ROWS).min(self.rhythm.rows_max(pool.group_pace)));
+        let in_hand = self.groups.line(included).find(|group| group.proven_at.is_none());
+        let so_far = in_hand.map_or(Duration::ZERO, |group| now - group.closed_at);
         Outlook {
             at: now,
-            block_time: self.block_time,
+            block_time: self.rhythm.block_time,
             exit_delay: self.exit_delay,
             build_pace: self.building.pace(now),
             pool,
-            posting,
+            aggregating: pool.group_pace.time_for(own_group).max(so_far),
+            posting: self.ledger.map(|_| self.posting(now)),
         }
     }
 
-    pub fn progress(&mut self, now: Instant) -> Progress {
-        let (included, finalized) = (self.included(), self.finalized());
-        let pool = self.dispatcher.pool(now, included);
-        let sealed = self.batches.last_key_value().map_or(0, |(last, _)| last + 1).max(included);
-        let proven = self.waiting().filter(|batch| batch.proven_at.is_some()).count() as u64;
-        Progress {
-            sealed,
-            proven: included + proven,
-            included,
-            finalized,
-            provers: pool.slots,
-            trusted_provers: pool.trusted_slots,
-            unbuilt: self.building.waiting(0).count(),
-            proving: pool.proving,
-            out_of_order: self.out_of_order,
-            oldest_age: self.block_time * self.deadline_used(),
-            pace: pool.pace,
-            build_pace: self.building.pace(now),
-        }
+    /// All zeros until the ledger has answered.
+    pub fn ledger(&self) -> LedgerView {
+        self.ledger.unwrap_or_default()
     }
 
-    pub fn unsettled(&self) -> impl Iterator<Item = &Unsettled<C>> {
-        self.batches.values()
+    /// The built batches that are in no block.
+    pub fn waiting(&self) -> impl Iterator<Item = &Unsettled> {
+        self.batches.range(self.ledger().included..).map(|(_, batch)| batch)
     }
 
-    pub fn dispatcher(&self) -> &Dispatcher {
-        &self.dispatcher
+    /// How long the next group has been ready without getting into a block.
+    pub fn next_waited(&self, now: Instant) -> Duration {
+        let ready = self.groups.line(self.ledger().included).next().and_then(|next| next.proven_at);
+        ready.map_or(Duration::ZERO, |since| now - since.max(self.last_inclusion))
     }
 
-    pub fn finalized(&self) -> u64 {
-        self.ledger.map_or(0, |ledger| ledger.finalized)
+    /// The blocks that the oldest receipt has used of its deadline, as time. A deadline counts blocks,
+    /// so it does not come nearer while the ledger stalls.
+    pub fn deadline_used(&self) -> Duration {
+        let oldest = self.waiting().map(|batch| batch.built).find(|built| built.actions > 0);
+        let blocks = oldest.map_or(0, |built| self.ledger().height.saturating_sub(built.height));
+        self.rhythm.block_time * blocks
     }
 
-    fn included(&self) -> u64 {
-        self.ledger.map_or(0, |ledger| ledger.included)
-    }
-
-    fn waiting(&self) -> impl Iterator<Item = &Unsettled<C>> {
-        self.batches.range(self.included()..).map(|(_, batch)| batch)
-    }
-
-    fn posting(&self, now: Instant, ledger: &LedgerView) -> Posting {
-        let postages = || {
-            let unbuilt = self.building.waiting(ledger.included).map(|batch| batch.postage);
-            self.waiting().map(|batch| batch.postage).chain(unbuilt)
-        };
-        let bytes: u64 = self.waiting().map(|batch| batch.postage.bytes).sum();
-        let time_for =
-            |bytes: u64| self.block_time.mul_f64(bytes as f64 / ledger.block_bytes as f64);
-        let owed: u128 = postages().map(|postage| postage.fee_tokens).sum();
-        let ready_since = self.postable().next().and_then(|next| next.proven_at);
-        Posting {
-            winding_down: ledger.winding_down,
-            funded: ledger.funds >= owed + SPARE_BATCHES * self.full_postage.fee_tokens,
-            backlog: time_for(bytes),
-            per_batch: time_for(self.full_postage.bytes),
-            next_waited: ready_since
-                .map_or(Duration::ZERO, |since| now - since.max(self.last_inclusion)),
-            oldest_age: self.oldest_age(now, ledger.included),
-        }
-    }
-
-    /// A deadline counts blocks, so it does not come nearer while the ledger stalls.
-    fn deadline_used(&self) -> u32 {
-        let head =
-            self.ledger.map_or(0, |it| it.final_height + u64::from(veil_chain::FINALITY_DEPTH));
-        let oldest = self.waiting().find(|batch| batch.actions > 0);
-        let blocks = oldest.map_or(0, |batch| head.saturating_sub(batch.height.into()));
-        blocks.try_into().unwrap_or(u32::MAX)
-    }
-
-    /// By ledger height, which survives a restart, and by the clock, which runs while the ledger stalls.
-    fn oldest_age(&self, now: Instant, first: u64) -> Duration {
+    /// The age of the oldest batch that is in no block: by ledger height, which survives a restart, and by
+    /// the clock, which runs while the ledger stalls.
+    fn oldest_age(&self, now: Instant) -> Duration {
+        let first = self.ledger().included;
         let Some((_, oldest)) = self.batches.range(first..).next() else {
             return self.building.waiting(first).next().map_or(Duration::ZERO, |it| now - it.since);
         };
-        let final_height = self.ledger.map_or(0, |ledger| ledger.final_height);
-        let blocks = final_height.saturating_sub(oldest.height.into());
-        (self.block_time * blocks.try_into().unwrap_or(u32::MAX)).max(now - oldest.sealed_at)
+        let final_height = veil_chain::final_height(self.ledger().height);
+        let blocks = final_height.saturating_sub(oldest.built.height);
+        (self.rhythm.block_time * blocks).max(now - oldest.sealed_at)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use veil_protocol::BATCH_ACTIONS_MAX;
-
-    use super::*;
-
-    #[test]
-    fn posting_runs_half_a_block_ahead_and_stops_at_a_batch_with_no_proof() {
-        let (now, postage) = (Instant::now(), Postage { bytes: 100, fee_tokens: 1 });
-        let mut tracker = Tracker::new(now, Duration::from_secs(12), 100, postage);
-        let view = LedgerView {
-            final_height: 0,
-            included: 0,
-            finalized: 0,
-            block_bytes: 1000,
-            funds: 0,
-            stalled: false,
-            winding_down: false,
-        };
-        tracker.observe(now, view);
-        for batch in 0..30 {
-            let unsettled = Unsettled {
-                id: JobId { batch, digest: [0; 32] },
-                height: 0,
-                actions: BATCH_ACTIONS_MAX as u32,
-                postage,
-                sealed_at: now,
-                proven_at: (batch != 20).then_some(now),
-                contents: (),
-            };
-            tracker.seal(unsettled, Work::FULL);
+    /// An idle worker that has not shown that it delivers proves the smallest batch once more. On a
+    /// quiet network most of the pool would otherwise never earn the trust that a burst needs.
+    fn start_trial(&mut self, worker: WorkerId) -> Option<JobId> {
+        let prover = self.dispatcher.provers.get(worker)?;
+        if prover.delivers || prover.trial.is_some_and(|trial| self.knows(&trial)) {
+            return None;
         }
-        assert!(tracker.to_post().map(|batch| batch.id.batch).eq(0..15));
-        tracker.observe(now, LedgerView { included: 10, ..view });
-        assert!(tracker.to_post().map(|batch| batch.id.batch).eq(10..20));
+        let trial = self.waiting().map(|it| it.built).min_by_key(|built| built.work)?.id;
+        self.dispatcher.provers.update(worker, |prover| prover.trial = Some(trial));
+        Some(trial)
+    }
+
+    /// A batch that is not built here yet may have been granted by the last leader.
+    fn is_moot(&self, worker: WorkerId, id: &JobId) -> bool {
+        let on_trial = self.dispatcher.provers.get(worker).is_some_and(|it| it.trial == Some(*id));
+        let built =
+            self.batches.last_key_value().map_or(self.ledger().finalized, |(last, _)| last + 1);
+        !self.dispatcher.wants(id)
+            && (id.task == Task::Aggregate || id.first < built)
+            && !(on_trial && self.knows(id))
+    }
+
+    fn posting(&self, now: Instant) -> Posting {
+        let ledger = self.ledger();
+        let built = || self.waiting().map(|batch| PostingCost::of(batch.built.actions));
+        let unbuilt = self.building.waiting(ledger.included).map(|batch| batch.cost);
+        let owed: u128 = built().chain(unbuilt).map(|cost| cost.fee_tokens).sum();
+        let full = PostingCost::of(BATCH_ACTIONS_MAX);
+        let time_for =
+            |bytes| self.rhythm.block_time.mul_f64(bytes as f64 / ledger.block_bytes as f64);
+        Posting {
+            winding_down: ledger.winding_down,
+            funded: ledger.funds >= owed + SPARE_BATCHES * full.fee_tokens,
+            backlog: time_for(built().map(|cost| cost.bytes).sum::<u64>()),
+            per_batch: time_for(full.bytes),
+            next_waited: self.next_waited(now),
+            oldest_age: self.oldest_age(now),
+        }
     }
 }

@@ -1,17 +1,18 @@
 //! A genesis with known keys, and a rollup that makes real proofs.
 
 use std::path::Path;
-use std::time::Duration;
 
+use rayon::prelude::*;
+use veil_proof::GroupProof;
 use veil_protocol::{
-    AbsenceProof, AccountId, Action, Aged, Asset, ChainId, Encoded, Exit, Fee, Genesis, Governor,
-    Height, InboxEntry, LedgerParams, PostedBatch, RollupState, SigningKey, UnsealingKey, Witness,
-    hash_of,
+    AbsenceProof, AccountId, Action, Aged, Asset, Batch, ChainId, Encoded, Exit, Fee, Genesis,
+    Governor, Height, InboxEntry, LedgerParams, PostedGroup, RollupState, SigningKey, UnsealingKey,
+    Witness, hash_of,
 };
 use veil_sample::{Held, Owner};
 use veil_store::{Location, Trees};
 
-use veil_chain::{Call, NewNote, Transaction, standard_tokens};
+use veil_chain::{Call, Hash, NewNote, Transaction, standard_tokens};
 
 /// A key that anyone can derive. [`genesis`] uses `"operator"`, `"receipts"` and `"admin"`.
 pub fn key(name: &str) -> SigningKey {
@@ -118,25 +119,54 @@ impl TestRollup {
     }
 }
 
-/// Proves a batch with no top-up, and signs it as the operator.
-pub fn prove(witness: &Witness) -> PostedBatch {
-    let proven =
-        veil_proof::prove(witness, Duration::ZERO, || false).expect("the witness is valid");
-    let statement = &witness.statement;
-    PostedBatch {
-        batch: statement.batch.clone(),
-        signature: statement.sign(&key("operator")),
-        proof: proven.proof,
+/// Consecutive batches, and their group's proof.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    pub batches: Vec<Batch>,
+    pub proof: GroupProof,
+}
+
+impl Group {
+    /// With real proofs, made side by side.
+    pub fn prove(witnesses: &[Witness]) -> Self {
+        let prove =
+            |witness| veil_proof::prove_batch(witness, || false).expect("the witness is valid");
+        let proofs: Vec<_> = witnesses.par_iter().map(prove).collect();
+        let members = witnesses.iter().zip(&proofs).map(|(it, proof)| (&it.statement, &proof[..]));
+        let proof = veil_proof::aggregate(&Vec::from_iter(members), || false).expect("they fit");
+        Self { batches: witnesses.iter().map(|it| it.statement.batch.clone()).collect(), proof }
+    }
+
+    /// For a verifier that accepts anything.
+    pub fn unproven(batches: Vec<Batch>) -> Self {
+        let proof = GroupProof { heads: vec![Vec::new(); batches.len()], queries: Vec::new() };
+        Self { batches, proof }
+    }
+
+    pub fn posted(&self) -> PostedGroup {
+        let data = self.batches.iter().map(|batch| Hash::of_upload(&batch.encode()).0).collect();
+        PostedGroup { data, heads: self.proof.heads.clone(), queries: self.proof.queries.clone() }
+    }
+
+    /// The operator's transactions that post the batches.
+    pub fn data_pieces(&self, chain: &ChainId, limit: u32) -> Vec<Transaction> {
+        let cut = |batch| Transaction::data_pieces(&key("operator"), chain, batch, limit);
+        self.batches.iter().flat_map(cut).collect()
+    }
+
+    /// The operator's transactions that post the proof.
+    pub fn proof_pieces(&self, chain: &ChainId, limit: u32) -> Vec<Transaction> {
+        let first = self.batches[0].number;
+        Transaction::group_pieces(&key("operator"), chain, first, &self.posted(), limit)
     }
 }
 
-/// The operator's transactions that post `posted`.
-pub fn pieces(chain: &ChainId, posted: &PostedBatch, max_post_bytes: u32) -> Vec<Transaction> {
-    Transaction::pieces(
-        &key("operator"),
-        chain,
-        posted.batch.number,
-        &posted.encode(),
-        max_post_bytes,
-    )
+/// A group of one batch.
+pub fn prove(witness: &Witness) -> Group {
+    Group::prove(std::slice::from_ref(witness))
+}
+
+/// The operator's transactions that settle `group`: its data, and then its proof.
+pub fn pieces(chain: &ChainId, group: &Group, max_post_bytes: u32) -> Vec<Transaction> {
+    [group.data_pieces(chain, max_post_bytes), group.proof_pieces(chain, max_post_bytes)].concat()
 }

@@ -5,8 +5,10 @@ mod challenge;
 mod merkle;
 mod snapshot;
 mod upgrade;
+mod uploads;
 
 pub(crate) use challenge::BatchRecords;
 pub use challenge::{BatchChallenge, BatchEvidence};
 pub use snapshot::StoredState;
 pub use upgrade::Upgrade;
+pub(crate) use uploads::Uploads;

@@ -7,9 +7,9 @@ use veil_protocol::{ChainId, Fee, Frontier, Genesis, Height, Nullifier, PublicKe
 
 use super::BatchRecords;
 use crate::accounts::Accounts;
+use crate::first_rules::uploads::Uploads;
 use crate::inbox::Inbox;
 use crate::persistent::Map;
-use crate::upload::Uploads;
 use crate::{Arrival, ChainState, Header, Holdings};
 
 /// The fields with an underscore follow from genesis or from the others.

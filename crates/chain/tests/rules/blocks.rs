@@ -5,7 +5,7 @@ use veil_protocol::Violation;
 
 use super::*;
 
-/// Genesis, and blocks with every kind of effect, the last of them with three proven batches.
+/// Genesis, and blocks with every kind of effect, the last of them with three proven batches in two groups.
 static HISTORY: LazyLock<(Genesis, Vec<Block>)> = LazyLock::new(|| {
     let mut world = World::new();
     let [a, b, leaving] = world.notes();
@@ -15,9 +15,10 @@ static HISTORY: LazyLock<(Genesis, Vec<Block>)> = LazyLock::new(|| {
     world.wait(FINALITY_DEPTH);
     let (swap, [a, b]) = world.rollup.owner.swap(&a, &b);
     let actions = [swap, world.rollup.owner.split(&a).0, world.rollup.owner.withdraw(&b).0];
-    let batches = actions.map(|action| world.batch(vec![action]));
+    let witnesses = actions.map(|action| world.build(vec![action]));
+    let batches = [&witnesses[..2], &witnesses[2..]].map(Group::prove);
     let pieces: Vec<_> =
-        batches.iter().flat_map(|each| testing::pieces(&world.chain, each, 200_000)).collect();
+        batches.iter().flat_map(|each| testing::pieces(&world.chain, each, 50_000)).collect();
     assert!(world.block(&pieces).iter().all(Result::is_ok));
     (world.genesis, world.blocks)
 });
@@ -88,7 +89,7 @@ fn k1_a_replay_names_the_batch_that_a_dishonest_ledger_let_through() {
     let (mut state, verifier) =
         (ChainState::genesis(&world.genesis), Verifier::new(veil_proof::verify_posted).unwrap());
     let fault = world.blocks.iter().find_map(|block| state.replay(block, &verifier).err());
-    let Some(BadBlock::Transaction { index: 0, batch: Some(0), refusal }) = fault else {
+    let Some(BadBlock::Transaction { index: 1, batch: Some(0), refusal }) = fault else {
         panic!("{fault:?}")
     };
     assert!(matches!(refusal, Refusal::InvalidBatch(Violation::BadProof(_))));
@@ -126,7 +127,8 @@ fn mangled_calls_under_good_signatures_never_panic_or_mint() {
     let exit = world.rollup.exit(&c, id("ann"));
     let claim = Call::Claim(exit.clone(), world.rollup.absence(&c));
     let actions = vec![world.rollup.owner.withdraw(&a).0, world.rollup.owner.split(&b).0];
-    let batch = veil_protocol::Encoded::encode(&world.batch(actions));
+    let group = world.batch(actions);
+    let batch = group.batches[0].encode();
     let calls = [transfer("ann", USDC, 5), deposit(2, USDC, 3), Call::Exit(exit), claim]
         .map(|call| encode(&call));
     let supply = |world: &World, state: &ChainState, asset| {
@@ -143,17 +145,15 @@ fn mangled_calls_under_good_signatures_never_panic_or_mint() {
             *bytes.choose_mut(&mut rng).unwrap() =
                 *[0, 1, 0xff, rng.random()].choose(&mut rng).unwrap();
         }
-        let transaction = match borsh::from_slice(&bytes) {
-            _ if round % 5 == 4 => {
-                Transaction::pieces(&key("operator"), &world.chain, 1, &bytes, 1 << 20).remove(0)
-            }
+        let transactions = match borsh::from_slice(&bytes) {
+            _ if round % 5 == 4 => super::batches::with_data(&world, &group, &bytes),
             Ok(Call::Faucet(_)) | Err(_) => continue,
-            Ok(call) => world.sign("operator", call),
+            Ok(call) => vec![world.sign("operator", call)],
         };
         let mut open = OpenBlock::new(&world.state, world.limits, 0);
-        accepted += usize::from(
-            open.push(&transaction.check_signature(&world.chain).unwrap(), &world.verifier).is_ok(),
-        );
+        let push =
+            |it: &Transaction| open.push(&it.check_signature(&world.chain)?, &world.verifier);
+        accepted += usize::from(transactions.iter().try_for_each(push).is_ok());
         let after = open.seal().0;
         assert!(
             (0..8)

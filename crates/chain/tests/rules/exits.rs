@@ -60,9 +60,9 @@ fn p3_an_exit_of_a_spent_note_is_void_and_the_operator_cannot_say_otherwise() {
     let witness = world.build(Vec::new());
     let posted = testing::prove(&witness);
     for lie in [[true, true], [false, false], [true, false]] {
-        let mut statement = witness.statement.clone();
-        statement.batch.exits_paid = lie.into();
-        let result = world.post(&signed(&statement, posted.proof.clone()));
+        let mut lying = posted.clone();
+        lying.batches[0].exits_paid = lie.into();
+        let result = world.post(&lying);
         assert!(matches!(result, Err(Refusal::InvalidBatch(_))), "{lie:?}");
     }
     world.post(&posted).unwrap();
@@ -112,10 +112,10 @@ fn i2_a_flood_of_tiny_batches_cannot_outrun_an_exit() {
     for entry in &world.arrivals[1..] {
         let statement =
             world.rollup.build(world.height() - FINALITY_DEPTH, vec![*entry], Vec::new()).statement;
-        let posted = signed(&statement, Vec::new());
+        let posted = unproven(&statement);
         pieces.extend(testing::pieces(&world.chain, &posted, world.limits.max_post_bytes));
     }
-    assert_eq!(world.block(&pieces), vec![Ok(()); DEPOSITS * DEPOSIT_NOTES_MAX]);
+    assert_eq!(world.block(&pieces), vec![Ok(()); 2 * DEPOSITS * DEPOSIT_NOTES_MAX]);
     world.call("relay", Call::Exit(exit)).unwrap();
 }
 

@@ -13,11 +13,11 @@ fn receipted() -> Receipted {
 }
 
 /// The next batch: a withdrawal from the latest successor, at the first batch's height.
-fn held_back(case: &mut Receipted) -> PostedBatch {
+fn held_back(case: &mut Receipted) -> Group {
     let (action, successor) = case.world.rollup.owner.withdraw(&case.successor);
     case.successor = successor;
     let witness = case.world.rollup.build(case.promise.height(), Vec::new(), vec![action]);
-    signed(&witness.statement, Vec::new())
+    unproven(&witness.statement)
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn p4_one_inbox_entry_ends_the_holding_back_whatever_the_operator_pays() {
     case.world.wait(FINALITY_DEPTH);
     let entry = vec![*case.world.arrivals.last().unwrap()];
     let statement = case.world.rollup.build(case.promise.height(), entry, Vec::new()).statement;
-    assert_eq!(case.world.post(&signed(&statement, Vec::new())), Err(Refusal::InboxNotFinal));
+    assert_eq!(case.world.post(&unproven(&statement)), Err(Refusal::InboxNotFinal));
     case.world.wait(EXIT_DELAY);
     assert!(case.world.state.header().frozen);
 }

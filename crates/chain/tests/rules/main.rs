@@ -6,6 +6,7 @@ mod blocks;
 mod exits;
 mod first_rules;
 mod governance;
+mod groups;
 mod inbox;
 mod lateness;
 mod postage;
@@ -14,13 +15,13 @@ mod revocations;
 
 use tempfile::TempDir;
 use veil_protocol::{
-    AccountId, Action, Asset, Balances, ChainId, Digest, Genesis, Height, InboxEntry, Lock,
-    PostedBatch, Statement, Witness,
+    AccountId, Action, Asset, Balances, ChainId, Digest, Encoded, Genesis, Height, InboxEntry,
+    Lock, PostedBatch, Statement, Witness,
 };
 use veil_sample::Held;
 
 use veil_chain::*;
-use veil_testkit::chain::{self as testing, TestRollup, key};
+use veil_testkit::chain::{self as testing, Group, TestRollup, key};
 
 const USDC: Asset = Asset(1);
 
@@ -143,13 +144,13 @@ impl World {
         self.rollup.build(final_height(self.height()), inbox, actions)
     }
 
-    fn batch(&mut self, actions: Vec<Action>) -> PostedBatch {
+    fn batch(&mut self, actions: Vec<Action>) -> Group {
         let witness = self.build(actions);
         self.finish(&witness)
     }
 
-    fn finish(&self, witness: &Witness) -> PostedBatch {
-        if self.proving { testing::prove(witness) } else { signed(&witness.statement, Vec::new()) }
+    fn finish(&self, witness: &Witness) -> Group {
+        if self.proving { testing::prove(witness) } else { unproven(&witness.statement) }
     }
 
     fn settle(&mut self, actions: Vec<Action>) {
@@ -157,18 +158,36 @@ impl World {
         self.post(&posted).unwrap();
     }
 
-    /// Posts `batches` in one block.
-    fn post_all(&mut self, batches: &[PostedBatch]) -> Vec<Outcome> {
-        let limit = self.limits.max_post_bytes;
-        let pieces = batches.iter().flat_map(|each| testing::pieces(&self.chain, each, limit));
-        self.block(&Vec::from_iter(pieces))
+    /// Posts `groups` in one block.
+    fn post_all(&mut self, groups: &[Group]) -> Vec<Outcome> {
+        self.block(&Vec::from_iter(groups.iter().flat_map(|group| self.pieces(group))))
     }
 
-    /// Posts a batch that fits in one piece.
-    fn post(&mut self, posted: &PostedBatch) -> Result<(), Refusal> {
-        let [piece] =
-            testing::pieces(&self.chain, posted, self.limits.max_post_bytes).try_into().unwrap();
-        self.send(piece)
+    /// Posts a group in one block, and gives the outcome of its last piece. Its data may be there
+    /// already. Checks that a refusal of that piece leaves what the data alone would.
+    fn post(&mut self, group: &Group) -> Result<(), Refusal> {
+        let pieces = self.pieces(group);
+        let mut without = OpenBlock::new(&self.state, self.limits, 0);
+        for piece in &pieces[..pieces.len() - 1] {
+            let _ = without.push(&piece.check_signature(&self.chain).unwrap(), &self.verifier);
+        }
+        let result = self.block(&pieces).pop().unwrap();
+        let is_unchanged = || encode(&self.state) == encode(&without.seal().0);
+        assert!(result.is_ok() || is_unchanged(), "{result:?} changed the state");
+        result
+    }
+
+    /// Under the first rules, each batch goes by itself and with no proof.
+    fn pieces(&self, group: &Group) -> Vec<Transaction> {
+        let (chain, limit) = (&self.chain, self.limits.max_post_bytes);
+        if self.state.charter().since.is_some() {
+            return testing::pieces(chain, group, limit);
+        }
+        let alone = |batch: &veil_protocol::Batch| {
+            let encoded = PostedBatch::from(batch.clone()).encode();
+            Transaction::pieces(&key("operator"), chain, Call::Piece, batch.number, &encoded, limit)
+        };
+        group.batches.iter().flat_map(alone).collect()
     }
 }
 
@@ -176,12 +195,8 @@ fn id(who: &str) -> AccountId {
     key(who).public()
 }
 
-fn signed(statement: &Statement, proof: Vec<u8>) -> PostedBatch {
-    PostedBatch {
-        batch: statement.batch.clone(),
-        signature: statement.sign(&key("operator")),
-        proof,
-    }
+fn unproven(statement: &Statement) -> Group {
+    Group::unproven(vec![statement.batch.clone()])
 }
 
 /// A deposit of `count` equal notes that nobody can spend.

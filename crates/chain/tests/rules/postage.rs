@@ -18,8 +18,8 @@ fn i6_a_tiny_entry_in_every_block_cannot_drain_an_operator_that_starts_with_noth
             world.call("mallory", calls[usize::from(round % 2)].clone()).unwrap();
             world.wait(FINALITY_DEPTH);
             // A proof as large as any that such a batch can need.
-            let proof = vec![0; LONE_BATCH_BYTES as usize - 1024];
-            let posted = signed(&world.build(Vec::new()).statement, proof);
+            let mut posted = world.batch(Vec::new());
+            posted.proof.queries = vec![0; LONE_BATCH_BYTES as usize - 1024];
             assert!(world.post_all(&[posted]).iter().all(Result::is_ok), "round {round}");
         }
         assert_eq!(world.state.header().rollup.batches, 20);

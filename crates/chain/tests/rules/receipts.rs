@@ -10,7 +10,7 @@ pub const PENALTY: u64 = 1000;
 /// A batch with one withdrawal that has a receipt, and has not been posted.
 pub struct Receipted {
     pub world: World,
-    pub posted: PostedBatch,
+    pub posted: Group,
     pub promise: Promise,
     /// The spent note, its successor, and two notes that stay where they are.
     pub spent: Held,
@@ -30,7 +30,7 @@ impl Receipted {
         let (action, successor) = world.rollup.owner.withdraw(&spent);
         let statement = world.build(vec![action]).statement;
         let promise = Promise::kept_by(&statement.batch, statement.first_leg_position()).next();
-        let (posted, promise) = (signed(&statement, Vec::new()), promise.unwrap());
+        let (posted, promise) = (unproven(&statement), promise.unwrap());
         Self { world, posted, promise, spent, successor, others: [first, second], exit }
     }
 

@@ -76,7 +76,7 @@ fn private_calls_need_the_right_certificate_and_public_ones_a_size_within_the_li
             let mut proving =
                 ProvingClient::new(veil_rpc::channel(&sequencers[0], identity).unwrap());
             let errors = [
-                proving.get_witness(Job::default()).await.err(),
+                proving.fetch(Job::default()).await.err(),
                 proving.deliver(Delivery::default()).await.err(),
                 proving.check_in(Report::default()).await.err(),
             ];

@@ -60,7 +60,7 @@ fn an_audit_names_the_first_of_two_tampered_batches_in_an_export() {
     let (first, last) = (batch(number), batch(honest["batches"].as_u64().unwrap() - 1));
     let mut export = fs::read(cluster.path("chain")).unwrap();
     for tampered in [&first, &last] {
-        let encoded = tampered.batch.encode();
+        let encoded = tampered.batch.batch.encode();
         let start = export.windows(64).position(|run| run == &encoded[..64]).unwrap();
         export[start + 200] ^= 1;
     }
@@ -71,7 +71,7 @@ fn an_audit_names_the_first_of_two_tampered_batches_in_an_export() {
     assert!(!output.status.success() && stderr(&output).contains("the first bad link"));
     assert_eq!((output.status.code(), &report["valid"]), (Some(65), &false.into()));
     assert_eq!(report["bad_link"]["batch"], number);
-    assert_eq!(report["bad_link"]["height"], first.settlement.included);
+    assert_eq!(report["bad_link"]["height"], first.settlement.pieces[0].height);
 }
 
 #[test]

@@ -16,14 +16,16 @@ use crate::record::FaultKind;
 
 const ADMIN_KEY: &str = "ledger-admin.key";
 const FATES: [Fate; 4] = [Fate::Drop, Fate::Keep, Fate::Reorder, Fate::Mixed];
-/// With these limits most blocks end in the middle of a batch.
-const SMALL_POST_BYTES: u32 = 64 << 10;
-const SMALL_BLOCK_BYTES: u32 = 700 << 10;
+/// With these limits most blocks end in the middle of a group.
+const SMALL_POST_BYTES: u32 = 16 << 10;
+const SMALL_BLOCK_BYTES: u32 = 180 << 10;
+/// A group's proof takes most of such a block, so nearly every one is split.
+const TINY_BLOCK_BYTES: u32 = 100 << 10;
 /// Fee tokens for about ten batches, which is more than are ever waiting at the base rate.
 const LEFT_IN_ACCOUNT: u128 = 150_000;
 
 impl Stage<'_> {
-    /// Bursts of up to three reorgs with no block between them, half the time over half-posted batches.
+    /// Bursts of up to three reorgs with no block between them, half the time over half-posted groups.
     pub(super) async fn reorganize(&mut self) -> Result<()> {
         let cramped = self.rng.random();
         if cramped {
@@ -61,13 +63,35 @@ impl Stage<'_> {
         Ok(())
     }
 
-    /// Halves it until a batch takes a dozen pieces, and leaves it there.
+    /// Halves it until a group takes a few pieces, and leaves it there.
     pub(super) async fn halve_post_limit(&mut self) -> Result<()> {
         for halvings in 1..=5 {
             self.set_limits(Limits::default().max_post_bytes >> halvings, None).await?;
             self.until(f64::from(halvings) / 5.0).await;
         }
         Ok(())
+    }
+
+    /// Drops the post limit to its lowest for good, with posts in the pool. Each reorg then waits for a
+    /// block that ends in the middle of a group's proof.
+    pub(super) async fn cut_groups_small(&mut self) -> Result<()> {
+        self.set_limits(Limits::POST_BYTES.0, Some(TINY_BLOCK_BYTES)).await?;
+        let (ledger, mut through_groups) = (self.cluster.ledger()?, 0);
+        let mut status = ledger.status().await?;
+        while through_groups < 2
+            && let Ok(next) = timeout_at(self.end, ledger.next_status(&status)).await
+        {
+            let before = std::mem::replace(&mut status, next?);
+            let is_full =
+                status.head.bytes + u64::from(Limits::POST_BYTES.0) > TINY_BLOCK_BYTES.into();
+            if is_full && status.head.height > before.head.height {
+                self.reorg().await?;
+                through_groups += 1;
+            }
+        }
+        ensure!(through_groups > 0 || !self.alone, "no block was full, so no group was split");
+        self.until(1.0).await;
+        self.set_limits(Limits::POST_BYTES.0, Some(Limits::default().max_block_bytes)).await
     }
 
     pub(super) async fn stall_ledger(&mut self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! A prover that holds real credentials and misbehaves.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -7,10 +8,11 @@ use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
-use veil_api::proving::proto::proving_client::ProvingClient;
-use veil_api::proving::proto::{Delivery, Job, Report};
-use veil_protocol::{Encoded, Witness};
+use tokio_util::sync::CancellationToken;
+use veil_api::proving::proto::{Delivery, Report};
+use veil_api::proving::{JobId, Task};
+use veil_proof::GroupProof;
+use veil_prover::{Engine, Replica};
 use veil_rpc::{Identity, Role};
 
 use crate::Scenario;
@@ -23,11 +25,15 @@ const CALL_PATIENCE: Duration = Duration::from_secs(1);
 const FROZEN_SLOTS: u32 = 8;
 
 pub(super) struct MockProver {
-    replicas: Vec<ProvingClient<Channel>>,
+    replicas: Vec<Replica>,
     scenario: Scenario,
     block_time: Duration,
     rng: StdRng,
     report: Report,
+    /// Its earlier names, each of which goes on reporting a group that it will never finish.
+    stalled: Vec<Report>,
+    last_group: Vec<u8>,
+    /// Those of the kind that it misbehaves on.
     pub jobs: u32,
     pub delivered: u32,
 }
@@ -35,91 +41,163 @@ pub(super) struct MockProver {
 impl MockProver {
     pub fn connect(cluster: &Cluster, scenario: Scenario, seed: u64) -> Result<Self> {
         let identity = Identity::in_dir(&cluster.with_role(Role::Prover)[0].dir.join("keys"));
-        let connect = |url| {
-            let client = ProvingClient::new(veil_rpc::channel(url, Some(&identity))?);
-            Ok(client.max_decoding_message_size(2 * Witness::FORMAT.bytes_max))
-        };
         let urls = cluster.direct_urls(Role::Sequencer);
         let slots = if scenario == Scenario::FrozenProver { FROZEN_SLOTS } else { 1 };
         Ok(Self {
-            replicas: urls.iter().map(connect).collect::<Result<_>>()?,
+            replicas: urls
+                .iter()
+                .map(|url| Replica::new(url, &identity))
+                .collect::<Result<_, _>>()?,
             scenario,
             block_time: cluster.genesis.block_time(),
             rng: StdRng::seed_from_u64(seed),
-            report: Report { worker: seed, slots, ..Report::default() },
+            report: Report { worker: seed, slots, room: slots, ..Report::default() },
+            stalled: Vec::new(),
+            last_group: Vec::new(),
             jobs: 0,
             delivered: 0,
         })
     }
 
-    /// Never ends. A frozen prover only goes on reporting the jobs that it was given.
+    /// Never ends.
     pub async fn work(&mut self) {
         loop {
-            for job in self.check_in().await {
-                self.jobs += 1;
-                if self.scenario == Scenario::FrozenProver {
-                    self.report.working.push(job);
-                } else if let Some(proof) = self.prove(&job).await {
+            let jobs = check_in(&self.replicas, &self.report).await;
+            for &job in &jobs {
+                self.take(job).await;
+            }
+            if jobs.is_empty() {
+                self.renew_stalled().await;
+                sleep(CHECK_IN_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn take(&mut self, job: JobId) {
+        // A bad aggregator proves batches well, and so is first in line for the group that follows.
+        if self.scenario.spoils_groups() && job.task == Task::Prove {
+            if let Some(proof) = self.prove(job).await {
+                self.deliver(job, &proof, 0..self.replicas.len()).await;
+            }
+            return;
+        }
+        self.jobs += 1;
+        match self.scenario {
+            Scenario::FrozenProver => self.report.working.push(job.into()),
+            Scenario::CrashAggregator => self.restart(),
+            Scenario::StallAggregator => {
+                self.stalled.push(Report { working: vec![job.into()], ..self.report.clone() });
+                self.restart();
+            }
+            _ => {
+                if let Some(proof) = self.prove(job).await {
                     self.misdeliver(job, proof).await;
                 }
             }
-            sleep(CHECK_IN_INTERVAL).await;
         }
     }
 
-    async fn misdeliver(&mut self, job: Job, mut proof: Vec<u8>) {
-        if self.scenario == Scenario::WrongProof {
-            let at = self.rng.random_range(0..proof.len());
-            if self.rng.random() {
-                proof[at] ^= 1
-            } else {
-                proof.truncate(at)
+    async fn misdeliver(&mut self, job: JobId, proof: Vec<u8>) {
+        let all = 0..self.replicas.len();
+        if self.scenario == Scenario::LateProof {
+            // One replica gets it early, so that replicas hold different proofs of one batch.
+            let first = self.rng.random_range(all.clone());
+            self.deliver(job, &proof, first..first + 1).await;
+            for _ in 0..2 {
+                sleep(self.block_time * self.rng.random_range(1..=3)).await;
+                self.deliver(job, &proof, all.clone()).await;
             }
-            self.deliver(&job, &proof, 0..self.replicas.len()).await;
-            // It comes back under a new name, as a restarted prover would.
-            self.report.worker = self.rng.random();
-            return sleep(self.block_time).await;
+            return;
         }
-        // One replica gets it early, so that replicas hold different proofs of one batch.
-        let first = self.rng.random_range(0..self.replicas.len());
-        self.deliver(&job, &proof, first..first + 1).await;
-        for _ in 0..2 {
-            sleep(self.block_time * self.rng.random_range(1..=3)).await;
-            self.deliver(&job, &proof, 0..self.replicas.len()).await;
-        }
-    }
-
-    async fn check_in(&self) -> Vec<Job> {
-        let ask = async |mut replica: ProvingClient<Channel>| {
-            let reply = timeout(CALL_PATIENCE, replica.check_in(self.report.clone())).await;
-            Some(reply.ok()?.ok()?.into_inner().start)
+        let wrong = match job.task {
+            Task::Aggregate if self.rng.random() => self.forge_group(proof),
+            _ => self.damage(proof),
         };
-        join_all(self.replicas.iter().cloned().map(ask))
-            .await
-            .into_iter()
-            .flatten()
-            .flatten()
-            .collect()
+        self.deliver(job, &wrong, all).await;
+        self.restart();
+        if self.scenario == Scenario::WrongProof {
+            sleep(self.block_time).await;
+        }
     }
 
-    async fn prove(&self, job: &Job) -> Option<Vec<u8>> {
-        for mut replica in self.replicas.iter().cloned() {
-            if let Ok(Ok(reply)) = timeout(CALL_PATIENCE, replica.get_witness(job.clone())).await {
-                let witness = Witness::decode(&reply.into_inner().witness).ok()?;
-                let proving = move || veil_proof::prove(&witness, Duration::ZERO, || false);
-                return Some(tokio::task::spawn_blocking(proving).await.ok()?.ok()?.proof);
+    fn damage(&mut self, mut proof: Vec<u8>) -> Vec<u8> {
+        let at = self.rng.random_range(0..proof.len());
+        if self.rng.random() {
+            proof[at] ^= 1
+        } else {
+            proof.truncate(at)
+        }
+        proof
+    }
+
+    /// A well-formed proof with a head too many or too few, or the valid proof of another group.
+    fn forge_group(&mut self, proof: Vec<u8>) -> Vec<u8> {
+        let mut group: GroupProof = borsh::from_slice(&proof).expect("this process encoded it");
+        let earlier = std::mem::replace(&mut self.last_group, proof);
+        match self.rng.random_range(0..3) {
+            0 => group.heads.push(group.heads[0].clone()),
+            1 => drop(group.heads.pop()),
+            _ => return earlier,
+        }
+        veil_chain::encode(&group)
+    }
+
+    /// It comes back under a new name, as a restarted prover would.
+    fn restart(&mut self) {
+        self.report.worker = self.rng.random();
+    }
+
+    async fn renew_stalled(&self) {
+        join_all(self.stalled.iter().map(|report| check_in(&self.replicas, report))).await;
+    }
+
+    /// It keeps its leases meanwhile.
+    async fn prove(&self, job: JobId) -> Option<Vec<u8>> {
+        let proving = async {
+            let input = self.fetch(job).await?;
+            let work =
+                move || Engine::REAL.work(job, input, Duration::ZERO, &CancellationToken::new());
+            tokio::task::spawn_blocking(work).await.ok()?.ok()
+        };
+        let busy = Report { working: vec![job.into()], ..self.report.clone() };
+        let renewing = async {
+            loop {
+                sleep(CALL_PATIENCE / 2).await;
+                tokio::join!(check_in(&self.replicas, &busy), self.renew_stalled());
+            }
+        };
+        tokio::select! { proof = proving => proof, never = renewing => never }
+    }
+
+    async fn fetch(&self, job: JobId) -> Option<Vec<u8>> {
+        for replica in &self.replicas {
+            if let Ok(Ok(input)) = timeout(CALL_PATIENCE, replica.fetch(job)).await {
+                return Some(input);
             }
         }
         None
     }
 
     /// The replies do not matter: the ledger shows whether a wrong proof held anything up.
-    async fn deliver(&mut self, job: &Job, proof: &[u8], replicas: std::ops::Range<usize>) {
-        let (worker, job, proof) = (self.report.worker, Some(job.clone()), proof.to_vec().into());
+    async fn deliver(&mut self, job: JobId, proof: &[u8], replicas: Range<usize>) {
+        let (worker, job, proof) = (self.report.worker, Some(job.into()), proof.to_vec().into());
         let delivery = Delivery { worker, job, proof, took_ms: 1 };
-        for replica in &mut self.replicas[replicas] {
+        // The leader goes last, so that this prover's next check-in is the first that it hears.
+        let mut replicas = Vec::from_iter(&self.replicas[replicas]);
+        replicas.sort_by_key(|replica| replica.is_leading());
+        for replica in replicas {
             let _ = timeout(CALL_PATIENCE, replica.deliver(delivery.clone())).await;
         }
         self.delivered += 1;
     }
+}
+
+/// The jobs that any replica grants.
+async fn check_in(replicas: &[Replica], report: &Report) -> Vec<JobId> {
+    let ask = async |replica: &Replica| {
+        let instructions =
+            timeout(CALL_PATIENCE, replica.check_in(report.clone())).await.ok()??;
+        JobId::from_wire::<Vec<_>>(instructions.start).ok()
+    };
+    join_all(replicas.iter().map(ask)).await.into_iter().flatten().flatten().collect()
 }

@@ -98,11 +98,13 @@ impl<'a> Stage<'a> {
             ClockJump => self.jump_clocks().await?,
             CrashProvers => self.crash_provers().await,
             FrozenProver | WrongProof | LateProof => self.add_bad_prover().await?,
+            CrashAggregator | StallAggregator | WrongGroup => self.add_bad_prover().await?,
             HalvePool => self.halve_pool().await,
             StopPool => self.stop_pool().await,
             Reorgs => self.reorganize().await?,
             SplitHeads => self.split_heads().await?,
             HalvePostLimit => self.halve_post_limit().await?,
+            TinyPosts => self.cut_groups_small().await?,
             StallLedger => self.stall_ledger().await?,
             DryAccount => self.dry_account().await?,
             // The traffic does the work.

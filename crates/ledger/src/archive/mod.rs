@@ -14,9 +14,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rayon::prelude::*;
 use veil_api::ledger::{PAGE_BYTES, ScanBatch, proto};
-use veil_chain::{Arrival, Block, Hash, Header, Piece, Settlement, Signed, Transaction, encode};
+use veil_chain::{
+    Arrival, Block, Call, Hash, Header, Piece, Settlement, Signed, Transaction, encode,
+};
 use veil_disk::durable;
-use veil_protocol::{Encoded, Height, PostedBatch};
+use veil_protocol::{Batch, Encoded, Height, PostedBatch};
 
 use self::records::Records;
 pub use self::records::{Flaw, mend_flaws};
@@ -163,13 +165,13 @@ impl Archive {
         self.inbox.read(cursor..self.inbox.count(), PAGE)
     }
 
-    /// A final batch's settlement and its encoding.
+    /// A final batch's settlement and its encoding as a [`PostedBatch`].
     pub fn batch(&self, number: u64) -> io::Result<Option<(Settlement, Vec<u8>)>> {
         if number >= self.batches.count() {
             return Ok(None);
         }
         let StoredBatch { settlement, .. } = decode(&self.batches.get(number)?)?;
-        let encoded = self.join(&settlement)?;
+        let encoded = self.posted(&settlement)?.encode();
         Ok(Some((settlement, encoded)))
     }
 
@@ -190,21 +192,26 @@ impl Archive {
 
     fn scan(&self, stored: &StoredBatch) -> io::Result<ScanBatch> {
         let StoredBatch { settlement, inbox_entries, .. } = stored;
-        let posted = PostedBatch::decode(&self.join(settlement)?).map_err(damaged)?;
+        let posted = self.posted(settlement)?;
         let cursor = settlement.inbox_cursor;
         let arrivals = self.inbox.read_all(cursor..cursor + inbox_entries)?;
         let inbox = arrivals.iter().map(|record| Ok(decode::<Arrival>(record)?.entry));
         Ok(ScanBatch::new(&posted.batch, settlement, &inbox.collect::<io::Result<Vec<_>>>()?))
     }
 
-    fn join(&self, settlement: &Settlement) -> io::Result<Vec<u8>> {
+    fn posted(&self, settlement: &Settlement) -> io::Result<PostedBatch> {
         let mut pieces = Vec::new();
         for place in &settlement.pieces {
             let block: StoredBlock = decode(&self.blocks.get(u64::from(place.height) - 1)?)?;
             let record = self.transactions.get(block.first_transaction + u64::from(place.index))?;
             pieces.push(decode::<Transaction>(&record)?);
         }
-        Piece::join(pieces.iter().filter_map(Transaction::piece)).map_err(damaged)
+        let encoded = Piece::join(pieces.iter().filter_map(Transaction::piece)).map_err(damaged)?;
+        match pieces[0].call() {
+            Call::Piece(_) => PostedBatch::decode(&encoded),
+            _ => Batch::decode(&encoded).map(PostedBatch::from),
+        }
+        .map_err(damaged)
     }
 }
 

@@ -112,23 +112,23 @@ impl Ledger {
         }
     }
 
-    /// Puts transactions in the pool, and starts checking the batches that they complete.
+    /// Puts transactions in the pool, and starts checking the groups that they complete.
     pub fn submit(&mut self, transactions: &[Transaction]) -> Vec<Progress> {
         let head = self.head().clone();
         let checked = check_signatures(transactions, &head);
         let mut admit = |(transaction, signed): (&Transaction, Result<Signed, Refusal>)| {
             let (id, limits) = (transaction.id(), &self.controls.settings.limits);
+            let is_new = !self.pool.contains(&id);
             let admitted =
                 signed.and_then(|signed| self.pool.admit(signed, &head, limits, &self.verifier));
-            if admitted.is_ok() {
+            if admitted.is_ok() && is_new {
                 self.refused.forget(&id);
+                self.lookahead.offer(transaction, &self.verifier);
             }
             let answer = admitted.map_or_else(Progress::Refused, |()| Progress::Pending);
             self.inclusion(&id).unwrap_or(answer)
         };
-        let progress = transactions.iter().zip(checked).map(&mut admit).collect();
-        self.look_ahead();
-        progress
+        transactions.iter().zip(checked).map(&mut admit).collect()
     }
 
     /// Makes the next block, perhaps after a reorg.
@@ -196,19 +196,7 @@ impl Ledger {
 
     fn restart_lookahead(&mut self) {
         self.lookahead = Lookahead::new(self.head());
-        self.look_ahead();
-    }
-
-    fn look_ahead(&mut self) {
-        loop {
-            let batch = self.lookahead.next_batch();
-            for piece in self.pool.pieces_of(batch) {
-                self.lookahead.offer(piece, &self.verifier);
-            }
-            if self.lookahead.next_batch() == batch {
-                return;
-            }
-        }
+        self.pool.pieces().for_each(|piece| self.lookahead.offer(piece, &self.verifier));
     }
 }
 

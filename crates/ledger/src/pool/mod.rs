@@ -1,13 +1,15 @@
 //! Transactions that wait for a block. The pool is replicated state: the same log fills it alike.
 
 mod front;
+mod pieces;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 
-use veil_chain::{Call, ChainState, Hash, Limits, OpenBlock, Piece, Refusal, Signed, Verifier};
+use veil_chain::{Call, ChainState, Hash, Limits, OpenBlock, Refusal, Signed, Verifier};
 use veil_protocol::AccountId;
 
 use self::front::Front;
+use self::pieces::Pieces;
 
 /// With those that went to the front, remedies may fill this many times their room.
 const OVERFLOW: u64 = 2;
@@ -30,7 +32,7 @@ struct Load {
 impl Lane {
     fn of(transaction: &Signed) -> Self {
         match transaction.call() {
-            Call::Piece(_) => Self::Pieces,
+            Call::Data(_) | Call::Group(_) | Call::Piece(_) => Self::Pieces,
             Call::Exit(_) | Call::Revoke(_) | Call::Claim(..) | Call::ClaimParked(_) => {
                 Self::Remedies
             }
@@ -56,9 +58,7 @@ pub struct Pool {
     calls: VecDeque<Signed>,
     /// Worked out when a remedy first finds no room, and good until the next block.
     front: Option<Front>,
-    /// By batch, then by arrival.
-    pieces: BTreeMap<(u64, u64), Signed>,
-    arrivals: u64,
+    pieces: Pieces,
     ids: HashSet<Hash>,
     nonces: BTreeSet<(AccountId, u64)>,
     loads: [Load; 3],
@@ -71,11 +71,11 @@ impl Pool {
 
     /// Everything, in an order in which [`Self::insert`] rebuilds the same pool.
     pub fn iter(&self) -> impl Iterator<Item = &Signed> {
-        self.calls.iter().chain(self.pieces.values())
+        self.calls.iter().chain(self.pieces())
     }
 
-    pub fn pieces_of(&self, batch: u64) -> impl Iterator<Item = &Piece> {
-        self.pieces.range((batch, 0)..=(batch, u64::MAX)).filter_map(|(_, each)| each.piece())
+    pub fn pieces(&self) -> impl Iterator<Item = &Signed> {
+        self.pieces.iter()
     }
 
     /// The nonce after those of the account's transactions in the chain and in the pool.
@@ -122,8 +122,7 @@ impl Pool {
         load.count += 1;
         load.bytes += transaction.size();
         if let Some(piece) = transaction.piece() {
-            self.arrivals += 1;
-            self.pieces.insert((piece.batch, self.arrivals), transaction);
+            self.pieces.insert(piece.batch, transaction);
         } else {
             self.nonces.insert((transaction.sender(), transaction.nonce()));
             self.calls.insert(place, transaction);
@@ -150,12 +149,13 @@ impl Pool {
         };
         let capacity = u64::from(limits.max_block_bytes);
         self.fill_calls(&mut filling, capacity / 4);
-        while let Some((key, piece)) = self.pieces.pop_first() {
-            if !filling.decide(&piece) {
-                self.pieces.insert(key, piece);
-                break;
-            }
+        for (piece, outcome) in self.pieces.drain(|piece| filling.block.push(piece, verifier)) {
             self.release(&piece);
+            let Err(refusal) = outcome else { continue };
+            if refusal != Refusal::AlreadyPosted {
+                tracing::warn!(batch = piece.piece().map(|it| it.batch), %refusal, "refused a piece");
+            }
+            filling.refused.push((piece.id(), refusal));
         }
         self.fill_calls(&mut filling, capacity);
         filling.deferred.append(&mut self.calls);
@@ -204,9 +204,8 @@ impl Pool {
     /// Later batches cannot settle before this one, so they must never be what keeps it out.
     fn evict_pieces_after(&mut self, batch: u64, arriving: &Signed) {
         while !self.has_room_for(arriving, 1)
-            && let Some(last) = self.pieces.last_entry().filter(|last| last.key().0 > batch)
+            && let Some(evicted) = self.pieces.pop_after(batch)
         {
-            let evicted = last.remove();
             self.release(&evicted);
         }
     }
@@ -244,15 +243,8 @@ impl Filling<'_> {
     fn decide(&mut self, transaction: &Signed) -> bool {
         match self.block.push(transaction, self.verifier) {
             Ok(()) => {}
-            Err(Refusal::Busy | Refusal::BatchAhead { .. }) => return false,
-            Err(refusal) => {
-                if let Some(piece) =
-                    transaction.piece().filter(|_| refusal != Refusal::AlreadyPosted)
-                {
-                    tracing::warn!(batch = piece.batch, %refusal, "refused a piece");
-                }
-                self.refused.push((transaction.id(), refusal));
-            }
+            Err(Refusal::Busy) => return false,
+            Err(refusal) => self.refused.push((transaction.id(), refusal)),
         }
         true
     }

@@ -1,6 +1,6 @@
-use veil_chain::{DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Transaction};
+use veil_chain::{DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Piece, Transaction};
 use veil_protocol::{Asset, Balances, Digest, Exit, Lock};
-use veil_testkit::chain::{self as testing, TestRollup, key};
+use veil_testkit::chain::{self as testing, Group, TestRollup, key};
 
 use super::*;
 
@@ -34,7 +34,7 @@ impl Fixture {
         self.admit(
             "operator",
             0,
-            Call::Piece(Piece { batch, whole, total_bytes: 2 << 20, offset: 0, bytes }),
+            Call::Data(Piece { batch, whole, total_bytes: 2 << 20, offset: 0, bytes }),
         )
     }
 
@@ -83,8 +83,33 @@ fn a_pool_full_of_later_batches_makes_room_for_the_next_one_and_for_users() {
 
     fixture.admit_piece(0, 0, 1_000_000).unwrap();
     fixture.admit("ann", 0, Call::Faucet(Vec::new())).unwrap();
-    let waiting = |batch| fixture.pool.pieces_of(batch).count();
+    let waiting =
+        |batch| fixture.pool.pieces().filter(|it| it.piece().unwrap().batch == batch).count();
     assert_eq!([waiting(0), waiting(taken - 1), waiting(taken)], [1, 1, 0]);
+}
+
+#[test]
+fn k2_a_groups_proof_follows_its_data_and_goes_before_later_data() {
+    let mut fixture = Fixture::new();
+    let (dir, chain) = (tempfile::tempdir().unwrap(), fixture.head.rules().chain);
+    let mut rollup = TestRollup::new(dir.path(), &testing::genesis());
+    fixture.insert(&rollup.deposit(4).1);
+    let arrivals = fixture.block_with_refusals().0.arrivals;
+    (0..FINALITY_DEPTH).for_each(|_| drop(fixture.block()));
+    let witnesses: Vec<_> =
+        arrivals.iter().map(|it| rollup.build(1, vec![it.entry], Vec::new())).collect();
+    let [first, second] = [&witnesses[..2], &witnesses[2..]].map(Group::prove);
+    let mut posts = [&first, &second].map(|group| testing::pieces(&chain, group, 4096)).concat();
+
+    // All arrives in reverse, but for the data of batch 2.
+    let late = posts.remove(3);
+    fixture.insert(&Vec::from_iter(posts.iter().rev().cloned()));
+    let ids = |block: Vec<Signed>| Vec::from_iter(block.iter().map(|each| each.id()));
+    assert_eq!(ids(fixture.block()), Vec::from_iter(posts[..4].iter().map(Transaction::id)));
+    assert_eq!(fixture.head.header().rollup.batches, 2);
+    fixture.insert(std::slice::from_ref(&late));
+    assert_eq!(ids(fixture.block()), [late.id(), posts[4].id()]);
+    assert_eq!(fixture.head.header().rollup.batches, 4);
 }
 
 #[test]

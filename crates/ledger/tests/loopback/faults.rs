@@ -28,7 +28,7 @@ async fn history_outcomes_and_the_pool_survive_a_restart_of_every_replica() {
 
     assert_eq!(cluster.client.status().await.unwrap(), status);
     assert!(cluster.audit().await == blocks);
-    assert!(cluster.client.batch(0).await.unwrap().unwrap().batch == posted);
+    assert!(cluster.client.batch(0).await.unwrap().unwrap().batch.batch == posted.batches[0]);
     assert_eq!(cluster.commit(&paid).await, heights, "a repeat gets the first answer");
     assert_eq!(cluster.client.progress(&[waiting[0].id()]).await.unwrap(), [Progress::Pending]);
     cluster.stall(false).await;

@@ -1,6 +1,6 @@
 use veil_api::ledger::{Fate, Progress, ScanBatch};
 use veil_chain::Refusal;
-use veil_protocol::{Digest, PostedBatch, Promise, Violation, Witness};
+use veil_protocol::{Digest, Promise, Violation, Witness};
 
 use super::*;
 
@@ -15,7 +15,7 @@ impl Cluster {
             .map(|(inbox, actions)| self.rollup.build(height, inbox, actions))
     }
 
-    fn pieces(&self, batches: &[PostedBatch], limit: u32) -> Vec<Transaction> {
+    fn pieces(&self, batches: &[testing::Group], limit: u32) -> Vec<Transaction> {
         batches.iter().flat_map(|posted| testing::pieces(&self.chain, posted, limit)).collect()
     }
 }
@@ -24,18 +24,16 @@ impl Cluster {
 async fn batches_sent_in_reverse_settle_in_order_and_can_be_read_back() {
     let mut cluster = Cluster::start();
     let witnesses = cluster.three_batches(false).await;
-    let batches = witnesses.each_ref().map(testing::prove);
-    let mut pieces = cluster.pieces(&batches, 50_000);
+    let groups = [&witnesses[..2], &witnesses[2..]].map(testing::Group::prove);
+    let mut pieces = cluster.pieces(&groups, 10_000);
     pieces.reverse();
     cluster.commit(&pieces).await;
 
     let scanned: Vec<ScanBatch> = cluster.client.scan(0).try_collect().await.unwrap();
     assert_eq!(scanned.len(), 3);
-    for ((Witness { statement, .. }, posted), scanned) in
-        witnesses.iter().zip(&batches).zip(&scanned)
-    {
-        let found = cluster.client.batch(posted.batch.number).await.unwrap().unwrap();
-        assert!(found.batch == *posted);
+    for (Witness { statement, .. }, scanned) in witnesses.iter().zip(&scanned) {
+        let found = cluster.client.batch(statement.batch.number).await.unwrap().unwrap();
+        assert!(found.batch.batch == statement.batch);
         let deposits = scanned.deposits.iter().map(|deposit| deposit.commitment());
         let notes: Vec<_> = deposits.chain(scanned.legs().map(|leg| leg.commitment)).collect();
         assert_eq!(notes, statement.new_notes);
@@ -52,17 +50,17 @@ async fn a_bad_proof_is_refused_and_the_batches_behind_it_wait_for_a_good_one() 
     let mut cluster = Cluster::start();
     let good = cluster.three_batches(false).await.each_ref().map(testing::prove);
     let mut bad = good.clone();
-    bad[1].proof[5000] ^= 1;
+    bad[1].proof.queries[5000] ^= 1;
     let bad = cluster.pieces(&bad, 1 << 20);
-    cluster.client.submit(&bad[2..]).await.unwrap();
-    let outcomes = cluster.client.commit(&bad[..2], Until::Final).await.unwrap();
+    cluster.client.submit(&bad[4..]).await.unwrap();
+    let outcomes = cluster.client.commit(&bad[..4], Until::Final).await.unwrap();
     assert!(
-        matches!(outcomes[1], Err(Refusal::InvalidBatch(Violation::BadProof(_)))),
+        matches!(outcomes[3], Err(Refusal::InvalidBatch(Violation::BadProof(_)))),
         "{outcomes:?}"
     );
-    assert_eq!(cluster.client.progress(&[bad[2].id()]).await.unwrap(), [Progress::Pending]);
+    assert_eq!(cluster.client.progress(&[bad[5].id()]).await.unwrap(), [Progress::Pending]);
 
-    cluster.commit(&cluster.pieces(&good[1..2], 1 << 20)).await;
+    cluster.commit(&good[1].proof_pieces(&cluster.chain, 1 << 20)).await;
     cluster.wait_for(|status| status.finalized.rollup.batches == 3).await;
     cluster.audit().await;
 }
@@ -71,24 +69,21 @@ async fn a_bad_proof_is_refused_and_the_batches_behind_it_wait_for_a_good_one() 
 async fn batches_settle_once_through_reorgs_and_a_lower_post_limit() {
     let mut cluster = Cluster::start();
     let batches = cluster.three_batches(true).await.each_ref().map(testing::prove);
-    let large = cluster.pieces(&batches[1..], 100_000);
+    let large = cluster.pieces(&batches[1..], 40_000);
     cluster.client.submit(&large).await.unwrap();
-    let lower = SettingsChange {
-        max_post_bytes: Some(20_000),
-        reorg_rate: Some(0.4),
-        ..Default::default()
-    };
+    let lower =
+        SettingsChange { max_post_bytes: Some(4096), reorg_rate: Some(0.4), ..Default::default() };
     cluster.set(SettingsChange { stalled: Some(false), ..lower }).await;
     cluster.client.reorg(&key("admin"), 3, Fate::Drop).await.unwrap();
 
-    // As the settler does, this ignores refusals: a piece may be covered by one of another cut.
-    let small = cluster.pieces(&batches, 20_000);
+    // As a sequencer does, this ignores refusals: a piece may be covered by one of another cut.
+    let small = cluster.pieces(&batches, 4096);
     while cluster.client.status().await.unwrap().finalized.rollup.batches < 3 {
         cluster.client.commit(&small, Until::Final).await.unwrap();
     }
     let blocks = cluster.audit().await;
-    assert!(blocks.iter().flat_map(|block| &block.transactions).all(|each| each.size() <= 20_000));
-    assert!(cluster.client.batch(2).await.unwrap().unwrap().batch == batches[2]);
+    assert!(blocks.iter().flat_map(|block| &block.transactions).all(|each| each.size() <= 4096));
+    assert!(cluster.client.batch(2).await.unwrap().unwrap().batch.batch == batches[2].batches[0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,18 +4,21 @@
 //! posted bytes pass from the forgers here to them.
 
 use veil_auditor::Auditor;
-use veil_chain::{Block, ChainState, Limits, OpenBlock, Refusal, Transaction, Verifier};
+use veil_chain::{
+    Block, Call, ChainState, Hash, Limits, OpenBlock, Refusal, Transaction, Verifier,
+};
 use veil_protocol::{
-    Encoded, InboxEntry, PostedBatch, RollupState, Rules, SigningKey, Statement, Violation,
+    Encoded, InboxEntry, PostedBatch, PostedGroup, RollupState, Rules, SigningKey, Statement,
+    Violation,
 };
 use veil_store::Location;
 use veil_testkit::chain as testing;
 
 use super::forced;
-use crate::Verified;
+use crate::{GroupProof, Verified};
 
 /// Small enough that a batch with proofs is posted in several pieces.
-const POST_BYTES: u32 = 64 << 10;
+const POST_BYTES: u32 = 16 << 10;
 
 /// A ledger whose rollup is at `parent`, with `inbox` waiting, and the operator who posts to it.
 pub(crate) struct Judges<'a> {
@@ -36,13 +39,10 @@ impl<'a> Judges<'a> {
     pub fn verdict(&self, whole: &PostedBatch) -> Result<Verified, Violation> {
         let posted = &self.aggregated(whole);
         let verdict = crate::verify(self.rules, self.parent, self.inbox.to_vec(), posted);
-        let settled = self.settle(posted.batch.height, &posted.encode());
-        match (&verdict, settled) {
-            // The ledger picks the entries by the batch's count, so what fails is the signature.
-            (Err(Violation::WrongInbox), Err(Refusal::InvalidBatch(Violation::UnsignedBatch))) => {}
-            (verdict, settled) => {
-                assert_eq!(settled, verdict.clone().map(drop).map_err(Refusal::from));
-            }
+        // The ledger picks the entries by the batch's count, so it would be judging another batch.
+        if posted.batch.inbox_entries as usize == self.inbox.len() {
+            let settled = self.settle(posted, &posted.batch.encode());
+            assert_eq!(settled, verdict.clone().map(drop).map_err(Refusal::from));
         }
         verdict
     }
@@ -58,13 +58,22 @@ impl<'a> Judges<'a> {
         posted
     }
 
-    /// Posts `encoded` once `height` is final. The auditor is shown the block whatever the ledger
-    /// made of it, as if the ledger were dishonest too, and must name the same fault.
-    pub fn settle(&self, height: u32, encoded: &[u8]) -> Result<(), Refusal> {
+    /// Posts `data` with the proof in `posted`, once that batch's height is final. The auditor is shown
+    /// the block whatever the ledger made of it, as if the ledger were dishonest too, and must name the
+    /// same fault.
+    pub fn settle(&self, posted: &PostedBatch, data: &[u8]) -> Result<(), Refusal> {
+        let height = posted.batch.height;
         let before =
             ChainState::midway(testing::genesis(), self.rules, self.parent, self.inbox, height);
         let (chain, number) = (&self.rules.chain, self.parent.batches);
-        let transactions = Transaction::pieces(self.operator, chain, number, encoded, POST_BYTES);
+        let no_proof = GroupProof { heads: vec![Vec::new()], queries: Vec::new() };
+        let GroupProof { heads, queries } = GroupProof::decode(&posted.proof).unwrap_or(no_proof);
+        let group = PostedGroup { data: vec![Hash::of_upload(data).0], heads, queries };
+        let transactions = [
+            Transaction::pieces(self.operator, chain, Call::Data, number, data, POST_BYTES),
+            Transaction::group_pieces(self.operator, chain, number, &group, POST_BYTES),
+        ]
+        .concat();
 
         let verifier = Verifier::new(crate::verify_posted).unwrap();
         let mut open = OpenBlock::new(&before, Limits::default(), 0);

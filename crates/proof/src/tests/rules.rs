@@ -167,18 +167,22 @@ fn s2_rejects_an_empty_note_under_someone_elses_key() {
 }
 
 #[test]
-fn s3_rejects_a_valid_batch_from_anyone_but_the_operator() {
+fn p1_rejects_a_valid_batch_from_anyone_but_the_operator() {
     let (operator, proof) = HONEST.clone();
     let stranger = Operator { key: SigningKey::from_bytes(&[7; 32]), ..operator.clone() };
-    assert_eq!(operator.judges().verdict(&stranger.posted(proof)), Err(Violation::UnsignedBatch));
+    let posted = stranger.judges().aggregated(&stranger.posted(proof));
+    assert_eq!(
+        stranger.judges().settle(&posted, &posted.batch.encode()),
+        Err(Refusal::NotOperator)
+    );
 }
 
 #[test]
 fn e1_rejects_a_second_encoding_of_a_valid_batch() {
     let (operator, proof) = &*HONEST;
     let posted = operator.judges().aggregated(&operator.posted(proof.clone()));
-    let honest = posted.encode();
-    let settle = |bytes: &[u8]| operator.judges().settle(posted.batch.height, bytes);
+    let honest = posted.batch.encode();
+    let settle = |bytes: &[u8]| operator.judges().settle(&posted, bytes);
     assert_eq!(settle(&honest), Ok(()));
 
     let commitment = posted.batch.legs().next().unwrap().commitment;
@@ -186,7 +190,7 @@ fn e1_rejects_a_second_encoding_of_a_valid_batch() {
     let at = honest.windows(encoded.len()).position(|run| run == encoded).unwrap();
     let mut unreduced = honest.clone();
     unreduced[at..at + 4].copy_from_slice(&(commitment.words()[0] + F::ORDER_U32).to_le_bytes());
-    for bytes in [unreduced, [&honest[..], &[0]].concat(), [&[2], &honest[1..]].concat()] {
+    for bytes in [unreduced, [&honest[..], &[0]].concat(), [&[1], &honest[1..]].concat()] {
         assert!(matches!(settle(&bytes), Err(Refusal::MalformedBatch(_))));
     }
 }

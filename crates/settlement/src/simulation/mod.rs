@@ -1,25 +1,29 @@
 //! Admission, dispatch and settlement against a model pool and ledger, one second at a time.
 
 mod burst;
+mod deadline;
+mod groups;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
-use veil_api::proving::JobId;
+use veil_api::proving::{JobId, Task};
 use veil_protocol::BATCH_ACTIONS_MAX;
 
 use crate::admission::Gate;
-use crate::building::Unbuilt;
+use crate::batches::Built;
 use crate::dispatch::Report;
-use crate::settler::postage;
-use crate::speed::Work;
-use crate::tracker::{LedgerView, Tracker, Unsettled};
+use crate::outbox::Post;
+use crate::provers::Claims;
+use crate::speed::{FULL_BATCH_ROWS, Work};
+use crate::tracker::{LedgerView, Tracker};
 
 const BLOCK_S: u64 = 12;
 const DEADLINE_S: u64 = 600;
 const OUTAGE_S: u64 = 180;
+const BLOCK_BYTES: u64 = 128 << 20;
 const TRAFFIC_S: u64 = 1500;
 const SMALL: Machines = Machines { workers: 4, slots: 2, builds: 12_000, unbuilt_max: 128_000 };
 /// Eight slots prove 533 trades a second.
@@ -49,6 +53,13 @@ enum Fault {
     /// Every proof takes twice as long, as when something else needs the provers' cores.
     PoolSlows,
     BuilderSlows,
+    /// Half the workers prove batches as before, but finish no group.
+    AggregatorsStall,
+    AggregatorsLie,
+    /// The leader changes every half minute, and so forgets its groups.
+    LeaderChanges,
+    /// Nobody finishes one batch until the outage ends.
+    BatchSticks,
 }
 
 struct World {
@@ -58,7 +69,7 @@ struct World {
     second: u64,
     fault: Fault,
     outage: Range<u64>,
-    tracker: Tracker<()>,
+    tracker: Tracker,
     gate: Gate,
     /// Each worker's jobs, with the second at which they finish.
     workers: Vec<BTreeMap<JobId, u64>>,
@@ -72,7 +83,14 @@ struct World {
     build_credit: usize,
     /// The count of batches included, at each block.
     chain: Vec<u64>,
+    /// The batches whose data each block holds.
+    data: Vec<BTreeSet<u64>>,
+    /// The batches of every group that got into a block.
+    groups: Vec<Range<u64>>,
+    stuck_batch: Option<u64>,
     longest_wait_s: u64,
+    /// Among full batches. The others were kept open for more trades.
+    longest_full_wait_s: u64,
     refused_at: Vec<u64>,
     jobs_started: usize,
 }
@@ -92,12 +110,7 @@ impl World {
             second: 0,
             fault,
             outage: begins..begins + OUTAGE_S,
-            tracker: Tracker::new(
-                start,
-                Duration::from_secs(BLOCK_S),
-                7200,
-                postage(BATCH_ACTIONS_MAX),
-            ),
+            tracker: Tracker::new(start, Duration::from_secs(BLOCK_S), 7200),
             gate: Gate::new(machines.unbuilt_max),
             workers: vec![BTreeMap::new(); machines.workers as usize + 1],
             batches: Vec::new(),
@@ -106,7 +119,11 @@ impl World {
             most_unbuilt: 0,
             build_credit: 0,
             chain: vec![0; 4],
+            data: vec![BTreeSet::new(); 4],
+            groups: Vec::new(),
+            stuck_batch: None,
             longest_wait_s: 0,
+            longest_full_wait_s: 0,
             refused_at: Vec::new(),
             jobs_started: 0,
         }
@@ -131,7 +148,11 @@ impl World {
             self.build();
             self.second += 1;
         }
-        assert_eq!(self.tracker.finalized(), self.batches.len() as u64, "every batch settles");
+        assert_eq!(
+            self.tracker.ledger().finalized,
+            self.batches.len() as u64,
+            "every batch settles"
+        );
         self
     }
 
@@ -145,27 +166,55 @@ impl World {
         if reorg {
             included = self.chain[head - 3];
             self.chain[head - 2..].fill(included);
+            self.data[head - 2..].fill(BTreeSet::new());
+            self.data.push(BTreeSet::new());
         } else {
-            for batch in self.tracker.postable() {
-                assert_eq!(batch.id.batch, included, "batches are posted in order");
-                included += 1;
-            }
+            included = self.take_posts(included);
         }
         self.chain.push(included);
         let finalized = self.chain[head - 2];
-        for (_, opened) in &self.batches[self.tracker.finalized() as usize..finalized as usize] {
+        for (actions, opened) in
+            &self.batches[self.tracker.ledger().finalized as usize..finalized as usize]
+        {
             self.longest_wait_s = self.longest_wait_s.max(self.second - opened);
+            if *actions == BATCH_ACTIONS_MAX {
+                self.longest_full_wait_s = self.longest_full_wait_s.max(self.second - opened);
+            }
         }
         let view = LedgerView {
-            final_height: head as u64 - 2,
+            height: head as u32 + 1,
             included,
             finalized,
-            block_bytes: 128 << 20,
+            block_bytes: BLOCK_BYTES,
             funds: u128::MAX,
             stalled: false,
             winding_down: false,
         };
         self.tracker.observe(self.now(), view);
+    }
+
+    /// Fills a block, and returns the count of batches that the ledger has then.
+    fn take_posts(&mut self, mut included: u64) -> u64 {
+        let (mut data, mut room) = (BTreeSet::new(), BLOCK_BYTES);
+        for (post, bytes) in self.tracker.to_post() {
+            let is_posted = |number| self.data.iter().rev().any(|block| block.contains(&number));
+            match post {
+                Post::Data(number) if is_posted(number) => {}
+                Post::Data(_) if bytes > room => break,
+                Post::Data(number) => {
+                    room -= bytes;
+                    data.insert(number);
+                }
+                Post::Group(job) => {
+                    assert_eq!(job.first, included, "groups are posted in order");
+                    assert!(job.batches().all(|it| data.contains(&it) || is_posted(it)));
+                    included = job.end;
+                    self.groups.push(job.batches());
+                }
+            }
+        }
+        self.data.push(data);
+        included
     }
 
     fn run_worker(&mut self, worker: u64) {
@@ -183,30 +232,44 @@ impl World {
         }
         let faulty = |fault| self.fault == fault && struck && worker == 0;
         let frozen = faulty(Fault::WorkerFreezes) || boasts;
-        for (job, _) in jobs.extract_if(.., |_, done| *done <= second && !frozen) {
-            if faulty(Fault::WorkerLies) {
-                self.tracker.bar(now, worker);
-            } else {
+        let aggregates_badly = |fault| self.fault == fault && struck && worker < workers / 2;
+        let sticks = self.fault == Fault::BatchSticks && self.outage.contains(&second);
+        let hangs = |job: &JobId| match job.task {
+            Task::Prove => frozen || sticks && self.stuck_batch == Some(job.first),
+            Task::Aggregate => frozen || aggregates_badly(Fault::AggregatorsStall),
+        };
+        for (job, _) in jobs.extract_if(.., |job, done| *done <= second && !hangs(job)) {
+            let spoils_group =
+                job.task == Task::Aggregate && aggregates_badly(Fault::AggregatorsLie);
+            if faulty(Fault::WorkerLies) || spoils_group {
+                self.tracker.dispatcher.bar(now, worker);
+            } else if self.tracker.takes(worker, &job) {
                 self.tracker.proven(now, worker, &job, Duration::ZERO);
             }
         }
-        let working = jobs.keys().copied().collect();
+        let slots = if boasts { 4 * workers as usize * slots } else { slots };
         let report = Report {
             worker,
-            slots: if boasts { 4 * workers as usize * slots } else { slots },
-            proof_cost: Duration::from_secs(30),
-            working,
-            finished: vec![],
+            claims: Claims { name: worker.to_string(), slots, proof_cost: Duration::from_secs(30) },
+            room: slots,
+            working: jobs.keys().copied().collect(),
+            finished: BTreeSet::new(),
         };
+        if self.fault == Fault::LeaderChanges && struck && second % 30 == 0 && worker == 0 {
+            self.tracker.groups = Default::default();
+        }
         let instructions = self.tracker.check_in(now, &report, true);
         jobs.retain(|job, _| frozen || !instructions.abandon.contains(job));
         for job in instructions.start {
-            let needs = 1 + self.batches[job.batch as usize].0 as u64
-                * self.rng.random_range(27..33)
-                / 2000;
+            let needs = if job.task == Task::Prove {
+                self.jobs_started += 1;
+                self.stuck_batch = self.stuck_batch.or(sticks.then_some(job.first));
+                1 + self.batches[job.first as usize].0 as u64 * self.rng.random_range(27..33) / 2000
+            } else {
+                (job.end - job.first).div_ceil(3)
+            };
             let slowness = if self.fault == Fault::PoolSlows && struck { 2 } else { 1 };
             jobs.insert(job, second + needs * slowness);
-            self.jobs_started += 1;
         }
     }
 
@@ -227,7 +290,7 @@ impl World {
                 self.seal();
             }
         }
-        let wait = outlook.seal_wait(self.open.0, true);
+        let wait = outlook.seal_wait(self.open.0, false);
         if self.open.0 > 0 && self.second - self.open.1 >= wait.as_secs() {
             self.seal();
         }
@@ -235,8 +298,7 @@ impl World {
 
     fn seal(&mut self) {
         let (actions, _) = self.open;
-        let (work, postage) = (Work::of(actions, 0), postage(actions));
-        self.tracker.queue(self.batches.len() as u64, Unbuilt { work, postage, since: self.now() });
+        self.tracker.batch_sealed(self.now(), self.batches.len() as u64, actions, 0);
         self.unbuilt.0.push_back(self.chain.len() as u32 - 4);
         self.unbuilt.1 += actions;
         self.most_unbuilt = self.most_unbuilt.max(self.unbuilt.1);
@@ -253,90 +315,10 @@ impl World {
             self.build_credit = left;
             self.unbuilt.0.pop_front();
             self.unbuilt.1 -= actions;
-            let batch = Unsettled {
-                id: JobId { batch: number as u64, digest: [0; 32] },
-                height,
-                actions: actions as u32,
-                postage: postage(actions),
-                sealed_at: self.now(),
-                proven_at: None,
-                contents: (),
-            };
-            self.tracker.seal(batch, Work::of(actions, 0));
+            let (id, work) = (JobId::of_batch(number as u64, [0; 32]), Work::of(actions, 0));
+            let built = Built { id, height, actions, work, rows: FULL_BATCH_ROWS };
+            self.tracker.batch_built(self.now(), built);
         }
         self.build_credit = 0;
-    }
-}
-
-fn holds_the_deadline(fault: Fault) {
-    for seed in 0..400 {
-        let rate = [1, CAPACITY / 3, CAPACITY * 9 / 10, CAPACITY * 10][seed as usize % 4];
-        let world = World::new(seed, fault).run(rate);
-        let wait = world.longest_wait_s;
-        assert!(wait <= DEADLINE_S - BLOCK_S, "seed {seed}: a receipt waited {wait} s");
-        let reopened = world.refused_at.last().is_none_or(|last| *last < world.outage.end + 120);
-        assert!(reopened || rate > CAPACITY / 3, "seed {seed}: admission stayed shut");
-    }
-}
-
-#[test]
-fn load_within_capacity_is_never_refused() {
-    for seed in 0..100 {
-        let world = World::new(seed, Fault::None).run([1, CAPACITY * 9 / 10][seed as usize % 2]);
-        assert_eq!(world.refused_at, [] as [u64; 0], "seed {seed}");
-        assert!(world.longest_wait_s <= 120, "seed {seed}");
-    }
-}
-
-#[test]
-fn overload_is_refused_and_what_is_admitted_is_final_in_half_the_deadline() {
-    for seed in 0..100 {
-        let world = World::new(seed, Fault::None).run(CAPACITY * 10);
-        let admitted: usize = world.batches.iter().map(|(actions, _)| actions).sum();
-        assert!(
-            admitted > CAPACITY * TRAFFIC_S as usize * 9 / 10,
-            "seed {seed}: the pool sat idle"
-        );
-        assert!(world.longest_wait_s <= DEADLINE_S / 2, "seed {seed}: {} s", world.longest_wait_s);
-    }
-}
-
-#[test]
-fn no_receipt_is_late_when_half_the_pool_is_lost() {
-    holds_the_deadline(Fault::HalfThePoolLost);
-}
-
-#[test]
-fn no_receipt_is_late_when_the_pool_stops_for_three_minutes() {
-    holds_the_deadline(Fault::PoolStops);
-}
-
-#[test]
-fn no_receipt_is_late_when_the_ledger_stalls_for_three_minutes() {
-    holds_the_deadline(Fault::LedgerStalls);
-}
-
-#[test]
-fn no_receipt_is_late_when_a_worker_freezes_but_keeps_its_lease() {
-    holds_the_deadline(Fault::WorkerFreezes);
-}
-
-#[test]
-fn no_receipt_is_late_when_a_worker_claims_slots_that_it_does_not_have() {
-    holds_the_deadline(Fault::WorkerBoasts);
-}
-
-#[test]
-fn no_receipt_is_late_when_a_worker_returns_wrong_proofs() {
-    holds_the_deadline(Fault::WorkerLies);
-}
-
-#[test]
-fn a_pool_that_is_slow_as_a_whole_is_not_given_its_jobs_twice() {
-    for seed in 0..100 {
-        let world = World::new(seed, Fault::PoolSlows).run(CAPACITY * 10);
-        let (twice, wait) = (world.jobs_started - world.batches.len(), world.longest_wait_s);
-        assert!(twice * 10 <= world.batches.len(), "seed {seed}: {twice} second workers");
-        assert!(wait <= DEADLINE_S - BLOCK_S, "seed {seed}: a receipt waited {wait} s");
     }
 }

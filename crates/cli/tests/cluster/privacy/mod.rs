@@ -12,6 +12,7 @@ use std::net::TcpStream;
 
 use veil::cluster::ClusterDir;
 use veil_api::gateway::GatewayClient;
+use veil_chain::{Call, Piece};
 use veil_protocol::{Action, Asset, Balances, Encoded, Envelope, Receipt, Withdrawal};
 use veil_rpc::Role;
 use veil_wallet::{OwnedNote, Phrase, Purse, Rollup};
@@ -54,7 +55,7 @@ fn trade_on_the_exchange(seller: &Trader, buyer: &Trader) {
     buyer.json(&format!("buy {FILLED} T737/T919 --price 3"));
 }
 
-/// Leaves a batch in the ledger's pool and then lowers the post limit under it. Once that batch is
+/// Leaves a proof in the ledger's pool and then lowers the post limit under it. Once its batch is
 /// in a block, a reorg undoes it. Until then its witness is on the sequencers' disks.
 fn refuse_and_undo_a_post(taker: &Trader, offer: &str, watcher: &mut Watcher) {
     let cluster = taker.cluster;
@@ -62,9 +63,13 @@ fn refuse_and_undo_a_post(taker: &Trader, offer: &str, watcher: &mut Watcher) {
     cluster.json("ledger set --stalled true");
     cluster.json("cluster stop prover-0");
     cluster.json("cluster start prover-0");
-    let commitment = borsh::to_vec(&receipt.promise.legs[0].commitment).unwrap();
-    eventually("the post", || watcher.has_seen("ledger-0", &commitment).then_some(()));
-    cluster.json("ledger set --max-post-bytes 100000 --stalled false");
+    let next = block_on(async { cluster.ledger().status().await.unwrap().head.rollup.batches });
+    let proof = Call::Group(Piece::cut(next, &[0], 1).remove(0));
+    let operator = block_on(async { cluster.ledger().genesis().await.unwrap().operator });
+    // The sender, the nonce, the call's tag and the batch.
+    let start = &borsh::to_vec(&(operator, 0u64, proof)).unwrap()[..32 + 8 + 1 + 8];
+    eventually("the post", || watcher.has_seen("ledger-0", start).then_some(()));
+    cluster.json("ledger set --max-post-bytes 20000 --stalled false");
     eventually("its block", || {
         let included = cluster.json("cluster status")["batches"]["included"].as_u64()?;
         (included > receipt.promise.batch).then_some(())

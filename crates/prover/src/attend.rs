@@ -1,0 +1,78 @@
+//! Checks in with one sequencer replica, and follows its instructions.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tonic::{Code, Status};
+use veil_api::proving::{JobId, proto};
+
+use crate::replica::Replica;
+use crate::worker::Worker;
+
+/// Between check-ins with a leader that has a slot to fill.
+const EAGER_INTERVAL: Duration = Duration::from_millis(100);
+/// Otherwise they only renew leases, and should leave a slow link to the work.
+const IDLE_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Never returns.
+pub(crate) async fn run(replica: &Replica, worker: &Arc<Worker>) {
+    let wanted = watch::Sender::new(BTreeSet::new());
+    tokio::join!(check_in(replica, worker, &wanted), deliver(replica, worker, &wanted));
+}
+
+async fn check_in(
+    replica: &Replica,
+    worker: &Arc<Worker>,
+    wanted: &watch::Sender<BTreeSet<JobId>>,
+) {
+    loop {
+        let changed = worker.changed.notified();
+        if let Some(instructions) = replica.check_in(worker.report()).await
+            && let Err(error) = follow(instructions, worker, wanted)
+        {
+            tracing::error!(reason = error.message(), "cannot read a sequencer's instructions");
+        }
+        let is_eager = replica.is_leading() && worker.room() > 0;
+        let _ = timeout(if is_eager { EAGER_INTERVAL } else { IDLE_INTERVAL }, changed).await;
+    }
+}
+
+fn follow(
+    proto::Instructions { start, abandon, deliver, final_batches, .. }: proto::Instructions,
+    worker: &Arc<Worker>,
+    wanted: &watch::Sender<BTreeSet<JobId>>,
+) -> Result<(), Status> {
+    worker.discard(|job| job.first < final_batches);
+    JobId::from_wire::<Vec<_>>(abandon)?.iter().for_each(|job| worker.abandon(job));
+    JobId::from_wire::<Vec<_>>(start)?.into_iter().for_each(|job| worker.accept(job));
+    wanted.send_replace(JobId::from_wire(deliver)?);
+    Ok(())
+}
+
+/// One proof at a time, the most urgent first. The replica asks again for any that it still needs.
+async fn deliver(replica: &Replica, worker: &Worker, wanted: &watch::Sender<BTreeSet<JobId>>) {
+    let mut asked = wanted.subscribe();
+    let mut last_taken = None;
+    while asked.changed().await.is_ok() {
+        // A check-in that crossed the last delivery still asks for it.
+        let job = asked.borrow_and_update().iter().copied().find(|job| Some(*job) != last_taken);
+        last_taken = None;
+        let Some((job, delivery)) = job.and_then(|job| Some((job, worker.delivery(job)?))) else {
+            continue;
+        };
+        match replica.deliver(delivery).await {
+            Ok(()) => last_taken = Some(job),
+            Err(status) if status.code() == Code::InvalidArgument => {
+                let (batch, reason) = (job.first, status.message());
+                tracing::error!(batch, reason, "a proof was rejected; check this machine");
+                worker.failures.inc();
+                worker.discard(|held| *held == job);
+            }
+            Err(_) => continue,
+        }
+        worker.changed.notify_waiters();
+    }
+}

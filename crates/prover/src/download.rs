@@ -1,0 +1,54 @@
+//! Fetches what jobs work on, and starts them.
+//!
+//! Downloads run one at a time, the most urgent first. Side by side on a slow link, all would end
+//! when the last does.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use veil_api::proving::JobId;
+
+use crate::engine::Engine;
+use crate::replica::Replica;
+use crate::worker::Worker;
+
+/// Never returns. A job whose download fails drops out of the next report.
+pub(crate) async fn run(replicas: &[Replica], worker: &Arc<Worker>, engine: Engine) {
+    loop {
+        let slot = worker.next_download().await;
+        let (job, since) = (slot.job, Instant::now());
+        let fetching = slot.abandoned.run_until_cancelled(fetch(replicas, job));
+        let Some(input) = fetching.await.flatten() else { continue };
+        let slot = slot.downloaded(since.elapsed());
+        let proof_cost = worker.proof_cost;
+        let working = async move {
+            if let Err(error) = rustix::process::setpriority_process(None, 19) {
+                tracing::debug!(%error, "could not lower the proving thread's priority");
+            }
+            let outcome = engine.work(job, input, proof_cost, &slot.abandoned);
+            slot.finish(outcome);
+        };
+        // A thread of its own, since it yields for good to any other work on the machine.
+        if let Err(error) = veil_host::thread("prover", working) {
+            tracing::error!(batch = job.first, %error, "cannot start a thread");
+        }
+    }
+}
+
+/// Followers come first, in turn, to keep megabytes off the leader's receipt path.
+async fn fetch(replicas: &[Replica], job: JobId) -> Option<Vec<u8>> {
+    let (leaders, mut followers): (Vec<_>, Vec<_>) =
+        replicas.iter().filter(|it| it.is_answering()).partition(|it| it.is_leading());
+    let turn = job.first as usize % followers.len().max(1);
+    followers.rotate_left(turn);
+    let mut failure = None;
+    for source in followers.into_iter().chain(leaders) {
+        match source.fetch(job).await {
+            Ok(input) => return Some(input),
+            Err(status) => failure = Some(status),
+        }
+    }
+    let reason = failure.as_ref().map_or("none answers", |status| status.message());
+    tracing::warn!(batch = job.first, reason, "no replica gave the job's input");
+    None
+}

@@ -1,0 +1,30 @@
+//! The batches that are built and not final.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use veil_api::proving::JobId;
+use veil_protocol::Height;
+
+use crate::speed::Work;
+
+/// What settlement goes by of a built batch.
+#[derive(Debug, Clone, Copy)]
+pub struct Built {
+    pub id: JobId,
+    pub height: Height,
+    pub actions: usize,
+    pub work: Work,
+    /// What it takes of its group's proof.
+    pub rows: usize,
+}
+
+#[derive(Debug)]
+pub struct Unsettled {
+    pub built: Built,
+    pub sealed_at: Instant,
+    pub proven: bool,
+}
+
+/// By number.
+pub type Batches = BTreeMap<u64, Unsettled>;

@@ -1,0 +1,183 @@
+//! The open jobs of one kind: who holds each, and which need a worker.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use veil_api::proving::{JobId, LEASE};
+
+use crate::provers::WorkerId;
+use crate::speed::{Pace, Timings, Work};
+
+/// Workers on one job at once, not counting those that are stuck.
+const HOLDERS_MAX: usize = 3;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Lease {
+    pub worker: WorkerId,
+    pub since: Instant,
+}
+
+impl Lease {
+    /// Slow enough to be worth a second worker, on a job that `needs` this long.
+    fn is_overdue(&self, now: Instant, needs: Duration) -> bool {
+        now - self.since > needs * 3 / 2 + Duration::from_secs(1)
+    }
+
+    /// So slow that its slot no longer counts as capacity.
+    fn is_stuck(&self, now: Instant, needs: Duration) -> bool {
+        now - self.since > needs * 3 + LEASE
+    }
+}
+
+pub struct Job {
+    pub work: Work,
+    pub leases: Vec<Lease>,
+}
+
+impl Job {
+    fn held_since(&self, worker: WorkerId) -> Option<Instant> {
+        self.leases.iter().find(|lease| lease.worker == worker).map(|lease| lease.since)
+    }
+}
+
+pub struct Jobs {
+    open: BTreeMap<JobId, Job>,
+    timings: Timings,
+    /// The latest start of a lease that has ended in a proof.
+    newest_finished_lease: Option<Instant>,
+    /// As of the last [`Self::estimate`].
+    pace: Pace,
+}
+
+impl Jobs {
+    /// Timings count for `memory`.
+    pub fn new(memory: Duration) -> Self {
+        Self {
+            open: BTreeMap::new(),
+            timings: Timings::new(memory),
+            newest_finished_lease: None,
+            pace: Pace::default(),
+        }
+    }
+
+    pub fn add(&mut self, id: JobId, work: Work) {
+        self.open.entry(id).or_insert(Job { work, leases: Vec::new() });
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&JobId) -> bool) {
+        self.open.retain(|id, _| keep(id));
+    }
+
+    pub fn get(&self, id: &JobId) -> Option<&Job> {
+        self.open.get(id)
+    }
+
+    /// The jobs that start at batch `first` or later, the oldest first.
+    pub fn from(&self, first: u64) -> impl Iterator<Item = &Job> {
+        self.open.iter().filter(move |(id, _)| id.first >= first).map(|(_, job)| job)
+    }
+
+    pub fn pace(&self) -> Pace {
+        self.pace
+    }
+
+    /// Updates the pace from the last `lookback` timings, with `assumed` for want of any.
+    pub fn estimate(&mut self, now: Instant, assumed: Pace, lookback: usize) {
+        self.pace = self.timings.pace(now, assumed, lookback);
+    }
+
+    pub fn end_leases(&mut self, ended: impl Fn(WorkerId) -> bool) {
+        self.open.values_mut().for_each(|job| job.leases.retain(|lease| !ended(lease.worker)));
+    }
+
+    /// Makes the leases of `worker` those that it `claims`.
+    pub fn take_report(&mut self, now: Instant, worker: WorkerId, claims: impl Fn(&JobId) -> bool) {
+        for (id, job) in &mut self.open {
+            match (claims(id), job.held_since(worker)) {
+                (true, None) => job.leases.push(Lease { worker, since: now }),
+                (false, Some(_)) => job.leases.retain(|lease| lease.worker != worker),
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives `worker` up to `count` jobs from batch `first` on: the oldest that have no worker, or
+    /// only slow ones.
+    pub fn grant(
+        &mut self,
+        now: Instant,
+        worker: WorkerId,
+        first: u64,
+        count: usize,
+    ) -> Vec<JobId> {
+        let Self { open, pace, newest_finished_lease, .. } = self;
+        let in_line = open.iter_mut().filter(|(id, _)| id.first >= first).enumerate();
+        let needy = in_line.filter(|(place, (_, job))| {
+            let needs = pace.time_for(job.work);
+            // When the whole pool is slow, doing jobs twice only makes it slower.
+            let lags = |lease: &Lease| {
+                lease.is_overdue(now, needs)
+                    && (*place == 0 || Some(lease.since) < *newest_finished_lease)
+            };
+            let hopeful = job.leases.iter().filter(|lease| !lease.is_stuck(now, needs));
+            hopeful.count() < HOLDERS_MAX
+                && job.held_since(worker).is_none()
+                && job.leases.iter().all(lags)
+        });
+        let lease = |(_, (id, job)): (_, (&JobId, &mut Job))| {
+            job.leases.push(Lease { worker, since: now });
+            *id
+        };
+        needy.take(count).map(lease).collect()
+    }
+
+    /// Closes a job that `worker` says `took` this long. Returns those who started before it, or
+    /// `None` if the job was not open.
+    pub fn finish(
+        &mut self,
+        now: Instant,
+        worker: WorkerId,
+        id: &JobId,
+        took: Duration,
+    ) -> Option<Vec<WorkerId>> {
+        let job = self.open.remove(id)?;
+        let since = job.held_since(worker);
+        self.newest_finished_lease = self.newest_finished_lease.max(since);
+        self.timings.record(now, job.work, took.max(now - since.unwrap_or(now)));
+        let beaten = job.leases.iter().filter(|lease| Some(lease.since) < since);
+        Some(beaten.map(|lease| lease.worker).collect())
+    }
+
+    /// When the job should end, if it is open. That may be past.
+    pub fn expected(&self, now: Instant, id: &JobId) -> Option<Instant> {
+        let job = self.get(id)?;
+        let needs = self.pace.time_for(job.work);
+        let on_time = job.leases.iter().filter(|lease| !lease.is_overdue(now, needs));
+        Some(on_time.map(|lease| lease.since).min().unwrap_or(now) + needs)
+    }
+
+    /// The slot time that the jobs from batch `first` on still need. A job's time so far counts only
+    /// while it is on schedule, with a worker that is `believed`.
+    pub fn backlog(
+        &self,
+        now: Instant,
+        first: u64,
+        believed: impl Fn(WorkerId) -> bool,
+    ) -> Duration {
+        let left = |job: &Job| {
+            let needs = self.pace.time_for(job.work);
+            let counts = |lease: &&Lease| !lease.is_overdue(now, needs) && believed(lease.worker);
+            let done = job.leases.iter().filter(counts).map(|lease| now - lease.since).max();
+            needs.saturating_sub(done.unwrap_or_default())
+        };
+        self.from(first).map(left).sum()
+    }
+
+    /// The worker of each lease that is stuck.
+    pub fn stuck(&self, now: Instant, first: u64) -> impl Iterator<Item = WorkerId> {
+        self.from(first).flat_map(move |job| {
+            let needs = self.pace.time_for(job.work);
+            job.leases.iter().filter(move |it| it.is_stuck(now, needs)).map(|lease| lease.worker)
+        })
+    }
+}

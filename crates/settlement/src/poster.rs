@@ -1,0 +1,137 @@
+//! Sends batches' data and groups' proofs to the ledger, while this replica leads.
+//!
+//! It trusts nothing that it sent. After each block or reorg it asks the ledger about every piece that
+//! is still needed, and sends whatever the ledger does not have.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use veil_api::ledger::{LedgerError, LedgerStatus, Progress};
+use veil_chain::{Hash, Refusal, Transaction};
+use veil_proof::GroupProof;
+use veil_protocol::{Encoded, PostedGroup, Statement};
+
+use crate::outbox::{Outbox, Post};
+use crate::shared::{Setup, Shared};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// One at a time, a full block would need each post replicated and synced within 55 ms.
+const POSTS_AT_ONCE: usize = 8;
+/// The ledger drops unsettled data when the operator's key changes, though its pieces still count as
+/// included. So a group that has waited this long is sent afresh with its data, which costs no gas.
+const DOUBT_BLOCKS: u32 = 3;
+
+pub(crate) async fn run(shared: &Shared) {
+    let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None };
+    loop {
+        let status = shared.setup.statuses.borrow().clone();
+        let outcome = match status.filter(|_| *shared.setup.leading.borrow()) {
+            Some(status) => poster.round(&status).await,
+            None => Ok(0),
+        };
+        match outcome {
+            // The pause also picks up a change of leader.
+            Ok(0) => drop(tokio::time::timeout(RETRY_PAUSE, shared.news.notified()).await),
+            Ok(_) => {}
+            Err(error) => {
+                tracing::warn!(%error, "could not post");
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+}
+
+struct Poster<'a> {
+    shared: &'a Shared,
+    outbox: Outbox,
+    /// The ledger's revision when it was last asked about the outbox.
+    reviewed: Option<u64>,
+}
+
+impl Poster<'_> {
+    /// Returns how many posts it sent.
+    async fn round(&mut self, status: &LedgerStatus) -> Result<usize, LedgerError> {
+        let Setup { ledger, genesis, .. } = &self.shared.setup;
+        let (wanted, waited) = {
+            let tracker = &self.shared.state.lock().tracker;
+            (tracker.to_post(), tracker.next_waited(Instant::now()))
+        };
+        if self.reviewed != Some(status.revision) {
+            if waited > genesis.block_time() * DOUBT_BLOCKS {
+                self.outbox.forget_next_group(&wanted);
+            }
+            let questions = self.outbox.questions(&wanted);
+            self.outbox.take_answers(&ledger.progress(&questions).await?);
+            self.reviewed = Some(status.revision);
+        }
+        let limits = status.settings.limits;
+        let posts = self.outbox.next_round(&wanted, limits.max_block_bytes.into());
+        let shared = self.shared;
+        let mut sending = stream::iter(posts.clone())
+            .map(|post| async move { (post, send(shared, post, limits.max_post_bytes).await) })
+            .buffer_unordered(POSTS_AT_ONCE);
+        while let Some((post, sent)) = sending.next().await {
+            let (ids, answers) = sent?;
+            self.outbox.sent(post, ids, &answers);
+        }
+        Ok(posts.len())
+    }
+}
+
+/// Returns the ids of the post's pieces, and how far they have come.
+async fn send(
+    shared: &Shared,
+    post: Post,
+    limit: u32,
+) -> Result<(Vec<Hash>, Vec<Progress>), LedgerError> {
+    let ledger = &shared.setup.ledger;
+    let pieces = cut(shared, post, limit).await;
+    let ids: Vec<_> = pieces.iter().map(Transaction::id).collect();
+    let (mut answers, mut missing) = (Vec::new(), Vec::new());
+    for (piece, progress) in pieces.into_iter().zip(ledger.progress(&ids).await?) {
+        match progress {
+            Progress::Pending | Progress::Included { .. } => answers.push(progress),
+            _ => missing.push(piece),
+        }
+    }
+    answers.extend(ledger.submit(&missing).await?);
+    let refusal = answers.iter().find_map(|answer| match answer {
+        Progress::Refused(refusal) if *refusal != Refusal::AlreadyPosted => Some(refusal),
+        _ => None,
+    });
+    if let Some(refusal) = refusal {
+        tracing::warn!(batch = post.first_batch(), %refusal, "the ledger refused a piece");
+    }
+    Ok((ids, answers))
+}
+
+/// No pieces, if the post has become final meanwhile.
+async fn cut(shared: &Shared, post: Post, limit: u32) -> Vec<Transaction> {
+    let Some((statements, proof)) = contents(shared, post) else { return Vec::new() };
+    let operator = shared.setup.operator_key.clone();
+    // Hashing megabytes would hold up the receipts that share this thread.
+    let cutting = veil_host::blocking(move || {
+        let Statement { rules, batch, .. } = &*statements[0];
+        let Some(proof) = proof else {
+            return Transaction::data_pieces(&operator, &rules.chain, batch, limit);
+        };
+        let GroupProof { heads, queries } = Arc::unwrap_or_clone(proof);
+        let data = statements.iter().map(|it| Hash::of_upload(&it.batch.encode()).0).collect();
+        let group = PostedGroup { data, heads, queries };
+        Transaction::group_pieces(&operator, &rules.chain, batch.number, &group, limit)
+    });
+    cutting.await.unwrap_or_default()
+}
+
+type Contents = (Vec<Arc<Statement>>, Option<Arc<GroupProof>>);
+
+fn contents(shared: &Shared, post: Post) -> Option<Contents> {
+    let shelf = &shared.state.lock().shelf;
+    match post {
+        Post::Data(number) => Some((vec![shelf.statements.get(&number)?.clone()], None)),
+        Post::Group(job) => {
+            Some((shelf.statements_of(&job)?, Some(shelf.groups.get(&job)?.clone())))
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The promise of ten minutes, on a small pool, through each fault and a reorg.
+
+use super::*;
+
+fn holds_the_deadline(fault: Fault) {
+    for seed in 0..400 {
+        let rate = [1, CAPACITY / 3, CAPACITY * 9 / 10, CAPACITY * 10][seed as usize % 4];
+        let world = World::new(seed, fault).run(rate);
+        let wait = world.longest_wait_s;
+        assert!(wait <= DEADLINE_S - BLOCK_S, "seed {seed}: a receipt waited {wait} s");
+        let reopened = world.refused_at.last().is_none_or(|last| *last < world.outage.end + 120);
+        assert!(reopened || rate > CAPACITY / 3, "seed {seed}: admission stayed shut");
+    }
+}
+
+#[test]
+fn load_within_capacity_is_never_refused() {
+    for seed in 0..100 {
+        let world = World::new(seed, Fault::None).run([1, CAPACITY * 9 / 10][seed as usize % 2]);
+        assert_eq!(world.refused_at, [] as [u64; 0], "seed {seed}");
+        assert!(world.longest_full_wait_s <= 120 && world.longest_wait_s <= 200, "seed {seed}");
+    }
+}
+
+#[test]
+fn overload_is_refused_and_what_is_admitted_is_final_in_half_the_deadline() {
+    for seed in 0..100 {
+        let world = World::new(seed, Fault::None).run(CAPACITY * 10);
+        let admitted: usize = world.batches.iter().map(|(actions, _)| actions).sum();
+        assert!(
+            admitted > CAPACITY * TRAFFIC_S as usize * 9 / 10,
+            "seed {seed}: the pool sat idle"
+        );
+        assert!(world.longest_wait_s <= DEADLINE_S / 2, "seed {seed}: {} s", world.longest_wait_s);
+    }
+}
+
+#[test]
+fn no_receipt_is_late_when_half_the_pool_is_lost() {
+    holds_the_deadline(Fault::HalfThePoolLost);
+}
+
+#[test]
+fn no_receipt_is_late_when_the_pool_stops_for_three_minutes() {
+    holds_the_deadline(Fault::PoolStops);
+}
+
+#[test]
+fn no_receipt_is_late_when_the_ledger_stalls_for_three_minutes() {
+    holds_the_deadline(Fault::LedgerStalls);
+}
+
+#[test]
+fn no_receipt_is_late_when_a_worker_freezes_but_keeps_its_lease() {
+    holds_the_deadline(Fault::WorkerFreezes);
+}
+
+#[test]
+fn no_receipt_is_late_when_a_worker_claims_slots_that_it_does_not_have() {
+    holds_the_deadline(Fault::WorkerBoasts);
+}
+
+#[test]
+fn no_receipt_is_late_when_a_worker_returns_wrong_proofs() {
+    holds_the_deadline(Fault::WorkerLies);
+}
+
+#[test]
+fn a_pool_that_is_slow_as_a_whole_is_not_given_its_jobs_twice() {
+    for seed in 0..100 {
+        let world = World::new(seed, Fault::PoolSlows).run(CAPACITY * 10);
+        let (twice, wait) = (world.jobs_started - world.batches.len(), world.longest_wait_s);
+        assert!(twice * 10 <= world.batches.len(), "seed {seed}: {twice} second workers");
+        assert!(wait <= DEADLINE_S - BLOCK_S, "seed {seed}: a receipt waited {wait} s");
+    }
+}
+
+#[test]
+fn no_receipt_is_late_when_half_the_aggregators_stall() {
+    holds_the_deadline(Fault::AggregatorsStall);
+}
+
+#[test]
+fn no_receipt_is_late_when_half_the_aggregators_lie() {
+    holds_the_deadline(Fault::AggregatorsLie);
+}
+
+#[test]
+fn no_receipt_is_late_when_the_leader_keeps_changing() {
+    holds_the_deadline(Fault::LeaderChanges);
+}

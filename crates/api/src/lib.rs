@@ -4,6 +4,7 @@
 
 pub mod exchange;
 pub mod gateway;
+pub mod gateways;
 mod genesis;
 pub mod ledger;
 mod outcome;

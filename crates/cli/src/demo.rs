@@ -82,6 +82,7 @@ async fn demonstrate(up: &Up, scratch: &Path) -> anyhow::Result<Results> {
     let workload =
         Reference { rate, traders: TRADERS, length: TRADING, seed: rand::random(), burst: None };
     let options = Options {
+        exchanges: Vec::new(),
         ledgers: cluster.urls(Role::Ledger),
         gateways: cluster.urls(Role::Gateway),
         out: cluster.path().join("load"),

@@ -22,6 +22,9 @@ pub struct Command {
     /// Send the trades in this folder's funding.csv and trades.csv, not the reference traffic.
     #[arg(long, value_name = "FOLDER", conflicts_with = "Traffic")]
     trace: Option<PathBuf>,
+    /// How the trades are made.
+    #[arg(long, value_enum, value_name = "WAY", default_value_t = Through::Swaps)]
+    through: Through,
     /// Give up, and fail, when nothing has advanced for this long.
     #[arg(long, default_value_t = DEFAULT_PATIENCE.into())]
     patience: humantime::Duration,
@@ -30,6 +33,14 @@ pub struct Command {
     start_at: Option<humantime::Timestamp>,
     #[command(flatten)]
     traffic: Traffic,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Through {
+    /// Direct swaps between two wallets.
+    Swaps,
+    /// Resting orders and takers' orders, on all of the cluster's exchanges or on that of --exchange.
+    Exchange,
 }
 
 #[derive(clap::Args)]
@@ -68,6 +79,10 @@ impl Command {
         let options = Options {
             ledgers: self.target.ledger_urls()?,
             gateways: self.target.gateway_urls()?,
+            exchanges: match self.through {
+                Through::Swaps => Vec::new(),
+                Through::Exchange => self.target.every_exchange()?,
+            },
             out: self.out,
             patience: self.patience.into(),
             start_at: self.start_at.map(Into::into),

@@ -19,7 +19,7 @@ pub struct Config {
     pub data_key: PathBuf,
     /// The chain's genesis file.
     pub genesis: PathBuf,
-    /// Where matches are sent. The first that works is used.
+    /// Where matches are sent. Markets are spread over all of them.
     pub gateways: Vec<NodeUrl>,
     /// A certificate with the exchange role.
     pub identity: Identity,

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use veil_api::exchange::proto::Group;
-use veil_api::gateway::GatewayClient;
+use veil_api::gateways::Gateways;
 use veil_disk::DataKey;
 use veil_monitor::Monitor;
 use veil_protocol::hash_of;
@@ -53,7 +53,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
     monitor.watch_disks([replication.data_dir.clone()]);
-    let (operator, asking) = Operator::new(GatewayClient::new(&config.gateways)?);
+    let (operator, asking) = Operator::new(Gateways::connect(&config.gateways)?);
 
     // A lone member's address may be only that of an interface, and its callers know a better one.
     let others = replication.members.iter().filter(|_| replication.members.len() > 1);

@@ -6,30 +6,31 @@ use futures::StreamExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use veil_api::gateway::{GatewayClient, MESSAGE_ITEMS_MAX};
+use veil_api::gateway::MESSAGE_ITEMS_MAX;
+use veil_api::gateways::Gateways;
 use veil_protocol::{Fee, Note};
 
 use crate::engine::OperatorStatus;
 
 /// Outlasts a change of leader.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// Few, so that questions gather into large calls under load.
-const CALLS_AT_ONCE: usize = 4;
+/// Few enough that questions gather into calls under load, and enough that none waits long for one.
+const CALLS_AT_ONCE: usize = 8;
 
 type Question = (Note, oneshot::Sender<bool>);
 
 #[derive(Clone)]
 pub struct Operator {
-    pub gateway: GatewayClient,
+    pub gateways: Gateways,
     /// Bounded by each stream's window.
     questions: mpsc::UnboundedSender<Question>,
 }
 
 impl Operator {
     /// Also returns the work that puts its questions.
-    pub fn new(gateway: GatewayClient) -> (Self, impl Future<Output = ()>) {
+    pub fn new(gateways: Gateways) -> (Self, impl Future<Output = ()>) {
         let (questions, asked) = mpsc::unbounded_channel();
-        (Self { gateway: gateway.clone(), questions }, ask_in_batches(gateway, asked))
+        (Self { gateways: gateways.clone(), questions }, ask_in_batches(gateways, asked))
     }
 
     /// Asks at once whether a note can be spent. The answer is `None` if the operator gives none.
@@ -41,18 +42,18 @@ impl Operator {
     }
 
     pub async fn status(&self, fee: Fee) -> Option<OperatorStatus> {
-        let status = timeout(PATIENCE, self.gateway.status()).await.ok()?.ok()?;
+        let status = timeout(PATIENCE, self.gateways.any().status()).await.ok()?.ok()?;
         let accepting = status.leader && status.refusing.is_none();
         Some(OperatorStatus { height: status.height, accepting, fee })
     }
 }
 
-async fn ask_in_batches(gateway: GatewayClient, asked: mpsc::UnboundedReceiver<Question>) {
-    let gateway = &gateway;
+async fn ask_in_batches(gateways: Gateways, asked: mpsc::UnboundedReceiver<Question>) {
+    let gateways = &gateways;
     let ask = |mut questions: Vec<Question>| async move {
         questions.retain(|(_, reply)| !reply.is_closed());
         let (notes, replies): (Vec<_>, Vec<_>) = questions.into_iter().unzip();
-        if let Ok(Ok(live)) = timeout(PATIENCE, gateway.are_live(&notes)).await {
+        if let Ok(Ok(live)) = timeout(PATIENCE, gateways.any().are_live(&notes)).await {
             for (reply, live) in replies.into_iter().zip(live) {
                 let _ = reply.send(live);
             }

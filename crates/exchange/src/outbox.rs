@@ -1,11 +1,14 @@
 //! The way from the leader to one trader's stream.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use veil_api::exchange::proto::{ExchangeMessage, Tagged};
-use veil_api::exchange::{Answer, Event, MESSAGE_BYTES_FULL, Rejection, Reply};
+use veil_api::exchange::{Answer, Changed, Event, MESSAGE_BYTES_FULL, Rejection, Reply};
 use veil_protocol::{Encoded, PublicKey};
 
 /// Unsent events and answers. A trader who falls further behind is cut off.
@@ -30,9 +33,20 @@ pub struct Outbox {
 /// Where one request's answer goes.
 pub struct ReplyTo {
     pub trader: PublicKey,
-    pub tag: u64,
     pub outbox: Outbox,
-    pub room: Option<OwnedSemaphorePermit>,
+    asker: Asker,
+}
+
+enum Asker {
+    Request { tag: u64, room: Option<OwnedSemaphorePermit> },
+    Change { batch: Arc<Mutex<Batch>>, index: usize },
+}
+
+/// The results of a batch's changes, as they come.
+struct Batch {
+    results: Vec<Result<Changed, Rejection>>,
+    missing: usize,
+    whole: Option<ReplyTo>,
 }
 
 impl Outbox {
@@ -64,9 +78,43 @@ impl Outbox {
 }
 
 impl ReplyTo {
+    /// `room` is the request's share of its stream's window.
+    pub fn new(
+        trader: PublicKey,
+        outbox: Outbox,
+        tag: u64,
+        room: Option<OwnedSemaphorePermit>,
+    ) -> Self {
+        Self { trader, outbox, asker: Asker::Request { tag, room } }
+    }
+
+    /// One for each change of a batch. The last to be answered answers this one.
+    pub fn split(self, changes: usize) -> impl Iterator<Item = Self> {
+        let (trader, outbox) = (self.trader, self.outbox.clone());
+        let batch = Batch { results: vec![Ok(None); changes], missing: changes, whole: Some(self) };
+        let batch = Arc::new(Mutex::new(batch));
+        (0..changes).map(move |index| {
+            let asker = Asker::Change { batch: batch.clone(), index };
+            Self { trader, outbox: outbox.clone(), asker }
+        })
+    }
+
     pub fn answer(self, result: Result<Reply, Rejection>) {
-        let tagged = Tagged { tag: self.tag, body: Answer(result).encode().into() };
-        self.outbox.send(Outgoing::Answer(tagged, self.room));
+        match self.asker {
+            Asker::Request { tag, room } => {
+                let tagged = Tagged { tag, body: Answer(result).encode().into() };
+                self.outbox.send(Outgoing::Answer(tagged, room));
+            }
+            Asker::Change { batch, index } => {
+                let Batch { results, missing, whole } = &mut *batch.lock();
+                results[index] =
+                    result.map(|reply| if let Reply::Order(it) = reply { Some(it) } else { None });
+                *missing -= 1;
+                if let Some(whole) = whole.take_if(|_| *missing == 0) {
+                    whole.answer(Ok(Reply::Batch(std::mem::take(results))));
+                }
+            }
+        }
     }
 }
 

@@ -24,7 +24,8 @@ pub enum Input {
         trader: PublicKey,
         stream: u64,
     },
-    Request(ReplyTo, Task),
+    /// They go into one entry of the log.
+    Requests(Vec<(ReplyTo, Task)>),
     /// Nobody waits for its result.
     Command(Command),
 }

@@ -3,6 +3,7 @@
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use veil_api::exchange::Rejection;
 use veil_protocol::{Height, Promise, Receipt, Refusal, hash_of};
 use veil_wallet::PurseError;
 
@@ -24,12 +25,26 @@ pub(crate) enum Event {
     Replanned,
     /// One of a trader's splits or merges got a receipt.
     Moved { trader: Trader, receipt: Receipt },
+    /// Makers changed their quotes on an exchange.
+    Quoted(Quoted),
     /// An answer that no honest operator gives.
     Broken(String),
     /// Everything has been sent and answered.
     Finished,
     /// The next batch is final.
     Final(FinalBatch),
+}
+
+/// What one batch of changes did to the makers' quotes.
+#[derive(Default)]
+pub(crate) struct Quoted {
+    /// Quotes that were signed and placed.
+    pub signed: u64,
+    pub repriced: u64,
+    /// Whether it filled a quote, and then whether that had filled before.
+    pub filled: Option<bool>,
+    /// How long its answer took, if it waited for no receipt.
+    pub wait: Option<Duration>,
 }
 
 /// Why a trade has no receipt. The text has no numbers, so that reasons can be counted.
@@ -43,6 +58,8 @@ pub(crate) enum Reason {
     Wallet(#[from] PurseError),
     #[error("{}", describe(.0))]
     Operator(Refusal),
+    #[error("the exchange refused: {0}")]
+    Exchange(Rejection),
     #[error("the operator's receipt was not valid")]
     BadReceipt,
     #[error("the trades that it built on were refused again and again")]

@@ -16,11 +16,12 @@ mod report;
 mod run;
 #[cfg(test)]
 mod tests;
+mod through_exchange;
 mod tokens;
 mod trading;
 pub mod workload;
 
 pub use error::Error;
 pub use progress::{Phase, Progress};
-pub use report::{Percentiles, Summary};
+pub use report::{Percentiles, Quoting, Summary};
 pub use run::{DEFAULT_PATIENCE, Options, run};

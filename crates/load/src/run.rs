@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rayon::prelude::*;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
+use veil_api::gateways::Gateways;
 use veil_api::ledger::LedgerClient;
 use veil_rpc::NodeUrl;
 use veil_wallet::{Phrase, Purse, Rollup, recover_all};
@@ -18,8 +19,9 @@ use crate::follower::Follower;
 use crate::funding::{Deposits, FEE_TOKENS, Funder};
 use crate::recorder::Recorder;
 use crate::report::OutDir;
+use crate::through_exchange::Brokers;
 use crate::tokens::Tokens;
-use crate::trading::{Floor, Gateways};
+use crate::trading::Floor;
 use crate::workload::Workload;
 use crate::{Error, Phase, Progress, Summary};
 
@@ -36,6 +38,8 @@ pub struct Options {
     pub ledgers: Vec<NodeUrl>,
     /// Trades are spread evenly over all of them.
     pub gateways: Vec<NodeUrl>,
+    /// The members of each exchange that the trades go through. With none, they are direct swaps.
+    pub exchanges: Vec<Vec<NodeUrl>>,
     pub out: PathBuf,
     /// How long to go on waiting while nothing advances. What is unanswered or not final by then is
     /// reported as a broken promise.
@@ -86,6 +90,7 @@ pub async fn run(
 struct Run<'a> {
     ledger: LedgerClient,
     gateways: Gateways,
+    brokers: Option<Brokers>,
     rollup: Arc<Rollup>,
     tokens: Tokens,
     out: OutDir,
@@ -104,7 +109,12 @@ impl<'a> Run<'a> {
         // Only this first request gives up soon, because a cluster that is down should be reported.
         let ledger = LedgerClient::new(&options.ledgers, None)?;
         let genesis = ledger.genesis().await?;
+        let brokers = match &options.exchanges[..] {
+            [] => None,
+            exchanges => Some(Brokers::connect(exchanges, genesis.rules().chain).await?),
+        };
         Ok(Self {
+            brokers,
             ledger: ledger.with_patience(options.patience),
             gateways,
             tokens: Tokens::find(&genesis, tokens)?,
@@ -148,6 +158,7 @@ impl<'a> Run<'a> {
         let final_height = Arc::new(AtomicU32::new(status.finalized.height));
         let floor = Floor {
             operator: self.gateways.clone(),
+            brokers: self.brokers.clone(),
             rollup: self.rollup.clone(),
             tokens: self.tokens.clone(),
             purses,

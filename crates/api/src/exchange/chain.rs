@@ -11,6 +11,14 @@ use super::{Flaw, LimitOrder, Side};
 /// The most links in a chain.
 pub const LINKS_MAX: usize = 2048;
 
+/// The most that one trader's open orders may weigh together.
+pub const TRADER_WEIGHT_MAX: usize = 1 << 17;
+
+/// An order's share of an exchange's memory, in links of 152 bytes. Its other fields take about six.
+pub fn weight_of(links: usize) -> usize {
+    6 + links
+}
+
 /// What differs from one signed order of a chain to the next. The terms are worked out, not sent.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Link {

@@ -8,17 +8,17 @@ use veil_rpc::NodeUrl;
 
 use super::error::{ExchangeError, closed, unreachable};
 use super::group::{FORMER_KEYS_MAX, Group, Keys};
-use super::pump::{self, Answered, Asked, Events};
+use super::pump::{self, Answered, Asked, Events, Lasting};
 use super::{
-    Conditions, ExchangeId, Fill, Market, OrderId, PAGE_ITEMS, Placement, Prices, Rejection,
-    Renewal, Reply, Report, Request,
+    Change, Changed, Conditions, ExchangeId, Fill, Market, OrderId, PAGE_ITEMS, Placement, Prices,
+    Rejection, Renewal, Reply, Report, Repricing, Request,
 };
 
-/// A signed-in trader, shared by its clones. After [`ExchangeError::Unreachable`] every call fails;
+/// A signed-in trader, shared by its clones. Once it [is closed](Self::is_closed),
 /// connect again, and catch up with [`Self::orders`] and [`Self::fills`].
 #[derive(Clone)]
 pub struct ExchangeClient {
-    requests: mpsc::Sender<Asked>,
+    requests: mpsc::UnboundedSender<Asked>,
     exchange: ExchangeId,
     members: Vec<NodeUrl>,
 }
@@ -88,6 +88,11 @@ impl ExchangeClient {
         self.members.clone()
     }
 
+    /// Whether every call fails from now on.
+    pub fn is_closed(&self) -> bool {
+        self.requests.is_closed()
+    }
+
     /// Returns once the order rests or has ended, and its fills on arrival have their receipts.
     pub async fn place(&self, placement: Placement) -> Result<Report, ExchangeError> {
         self.place_with(placement, Conditions::default()).await
@@ -109,6 +114,35 @@ impl ExchangeClient {
             },
             Answered { result, .. } => report_in(result?),
         }
+    }
+
+    /// Moves an open order to another price, which must be within its signed limit.
+    pub async fn reprice(&self, repricing: Repricing) -> Result<(), ExchangeError> {
+        self.ask(Request::Reprice(repricing)).await.map(drop)
+    }
+
+    /// Makes `changes` in order, with nothing between them, and gives the result of each. It is sent
+    /// at once, behind all that was sent before.
+    pub fn batch(
+        &self,
+        changes: Vec<Change>,
+    ) -> impl Future<Output = Result<Vec<Result<Changed, Rejection>>, ExchangeError>> + use<> {
+        let (count, answer) = (changes.len(), self.send(Request::Batch(changes)));
+        async move {
+            match answer.await? {
+                Answered { result: Ok(Reply::Batch(each)), .. } if each.len() == count => Ok(each),
+                Answered { result: Ok(_), .. } => Err(wrong_reply()),
+                // The rejection says nothing of the copy that went before.
+                Answered { result: Err(rejection), resent: true } => Err(unreachable(rejection)),
+                Answered { result: Err(rejection), .. } => Err(rejection.into()),
+            }
+        }
+    }
+
+    /// Has every order cancelled as soon as this client is dropped or loses its connection, unless
+    /// another client of the trader that asked for this is left. A change of leader is no loss.
+    pub async fn cancel_on_disconnect(&self, wanted: bool) -> Result<(), ExchangeError> {
+        self.ask(Request::CancelOnDisconnect(wanted)).await.map(drop)
     }
 
     /// Gives an order new links, and returns as [`Self::place`] does.
@@ -210,12 +244,14 @@ impl ExchangeClient {
         Ok(self.send(request).await?.result?)
     }
 
-    async fn send(&self, request: Request) -> Result<Answered, ExchangeError> {
+    fn send(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Answered, ExchangeError>> + use<> {
         let (reply, answer) = oneshot::channel();
-        let watches = if let Request::Watch(market) = request { Some(market) } else { None };
-        let asked = Asked { body: request.encode().into(), watches, reply };
-        self.requests.send(asked).await.map_err(|_| closed())?;
-        answer.await.map_err(|_| closed())?
+        let (body, lasting) = (request.encode().into(), Lasting::of(&request));
+        let _ = self.requests.send(Asked { body, lasting, reply });
+        async { answer.await.map_err(|_| closed())? }
     }
 }
 

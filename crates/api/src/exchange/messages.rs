@@ -10,6 +10,8 @@ use super::{Chain, Flaw, LimitOrder, Market, Rate};
 
 /// The most orders or fills in one answer.
 pub const PAGE_ITEMS: usize = 256;
+/// The most changes in one batch.
+pub const BATCH_ITEMS_MAX: usize = 64;
 
 /// Chosen by the trader, so it says nothing of others' orders. Written in hex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -38,6 +40,27 @@ pub struct Conditions {
     /// The order that it replaces must have exactly this many fills. With `None`, that order's
     /// present note must be the first of the new chain.
     pub replaced_after: Option<u32>,
+    /// The price at which it stands and trades, if that is better for its owner than the signed one.
+    pub shown: Option<Rate>,
+    /// Whether it may take from another order of the same trader, as a broker's orders must.
+    pub self_trade: bool,
+}
+
+/// Moves an open order to another price within its signed limit. It needs no signature.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Repricing {
+    pub id: OrderId,
+    /// An order starts at 0. A repricing whose revision is no greater than the order's changes nothing.
+    pub revision: u64,
+    pub price: Rate,
+}
+
+/// One part of a batch.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Place(Box<Placement>, Conditions),
+    Reprice(Repricing),
+    Cancel(OrderId),
 }
 
 /// New links for an order that is open, or that ended for lack of them.
@@ -81,6 +104,13 @@ pub enum Request {
     Markets { after: Option<Market> },
     /// Like [`Self::Prices`], and sends [`Event::Prices`] on this stream as they change.
     Watch(Market),
+    /// The order goes to the back of its new price. It never trades on the way.
+    Reprice(Repricing),
+    /// The changes are made in order, with nothing between them. Each succeeds or fails by itself,
+    /// and the answer waits for them all.
+    Batch(Vec<Change>),
+    /// With `true`, all of the trader's orders are cancelled once no stream that sent this is open.
+    CancelOnDisconnect(bool),
 }
 
 /// The answer to a request that was not rejected.
@@ -93,7 +123,11 @@ pub enum Reply {
     Cancelled(Vec<OrderId>),
     Markets(Vec<(Market, Prices)>),
     Done,
+    Batch(Vec<Result<Changed, Rejection>>),
 }
+
+/// The order's report after a placement or a cancel, and nothing after a repricing.
+pub type Changed = Option<Report>;
 
 /// What every request gets.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -114,6 +148,7 @@ pub enum Event {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub id: OrderId,
+    /// With the price at which it stands now.
     pub order: LimitOrder,
     pub fills: u32,
     /// The base units traded.
@@ -193,7 +228,9 @@ pub enum Rejection {
     NoteInUse,
     #[error("the exchange knows no such order of this trader")]
     NoSuchOrder,
-    #[error("the order to replace or renew has filled or ended meanwhile; look at it again")]
+    #[error(
+        "the order to replace, renew or reprice has filled or ended meanwhile; look at it again"
+    )]
     Overtaken,
     #[error("this trader's open orders are at their limit; cancel some")]
     TraderFull,
@@ -209,6 +246,20 @@ pub enum Rejection {
     OtherTerms,
     #[error("this stream watches as many markets as it may")]
     TooManyWatched,
+    #[error("the price is beyond the limit that the order was signed for; replace the order")]
+    BeyondLimit,
+    #[error("the order would trade at once at that price, so it stays where it was")]
+    WouldTake,
+}
+
+impl From<Change> for Request {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::Place(placement, conditions) => Self::PlaceWith(placement, conditions),
+            Change::Reprice(repricing) => Self::Reprice(repricing),
+            Change::Cancel(id) => Self::Cancel(id),
+        }
+    }
 }
 
 impl Encoded for Request {

@@ -8,13 +8,13 @@ mod messages;
 mod order;
 mod pump;
 
-pub use chain::{Chain, LINKS_MAX, Link, fee_share};
+pub use chain::{Chain, LINKS_MAX, Link, TRADER_WEIGHT_MAX, fee_share, weight_of};
 pub use client::ExchangeClient;
 pub use error::ExchangeError;
 pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN};
 pub use messages::{
-    Answer, Conditions, Ending, Event, ExchangeId, Fill, OrderId, PAGE_ITEMS, Placement, Prices,
-    Rejection, Renewal, Reply, Report, Request,
+    Answer, BATCH_ITEMS_MAX, Change, Changed, Conditions, Ending, Event, ExchangeId, Fill, OrderId,
+    PAGE_ITEMS, Placement, Prices, Rejection, Renewal, Reply, Report, Repricing, Request,
 };
 pub use order::{Flaw, Kind, LimitOrder, Market, Rate, Side};
 pub use pump::Events;

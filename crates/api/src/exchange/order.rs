@@ -165,6 +165,15 @@ impl LimitOrder {
         total.try_into().ok().filter(|total| *total > 0).ok_or(Flaw::TotalOutOfRange)
     }
 
+    /// The same order at `price`. `None` if that is worse for its owner.
+    pub fn improved_to(self, price: Rate) -> Option<Self> {
+        let is_within = match self.side {
+            Side::Buy => price <= self.price,
+            Side::Sell => price >= self.price,
+        };
+        is_within.then_some(Self { price, ..self })
+    }
+
     /// The asset that it gives, and the one that it gets.
     pub fn assets(&self) -> (Asset, Asset) {
         self.side.give_and_get(self.market.base, self.market.quote)

@@ -16,7 +16,6 @@ use super::{
     Answer, Event, MESSAGE_BYTES_FULL, MESSAGE_ITEMS_MAX, Market, Rejection, Reply, Request,
 };
 
-const REQUESTS_QUEUED: usize = 4096;
 const EVENTS_QUEUED: usize = 1 << 16;
 /// A leader that is paused or cut off closes nothing, so after this long without a word from one
 /// that owes answers, the other members are asked whether it has been replaced.
@@ -28,9 +27,25 @@ pub type Events = mpsc::Receiver<Event>;
 
 pub(super) struct Asked {
     pub body: Bytes,
-    /// The market that every later stream must watch too.
-    pub watches: Option<Market>,
+    pub lasting: Option<Lasting>,
     pub reply: oneshot::Sender<Result<Answered, ExchangeError>>,
+}
+
+/// What a request asks of its stream, and so of every later one.
+#[derive(Clone, Copy)]
+pub(super) enum Lasting {
+    Watch(Market),
+    CancelOnDisconnect(bool),
+}
+
+impl Lasting {
+    pub fn of(request: &Request) -> Option<Self> {
+        match *request {
+            Request::Watch(market) => Some(Self::Watch(market)),
+            Request::CancelOnDisconnect(wanted) => Some(Self::CancelOnDisconnect(wanted)),
+            _ => None,
+        }
+    }
 }
 
 pub(super) struct Answered {
@@ -47,7 +62,8 @@ enum Stop {
 }
 
 struct Pump {
-    queue: mpsc::Receiver<Asked>,
+    /// Each has a caller who waits for it.
+    queue: mpsc::UnboundedReceiver<Asked>,
     events: mpsc::Sender<Event>,
     unanswered: BTreeMap<u64, Asked>,
     next_tag: u64,
@@ -56,6 +72,7 @@ struct Pump {
     /// The first tag that no earlier stream carried.
     fresh: u64,
     watched: BTreeSet<Market>,
+    cancels: bool,
 }
 
 /// With no `group`, the pump ends with its first stream.
@@ -63,11 +80,11 @@ pub(super) fn start(
     stream: Stream,
     keys: Keys,
     group: Option<Group>,
-) -> (mpsc::Sender<Asked>, Events) {
-    let (requests, queue) = mpsc::channel(REQUESTS_QUEUED);
+) -> (mpsc::UnboundedSender<Asked>, Events) {
+    let (requests, queue) = mpsc::unbounded_channel();
     let (events, unread) = mpsc::channel(EVENTS_QUEUED);
-    let (unanswered, next_tag, unsent, fresh, watched) = Default::default();
-    let mut pump = Pump { queue, events, unanswered, next_tag, unsent, fresh, watched };
+    let (unanswered, next_tag, unsent, fresh, watched, cancels) = Default::default();
+    let mut pump = Pump { queue, events, unanswered, next_tag, unsent, fresh, watched, cancels };
     tokio::spawn(async move {
         let error = pump.run(stream, &keys, group).await;
         pump.queue.close();
@@ -160,7 +177,11 @@ impl Pump {
     }
 
     fn add(&mut self, asked: Asked) {
-        self.watched.extend(asked.watches);
+        match asked.lasting {
+            Some(Lasting::Watch(market)) => drop(self.watched.insert(market)),
+            Some(Lasting::CancelOnDisconnect(wanted)) => self.cancels = wanted,
+            None => {}
+        }
         self.unanswered.insert(self.next_tag, asked);
         self.next_tag += 1;
     }
@@ -190,9 +211,10 @@ impl Pump {
     /// Prepares for a new stream.
     fn start_over(&mut self) -> Result<(), ExchangeError> {
         (self.fresh, self.unsent) = (self.next_tag, 0);
-        for market in self.watched.clone() {
-            let body = Request::Watch(market).encode().into();
-            self.add(Asked { body, watches: None, reply: oneshot::channel().0 });
+        let cancels = self.cancels.then_some(Request::CancelOnDisconnect(true));
+        for request in self.watched.clone().into_iter().map(Request::Watch).chain(cancels) {
+            let body = request.encode().into();
+            self.add(Asked { body, lasting: None, reply: oneshot::channel().0 });
         }
         self.tell(Event::Reconnected)
     }

@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crate::harness::{Cluster, sentence, stderr};
+use crate::exchange_group::{kill, leader};
+use crate::harness::{Cluster, eventually, sentence, stderr, success};
 
 const FUNDING: &str = "\u{feff}trader, asset, amount\r\n4,0,100\r\n7,1,50\r\n9,999,20\r\n";
 const TRADES: &str = "at_ms,maker,taker,maker_asset,maker_amount,taker_asset,taker_amount
@@ -45,4 +46,56 @@ fn a_trace_settles_and_its_phrases_restore_the_traders() {
     let balances = fs::read_to_string(cluster.path("out/balances.csv")).unwrap();
     let expected: Vec<_> = balances.lines().filter(|line| line.starts_with("7,")).collect();
     assert_eq!(expected, ["7,FEE,999999976", "7,T1,40", "7,T999,5"]);
+}
+
+/// Prices that jump about, proceeds that are spent at once, and the largest amounts.
+#[test]
+fn a_trace_through_two_exchanges_makes_exactly_its_trades() {
+    let cluster = Cluster::up("--block-time 2s --exchanges 2");
+    let most = u64::MAX;
+    let mut funding = format!("trader,asset,amount\n8,4,{most}\n9,5,1\n");
+    let mut trades =
+        format!("{}\n0,8,9,4,{most},5,1\n0,9,8,4,1,5,1\n", TRADES.lines().next().unwrap());
+    for (trader, asset) in (0..5).flat_map(|trader| (0..4).map(move |asset| (trader, asset))) {
+        funding += &format!("{trader},{asset},1000000\n");
+    }
+    for row in 0..300u64 {
+        let (maker, taker, gives, gets) =
+            (row % 2, 2 + row % 3, row / 2 % 4, (row / 2 + 1 + row % 7 % 3) % 4);
+        let amounts =
+            if row < 100 { [1 + row * row % 997, 1 + row * 31 % 89] } else { [row, 3 * row] };
+        trades +=
+            &format!("{},{maker},{taker},{gives},{},{gets},{}\n", 10 * row, amounts[0], amounts[1]);
+    }
+    fs::create_dir(cluster.path("trace")).unwrap();
+    fs::write(cluster.path("trace/funding.csv"), funding).unwrap();
+    fs::write(cluster.path("trace/trades.csv"), trades).unwrap();
+
+    let summary = cluster.json("load --through exchange --trace trace --out out --patience 4m");
+    let counts = ["offered", "final", "recovered_exactly"];
+    assert_eq!(counts.map(|field| summary[field].as_u64().unwrap()), [302, 302, 7], "{summary}");
+    assert!(summary["quoting"]["later_fills"].as_u64() > Some(0), "{summary}");
+}
+
+#[test]
+fn the_reference_traffic_goes_through_an_exchange_whose_leader_dies() {
+    let cluster = Cluster::up_with("--sequencers 1 --gateways 2", "--block-time 2s");
+    let line = "load --through exchange --rate 50 --traders 100 --seconds 10 --out out --patience 4m --json";
+    let load = cluster.spawn(line);
+    eventually("the first trade", || cluster.path("out/started").exists().then_some(()));
+    std::thread::sleep(Duration::from_secs(3));
+    kill(&cluster, &leader(&cluster));
+
+    let output = load.wait_with_output().unwrap();
+    let summary = success(&output).unwrap_or_else(|| panic!("{}", stderr(&output)));
+    assert_eq!(
+        (&summary["final"], &summary["recovered_exactly"]),
+        (&summary["offered"], &100.into())
+    );
+    let requotes = ["signed", "repriced"].map(|kind| summary["quoting"][kind].as_u64().unwrap());
+    assert!(requotes.iter().sum::<u64>() > 9 * summary["final"].as_u64().unwrap(), "{summary}");
+    let (trader, _) = cluster.trader("late", "1 FEE");
+    eventually("no quote to be left", || {
+        trader.json("prices T0/T1")["ask"].is_null().then_some(())
+    });
 }

@@ -1,7 +1,8 @@
 //! Taking in new orders, replacements and renewals.
 
 use veil_api::exchange::{
-    Chain, Conditions, Ending, Flaw, LimitOrder, Placement, Rejection, Renewal, Report, fee_share,
+    Chain, Conditions, Ending, Flaw, LimitOrder, Placement, Rejection, Renewal, Report,
+    TRADER_WEIGHT_MAX, fee_share,
 };
 use veil_protocol::{Breach, Fee, Height, Note, PublicKey};
 
@@ -12,7 +13,6 @@ use super::queue::{Pair, Place};
 use super::{Engine, Serial};
 
 const BOOK_WEIGHT_MAX: usize = 1 << 23;
-const TRADER_WEIGHT_MAX: usize = 1 << 17;
 /// A market with this many matches unanswered, or orders waiting, refuses new orders.
 const BACKLOG_MAX: usize = 1 << 14;
 
@@ -21,7 +21,7 @@ impl Engine {
         &mut self,
         trader: PublicKey,
         Placement { id, replaces, chain }: Placement,
-        Conditions { lifetime_ms, replaced_after }: Conditions,
+        Conditions { lifetime_ms, replaced_after, shown, self_trade }: Conditions,
         fee: Fee,
     ) -> Result<(), Rejection> {
         let key = OrderKey { trader, id };
@@ -31,6 +31,8 @@ impl Engine {
         if self.ended.is_barred(&key) {
             return Err(Rejection::Barred);
         }
+        let shown = chain.order.improved_to(shown.unwrap_or(chain.order.price));
+        let shown = shown.ok_or(Rejection::BeyondLimit)?;
         let is_unchanged = |old: &OpenOrder| match replaced_after {
             Some(fills) => old.fills.len() == fills as usize,
             None => old.whole_note() == first_note(&chain),
@@ -43,7 +45,7 @@ impl Engine {
         let mut arrival = serial;
         if let Some(replaced) = replaced {
             let old = &self.book[replaced];
-            let same_price = Place::new(&chain.order, old.place.arrival) == old.place;
+            let same_price = Place::new(&shown, old.place.arrival) == old.place;
             let no_more = chain.order.side == old.order.side && chain.order.size <= old.ahead.left;
             if same_price && no_more {
                 arrival = old.place.arrival;
@@ -52,7 +54,8 @@ impl Engine {
         }
         let lifetime = lifetime_ms.unwrap_or_else(|| self.time_until(chain.order.expiry));
         let deadline = self.clock.now().saturating_add(lifetime);
-        self.start(serial, OpenOrder::new(key, chain, fee, arrival, deadline));
+        let order = OpenOrder::new(key, chain, fee, arrival, deadline).shown_as(shown);
+        self.start(serial, OpenOrder { self_trade, ..order });
         Ok(())
     }
 
@@ -80,12 +83,15 @@ impl Engine {
         self.admit(trader, &chain, fee, open)?;
 
         let serial = open.unwrap_or_else(|| self.next_serial());
-        let (arrival, fills) = match open.map(|serial| self.book.remove(serial)) {
-            Some(old) => (old.place.arrival, old.fills),
-            None => (serial, self.ended.remove(&key).expect("it was just read").fills),
+        let (arrival, fills, revision, self_trade) = match open.map(|it| self.book.remove(it)) {
+            Some(old) => (old.place.arrival, old.fills, old.revision, old.self_trade),
+            None => {
+                let old = self.ended.remove(&key).expect("it was just read");
+                (serial, old.fills, old.revision, old.self_trade)
+            }
         };
-        let renewed = OpenOrder::new(key, chain, fee, arrival, deadline);
-        self.start(serial, renewed.with_fills(&report, fills));
+        let renewed = OpenOrder::new(key, chain, fee, arrival, deadline).with_fills(&report, fills);
+        self.start(serial, OpenOrder { revision, self_trade, ..renewed });
         Ok(())
     }
 
@@ -109,7 +115,7 @@ impl Engine {
         let rest = LimitOrder { size: report.order.size - report.filled, ..report.order };
         Err(if report.fills != after_fills {
             Rejection::Overtaken
-        } else if chain.order != rest {
+        } else if chain.order.improved_to(rest.price) != Some(rest) {
             Rejection::OtherTerms
         } else if deadline <= self.clock.now() {
             Rejection::Expired

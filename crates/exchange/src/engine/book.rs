@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Chain, Ending};
+use veil_api::exchange::{Chain, Ending, weight_of};
 use veil_chain::persistent::Map;
 use veil_protocol::{Height, Nullifier, PublicKey};
 
@@ -13,9 +13,6 @@ use super::Serial;
 use super::command::OrderKey;
 use super::order::{OpenOrder, Progress};
 use super::queue::{Pair, Queue};
-
-/// The book's memory is counted in links of 152 bytes, and an order itself takes about this many.
-const ORDER_WEIGHT: usize = 6;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Book {
@@ -33,7 +30,7 @@ pub struct Book {
 }
 
 pub fn weight(chain: &Chain) -> usize {
-    ORDER_WEIGHT + chain.links.len()
+    weight_of(chain.links.len())
 }
 
 impl Book {

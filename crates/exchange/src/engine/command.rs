@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Conditions, Event, Market, OrderId, Placement, Renewal};
+use veil_api::exchange::{Conditions, Event, Market, OrderId, Placement, Renewal, Repricing};
 use veil_protocol::{Action, Fee, Height, Nullifier, PublicKey, Receipt, Refusal};
 
 use super::queue::Pair;
@@ -46,6 +46,10 @@ pub enum Command {
         renewal: Box<Renewal>,
         fee: Fee,
     },
+    Reprice {
+        trader: PublicKey,
+        repricing: Repricing,
+    },
     Cancel(OrderKey),
     Resolve(OrderKey),
     CancelAll {
@@ -56,6 +60,12 @@ pub enum Command {
         trader: PublicKey,
         ms: Option<u64>,
     },
+    CancelOnDisconnect {
+        trader: PublicKey,
+        wanted: bool,
+    },
+    /// The trader has no stream left that asked for that.
+    Disconnected(PublicKey),
     /// One trader has signed in with both keys.
     Adopt {
         former: PublicKey,

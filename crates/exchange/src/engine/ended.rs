@@ -24,6 +24,9 @@ pub struct EndedOrder {
     pub signature: Option<Signature>,
     /// Its deadline, for as long as a renewal may reopen it.
     pub renewable_until: Option<u64>,
+    /// These two carry over to a renewal.
+    pub revision: u64,
+    pub self_trade: bool,
     pub adopted: bool,
 }
 
@@ -44,11 +47,18 @@ impl Ended {
     pub fn add(&mut self, order: OpenOrder, ending: Ending) -> Report {
         let renewable_until = (ending == Ending::OutOfLinks).then_some(order.deadline);
         let report = Report { ending: Some(ending), ..order.report() };
-        let OpenOrder { key, adopted, chain, mut fills, .. } = order;
+        let OpenOrder { key, adopted, chain, revision, self_trade, mut fills, .. } = order;
         fills.shrink_to_fit();
         let signature = chain.links.first().map(|link| link.signature);
-        let ended =
-            EndedOrder { report: report.clone(), fills, signature, renewable_until, adopted };
+        let ended = EndedOrder {
+            report: report.clone(),
+            fills,
+            signature,
+            renewable_until,
+            revision,
+            self_trade,
+            adopted,
+        };
         self.insert(key, ended);
         report
     }

@@ -34,8 +34,11 @@ impl Engine {
 
     /// The oldest comes first.
     pub fn import_ended(&mut self, key: OrderKey, report: Report, fills: Vec<Fill>) {
-        let (signature, renewable_until, adopted) = Default::default();
-        self.ended.insert(key, EndedOrder { report, fills, signature, renewable_until, adopted });
+        let (signature, renewable_until, revision, self_trade, adopted) = Default::default();
+        self.ended.insert(
+            key,
+            EndedOrder { report, fills, signature, renewable_until, revision, self_trade, adopted },
+        );
     }
 
     /// Comes after its orders, and after the matches before it.

@@ -108,7 +108,7 @@ impl Engine {
 
     fn reason_not_to_take(&self, maker: Serial, taker: Serial) -> Option<Ending> {
         let taker = &self.book[taker];
-        if self.book[maker].key.trader == taker.key.trader {
+        if self.book[maker].key.trader == taker.key.trader && !taker.self_trade {
             return Some(Ending::SelfTrade);
         }
         match taker.order.kind {

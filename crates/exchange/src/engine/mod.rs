@@ -14,12 +14,14 @@ mod matching;
 mod order;
 mod queries;
 mod queue;
+mod repricing;
 mod timers;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Ending, Event, Market, OrderId, Rejection, fee_share};
+use veil_chain::persistent::Map;
 use veil_protocol::{ChainId, Fee, Height, PublicKey};
 
 use self::book::Book;
@@ -51,6 +53,8 @@ pub struct Engine {
     /// Only the markets that have something under way.
     flows: BTreeMap<Pair, Flow>,
     timers: Timers,
+    /// The traders whose orders last only as long as their streams.
+    tethered: Map<PublicKey, ()>,
     #[borsh(skip)]
     effects: Effects,
 }
@@ -69,6 +73,7 @@ impl Engine {
             ended: Ended::default(),
             flows: BTreeMap::new(),
             timers: Timers::default(),
+            tethered: Map::default(),
             effects: Effects::default(),
         }
     }
@@ -92,6 +97,7 @@ impl Engine {
                 self.place(trader, *placement, conditions, fee)?;
             }
             Command::Renew { trader, renewal, fee } => self.renew(trader, *renewal, fee)?,
+            Command::Reprice { trader, repricing } => self.reprice(trader, repricing)?,
             Command::Cancel(key) => match self.book.find(&key) {
                 Some(serial) => self.end(serial, Ending::Cancelled),
                 None => self.ended.bar(key),
@@ -102,6 +108,17 @@ impl Engine {
             Command::CancelAfter { trader, ms } => {
                 let due = ms.map(|ms| self.clock.now().saturating_add(ms));
                 self.timers.set(trader, due, self.book.weight_of(&trader) > 0)?;
+            }
+            Command::CancelOnDisconnect { trader, wanted: true } => {
+                self.tethered.insert(trader, ());
+            }
+            Command::CancelOnDisconnect { trader, wanted: false } => {
+                self.tethered.remove(&trader);
+            }
+            Command::Disconnected(trader) => {
+                if self.tethered.remove(&trader).is_some() {
+                    self.cancel_all(trader, None);
+                }
             }
             Command::Adopt { former, trader } => self.adopt(former, trader),
             Command::Answer(id, answer) => self.answer(id, answer),

@@ -42,8 +42,12 @@ pub struct OpenOrder {
     pub key: OrderKey,
     /// Whether it came from a former key of its trader.
     pub adopted: bool,
-    /// As it was placed. A renewed chain has a smaller size.
+    /// With its first size and its present price. Its chain has the signed limit, and once it is
+    /// renewed a smaller size.
     pub order: LimitOrder,
+    /// That of its last repricing.
+    pub revision: u64,
+    pub self_trade: bool,
     pub chain: Chain,
     /// The flat fee that the chain was signed for.
     pub fee: Fee,
@@ -92,6 +96,8 @@ impl OpenOrder {
             key,
             adopted: false,
             order: chain.order,
+            revision: 0,
+            self_trade: false,
             fee,
             large_links: None,
             place: Place::new(&chain.order, arrival),
@@ -111,9 +117,14 @@ impl OpenOrder {
         }
     }
 
-    /// Takes over the fills of the chain before this one.
+    /// Has it stand as `order`, which is within its chain's limit.
+    pub fn shown_as(self, order: LimitOrder) -> Self {
+        Self { order, place: Place::new(&order, self.place.arrival), ..self }
+    }
+
+    /// Takes over the price and the fills of the chain before this one.
     pub fn with_fills(self, report: &Report, fills: Vec<Fill>) -> Self {
-        Self { order: report.order, value: report.value, fills, ..self }
+        Self { value: report.value, fills, ..self.shown_as(report.order) }
     }
 
     pub fn can_fill(&self) -> bool {

@@ -110,6 +110,11 @@ impl Engine {
             || self.timers.first_due(now).is_some()
     }
 
+    /// The traders whose orders last only as long as their streams.
+    pub fn tethered(&self) -> impl Iterator<Item = PublicKey> {
+        self.tethered.keys().copied()
+    }
+
     /// Whether no order has ever arrived.
     pub fn is_new(&self) -> bool {
         self.arrivals == 0

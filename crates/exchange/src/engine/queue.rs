@@ -35,6 +35,11 @@ impl Pair {
         Self(base.min(quote), base.max(quote))
     }
 
+    /// Spreads markets over gateways. One market's matches build on each other, so they share one.
+    pub fn route(self) -> u64 {
+        u64::from(self.0.0) + u64::from(self.1.0)
+    }
+
     pub fn assets(self) -> [Asset; 2] {
         [self.0, self.1]
     }

@@ -15,6 +15,8 @@ const WATCHED_MAX: usize = 1024;
 struct Stream {
     outbox: Outbox,
     watched: BTreeSet<Market>,
+    /// Whether it asked for its trader's orders to be cancelled on a disconnect.
+    is_tether: bool,
 }
 
 /// One stream's view of a market.
@@ -35,15 +37,28 @@ pub struct Audience {
 
 impl Audience {
     pub fn join(&mut self, trader: PublicKey, outbox: Outbox) {
-        let stream = Stream { outbox, watched: BTreeSet::new() };
+        let stream = Stream { outbox, watched: BTreeSet::new(), is_tether: false };
         self.streams.entry(trader).or_default().insert(stream.outbox.stream, stream);
     }
 
-    pub fn leave(&mut self, trader: PublicKey, stream: u64) {
-        let left = remove_nested(&mut self.streams, trader, stream);
-        for market in left.into_iter().flat_map(|left| left.watched) {
+    /// Returns whether the stream was its trader's last tether.
+    pub fn leave(&mut self, trader: PublicKey, stream: u64) -> bool {
+        let Some(left) = remove_nested(&mut self.streams, trader, stream) else { return false };
+        for market in left.watched {
             remove_nested(&mut self.watchers, market, stream);
         }
+        left.is_tether && !self.has_tether(&trader)
+    }
+
+    /// Makes the stream of `to` a tether, or else none of its trader's.
+    pub fn set_tether(&mut self, to: &ReplyTo, wanted: bool) {
+        for (id, stream) in self.streams.get_mut(&to.trader).into_iter().flatten() {
+            stream.is_tether = wanted && (stream.is_tether || *id == to.outbox.stream);
+        }
+    }
+
+    pub fn has_tether(&self, trader: &PublicKey) -> bool {
+        self.streams.get(trader).is_some_and(|all| all.values().any(|stream| stream.is_tether))
     }
 
     pub fn tell(&mut self, events: &[(PublicKey, Event)], markets: BTreeSet<Pair>) {

@@ -21,7 +21,7 @@ use crate::operator::Operator;
 use crate::task::Lead;
 
 /// Inputs that wait for the leader. Past this, streams are not read.
-const INPUTS_QUEUED: usize = 16_384;
+const INPUTS_QUEUED: usize = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Member {
@@ -69,7 +69,7 @@ impl Member {
             }
         }
         let (inputs, queue) = mpsc::channel(INPUTS_QUEUED);
-        let proposer = Proposer::new(&self.replica, &self.shared, &self.operator.gateway, term);
+        let proposer = Proposer::new(&self.replica, &self.shared, &self.operator.gateways, term);
         self.lead.send_replace(Some(Lead { term, inputs: inputs.clone() }));
         tokio::select! {
             () = proposer.run(queue) => Ok(()),

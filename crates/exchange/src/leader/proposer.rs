@@ -6,9 +6,10 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use veil_api::exchange::Reply;
-use veil_api::gateway::{GatewayClient, Pending};
+use veil_api::gateway::Pending;
+use veil_api::gateways::Gateways;
 use veil_replication::Replica;
 
 use super::audience::Audience;
@@ -23,6 +24,8 @@ const ENTRY_ITEMS: usize = 512;
 const ENTRY_BYTES: usize = 1 << 20;
 /// How late an idle exchange ends an order, and how often prices are pushed.
 const TICK: Duration = Duration::from_millis(50);
+/// How long a new leader waits for the traders who asked for a cancel on disconnect.
+const RECONNECTION_GRACE: Duration = Duration::from_secs(5);
 
 /// What the result of a command is needed for.
 enum Owed {
@@ -53,7 +56,7 @@ struct Gathered {
 pub struct Proposer<'a> {
     replica: &'a Replica<Applied>,
     shared: &'a Shared,
-    gateway: &'a GatewayClient,
+    gateways: &'a Gateways,
     term: u64,
     next: Gathered,
     proposed: FuturesOrdered<BoxFuture<'a, Option<(Applied, Waiting)>>>,
@@ -83,21 +86,22 @@ impl<'a> Proposer<'a> {
     pub fn new(
         replica: &'a Replica<Applied>,
         shared: &'a Shared,
-        gateway: &'a GatewayClient,
+        gateways: &'a Gateways,
         term: u64,
     ) -> Self {
         let resend = |(id, action): (MatchId, veil_protocol::Action)| {
-            answer_to(id, gateway.resubmit(&action.into()))
+            answer_to(id, gateways.route(id.pair.route()).resubmit(&action.into()))
         };
         let submitted = shared.state.lock().engine.unanswered().map(resend).collect();
         let (next, proposed, audience) = Default::default();
-        Self { replica, shared, gateway, term, next, proposed, submitted, audience }
+        Self { replica, shared, gateways, term, next, proposed, submitted, audience }
     }
 
     /// Returns when an entry or a read is not confirmed.
     pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut grace = std::pin::pin!(sleep(RECONNECTION_GRACE).fuse());
         loop {
             let room = self.next.has_room();
             tokio::select! {
@@ -107,6 +111,7 @@ impl<'a> Proposer<'a> {
                     self.next.is_due |= engine.is_due(wall_ms());
                     self.audience.push_prices(engine);
                 }
+                () = &mut grace => self.cancel_for_absentees(),
                 Some(confirmed) = self.proposed.next() => match confirmed {
                     Some((applied, waiting)) => self.speak(applied, waiting),
                     None => return,
@@ -133,6 +138,13 @@ impl<'a> Proposer<'a> {
         }
     }
 
+    fn cancel_for_absentees(&mut self) {
+        let engine = &self.shared.state.lock().engine;
+        for trader in engine.tethered().filter(|trader| !self.audience.has_tether(trader)) {
+            self.next.add(Command::Disconnected(trader), Owed::Nothing);
+        }
+    }
+
     fn take(&mut self, input: Input) {
         match input {
             Input::SignedIn { trader, mut former, outbox } => {
@@ -142,18 +154,32 @@ impl<'a> Proposer<'a> {
                     self.next.add(Command::Adopt { former, trader }, Owed::Nothing);
                 }
             }
-            Input::SignedOut { trader, stream } => self.audience.leave(trader, stream),
+            Input::SignedOut { trader, stream } => {
+                if self.audience.leave(trader, stream) {
+                    self.next.add(Command::Disconnected(trader), Owed::Nothing);
+                }
+            }
             Input::Command(command) => self.next.add(command, Owed::Nothing),
-            Input::Request(to, Task::Read(query)) => self.next.waiting.queries.push((to, query)),
-            Input::Request(to, Task::Change(command)) => {
-                let owed = match (command.order(), &command) {
-                    (Some(key), _) => Owed::Report(to, key),
-                    (None, Command::CancelAll { .. }) => Owed::Cancelled(to),
-                    (None, _) => Owed::Done(to),
-                };
-                self.next.add(command, owed);
+            Input::Requests(requests) => {
+                requests.into_iter().for_each(|(to, task)| self.take_request(to, task));
             }
         }
+    }
+
+    fn take_request(&mut self, to: ReplyTo, task: Task) {
+        let command = match task {
+            Task::Read(query) => return self.next.waiting.queries.push((to, query)),
+            Task::Change(command) => command,
+        };
+        if let Command::CancelOnDisconnect { wanted, .. } = command {
+            self.audience.set_tether(&to, wanted);
+        }
+        let owed = match (command.order(), &command) {
+            (Some(key), _) => Owed::Report(to, key),
+            (None, Command::CancelAll { .. }) => Owed::Cancelled(to),
+            (None, _) => Owed::Done(to),
+        };
+        self.next.add(command, owed);
     }
 
     fn propose(&mut self) {
@@ -173,7 +199,8 @@ impl<'a> Proposer<'a> {
 
     fn speak(&mut self, Applied { results, effects, reports }: Applied, waiting: Waiting) {
         for (id, action) in effects.actions {
-            self.submitted.push(answer_to(id, self.gateway.submit(&action.into())));
+            let pending = self.gateways.route(id.pair.route()).submit(&action.into());
+            self.submitted.push(answer_to(id, pending));
         }
         self.audience.tell(&effects.events, effects.markets);
         for (owed, result) in waiting.owed.into_iter().zip(results) {

@@ -29,7 +29,7 @@ impl Checker {
     }
 
     /// Returns nothing if a check panicked.
-    pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Option<Vec<Input>> {
+    pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Option<Input> {
         let (chain, fee) = (self.shared.chain, *self.shared.fee.lock());
         let any_signed = requests.iter().any(|(_, request)| chain_of(request).is_some());
         let check = move |(reply_to, request)| {
@@ -43,7 +43,7 @@ impl Checker {
         } else {
             check_all()
         };
-        let inputs = sound.into_iter().map(async |(reply_to, request, note)| {
+        let tasks = sound.into_iter().map(async |(reply_to, request, note)| {
             let checked = match note {
                 Ok(Some(note)) => match self.operator.is_live(note).await {
                     Some(live) => live.then_some(()).ok_or(Rejection::NoSuchNote),
@@ -52,14 +52,14 @@ impl Checker {
                 other => other.map(drop),
             };
             let task = task_for(reply_to.trader, request, checked, fee);
-            Input::Request(reply_to, task)
+            (reply_to, task)
         });
-        Some(futures::future::join_all(inputs).await)
+        Some(Input::Requests(futures::future::join_all(tasks).await))
     }
 }
 
 /// The request's chain, and whether its first note must be that of an open order.
-fn chain_of(request: &Request) -> Option<(&Chain, bool)> {
+pub fn chain_of(request: &Request) -> Option<(&Chain, bool)> {
     match request {
         Request::Place(placement) => Some((&placement.chain, placement.replaces.is_some())),
         Request::PlaceWith(placement, conditions) => {
@@ -97,10 +97,15 @@ fn task_for(trader: PublicKey, request: Request, checked: Result<(), Rejection>,
                 Task::Read(Query::RenewedOr(renewal.id, renewal.chain.into(), rejection))
             }
         },
+        Request::Reprice(repricing) => Task::Change(Command::Reprice { trader, repricing }),
         Request::Cancel(id) => Task::Change(Command::Cancel(OrderKey { trader, id })),
         Request::Resolve(id) => Task::Change(Command::Resolve(OrderKey { trader, id })),
         Request::CancelAll(market) => Task::Change(Command::CancelAll { trader, market }),
         Request::CancelAfter(ms) => Task::Change(Command::CancelAfter { trader, ms }),
+        Request::CancelOnDisconnect(wanted) => {
+            Task::Change(Command::CancelOnDisconnect { trader, wanted })
+        }
+        Request::Batch(_) => unreachable!("a session takes each batch apart"),
         Request::Order(id) => Task::Read(Query::Order(id)),
         Request::Orders { ended, from } => Task::Read(Query::Orders { ended, from }),
         Request::Fills { order, from } => Task::Read(Query::Fills { order, from }),

@@ -14,23 +14,25 @@ use tonic::{Response, Status, Streaming};
 use veil_api::exchange::proto::exchange_server::{Exchange, ExchangeServer};
 use veil_api::exchange::proto::{ExchangeMessage, Group, SignIn, Tagged, TraderMessage};
 use veil_api::exchange::{
-    FORMER_KEYS_MAX, MESSAGE_BYTES_MAX, MESSAGE_ITEMS_MAX, PAGE_ITEMS, Rejection, Request,
-    SIGN_IN_DOMAIN,
+    BATCH_ITEMS_MAX, FORMER_KEYS_MAX, MESSAGE_BYTES_MAX, MESSAGE_ITEMS_MAX, PAGE_ITEMS, Rejection,
+    Request, SIGN_IN_DOMAIN,
 };
 use veil_protocol::{ChainId, Encoded, PublicKey};
 use veil_rpc::{Client, Clients};
 
 pub use self::checks::Checker;
+use self::checks::chain_of;
 use crate::outbox::{Messages, Outbox, ReplyTo};
 use crate::task::{Input, Lead};
 
 const SIGN_IN_PATIENCE: Duration = Duration::from_secs(10);
 /// The cost of a stream's unanswered requests. Past it they are rejected.
 const WINDOW: usize = 16_384;
-/// Requests that one task checks: about a millisecond of signatures.
-const CHECKING_CHUNK: usize = 16;
+/// One task checks about a millisecond of signatures. A batch is never divided.
+const CHUNK_SIGNATURES: usize = 16;
+const CHUNK_REQUESTS: usize = 256;
 
-type Checking = AbortOnDropHandle<Option<Vec<Input>>>;
+type Checking = AbortOnDropHandle<Option<Input>>;
 
 /// What all streams share.
 #[derive(Clone)]
@@ -143,10 +145,8 @@ impl Session {
         checking: mpsc::Sender<Checking>,
     ) -> Result<(), Status> {
         while requests.len() <= MESSAGE_ITEMS_MAX {
-            let mut admitted: Vec<_> =
-                requests.into_iter().filter_map(|it| self.admit(it)).collect();
-            while !admitted.is_empty() {
-                let chunk = admitted.drain(..CHECKING_CHUNK.min(admitted.len())).collect();
+            let mut admitted = requests.into_iter().filter_map(|it| self.admit(it));
+            while let Some(chunk) = next_chunk(&mut admitted) {
                 let task = tokio::spawn(self.checker.clone().check(chunk));
                 let _ = checking.send(AbortOnDropHandle::new(task)).await;
             }
@@ -159,19 +159,22 @@ impl Session {
 
     /// Decodes a request and charges for it, or else answers it at once.
     fn admit(&self, Tagged { tag, body }: Tagged) -> Option<(ReplyTo, Request)> {
-        let reply_to =
-            |room| ReplyTo { trader: self.trader, tag, outbox: self.outbox.clone(), room };
+        let reply_to = |room| ReplyTo::new(self.trader, self.outbox.clone(), tag, room);
         let request = Request::decode(&body);
         // About a kilobyte, of the request or of its answer, for each unit.
-        let cost = match request {
+        let cost = match &request {
             Ok(Request::Orders { .. } | Request::Fills { .. } | Request::Markets { .. }) => {
                 PAGE_ITEMS / 4
             }
+            Ok(Request::Batch(changes)) => changes.len().max(1) + body.len() / 1024,
             _ => 1 + body.len() / 1024,
         };
         let affordable = self.client.charge(cost, Instant::now()).is_ok();
         let rejection = match (request, self.window.clone().try_acquire_many_owned(cost as u32)) {
             (Err(error), _) => Rejection::Malformed(error.to_string()),
+            (Ok(Request::Batch(changes)), _) if !(1..=BATCH_ITEMS_MAX).contains(&changes.len()) => {
+                Rejection::Malformed(format!("a batch holds 1 to {BATCH_ITEMS_MAX} changes"))
+            }
             _ if !affordable => Rejection::RateLimited,
             (_, Err(_)) => Rejection::Overloaded,
             (Ok(request), Ok(room)) => return Some((reply_to(Some(room)), request)),
@@ -181,13 +184,30 @@ impl Session {
     }
 }
 
+/// The next requests to check together, with each batch taken apart.
+fn next_chunk(
+    requests: &mut impl Iterator<Item = (ReplyTo, Request)>,
+) -> Option<Vec<(ReplyTo, Request)>> {
+    let (mut chunk, mut signatures) = (Vec::new(), 0);
+    while chunk.len() < CHUNK_REQUESTS && signatures < CHUNK_SIGNATURES {
+        let before = chunk.len();
+        match requests.next() {
+            Some((to, Request::Batch(changes))) => {
+                chunk.extend(to.split(changes.len()).zip(changes.into_iter().map(Request::from)));
+            }
+            Some(request) => chunk.push(request),
+            None => break,
+        }
+        signatures += chunk[before..].iter().filter_map(|(_, request)| chain_of(request)).count();
+    }
+    (!chunk.is_empty()).then_some(chunk)
+}
+
 async fn forward(mut checked: mpsc::Receiver<Checking>, leader: &mpsc::Sender<Input>) {
     while let Some(checking) = checked.recv().await {
-        let Ok(Some(inputs)) = checking.await else { return };
-        for input in inputs {
-            if leader.send(input).await.is_err() {
-                return;
-            }
+        let Ok(Some(input)) = checking.await else { return };
+        if leader.send(input).await.is_err() {
+            return;
         }
     }
 }

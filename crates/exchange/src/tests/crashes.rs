@@ -37,10 +37,10 @@ impl World {
 
 #[test]
 fn through_failovers_and_refusals_each_receipt_is_one_fill_for_each_side_and_no_book_crosses() {
-    for seed in 0..24 {
+    for seed in 0..48 {
         let mut rng = StdRng::seed_from_u64(seed);
         let (mut world, mut orders) = (World::new(), Vec::new());
-        for _ in 0..300 {
+        for step in 0..300 {
             let recent = orders.iter().rev().nth(rng.random_range(0..4)).copied();
             match (rng.random_range(0..20), recent) {
                 (0, Some(order)) => drop(world.apply(Command::Cancel(order)).unwrap()),
@@ -57,6 +57,11 @@ fn through_failovers_and_refusals_each_receipt_is_one_fill_for_each_side_and_no_
                 }
                 (6..12, _) => drop(world.answer_one()),
                 _ => orders.push(world.random_order(&mut rng)),
+            }
+            if let Some(order) = recent.filter(|_| seed >= 24 && step % 3 == 0) {
+                let price = Rate::new(rng.random_range(695..705), 7).unwrap();
+                let _ =
+                    world.reprice(order, step, if rng.random() { price } else { price.inverse() });
             }
             let prices = world.engine.prices(MARKET);
             assert!(prices.bid.zip(prices.ask).is_none_or(|(bid, ask)| bid < ask), "seed {seed}");

@@ -11,7 +11,7 @@ fn trader(number: u8) -> PublicKey {
 impl World {
     fn place_for(&mut self, lifetime_ms: u64) -> OrderKey {
         let placement = self.sign(1, sell(5, 10), 4);
-        let conditions = Conditions { lifetime_ms: Some(lifetime_ms), replaced_after: None };
+        let conditions = Conditions { lifetime_ms: Some(lifetime_ms), ..Default::default() };
         self.hand_in_with(1, placement, conditions).unwrap()
     }
 }

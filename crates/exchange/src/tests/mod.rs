@@ -7,6 +7,7 @@ mod matching;
 mod old_book;
 mod refusals;
 mod replacing;
+mod repricing;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 

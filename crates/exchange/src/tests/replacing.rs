@@ -8,7 +8,7 @@ fn a_replacement_on_another_note_happens_whole_or_not_at_all() {
     let old = world.trade(1, sell(10, 10));
     let larger = Placement { replaces: Some(old.id), ..world.sign(1, sell(50, 11), 4) };
     let replace = |world: &mut World, replaced_after| {
-        world.hand_in_with(1, larger.clone(), Conditions { replaced_after, lifetime_ms: None })
+        world.hand_in_with(1, larger.clone(), Conditions { replaced_after, ..Default::default() })
     };
     assert_eq!(replace(&mut world, None).err(), Some(Rejection::Overtaken));
     world.place(2, buy(4, 10));

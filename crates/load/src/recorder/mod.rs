@@ -14,8 +14,8 @@ use veil_protocol::{Promise, Receipt};
 
 use self::pause::Pause;
 use crate::checks::{Model, Settled, Verdict};
-use crate::events::{Event, Reason, Received, Turn};
-use crate::report::{OutDir, Row, RowWriter, Summary, milliseconds};
+use crate::events::{Event, Quoted, Reason, Received, Turn};
+use crate::report::{OutDir, Row, RowWriter, Summary, Waits, milliseconds};
 use crate::workload::Trade;
 use crate::{Phase, Progress};
 
@@ -37,6 +37,7 @@ pub(crate) struct Recorder {
     /// The receipts of splits and merges that are not final yet, and when they came.
     moves: VecDeque<(Promise, Duration)>,
     pause: Pause,
+    requotes: Waits,
     /// When a trade was last answered or written, or none was open.
     last_advance: Instant,
     progress: Progress,
@@ -54,6 +55,7 @@ impl Recorder {
             written: 0,
             moves: VecDeque::new(),
             pause: Pause::default(),
+            requotes: Waits::new(),
             last_advance: Instant::now(),
             progress: Progress { phase: Phase::Trading, ..Progress::default() },
             summary: Summary::default(),
@@ -116,6 +118,7 @@ impl Recorder {
                 self.summary.extra_actions += 1;
                 self.moves.push_back((receipt.promise, at));
             }
+            Event::Quoted(quoted) => self.quoted(quoted),
             Event::Broken(promise) => self.broken(&promise),
             Event::Finished => {
                 self.mark_started(at)?;
@@ -128,6 +131,15 @@ impl Recorder {
 
     fn mark_started(&self, at: Duration) -> io::Result<()> {
         if self.progress.offered == 0 { self.out.write_started(at) } else { Ok(()) }
+    }
+
+    fn quoted(&mut self, Quoted { signed, repriced, filled, wait }: Quoted) {
+        let quoting = self.summary.quoting.get_or_insert_default();
+        quoting.signed += signed;
+        quoting.repriced += repriced;
+        quoting.fills += u64::from(filled.is_some());
+        quoting.later_fills += u64::from(filled == Some(true));
+        wait.into_iter().for_each(|wait| self.requotes.add(wait));
     }
 
     fn answered(
@@ -147,7 +159,7 @@ impl Recorder {
             Err(reason) => {
                 self.progress.refused += 1;
                 *self.summary.refusal_reasons.entry(reason.to_string()).or_default() += 1;
-                if matches!(reason, Reason::Operator(_)) {
+                if matches!(reason, Reason::Operator(_) | Reason::Exchange(_)) {
                     self.pause.refused(trade.due, at);
                 }
             }
@@ -221,6 +233,9 @@ impl Recorder {
         summary.posted_bytes_per_action = each(costs.posted_bytes, costs.actions);
         summary.gas_per_trade = each(costs.gas, summary.finalized);
         summary.longest_pause_ms = milliseconds(self.pause.longest);
+        if let Some(quoting) = &mut summary.quoting {
+            quoting.requote_ms = self.requotes.percentiles(Duration::from_millis(1));
+        }
         Ok((summary, self.model))
     }
 }

@@ -39,6 +39,9 @@ pub struct Summary {
     /// The longest time without a receipt while trades were being sent.
     pub longest_pause_ms: f64,
     pub refusal_reasons: BTreeMap<String, u64>,
+    /// Only for a run through exchanges.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quoting: Option<Quoting>,
     /// Proofs, splits and merges included.
     pub posted_bytes_per_trade: f64,
     pub posted_bytes_per_action: f64,
@@ -51,6 +54,21 @@ pub struct Summary {
     pub recovered_exactly: usize,
     /// How often each promise was broken. Empty after a good run.
     pub broken: BTreeMap<String, u64>,
+}
+
+/// What the makers did with their standing quotes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Quoting {
+    /// New orders.
+    pub signed: u64,
+    /// Moves of an order within its signed limit.
+    pub repriced: u64,
+    /// Trades that took a part of a standing quote.
+    pub fills: u64,
+    /// Those of them that were not their quote's first.
+    pub later_fills: u64,
+    /// From sending a batch of requotes to its answer.
+    pub requote_ms: Percentiles,
 }
 
 impl fmt::Display for Summary {
@@ -75,6 +93,10 @@ impl fmt::Display for Summary {
             self.receipt_ms, self.longest_pause_ms
         )?;
         writeln!(f, "send lag   {} ms, which is the part spent in this tool", self.send_lag_ms)?;
+        if let Some(Quoting { signed, repriced, fills, later_fills, requote_ms }) = &self.quoting {
+            writeln!(f, "quotes     {signed} signed, {repriced} repriced; {requote_ms} ms")?;
+            writeln!(f, "           {fills} partial fills, {later_fills} after a quote's first")?;
+        }
         writeln!(f, "final      {} s", self.final_s)?;
         writeln!(
             f,

@@ -1,9 +1,10 @@
 //! Sends each trade when it is due, whether or not earlier ones have been answered.
 
 mod desk;
+mod direct;
 mod gate;
-mod gateways;
 mod line;
+mod pit;
 mod receipts;
 mod sender;
 
@@ -15,25 +16,26 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use tokio::runtime::Builder;
-use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
+use veil_api::gateway::Pending;
+use veil_api::gateways::Gateways;
 use veil_protocol::{Receipt, Refusal, Submission};
 use veil_wallet::{Purse, Rollup};
 
 use self::desk::Desk;
+use self::direct::Direct;
 use self::gate::Gate;
-pub(crate) use self::gateways::Gateways;
+pub(crate) use self::pit::{ORDER_LIFETIME_BLOCKS, Pit};
 use self::receipts::Receipts;
 use self::sender::Sender;
-use crate::events::{Event, Events, Received, Turn};
+use crate::events::{Event, Events, Reason, Received, Turn};
+use crate::through_exchange::{Brokers, ThroughExchange, seats_of};
 use crate::tokens::Tokens;
 use crate::workload::{Trade, Workload};
 
 /// Beyond this many unanswered actions, trades are sent late. Their wait still counts from when they
 /// were due.
 const UNANSWERED_MAX: usize = 1 << 18;
-/// More than one, so that a thread has its next trade ready.
-const SIGNERS_PER_THREAD: usize = 2;
 /// Trades that are handed over at once, so that the gate is never held for long.
 const ARRIVALS_MAX: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -46,9 +48,30 @@ pub(crate) trait Operator: Send + Sync + 'static {
     fn submit(&self, turn: Turn, action: &Submission) -> Self::Answer;
 }
 
+impl Operator for Gateways {
+    type Answer = Pending;
+
+    fn submit(&self, turn: Turn, action: &Submission) -> Pending {
+        self.route(turn).submit(action)
+    }
+}
+
+/// A way to make trades.
+pub(crate) trait Venue: Send + Sync + 'static {
+    /// Tries once, and sets `first_sent` as the trade first leaves. After an error it has not happened.
+    fn attempt(
+        self: &Arc<Self>,
+        turn: Turn,
+        trade: &Trade,
+        first_sent: &mut Option<Duration>,
+    ) -> impl Future<Output = Result<Receipt, Reason>> + Send;
+}
+
 /// Funded traders, and all else that it takes to trade.
 pub(crate) struct Floor<O> {
     pub operator: O,
+    /// With none, trades are direct swaps.
+    pub brokers: Option<Brokers>,
     pub rollup: Arc<Rollup>,
     pub tokens: Tokens,
     pub purses: Vec<Purse>,
@@ -64,36 +87,56 @@ pub(crate) struct Trading {
 impl<O: Operator> Floor<O> {
     /// Starts the run's clock, and trades on threads of its own.
     pub fn trade(self, workload: Workload) -> io::Result<(Trading, Events, Received)> {
-        let Self { operator, rollup, tokens, purses, final_height } = self;
-        let (desk, gate) = (Desk::new(rollup, purses), Mutex::new(Gate::new(&workload.funding)));
-        // Signing would starve the connections if it shared their runtime.
-        let runtime = Builder::new_multi_thread().thread_name("wallets").enable_time().build()?;
-        let ((events, received), tasks) = (Events::start(), TaskTracker::new());
-        let sender = Arc::new(Sender {
-            operator,
-            desk,
+        let Self { operator, brokers, rollup, tokens, purses, final_height } = self;
+        let desk_rollup = rollup.clone();
+        let pit = move |events, tasks| Pit {
+            rollup,
             tokens,
-            gate,
-            receipts: Receipts::default(),
             final_height,
-            events: events.clone(),
+            events,
             tasks,
-            signers: Semaphore::new(SIGNERS_PER_THREAD * runtime.metrics().num_workers()),
-        });
-        let (stop, stopped) = mpsc::channel();
-        thread::Builder::new().name("pacer".into()).spawn(move || {
-            let _entered = runtime.enter();
-            if pace(&sender, workload.trades, &stopped).is_some() {
-                sender.events.send(Event::Finished);
+            receipts: Receipts::default(),
+        };
+        match brokers {
+            Some(brokers) => {
+                let seats = seats_of(purses);
+                start(workload, pit, |pit| ThroughExchange::new(pit, operator, brokers, seats))
             }
-        })?;
-        Ok((Trading { _stop: stop }, events, received))
+            None => {
+                let desk = Desk::new(desk_rollup, purses);
+                start(workload, pit, |pit| Direct::new(pit, operator, desk))
+            }
+        }
     }
 }
 
+/// The clock starts before `venue` is called, so that must be quick.
+fn start<V: Venue>(
+    workload: Workload,
+    pit: impl FnOnce(Events, TaskTracker) -> Pit,
+    venue: impl FnOnce(Pit) -> V,
+) -> io::Result<(Trading, Events, Received)> {
+    let gate = Mutex::new(Gate::new(&workload.funding));
+    // Signing would starve the connections if it shared their runtime.
+    let runtime = Builder::new_multi_thread().thread_name("wallets").enable_time().build()?;
+    let ((events, received), tasks) = (Events::start(), TaskTracker::new());
+    let entered = runtime.enter();
+    let venue = Arc::new(venue(pit(events.clone(), tasks.clone())));
+    drop(entered);
+    let sender = Arc::new(Sender { venue, gate, events: events.clone(), tasks });
+    let (stop, stopped) = mpsc::channel();
+    thread::Builder::new().name("pacer".into()).spawn(move || {
+        let _entered = runtime.enter();
+        if pace(&sender, workload.trades, &stopped).is_some() {
+            sender.events.send(Event::Finished);
+        }
+    })?;
+    Ok((Trading { _stop: stop }, events, received))
+}
+
 /// Has a thread to itself, because the runtime's timers are only good to a millisecond. `None` if stopped.
-fn pace<O: Operator>(
-    sender: &Arc<Sender<O>>,
+fn pace<V: Venue>(
+    sender: &Arc<Sender<V>>,
     trades: impl Iterator<Item = Trade>,
     stopped: &mpsc::Receiver<()>,
 ) -> Option<()> {

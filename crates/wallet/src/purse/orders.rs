@@ -94,7 +94,8 @@ impl OwnedNote {
         links.min(LINKS_MAX as u64) as usize
     }
 
-    fn held(&self, asset: Asset) -> u64 {
+    /// The base units of `asset` in it.
+    pub fn held(&self, asset: Asset) -> u64 {
         slot_for(&self.balances, asset).map_or(0, |slot| self.balances.slot(slot).amount)
     }
 }

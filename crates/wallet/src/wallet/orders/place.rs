@@ -111,7 +111,7 @@ impl Wallet {
                 self.back(view, &notes, order, fills.map(usize::from)).await?
             }
         };
-        let conditions = Conditions { lifetime_ms: Some(lifetime_ms), replaced_after: None };
+        let conditions = Conditions { lifetime_ms: Some(lifetime_ms), ..Conditions::default() };
         let at_market = matches!(limit, Limit::Slippage(_));
         self.hand_in(view, &client, backed, at_market, (None, conditions)).await
     }

@@ -50,7 +50,7 @@ impl Wallet {
             self.tell_exchanges_of_endings(view).await;
         }
         let replaced_after = is_live.then_some(old.fills.len() as u32);
-        let conditions = Conditions { lifetime_ms: None, replaced_after };
+        let conditions = Conditions { replaced_after, ..Conditions::default() };
         self.hand_in(view, &client, backed, false, (is_live.then_some(old.id), conditions)).await
     }
 

@@ -5,21 +5,19 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
-use veil_api::gateway::{GatewayClient, Pending};
-use veil_protocol::Submission;
 use veil_rpc::NodeUrl;
 
-use super::Operator;
-use crate::events::Turn;
+use crate::gateway::GatewayClient;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A stream to each gateway. Each fails over to the others.
 #[derive(Clone)]
-pub(crate) struct Gateways(Vec<Arc<RwLock<GatewayClient>>>);
+pub struct Gateways(Vec<Arc<RwLock<GatewayClient>>>);
 
 impl Gateways {
+    /// Starts connecting. Must be called inside a Tokio runtime.
     pub fn connect(urls: &[NodeUrl]) -> Result<Self, veil_rpc::Error> {
         let starting_at = |first| {
             let urls = [&urls[first..], &urls[..first]].concat();
@@ -31,16 +29,14 @@ impl Gateways {
         (0..urls.len().max(1)).map(starting_at).collect::<Result<_, _>>().map(Self)
     }
 
+    /// One of the streams, at random.
     pub fn any(&self) -> GatewayClient {
-        self.0[0].read().clone()
+        self.route(rand::random())
     }
-}
 
-impl Operator for Gateways {
-    type Answer = Pending;
-
-    fn submit(&self, turn: Turn, action: &Submission) -> Pending {
-        self.0[turn as usize % self.0.len()].read().submit(action)
+    /// The stream for all that has this `key`.
+    pub fn route(&self, key: u64) -> GatewayClient {
+        self.0[key as usize % self.0.len()].read().clone()
     }
 }
 

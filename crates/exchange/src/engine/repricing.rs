@@ -1,0 +1,49 @@
+//! Moving an order within its signed limit. The chain stays as it is, so nothing is hashed or checked.
+
+use veil_api::exchange::{Rejection, Repricing};
+use veil_protocol::PublicKey;
+
+use super::Engine;
+use super::command::OrderKey;
+use super::order::Standing;
+use super::queue::Place;
+
+impl Engine {
+    pub(super) fn reprice(
+        &mut self,
+        trader: PublicKey,
+        Repricing { id, revision, price }: Repricing,
+    ) -> Result<(), Rejection> {
+        let serial = self.book.find(&OrderKey { trader, id }).ok_or(Rejection::Overtaken)?;
+        let order = &self.book[serial];
+        if order.ending.is_some() {
+            return Err(Rejection::Overtaken);
+        }
+        if revision <= order.revision {
+            return Ok(());
+        }
+        let moved = order.chain.order.improved_to(price).ok_or(Rejection::BeyondLimit)?;
+        let (from, is_queued) = (order.place, order.is_queued());
+        if price == order.order.price {
+            self.book[serial].revision = revision;
+            return Ok(());
+        }
+        if self.book.queue.best_for(&Place::new(&moved, 0)).is_some() {
+            return Err(Rejection::WouldTake);
+        }
+
+        let to = Place::new(&moved, self.next_serial());
+        let order = &mut self.book[serial];
+        (order.order.price, order.place, order.revision) = (price, to, revision);
+        if order.standing != Standing::Matched {
+            self.flow(to.pair).forget(from.arrival);
+            self.make_wait(serial);
+            self.match_waiting(to.pair);
+        } else if is_queued {
+            self.book.queue.remove(&from);
+            self.book.queue.insert(to, serial);
+            self.effects.markets.insert(to.pair);
+        }
+        Ok(())
+    }
+}

@@ -209,7 +209,9 @@ fn nothing_private_shows_in_posts_files_logs_metrics_errors_or_traffic() {
     cluster.json("ledger export --out chain");
     watcher.note("export", fs::read(cluster.path("chain")).unwrap());
     watcher.note("status", cluster.json("cluster status").to_string());
-    watcher.note("audit", cluster.json("audit").to_string());
+    let mut audit = cluster.json("audit");
+    let escrow = audit["escrow"].take().to_string();
+    watcher.note("audit", audit.to_string());
     let mut secrets = block_on(Secrets::of(&cluster, &[alices, bobs, carols]));
     watcher.note("posted batches", std::mem::take(&mut secrets.batches));
     watcher.look();
@@ -221,6 +223,8 @@ fn nothing_private_shows_in_posts_files_logs_metrics_errors_or_traffic() {
     for amount in [REFUSED, PRICE, ORDER, 3 * ORDER, ORDER - FILLED] {
         secrets.private.amount("the unfilled amount", amount);
     }
+    // The escrow is deposits less payouts. They name their tokens in public, and so may it.
+    assert!(secrets.private.and(&secrets.bridged).search().found_in(escrow.as_bytes()).is_empty());
     ASSETS.into_iter().for_each(|(asset, symbol)| secrets.private.asset(asset, symbol));
     assert_gathered(&records);
     assert_nothing_shows(&records, &secrets);

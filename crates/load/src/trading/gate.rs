@@ -1,7 +1,8 @@
 //! Holds back each trade until the trades that pay for it have receipts.
 //!
-//! A trader's payments in one token go out in the workload's order, so a later trade never takes the
-//! funds that an earlier one is waiting for. A trade only ever waits for earlier ones.
+//! A trader's funds in one token are set aside in the workload's order, so a later trade never takes
+//! what an earlier one is waiting for. A trade only ever waits for earlier ones, and only on the
+//! side that is short: its other trader sets the payment aside and goes on trading.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,11 +24,11 @@ pub(super) enum Release {
 
 #[derive(Default)]
 pub(super) struct Gate {
-    /// Funding and receipted income, less every payment that has been sent and not refused.
+    /// Funding and receipted income, less every payment that is set aside and not refused.
     available: HashMap<Account, u128>,
-    /// The income of trades that have no answer yet.
+    /// The income of trades that have no answer yet, and what held trades may give back.
     expected: BTreeSet<(Account, Turn)>,
-    /// The payments of the trades that are held.
+    /// The payments that are not set aside yet.
     queued: BTreeSet<(Account, Turn)>,
     held: BTreeMap<Turn, Trade>,
 }
@@ -43,13 +44,14 @@ impl Gate {
     pub fn arrive(&mut self, turn: Turn, trade: Trade) -> Vec<Release> {
         self.expected.extend(payees(&trade).map(|account| (account, turn)));
         let sides = [trade.maker, trade.taker];
-        if self.held.is_empty() && sides.iter().all(|side| self.can_pay(side)) {
+        let is_free = |side| first(&self.queued, account_of(side)).is_none() && self.can_pay(side);
+        if sides.iter().all(is_free) {
             sides.iter().for_each(|side| self.debit(side));
             return vec![Release::Send(turn, trade)];
         }
         self.queued.extend(payers(&trade).map(|account| (account, turn)));
         self.held.insert(turn, trade);
-        self.release(vec![payers(&trade)[0]])
+        self.release(payers(&trade).into())
     }
 
     /// Takes in the outcome of a trade that was sent.
@@ -57,8 +59,8 @@ impl Gate {
         let paid = if receipted { payees(trade) } else { payers(trade) };
         self.credit(paid[0], trade.maker.amount);
         self.credit(paid[1], trade.taker.amount);
-        self.stop_expecting(turn, trade);
-        self.release([payers(trade), payees(trade)].concat())
+        let changed = self.stop_expecting(turn, trade);
+        self.release(changed)
     }
 
     /// Looks again at the first trade queued on each of the `changed` accounts.
@@ -67,26 +69,31 @@ impl Gate {
         while let Some(account) = changed.pop() {
             let Some(turn) = first(&self.queued, account) else { continue };
             let trade = self.held[&turn];
-            let accounts = payers(&trade);
-            if accounts.iter().any(|&account| first(&self.queued, account) != Some(turn)) {
-                continue;
-            }
-            let sides = [trade.maker, trade.taker];
-            let short = || sides.iter().filter(|side| !self.can_pay(side)).map(account_of);
-            if short().next().is_none() {
-                sides.iter().for_each(|side| self.debit(side));
-                released.push(Release::Send(turn, trade));
-            } else if short().any(|short| first(&self.expected, short).is_none_or(|t| t >= turn)) {
-                self.stop_expecting(turn, &trade);
-                changed.extend(payees(&trade));
-                released.push(Release::Overdrawn(turn));
-            } else {
-                continue;
-            }
-            self.held.remove(&turn);
-            for account in accounts {
+            let (side, other) = match account_of(&trade.maker) == account {
+                true => (trade.maker, trade.taker),
+                false => (trade.taker, trade.maker),
+            };
+            let other_is_set_aside = !self.queued.contains(&(account_of(&other), turn));
+            if self.can_pay(&side) {
+                self.debit(&side);
                 self.queued.remove(&(account, turn));
                 changed.push(account);
+                if other_is_set_aside {
+                    self.held.remove(&turn);
+                    released.push(Release::Send(turn, trade));
+                } else {
+                    self.expected.insert((account, turn));
+                }
+            } else if first(&self.expected, account).is_none_or(|earliest| earliest >= turn) {
+                if other_is_set_aside {
+                    self.credit(account_of(&other), other.amount);
+                }
+                for payer in payers(&trade) {
+                    self.queued.remove(&(payer, turn));
+                }
+                self.held.remove(&turn);
+                changed.extend(self.stop_expecting(turn, &trade));
+                released.push(Release::Overdrawn(turn));
             }
         }
         released
@@ -104,10 +111,13 @@ impl Gate {
         *self.available.entry(account_of(side)).or_default() -= u128::from(side.amount);
     }
 
-    fn stop_expecting(&mut self, turn: Turn, trade: &Trade) {
-        for account in payees(trade) {
+    /// Returns the trade's four accounts.
+    fn stop_expecting(&mut self, turn: Turn, trade: &Trade) -> Vec<Account> {
+        let accounts = [payers(trade), payees(trade)].concat();
+        for &account in &accounts {
             self.expected.remove(&(account, turn));
         }
+        accounts
     }
 }
 
@@ -170,6 +180,29 @@ mod tests {
         assert_eq!(gate.arrive(0, half), [Send(0, half)]);
         assert_eq!(gate.arrive(1, half), [Send(1, half)]);
         assert_eq!(gate.arrive(2, half), [Overdrawn(2)]);
+    }
+
+    #[test]
+    fn a_held_trade_does_not_hold_up_the_trader_who_can_pay() {
+        let (mut gate, pays, waits, passes) = (gate(), sale(0, 1, 5), sale(1, 2, 5), sale(0, 2, 5));
+        assert_eq!(gate.arrive(0, pays), [Send(0, pays)]);
+        assert_eq!(gate.arrive(1, waits), []);
+        assert_eq!(gate.arrive(2, passes), [Send(2, passes)]);
+        assert_eq!(gate.answered(0, &pays, true), [Send(1, waits)]);
+    }
+
+    #[test]
+    fn what_an_overdrawn_trade_had_set_aside_pays_for_a_later_one() {
+        let with_all = |mut trade: Trade| {
+            trade.taker.amount = 1 << 40;
+            trade
+        };
+        let (pays, waits, later) =
+            (sale(0, 1, 5), with_all(sale(1, 2, 5)), with_all(sale(0, 2, 5)));
+        let mut gate = gate();
+        assert_eq!(gate.arrive(0, pays), [Send(0, pays)]);
+        assert_eq!((gate.arrive(1, waits), gate.arrive(2, later)), (vec![], vec![]));
+        assert_eq!(gate.answered(0, &pays, false), [Overdrawn(1), Send(2, later)]);
     }
 
     #[test]

@@ -1,9 +1,9 @@
-//! Checks one block after another.
+//! Checks one block after another, in two stages that can work on different blocks at once.
 
 use std::io;
 
 use veil_chain::{BadBlock, Block, ChainState, Settled, Verifier};
-use veil_protocol::{Genesis, Height, Token};
+use veil_protocol::{Genesis, Token};
 use veil_store::Location;
 
 use crate::spent::Spent;
@@ -11,9 +11,26 @@ use crate::{BadLink, Error, LateBatch, Report};
 
 /// An audit in progress. Its methods block, and use every core.
 pub struct Auditor {
-    /// The state after the last good block.
+    pub(crate) replayer: Replayer,
+    pub(crate) findings: Findings,
+}
+
+/// The first stage: the ledger's own rules, with every signature and proof.
+pub(crate) struct Replayer {
     chain: ChainState,
     verifier: Verifier,
+}
+
+/// A block that keeps the ledger's rules: the state after it, and the batches that it settled.
+pub(crate) struct Replayed {
+    chain: ChainState,
+    settled: Vec<Settled>,
+}
+
+/// The second stage: the auditor's own nullifier set, and all that the report says.
+pub(crate) struct Findings {
+    /// The state after the last good block.
+    chain: ChainState,
     tokens: Vec<Token>,
     late: Vec<LateBatch>,
     /// The audit ends at the first bad link.
@@ -26,57 +43,79 @@ impl Auditor {
         let bad_genesis = |reason| BadLink { height: 0, batch: None, reason };
         let spent =
             Spent::at_genesis(genesis, scratch)?.map_err(|fault| bad_genesis(fault.to_string()));
-        let auditor = Self::starting_at(ChainState::genesis(genesis), spent)?;
-        Ok(Self { tokens: genesis.tokens.clone(), ..auditor })
+        Self::starting_at(ChainState::genesis(genesis), genesis.tokens.clone(), spent)
     }
 
     /// Takes `chain` on trust, and knows of no nullifier. Only a proof can then stop a double spend.
     #[cfg(feature = "testing")]
     pub fn resume(chain: ChainState, scratch: &Location) -> Result<Self, Error> {
         let none = veil_store::NullifierSet::temporary(scratch, &Default::default())?;
-        Self::starting_at(chain, Ok(Spent(none)))
+        Self::starting_at(chain, Vec::new(), Ok(Spent(none)))
     }
 
-    fn starting_at(chain: ChainState, spent: Result<Spent, BadLink>) -> Result<Self, Error> {
+    fn starting_at(
+        chain: ChainState,
+        tokens: Vec<Token>,
+        spent: Result<Spent, BadLink>,
+    ) -> Result<Self, Error> {
         let verifier = Verifier::new(veil_proof::verify_posted)
             .map_err(|error| Error::Threads(io::Error::other(error)))?;
-        Ok(Self { chain, verifier, tokens: Vec::new(), late: Vec::new(), spent })
-    }
-
-    /// The height of the block to check next, or `None` once there has been a bad link.
-    pub fn next_height(&self) -> Option<Height> {
-        self.spent.is_ok().then(|| self.chain.header().height + 1)
+        Ok(Self {
+            replayer: Replayer { chain: chain.clone(), verifier },
+            findings: Findings { chain, tokens, late: Vec::new(), spent },
+        })
     }
 
     /// Checks the next block. After a bad link, blocks are ignored.
     pub fn check(&mut self, block: &Block) -> Result<(), Error> {
+        self.findings.take(self.replayer.replay(block))
+    }
+
+    pub fn report(&self) -> Report {
+        self.findings.report()
+    }
+}
+
+impl Replayer {
+    pub fn replay(&mut self, block: &Block) -> Result<Replayed, BadLink> {
+        match self.chain.replay(block, &self.verifier) {
+            Ok(effects) => Ok(Replayed { chain: self.chain.clone(), settled: effects.settled }),
+            Err(fault @ BadBlock::Transaction { batch, .. }) => Err(self.bad_link(batch, &fault)),
+            Err(fault) => Err(self.bad_link(None, &fault)),
+        }
+    }
+
+    /// Blames the next block.
+    pub fn bad_link(&self, batch: Option<u64>, fault: &dyn std::error::Error) -> BadLink {
+        BadLink { height: self.chain.header().height + 1, batch, reason: fault.to_string() }
+    }
+}
+
+impl Findings {
+    pub fn is_valid(&self) -> bool {
+        self.spent.is_ok()
+    }
+
+    /// Takes what the first stage made of the next block.
+    pub fn take(&mut self, replayed: Result<Replayed, BadLink>) -> Result<(), Error> {
         let Ok(spent) = &mut self.spent else { return Ok(()) };
-        let mut chain = self.chain.clone();
-        let effects = match chain.replay(block, &self.verifier) {
-            Ok(effects) => effects,
-            Err(fault) => {
-                let batch =
-                    if let BadBlock::Transaction { batch, .. } = fault { batch } else { None };
-                self.reject(batch, &fault);
+        let Replayed { chain, settled } = match replayed {
+            Ok(replayed) => replayed,
+            Err(link) => {
+                self.spent = Err(link);
                 return Ok(());
             }
         };
-        for settled in &effects.settled {
-            if let Err(fault) = spent.apply(&settled.statement)? {
-                self.reject(Some(settled.statement.batch.number), &fault);
+        for Settled { statement, .. } in &settled {
+            if let Err(fault) = spent.apply(statement)? {
+                let (height, batch) = (chain.header().height, Some(statement.batch.number));
+                self.spent = Err(BadLink { height, batch, reason: fault.to_string() });
                 return Ok(());
             }
         }
-        self.late.extend(effects.settled.iter().filter_map(|settled| lateness(settled, &chain)));
+        self.late.extend(settled.iter().filter_map(|settled| lateness(settled, &chain)));
         self.chain = chain;
         Ok(())
-    }
-
-    /// Ends the audit with the next block as its bad link.
-    pub(crate) fn reject(&mut self, batch: Option<u64>, fault: &dyn std::error::Error) {
-        if let Some(height) = self.next_height() {
-            self.spent = Err(BadLink { height, batch, reason: fault.to_string() });
-        }
     }
 
     pub fn report(&self) -> Report {

@@ -1,16 +1,22 @@
 //! Feeds an auditor from an export or from a running ledger.
+//!
+//! Reading a block, replaying the one before it and checking the nullifiers of a third all overlap.
 
 use std::io::{self, Read};
+use std::sync::mpsc::sync_channel;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use veil_api::ledger::{LedgerClient, LedgerError};
 use veil_chain::{Block, export};
 use veil_protocol::Height;
 use veil_store::Location;
 
-use crate::{Auditor, Error, Report};
+use crate::auditor::{Replayed, Replayer};
+use crate::{Auditor, BadLink, Error, Report};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -34,22 +40,31 @@ pub enum Progress {
 
 /// Audits what `veil ledger export` wrote. Give it a buffered source.
 pub fn audit_export(
-    source: impl Read,
+    source: impl Read + Send,
     scratch: &Location,
     mut progress: impl FnMut(Progress),
 ) -> Result<Report, Error> {
     let (genesis, mut blocks) = export::Reader::new(source)?;
-    let mut auditor = Auditor::new(&genesis, scratch)?;
-    while auditor.next_height().is_some() {
-        match blocks.next() {
-            None => break,
-            Some(Ok(block)) => auditor.check(&block)?,
-            Some(Err(error @ export::Error::Io(_))) => return Err(error.into()),
-            Some(Err(fault)) => auditor.reject(None, &fault),
+    let Auditor { mut replayer, mut findings } = Auditor::new(&genesis, scratch)?;
+    std::thread::scope(|scope| {
+        let ((to_replay, read), (to_check, replayed)) = (sync_channel(0), sync_channel(0));
+        scope.spawn(move || blocks.try_for_each(|block| to_replay.send(block).ok()));
+        scope.spawn(move || {
+            let replay = |block: Result<Block, _>| match block {
+                Ok(block) => Ok(replayer.replay(&block)),
+                Err(error @ export::Error::Io(_)) => Err(error),
+                Err(fault) => Ok(Err(replayer.bad_link(None, &fault))),
+            };
+            read.into_iter().map(replay).try_for_each(|block| to_check.send(block).ok())
+        });
+        while findings.is_valid()
+            && let Ok(block) = replayed.recv()
+        {
+            findings.take(block?)?;
+            progress(Progress::Checked(findings.report().into()));
         }
-        progress(Progress::Checked(auditor.report().into()));
-    }
-    Ok(auditor.report())
+        Ok(findings.report())
+    })
 }
 
 /// Audits a ledger's final blocks.
@@ -75,27 +90,67 @@ pub async fn audit_ledger(
         }
     };
     let scratch = scratch.clone();
-    let mut auditor = blocking(move || Auditor::new(&genesis, &scratch)).await?;
+    let Auditor { replayer, mut findings } =
+        blocking(move || Auditor::new(&genesis, &scratch)).await?;
 
-    let mut blocks = None;
-    while let Some(height) = auditor.next_height()
-        && last.is_none_or(|last| height <= last)
+    let (to_replay, fetched) = mpsc::channel(1);
+    let (to_check, mut replayed) = mpsc::channel(1);
+    let fetching = AbortOnDropHandle::new(tokio::spawn(fetch(ledger.clone(), last, to_replay)));
+    let replaying = AbortOnDropHandle::new(tokio::spawn(replay(replayer, fetched, to_check)));
+    while findings.is_valid()
+        && let Some(next) = stop.run_until_cancelled(replayed.recv()).await
     {
-        let next = next_block(ledger, &mut blocks, height);
-        match stop.run_until_cancelled(next).await {
-            None => break,
+        match next {
             Some(Ok(block)) => {
-                auditor = blocking(move || auditor.check(&block).map(|()| auditor)).await?;
-                progress(Progress::Checked(auditor.report().into()));
+                findings = blocking(move || findings.take(block).map(|()| findings)).await?;
+                progress(Progress::Checked(findings.report().into()));
             }
             Some(Err(error @ LedgerError::Unavailable(_))) if last.is_none() => {
                 progress(Progress::Waiting(error));
-                tokio::time::sleep(RETRY_PAUSE).await;
             }
             Some(Err(error)) => return Err(error.into()),
+            None => {
+                // A stage that has crashed must not pass for the end of the chain.
+                replaying.await.map_err(crashed)??;
+                fetching.await.map_err(crashed)?;
+                break;
+            }
         }
     }
-    Ok(auditor.report())
+    Ok(findings.report())
+}
+
+/// Passes on the final blocks up to `last`, and each failure to get the next.
+async fn fetch(
+    ledger: LedgerClient,
+    last: Option<Height>,
+    to_replay: mpsc::Sender<Result<Block, LedgerError>>,
+) {
+    let (mut height, mut blocks) = (1, None);
+    while last.is_none_or(|last| height <= last)
+        && let Ok(place) = to_replay.reserve().await
+    {
+        let block = next_block(&ledger, &mut blocks, height).await;
+        let has_failed = block.is_err();
+        place.send(block);
+        if has_failed { tokio::time::sleep(RETRY_PAUSE).await } else { height += 1 }
+    }
+}
+
+async fn replay(
+    mut replayer: Replayer,
+    mut fetched: mpsc::Receiver<Result<Block, LedgerError>>,
+    to_check: mpsc::Sender<Result<Result<Replayed, BadLink>, LedgerError>>,
+) -> Result<(), Error> {
+    while let Ok(place) = to_check.reserve().await
+        && let Some(block) = fetched.recv().await
+    {
+        let replay = move || Ok((block.map(|block| replayer.replay(&block)), replayer));
+        let replayed;
+        (replayed, replayer) = blocking(replay).await?;
+        place.send(replayed);
+    }
+    Ok(())
 }
 
 type Blocks = futures::stream::BoxStream<'static, Result<Block, LedgerError>>;
@@ -127,7 +182,9 @@ async fn next_block(
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
-    tokio::task::spawn_blocking(work)
-        .await
-        .map_err(|error| Error::Threads(io::Error::other(error)))?
+    tokio::task::spawn_blocking(work).await.map_err(crashed)?
+}
+
+fn crashed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
+    Error::Threads(io::Error::other(cause))
 }

@@ -3,13 +3,10 @@
 use std::sync::LazyLock;
 
 use veil_auditor::{BadLink, Error, Report, audit_export};
-use veil_chain::{
-    Block, Call, ChainState, FINALITY_DEPTH, Limits, OpenBlock, Transaction, Verifier, export,
-    final_height,
-};
-use veil_protocol::{Aged, Balances, Digest, Exit, Fee, Genesis, InboxEntry, PostedAction};
+use veil_chain::{Block, Call, FINALITY_DEPTH, Limits, Transaction, export, final_height};
+use veil_protocol::{Aged, Balances, Digest, Exit, Fee, Genesis, PostedAction};
 use veil_store::{Location, aged};
-use veil_testkit::chain::{self as testing, Group, TestRollup};
+use veil_testkit::chain::{self as testing, Group, TestChain, TestRollup};
 
 const AGED: Aged = Aged { seed: [3; 32], count: 1_000 };
 
@@ -25,7 +22,7 @@ struct Chain {
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
     let genesis = genesis();
-    let mut ledger = Ledger::new(&genesis);
+    let mut ledger = TestChain::new(&genesis);
     let mut rollup = TestRollup::new(dir.path(), &genesis);
     let (notes, deposits) = rollup.deposit(2);
     let inbox = ledger.add(deposits);
@@ -50,35 +47,6 @@ static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
 
 /// The height of the block with batches 1 and 2.
 const TWO_BATCHES: u32 = FINALITY_DEPTH + 3;
-
-struct Ledger {
-    state: ChainState,
-    verifier: Verifier,
-    blocks: Vec<Block>,
-}
-
-impl Ledger {
-    fn new(genesis: &Genesis) -> Self {
-        Self {
-            state: ChainState::genesis(genesis),
-            verifier: Verifier::new(veil_proof::verify_posted).unwrap(),
-            blocks: Vec::new(),
-        }
-    }
-
-    /// Makes a block, and returns its inbox entries.
-    fn add(&mut self, transactions: Vec<Transaction>) -> Vec<InboxEntry> {
-        let mut open = OpenBlock::new(&self.state, Limits::default(), 0);
-        for transaction in &transactions {
-            let signed = transaction.check_signature(&self.state.rules().chain).unwrap();
-            open.push(&signed, &self.verifier).unwrap();
-        }
-        let (state, effects) = open.seal();
-        self.blocks.push(Block { header: state.header().clone(), transactions });
-        self.state = state;
-        effects.arrivals.into_iter().map(|arrival| arrival.entry).collect()
-    }
-}
 
 fn genesis() -> Genesis {
     let state = aged::state(&AGED, &std::env::temp_dir()).unwrap();

@@ -12,7 +12,10 @@ use veil_protocol::{
 use veil_sample::{Held, Owner};
 use veil_store::{Location, Trees};
 
-use veil_chain::{Call, Hash, NewNote, Transaction, standard_tokens};
+use veil_chain::{
+    Block, Call, ChainState, Hash, Limits, NewNote, OpenBlock, Transaction, Verifier,
+    standard_tokens,
+};
 
 /// A key that anyone can derive. [`genesis`] uses `"operator"`, `"receipts"` and `"admin"`.
 pub fn key(name: &str) -> SigningKey {
@@ -42,6 +45,36 @@ pub fn genesis() -> Genesis {
             exit_delay: 100_000,
         },
         governor: Some(Governor(governor_keys().map(|key| key.public()))),
+    }
+}
+
+/// A ledger with no replicas, whose every transaction must take effect.
+pub struct TestChain {
+    pub state: ChainState,
+    verifier: Verifier,
+    pub blocks: Vec<Block>,
+}
+
+impl TestChain {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            state: ChainState::genesis(genesis),
+            verifier: Verifier::new(veil_proof::verify_posted).unwrap(),
+            blocks: Vec::new(),
+        }
+    }
+
+    /// Makes a block, and returns its inbox entries.
+    pub fn add(&mut self, transactions: Vec<Transaction>) -> Vec<InboxEntry> {
+        let mut open = OpenBlock::new(&self.state, Limits::default(), 0);
+        for transaction in &transactions {
+            let signed = transaction.check_signature(&self.state.rules().chain).unwrap();
+            open.push(&signed, &self.verifier).unwrap();
+        }
+        let (state, effects) = open.seal();
+        self.blocks.push(Block { header: state.header().clone(), transactions });
+        self.state = state;
+        effects.arrivals.into_iter().map(|arrival| arrival.entry).collect()
     }
 }
 

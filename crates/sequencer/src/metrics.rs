@@ -50,5 +50,7 @@ fn report_settlement(progress: &Progress, samples: &mut Samples) {
     samples.seconds("full_build_seconds", "Time to build a full batch", progress.full_build());
     samples.gauge("pool_proving", "Batches being proven", proving as u64);
     samples.seconds("full_proof_seconds", "Time to prove a full batch", progress.full_proof());
+    samples.gauge("pool_aggregating", "Groups being aggregated", progress.aggregating as u64);
+    samples.seconds("full_group_seconds", "Time to aggregate a full group", progress.full_group());
     samples.counter("proofs_out_of_order", "Proofs that overtook an earlier one", out_of_order);
 }

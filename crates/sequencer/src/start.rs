@@ -59,7 +59,7 @@ pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started,
         statuses,
         verifier: ProofCheck::REAL,
     };
-    let pipeline = Pipeline::start(setup, stop.clone());
+    let pipeline = Pipeline::start(setup, stop.clone())?;
 
     let (driver, core, to_run) = Driver::new();
     let driver = veil_host::thread("core", driver.run())?;

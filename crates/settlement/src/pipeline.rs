@@ -1,5 +1,6 @@
 //! The running pipeline, as the sequencer sees it.
 
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,7 @@ use crate::shared::{Setup, Shared, State};
 use crate::shelf::Shelf;
 use crate::speed::Work;
 use crate::tracker::{LedgerView, Tracker};
+use crate::workers::Workers;
 
 const OUTLOOK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -34,18 +36,19 @@ pub struct Pipeline {
 
 impl Pipeline {
     /// Starts tracking batches and, while leading, posting them to the ledger.
-    pub fn start(setup: Setup, shutdown: CancellationToken) -> Self {
+    pub fn start(setup: Setup, shutdown: CancellationToken) -> io::Result<Self> {
         let (now, genesis) = (Instant::now(), &setup.genesis);
         let mut tracker = Tracker::new(now, genesis.block_time(), genesis.ledger.exit_delay);
         let outlooks = watch::Sender::new(tracker.outlook(now));
         let state = Mutex::new(State { tracker, shelf: Shelf::default() });
-        let shared = Arc::new(Shared { setup, state, news: Notify::new() });
+        let (reads, checks) = (Workers::start("job-reads")?, Workers::start("proof-checks")?);
+        let shared = Arc::new(Shared { setup, state, news: Notify::new(), reads, checks });
         let pipeline = Self { shared, outlooks };
         let running = pipeline.clone();
         tokio::spawn(shutdown.run_until_cancelled_owned(async move {
             tokio::join!(running.observe(), running.keep_outlook(), poster::run(&running.shared))
         }));
-        pipeline
+        Ok(pipeline)
     }
 
     /// Takes note of a sealed batch whose trees are yet to be built.

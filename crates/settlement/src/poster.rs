@@ -110,8 +110,7 @@ async fn send(
 async fn cut(shared: &Shared, post: Post, limit: u32) -> Vec<Transaction> {
     let Some((statements, proof)) = contents(shared, post) else { return Vec::new() };
     let operator = shared.setup.operator_key.clone();
-    // Hashing megabytes would hold up the receipts that share this thread.
-    let cutting = veil_host::blocking(move || {
+    let cutting = shared.reads.clone().run(move || {
         let Statement { rules, batch, .. } = &*statements[0];
         let Some(proof) = proof else {
             return Transaction::data_pieces(&operator, &rules.chain, batch, limit);

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 use veil_api::proving::proto::proving_server::Proving;
 use veil_api::proving::{CHUNK_BYTES, JobId, SLOTS_MAX, Task, proto};
@@ -29,34 +28,11 @@ type Chunks = BoxStream<'static, Result<proto::Chunk, Status>>;
 
 pub(crate) struct Service {
     shared: Arc<Shared>,
-    reads: Workers,
-    checks: Workers,
-}
-
-/// Runs a few calls at once on threads that may block. More would take cores from the receipt path.
-#[derive(Clone)]
-struct Workers(Arc<Semaphore>);
-
-impl Workers {
-    fn for_a_quarter_of_the_cores() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self(Arc::new(Semaphore::new((cores / 4).max(2))))
-    }
-
-    async fn run<T: Send + 'static>(
-        self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Status> {
-        let permit = self.0.acquire_owned().await.expect("it is never closed");
-        let done = veil_host::blocking(move || (work(), permit).0).await;
-        done.map_err(|error| Status::internal(error.to_string()))
-    }
 }
 
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let workers = Workers::for_a_quarter_of_the_cores;
-        Self { shared, reads: workers(), checks: workers() }
+        Self { shared }
     }
 
     async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T, Status> {
@@ -76,7 +52,7 @@ impl Service {
     async fn witness(&self, job: JobId) -> Result<Chunks, Status> {
         self.wait_for(|state| state.tracker.knows(&job).then_some(())).await?;
         let witnesses = self.shared.setup.witnesses.clone();
-        let witness = self.reads.clone().run(move || witnesses.witness(job.first)).await?;
+        let witness = self.shared.reads.clone().run(move || witnesses.witness(job.first)).await?;
         Ok(chunks(witness.map_err(|error| Status::unavailable(error.to_string()))?.into()))
     }
 
@@ -85,7 +61,7 @@ impl Service {
         let members = self.wait_for(|State { tracker, shelf }| {
             shelf.statements_of(&job).zip(shelf.proofs_of(&job)).filter(|_| tracker.knows(&job))
         });
-        let ((statements, proofs), reads) = (members.await?, self.reads.clone());
+        let ((statements, proofs), reads) = (members.await?, self.shared.reads.clone());
         let encoded = stream::iter(statements.into_iter().zip(proofs)).then(move |(of, proof)| {
             reads.clone().run(move || chunks(veil_chain::encode(&(&*of, &proof[..])).into()))
         });
@@ -138,7 +114,7 @@ impl Proving for Service {
         let Some(statements) = statements else { return Ok(Response::new(proto::Delivered {})) };
         let verifier = self.shared.setup.verifier;
         let checking = move || check(verifier, job.task, &statements, &proof);
-        let checked = self.checks.clone().run(checking).await?;
+        let checked = self.shared.checks.clone().run(checking).await?;
 
         let (batch, batches, task) = (job.first, job.end - job.first, job.task);
         let State { tracker, shelf } = &mut *self.shared.state.lock();

@@ -11,6 +11,7 @@ use veil_protocol::{Genesis, SigningKey};
 use crate::checks::ProofCheck;
 use crate::shelf::Shelf;
 use crate::tracker::Tracker;
+use crate::workers::Workers;
 
 /// Where the witnesses of sealed batches are kept.
 pub trait WitnessSource: Send + Sync + 'static {
@@ -42,4 +43,8 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     /// Wakes the poster for a new proof or news from the ledger.
     pub news: Notify,
+    /// They read and encode what provers and the ledger are sent.
+    pub reads: Workers,
+    /// They verify proofs.
+    pub checks: Workers,
 }

@@ -54,7 +54,7 @@ A withdrawal now keeps a file from its receipt until its result is printed. A fi
 changed a frozen format, and `--wait` lets go of the directory, so it could not have cleared one without unlocking it
 again. A live command holds a lock on its file, which keeps a second, deliberate withdrawal from being taken for a
 repeat. The price is that after a kill, the next equal request is answered as a repeat however late it comes. It says
-so, and paying too little is the mistake that can be mended.
+so, and paying too little is the mistake that can be mended. [Intents](intents.md) later did the same for every command.
 
 ## Offers
 

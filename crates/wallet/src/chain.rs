@@ -30,12 +30,12 @@ pub fn sign_chain(
     if links > LINKS_MAX {
         return Err(Flaw::Links);
     }
-    let (mut keys, mut origin) = (note.keys.clone(), note.origin);
+    let (mut keys, mut origin, mark) = (note.keys.clone(), note.origin, Mark::ordering(&order));
     for index in 0..links {
         let (head, terms) = (keys.head(origin), chain.terms(index, flat_fee)?);
         let salt = match index {
-            0 => Mark::Order.salt(seed, &head.key),
-            _ => Mark::link_salt(seed, &head.key),
+            0 => mark.salt(seed, &head.key),
+            _ => mark.link_salt(seed, &head.key),
         };
         let (order, next) = seed.order(rollup.chain(), head, terms, salt);
         let pad = order.pad;

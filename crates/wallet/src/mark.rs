@@ -4,6 +4,7 @@
 //! keyed hash of what the leg was for. To anyone else that looks just as random.
 
 use borsh::BorshSerialize;
+use veil_api::exchange::{Kind, LimitOrder};
 use veil_protocol::{PublicKey, Salt, SealedLeg, Seed, hash_of};
 
 use crate::Offer;
@@ -21,6 +22,8 @@ pub enum Mark {
     Offer,
     /// Its successor is to back a limit order, or is the next note of one.
     Order,
+    /// Its successor is to back orders that never rest, or is the next note of one.
+    Immediate,
     /// It takes the offer whose sealed leg has this hash.
     Acceptance([u8; 32]),
 }
@@ -31,6 +34,11 @@ impl Mark {
         Self::Acceptance(hash_of("veil/accepted-offer", &offer.leg))
     }
 
+    /// The mark of the legs of `order`, and of the move that makes its note.
+    pub fn ordering(order: &LimitOrder) -> Self {
+        if order.kind == Kind::ImmediateOrCancel { Self::Immediate } else { Self::Order }
+    }
+
     /// A fresh salt with this mark, for a leg that spends the note under `key`.
     pub fn salt(self, seed: &Seed, key: &PublicKey) -> Salt {
         self.stamped(seed, key, Salt(rand::random()))
@@ -38,9 +46,9 @@ impl Mark {
 
     /// The salt of a chain's link, other than its first. As nothing in it is random, the seed and
     /// one note of a chain give all the notes that follow.
-    pub fn link_salt(seed: &Seed, key: &PublicKey) -> Salt {
+    pub fn link_salt(self, seed: &Seed, key: &PublicKey) -> Salt {
         let [a, b, c, d, e, ..] = hash_of("veil/link-salt", &(seed, key));
-        Self::Order.stamped(seed, key, Salt([a, b, c, d, e, 0, 0, 0]))
+        self.stamped(seed, key, Salt([a, b, c, d, e, 0, 0, 0]))
     }
 
     /// Whether the leg that was posted under `key` and `salt` has this mark.
@@ -81,7 +89,7 @@ mod tests {
         assert!(!Mark::Order.is_on(&seed(1), &key, &salt));
         assert!(!Mark::Offer.is_on(&seed(2), &key, &salt));
         assert!(!Mark::Offer.is_on(&seed(1), &other_key, &salt));
-        assert!(Mark::Order.is_on(&seed(1), &key, &Mark::link_salt(&seed(1), &key)));
+        assert!(Mark::Order.is_on(&seed(1), &key, &Mark::Order.link_salt(&seed(1), &key)));
 
         let [taken, other] = [[1; 32], [2; 32]].map(Mark::Acceptance);
         let salt = taken.stamped(&seed(1), &key, Salt([7; 8]));

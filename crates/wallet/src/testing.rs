@@ -4,8 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use veil_api::ledger::ScanBatch;
 use veil_protocol::{
-    Aged, Asset, Balances, Commitment, Deposit, Fee, Genesis, Height, LedgerParams, Nullifier,
-    Promise, Refusal, RollupState, Seed, SigningKey, Slot, Submission, Token, UnsealingKey,
+    Aged, Asset, Balances, Breach, CheckedAction, Commitment, Deposit, Fee, Genesis, Height,
+    LedgerParams, Nullifier, PostedAction, Promise, Refusal, RollupState, Seed, SigningKey, Slot,
+    Submission, Token, UnsealingKey,
 };
 
 use crate::{GenuineReceipt, Outgoing, OwnedNote, Purse, Rollup, Swap};
@@ -75,8 +76,7 @@ impl Operator {
     }
 
     pub fn submit(&mut self, submission: &Submission) -> Result<GenuineReceipt, Refusal> {
-        let rules = self.rollup.genesis().rules();
-        let checked = self.unsealing.check_all(vec![submission.clone()], &rules).remove(0)?;
+        let checked = self.check(submission)?;
         for (spend, leg) in checked.spends().iter().zip(0..) {
             if self.spent.contains_key(&spend.nullifier) {
                 return Err(Refusal::Spent { leg });
@@ -95,6 +95,15 @@ impl Operator {
             self.append(leg.commitment);
         }
         Ok(receipt)
+    }
+
+    /// What the ledger would show of `submission`.
+    pub fn posted(&self, submission: &Submission) -> Result<PostedAction, Refusal> {
+        Ok(*self.check(submission)?.posted())
+    }
+
+    fn check(&self, submission: &Submission) -> Result<CheckedAction, Breach> {
+        self.unsealing.check_all(vec![submission.clone()], &self.rollup.genesis().rules()).remove(0)
     }
 
     /// Sends `actions`, all of which must get receipts, and returns the last.

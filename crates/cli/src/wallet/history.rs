@@ -15,7 +15,7 @@ pub struct Command {
 }
 
 /// A deposit or exit of several assets takes a row for each.
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 struct Row<'a> {
     kind: &'static str,
     status: &'static str,
@@ -96,13 +96,47 @@ fn status_name(status: Status) -> &'static str {
 
 fn to_csv(rows: &[Row]) -> anyhow::Result<String> {
     let mut writer = csv::Writer::from_writer(Vec::new());
+    for row in rows {
+        let [gave, got] = [row.gave_asset, row.got_asset].map(|symbol| symbol.map(as_text));
+        writer.serialize(Row {
+            gave_asset: gave.as_deref(),
+            got_asset: got.as_deref(),
+            ..row.clone()
+        })?;
+    }
     // The writer takes its header from the first row, so an empty history borrows a blank one.
-    let blank = [Row::default()];
-    (if rows.is_empty() { &blank } else { rows })
-        .iter()
-        .try_for_each(|row| writer.serialize(row))?;
+    if rows.is_empty() {
+        writer.serialize(Row::default())?;
+    }
     let text = String::from_utf8(writer.into_inner()?)?;
-    Ok(text.lines().take(1 + rows.len()).collect::<Vec<_>>().join("\n"))
+    let wanted = if rows.is_empty() { text.lines().next() } else { text.strip_suffix('\n') };
+    Ok(wanted.unwrap_or_default().into())
+}
+
+/// The operator chooses symbols. A quote keeps a spreadsheet from running one as a formula, or from
+/// turning it into a number, a date or a truth value.
+fn as_text(symbol: &str) -> String {
+    const MONTHS: [&str; 12] = [
+        "january",
+        "february",
+        "march",
+        "april",
+        "may",
+        "june",
+        "july",
+        "august",
+        "september",
+        "october",
+        "november",
+        "december",
+    ];
+    let letters = symbol.trim_matches(|c: char| c.is_ascii_digit()).to_ascii_lowercase();
+    let is_month = letters.len() >= 3 && MONTHS.iter().any(|month| month.starts_with(&letters));
+    let has_digits = letters.len() < symbol.len();
+    let is_changed = !symbol.starts_with(|c: char| c.is_ascii_alphanumeric())
+        || (has_digits && (is_month || symbol.parse::<f64>().is_ok()))
+        || (!has_digits && ["true", "false"].contains(&letters.as_str()));
+    if is_changed { format!("'{symbol}") } else { symbol.into() }
 }
 
 fn to_table(rows: &[Row]) -> String {
@@ -133,4 +167,27 @@ fn to_table(rows: &[Row]) -> String {
         padded.collect::<Vec<_>>().join("  ").trim_end().to_owned()
     };
     lines.iter().map(aligned).collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_symbol_stays_text_in_a_spreadsheet_and_an_ordinary_one_is_left_alone() {
+        let cell = |symbol| {
+            let csv = to_csv(&[Row { got_asset: Some(symbol), ..Row::default() }]).unwrap();
+            csv::Reader::from_reader(csv.as_bytes()).records().next().unwrap().unwrap()[5]
+                .to_owned()
+        };
+        for symbol in
+            ["=1+1", "+A", "-A", "@A", "\t=A", "\n=A,B", "007", "1E5", "SEPT2", "2mar", "TRUE"]
+        {
+            assert_eq!(cell(symbol), format!("'{symbol}"));
+        }
+        for symbol in ["USDC", "T0", "1INCH", "E5", "INF", "MAY", "TRUE2"] {
+            assert_eq!(cell(symbol), symbol);
+        }
+        assert_eq!(to_csv(&[]).unwrap().lines().count(), 1);
+    }
 }

@@ -77,11 +77,14 @@ pub fn report(
     let Cost { fee, moves } = cost;
     let fee = Funds::new(rollup, Asset::FEE, fee.into());
     let moves: Vec<_> = moves.iter().map(ToString::to_string).collect();
+    let ended_orders: Vec<_> = ended_orders.iter().map(ToString::to_string).collect();
     let print = |effect| {
         let Shown { mut json, mut text } = show(effect)?;
         if repeated {
             eprintln!("an earlier run of this command did this, so it is not done again");
         }
+        let unnamed: Vec<_> = ended_orders.iter().filter(|id| !text.contains(*id)).collect();
+        text.extend(unnamed.into_iter().map(|id| format!("\n{}", ended_text(id))));
         if !moves.is_empty() {
             write!(text, "\nThat took {}.", moves_text(&fee, &moves))?;
         }
@@ -90,6 +93,7 @@ pub fn report(
             ("repeated", json!(repeated)),
             ("fee", json!(fee)),
             ("moves", json!(moves)),
+            ("ended_orders", json!(ended_orders)),
         ];
         common.into_iter().for_each(|(field, value)| json[field] = value);
         session.output.print(&json, text)
@@ -104,7 +108,6 @@ pub fn report(
         Err(error) => (error.into(), verdict, Some(untold)),
     };
     let paid = (!moves.is_empty()).then(|| (fee, moves).into());
-    let ended_orders = ended_orders.iter().map(ToString::to_string).collect();
     Err(Failure { cause, verdict, repeated, paid, ended_orders, untold })
 }
 
@@ -135,8 +138,7 @@ impl Failure {
                     .into(),
             );
         }
-        let ended = self.ended_orders.iter();
-        lines.extend(ended.map(|id| format!("Order {id} has been taken off the book.")));
+        lines.extend(self.ended_orders.iter().map(|id| ended_text(id)));
         let paid = self.paid.as_deref();
         lines.extend(paid.map(|(fee, moves)| format!("It had made {}.", moves_text(fee, moves))));
         lines.join("\n")
@@ -179,6 +181,10 @@ fn forget(untold: veil_wallet::Untold) {
     if let Err(error) = untold.reported() {
         eprintln!("the next such command will be taken for a rerun of this one: {error}");
     }
+}
+
+fn ended_text(order: &str) -> String {
+    format!("Order {order} has been taken off the book.")
 }
 
 fn moves_text(fee: &Funds, moves: &[String]) -> String {

@@ -1,7 +1,8 @@
 //! What every wallet command needs: the passphrase, a connection, and a way to show funds.
 
 use std::cell::OnceCell;
-use std::path::{Path, PathBuf};
+use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -115,7 +116,7 @@ impl Session {
         line.extend(cluster.iter().map(|dir| format!(" --cluster {}", quoted(dir))));
         line.extend(ledger.iter().map(|url| format!(" --ledger {url}")));
         line.extend(gateway.iter().map(|url| format!(" --gateway {url}")));
-        line.extend(exchange.iter().map(|url| format!(" --exchange {url}")));
+        line.extend(exchange.iter().map(|url| format!(" --exchange {}", quoted(url))));
         line
     }
 
@@ -158,9 +159,9 @@ pub fn lifetime_ms(text: &str) -> anyhow::Result<u64> {
     Ok(lifetime.try_into().unwrap_or(u64::MAX))
 }
 
-/// A path as a shell takes it.
-pub fn quoted(path: &Path) -> String {
-    let text = path.to_string_lossy();
+/// A word as a shell takes it.
+fn quoted(word: impl AsRef<OsStr>) -> String {
+    let text = word.as_ref().to_string_lossy();
     let plain = text.chars().all(|c| c.is_alphanumeric() || "/._-".contains(c));
     if plain { text.into_owned() } else { format!("'{}'", text.replace('\'', r"'\''")) }
 }

@@ -139,21 +139,19 @@ impl Revoke {
         };
         let outcome = wallet.run(self.naming.command(Request::Revoke(request), false)).await;
         let (has_moved, receipts) = (!outcome.cost.moves.is_empty(), receipts_of_moves(&outcome));
-        let ended: Vec<_> = outcome.ended_orders.iter().map(ToString::to_string).collect();
         report(session, wallet.rollup(), outcome, |effect| {
             let Effect::Revoked(revoked) = effect else { return Err(other_effect()) };
             let revoked: Vec<_> =
                 revoked.iter().map(|offer| OpenOffer::of(wallet.rollup(), offer)).collect();
             let offers = revoked.iter().map(|it| format!("Revoked {} for {}.", it.give, it.get));
-            let orders = ended.iter().map(|id| format!("Cancelled order {id}."));
             let last = match (self.all, &self.file, has_moved) {
                 (true, ..) => Some("Nothing that this phrase has signed can trade any more."),
                 (_, Some(_), _) => None,
                 (.., true) => Some("No offer is open now, from this device or another."),
                 (.., false) => Some("No offer is open."),
             };
-            let lines: Vec<_> = offers.chain(orders).chain(last.map(String::from)).collect();
-            let json = json!({ "revoked": revoked, "ended_orders": ended, "receipts": receipts });
+            let lines: Vec<_> = offers.chain(last.map(String::from)).collect();
+            let json = json!({ "revoked": revoked, "receipts": receipts });
             Ok(Shown { json, text: lines.join("\n") })
         })
     }

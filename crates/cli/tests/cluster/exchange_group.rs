@@ -1,10 +1,9 @@
 //! What an exchange has confirmed outlives its leader, and its members' disks.
 
 use std::fs;
-use std::path::Path;
 use std::process::Command;
 
-use crate::harness::{Cluster, Trader, await_deposits, await_ready, eventually, stderr};
+use crate::harness::{Cluster, Trader, await_deposits, await_ready, copy_dir, eventually, stderr};
 
 const MEMBERS: [&str; 3] = ["exchange-0", "exchange-1", "exchange-2"];
 
@@ -29,10 +28,6 @@ pub fn await_members(cluster: &Cluster) {
     cluster.nodes().iter().filter(|node| node["role"] == "exchange").for_each(await_ready);
 }
 
-fn copy(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
-}
-
 #[test]
 fn an_order_a_fill_and_a_cancel_survive_a_dead_leader_and_any_one_old_or_empty_disk() {
     let cluster = Cluster::up_with("--sequencers 1 --gateways 2", "--block-time 1s");
@@ -45,7 +40,7 @@ fn an_order_a_fill_and_a_cancel_survive_a_dead_leader_and_any_one_old_or_empty_d
         let (data, old) = (cluster.path(&format!("cluster/{victim}/data")), cluster.path(victim));
         let cancelled = place(&alice, price - 1);
         cluster.json(&format!("cluster stop {victim}"));
-        copy(&data, &old);
+        copy_dir(&data, &old);
         cluster.json(&format!("cluster start {victim}"));
         await_members(&cluster);
 
@@ -61,7 +56,7 @@ fn an_order_a_fill_and_a_cancel_survive_a_dead_leader_and_any_one_old_or_empty_d
         fs::remove_dir_all(&data).unwrap();
         match victim {
             "exchange-1" => fs::create_dir(&data).unwrap(),
-            _ => copy(&old, &data),
+            _ => copy_dir(&old, &data),
         }
         for member in
             [behind, victim].into_iter().chain(down.into_iter().filter(|it| *it != victim))

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::UdpSocket;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
@@ -166,15 +166,39 @@ impl Trader<'_> {
 
     /// Gets a receipt that cannot settle, and leaves the prover dead. The operator counts a paused
     /// prover for a few seconds more.
+    pub fn run_with_no_prover(&self, line: &str) -> Option<Value> {
+        self.cluster.signal("prover-0", "STOP");
+        let output = self.run(&format!("{line} --json"));
+        self.cluster.signal("prover-0", if output.status.success() { "KILL" } else { "CONT" });
+        success(&output)
+    }
+
     pub fn accept_with_no_prover(&self, offer: &str) -> String {
-        let accepted: Value = eventually("a receipt with no prover", || {
-            self.cluster.signal("prover-0", "STOP");
-            let accepted = self.run(&format!("accept {offer} --json"));
-            let next = if accepted.status.success() { "KILL" } else { "CONT" };
-            self.cluster.signal("prover-0", next);
-            success(&accepted)
-        });
-        accepted["receipt"].as_str().unwrap().into()
+        let accept = || self.run_with_no_prover(&format!("accept {offer}"));
+        eventually("a receipt with no prover", accept)["receipt"].as_str().unwrap().into()
+    }
+
+    /// Runs a command that must end in `outcome`, and returns its error.
+    #[track_caller]
+    pub fn ends(&self, line: &str, outcome: &str) -> Value {
+        let output = self.run(&format!("{line} --json"));
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let status = if outcome == "unknown" { 3 } else { 1 };
+        assert_eq!(
+            (&report["outcome"], output.status.code()),
+            (&outcome.into(), Some(status)),
+            "{report}"
+        );
+        report["error"].clone()
+    }
+
+    /// Runs a command that does its work and cannot print the outcome, as if it were killed just then.
+    pub fn run_unheard(&self, line: &str) {
+        let mut command = self.cluster.spawn(&format!("wallet {line} --wallet {}", self.name));
+        drop(command.stdout.take());
+        let output = command.wait_with_output().unwrap();
+        assert!(stderr(&output).contains("Broken pipe"), "{}", stderr(&output));
+        assert_eq!(output.status.code(), Some(3));
     }
 
     /// The same wallet through the library.
@@ -199,6 +223,10 @@ impl Trader<'_> {
 pub fn send_signal(pid: u64, signal: &str) {
     let kill = format!("kill -{signal} {pid}");
     assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+}
+
+pub fn copy_dir(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
 }
 
 pub fn await_deposits(traders: &[&Trader]) {

@@ -104,4 +104,31 @@ fn only_an_account_with_its_checksum_is_paid() {
 
     payer.json(&format!("withdraw 40 USDC --to {} --wait", account.to_uppercase()));
     assert_eq!(tokens(&friend.json("balance")), "40 USDC");
+    assert_eq!(payer.history("withdrawal")[0]["payee"], account);
+    for format in ["history", "history --csv"] {
+        assert!(String::from_utf8(payer.run(format).stdout).unwrap().contains(&account));
+    }
+}
+
+#[test]
+fn an_offer_file_is_not_overwritten_while_the_offer_is_open() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    let offer = |file| format!("offer --give 10 USDC --get 1 ETH --out {file}");
+    let read = |file| std::fs::read(cluster.path(file)).unwrap();
+    alice.json(&offer("offer"));
+    let (first, key) = (read("offer"), read("alice/key"));
+    for file in ["offer", "alice/../offer", "alice/key"] {
+        alice.fails(&offer(file), "give another --out");
+    }
+    assert_eq!((read("offer"), read("alice/key")), (first.clone(), key));
+    assert_eq!(alice.json("balance")["offers"].as_array().unwrap().len(), 1);
+
+    alice.json("revoke offer");
+    alice.run_unheard(&offer("offer"));
+    let second = read("offer");
+    std::fs::remove_file(cluster.path("offer")).unwrap();
+    assert_eq!(alice.json(&offer("./offer"))["repeated"], true);
+    assert!(read("offer") == second && second != first);
 }

@@ -273,7 +273,7 @@ impl Purse {
             let notes = self.notes().iter().map(|note| &note.balances.slots()[..]).enumerate();
             match planner::next_step(notes, &need, rollup.fee())? {
                 Step::Use(index) => return finish(self, index),
-                Step::Move(step) => moves.push(self.make_move(rollup, &step, None, expiry)?.0),
+                Step::Move(step) => moves.push(self.make_move(rollup, &step, [None; 2], expiry)?.0),
             }
         };
         match attempt() {
@@ -285,15 +285,14 @@ impl Purse {
         }
     }
 
-    /// Signs both legs of a move, and returns it with the key of the receiving note's successor.
-    /// That leg gets the `mark`.
+    /// Signs both legs of a move, and returns it with their successors' keys. The sending leg is first.
     fn make_move(
         &mut self,
         rollup: &Rollup,
         step: &Move,
-        mark: Option<Mark>,
+        marks: [Option<Mark>; 2],
         expiry: Height,
-    ) -> Result<(Outgoing, PublicKey), PurseError> {
+    ) -> Result<(Outgoing, [PublicKey; 2]), PurseError> {
         let from = &self.notes()[step.from];
         let to = &step.to.map_or_else(empty_note, |index| self.notes()[index].clone());
         let from_pays = Fee::new(step.from_pays).ok_or(Breach::FeeTooHigh)?;
@@ -305,10 +304,12 @@ impl Purse {
             let exact = Exact { give, get, fee, expiry, counterparty, withdrawal: None, mark };
             exact.draft(&self.seed, rollup.chain(), note)
         };
-        let first = draft(from, send, None, from_pays, to, None)?;
-        let second = draft(to, None, send, to_pays, from, mark)?;
-        let (spends, made) =
-            (vec![first.successor.origin, second.successor.origin], second.successor.key());
+        let first = draft(from, send, None, from_pays, to, marks[0])?;
+        let second = draft(to, None, send, to_pays, from, marks[1])?;
+        let (spends, made) = (
+            vec![first.successor.origin, second.successor.origin],
+            [first.successor.key(), second.successor.key()],
+        );
         let ticket =
             self.ahead.spend([(from.key(), first.successor), (to.key(), second.successor)]);
         let legs = [first.draft, second.draft].map(|draft| draft.sign(rollup.chain()).into());

@@ -20,7 +20,7 @@ impl Purse {
     /// Finds or splits off a note for `order`. Returns its key, and the links to sign on it:
     /// `links` if given, or else as many as the fee tokens comfortably pay for.
     ///
-    /// An exchange sees the note. Those in `hidden` are used only if nothing can pay for a split.
+    /// An exchange sees the note. Those in `hidden` are used only if nothing can pay for a move.
     pub fn note_for_order(
         &mut self,
         rollup: &Rollup,
@@ -38,21 +38,22 @@ impl Purse {
         let fee = wanted as u64 * fill_cost(rollup, order);
         let need = Need { give: Some((give_asset, give)), get: Some((get_asset, get)), fee };
 
-        // An order that never rests holds nothing up, so any note will do.
+        // An order that never rests holds nothing up, so a note of any size will do.
         let rests = order.kind != Kind::ImmediateOrCancel;
         let enough = links.unwrap_or(wanted.div_ceil(2));
-        let usable = self.notes().iter().filter(|note| note.links_for(rollup, order) >= enough);
-        let (unfit, usable): (Vec<_>, Vec<_>) =
-            usable.partition(|note| hidden.contains(&note.nullifier()));
-        let snug = usable.into_iter().filter(|note| !rests || self.has_little_surplus(note, &need));
+        let is_usable = |note: &&OwnedNote| {
+            note.links_for(rollup, order) >= enough && !hidden.contains(&note.nullifier())
+        };
+        let usable = self.notes().iter().filter(is_usable);
+        let snug = usable.filter(|note| !rests || self.has_little_surplus(note, &need));
         if let Some(note) = snug.min_by_key(|note| note.held(give_asset)) {
             let then = (note.key(), note.links_for(rollup, order).min(wanted));
             return Ok(Prepared { moves: Vec::new(), then });
         }
-        let Prepared { moves, then: key } = if rests || !unfit.is_empty() {
+        let Prepared { moves, then: key } = if rests {
             self.isolate(rollup, need, Mark::Order, hidden, expiry)?
         } else {
-            self.prepare(rollup, need, expiry, |purse, index| Ok(purse.notes()[index].key()))?
+            self.single_out(rollup, need, Mark::Immediate, expiry)?
         };
         Ok(Prepared { moves, then: (key, wanted) })
     }

@@ -31,11 +31,40 @@ impl Purse {
         let with_split = Need { give: need.give, get: None, fee };
         let split = self.prepare(rollup, with_split, expiry, |purse, from| {
             let split = Move { from, to: None, send: need.give, from_pays };
-            purse.make_move(rollup, &split, Some(mark), expiry)
+            let (action, [_, key]) = purse.make_move(rollup, &split, [None, Some(mark)], expiry)?;
+            Ok((action, key))
         });
-        match split {
-            Ok(Prepared { mut moves, then: (split, key) }) => {
-                moves.push(split);
+        self.or_any_note(rollup, split, need, expiry)
+    }
+
+    /// Like [`Self::isolate`], but the marked note keeps all that it held, so later orders need no move.
+    pub(super) fn single_out(
+        &mut self,
+        rollup: &Rollup,
+        need: Need,
+        mark: Mark,
+        expiry: Height,
+    ) -> Result<Prepared<PublicKey>, PurseError> {
+        let with_move = Need { fee: need.fee + rollup.fee(), ..need };
+        let marked = self.prepare(rollup, with_move, expiry, |purse, from| {
+            let step = Move { from, to: None, send: None, from_pays: rollup.fee() as i64 };
+            let (action, [key, _]) = purse.make_move(rollup, &step, [Some(mark), None], expiry)?;
+            Ok((action, key))
+        });
+        self.or_any_note(rollup, marked, need, expiry)
+    }
+
+    /// The note that a last move makes, unless nothing can pay for that move.
+    fn or_any_note(
+        &mut self,
+        rollup: &Rollup,
+        moved: Result<Prepared<(Outgoing, PublicKey)>, PurseError>,
+        need: Need,
+        expiry: Height,
+    ) -> Result<Prepared<PublicKey>, PurseError> {
+        match moved {
+            Ok(Prepared { mut moves, then: (last, key) }) => {
+                moves.push(last);
                 Ok(Prepared { moves, then: key })
             }
             Err(PurseError::Short(_)) => {
@@ -97,7 +126,7 @@ impl Purse {
             to = Some(richest.ok_or(Shortfall::Fees)?);
         }
         let step = Move { from, to, send: None, from_pays: from_pays as i64 };
-        Ok(self.make_move(rollup, &step, None, expiry)?.0)
+        Ok(self.make_move(rollup, &step, [None; 2], expiry)?.0)
     }
 }
 

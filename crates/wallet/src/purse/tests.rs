@@ -70,6 +70,28 @@ fn the_operator_cannot_change_any_amount_or_fee() {
 }
 
 #[test]
+fn a_taker_that_pays_more_than_its_share_strands_no_note_of_the_maker() {
+    let mut operator = Operator::new();
+    let rollup = operator.rollup.clone();
+    let mut maker = operator.purse(1, 1000, &[(1, 50)]);
+    let mut taker = operator.purse(2, 100, &[(2, 50)]);
+    let (ticket, offer) = maker.offer(&rollup, swap((1, 10), (2, 20)), EXPIRY).unwrap().then;
+    let later = maker.withdraw(&rollup, withdrawal(2, 20), EXPIRY).unwrap().then;
+
+    let generous = swap_leg(offer.swap.mirrored(), Fee::new(13).unwrap(), EXPIRY).unwrap();
+    let (taken, draft, fill) = taker.spend_one(&rollup, generous, EXPIRY).unwrap().then;
+    let swap = Acceptance { ticket: taken, draft, fill }.sign(&rollup, offer).submission;
+    let (posted, receipt) = (operator.posted(&swap).unwrap(), operator.submit(&swap).unwrap());
+
+    assert_eq!(maker.confirm(ticket, &receipt), Err(BadAnswer::OtherFill));
+    assert_eq!(maker.correct(&rollup, ticket, &receipt, &posted), Ok(vec![later.ticket]));
+    assert_eq!(holdings(&maker), [(0, 1000 - 11), (1, 40), (2, 20)]);
+    let again = maker.withdraw(&rollup, withdrawal(2, 20), EXPIRY).unwrap().into_actions();
+    operator.settle(&mut maker, again);
+    assert_eq!(maker.unanswered(), 0);
+}
+
+#[test]
 fn an_offer_whose_public_terms_lie_costs_the_taker_nothing() {
     let mut operator = Operator::new();
     let mut maker = operator.purse(1, 100, &[(1, 50)]);

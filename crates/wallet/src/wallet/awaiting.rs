@@ -16,6 +16,9 @@ const TAKE_IN_PATIENCE: Duration = Duration::from_secs(90);
 /// The wait for a block, before the ledger counts as stalled, is this much beyond two block times.
 const BLOCK_SLACK: Duration = Duration::from_secs(20);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
+/// A batch that takes longer to fill is on a chain so quiet that waiting would hide little.
+const SEALING_PATIENCE: Duration = Duration::from_secs(20);
+const RANDOM_PAUSE_MAX: Duration = Duration::from_secs(4);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) enum Goal {
@@ -83,9 +86,8 @@ impl Connection {
             Goal::Settled(receipts) => self.settled(&receipts).await,
             Goal::InboxDrained => self.inbox_drained().await,
             Goal::Distance(batch) => {
-                // A working operator seals a batch within one block time.
-                let _ = timeout(2 * block_time, self.sealed(batch)).await;
-                sleep(block_time.mul_f64(rand::random())).await;
+                let _ = timeout(SEALING_PATIENCE, self.sealed(batch)).await;
+                sleep(block_time.min(RANDOM_PAUSE_MAX).mul_f64(rand::random())).await;
                 Ok(())
             }
             Goal::LedgerBack => {

@@ -1,7 +1,8 @@
 //! Who else knows of each note, which decides what it can be used for without giving its owner away.
 //!
 //! A taker or an exchange that has seen a note's key recognizes the action that spends it. A deposit or
-//! a withdrawal names a ledger account. No note may be on both sides.
+//! a withdrawal names a ledger account. No note may be on both sides. So only a note that a
+//! [`Mark`] has singled out is ever shown, and every device can tell it from the others.
 
 use std::collections::BTreeMap;
 
@@ -9,20 +10,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Nullifier, Receipt, Seed};
 
 use crate::recovery::Succession;
-use crate::{Activity, Mark, OwnedNote};
+use crate::{Mark, OwnedNote};
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Exposure {
     /// This directory split it off for an offer or order, and has signed none on it.
     Prepared,
-    /// This directory has given its key out, and so knows whether that offer or order is open.
+    /// Its key has been given out: by this directory, which knows whether that offer or order is
+    /// open, or for an order that never rests.
     Shown,
     /// The ledger shows that it was made for an offer, and this directory did not make it.
     OfferedElsewhere,
     /// The same for an order.
     OrderedElsewhere,
-    /// It is what a withdrawal left over, so its origin stands beside an account on the ledger.
-    Change,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -37,9 +37,9 @@ impl Exposures {
         self.notes.get(note).copied()
     }
 
-    /// Whether a counterparty may have seen the note's key.
+    /// Whether a counterparty may have seen the note's key, if only from another device.
     pub fn is_shown(&self, note: &Nullifier) -> bool {
-        !matches!(self.of(note), None | Some(Exposure::Prepared | Exposure::Change))
+        self.notes.contains_key(note)
     }
 
     pub fn show(&mut self, note: Nullifier) {
@@ -51,15 +51,14 @@ impl Exposures {
         &mut self,
         seed: &Seed,
         Succession { leg, successor }: &Succession,
-        activity: Option<&Activity>,
         is_own_link: bool,
     ) {
-        let exposure = match activity {
-            _ if is_own_link => Exposure::Shown,
-            Some(Activity::Withdrawal(_)) => Exposure::Change,
-            _ if Mark::Offer.is_on(seed, &leg.key, &leg.salt) => Exposure::OfferedElsewhere,
-            _ if Mark::Order.is_on(seed, &leg.key, &leg.salt) => Exposure::OrderedElsewhere,
-            _ => return,
+        let is_marked = |mark: Mark| mark.is_on(seed, &leg.key, &leg.salt);
+        let exposure = match () {
+            () if is_own_link || is_marked(Mark::Immediate) => Exposure::Shown,
+            () if is_marked(Mark::Offer) => Exposure::OfferedElsewhere,
+            () if is_marked(Mark::Order) => Exposure::OrderedElsewhere,
+            () => return,
         };
         self.notes.entry(*successor).or_insert(exposure);
     }

@@ -89,14 +89,10 @@ impl Wallet {
         view.is_exiting(note) || calls.any(|call| demanded(call) == Some(*note))
     }
 
-    /// The notes in which whoever sees one could find the owner's ledger account.
+    /// The notes that another device would withdraw from as they are, so no exchange may see them.
     pub(super) fn unfit_for_orders(&self, view: &View) -> Vec<Nullifier> {
-        let chain = self.rollup().chain();
-        let is_unfit = |note: &&OwnedNote| {
-            self.state.exposures.of(&note.nullifier()) == Some(Exposure::Change)
-                || self.seed.deposit_keys(chain, &note.origin).key() == note.key()
-        };
-        view.notes().filter(is_unfit).map(OwnedNote::nullifier).collect()
+        let held = view.notes().map(OwnedNote::nullifier);
+        held.filter(|note| self.state.exposures.of(note).is_none()).collect()
     }
 
     pub(super) fn notes_in_orders(&self, view: &View) -> HashSet<Nullifier> {

@@ -23,7 +23,7 @@ impl Wallet {
         let known = &mut self.intent_mut().offers;
         known.extend(Vec::from_iter(offers.into_iter().filter(|it| !known.contains(it))));
         if *request == RevokeRequest::Everything {
-            self.target_open_orders();
+            self.target_open_orders(|_| true);
         }
         // Without the operator, the notes in the view may have been spent.
         if !(matches!(request, RevokeRequest::Offer(_)) && self.has_spent_doomed()) {
@@ -65,6 +65,8 @@ impl Wallet {
                 self.plan(&notes, |purse| purse.hard_cancel_all(&rollup, &doomed, soon))?;
             if !actions.is_empty() {
                 self.begin_afresh();
+                // A note that an ended offer or order had may back another by now.
+                self.target_open_orders(|order| doomed.iter().any(|note| order.is_on(note)));
                 self.intent_mut().doomed = doomed;
             }
             match self.send(view, actions).await {
@@ -88,6 +90,8 @@ impl Wallet {
             let exposure = self.state.exposures.of(&note.nullifier());
             match request {
                 RevokeRequest::Offer(_) => is_listed,
+                // A device puts an order on an offer's note only once the offer has ended.
+                RevokeRequest::Offers if ordered.contains(&note.nullifier()) => is_listed,
                 RevokeRequest::Offers => is_listed || exposure == Some(Exposure::OfferedElsewhere),
                 RevokeRequest::Everything => {
                     !intent.has_spent(&note.origin)

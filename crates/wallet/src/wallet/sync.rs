@@ -258,7 +258,7 @@ impl Wallet {
                     is_own_link |= order.observe(spent, step.successor, swap, receipt);
                 }
             }
-            self.state.exposures.follow(&self.seed, &step, activity, is_own_link);
+            self.state.exposures.follow(&self.seed, &step, is_own_link);
         }
     }
 }

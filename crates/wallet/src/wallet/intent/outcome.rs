@@ -119,12 +119,11 @@ impl Outcome {
 }
 
 impl Effect {
-    /// The operator's promises that it rests on.
+    /// The operator's promises without which it has not happened at all.
     pub(super) fn receipts(&self) -> Vec<&Receipt> {
         match self {
             Self::Withdrew(withdrawn) => withdrawn.receipts.iter().collect(),
             Self::Accepted(receipt) => vec![receipt],
-            Self::Placed(order) => order.fills.iter().flat_map(|fill| &fill.receipt).collect(),
             _ => Vec::new(),
         }
     }

@@ -1,8 +1,10 @@
 //! Carrying a command out, and judging how it ended.
 
+use veil_protocol::Receipt;
+
 use super::{Command, Cost, Effect, Outcome, Rebuff, Request, Untold, Verdict, may_have_run};
 use crate::wallet::awaiting::Goal;
-use crate::wallet::{Error, Wallet};
+use crate::wallet::{Error, OrderState, Wallet};
 
 impl Wallet {
     /// Carries `command` out, or finishes an earlier run of it. Others can use the directory during
@@ -75,14 +77,23 @@ impl Wallet {
         })
     }
 
-    /// A request id gets the first outcome again. Without one, nobody has seen that yet.
+    /// A request id gets the first outcome again, unless a fill has been undone since. Without an id,
+    /// nobody has seen that outcome yet.
     fn brought_up_to_date(&self, effect: Effect) -> Effect {
-        match effect {
-            Effect::Placed(order) if self.intent().id.is_none() => {
-                Effect::Placed(self.tracked(order.id).map_or(order, |tracked| tracked.shown()))
-            }
-            other => other,
+        let Effect::Placed(mut order) = effect else { return effect };
+        let fills = order.fills.len();
+        let is_undone = |receipt: &_| self.is_undone(receipt);
+        order.fills.retain(|fill| !fill.receipt.as_ref().is_some_and(is_undone));
+        let has_lost_fills = order.fills.len() < fills;
+        if has_lost_fills {
+            order.state = OrderState::Lost;
         }
+        let now = self.tracked(order.id).filter(|_| self.intent().id.is_none() || has_lost_fills);
+        Effect::Placed(now.map_or(order, |tracked| tracked.shown()))
+    }
+
+    fn is_undone(&self, receipt: &Receipt) -> bool {
+        matches!(self.check_receipts_stand(&[receipt]), Err(Error::BrokenReceipt | Error::Disowned))
     }
 
     async fn await_funds(&mut self, effect: &Effect) -> Result<(), Error> {
@@ -91,7 +102,8 @@ impl Wallet {
             Effect::Deposited(_) => self.await_usable_deposits().await,
             Effect::Withdrew(withdrawn) => {
                 self.wait_for(Goal::Settled(withdrawn.receipts.clone())).await?;
-                self.sync_with_ledger().await.map(drop)
+                self.sync_with_ledger().await?;
+                self.save()
             }
             _ => Ok(()),
         }

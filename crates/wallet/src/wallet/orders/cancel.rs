@@ -19,9 +19,10 @@ impl Wallet {
         let mut view = self.sync_to_act().await?;
         match order {
             Some(id) => self.target_order(&mut view, id).await?,
-            None => self.target_open_orders(),
+            None => self.target_open_orders(|_| true),
         }
-        let ids: Vec<_> = self.intent().orders.iter().map(|target| target.id).collect();
+        let targets = self.intent().orders.iter().map(|target| target.id);
+        let ids: Vec<_> = targets.filter(|id| order.is_none_or(|named| named == *id)).collect();
         self.ask_to_cancel(&mut view, &ids).await?;
 
         let doomed = |wallet: &Self, view: &View| {
@@ -62,9 +63,9 @@ impl Wallet {
         Ok(())
     }
 
-    /// Makes the running intent about every open order too.
-    pub(in crate::wallet) fn target_open_orders(&mut self) {
-        let open = self.state.orders.iter().filter(|order| order.state().is_open());
+    /// Makes the running intent about these open orders too.
+    pub(in crate::wallet) fn target_open_orders(&mut self, is_wanted: impl Fn(&Tracked) -> bool) {
+        let open = self.state.orders.iter().filter(|it| it.state().is_open() && is_wanted(it));
         let new = open.filter(|order| !self.intent().needs(order.id)).map(Target::of);
         let new: Vec<_> = new.collect();
         self.intent_mut().orders.extend(new);

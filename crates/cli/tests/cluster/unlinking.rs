@@ -1,0 +1,108 @@
+//! A taker that kept an offer, and an exchange that kept an order, look for the owner's account.
+
+use futures::TryStreamExt;
+use veil_api::exchange::ExchangeClient;
+use veil_api::ledger::{ScanAction, ScanBatch};
+use veil_protocol::Nullifier;
+use veil_wallet::{Offer, Phrase, Rollup};
+
+use crate::harness::{Cluster, Trader, await_deposits, block_on, eventually};
+
+fn rollup(cluster: &Cluster) -> Rollup {
+    Rollup::new(block_on(async { cluster.ledger().genesis().await.unwrap() }))
+}
+
+/// Makes an offer, and returns the note that its file names.
+fn offered_note(maker: &Trader, file: &str, flags: &str) -> Nullifier {
+    maker.json(&format!("offer --give 10 USDC --get 1 ETH --out {file} {flags}"));
+    let text = std::fs::read(maker.cluster.path(file)).unwrap();
+    Offer::from_text(&text, &rollup(maker.cluster)).unwrap().nullifier
+}
+
+/// The notes of the owner's open orders, as the exchange knows them.
+fn ordered_notes(cluster: &Cluster, phrase: &str) -> Vec<Nullifier> {
+    let (members, chain) = (cluster.target().exchange_urls().unwrap(), *rollup(cluster).chain());
+    let seed = phrase.parse::<Phrase>().unwrap().seed();
+    let orders = block_on(async {
+        let (exchange, _) = ExchangeClient::connect(&members, &chain, &seed, &[]).await.unwrap();
+        exchange.orders(false).await.unwrap()
+    });
+    orders.iter().flat_map(|order| order.note).collect()
+}
+
+/// Reads the whole ledger. The note was spent, and no batch has both that and a withdrawal after it.
+#[track_caller]
+fn assert_leads_to_no_account(cluster: &Cluster, note: Nullifier) {
+    let batches: Vec<ScanBatch> =
+        block_on(async { cluster.ledger().scan(0).try_collect().await.unwrap() });
+    let spends = |batch: &&ScanBatch| batch.legs().any(|leg| Nullifier::of_key(&leg.key) == note);
+    let batch = batches.iter().find(spends).expect("the note was spent");
+    let from_the_spend = batch
+        .actions
+        .iter()
+        .skip_while(|action| action.legs().iter().all(|leg| Nullifier::of_key(&leg.key) != note));
+    assert_eq!(
+        from_the_spend.filter(|action| matches!(action, ScanAction::Withdrawal(..))).count(),
+        0
+    );
+}
+
+#[test]
+fn a_lapsed_offer_names_neither_its_makers_account_nor_a_later_offer() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (laptop, phrase) = cluster.trader("laptop", "20 USDC 1 FEE");
+    await_deposits(&[&laptop]);
+    let lapse = || {
+        eventually("the expiry", || {
+            laptop.json("balance")["offers"].as_array().unwrap().is_empty().then_some(())
+        })
+    };
+    let first = offered_note(&laptop, "first", "--expires 1s");
+    lapse();
+    let second = offered_note(&laptop, "second", "--expires 1s");
+    assert_ne!(first, second);
+    lapse();
+
+    // A device that never saw either file.
+    let (phone, _) = cluster.restore("phone", &phrase);
+    phone.json("withdraw all USDC --wait");
+    [first, second].into_iter().for_each(|note| assert_leads_to_no_account(&cluster, note));
+}
+
+#[test]
+fn a_cancelled_order_does_not_name_its_owners_account() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (laptop, phrase) = cluster.trader("laptop", "2 ETH 1 FEE");
+    let (bob, _) = cluster.trader("bob", "1000 USDC 1 FEE");
+    await_deposits(&[&laptop, &bob]);
+    let (phone, _) = cluster.restore("phone", &phrase);
+
+    for (device, filled) in [(&laptop, false), (&phone, true)] {
+        laptop.json("sell 1 ETH/USDC --price 100");
+        if filled {
+            bob.json("buy 0.5 ETH/USDC --price 100");
+        }
+        let [note] = ordered_notes(&cluster, &phrase)[..] else { panic!("one order") };
+        laptop.json("cancel --all");
+        device.json(if filled { "withdraw 50 USDC --wait" } else { "withdraw all ETH --wait" });
+        assert_leads_to_no_account(&cluster, note);
+        laptop.json("faucet 1 ETH");
+        laptop.json("deposit 1 ETH --wait");
+    }
+}
+
+#[test]
+fn an_immediate_order_that_never_traded_is_kept_apart_on_every_device() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (laptop, phrase) = cluster.trader("laptop", "2 ETH 1 FEE");
+    await_deposits(&[&laptop]);
+    let sell =
+        || laptop.json("sell 1 ETH/USDC --price 100 --ioc")["moves"].as_array().unwrap().len();
+    // The first takes the funds off the deposit's own note, and later ones stay where they are.
+    assert_eq!([sell(), sell()], [1, 0]);
+
+    let (phone, _) = cluster.restore("phone", &phrase);
+    let withdrawn = phone.json("withdraw 1 ETH --wait");
+    let receipt: veil_protocol::Receipt = withdrawn["moves"][0].as_str().unwrap().parse().unwrap();
+    assert_leads_to_no_account(&cluster, receipt.promise.legs[0].nullifier);
+}

@@ -10,6 +10,7 @@ from dataclasses import asdict, dataclass
 
 from nacl.signing import SigningKey
 
+import exchange
 import protocol
 import wire
 from poseidon2 import P, compress
@@ -232,6 +233,11 @@ def wire_vectors(batch: Batch) -> Json:
     }
 
 
+def exchange_vectors(batch: Batch) -> Json:
+    owner, fill = Owner(bytes(range(32, 64)), CHAIN), batch.receipts[0][1:] + batch.posted_legs[0]
+    return exchange.vectors(owner, batch.deposited[0], FLAT_FEE, fill)
+
+
 def vectors() -> Json:
     batch = story()
     genesis = GENESIS.encoded(EMPTY_STATE)
@@ -254,6 +260,7 @@ def vectors() -> Json:
             packed(protocol.tree_root(batch.leaves[: last + 1]))
             for last in range(len(batch.leaves))
         ],
+        "exchange": exchange_vectors(batch),
         "wire": wire_vectors(batch),
         "states": [{"encoding": state.encoded(), "root": state.root()} for state in states],
         "genesis": asdict(GENESIS)

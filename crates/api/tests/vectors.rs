@@ -1,37 +1,22 @@
 //! Holds `docs/wire.md` true: its variant numbers, and the vectors of `tests/vectors`.
 
-use std::fmt::Debug;
+mod common;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::{Value, json};
 use veil_api::gateway::Spend;
 use veil_api::ledger::{LedgerStatus, Progress, Settings};
 use veil_chain::first_rules::{BatchChallenge, BatchEvidence};
-use veil_chain::{Call, Hash, Header, Limits, NewNote, Transaction, encode};
+use veil_chain::{Call, Hash, Header, Limits, NewNote, Transaction};
 use veil_protocol::{
     AbsenceProof, Asset, Balances, Breach, Encoded, Exit, ExitError, IndexedLeaf, Lock, MultiProof,
-    Note, NoteHead, Nullifier, PostedAction, Receipt, Refusal, RollupState, SigningKey,
+    Note, NoteHead, Nullifier, PostedAction, Refusal, RollupState, SigningKey,
     Unavailable, Violation,
 };
 
-fn vectors() -> Value {
-    serde_json::from_str(include_str!("../../../tests/vectors/vectors.json")).unwrap()
-}
-
-fn decoded<T: BorshDeserialize>(value: &Value) -> T {
-    borsh::from_slice(&hex::decode(value.as_str().unwrap()).unwrap()).unwrap()
-}
-
-fn encoded(value: &impl BorshSerialize) -> Value {
-    hex::encode(encode(value)).into()
-}
+use self::common::{assert_listed, decoded, encoded, receipt, vectors};
 
 fn genesis(vectors: &Value) -> veil_protocol::Genesis {
     Encoded::decode(&hex::decode(vectors["genesis"]["file"].as_str().unwrap()).unwrap()).unwrap()
-}
-
-fn receipt(vectors: &Value) -> Receipt {
-    vectors["actions"][0]["receipt"].as_str().unwrap().parse().unwrap()
 }
 
 /// One call of each kind but a piece, about the second deposit.
@@ -83,19 +68,6 @@ fn header(height: u32) -> Header {
         posted_bytes: 12,
         posting_gas: 13,
     }
-}
-
-/// The page must give each variant's number and name, in the row for `name`, and no others.
-fn assert_listed<T: BorshDeserialize + Debug>(name: &str) {
-    let page = include_str!("../../../docs/wire.md");
-    let row = page.lines().find(|line| line.starts_with(&format!("| {name} | 0 "))).unwrap();
-    let variant = |tag: u8| T::deserialize(&mut &[&[tag], &[0; 64][..]].concat()[..]).ok();
-    let variants: Vec<_> = (0..).map_while(variant).map(|it| format!("{it:?}")).collect();
-    for (tag, variant) in variants.iter().enumerate() {
-        let listed = format!(" {tag} `{}`", variant.split([' ', '(']).next().unwrap());
-        assert!(row.contains(&listed), "the row for {name} lacks{listed}");
-    }
-    assert!(!row.contains(&format!(" {} `", variants.len())), "{name} has too many");
 }
 
 #[test]

@@ -4,9 +4,9 @@ mod common;
 
 use serde_json::Value;
 use veil_api::exchange::{
-    Answer, Chain, Change, Conditions, Ending, Event, Fill, Flaw, Kind, LimitOrder, Market, OrderId,
-    Placement, Prices, Rate, Rejection, Renewal, Reply, Report, Repricing, Request, SIGN_IN_DOMAIN,
-    Side,
+    Answer, Chain, Change, Conditions, Ending, Event, Fill, Flaw, Kind, LimitOrder, Market,
+    OrderId, Placement, Prices, Rate, Rejection, Renewal, Reply, Report, Repricing, Request,
+    SIGN_IN_DOMAIN, Side,
 };
 use veil_protocol::{Asset, ChainId, Encoded, Fee, SigningKey};
 
@@ -50,7 +50,8 @@ fn a_sign_in_and_every_link_of_a_chain_from_the_page_are_accepted() {
 fn every_request_matches_the_vectors() {
     let vectors = vectors();
     let [selling, buying] = chains(&vectors);
-    let placed = |id, replaces, chain: &Chain| Placement { id, replaces, chain: chain.clone() }.into();
+    let placed =
+        |id, replaces, chain: &Chain| Placement { id, replaces, chain: chain.clone() }.into();
     let (lifetime_ms, shown) = (Some(60_000), Some(rate(5, 2)));
     let conditions = Conditions { lifetime_ms, replaced_after: Some(3), shown, self_trade: true };
     let repricing = Repricing { id: ONE, revision: 4, price: rate(8, 3) };
@@ -82,7 +83,8 @@ fn every_answer_and_event_matches_the_vectors() {
     let (note, ending) = (chains(&vectors)[0].nullifier(0), Some(Ending::Cancelled));
     let report = Report { id: ONE, order: sale(), fills: 3, filled: 5, value: 6, note, ending };
     let (receipt, leg) = (receipt(&vectors), decoded(&vectors["actions"][0]["legs"][0]["posted"]));
-    let fill = Fill { order: ONE, index: 3, size: 5, value: 6, fee: Fee::new(12).unwrap(), receipt, leg };
+    let fill =
+        Fill { order: ONE, index: 3, size: 5, value: 6, fee: Fee::new(12).unwrap(), receipt, leg };
     let prices = Prices { bid: None, ask: Some(rate(7, 3)) };
     let replies = [
         Reply::Order(report.clone()),

@@ -9,8 +9,8 @@ use veil_chain::first_rules::{BatchChallenge, BatchEvidence};
 use veil_chain::{Call, Hash, Header, Limits, NewNote, Transaction};
 use veil_protocol::{
     AbsenceProof, Asset, Balances, Breach, Encoded, Exit, ExitError, IndexedLeaf, Lock, MultiProof,
-    Note, NoteHead, Nullifier, PostedAction, Refusal, RollupState, SigningKey,
-    Unavailable, Violation,
+    Note, NoteHead, Nullifier, PostedAction, Refusal, RollupState, SigningKey, Unavailable,
+    Violation,
 };
 
 use self::common::{assert_listed, decoded, encoded, receipt, vectors};

@@ -143,8 +143,10 @@ impl PartialOrd for Rate {
 impl BorshDeserialize for Rate {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (quote, base) = <(u64, u64)>::deserialize_reader(reader)?;
-        let reduced = Self::new(quote.into(), base.into()).filter(|rate| rate.base == base);
-        reduced.ok_or_else(|| io::Error::other("a price is not a fraction in lowest terms"))
+        let is_reduced = quote > 0 && base > 0 && quote.gcd(&base) == 1;
+        is_reduced
+            .then_some(Self { quote, base })
+            .ok_or_else(|| io::Error::other("a price is not a fraction in lowest terms"))
     }
 }
 

@@ -35,4 +35,3 @@ pub fn assert_listed<T: BorshDeserialize + Debug>(name: &str) {
     }
     assert!(!row.contains(&format!(" {} `", variants.len())), "{name} has too many");
 }
-

@@ -41,8 +41,7 @@ impl Engine {
         let replaced = replaced.transpose()?;
         self.admit(trader, &chain, fee, replaced)?;
 
-        let serial = self.next_serial();
-        let mut arrival = serial;
+        let mut arrival = self.next_arrival();
         if let Some(replaced) = replaced {
             let old = &self.book[replaced];
             let same_price = Place::new(&shown, old.place.arrival) == old.place;
@@ -55,7 +54,7 @@ impl Engine {
         let lifetime = lifetime_ms.unwrap_or_else(|| self.time_until(chain.order.expiry));
         let deadline = self.clock.now().saturating_add(lifetime);
         let order = OpenOrder::new(key, chain, fee, arrival, deadline).shown_as(shown);
-        self.start(serial, OpenOrder { self_trade, ..order });
+        self.start(OpenOrder { self_trade, ..order });
         Ok(())
     }
 
@@ -82,16 +81,15 @@ impl Engine {
         self.check_renewal(&report, after_fills, &chain, deadline)?;
         self.admit(trader, &chain, fee, open)?;
 
-        let serial = open.unwrap_or_else(|| self.next_serial());
         let (arrival, fills, revision, self_trade) = match open.map(|it| self.book.remove(it)) {
             Some(old) => (old.place.arrival, old.fills, old.revision, old.self_trade),
             None => {
                 let old = self.ended.remove(&key).expect("it was just read");
-                (serial, old.fills, old.revision, old.self_trade)
+                (self.next_arrival(), old.fills, old.revision, old.self_trade)
             }
         };
         let renewed = OpenOrder::new(key, chain, fee, arrival, deadline).with_fills(&report, fills);
-        self.start(serial, OpenOrder { revision, self_trade, ..renewed });
+        self.start(OpenOrder { revision, self_trade, ..renewed });
         Ok(())
     }
 
@@ -100,7 +98,7 @@ impl Engine {
         (u64::from(expiry.saturating_sub(self.height)) + 1) * self.block_time_ms
     }
 
-    pub(super) fn next_serial(&mut self) -> Serial {
+    pub(super) fn next_arrival(&mut self) -> u64 {
         self.arrivals += 1;
         self.arrivals
     }
@@ -162,9 +160,9 @@ impl Engine {
         })
     }
 
-    fn start(&mut self, serial: Serial, order: OpenOrder) {
+    fn start(&mut self, order: OpenOrder) {
         let Place { pair, arrival, .. } = order.place;
-        self.book.insert(serial, OpenOrder { standing: Standing::Waiting, ..order });
+        let serial = self.book.insert(OpenOrder { standing: Standing::Waiting, ..order });
         let flow = self.flows.entry(pair).or_default();
         flow.held.remove(&arrival);
         flow.waiting.insert(arrival, serial);

@@ -1,17 +1,16 @@
 //! Taking the operator's answers for matches.
 
 use veil_api::exchange::{Ending, Event, Fill};
-use veil_protocol::{Breach, Receipt, Refusal};
+use veil_protocol::{Breach, Change, Refusal};
 
 use super::Engine;
-use super::command::MatchId;
-use super::deal::posted_leg;
+use super::command::{MatchId, Receipted};
 use super::flow::{MAKER, Match, TAKER};
 use super::queue::Pair;
 
 impl Engine {
     /// Answers come in any order, and take effect in that of their market's matches.
-    pub(super) fn answer(&mut self, id: MatchId, answer: Result<Receipt, Refusal>) {
+    pub(super) fn answer(&mut self, id: MatchId, answer: Result<Box<Receipted>, Refusal>) {
         let Some(flow) = self.flows.get_mut(&id.pair) else { return };
         let found = flow.in_flight.binary_search_by_key(&id.number, |made| made.number);
         let Ok(position) = found else { return };
@@ -20,7 +19,7 @@ impl Engine {
             self.flow(id.pair).in_flight.pop_front_if(|it| it.answer.is_some())
         {
             match made.answer.take().expect("it has an answer") {
-                Ok(receipt) => (0..2).for_each(|side| self.credit(&made, side, receipt.clone())),
+                Ok(receipted) => (0..2).for_each(|side| self.credit(&made, side, &receipted)),
                 Err(refusal) => self.undo(id.pair, &made, refusal),
             }
             self.book[made.orders[TAKER]].taking -= 1;
@@ -32,10 +31,20 @@ impl Engine {
         self.match_waiting(id.pair);
     }
 
-    fn credit(&mut self, made: &Match, side: usize, receipt: Receipt) {
-        let (serial, amounts) = (made.orders[side], made.deal.fills[side]);
-        let leg = posted_leg(&made.legs[side], amounts);
-        self.book.advance(serial, made.deal.after[side]);
+    fn credit(&mut self, made: &Match, side: usize, receipted: &Receipted) {
+        let (serial, sent) = (made.orders[side], &made.legs[side]);
+        let (mut amounts, mut after) = (made.deal.fills[side], made.deal.after[side]);
+        let (receipt, leg) = (receipted.receipt.clone(), receipted.legs[side ^ made.first]);
+        // The second leg pays the rest of whatever the flat fee is when the match arrives.
+        if let Some(change) = Change::decrypt(&leg.ciphertext, &sent.signed.order.pad)
+            && change.fee != amounts.fee
+            && let Ok(balances) = change.apply(&sent.balances)
+        {
+            (amounts.fee, after.balances) = (change.fee, balances);
+            self.flow(self.book[serial].place.pair).draining = true;
+            self.make_wait(serial);
+        }
+        self.book.advance(serial, after);
         let order = &mut self.book[serial];
         // Sorting into given and got is its own inverse.
         let (size, value) = order.order.side.give_and_get(amounts.give, amounts.get);
@@ -55,9 +64,9 @@ impl Engine {
         match refusal {
             Refusal::Spent { leg } => self.end(made.orders[side_of(leg)], Ending::NoteSpent),
             Refusal::UnknownNote { leg } => {
-                let (serial, after) = (made.orders[side_of(leg)], made.deal.after[side_of(leg)]);
-                // Otherwise the note is missing only because an earlier match was refused.
-                if after.link == self.book[serial].receipted.link + 1 {
+                let (serial, sent) = (made.orders[side_of(leg)], &made.legs[side_of(leg)]);
+                // Otherwise the note is missing only because an earlier match went another way.
+                if self.book[serial].whole_note() == Some(sent.note()) {
                     self.end(serial, Ending::NoteSpent);
                 }
             }

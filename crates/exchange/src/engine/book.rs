@@ -2,7 +2,6 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Chain, Ending, weight_of};
@@ -13,11 +12,12 @@ use super::Serial;
 use super::command::OrderKey;
 use super::order::{OpenOrder, Progress};
 use super::queue::{Pair, Queue};
+use super::slots::Slots;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Book {
     pub queue: Queue,
-    orders: Map<Serial, Arc<OpenOrder>>,
+    orders: Slots,
     by_key: Map<OrderKey, Serial>,
     /// One note backs one order.
     by_note: Map<Nullifier, Serial>,
@@ -35,7 +35,9 @@ pub fn weight(chain: &Chain) -> usize {
 
 impl Book {
     /// Does not queue it.
-    pub fn insert(&mut self, serial: Serial, order: OpenOrder) {
+    pub fn insert(&mut self, order: OpenOrder) -> Serial {
+        let serial = self.orders.insert(order);
+        let order = &self.orders[serial];
         if order.ending.is_none() {
             self.by_trader.insert((order.key.trader, order.place.pair, serial), ());
             self.by_expiry.insert((order.order.expiry, serial), ());
@@ -44,14 +46,13 @@ impl Book {
         self.weight += weight(&order.chain);
         *self.weights.entry(order.key.trader).or_default() += weight(&order.chain);
         self.by_key.insert(order.key, serial);
-        let note = order.note;
-        self.orders.insert(serial, order.into());
-        self.claim(note, serial);
+        self.claim(order.note, serial);
+        serial
     }
 
     pub fn remove(&mut self, serial: Serial) -> OpenOrder {
         self.withdraw(serial);
-        let order = Arc::unwrap_or_clone(self.orders.remove(&serial).expect("the order is open"));
+        let order = self.orders.remove(serial);
         self.release(order.note, serial);
         self.by_key.remove(&order.key);
         self.weight -= weight(&order.chain);
@@ -82,7 +83,8 @@ impl Book {
         let serial = self.by_key[&key];
         let (place, queued) = (self[serial].place, self[serial].is_queued());
         let order = self.remove(serial);
-        self.insert(serial, OpenOrder { key: OrderKey { trader, ..key }, adopted: true, ..order });
+        let order = OpenOrder { key: OrderKey { trader, ..key }, adopted: true, ..order };
+        assert_eq!(self.insert(order), serial, "its matches in flight name it so");
         if queued {
             self.queue.insert(place, serial);
         }
@@ -105,7 +107,7 @@ impl Book {
     }
 
     pub fn orders(&self) -> impl Iterator<Item = (Serial, &OpenOrder)> {
-        self.orders.iter().map(|(serial, order)| (*serial, &**order))
+        self.orders.iter()
     }
 
     /// One trader's orders, by id.
@@ -146,7 +148,7 @@ impl Book {
 
     /// Takes the order out of all that could match or end it.
     fn withdraw(&mut self, serial: Serial) {
-        let order = &self.orders[&serial];
+        let order = &self.orders[serial];
         if order.ending.is_none() {
             self.queue.remove(&order.place);
             self.by_trader.remove(&(order.key.trader, order.place.pair, serial));
@@ -173,12 +175,12 @@ impl Index<Serial> for Book {
     type Output = OpenOrder;
 
     fn index(&self, serial: Serial) -> &OpenOrder {
-        self.orders.get(&serial).expect("an order stays open while it is queued or in flight")
+        &self.orders[serial]
     }
 }
 
 impl IndexMut<Serial> for Book {
     fn index_mut(&mut self, serial: Serial) -> &mut OpenOrder {
-        Arc::make_mut(self.orders.get_mut(&serial).expect("the order is open"))
+        &mut self.orders[serial]
     }
 }

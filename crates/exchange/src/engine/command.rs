@@ -1,15 +1,19 @@
 //! What goes into the engine, and what comes out.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Conditions, Event, Market, OrderId, Placement, Renewal, Repricing};
-use veil_protocol::{Action, Fee, Height, Nullifier, PublicKey, Receipt, Refusal};
+use veil_protocol::{
+    Action, Fee, Fill, Height, Leg, Nullifier, PostedLeg, PublicKey, Receipt, Refusal,
+};
 
+use super::deal::posted_leg;
 use super::queue::Pair;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OrderKey {
     pub trader: PublicKey,
     pub id: OrderId,
@@ -19,6 +23,22 @@ pub struct OrderKey {
 pub struct MatchId {
     pub pair: Pair,
     pub number: u64,
+}
+
+/// A match, with its sides in the order of its action.
+#[derive(Clone)]
+pub struct Swap {
+    pub id: MatchId,
+    pub legs: [Leg; 2],
+    pub fills: [Fill; 2],
+}
+
+/// A match that the operator has taken.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Receipted {
+    pub receipt: Receipt,
+    /// The leader works these out, so that the engine's thread hashes nothing for them.
+    pub legs: [PostedLeg; 2],
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -72,7 +92,7 @@ pub enum Command {
         trader: PublicKey,
     },
     /// The operator's answer for a match.
-    Answer(MatchId, Result<Receipt, Refusal>),
+    Answer(MatchId, Result<Box<Receipted>, Refusal>),
     Status(OperatorStatus),
     /// A note was found not to be live.
     Gone(Nullifier),
@@ -82,12 +102,27 @@ pub enum Command {
 #[derive(Clone, Default)]
 pub struct Effects {
     /// To send to the operator, in order.
-    pub actions: Vec<(MatchId, Action)>,
+    pub swaps: Vec<Swap>,
     pub events: Vec<(PublicKey, Event)>,
     /// Orders that may have come to rest, or ended.
     pub touched: Vec<OrderKey>,
     /// Markets whose best prices may have changed.
     pub markets: BTreeSet<Pair>,
+}
+
+/// By trader and then by id, a word at a time: the derived order calls `memcmp` at each step of a search.
+impl Ord for OrderKey {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let word = |key: &Self, at: usize| u64::from_be_bytes(key.trader.0.as_chunks().0[at]);
+        let differing = (0..4).map(|at| word(self, at).cmp(&word(other, at))).find(|it| it.is_ne());
+        differing.unwrap_or_else(|| self.id.cmp(&other.id))
+    }
+}
+
+impl PartialOrd for OrderKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl OrderKey {
@@ -98,6 +133,17 @@ impl OrderKey {
     /// This key, and all later ones of its trader.
     pub fn onwards(self) -> RangeInclusive<Self> {
         self..=Self { id: OrderId(u64::MAX), ..self }
+    }
+}
+
+impl Swap {
+    pub fn action(&self) -> Action {
+        Action::Swap { legs: self.legs.clone(), first: self.fills[0] }
+    }
+
+    /// What the ledger will show of it, unless the flat fee changes on the way.
+    pub fn posted(&self) -> [PostedLeg; 2] {
+        [0, 1].map(|leg| posted_leg(&self.legs[leg], self.fills[leg]))
     }
 }
 

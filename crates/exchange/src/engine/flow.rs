@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Action, Leg, Receipt, Refusal};
+use veil_protocol::{Leg, Refusal};
 
 use super::Serial;
+use super::command::{MatchId, Receipted, Swap};
 use super::deal::Deal;
+use super::queue::Pair;
 
 /// In each pair, the maker comes first.
 pub const MAKER: usize = 0;
@@ -22,7 +24,7 @@ pub struct Match {
     /// Which of the two is the action's first leg.
     pub first: usize,
     /// It waits here for those of the matches before it, on which it may build.
-    pub answer: Option<Result<Receipt, Refusal>>,
+    pub answer: Option<Result<Box<Receipted>, Refusal>>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -39,9 +41,13 @@ pub struct Flow {
 }
 
 impl Match {
-    pub fn action(&self) -> Action {
-        let legs = [self.first, 1 - self.first].map(|side| self.legs[side].clone());
-        Action::Swap { legs, first: self.deal.fills[self.first] }
+    pub fn swap(&self, pair: Pair) -> Swap {
+        let sides = [self.first, 1 - self.first];
+        Swap {
+            id: MatchId { pair, number: self.number },
+            legs: sides.map(|side| self.legs[side].clone()),
+            fills: sides.map(|side| self.deal.fills[side]),
+        }
     }
 }
 

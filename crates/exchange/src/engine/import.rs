@@ -20,15 +20,15 @@ impl Engine {
     pub fn import_open(&mut self, order: OpenOrder) {
         let (place, standing, queued) = (order.place, order.standing, order.is_queued());
         let deadline = self.clock.now() + self.time_until(order.order.expiry);
-        self.book.insert(place.arrival, OpenOrder { deadline, ..order });
+        let serial = self.book.insert(OpenOrder { deadline, ..order });
         if queued {
-            self.book.queue.insert(place, place.arrival);
+            self.book.queue.insert(place, serial);
         }
         // The old book could be crossed, which is what the end of a drain sorts out.
         let flow = self.flow(place.pair);
         flow.draining = true;
         if standing == Standing::Waiting {
-            flow.waiting.insert(place.arrival, place.arrival);
+            flow.waiting.insert(place.arrival, serial);
         }
     }
 

@@ -6,7 +6,6 @@
 
 use veil_api::exchange::{Ending, Kind};
 
-use super::command::MatchId;
 use super::deal::{Deal, Obstacle};
 use super::flow::{Flow, Match, TAKER};
 use super::order::Standing;
@@ -66,7 +65,7 @@ impl Engine {
         }
         while let [Some(one), Some(other)] =
             pair.assets().map(|gives| self.book.queue.side(pair, gives).next())
-            && one.0.crosses(&other.0)
+            && one.0.crosses(other.0.wants)
         {
             self.make_wait(if one.0.arrival > other.0.arrival { one.1 } else { other.1 });
         }
@@ -149,7 +148,7 @@ impl Engine {
         let (pair, first) = (taker.place.pair, usize::from(taker.refused_before));
         self.matches += 1;
         let made = Match { number: self.matches, orders, legs, deal, first, answer: None };
-        self.effects.actions.push((MatchId { pair, number: made.number }, made.action()));
+        self.effects.swaps.push(made.swap(pair));
         self.flow(pair).in_flight.push_back(made);
     }
 }

@@ -1,6 +1,6 @@
 //! The matching engine: no I/O, no clock and no randomness, so its commands rebuild it exactly.
 //!
-//! A clone shares nearly all of its memory, so taking a snapshot holds nothing up.
+//! A clone shares nearly all of its memory, so taking a snapshot holds little up.
 
 mod admission;
 mod answers;
@@ -15,6 +15,7 @@ mod order;
 mod queries;
 mod queue;
 mod repricing;
+mod slots;
 mod timers;
 
 use std::collections::BTreeMap;
@@ -25,7 +26,9 @@ use veil_chain::persistent::Map;
 use veil_protocol::{ChainId, Fee, Height, PublicKey};
 
 use self::book::Book;
-pub use self::command::{Command, Effects, MatchId, OperatorStatus, OrderKey};
+#[cfg(test)]
+pub use self::command::MatchId;
+pub use self::command::{Command, Effects, OperatorStatus, OrderKey, Receipted, Swap};
 pub use self::deal::{Deal, balances_after, posted_leg};
 use self::ended::Ended;
 use self::flow::Flow;
@@ -33,8 +36,8 @@ pub use self::order::{LargeLinks, OpenOrder, Progress, Standing};
 pub use self::queue::Pair;
 use self::timers::{Clock, Timers};
 
-/// Names an open order inside the engine, whoever owns it.
-pub type Serial = u64;
+/// Names an open order inside the engine, whoever owns it. Once it has closed, another gets it.
+pub type Serial = usize;
 
 /// Every market of one exchange.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -45,7 +48,7 @@ pub struct Engine {
     fee: Fee,
     height: Height,
     clock: Clock,
-    /// Counts orders, and so gives each its serial and its place in time.
+    /// Counts orders, and so gives each its place in time.
     arrivals: u64,
     matches: u64,
     book: Book,

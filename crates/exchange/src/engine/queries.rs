@@ -1,10 +1,10 @@
 //! Reading the engine.
 
 use veil_api::exchange::{Chain, Fill, Market, PAGE_ITEMS, Prices, Rejection, Report};
-use veil_protocol::{Action, Fee, Note, Nullifier, PublicKey};
+use veil_protocol::{Fee, Note, Nullifier, PublicKey};
 
 use super::Engine;
-use super::command::{MatchId, OperatorStatus, OrderKey};
+use super::command::{OperatorStatus, OrderKey, Swap};
 use super::queue::Pair;
 
 impl Engine {
@@ -68,10 +68,10 @@ impl Engine {
     }
 
     /// The actions that have no answer, each market's oldest first.
-    pub fn unanswered(&self) -> impl Iterator<Item = (MatchId, Action)> {
+    pub fn unanswered(&self) -> impl Iterator<Item = Swap> {
         self.flows.iter().flat_map(|(&pair, flow)| {
             let unanswered = flow.in_flight.iter().filter(|made| made.answer.is_none());
-            unanswered.map(move |made| (MatchId { pair, number: made.number }, made.action()))
+            unanswered.map(move |made| made.swap(pair))
         })
     }
 

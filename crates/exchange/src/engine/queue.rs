@@ -1,6 +1,6 @@
 //! Price-time priority, for every market at once.
 
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{LimitOrder, Market, Rate, Side};
@@ -13,8 +13,9 @@ use super::Serial;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Pair(Asset, Asset);
 
-/// Where an order stands. Among those that give one asset of a pair, a lesser place goes first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+/// Where an order stands. Among those that give one asset of a pair, the one that wants less goes
+/// first, and then the one that arrived first.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Place {
     pub pair: Pair,
     gives: Asset,
@@ -23,9 +24,9 @@ pub struct Place {
     pub arrival: u64,
 }
 
-/// The orders that can be matched now.
+/// The orders that can be matched now, by their market and the asset that they give.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Queue(Map<Place, Serial>);
+pub struct Queue(Map<(Pair, Asset), Map<(Rate, u64), Serial>>);
 
 impl Pair {
     pub const FIRST: Self = Self(Asset(0), Asset(0));
@@ -51,52 +52,57 @@ impl Place {
         Self { pair: Pair::of(order.market), gives: order.assets().0, wants, arrival }
     }
 
-    /// Whether each accepts the other's price. They must be on opposite sides of one market.
-    pub fn crosses(&self, other: &Self) -> bool {
-        other.wants <= self.wants.inverse()
+    /// Whether it and an order on the other side accept each other's prices.
+    pub fn crosses(&self, others_wants: Rate) -> bool {
+        others_wants <= self.wants.inverse()
     }
 
     pub fn gets(&self) -> Asset {
         if self.gives == self.pair.0 { self.pair.1 } else { self.pair.0 }
     }
-
-    fn front(pair: Pair, gives: Asset) -> Self {
-        let wants = Rate::new(1, u64::MAX.into()).expect("both terms are in range");
-        Self { pair, gives, wants, arrival: 0 }
-    }
-
-    fn back(pair: Pair, gives: Asset) -> Self {
-        Self { pair, gives, wants: Self::front(pair, gives).wants.inverse(), arrival: u64::MAX }
-    }
 }
 
 impl Queue {
     pub fn insert(&mut self, place: Place, serial: Serial) {
-        self.0.insert(place, serial);
+        self.0
+            .entry((place.pair, place.gives))
+            .or_default()
+            .insert((place.wants, place.arrival), serial);
     }
 
     pub fn remove(&mut self, place: &Place) {
-        self.0.remove(place);
+        let Some(side) = self.0.get_mut(&(place.pair, place.gives)) else { return };
+        side.remove(&(place.wants, place.arrival));
+        if side.is_empty() {
+            self.0.remove(&(place.pair, place.gives));
+        }
+    }
+
+    /// Moves a queued order along its side.
+    pub fn shift(&mut self, from: &Place, to: &Place) {
+        let side = self.0.get_mut(&(from.pair, from.gives)).expect("the order is queued");
+        let serial = side.remove(&(from.wants, from.arrival)).expect("the order is queued");
+        side.insert((to.wants, to.arrival), serial);
     }
 
     /// The orders that give one asset of `pair`, the best first.
     pub fn side(&self, pair: Pair, gives: Asset) -> impl Iterator<Item = (Place, Serial)> {
-        let side = self.0.range(Place::front(pair, gives)..=Place::back(pair, gives));
-        side.map(|(place, serial)| (*place, *serial))
+        let side = self.0.get(&(pair, gives)).into_iter().flat_map(|side| side.iter());
+        side.map(move |(&(wants, arrival), &serial)| {
+            (Place { pair, gives, wants, arrival }, serial)
+        })
     }
 
     /// The best order on the other side, if `taker` accepts its price.
     pub fn best_for(&self, taker: &Place) -> Option<Serial> {
-        let (best, serial) = self.side(taker.pair, taker.gets()).next()?;
-        taker.crosses(&best).then_some(serial)
+        let &((wants, _), serial) = self.0.get(&(taker.pair, taker.gets()))?.get_min()?;
+        taker.crosses(wants).then_some(serial)
     }
 
     /// The best order on some side of the first market after `pair`.
     pub fn first_after(&self, pair: Option<Pair>) -> Option<(Pair, Serial)> {
-        let from = match pair {
-            Some(pair) => Excluded(Place::back(pair, pair.1)),
-            None => Included(Place::front(Pair::FIRST, Pair::FIRST.0)),
-        };
-        self.0.range((from, Unbounded)).next().map(|(place, serial)| (place.pair, *serial))
+        let from = pair.map_or(Unbounded, |pair| Excluded((pair, pair.1)));
+        let ((pair, _), side) = self.0.range((from, Unbounded)).next()?;
+        Some((*pair, side.get_min()?.1))
     }
 }

@@ -32,7 +32,7 @@ impl Engine {
             return Err(Rejection::WouldTake);
         }
 
-        let to = Place::new(&moved, self.next_serial());
+        let to = Place::new(&moved, self.next_arrival());
         let order = &mut self.book[serial];
         (order.order.price, order.place, order.revision) = (price, to, revision);
         if order.standing != Standing::Matched {
@@ -40,8 +40,7 @@ impl Engine {
             self.make_wait(serial);
             self.match_waiting(to.pair);
         } else if is_queued {
-            self.book.queue.remove(&from);
-            self.book.queue.insert(to, serial);
+            self.book.queue.shift(&from, &to);
             self.effects.markets.insert(to.pair);
         }
         Ok(())

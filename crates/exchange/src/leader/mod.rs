@@ -2,6 +2,7 @@
 
 mod audience;
 mod chores;
+mod matches;
 mod proposer;
 
 use std::convert::Infallible;

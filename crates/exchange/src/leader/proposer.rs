@@ -8,12 +8,12 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use veil_api::exchange::Reply;
-use veil_api::gateway::Pending;
 use veil_api::gateways::Gateways;
 use veil_replication::Replica;
 
 use super::audience::Audience;
-use crate::engine::{Command, MatchId, OrderKey};
+use super::matches::{resubmit, submit};
+use crate::engine::{Command, OrderKey};
 use crate::machine::{Applied, Entry, Shared};
 use crate::outbox::ReplyTo;
 use crate::task::{Input, Query, Task};
@@ -89,10 +89,8 @@ impl<'a> Proposer<'a> {
         gateways: &'a Gateways,
         term: u64,
     ) -> Self {
-        let resend = |(id, action): (MatchId, veil_protocol::Action)| {
-            answer_to(id, gateways.route(id.pair.route()).resubmit(&action.into()))
-        };
-        let submitted = shared.state.lock().engine.unanswered().map(resend).collect();
+        let submitted =
+            shared.state.lock().engine.unanswered().map(|it| resubmit(gateways, it)).collect();
         let (next, proposed, audience) = Default::default();
         Self { replica, shared, gateways, term, next, proposed, submitted, audience }
     }
@@ -198,10 +196,7 @@ impl<'a> Proposer<'a> {
     }
 
     fn speak(&mut self, Applied { results, effects, reports }: Applied, waiting: Waiting) {
-        for (id, action) in effects.actions {
-            let pending = self.gateways.route(id.pair.route()).submit(&action.into());
-            self.submitted.push(answer_to(id, pending));
-        }
+        self.submitted.extend(effects.swaps.into_iter().map(|swap| submit(self.gateways, swap)));
         self.audience.tell(&effects.events, effects.markets);
         for (owed, result) in waiting.owed.into_iter().zip(results) {
             match owed {
@@ -219,8 +214,4 @@ impl<'a> Proposer<'a> {
             self.audience.serve(&self.shared.state.lock().engine, to, query);
         }
     }
-}
-
-fn answer_to(id: MatchId, pending: Pending) -> BoxFuture<'static, Command> {
-    Box::pin(pending.map(move |answer| Command::Answer(id, answer)))
 }

@@ -13,7 +13,7 @@ impl World {
     /// Another member takes over from a snapshot, and resends what has no answer.
     fn fail_over(&mut self) {
         self.engine = borsh::from_slice(&borsh::to_vec(&self.engine).unwrap()).unwrap();
-        self.sent = self.engine.unanswered().collect();
+        self.sent = self.engine.unanswered().map(sent).collect();
     }
 
     /// Either way round, at prices that leave fractions of a unit.
@@ -106,8 +106,9 @@ fn each_side_is_told_of_its_fill_and_nobody_else() {
     let mut world = World::new();
     let keys = [world.place(1, sell(5, 10)), world.place(2, buy(2, 10))];
     let (id, action) = world.sent.pop_front().unwrap();
-    let receipt = world.execute(action).unwrap();
-    world.engine.apply(Command::Answer(id, Ok(receipt.clone()))).unwrap();
+    let receipted = world.execute(action).unwrap();
+    let receipt = receipted.receipt.clone();
+    world.engine.apply(Command::Answer(id, Ok(receipted))).unwrap();
     let events = world.engine.take_effects().events.into_iter();
     let fills = events.filter_map(|(trader, event)| match event {
         Event::Filled(fill) => Some((trader, fill.order, fill.receipt)),

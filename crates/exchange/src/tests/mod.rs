@@ -21,7 +21,7 @@ use veil_protocol::{
 };
 use veil_wallet::{OwnedNote, Rollup, sign_chain};
 
-use crate::engine::{Command, Engine, MatchId, OperatorStatus, OrderKey};
+use crate::engine::{Command, Engine, MatchId, OperatorStatus, OrderKey, Receipted, Swap};
 
 const MARKET: Market = Market { base: Asset(2), quote: Asset(1) };
 const FUNDS: u64 = 1 << 40;
@@ -56,6 +56,10 @@ fn buy(size: u64, price: u128) -> LimitOrder {
 fn turned_round(order: LimitOrder, size: u64) -> LimitOrder {
     let market = Market { base: order.market.quote, quote: order.market.base };
     LimitOrder { market, side: order.side.opposite(), size, price: order.price.inverse(), ..order }
+}
+
+fn sent(swap: Swap) -> (MatchId, Action) {
+    (swap.id, swap.action())
 }
 
 fn seed(trader: u8) -> Seed {
@@ -151,7 +155,7 @@ impl World {
 
     fn apply(&mut self, command: Command) -> Result<Vec<OrderId>, Rejection> {
         let result = self.engine.apply(command);
-        self.sent.extend(self.engine.take_effects().actions);
+        self.sent.extend(self.engine.take_effects().swaps.into_iter().map(sent));
         result
     }
 
@@ -171,16 +175,19 @@ impl World {
     }
 
     /// Panics on an action that breaks a signed order, or that gives nothing.
-    fn execute(&mut self, action: Action) -> Result<Receipt, Refusal> {
+    fn execute(&mut self, action: Action) -> Result<Box<Receipted>, Refusal> {
         assert!(matches!(&action, Action::Swap { first, .. } if first.give > 0 && first.get > 0));
         let checked = match action.check(&self.rules) {
             Err(breach @ Breach::Unsigned) if self.has_forgeries => return Err(breach.into()),
             checked => checked.unwrap(),
         };
         let posted = *checked.posted();
+        let legs = [0, 1].map(|leg| posted.legs()[leg]);
         for (spend, leg) in checked.spends().iter().zip(0..) {
             match self.spent.get(&spend.nullifier) {
-                Some(Some((before, receipt))) if *before == posted => return Ok(receipt.clone()),
+                Some(Some((before, receipt))) if *before == posted => {
+                    return Ok(Receipted { receipt: receipt.clone(), legs }.into());
+                }
                 Some(_) => return Err(Refusal::Spent { leg }),
                 None => {}
             }
@@ -196,7 +203,7 @@ impl World {
             self.spent.insert(leg.nullifier(), Some((posted, receipt.clone())));
             self.live.insert(leg.commitment);
         }
-        Ok(receipt)
+        Ok(Receipted { receipt, legs }.into())
     }
 
     /// Spends the order's first note behind the exchange's back, unless a fill already has.

@@ -137,3 +137,20 @@ fn answers_may_come_in_any_order_and_more_than_once() {
     }
     assert_eq!(world.fills(maker), [(1, 10), (2, 20), (3, 30)]);
 }
+
+#[test]
+fn when_the_fee_falls_under_matches_in_flight_the_order_goes_on_from_the_note_that_was_made() {
+    let mut world = World::new();
+    let makers = [1, 2].map(|trader| world.trade(trader, sell(5, 10)));
+    let taker = world.place(3, buy(10, 10));
+    let share = veil_api::exchange::fee_share(world.rules.fee).units();
+    world.rules.fee = veil_protocol::Fee::new(world.rules.fee.units() - 3).unwrap();
+    world.settle();
+    assert_eq!(
+        [makers[0], makers[1], taker].map(|it| world.ending(it)),
+        [const { Some(Ending::Filled) }; 3]
+    );
+    for fill in world.engine.fills(&taker, 0).unwrap() {
+        assert!(fill.fee.units() == share - 3 && world.live.contains(&fill.leg.commitment));
+    }
+}

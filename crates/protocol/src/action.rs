@@ -76,11 +76,19 @@ impl Action {
     /// Fills each leg. With [`Self::expiry`] and rule L1, this is exactly what the private
     /// statement proves.
     pub fn execute(&self, flat_fee: Fee) -> Result<Vec<FilledLeg>, Breach> {
+        self.execute_with(flat_fee, Leg::fill)
+    }
+
+    pub(crate) fn execute_with(
+        &self,
+        flat_fee: Fee,
+        fill: fn(&Leg, Fill) -> Result<FilledLeg, Breach>,
+    ) -> Result<Vec<FilledLeg>, Breach> {
         match self {
             Self::Swap { legs: [a, b], first } => {
                 let fee = first.fee.rest_of(flat_fee).ok_or(Breach::FeeTooHigh)?;
                 let second = Fill { give: first.get, get: first.give, fee };
-                let filled = vec![a.fill(*first)?, b.fill(second)?];
+                let filled = vec![fill(a, *first)?, fill(b, second)?];
                 check_against(a, first.give, b, &filled[1].nullifier)?;
                 check_against(b, second.give, a, &filled[0].nullifier)?;
                 Ok(filled)
@@ -88,7 +96,7 @@ impl Action {
             Self::Withdrawal { leg, withdrawal } => {
                 ensure(leg.terms().give_asset == withdrawal.asset, Breach::AssetMismatch)?;
                 ensure(named_by(leg).is_none(), Breach::WrongCounterparty)?;
-                Ok(vec![leg.fill(Fill { give: withdrawal.amount, get: 0, fee: flat_fee })?])
+                Ok(vec![fill(leg, Fill { give: withdrawal.amount, get: 0, fee: flat_fee })?])
             }
         }
     }
@@ -100,22 +108,22 @@ impl Action {
 
     /// Checks every rule that needs no state, signatures included.
     pub fn check(self, rules: &Rules) -> Result<CheckedAction, Breach> {
-        self.check_unsigned(rules.fee)?.confirm_signed(rules)
+        let filled = self.execute(rules.fee)?;
+        let inputs = self.legs().iter().map(Leg::input).collect();
+        self.check_keys(&filled, inputs)?.confirm_signed(rules)
     }
 
     /// [`Self::check`] for each action, at about half the cost when all signatures are good.
     pub fn check_all(actions: Vec<Self>, rules: &Rules) -> Vec<Result<CheckedAction, Breach>> {
-        let checked = actions.into_iter().map(|action| action.check_unsigned(rules.fee));
-        CheckedAction::confirm_all(checked.collect(), rules)
-    }
-
-    fn check_unsigned(self, flat_fee: Fee) -> Result<CheckedAction, Breach> {
-        let filled = self.execute(flat_fee)?;
-        self.check_keys(&filled)
+        CheckedAction::confirm_all(Self::execute_all(actions, rules), rules)
     }
 
     /// The checks between [`Self::execute`], which gave `filled`, and those of the signatures.
-    pub(crate) fn check_keys(self, filled: &[FilledLeg]) -> Result<CheckedAction, Breach> {
+    pub(crate) fn check_keys(
+        self,
+        filled: &[FilledLeg],
+        inputs: Vec<Option<Commitment>>,
+    ) -> Result<CheckedAction, Breach> {
         ensure(filled.iter().all(|leg| leg.posted.key.is_strong()), Breach::WeakKey)?;
         let posted = match &self {
             Self::Swap { .. } => {
@@ -126,8 +134,8 @@ impl Action {
                 PostedAction::Withdrawal(filled[0].posted, *withdrawal)
             }
         };
-        let spends = (self.legs().iter().zip(filled))
-            .map(|(leg, filled)| Spend { nullifier: filled.nullifier, input: leg.input() })
+        let spends = (inputs.into_iter().zip(filled))
+            .map(|(input, filled)| Spend { nullifier: filled.nullifier, input })
             .collect();
         Ok(CheckedAction { action: self, posted, spends, until: None })
     }

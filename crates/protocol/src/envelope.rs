@@ -5,6 +5,7 @@ use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 
+use crate::bulk::Unhashed;
 use crate::kem::DhKem;
 use crate::{
     Action, Breach, CheckedAction, Encoded, Format, Leg, Rules, hex_display, hidden_debug,
@@ -105,14 +106,14 @@ impl UnsealingKey {
         submissions: Vec<Submission>,
         rules: &Rules,
     ) -> Vec<Result<CheckedAction, Breach>> {
-        let check = |submission: Submission| {
+        let fill = |submission: Submission| {
             let sealed = submission.legs().iter().any(|leg| matches!(leg, Envelope::Sealed(_)));
             let (action, until) = self.open_timed(submission)?;
             let hide = |breach| if sealed { Breach::Mismatch } else { breach };
-            let filled = action.execute(rules.fee).map_err(hide)?;
-            Ok(action.check_keys(&filled)?.lapsing(until))
+            Unhashed::new(action, rules, until).map_err(hide)
         };
-        CheckedAction::confirm_all(submissions.into_iter().map(check).collect(), rules)
+        let checked = Unhashed::finish_all(submissions.into_iter().map(fill).collect());
+        CheckedAction::confirm_all(checked, rules)
     }
 
     /// Unseals the legs, and checks nothing.

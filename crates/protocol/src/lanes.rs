@@ -17,15 +17,31 @@ pub fn compress_each<'a>(count: usize, pair: impl Fn(usize) -> [&'a Digest; 2]) 
         let mut sides = [[Lanes::ZERO; 8]; 2];
         for lane in 0..used {
             for (side, digest) in sides.iter_mut().zip(pair(start + lane)) {
-                for (lanes, element) in side.iter_mut().zip(digest.0) {
-                    lanes.as_slice_mut()[lane] = element;
-                }
+                put(side, lane, digest);
             }
         }
         let output = compress_lanes(&sides[0], &sides[1]);
-        digests.extend((0..used).map(|lane| Elements(from_fn(|i| output[i].as_slice()[lane]))));
+        digests.extend((0..used).map(|lane| unpack(&output, lane)));
     }
     digests
+}
+
+/// Puts one digest in each lane. Any further lanes are zero.
+pub(crate) fn pack(digests: impl Iterator<Item = Digest>) -> [Lanes; 8] {
+    let mut packed = [Lanes::ZERO; 8];
+    digests.enumerate().for_each(|(lane, digest)| put(&mut packed, lane, &digest));
+    packed
+}
+
+pub(crate) fn unpack(packed: &[Lanes; 8], lane: usize) -> Digest {
+    Elements(from_fn(|i| packed[i].as_slice()[lane]))
+}
+
+#[inline]
+fn put(packed: &mut [Lanes; 8], lane: usize, digest: &Digest) {
+    for (lanes, element) in packed.iter_mut().zip(digest.0) {
+        lanes.as_slice_mut()[lane] = element;
+    }
 }
 
 /// The level above `nodes`. A last node with no sibling is left out.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Balances, Breach, Change, Commitment, Fee, HEIGHT_LIMIT, Note, Nullifier, PostedLeg,
+    Balances, Breach, Change, Commitment, Elements, Fee, HEIGHT_LIMIT, Note, Nullifier, PostedLeg,
     SignedOrder, Terms, hidden_debug,
 };
 
@@ -75,14 +75,22 @@ impl Leg {
 
     /// Applies `fill`, and works out what is posted (rules L11 to L13).
     pub fn fill(&self, fill: Fill) -> Result<FilledLeg, Breach> {
+        let (order, mut filled) = (&self.signed.order, self.fill_unhashed(fill)?);
+        filled.posted.order = order.digest();
+        filled.posted.commitment = order.next.commit(&filled.nullifier, &filled.successor);
+        Ok(filled)
+    }
+
+    /// Leaves the order's digest and the successor's commitment zero, for the caller to work out.
+    pub(crate) fn fill_unhashed(&self, fill: Fill) -> Result<FilledLeg, Breach> {
         let order = &self.signed.order;
         let (change, successor) = order.terms.fill(&self.balances, fill)?;
         let nullifier = order.head.nullifier();
         let posted = PostedLeg {
             key: order.head.key,
             salt: order.salt,
-            order: order.digest(),
-            commitment: order.next.commit(&nullifier, &successor),
+            order: Elements::ZERO,
+            commitment: Elements::ZERO,
             ciphertext: change.encrypt(&order.pad),
             signature_point: self.signed.signature.point,
         };

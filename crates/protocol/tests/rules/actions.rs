@@ -194,6 +194,18 @@ fn s2_one_bad_signature_does_not_spoil_the_actions_checked_with_it() {
 }
 
 #[test]
+fn any_number_of_actions_checked_together_get_what_each_gets_alone() {
+    let mut actions: Vec<_> =
+        (1..20).map(|owner| Swap::between(owner, owner + 30).action()).collect();
+    legs_of(&mut actions[2])[1].signed.order.terms.floor = u64::MAX;
+    let alone: Vec<_> = actions.iter().map(|action| action.clone().check(&rules())).collect();
+    assert_eq!(alone.iter().filter(|result| result.is_err()).count(), 1);
+    for count in 0..actions.len() {
+        assert_eq!(Action::check_all(actions[..count].to_vec(), &rules()), alone[..count]);
+    }
+}
+
+#[test]
 fn a_sealed_leg_opens_under_the_operators_key_only() {
     let (swap, key) = (Swap::between(1, 2), UnsealingKey::from_bytes(&[4; 32]));
     let sealed = Envelope::Sealed(key.public().seal(&swap.a.leg(None)).unwrap());

@@ -75,7 +75,7 @@ impl Checker {
 fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parcel {
     let encode =
         |value: std::io::Result<Vec<u8>>| Bytes::from(value.expect("memory takes any write"));
-    let mut contents = Contents { rules: encode(borsh::to_vec(rules)), actions: Vec::new() };
+    let mut contents = Contents { rules: encode(borsh::to_vec(rules)), ..Contents::default() };
     let mut requests = Vec::new();
     for ((Passed { action, decline, .. }, arrival), index) in passed.zip(0..) {
         contents.actions.push(encode(borsh::to_vec(action.action())));

@@ -15,6 +15,7 @@ use veil_api::sequencer::proto::Answers;
 use veil_api::sequencer::{PARCEL_ACTIONS_MAX, SequencerClient, Terms};
 use veil_protocol::{Encoded, Unavailable, UnsealingKey};
 
+use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
 use crate::door::{Door, PATIENCE};
 use crate::link::{Link, stand_by};
@@ -74,6 +75,7 @@ impl Forwarder {
         let members = 0..sequencer.replicas().nodes().len();
         let _standing_by: JoinSet<_> =
             members.map(|member| stand_by(sequencer.clone(), member, links.clone())).collect();
+        let broadcast = Broadcast::start(&sequencer);
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -94,7 +96,7 @@ impl Forwarder {
                 }
                 _ = ticks.tick() => self.sweep(),
             }
-            self.send();
+            self.send(&broadcast);
             self.start_checks();
         }
     }
@@ -126,9 +128,9 @@ impl Forwarder {
         }
     }
 
-    fn send(&mut self) {
+    fn send(&mut self, broadcast: &Broadcast) {
         if let Some(link) = &mut self.link {
-            self.outstanding.send().for_each(|parcel| link.send(parcel));
+            self.outstanding.send().for_each(|parcel| link.send(parcel, broadcast));
         }
     }
 

@@ -8,6 +8,7 @@
 //!
 //! A gateway is trusted with nothing that could stop settlement or cost the bond.
 
+mod broadcast;
 mod checker;
 mod config;
 mod door;

@@ -8,11 +8,16 @@ use tonic::{Status, Streaming};
 use veil_api::sequencer::proto::{Answers, Parcel};
 use veil_api::sequencer::{EPOCH_HEADER, SequencerClient};
 
+use crate::broadcast::Broadcast;
+
 const DIAL_PAUSE: Duration = Duration::from_millis(25);
 
 /// One open call to a leader, with the credit that it has granted.
 pub struct Link {
     pub epoch: u64,
+    member: usize,
+    opened_at: Instant,
+    wants_broadcast: bool,
     /// When it last answered, or owed nothing.
     heard_at: Instant,
     /// Bounded by the credit, and by what was outstanding when it opened.
@@ -39,10 +44,15 @@ impl Link {
         if self.in_flight() > 0 { now - self.heard_at } else { Duration::ZERO }
     }
 
-    pub fn send(&mut self, parcel: Parcel) {
+    pub fn send(&mut self, mut parcel: Parcel, broadcast: &Broadcast) {
+        let now = Instant::now();
         if self.in_flight() == 0 {
-            self.heard_at = Instant::now();
+            self.heard_at = now;
         }
+        if let Some(contents) = parcel.contents.as_mut().filter(|_| self.wants_broadcast) {
+            broadcast.send(contents, self.member);
+        }
+        parcel.sent_us = (now - self.opened_at).as_micros() as u64;
         self.sent += parcel.requests.len() as u64;
         // A broken call also ends the answers, and is dealt with there.
         let _ = self.outbound.send(parcel);
@@ -52,7 +62,7 @@ impl Link {
     pub async fn receive(&mut self) -> Option<Answers> {
         let answers = self.inbound.message().await.ok()??;
         (self.cleared, self.window) = (answers.cleared, answers.window as usize);
-        self.heard_at = Instant::now();
+        (self.heard_at, self.wants_broadcast) = (Instant::now(), answers.wants_broadcast);
         Some(answers)
     }
 }
@@ -84,7 +94,19 @@ async fn lend(
 
     let (inbound, heard_at) = (response.into_inner(), Instant::now());
     let (_in_use, finished) = oneshot::channel();
-    let link = Link { epoch, heard_at, outbound, inbound, sent: 0, cleared: 0, window: 0, _in_use };
+    let link = Link {
+        epoch,
+        member,
+        opened_at: heard_at,
+        wants_broadcast: false,
+        heard_at,
+        outbound,
+        inbound,
+        sent: 0,
+        cleared: 0,
+        window: 0,
+        _in_use,
+    };
     if links.send(link).await.is_ok() {
         let _ = finished.await;
     }

@@ -47,7 +47,12 @@ impl Outstanding {
                 std::mem::replace(request, Request { resend: true, ..request.clone() })
             };
             let requests = parcel.requests.iter_mut().flatten().map(send).collect();
-            proto::Parcel { contents: Some(parcel.contents.clone()), first_id, requests }
+            proto::Parcel {
+                contents: Some(parcel.contents.clone()),
+                first_id,
+                requests,
+                sent_us: 0,
+            }
         })
     }
 

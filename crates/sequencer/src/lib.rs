@@ -28,12 +28,15 @@ mod node;
 mod notary;
 mod parcel;
 mod resources;
+mod second_check;
 mod service;
 mod session;
 mod shelf;
+mod shorthand;
 mod start;
 #[cfg(test)]
 mod testing;
+mod transit;
 mod witnesses;
 mod workers;
 

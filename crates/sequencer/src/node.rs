@@ -16,6 +16,7 @@ use crate::errands::unix_time;
 use crate::history::History;
 use crate::ledger_tip::LedgerTip;
 use crate::notary::Notary;
+use crate::second_check::SecondCheck;
 use crate::shelf::Shelf;
 use crate::workers::Workers;
 
@@ -30,6 +31,7 @@ pub struct Node {
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
     pub shelf: Arc<Shelf>,
+    pub second_check: SecondCheck,
     pub workers: Workers,
     pub notary: Notary,
     pub archive: Archive,

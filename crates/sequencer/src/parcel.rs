@@ -25,6 +25,8 @@ pub struct Contents {
     pub id: ParcelId,
     pub rules: Bytes,
     pub actions: Vec<Bytes>,
+    /// The gateway says that the followers have it too.
+    pub broadcast: bool,
 }
 
 /// Actions that keep every rule that needs no state, but for their signatures.
@@ -72,7 +74,8 @@ pub enum BadParcel {
 impl TryFrom<proto::Contents> for Contents {
     type Error = Status;
 
-    fn try_from(proto::Contents { rules, actions }: proto::Contents) -> Result<Self, Status> {
+    fn try_from(contents: proto::Contents) -> Result<Self, Status> {
+        let proto::Contents { rules, actions, broadcast } = contents;
         let fits = |piece: &Bytes| piece.len() <= Submission::FORMAT.bytes_max;
         if !(1..=PARCEL_ACTIONS_MAX).contains(&actions.len())
             || !actions.iter().chain([&rules]).all(fits)
@@ -80,7 +83,7 @@ impl TryFrom<proto::Contents> for Contents {
             return Err(Status::invalid_argument("a parcel is empty or too large"));
         }
         let pieces: Vec<&[u8]> = actions.iter().map(Deref::deref).collect();
-        Ok(Self { id: hash_of("veil/parcel", &(&rules[..], pieces)), rules, actions })
+        Ok(Self { id: hash_of("veil/parcel", &(&rules[..], pieces)), rules, actions, broadcast })
     }
 }
 

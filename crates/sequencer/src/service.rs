@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
-use futures::StreamExt;
+use futures::future::ready;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
@@ -16,7 +18,8 @@ use veil_api::gateway::proto::{
 use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
-    Answers, CommitmentsRequest, OverviewReply, OverviewRequest, Parcel,
+    Answers, CommitmentsRequest, Contents, Nothing, OverviewReply, OverviewRequest, Parcel,
+    VouchReply, VouchRequest,
 };
 use veil_protocol::{Encoded, Nullifier};
 use veil_rpc::{Role, require_role};
@@ -68,6 +71,34 @@ impl Sequencer for Service {
         let mut response = Response::new(ReceiverStream::new(to_send).map(Ok).boxed());
         response.metadata_mut().insert(EPOCH_HEADER, epoch.into());
         Ok(response)
+    }
+
+    type ShelveStream = BoxStream<'static, Result<Nothing, Status>>;
+
+    async fn shelve(
+        &self,
+        request: Request<Streaming<Contents>>,
+    ) -> Result<Response<Self::ShelveStream>, Status> {
+        require_role(&request, &[Role::Gateway])?;
+        let shelf = self.node.shelf.clone();
+        let shelving = request.into_inner().try_for_each(move |contents| {
+            ready(contents.try_into().map(|contents| drop(shelf.put(contents, Instant::now()))))
+        });
+        let (ended, end) = mpsc::channel(1);
+        tokio::spawn(async move {
+            tokio::select! {
+                result = shelving => drop(ended.send(result.map(|()| Nothing {})).await),
+                () = ended.closed() => {}
+            }
+        });
+        Ok(Response::new(ReceiverStream::new(end).boxed()))
+    }
+
+    async fn vouch(&self, request: Request<VouchRequest>) -> Result<Response<VouchReply>, Status> {
+        require_role(&request, &[Role::Sequencer])?;
+        let id = request.get_ref().parcel[..].try_into();
+        let id = id.map_err(|_| Status::invalid_argument("a parcel's id has 32 bytes"))?;
+        Ok(Response::new(VouchReply { is_signed: self.node.second_check.vouch(id).await }))
     }
 
     async fn lookup(

@@ -4,7 +4,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
@@ -14,12 +14,13 @@ use tonic::{Status, Streaming};
 use veil_api::gateway::Outcome;
 use veil_api::gateway::proto::ActionAnswer;
 use veil_api::sequencer::proto::{self, Answers};
-use veil_protocol::{Breach, Encoded, Refusal};
+use veil_protocol::{Encoded, Refusal};
 
 use crate::book::Spender;
 use crate::core::{Decision, Grant, Input, Reply, Request, StreamId, WINDOW_MAX};
 use crate::node::Node;
 use crate::parcel::{ActionId, BadParcel, Contents, Parcel, action_id};
+use crate::transit::Transit;
 
 /// The parcels being checked at once, and likewise the replies being signed.
 const AT_ONCE: usize = 256;
@@ -58,7 +59,11 @@ impl Session {
 
     async fn read(&self, parcels: Streaming<proto::Parcel>) -> Result<Infallible, Status> {
         let admitted = parcels.and_then(|parcel| self.admit(parcel)).boxed();
-        let checked = admitted.map_ok(|(contents, parcel)| self.check(contents, parcel).map(Ok));
+        let mut transit = Transit::default();
+        let checked = admitted.map_ok(|(contents, parcel)| {
+            let arrived = transit.due(Duration::from_micros(parcel.sent_us), Instant::now());
+            self.check(contents, parcel, arrived).map(Ok)
+        });
         let mut checked = std::pin::pin!(checked.try_buffered(AT_ONCE));
         while let Some(input) = checked.try_next().await? {
             self.node.core.send(input).await;
@@ -76,17 +81,12 @@ impl Session {
         Ok((contents, parcel))
     }
 
-    /// The book takes nothing on a gateway's word, as one bad action would stop settlement for good.
-    async fn check(&self, contents: Contents, parcel: proto::Parcel) -> Input {
+    async fn check(&self, contents: Contents, parcel: proto::Parcel, arrived: Instant) -> Input {
         let proto::Parcel { first_id, requests, .. } = parcel;
-        let (node, stream, arrived) = (&self.node, self.stream, Instant::now());
+        let (node, stream) = (&self.node, self.stream);
         let id_of = |request: &proto::Request| first_id.wrapping_add(request.index.into());
         let checked = async {
-            let parcel = node.shelf.open(&node.shelf.put(contents, arrived)).await?;
-            let signed = parcel.clone();
-            if !node.workers.run(move || signed.is_signed()).await {
-                return Err(Breach::Unsigned.into());
-            }
+            let parcel = node.second_check.check(contents).await?;
             requests.iter().map(|request| to_core(&parcel, id_of(request), request)).collect()
         };
         match checked.await {
@@ -130,6 +130,7 @@ impl Session {
                 }
             }
             (message.cleared, message.window) = (last.cleared, last.window);
+            message.wants_broadcast = last.wants_broadcast;
             answers.send(message).await.ok()?;
         }
     }

@@ -1,4 +1,4 @@
-//! The parcels that have arrived lately, so that none is executed twice on one replica.
+//! The parcels that have arrived lately, so that none is sent to a replica or executed there twice.
 //!
 //! It is only a cache. The log holds whole actions, and whatever is missing here is read from there.
 
@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 
 use crate::book::Command;
 use crate::history::History;
@@ -23,6 +24,7 @@ const ACTIONS_MAX: usize = 1 << 16;
 
 pub struct Shelf {
     held: Mutex<Held>,
+    arrival: Notify,
     workers: Workers,
     history: watch::Receiver<Option<History>>,
 }
@@ -43,7 +45,7 @@ pub struct Shelved {
 
 impl Shelf {
     pub fn new(workers: Workers, history: watch::Receiver<Option<History>>) -> Self {
-        Self { held: Mutex::default(), workers, history }
+        Self { held: Mutex::default(), arrival: Notify::new(), workers, history }
     }
 
     /// Returns the parcel that is there already, if there is one.
@@ -61,7 +63,26 @@ impl Shelf {
         let shelved = Arc::new(Shelved { contents, opened, applied: AtomicUsize::new(0) });
         held.by_id.insert(shelved.contents.id, shelved.clone());
         drop(held);
+        self.arrival.notify_waiters();
         shelved
+    }
+
+    /// The parcels with these ids, once all are here. `None` if that takes longer than `patience`.
+    pub async fn wait_for(
+        &self,
+        ids: &[ParcelId],
+        patience: Duration,
+    ) -> Option<Vec<Arc<Shelved>>> {
+        let waiting = async {
+            loop {
+                let arrival = self.arrival.notified();
+                match self.all(ids) {
+                    Some(all) => return all,
+                    None => arrival.await,
+                }
+            }
+        };
+        tokio::time::timeout(patience, waiting).await.ok()
     }
 
     /// Executes the parcel's actions, unless that has been done.
@@ -76,10 +97,7 @@ impl Shelf {
     /// The command that `outline` stands for, if all its parcels are here. It is about to be applied.
     pub async fn take(&self, outline: Outline) -> Option<Command> {
         let shelved = self.all(outline.parcels())?;
-        let mut parcels = Vec::with_capacity(shelved.len());
-        for shelved in &shelved {
-            parcels.push(self.open(shelved).await.ok()?);
-        }
+        let parcels = try_join_all(shelved.iter().map(|it| self.open(it))).await.ok()?;
         let take = |(position, index): (usize, usize)| {
             let parcel = parcels.get(position).filter(|parcel| index < parcel.actions.len())?;
             if shelved[position].applied.fetch_add(1, Relaxed) + 1 == parcel.actions.len() {

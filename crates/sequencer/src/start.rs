@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
+use veil_api::sequencer::Stub;
 use veil_disk::{DataKey, durable};
 use veil_protocol::SigningKey;
 use veil_replication::Replica;
@@ -23,6 +24,7 @@ use crate::machine::Machine;
 use crate::node::Node;
 use crate::notary::Notary;
 use crate::resources::{Resources, unbuilt_batches_max};
+use crate::second_check::SecondCheck;
 use crate::shelf::Shelf;
 use crate::witnesses::Witnesses;
 use crate::workers::Workers;
@@ -97,7 +99,13 @@ pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started,
     shells.spawn(errands::run(to_run, core.clone(), codec, replica.clone(), ledger.clone()));
     shells.spawn(errands::purge_settled(core.clone(), replica.clone(), block_time));
 
+    let other = |member: usize| {
+        veil_rpc::channel(&config.replication.members[member], Some(&config.identity))
+            .map(Stub::new)
+    };
+    let others = replica.others().into_iter().map(other).collect::<Result<_, _>>()?;
     let node = Node {
+        second_check: SecondCheck::new(shelf.clone(), workers.clone(), others),
         chain: genesis_rules.chain,
         archive: Archive::new(ledger),
         bad_parcels: Default::default(),

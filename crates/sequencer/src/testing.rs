@@ -31,7 +31,9 @@ pub fn observe(height: Height, final_batches: u64) -> Command {
 /// As a gateway would send them.
 pub fn contents(rules: &Rules, actions: &[Action]) -> Contents {
     let actions = actions.iter().map(|action| borsh::to_vec(action).unwrap().into()).collect();
-    proto::Contents { rules: borsh::to_vec(rules).unwrap().into(), actions }.try_into().unwrap()
+    proto::Contents { rules: borsh::to_vec(rules).unwrap().into(), actions, broadcast: true }
+        .try_into()
+        .unwrap()
 }
 
 impl Bench {

@@ -7,15 +7,23 @@ use tokio::sync::Semaphore;
 
 /// Runs one job on each core, in the order asked. Clones share the cores.
 #[derive(Clone)]
-pub struct Workers(Arc<Semaphore>);
+pub struct Workers {
+    cores: usize,
+    idle: Arc<Semaphore>,
+}
 
 impl Workers {
     pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get))))
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Self { cores, idle: Arc::new(Semaphore::new(cores)) }
+    }
+
+    pub fn cores(&self) -> usize {
+        self.cores
     }
 
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let core = self.0.clone().acquire_owned().await;
+        let core = self.idle.clone().acquire_owned().await;
         let done = veil_host::blocking(move || (job(), drop(core)).0).await;
         match done.map_err(|error| error.try_into_panic()) {
             Ok(output) => output,

@@ -10,7 +10,8 @@ use veil_protocol::{Rules, Unavailable};
 use super::admission::Admission;
 use super::chores::Chores;
 use super::credit::Credit;
-use super::messages::{Decision, Output, Reply, Request, StreamId};
+use super::messages::{Decision, Grant, Output, Reply, Request, StreamId};
+use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
 use crate::book::{Book, Command, Verdict};
 
@@ -26,6 +27,7 @@ pub struct Leader {
     pub epoch: u64,
     pub chores: Chores,
     triage: Triage,
+    traffic: Traffic,
     /// The groups of actions that are proposed and not yet applied, in order.
     in_log: VecDeque<Vec<Logged>>,
     actions_in_log: usize,
@@ -46,6 +48,7 @@ impl Leader {
             epoch,
             chores: Chores::new(book, now),
             triage: Triage::new(now),
+            traffic: Traffic::new(now),
             in_log: VecDeque::new(),
             actions_in_log: 0,
             streams: BTreeMap::new(),
@@ -67,6 +70,7 @@ impl Leader {
 
     pub fn take(&mut self, id: StreamId, arrived: Instant, requests: Vec<Request>, now: Instant) {
         if self.streams.contains_key(&id) {
+            self.traffic.count(requests.len(), now);
             requests.into_iter().for_each(|request| self.triage.arrive(id, arrived, request, now));
         }
     }
@@ -169,7 +173,7 @@ impl Leader {
             let Some(stream) = self.streams.get_mut(&ticket.stream) else { continue };
             stream.answer(book, ticket, verdict, now);
         }
-        let state = book.state();
+        let (state, wants_broadcast) = (book.state(), self.traffic.is_heavy(now));
         let terms = Some((state.charter.revision, *book.rules()));
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
@@ -177,7 +181,7 @@ impl Leader {
                 let terms = || Terms { charter: state.charter.clone(), height: state.height };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
-                    grant: stream.credit.grant(now),
+                    grant: Grant { wants_broadcast, ..stream.credit.grant(now) },
                     terms: has_new_terms.then(terms),
                 };
                 outputs.push(Output::Reply { stream: id, reply });

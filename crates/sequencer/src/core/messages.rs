@@ -116,6 +116,8 @@ pub enum Decision {
 pub struct Grant {
     pub cleared: u64,
     pub window: u32,
+    /// Whether it should send its parcels to the followers too.
+    pub wants_broadcast: bool,
 }
 
 /// The core's state in brief, for status, metrics and the shells' own limits.

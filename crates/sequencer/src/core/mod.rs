@@ -9,6 +9,7 @@ mod chores;
 mod credit;
 mod leader;
 mod messages;
+mod traffic;
 mod triage;
 
 use std::io;

@@ -18,6 +18,8 @@ const PREFIX_BYTES: usize = 5;
 pub struct Outline {
     parcels: Vec<ParcelId>,
     picks: Vec<Pick>,
+    /// Whether the followers should have all of its parcels.
+    pub broadcast: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -49,7 +51,11 @@ impl Outline {
             Pick { parcel, index, resend: *resend, decline: decline.clone() }
         };
         let picks = entries.iter().map(pick).collect();
-        (Self { parcels: parcels.iter().map(|parcel| parcel.id).collect(), picks }, parcels)
+        let broadcast = parcels.iter().all(|parcel| parcel.broadcast);
+        (
+            Self { parcels: parcels.iter().map(|parcel| parcel.id).collect(), picks, broadcast },
+            parcels,
+        )
     }
 
     /// The start of `entry` that holds its outline, and the rest. `None` if it has no outline.

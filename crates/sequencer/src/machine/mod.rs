@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::sync::watch;
 use veil_disk::background;
 use veil_protocol::{BATCH_ACTIONS_MAX, Genesis};
-use veil_replication::{Saved, SnapshotJob, StateMachine, snapshot_job};
+use veil_replication::{Saved, Shorthand, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, Trees};
 
 use self::snapshot::SavedBook;
@@ -23,6 +23,7 @@ use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::log::{Codec, Outline};
 use crate::shelf::Shelf;
+use crate::shorthand::Outlines;
 use crate::witnesses::Witnesses;
 
 /// The sequencer's replicated state machine.
@@ -129,6 +130,10 @@ impl StateMachine for Machine {
         self.core.load(core, builder.jobs.clone()).await;
         self.builder = Some(builder);
         Ok(())
+    }
+
+    fn shorthand(&self) -> Option<Arc<dyn Shorthand>> {
+        Some(Arc::new(Outlines { shelf: self.shelf.clone(), codec: self.codec.clone() }))
     }
 
     fn growing_dir(&self) -> PathBuf {

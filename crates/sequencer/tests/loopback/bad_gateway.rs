@@ -15,8 +15,8 @@ use crate::cluster::Cluster;
 
 fn parcel(rules: &Rules, action: Vec<u8>, request: Request) -> Parcel {
     let rules = borsh::to_vec(rules).unwrap().into();
-    let contents = Contents { rules, actions: vec![action.into()] };
-    Parcel { contents: Some(contents), first_id: 0, requests: vec![request] }
+    let contents = Contents { rules, actions: vec![action.into()], broadcast: false };
+    Parcel { contents: Some(contents), requests: vec![request], ..Parcel::default() }
 }
 
 /// Parcels that each hold one swap of `notes`, and that could never be proven or must not be logged.

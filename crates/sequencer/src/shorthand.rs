@@ -1,0 +1,39 @@
+//! Sends a follower only the outline of an entry whose parcels it has from the gateways.
+//!
+//! The follower fills the actions back in before it logs the entry. So every log holds whole
+//! actions, and a receipt still means that a majority has synced one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use veil_replication::Shorthand;
+
+use crate::log::{Codec, Outline};
+use crate::shelf::Shelf;
+
+/// A parcel has a shorter way than its outline, so one that is this much later is taken to be lost.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub struct Outlines {
+    pub shelf: Arc<Shelf>,
+    pub codec: Codec,
+}
+
+impl Shorthand for Outlines {
+    fn shorten(&self, entry: &Bytes) -> Option<Bytes> {
+        let (head, _) = Outline::split(entry)?;
+        Outline::of_head(head).ok()?.broadcast.then(|| entry.slice_ref(head))
+    }
+
+    fn expand(&self, head: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        let Self { shelf, codec } = self.clone();
+        Box::pin(async move {
+            let outline = Outline::of_head(&head).ok()?;
+            let shelved = shelf.wait_for(outline.parcels(), PATIENCE).await?;
+            codec.fill_in(&outline, &Vec::from_iter(shelved.iter().map(|it| it.contents.clone())))
+        })
+    }
+}

@@ -11,8 +11,12 @@ use std::time::{Duration, Instant};
 const LINE_MAX: usize = 1 << 17;
 /// Longer than an election. Nothing waits for longer.
 pub const PATIENCE: Duration = Duration::from_secs(2);
-/// The longest wait in an overload, and the period over which the line's growth is judged.
-const OVERLOAD_WAIT: Duration = Duration::from_millis(20);
+/// In an overload, a line that has waited this long is refused at the next beat.
+const OVERLOAD_WAIT: Duration = Duration::from_millis(10);
+/// The beat comes with the leader's answers, and those may be rare.
+const OFF_BEAT_WAIT: Duration = Duration::from_millis(80);
+/// The period over which the line's growth is judged.
+const PERIOD: Duration = Duration::from_millis(20);
 /// A stall makes a line grow while it moves only in its first period and its last.
 const GROWING_PERIODS: u32 = 3;
 /// A shorter line may be the work of a busy machine's scheduler.
@@ -25,6 +29,7 @@ pub struct Door<T> {
     period: Period,
     /// The periods in a row in which the line both moved and grew.
     growing: u32,
+    beat: u32,
     overloaded_until: Instant,
     excused_until: Instant,
 }
@@ -42,6 +47,7 @@ impl<T> Door<T> {
             line: VecDeque::new(),
             period,
             growing: 0,
+            beat: 0,
             overloaded_until: now,
             excused_until: now,
         }
@@ -71,13 +77,19 @@ impl<T> Door<T> {
         (self.overloaded_until, self.excused_until) = (now, now + MEMORY);
     }
 
-    /// The actions to refuse now.
-    pub fn turn_away(&mut self, now: Instant) -> Vec<T> {
+    /// The actions to refuse now. `beat` is the latest from the leader.
+    pub fn turn_away(&mut self, beat: u32, now: Instant) -> Vec<T> {
+        let on_beat = std::mem::replace(&mut self.beat, beat) != beat;
         self.judge_growth(now);
         let waited = self.line.front().map_or(Duration::ZERO, |(since, _)| now - *since);
         let outgrown = self.growing >= GROWING_PERIODS && self.line.len() > LONG_LINE;
         let is_overloaded = now < self.overloaded_until || (outgrown && now >= self.excused_until);
-        if waited < if is_overloaded { OVERLOAD_WAIT } else { PATIENCE } {
+        let allowed = match (is_overloaded, on_beat) {
+            (true, true) => OVERLOAD_WAIT,
+            (true, false) => OFF_BEAT_WAIT,
+            (false, _) => PATIENCE,
+        };
+        if waited < allowed {
             return Vec::new();
         }
         self.overloaded_until = now + MEMORY;
@@ -86,7 +98,7 @@ impl<T> Door<T> {
 
     fn judge_growth(&mut self, now: Instant) {
         let Period { start, length_at_start, has_moved } = self.period;
-        if now >= start + OVERLOAD_WAIT {
+        if now >= start + PERIOD {
             let has_grown = self.line.len() > length_at_start;
             self.growing = if has_moved && has_grown { self.growing + 1 } else { 0 };
             self.period = Period { start: now, length_at_start: self.line.len(), has_moved: false };
@@ -116,7 +128,8 @@ mod tests {
             if count > 0 {
                 run.admitted_after.extend(door.admit(count).iter().map(|since| milli - since));
             }
-            run.refused_after.extend(door.turn_away(now).iter().map(|since| milli - since));
+            run.refused_after
+                .extend(door.turn_away((milli / 50) as u32, now).iter().map(|since| milli - since));
         }
         run
     }

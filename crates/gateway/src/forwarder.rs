@@ -140,6 +140,7 @@ impl Forwarder {
             self.checker = terms.ok().map(|terms| Checker::new(self.key.clone(), &terms).into());
         }
         answers.into_iter().for_each(|answer| self.outstanding.deliver(answer));
+        self.turn_away(Unavailable::Overloaded, Instant::now());
     }
 
     /// Answers on the old link are never read, so the refusal of an earlier copy cannot be taken
@@ -150,6 +151,12 @@ impl Forwarder {
         self.outstanding.rewind();
     }
 
+    fn turn_away(&mut self, cause: Unavailable, now: Instant) {
+        for arrival in self.door.turn_away(self.link.as_ref().map_or(0, |link| link.beat), now) {
+            arrival.reply_to.turn_away(cause, arrival.resend);
+        }
+    }
+
     fn sweep(&mut self) {
         let now = Instant::now();
         let silent_for = match &self.link {
@@ -158,9 +165,7 @@ impl Forwarder {
         };
         let is_cut_off = self.link.is_none() || silent_for > PATIENCE * 3 / 4;
         let cause = if is_cut_off { Unavailable::NoQuorum } else { Unavailable::Overloaded };
-        for arrival in self.door.turn_away(now) {
-            arrival.reply_to.turn_away(cause, arrival.resend);
-        }
+        self.turn_away(cause, now);
         self.outstanding.give_up(now, cause);
 
         let outage = self.link.is_none() && silent_for > PATIENCE;

@@ -15,6 +15,7 @@ const DIAL_PAUSE: Duration = Duration::from_millis(25);
 /// One open call to a leader, with the credit that it has granted.
 pub struct Link {
     pub epoch: u64,
+    pub beat: u32,
     member: usize,
     opened_at: Instant,
     wants_broadcast: bool,
@@ -62,6 +63,7 @@ impl Link {
     pub async fn receive(&mut self) -> Option<Answers> {
         let answers = self.inbound.message().await.ok()??;
         (self.cleared, self.window) = (answers.cleared, answers.window as usize);
+        self.beat = answers.beat;
         (self.heard_at, self.wants_broadcast) = (Instant::now(), answers.wants_broadcast);
         Some(answers)
     }
@@ -96,6 +98,7 @@ async fn lend(
     let (_in_use, finished) = oneshot::channel();
     let link = Link {
         epoch,
+        beat: 0,
         member,
         opened_at: heard_at,
         wants_broadcast: false,

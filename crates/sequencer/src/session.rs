@@ -130,7 +130,7 @@ impl Session {
                 }
             }
             (message.cleared, message.window) = (last.cleared, last.window);
-            message.wants_broadcast = last.wants_broadcast;
+            (message.wants_broadcast, message.beat) = (last.wants_broadcast, last.beat);
             answers.send(message).await.ok()?;
         }
     }

@@ -69,7 +69,7 @@ impl Credit {
         let elapsed = now - std::mem::replace(&mut self.faded_at, now);
         let faded = self.window / (1.0 + self.agility() * elapsed.div_duration_f64(FADING_TIME));
         self.window = faded.clamp(WINDOW_MIN.into(), WINDOW_MAX.into());
-        Grant { cleared: self.cleared, window: self.window as u32, wants_broadcast: false }
+        Grant { cleared: self.cleared, window: self.window as u32, ..Grant::default() }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use veil_api::sequencer::Terms;
 use veil_protocol::{Rules, Unavailable};
@@ -22,9 +22,11 @@ const GATHERED_SHARE: usize = 16;
 const ENTRY_ACTIONS_MAX: usize = 128;
 /// About 12 MB. Credit keeps far below it, unless gateways are very many.
 const IN_LOG_MAX: usize = 1 << 14;
+const BEAT: Duration = Duration::from_millis(50);
 
 pub struct Leader {
     pub epoch: u64,
+    since: Instant,
     pub chores: Chores,
     triage: Triage,
     traffic: Traffic,
@@ -46,6 +48,7 @@ impl Leader {
     pub fn new(epoch: u64, book: &Book, now: Instant) -> Self {
         Self {
             epoch,
+            since: now,
             chores: Chores::new(book, now),
             triage: Triage::new(now),
             traffic: Traffic::new(now),
@@ -174,6 +177,7 @@ impl Leader {
             stream.answer(book, ticket, verdict, now);
         }
         let (state, wants_broadcast) = (book.state(), self.traffic.is_heavy(now));
+        let beat = (now - self.since).div_duration_f64(BEAT) as u64 as u32;
         let terms = Some((state.charter.revision, *book.rules()));
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
@@ -181,7 +185,7 @@ impl Leader {
                 let terms = || Terms { charter: state.charter.clone(), height: state.height };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
-                    grant: Grant { wants_broadcast, ..stream.credit.grant(now) },
+                    grant: Grant { wants_broadcast, beat, ..stream.credit.grant(now) },
                     terms: has_new_terms.then(terms),
                 };
                 outputs.push(Output::Reply { stream: id, reply });

@@ -118,6 +118,8 @@ pub struct Grant {
     pub window: u32,
     /// Whether it should send its parcels to the followers too.
     pub wants_broadcast: bool,
+    /// It is the same for every gateway, and tells those that are overloaded when to refuse.
+    pub beat: u32,
 }
 
 /// The core's state in brief, for status, metrics and the shells' own limits.

@@ -1,8 +1,9 @@
 //! The one line in which actions wait for a core and for credit, before any cryptography.
 //!
 //! Trades come in chains, so refusing one dooms most of those behind it. The door therefore refuses
-//! the whole line at once, which is always the newest work. It must not do so for a line that will
-//! drain by itself, as after a stall, an election or one large message.
+//! the whole line at once, which is always the newest work. Chains cross gateways, so all of them
+//! do it on the same beat from the leader. A line that will drain by itself is not refused, as
+//! after a stall, an election or one large message.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -12,7 +13,9 @@ const LINE_MAX: usize = 1 << 17;
 /// Longer than an election. Nothing waits for longer.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// In an overload, a line that has waited this long is refused at the next beat.
-const OVERLOAD_WAIT: Duration = Duration::from_millis(10);
+const OVERLOAD_WAIT: Duration = Duration::from_millis(20);
+/// A burst finds cold threads and little credit. Until the line has waited this long, it may grow.
+const ONSET_WAIT: Duration = Duration::from_millis(70);
 /// The beat comes with the leader's answers, and those may be rare.
 const OFF_BEAT_WAIT: Duration = Duration::from_millis(80);
 /// The period over which the line's growth is judged.
@@ -82,7 +85,8 @@ impl<T> Door<T> {
         let on_beat = std::mem::replace(&mut self.beat, beat) != beat;
         self.judge_growth(now);
         let waited = self.line.front().map_or(Duration::ZERO, |(since, _)| now - *since);
-        let outgrown = self.growing >= GROWING_PERIODS && self.line.len() > LONG_LINE;
+        let outgrown =
+            self.growing >= GROWING_PERIODS && self.line.len() > LONG_LINE && waited >= ONSET_WAIT;
         let is_overloaded = now < self.overloaded_until || (outgrown && now >= self.excused_until);
         let allowed = match (is_overloaded, on_beat) {
             (true, true) => OVERLOAD_WAIT,
@@ -159,7 +163,8 @@ mod tests {
         for offered in [110, 130, 300, 1000] {
             let run = run(10_000, |_| offered, |_| 100);
             assert_eq!(run.admitted_after.len(), 10_000 * 100, "{offered}");
-            assert!(p99(&run.admitted_after) <= 20 && p99(&run.refused_after) <= 20, "{offered}");
+            let waits = [&run.admitted_after, &run.refused_after].map(|waits| p99(waits));
+            assert!(waits.iter().all(|wait| *wait <= 70), "{waits:?} at {offered}");
         }
     }
 
@@ -167,7 +172,7 @@ mod tests {
     fn a_line_that_moves_in_rare_lumps_is_found_out_within_the_patience() {
         let run = run(10_000, |_| 1, |milli| usize::from(milli % 400 < 32));
         assert!(run.refused_after.iter().all(|wait| *wait <= PATIENCE.as_millis() as u64));
-        assert!(run.admitted_after.iter().rev().take(100).all(|wait| *wait <= 20));
+        assert!(run.admitted_after.iter().rev().take(100).all(|wait| *wait <= 70));
     }
 
     #[test]

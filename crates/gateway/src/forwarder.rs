@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::MissedTickBehavior;
 use veil_api::sequencer::proto::Answers;
-use veil_api::sequencer::{PARCEL_ACTIONS_MAX, SequencerClient, Terms};
+use veil_api::sequencer::{PARCEL_ACTIONS_MAX, SequencerClient, Terms, worth_sending};
 use veil_protocol::{Encoded, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
@@ -24,9 +24,6 @@ use crate::outstanding::{Outstanding, Parcel};
 const TICK: Duration = Duration::from_millis(5);
 /// A leader that owes answers and gives none for this long is dialled again.
 const SILENCE: Duration = Duration::from_secs(10);
-/// A parcel waits until it holds this share of the actions in flight. So parcels grow with the
-/// load, no timer is needed, and gathering adds this share of a receipt's wait at most.
-const GATHERED_SHARE: usize = 16;
 /// Signatures are cheaper to check together, so fewer than this are not split between cores.
 const SPLIT_ACTIONS_MIN: usize = 4;
 
@@ -115,7 +112,7 @@ impl Forwarder {
         while self.checking.len() < self.cores + self.cores.div_ceil(2) {
             let in_flight = link.in_flight() + self.being_checked;
             let available = self.door.len().min(link.window().saturating_sub(in_flight));
-            let gathered = (in_flight / GATHERED_SHARE).clamp(1, PARCEL_ACTIONS_MAX);
+            let gathered = worth_sending(in_flight).min(PARCEL_ACTIONS_MAX);
             if available < gathered {
                 return;
             }

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use veil_api::sequencer::Stub;
 use veil_api::sequencer::proto::VouchRequest;
 use veil_protocol::Breach;
@@ -20,32 +19,30 @@ use crate::workers::Workers;
 
 /// How long the leader waits for a follower, before it checks the parcel itself.
 const PATIENCE: Duration = Duration::from_millis(40);
-/// How long a follower that has not helped is left alone.
-const REST: Duration = Duration::from_millis(500);
-/// The leader also orders, signs and answers, so it gives signatures one core in this many.
-const OWN_SHARE: usize = 4;
+/// How long a follower that has not helped is left alone. It doubles with each failure in a row.
+const REST_MIN: Duration = Duration::from_millis(20);
+const REST_MAX: Duration = Duration::from_secs(10);
 /// Asking costs about as much as checking this many actions.
 const SHARED_ACTIONS_MIN: usize = 4;
 
 pub struct SecondCheck {
     shelf: Arc<Shelf>,
     workers: Workers,
-    own_cores: Semaphore,
     followers: Vec<Follower>,
     turn: AtomicUsize,
 }
 
 struct Follower {
     client: Stub,
-    rests_until: Mutex<Instant>,
+    /// When its last rest ends, and how long the next would be.
+    rest: Mutex<(Instant, Duration)>,
 }
 
 impl SecondCheck {
     /// `others` are the other replicas.
     pub fn new(shelf: Arc<Shelf>, workers: Workers, others: Vec<Stub>) -> Self {
-        let follower = |client| Follower { client, rests_until: Instant::now().into() };
+        let follower = |client| Follower { client, rest: Mutex::new((Instant::now(), REST_MIN)) };
         Self {
-            own_cores: Semaphore::new(workers.cores().div_ceil(OWN_SHARE)),
             followers: others.into_iter().map(follower).collect(),
             turn: AtomicUsize::new(0),
             shelf,
@@ -57,8 +54,8 @@ impl SecondCheck {
     pub async fn check(&self, contents: Contents) -> Result<Arc<Parcel>, BadParcel> {
         let shelved = self.shelf.put(contents, Instant::now());
         let Contents { id, actions, broadcast, .. } = &*shelved.contents;
-        let own_core = self.own_cores.try_acquire();
-        let is_shared = own_core.is_err() && *broadcast && actions.len() >= SHARED_ACTIONS_MIN;
+        let is_shared =
+            *broadcast && actions.len() >= SHARED_ACTIONS_MIN && !self.workers.are_idle();
         if let Some(follower) = is_shared.then(|| self.next_follower()).flatten()
             && let (true, parcel) =
                 tokio::join!(follower.vouches_for(id), self.shelf.open(&shelved))
@@ -76,16 +73,16 @@ impl SecondCheck {
         }
     }
 
-    async fn check_here(&self, shelved: &Shelved) -> Result<Arc<Parcel>, BadParcel> {
-        let parcel = self.shelf.open(shelved).await?;
-        let signed = self.workers.run(move || parcel.is_signed().then_some(parcel)).await;
-        signed.ok_or(Breach::Unsigned.into())
+    async fn check_here(&self, shelved: &Arc<Shelved>) -> Result<Arc<Parcel>, BadParcel> {
+        let if_signed =
+            |it: Arc<Parcel>| it.is_signed().then_some(it).ok_or(Breach::Unsigned.into());
+        self.shelf.open_and(shelved, if_signed).await
     }
 
     fn next_follower(&self) -> Option<&Follower> {
         let (now, turn) = (Instant::now(), self.turn.fetch_add(1, Relaxed));
         let in_turn = self.followers.iter().cycle().skip(turn.checked_rem(self.followers.len())?);
-        in_turn.take(self.followers.len()).find(|follower| *follower.rests_until.lock() <= now)
+        in_turn.take(self.followers.len()).find(|follower| follower.rest.lock().0 <= now)
     }
 }
 
@@ -94,8 +91,11 @@ impl Follower {
         let (mut client, parcel) = (self.client.clone(), Bytes::copy_from_slice(id));
         let reply = tokio::time::timeout(PATIENCE, client.vouch(VouchRequest { parcel })).await;
         let vouches = matches!(reply, Ok(Ok(reply)) if reply.get_ref().is_signed);
-        if !vouches {
-            *self.rests_until.lock() = Instant::now() + REST;
+        let (now, (until, next)) = (Instant::now(), &mut *self.rest.lock());
+        if vouches {
+            *next = REST_MIN;
+        } else if now >= *until {
+            (*until, *next) = (now + *next, REST_MAX.min(2 * *next));
         }
         vouches
     }

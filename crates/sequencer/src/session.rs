@@ -14,9 +14,9 @@ use tonic::{Status, Streaming};
 use veil_api::gateway::Outcome;
 use veil_api::gateway::proto::ActionAnswer;
 use veil_api::sequencer::proto::{self, Answers};
-use veil_protocol::{Encoded, Refusal};
+use veil_protocol::{CheckedAction, Encoded, Refusal};
 
-use crate::book::Spender;
+use crate::book::{Placement, Spender};
 use crate::core::{Decision, Grant, Input, Reply, Request, StreamId, WINDOW_MAX};
 use crate::node::Node;
 use crate::parcel::{ActionId, BadParcel, Contents, Parcel, action_id};
@@ -26,6 +26,8 @@ use crate::transit::Transit;
 const AT_ONCE: usize = 256;
 /// Receipts signed in one job: about half a millisecond.
 const SIGNING_CHUNK: usize = 32;
+/// Waking another thread costs as much as signing this many.
+const SIGNED_IN_PLACE_MAX: usize = 8;
 /// Past this many retries being looked up, further ones are answered "unknown" and come back.
 const RETRIES_MAX: usize = 1 << 14;
 
@@ -148,16 +150,12 @@ impl Session {
             }
         }
         let mut jobs = Vec::new();
-        while !placed.is_empty() {
+        while placed.len() > SIGNED_IN_PLACE_MAX {
             let chunk: Vec<_> = placed.drain(..placed.len().min(SIGNING_CHUNK)).collect();
             let node = self.node.clone();
-            jobs.push(self.node.workers.run(move || {
-                Vec::from_iter(chunk.into_iter().map(|(id, placement, action)| {
-                    Outcome::Receipted(node.notary.receipt(placement, action.posted()))
-                        .to_answer(id)
-                }))
-            }));
+            jobs.push(self.node.workers.run(move || receipts(&node, chunk)));
         }
+        signed.answers.extend(receipts(&self.node, placed));
         signed.answers.extend(stream::iter(jobs).buffered(AT_ONCE).concat().await);
         signed
     }
@@ -170,6 +168,13 @@ struct Signed {
     to_look_up: Vec<(u64, ActionId, Spender)>,
     grant: Grant,
     terms: Vec<u8>,
+}
+
+fn receipts(node: &Node, placed: Vec<(u64, Placement, Arc<CheckedAction>)>) -> Vec<ActionAnswer> {
+    let sign = |(id, placement, action): (_, _, Arc<CheckedAction>)| {
+        Outcome::Receipted(node.notary.receipt(placement, action.posted())).to_answer(id)
+    };
+    placed.into_iter().map(sign).collect()
 }
 
 fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Request, BadParcel> {

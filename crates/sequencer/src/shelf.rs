@@ -3,13 +3,13 @@
 //! It is only a cache. The log holds whole actions, and whatever is missing here is read from there.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, watch};
+use tokio::sync::{Notify, watch};
 
 use crate::book::Command;
 use crate::history::History;
@@ -39,7 +39,7 @@ struct Held {
 
 pub struct Shelved {
     pub contents: Arc<Contents>,
-    opened: OnceCell<Result<Arc<Parcel>, BadParcel>>,
+    opened: OnceLock<Result<Arc<Parcel>, BadParcel>>,
     applied: AtomicUsize,
 }
 
@@ -59,7 +59,7 @@ impl Shelf {
         }
         held.actions += contents.actions.len();
         held.arrivals.push_back((now, contents.id));
-        let (contents, opened) = (Arc::new(contents), OnceCell::new());
+        let (contents, opened) = (Arc::new(contents), OnceLock::new());
         let shelved = Arc::new(Shelved { contents, opened, applied: AtomicUsize::new(0) });
         held.by_id.insert(shelved.contents.id, shelved.clone());
         drop(held);
@@ -86,12 +86,25 @@ impl Shelf {
     }
 
     /// Executes the parcel's actions, unless that has been done.
-    pub async fn open(&self, shelved: &Shelved) -> Result<Arc<Parcel>, BadParcel> {
-        let open = || {
-            let (contents, history) = (shelved.contents.clone(), self.history.borrow().clone());
-            self.workers.run(move || Parcel::open(contents, history.as_ref()).map(Arc::new))
+    pub async fn open(&self, shelved: &Arc<Shelved>) -> Result<Arc<Parcel>, BadParcel> {
+        match shelved.opened.get() {
+            Some(opened) => opened.clone(),
+            None => self.open_and(shelved, Ok).await,
+        }
+    }
+
+    /// Like [`Self::open`], and goes on with `then` on the same core.
+    pub async fn open_and(
+        &self,
+        shelved: &Arc<Shelved>,
+        then: fn(Arc<Parcel>) -> Result<Arc<Parcel>, BadParcel>,
+    ) -> Result<Arc<Parcel>, BadParcel> {
+        let (shelved, history) = (shelved.clone(), self.history.borrow().clone());
+        let job = move || {
+            let open = || Parcel::open(shelved.contents.clone(), history.as_ref()).map(Arc::new);
+            shelved.opened.get_or_init(open).clone().and_then(then)
         };
-        shelved.opened.get_or_init(open).await.clone()
+        self.workers.run(job).await
     }
 
     /// The command that `outline` stands for, if all its parcels are here. It is about to be applied.

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 
+const IDLE_SHARE: usize = 8;
+
 /// Runs one job on each core, in the order asked. Clones share the cores.
 #[derive(Clone)]
 pub struct Workers {
@@ -18,8 +20,9 @@ impl Workers {
         Self { cores, idle: Arc::new(Semaphore::new(cores)) }
     }
 
-    pub fn cores(&self) -> usize {
-        self.cores
+    /// Whether nearly all of the cores are free.
+    pub fn are_idle(&self) -> bool {
+        (self.cores - self.idle.available_permits()) * IDLE_SHARE < self.cores
     }
 
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {

@@ -79,14 +79,27 @@ impl Command {
         }
         match config {
             NodeConfig::Ledger(config) => veil_ledger::run(config, shutdown).await?,
-            NodeConfig::Sequencer(config) => veil_sequencer::run(config, shutdown).await?,
-            NodeConfig::Gateway(config) => veil_gateway::run(config, shutdown).await?,
+            NodeConfig::Sequencer(config) => {
+                on_few_threads(veil_sequencer::run(config, shutdown))?.await??
+            }
+            NodeConfig::Gateway(config) => {
+                on_few_threads(veil_gateway::run(config, shutdown))?.await??
+            }
             NodeConfig::Prover(config) => veil_prover::run(config, shutdown).await?,
             NodeConfig::Exchange(config) => veil_exchange::run(config, shutdown).await?,
         }
         tracing::info!("stopped");
         Ok(())
     }
+}
+
+/// For a node whose tasks only move messages, and compute on other threads. With a thread for each
+/// core, much of its time would go to waking them.
+fn on_few_threads<F>(node: F) -> std::io::Result<veil_host::Thread<F::Output>>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    veil_host::threads("node", (std::thread::available_parallelism()?.get() / 4).max(2), node)
 }
 
 /// JSON lines on standard error, or plain text for a terminal. `RUST_LOG` sets the level.

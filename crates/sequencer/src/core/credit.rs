@@ -1,6 +1,6 @@
 //! How many actions a gateway may have on their way to the leader or in its hands.
 //!
-//! Each quick answer widens the window, each slow one narrows it, and it fades with time. So it is
+//! Each quick answer widens the window, each slow one narrows it, and a wide one fades. So it is
 //! far wider than the traffic needs while the leader keeps up, and otherwise holds the leader's queue
 //! to [`QUEUE_TARGET`], whether the limit is a core, a disk or a link.
 
@@ -12,12 +12,12 @@ use super::messages::Grant;
 pub const WINDOW_MAX: u32 = 8192;
 /// Takes under half a second on a link of 0.5 Mbit/s.
 const WINDOW_MIN: u32 = 32;
-/// A new leader finds gateways with a backlog.
-const FIRST_WINDOW: u32 = 1024;
-/// The window is about what was answered quickly in this time.
-const FADING_TIME: Duration = Duration::from_millis(350);
+/// Fading stops here, so that a burst on a quiet stream need not wait for its window to grow.
+const RESTING_WINDOW: u32 = 256;
+/// The window is about what was answered quickly in twice this time.
+const FADING_TIME: Duration = Duration::from_millis(175);
 /// The wait, beyond that of the quickest commit, at which an answer leaves the window as it is.
-const QUEUE_TARGET: Duration = Duration::from_millis(40);
+const QUEUE_TARGET: Duration = Duration::from_millis(35);
 /// The quickest commit is that of the last one or two such periods.
 const BASELINE_PERIOD: Duration = Duration::from_secs(10);
 
@@ -33,7 +33,7 @@ pub struct Credit {
 
 impl Credit {
     pub fn new(now: Instant) -> Self {
-        let (window, quickest) = (FIRST_WINDOW.into(), [Duration::MAX; 2]);
+        let (window, quickest) = (RESTING_WINDOW.into(), [Duration::MAX; 2]);
         Self { cleared: 0, window, faded_at: now, quickest, period_start: now }
     }
 
@@ -49,7 +49,8 @@ impl Credit {
             self.quickest[0] = self.quickest[0].min(took);
         }
         let queued = took.saturating_sub(self.baseline().unwrap_or(took));
-        self.window += self.agility() * (1.0 - queued.div_duration_f64(QUEUE_TARGET)).max(-0.5);
+        self.window +=
+            self.agility() * (2.0 - 2.0 * queued.div_duration_f64(QUEUE_TARGET)).max(-0.75);
     }
 
     fn baseline(&self) -> Option<Duration> {
@@ -59,7 +60,7 @@ impl Credit {
     /// A change shows only one commit later. So where commits are slow the window must change
     /// slowly too, or it would swing.
     fn agility(&self) -> f64 {
-        QUEUE_TARGET.div_duration_f64(QUEUE_TARGET + 2 * self.baseline().unwrap_or_default())
+        QUEUE_TARGET.div_duration_f64(QUEUE_TARGET + 4 * self.baseline().unwrap_or_default())
     }
 
     pub fn grant(&mut self, now: Instant) -> Grant {
@@ -68,6 +69,7 @@ impl Credit {
         }
         let elapsed = now - std::mem::replace(&mut self.faded_at, now);
         let faded = self.window / (1.0 + self.agility() * elapsed.div_duration_f64(FADING_TIME));
+        let faded = faded.max(self.window.min(RESTING_WINDOW.into()));
         self.window = faded.clamp(WINDOW_MIN.into(), WINDOW_MAX.into());
         Grant { cleared: self.cleared, window: self.window as u32, ..Grant::default() }
     }
@@ -109,6 +111,15 @@ mod tests {
             assert_eq!(rate, per_second);
             assert!(longest <= commit_ms + 45, "{longest} ms at {per_second} a second");
         }
+    }
+
+    #[test]
+    fn a_quiet_stream_keeps_room_for_a_burst_and_a_slow_link_loses_it() {
+        let (start, minute) = (Instant::now(), Duration::from_secs(60));
+        assert_eq!(Credit::new(start).grant(start + minute).window, RESTING_WINDOW);
+        let mut credit = Credit::new(start);
+        (0..2000).for_each(|n| credit.answered(Duration::from_millis(4 + n), true));
+        assert_eq!(credit.grant(start + minute).window, WINDOW_MIN);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
-use veil_api::sequencer::Terms;
+use veil_api::sequencer::{Terms, worth_sending};
 use veil_protocol::{Rules, Unavailable};
 
 use super::admission::Admission;
@@ -15,9 +15,6 @@ use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
 use crate::book::{Book, Command, Verdict};
 
-/// An entry waits until it holds this share of the actions in the log's hands. So entries grow with
-/// the load, no timer is needed, and gathering adds this share of a commit's time at most.
-const GATHERED_SHARE: usize = 16;
 /// About 100 KB, so that encrypting, sending, syncing and applying overlap.
 const ENTRY_ACTIONS_MAX: usize = 128;
 /// About 12 MB. Credit keeps far below it, unless gateways are very many.
@@ -155,7 +152,7 @@ impl Leader {
     fn propose(&mut self, outputs: &mut Vec<Output>) {
         loop {
             let count = self.triage.for_log.len().min(ENTRY_ACTIONS_MAX);
-            let gathered = (self.actions_in_log / GATHERED_SHARE).clamp(1, ENTRY_ACTIONS_MAX);
+            let gathered = worth_sending(self.actions_in_log).min(ENTRY_ACTIONS_MAX);
             if count < gathered || self.actions_in_log >= IN_LOG_MAX {
                 return;
             }

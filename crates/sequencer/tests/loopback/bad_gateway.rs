@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::StreamExt;
 use veil_api::gateway::Outcome;
-use veil_api::sequencer::proto::sequencer_client::SequencerClient;
-use veil_api::sequencer::proto::{Contents, Parcel, Request};
-use veil_protocol::{Action, Encoded, Fee, Fill, Leg, Refusal, Rules};
+use veil_api::sequencer::Stub;
+use veil_api::sequencer::proto::{Contents, Parcel, Request, VouchRequest};
+use veil_protocol::{Action, Encoded, Fee, Fill, Leg, Refusal, Rules, hash_of};
 use veil_rpc::Role;
 use veil_sample::Held;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
 
 fn parcel(rules: &Rules, action: Vec<u8>, request: Request) -> Parcel {
     let rules = borsh::to_vec(rules).unwrap().into();
@@ -48,10 +48,14 @@ fn bad_parcels(cluster: &mut Cluster, notes: &[Held; 2]) -> Vec<Parcel> {
     parcels
 }
 
+fn replica(cluster: &Cluster, member: usize, caller: Role) -> Stub {
+    let (url, identity) = (&cluster.sequencer_urls()[member], cluster.authority.identity(caller));
+    Stub::new(veil_rpc::channel(url, Some(&identity)).unwrap())
+}
+
 async fn send_to_leader(cluster: &Cluster, parcels: Vec<Parcel>) -> Vec<Outcome> {
-    let (url, count) = (&cluster.sequencer_urls()[cluster.accepting_leader().await], parcels.len());
-    let identity = cluster.authority.identity(Role::Gateway);
-    let mut leader = SequencerClient::new(veil_rpc::channel(url, Some(&identity)).unwrap());
+    let mut leader = replica(cluster, cluster.accepting_leader().await, Role::Gateway);
+    let count = parcels.iter().map(|parcel| parcel.requests.len()).sum();
     let numbered = parcels.into_iter().zip(0..).map(|(it, n)| Parcel { first_id: 64 * n, ..it });
     let requests = futures::stream::iter(numbered).chain(futures::stream::pending());
     let mut replies = leader.order(requests).await.unwrap().into_inner();
@@ -77,4 +81,68 @@ async fn a_bad_gateway_gets_no_receipt_for_what_cannot_be_proven_and_settlement_
     assert!(outcomes.iter().all(|outcome| *outcome == Outcome::Unknown), "{outcomes:?}");
     let (_, same_notes) = cluster.trade(&cluster.client(0), &mut notes).await;
     cluster.assert_settled(&[behind_them, same_notes]).await;
+}
+
+/// A parcel that is said to be broadcast, with the next four swaps of `notes`.
+fn broadcast_parcel(cluster: &mut Cluster, notes: &mut [Held; 2], is_signed: bool) -> Parcel {
+    let swap = |index| {
+        let mut action;
+        (action, *notes) = cluster.owner.swap(&notes[0], &notes[1]);
+        let Action::Swap { legs, .. } = &mut action else { unreachable!() };
+        legs[0].signed.signature.scalar[0] ^= u8::from(!is_signed && index == 2);
+        (Bytes::from(borsh::to_vec(&action).unwrap()), Request { index, ..Request::default() })
+    };
+    let (actions, requests) = (0..4).map(swap).unzip();
+    let rules = borsh::to_vec(&cluster.genesis.rules()).unwrap().into();
+    let contents = Contents { rules, actions, broadcast: true };
+    Parcel { contents: Some(contents), requests, ..Parcel::default() }
+}
+
+async fn vouches(mut follower: Stub, parcel: &Parcel) -> Result<bool, tonic::Status> {
+    let Contents { rules, actions, .. } = parcel.contents.as_ref().unwrap();
+    let actions = Vec::from_iter(actions.iter().map(|action| &action[..]));
+    let parcel = hash_of("veil/parcel", &(&rules[..], actions)).to_vec().into();
+    Ok(follower.vouch(VouchRequest { parcel }).await?.get_ref().is_signed)
+}
+
+async fn shelve(cluster: &Cluster, parcels: &[Parcel]) {
+    for member in 0..3 {
+        let contents = Vec::from_iter(parcels.iter().flat_map(|parcel| parcel.contents.clone()));
+        let mut replica = replica(cluster, member, Role::Gateway);
+        let mut end = replica.shelve(futures::stream::iter(contents)).await.unwrap();
+        end.get_mut().message().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_vouch_only_for_sound_parcels_and_a_broadcast_that_is_withheld_loses_nothing() {
+    let mut cluster = Cluster::planned().started();
+    let [a, b, c, d] = cluster.deposit().await;
+    let (mut notes, mut others) = ([a, b], [c, d]);
+    let sound = Vec::from_iter((0..12).map(|_| broadcast_parcel(&mut cluster, &mut notes, true)));
+    let forged = broadcast_parcel(&mut cluster, &mut others, false);
+    let shelved = [&sound[..6], std::slice::from_ref(&forged)].concat();
+
+    let follower = (cluster.accepting_leader().await + 1) % 3;
+    let as_leader = replica(&cluster, follower, Role::Sequencer);
+    eventually("a follower's word", async || {
+        shelve(&cluster, &shelved).await;
+        assert!(!vouches(as_leader.clone(), &forged).await.unwrap());
+        vouches(as_leader.clone(), &sound[0]).await.unwrap().then_some(())
+    })
+    .await;
+    assert!(!vouches(as_leader, &sound[6]).await.unwrap());
+    assert!(vouches(replica(&cluster, follower, Role::Gateway), &sound[0]).await.is_err());
+
+    let mut outcomes = send_to_leader(&cluster, [sound, vec![forged]].concat()).await;
+    assert_eq!(outcomes.split_off(48), [const { Outcome::Unknown }; 4]);
+    let receipt = |outcome| match outcome {
+        Outcome::Receipted(receipt) => receipt,
+        other => panic!("{other:?}"),
+    };
+    cluster.assert_settled(&Vec::from_iter(outcomes.into_iter().map(receipt))).await;
+    let nullifiers = cluster.genesis.aged.count + 2 * 48;
+    for member in 0..3 {
+        cluster.replica_where(|it, status| it == member && status.nullifiers == nullifiers).await;
+    }
 }

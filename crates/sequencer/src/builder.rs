@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use veil_disk::background;
 use veil_protocol::{RollupState, Rules, Statement, Witness};
 use veil_replication::GrowingFile;
-use veil_store::{NoteSnapshot, Trees};
+use veil_store::{Checkpoint, NoteSnapshot, Trees};
 
 use crate::book::Draft;
 use crate::history::History;
@@ -49,6 +49,7 @@ pub struct SavedTrees {
     pub state: RollupState,
     pub notes: NoteSnapshot,
     pub nullifiers: GrowingFile,
+    pub checkpoint: Checkpoint,
 }
 
 /// A [`Job`] that is done with the trees.
@@ -141,7 +142,7 @@ async fn change_trees(
                 Step::Publish(Box::new(witness))
             }
             Job::Forget(final_batches) => Step::Forget(final_batches.min(trees.state().batches)),
-            Job::Save(to) => Step::Save(to, Box::new(save(&trees))),
+            Job::Save(to) => Step::Save(to, Box::new(save(&mut trees))),
         };
         let _ = steps.send(step).await;
         // A stop is noticed only here.
@@ -161,13 +162,14 @@ fn build(trees: &mut Trees, draft: &Draft, rules: Rules) -> io::Result<Witness> 
     Ok(witness)
 }
 
-fn save(trees: &Trees) -> SavedTrees {
+fn save(trees: &mut Trees) -> SavedTrees {
     let (path, length) = trees.nullifiers().key_file();
     let name = path.file_name().expect("the key file has a name").to_string_lossy().into_owned();
     SavedTrees {
         state: trees.state().clone(),
         notes: trees.notes().snapshot(),
         nullifiers: GrowingFile { name, length },
+        checkpoint: trees.checkpoint(),
     }
 }
 

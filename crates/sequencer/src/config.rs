@@ -32,14 +32,14 @@ pub struct Config {
     /// What must stay free.
     #[serde(default)]
     pub reserves: Reserves,
-    /// Where the nullifier set's index and tree are kept. They are rebuilt at every start.
+    /// Where the nullifier set's index and tree are kept. If they are lost, a start rebuilds them.
     #[serde(default)]
     pub cache: Cache,
     /// Health checks and metrics.
     pub monitor: Option<veil_monitor::Config>,
 }
 
-/// About 40 bytes a nullifier, in memory up to a limit and on disk beyond it.
+/// 42 bytes a nullifier on disk, and the memory that spares the disk some of its work.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cache {
@@ -63,8 +63,10 @@ impl Config {
     pub(crate) fn nullifier_location(&self) -> Location {
         let default = Location::new(self.data_dir.join("nullifiers"));
         let Cache { memory_mib, dir } = self.cache.clone();
+        // Replicas on one machine may be given the same directory.
+        let own = |dir: PathBuf| dir.join(format!("sequencer-{}", self.replication.member));
         Location {
-            cache_dir: dir.unwrap_or_else(|| self.data_dir.join("cache")),
+            cache_dir: dir.map_or_else(|| self.data_dir.join("cache"), own),
             memory_bytes: memory_mib
                 .map_or(default.memory_bytes, |mib| mib.saturating_mul(1 << 20)),
             ..default

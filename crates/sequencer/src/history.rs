@@ -8,9 +8,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use veil_protocol::Nullifier;
 use veil_store::NullifierReader;
 
-/// What this many look-ups need fits well in a core's own cache.
-const PREFETCHED: usize = 64;
-
 /// Can be read from any thread, and never waits for the builder. Clones are cheap.
 #[derive(Clone)]
 pub struct History {
@@ -44,12 +41,11 @@ impl History {
     pub fn probe_all(&self, nullifiers: &[Nullifier]) -> Vec<Probe> {
         // Read first, so that the look-ups see all that it counts.
         let length = self.length.load(Ordering::Acquire);
-        let probe = |nullifier| match self.index_of(nullifier) {
-            Ok(index) => index.map_or(Probe::NotAmong(length), Probe::SpentAfter),
-            Err(_) => Probe::default(),
-        };
-        let chunks = nullifiers.chunks(PREFETCHED).inspect(|it| self.set.prefetch(it.iter()));
-        chunks.flatten().map(probe).collect()
+        let probe = |index: Option<u64>| index.map_or(Probe::NotAmong(length), Probe::SpentAfter);
+        match self.set.indexes_of(nullifiers) {
+            Ok(indexes) => indexes.into_iter().map(probe).collect(),
+            Err(_) => vec![Probe::default(); nullifiers.len()],
+        }
     }
 
     pub fn index_of(&self, nullifier: &Nullifier) -> io::Result<Option<u64>> {

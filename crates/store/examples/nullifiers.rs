@@ -1,24 +1,33 @@
-//! Measures the nullifier set: building it, reopening it, and look-ups beside insertions.
+//! Measures the nullifier set as a replica uses it: each nullifier is looked up, then inserted with a
+//! witness, and checkpoints are saved meanwhile. Then it restarts with nothing in the page cache.
 //!
 //!     cargo run --release -p veil-store --example nullifiers -- --aged 200000000 DIR
 
 mod common;
 
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
-use veil_protocol::{Aged, Nullifier, RollupState};
-use veil_store::{Location, NullifierReader, NullifierSet, aged};
+use veil_disk::{background, uncached};
+use veil_protocol::{Aged, Nullifier};
+use veil_store::{Checkpoint, Location, NullifierReader, NullifierSet, aged};
 
 use self::common::cpu_seconds;
 
 /// The nullifiers in a full batch.
 const BATCH: usize = 4_000;
+/// A replica looks about this many up at once.
+const PARCEL: usize = 50;
+const LOOK_UP_THREADS: usize = 2;
+const BUILDER_THREADS: usize = 4;
+/// About as often as a replica takes a snapshot.
+const BATCHES_PER_CHECKPOINT: usize = 200;
+const BATCHES_PER_REPORT: usize = 1_000;
 
 #[derive(Parser)]
 struct Args {
@@ -30,9 +39,12 @@ struct Args {
     /// The memory budget, in MiB. The default is a third of the machine's.
     #[arg(long)]
     memory_mib: Option<u64>,
-    /// The batches to insert.
+    /// The batches to insert at each rate.
     #[arg(long, default_value_t = 2_000)]
     batches: usize,
+    /// The insertions a second to offer, one after another. 0 is as many as the set takes.
+    #[arg(long, default_value = "0", value_delimiter = ',')]
+    rates: Vec<u32>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -42,82 +54,154 @@ fn main() -> anyhow::Result<()> {
     location.memory_bytes = args.memory_mib.map_or(location.memory_bytes, |mib| mib << 20);
     let aged = Aged { seed: [1; 32], count: args.aged };
 
-    let state = timed("genesis state", || aged::state(&aged, dir.path()))?;
+    let mut state = timed("genesis state", || aged::state(&aged, dir.path()))?;
     let mut set = timed("first start", || NullifierSet::open(&location, &aged, &state))?;
-    println!("resident: {}; room for {} more", memory("VmRSS:"), set.reader().room()?);
-
-    let done = AtomicBool::new(false);
-    let reader = set.reader();
-    thread::scope(|scope| {
-        let lookups = scope.spawn(|| look_up_until(&reader, &done));
-        let inserted = timed("inserting", || insert(&mut set, args.batches));
-        done.store(true, Ordering::Relaxed);
-        print_latency("look-up", &lookups.join().expect("the reader does not panic")?, 1e3, "µs");
-        inserted
-    })?;
-    println!("resident: {}", memory("VmRSS:"));
-
-    fs::File::open(set.key_file().0)?.sync_data()?;
-    let state = RollupState { nullifiers: set.count(), nullifier_root: set.root(), ..state };
-    drop((set, reader));
-    // Linux forgets the peak so far, which includes making the genesis state with the default budget.
-    let _ = fs::write("/proc/self/clear_refs", "5");
-    timed("restart", || NullifierSet::open(&location, &aged, &state))?;
-    println!("peak resident in the restart: {}", memory("VmHWM:"));
-    Ok(())
-}
-
-fn insert(set: &mut NullifierSet, batches: usize) -> anyhow::Result<()> {
-    let (mut latency, mut total) = (Histogram::new(3)?, Duration::ZERO);
-    for _ in 0..batches {
-        let nullifiers: Vec<_> = (0..BATCH).map(|_| Nullifier(rand::random())).collect();
-        let start = Instant::now();
-        set.insert_with_witness(&nullifiers, &[])?;
-        latency.record(start.elapsed().as_nanos().try_into()?)?;
-        total += start.elapsed();
-        ensure!(set.reader().index_of(&nullifiers[BATCH - 1])? == Some(set.count() - 1));
+    let mut spent = Vec::new();
+    for rate in args.rates {
+        println!("offering {rate}/s");
+        spent = load(&mut set, args.batches, rate)?;
     }
-    println!("inserts with a witness: {:.0}/s", (batches * BATCH) as f64 / total.as_secs_f64());
-    print_latency("batch", &latency, 1e6, "ms");
+    let keys: Vec<_> = (0..200_000).map(|_| Nullifier(rand::random())).collect();
+    let (reader, start) = (set.reader(), Instant::now());
+    keys.chunks(PARCEL).try_for_each(|parcel| check_unspent(&reader, parcel))?;
+    println!("look-ups on one thread: {:.0}/s", keys.len() as f64 / start.elapsed().as_secs_f64());
+
+    set.checkpoint().save()?;
+    fs::File::open(set.key_file().0)?.sync_data()?;
+    (state.nullifiers, state.nullifier_root) = (set.count(), set.root());
+    drop((set, reader));
+    println!("disk: {:.1} GB", release_files(dir.path())? as f64 / 1e9);
+    // Linux forgets the peak so far.
+    let _ = fs::write("/proc/self/clear_refs", "5");
+    let set = timed("restart", || NullifierSet::open(&location, &aged, &state))?;
+    println!("peak resident in the restart: {} MiB", figure("status", "VmHWM:") >> 10);
+    let indexes = (set.count() - BATCH as u64..set.count()).map(Some);
+    ensure!(set.reader().indexes_of(&spent)?.into_iter().eq(indexes));
     Ok(())
 }
 
-/// Times look-ups of unspent nullifiers, in groups with pauses as a sequencer makes them.
-fn look_up_until(reader: &NullifierReader, done: &AtomicBool) -> anyhow::Result<Histogram<u64>> {
-    let mut latency = Histogram::new(3)?;
-    while !done.load(Ordering::Relaxed) {
-        for _ in 0..20 {
-            let nullifier = Nullifier(rand::random());
+/// Returns the last batch.
+fn load(set: &mut NullifierSet, batches: usize, rate: u32) -> anyhow::Result<Vec<Nullifier>> {
+    let ((looked_up, queue), (to_save, checkpoints)) = (sync_channel(2), sync_channel(1));
+    let parcel_every = Duration::from_secs((PARCEL * LOOK_UP_THREADS) as u64).checked_div(rate);
+    thread::scope(|scope| {
+        let saver = scope.spawn(|| checkpoints.into_iter().try_for_each(Checkpoint::save));
+        let readers = [(); LOOK_UP_THREADS].map(|()| {
+            let (reader, looked_up) = (set.reader(), looked_up.clone());
+            scope.spawn(move || look_up(&reader, &looked_up, parcel_every.unwrap_or_default()))
+        });
+        drop(looked_up);
+        let last = insert(set, batches, queue, to_save);
+        let mut latency = Histogram::new(3)?;
+        for reader in readers {
+            latency.add(reader.join().expect("a reader does not panic")?)?;
+        }
+        print_latency(&format!("looking up {PARCEL}"), &latency);
+        saver.join().expect("the saver does not panic")?;
+        last
+    })
+}
+
+fn look_up(
+    reader: &NullifierReader,
+    looked_up: &SyncSender<Vec<Nullifier>>,
+    parcel_every: Duration,
+) -> anyhow::Result<Histogram<u64>> {
+    let (mut latency, mut due) = (Histogram::new(3)?, Instant::now());
+    loop {
+        let batch: Vec<_> = (0..BATCH).map(|_| Nullifier(rand::random())).collect();
+        for parcel in batch.chunks(PARCEL) {
+            due += parcel_every;
+            thread::sleep(due.saturating_duration_since(Instant::now()));
             let start = Instant::now();
-            ensure!(reader.index_of(&nullifier)?.is_none());
+            check_unspent(reader, parcel)?;
             latency.record(start.elapsed().as_nanos().try_into()?)?;
         }
-        thread::sleep(Duration::from_millis(1));
+        if looked_up.send(batch).is_err() {
+            return Ok(latency);
+        }
     }
-    Ok(latency)
+}
+
+fn check_unspent(reader: &NullifierReader, nullifiers: &[Nullifier]) -> anyhow::Result<()> {
+    ensure!(reader.indexes_of(nullifiers)?.iter().all(Option::is_none));
+    Ok(())
+}
+
+fn insert(
+    set: &mut NullifierSet,
+    batches: usize,
+    queue: Receiver<Vec<Nullifier>>,
+    to_save: SyncSender<Checkpoint>,
+) -> anyhow::Result<Vec<Nullifier>> {
+    let pool = background::pool("builder", BUILDER_THREADS)?;
+    let (mut latency, mut since, mut last) = (Histogram::new(3)?, Usage::now(), Vec::new());
+    for (batch, done) in queue.iter().zip(1..=batches) {
+        let start = Instant::now();
+        pool.install(|| set.insert_with_witness(&batch, &[]))?;
+        latency.record(start.elapsed().as_nanos().try_into()?)?;
+        last = batch;
+        if done % BATCHES_PER_CHECKPOINT == 0 {
+            to_save.send(set.checkpoint()).ok().context("saving a checkpoint failed")?;
+        }
+        if done % BATCHES_PER_REPORT == 0 || done == batches {
+            std::mem::replace(&mut since, Usage::now())
+                .print(((done - 1) % BATCHES_PER_REPORT + 1) * BATCH);
+        }
+    }
+    print_latency(&format!("inserting {BATCH}"), &latency);
+    Ok(last)
+}
+
+struct Usage {
+    at: Instant,
+    /// CPU microseconds, bytes read from the disk and bytes written to it.
+    totals: [f64; 3],
+}
+
+impl Usage {
+    fn now() -> Self {
+        let [read, written] = ["read_bytes:", "write_bytes:"].map(|it| figure("io", it) as f64);
+        Self { at: Instant::now(), totals: [cpu_seconds() * 1e6, read, written] }
+    }
+
+    fn print(&self, insertions: usize) {
+        let (now, insertions) = (Self::now(), insertions as f64);
+        let [cpu, read, written] = [0, 1, 2].map(|i| (now.totals[i] - self.totals[i]) / insertions);
+        println!(
+            "  {:.0} insertions/s; each {cpu:.1} CPU-µs, {read:.0} B read, {written:.0} B written; {} MiB resident",
+            insertions / self.at.elapsed().as_secs_f64(),
+            figure("status", "VmRSS:") >> 10,
+        );
+    }
+}
+
+/// Drops the files from the page cache, and returns their size.
+fn release_files(dir: &Path) -> anyhow::Result<u64> {
+    fs::read_dir(dir)?.try_fold(0, |bytes, entry| {
+        let entry = entry?;
+        uncached::release(&entry.path());
+        Ok(bytes + entry.metadata()?.len())
+    })
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     let (start, cpu_before) = (Instant::now(), cpu_seconds());
     let result = work();
-    println!(
-        "{what}: {:.1} s, {:.1} CPU-s",
-        start.elapsed().as_secs_f64(),
-        cpu_seconds() - cpu_before
-    );
+    let (seconds, cpu_seconds) = (start.elapsed().as_secs_f64(), cpu_seconds() - cpu_before);
+    println!("{what}: {seconds:.1} s, {cpu_seconds:.1} CPU-s");
     result
 }
 
-fn print_latency(what: &str, nanos: &Histogram<u64>, per_unit: f64, unit: &str) {
+fn print_latency(what: &str, nanos: &Histogram<u64>) {
     let [p50, p99, p999, max] =
-        [0.5, 0.99, 0.999, 1.0].map(|at| nanos.value_at_quantile(at) as f64 / per_unit);
-    println!("{what}: p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} {unit}");
+        [0.5, 0.99, 0.999, 1.0].map(|at| nanos.value_at_quantile(at) as f64 / 1e6);
+    println!("  {what}: p50 {p50:.2}, p99 {p99:.2}, p99.9 {p999:.2}, max {max:.2} ms");
 }
 
-fn memory(field: &str) -> String {
-    let status = fs::read_to_string("/proc/self/status");
-    let line = |status: String| {
-        Some(status.lines().find_map(|line| line.strip_prefix(field))?.trim().to_owned())
-    };
-    status.ok().and_then(line).unwrap_or_else(|| "unknown".into())
+/// A number that Linux keeps for this process, or 0 elsewhere.
+fn figure(file: &str, field: &str) -> u64 {
+    let text = fs::read_to_string(Path::new("/proc/self").join(file)).unwrap_or_default();
+    let rest = text.lines().find_map(|line| line.strip_prefix(field));
+    rest.and_then(|rest| rest.split_whitespace().next()?.parse().ok()).unwrap_or(0)
 }

@@ -1,20 +1,24 @@
 //! What can go wrong with the trees.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use veil_protocol::{Nullifier, Violation};
 
 const REJOIN: &str = "empty this node's data directory so that it copies a peer's";
 
-/// After [`Error::Io`] from a call that changes a tree, that tree must be opened afresh. Every other
-/// error leaves it as it was.
+/// After [`Error::Io`] or any damage, the trees must be opened afresh. Every other error leaves them
+/// as they were.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("{path} is damaged: it does not lead to the nullifier root; {REJOIN}")]
     DamagedKeyFile { path: PathBuf },
+    #[error("{path} is damaged; the next start makes it again")]
+    DamagedCache { path: PathBuf },
+    #[error("the nullifier set cannot be used until a restart: {cause}")]
+    Withdrawn { cause: String },
     #[error("{path} holds {found} nullifiers, and {expected} were stored; {REJOIN}")]
     ShortKeyFile { path: PathBuf, found: u64, expected: u64 },
     #[error("{path} has format version {found}, and this release reads version {known}")]
@@ -35,6 +39,17 @@ pub enum Error {
     Expired,
     #[error(transparent)]
     InvalidBatch(#[from] Violation),
+}
+
+impl Error {
+    pub(crate) fn damaged_cache(path: &Path) -> Self {
+        Self::DamagedCache { path: path.to_owned() }
+    }
+
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        use io::ErrorKind::{OutOfMemory, QuotaExceeded, StorageFull};
+        matches!(self, Self::Io(it) if matches!(it.kind(), StorageFull | QuotaExceeded | OutOfMemory))
+    }
 }
 
 impl From<Error> for io::Error {

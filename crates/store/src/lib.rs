@@ -11,5 +11,5 @@ mod trees;
 
 pub use error::Error;
 pub use notes::{NoteSnapshot, NoteTree};
-pub use nullifiers::{Location, NullifierReader, NullifierSet};
+pub use nullifiers::{Checkpoint, Location, NullifierReader, NullifierSet};
 pub use trees::Trees;

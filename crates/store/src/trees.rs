@@ -7,7 +7,7 @@ use veil_protocol::{
     RollupState, Rules, SignatureSum, Statement, Witness,
 };
 
-use crate::{Error, Location, NoteTree, NullifierSet};
+use crate::{Checkpoint, Error, Location, NoteTree, NullifierSet};
 
 /// Both trees, and the state that they are in.
 pub struct Trees {
@@ -65,6 +65,11 @@ impl Trees {
 
     pub fn nullifiers(&self) -> &NullifierSet {
         &self.nullifiers
+    }
+
+    /// See [`NullifierSet::checkpoint`].
+    pub fn checkpoint(&mut self) -> Checkpoint {
+        self.nullifiers.checkpoint()
     }
 
     /// Applies the next batch and returns its witness, which holds its statement and so the batch.

@@ -92,6 +92,7 @@ impl StateMachine for Machine {
         let (key, witnesses) = (self.codec.key.clone(), self.witnesses.clone());
         Ok(snapshot_job(move |dir| async move {
             let trees = trees.await.map_err(|_| builder_failed())?;
+            trees.checkpoint.save()?;
             let hashed = witnesses.save(state.final_batches..trees.state.batches, &dir)?;
             let book = SavedBook { chain: *state.charter.chain(), sealed: trees.state, state };
             let write = || snapshot::write(&dir, &key, &book, trees.notes);

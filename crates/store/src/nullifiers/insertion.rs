@@ -1,28 +1,22 @@
 //! Inserting nullifiers: first a step that only reads and may refuse, then one that writes.
 
-use std::io;
-
 use rayon::prelude::*;
-use veil_protocol::lanes::compress_each;
-use veil_protocol::{AbsenceProof, Digest, IndexedLeaf, Nullifier, NullifierWitness};
+use veil_protocol::{AbsenceProof, IndexedLeaf, Nullifier, NullifierWitness};
 
-use super::merkle::Opening;
+use super::index::SHARDS;
+use super::tree::{Opening, Placed};
 use super::{Key, NullifierSet};
 use crate::Error;
 
-/// A thread looks up at least this many keys at a time.
+/// A thread looks up this many keys at a time.
 const KEYS_PER_TASK: usize = 128;
-
-/// A leaf of the tree and its position.
-pub type Placed = (u64, IndexedLeaf);
 
 /// An insertion that has passed every check. It is good until the set changes.
 pub struct Insertion {
     keys: Vec<Key>,
-    opened: Vec<Placed>,
     opening: Opening,
-    /// The new hash of each leaf that changes or is added, by increasing position.
-    changed: Vec<(u64, Digest)>,
+    /// Each leaf that changes or is added, by increasing position.
+    changed: Vec<Placed>,
 }
 
 impl NullifierSet {
@@ -38,15 +32,15 @@ impl NullifierSet {
         nullifiers: &[Nullifier],
         void: &[Nullifier],
     ) -> Result<NullifierWitness, Error> {
-        Ok(self.apply(self.prepare(nullifiers, void)?)?)
+        self.apply(self.prepare(nullifiers, void)?)
     }
 
     /// Shows that `nullifier` is not under the current root, as an exit from a frozen rollup must.
     pub fn prove_absent(&self, nullifier: &Nullifier) -> Result<AbsenceProof, Error> {
-        let (index, leaf) = self.reader.order.leaf_at(&nullifier.0)?;
-        let path = self.open_leaves(&[(index, leaf)])?.paths;
+        let (leaves, opening) = self.shared.guard(|| self.open_at(&[*nullifier], None))?;
+        let (index, leaf) = leaves[0];
         check_excluded(nullifier, &leaf)?;
-        Ok(AbsenceProof { index, leaf, path })
+        Ok(AbsenceProof { index, leaf, path: opening.paths })
     }
 
     /// The first half of [`Self::insert_with_witness`].
@@ -56,67 +50,78 @@ impl NullifierSet {
         void: &[Nullifier],
     ) -> Result<Insertion, Error> {
         // The last leaf's path holds all that appending needs.
-        let members = [void, &[Nullifier(self.keys().key(self.count())?)]].concat();
-        let (low_leaves, member_leaves) = (self.leaves_at(nullifiers)?, self.leaves_at(&members)?);
-        let mut opened = [&low_leaves[..], &member_leaves].concat();
-        opened.sort_unstable_by_key(|(position, _)| *position);
-        opened.dedup();
-        let opening = self.open_leaves(&opened)?;
-
-        for (nullifier, (_, leaf)) in nullifiers.iter().zip(&low_leaves) {
+        let open = || self.open_at(&[nullifiers, void].concat(), Some(self.count()));
+        let (leaves, opening) = self.shared.guard(open)?;
+        let (low_leaves, void_leaves) = leaves.split_at(nullifiers.len());
+        for (nullifier, (_, leaf)) in nullifiers.iter().zip(low_leaves) {
             check_excluded(nullifier, leaf)?;
         }
-        for (member, (_, leaf)) in members.iter().zip(&member_leaves) {
+        for (member, (_, leaf)) in void.iter().zip(void_leaves) {
             if leaf.key != *member {
                 return Err(Error::NotSpent(*member));
             }
         }
-        let changed = hashes(&changed_leaves(nullifiers, &low_leaves, self.merkle.len())?);
+        let changed = changed_leaves(nullifiers, low_leaves, self.tree.len())?;
         let keys = nullifiers.iter().map(|nullifier| nullifier.0).collect();
-        Ok(Insertion { keys, opened, opening, changed })
+        Ok(Insertion { keys, opening, changed })
     }
 
     /// The second half of [`Self::insert_with_witness`].
-    pub(crate) fn apply(&mut self, insertion: Insertion) -> io::Result<NullifierWitness> {
-        let Insertion { keys, opened, opening, changed } = insertion;
-        let (order, first) = (&self.reader.order, self.merkle.len());
-        let file_keys = || {
-            // The keys go first: a reader that finds an index entry then reads its key.
-            order.keys.write(first, &keys)?;
-            keys.iter().zip(first..).try_for_each(|(key, position)| order.insert(key, position))
-        };
-        let (updated, filed) = rayon::join(|| self.merkle.update(&opening, &changed), file_keys);
-        updated.and(filed)?;
-        Ok(NullifierWitness { opened, paths: opening.paths })
-    }
-
-    fn leaves_at(&self, nullifiers: &[Nullifier]) -> io::Result<Vec<Placed>> {
-        let tasks = nullifiers.par_iter().with_min_len(KEYS_PER_TASK);
-        tasks.map(|nullifier| self.reader.order.leaf_at(&nullifier.0)).collect()
-    }
-
-    /// The key file may have been damaged since it was opened, and a wrong key would give a wrong root.
-    fn open_leaves(&self, leaves: &[Placed]) -> Result<Opening, Error> {
-        let mut positions: Vec<_> = leaves.iter().map(|(position, _)| *position).collect();
-        positions.dedup();
-        let (opening, expected) = rayon::join(|| self.merkle.open(&positions), || hashes(leaves));
-        let opening = opening?;
-        if !expected.into_iter().all(|(position, hash)| opening.leaf(position) == hash) {
-            return Err(Error::DamagedKeyFile { path: self.keys().path().to_owned() });
+    pub(crate) fn apply(&mut self, insertion: Insertion) -> Result<NullifierWitness, Error> {
+        let Insertion { keys, opening, changed } = insertion;
+        if !keys.is_empty() {
+            self.shared.clone().guard(|| self.write(&keys, &opening, &changed))?;
         }
-        Ok(opening)
+        Ok(NullifierWitness { opened: opening.leaves, paths: opening.paths })
+    }
+
+    fn write(&mut self, keys: &[Key], opening: &Opening, changed: &[Placed]) -> Result<(), Error> {
+        let (index, len) = (&self.shared.index, self.tree.len() + keys.len() as u64);
+        let floor = self.shared.checkpoints.as_ref().map_or(len, |saved| saved.floor());
+        let budget = self.shared.budget(len);
+        let change_tree = || {
+            self.tree.update(opening, changed)?;
+            self.tree.write_back(changed, keys.len(), budget.leaf_lap, floor)
+        };
+        let file_keys = || {
+            index.append(keys)?;
+            let due = self.index_sweep.due(keys.len(), budget.index_lap, SHARDS).into_par_iter();
+            due.try_for_each(|shard| index.merge(shard, floor, budget.index_is_resident))
+        };
+        let (updated, filed) = rayon::join(change_tree, file_keys);
+        updated.and(filed)?;
+        self.root = self.tree.root(&*index.keys.file)?;
+        self.after_insertion(keys.len())
+    }
+
+    /// Opens the leaf that holds or excludes each of `nullifiers`, and the one at `also`.
+    fn open_at(
+        &self,
+        nullifiers: &[Nullifier],
+        also: Option<u64>,
+    ) -> Result<(Vec<Placed>, Opening), Error> {
+        let index = &self.shared.index;
+        let tasks = nullifiers.par_chunks(KEYS_PER_TASK);
+        let found = tasks.map(|task| index.leaves_at(task.iter().map(|nullifier| &nullifier.0)));
+        let found = found.collect::<Result<Vec<_>, _>>()?.concat();
+        let mut positions: Vec<_> = found.iter().copied().chain(also).collect();
+        positions.sort_unstable();
+        positions.dedup();
+
+        let opening = self.tree.open(&positions, &index.keys)?;
+        let leaves: Vec<_> = found.into_iter().map(|at| (at, opening.leaf(at))).collect();
+        let spans = |(nullifier, (_, leaf)): (&Nullifier, &Placed)| {
+            leaf.key <= *nullifier && (*nullifier < leaf.next || leaf.next == Nullifier::MAX)
+        };
+        if !nullifiers.iter().zip(&leaves).all(spans) {
+            return Err(Error::damaged_cache(index.space.file.path()));
+        }
+        Ok((leaves, opening))
     }
 }
 
 fn check_excluded(nullifier: &Nullifier, leaf: &IndexedLeaf) -> Result<(), Error> {
     if leaf.excludes(nullifier) { Ok(()) } else { Err(Error::AlreadySpent(*nullifier)) }
-}
-
-fn hashes(leaves: &[Placed]) -> Vec<(u64, Digest)> {
-    let blocks: Vec<_> =
-        leaves.iter().map(|(_, leaf)| [leaf.key.block(), leaf.next.block()]).collect();
-    let hashes = compress_each(blocks.len(), |i| blocks[i].each_ref());
-    leaves.iter().map(|(position, _)| *position).zip(hashes).collect()
 }
 
 /// The new contents of each leaf that changes, when `nullifiers` are appended from position `first`.

@@ -1,29 +1,52 @@
-//! Where the set is stored, and how much more of it fits there.
+//! Where the set is stored, how it spends its memory, and how much more of it fits.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use super::KEY_BYTES;
-use super::pager::Pager;
 use veil_disk::{Memory, durable, free_disk_bytes};
 
-/// The index and the leaves take 40 bytes an entry, and a rebuild briefly needs 44.
-const PAGED_BYTES: u64 = 44;
-/// Upper tree levels, recent index entries and changes to leaves on disk are never paged.
-const RESIDENT_BYTES: u64 = 5;
+use super::file::Place;
+use super::{KEY_BYTES, index};
+use crate::Error;
+
+/// The leaves take 32 bytes an entry and the index 9, with a little more for tables and free slots.
+const DERIVED_BYTES: u64 = 42;
+/// An insertion takes this much of the log for a lap.
+const LOGGED_BYTES: u64 = 98;
+/// The tree's upper levels and the index's tables and recent entries are never paged.
+const RESIDENT_BYTES: u64 = 1;
+/// A change waits for half a lap on average, and takes 78 bytes meanwhile. So this keeps the
+/// changes to 40% of the budget.
+const BUDGET_BYTES_PER_LAP_INSERTION: u64 = 96;
+/// These bound what a start reads, whatever the size of the set.
+const LEAF_LAP_MAX: u64 = 1 << 25;
+const INDEX_LAP_MAX: u64 = 1 << 26;
+const LAP_MIN: u64 = 1 << 10;
+/// A disk with less than this to spare beside the derived files would soon be full.
+const SPARE_DISK_BYTES: u64 = 4 << 30;
 /// The budget where the system does not say how much memory it has.
 const FALLBACK_MEMORY_BYTES: u64 = 2 << 30;
 
 /// Where a nullifier set lives.
 #[derive(Debug, Clone)]
 pub struct Location {
-    /// Holds the key file: 28 bytes a nullifier, and the only part that is kept.
+    /// Holds the key file: 28 bytes a nullifier, and the only part that cannot be made again.
     pub dir: PathBuf,
-    /// Holds what is derived from the keys, 40 bytes a nullifier, once that outgrows `memory_bytes`.
+    /// Holds what is derived from the keys: 42 bytes a nullifier, and a log of up to 3.3 GB.
     pub cache_dir: PathBuf,
-    /// How much derived data stays in memory.
+    /// What the set may use beside the page cache and one byte a nullifier. With less, it reads and
+    /// writes more.
     pub memory_bytes: u64,
+}
+
+/// How a set of some size spends its memory.
+pub(super) struct Budget {
+    /// The insertions in which every change to a leaf is written to the file.
+    pub leaf_lap: u64,
+    /// The same for the entries of the index.
+    pub index_lap: u64,
+    pub index_is_resident: bool,
 }
 
 impl Location {
@@ -40,17 +63,71 @@ impl Location {
         self.dir.join("nullifiers")
     }
 
-    pub(super) fn room(&self, pager: &Pager) -> io::Result<u64> {
+    pub(super) fn budget(&self, len: u64) -> Budget {
+        let affordable = self.memory_bytes / BUDGET_BYTES_PER_LAP_INSERTION;
+        Budget {
+            leaf_lap: (len / 8).min(affordable).clamp(LAP_MIN, LEAF_LAP_MAX),
+            index_lap: (len / 32).clamp(LAP_MIN, INDEX_LAP_MAX),
+            index_is_resident: len.saturating_mul(index::ENTRY_BYTES as u64)
+                <= self.memory_bytes / 2,
+        }
+    }
+
+    /// A place for `bytes` that are needed only for a moment.
+    pub(super) fn scratch(&self, bytes: u64) -> Place {
+        self.memory_for(bytes).unwrap_or_else(|| Place::Nameless(self.cache_dir.clone()))
+    }
+
+    /// Where to derive a set of `count` keys, of which `unwritten` have yet to take their room. That
+    /// is `on_disk`, unless the disk is too small and the memory is not.
+    pub(super) fn choose(
+        &self,
+        on_disk: Place,
+        count: u64,
+        unwritten: u64,
+    ) -> Result<Place, Error> {
+        let free = self.free()?;
+        let key_bytes = unwritten.saturating_mul(KEY_BYTES as u64);
+        let left = free.cache_disk.saturating_sub(if free.same_disk { key_bytes } else { 0 });
+        let derived_bytes = count.saturating_mul(DERIVED_BYTES);
+        let is_roomy = left.saturating_sub(derived_bytes) >= derived_bytes.min(SPARE_DISK_BYTES);
+        match self.memory_for(derived_bytes).filter(|_| !is_roomy) {
+            Some(memory) if key_bytes <= free.key_disk => Ok(memory),
+            _ if key_bytes <= free.key_disk && derived_bytes <= left => Ok(on_disk),
+            _ => {
+                let room = free.entries(DERIVED_BYTES, RESIDENT_BYTES);
+                Err(Error::NoRoom { dir: self.cache_dir.clone(), wanted: count, room })
+            }
+        }
+    }
+
+    /// How many more nullifiers fit in a set whose derived files are in `place`.
+    pub(super) fn room(&self, place: &Place) -> io::Result<u64> {
+        Ok(match place {
+            Place::Kept(_) => self.free()?.entries(DERIVED_BYTES + LOGGED_BYTES, RESIDENT_BYTES),
+            Place::Nameless(_) => self.free()?.entries(DERIVED_BYTES, RESIDENT_BYTES),
+            #[cfg(target_os = "linux")]
+            Place::Memory => self.free()?.entries(0, DERIVED_BYTES + RESIDENT_BYTES),
+        })
+    }
+
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    fn memory_for(&self, bytes: u64) -> Option<Place> {
+        #[cfg(target_os = "linux")]
+        if bytes <= self.memory_bytes.min(Memory::available() / 2) {
+            return Some(Place::Memory);
+        }
+        None
+    }
+
+    fn free(&self) -> io::Result<Free> {
         let device = |dir: &Path| fs::metadata(dir).map(|dir| dir.dev()).map_err(durable::at(dir));
-        let free = Free {
+        Ok(Free {
             key_disk: free_disk_bytes(&self.dir)?,
             cache_disk: free_disk_bytes(&self.cache_dir)?,
             same_disk: device(&self.dir)? == device(&self.cache_dir)?,
             memory: Memory::available(),
-            pager_memory: pager.spare_memory_bytes(),
-            pager_disk: pager.spare_disk_bytes(),
-        };
-        Ok(free.entries())
+        })
     }
 }
 
@@ -60,20 +137,15 @@ struct Free {
     cache_disk: u64,
     same_disk: bool,
     memory: u64,
-    pager_memory: u64,
-    pager_disk: u64,
 }
 
 impl Free {
-    fn entries(&self) -> u64 {
+    /// How many entries fit, if each takes these bytes of the cache's disk and of memory.
+    fn entries(&self, cache_bytes: u64, memory_bytes: u64) -> u64 {
         let key_bytes = KEY_BYTES as u64;
-        let paged =
-            self.pager_memory.saturating_add(self.pager_disk).saturating_add(self.cache_disk);
-        let by_cache = paged / (PAGED_BYTES + if self.same_disk { key_bytes } else { 0 });
-        // The pager spends its budget before it turns to the disk, whether or not the memory is there.
-        let by_memory = (self.memory / (PAGED_BYTES + RESIDENT_BYTES))
-            .max(self.memory.saturating_sub(self.pager_memory) / RESIDENT_BYTES);
-        (self.key_disk / key_bytes).min(by_cache).min(by_memory)
+        let cache_bytes = cache_bytes + if self.same_disk { key_bytes } else { 0 };
+        let by_cache = self.cache_disk.checked_div(cache_bytes).unwrap_or(u64::MAX);
+        (self.key_disk / key_bytes).min(by_cache).min(self.memory / memory_bytes)
     }
 }
 
@@ -84,24 +156,13 @@ mod tests {
     #[test]
     fn the_scarcest_resource_sets_the_room() {
         const PLENTY: u64 = 1 << 50;
-        let roomy = || Free {
-            key_disk: PLENTY,
-            cache_disk: PLENTY,
-            same_disk: false,
-            memory: PLENTY,
-            pager_memory: 0,
-            pager_disk: 0,
-        };
-        assert_eq!(Free { key_disk: 2_800, ..roomy() }.entries(), 100);
-        assert_eq!(
-            Free { cache_disk: 400, pager_memory: 2_000, pager_disk: 2_000, ..roomy() }.entries(),
-            100
-        );
-        assert_eq!(
-            Free { key_disk: 7_200, cache_disk: 7_200, same_disk: true, ..roomy() }.entries(),
-            100
-        );
-        assert_eq!(Free { memory: 4_900, pager_memory: PLENTY, ..roomy() }.entries(), 100);
-        assert_eq!(Free { memory: 940, pager_memory: 440, ..roomy() }.entries(), 100);
+        let roomy =
+            || Free { key_disk: PLENTY, cache_disk: PLENTY, same_disk: false, memory: PLENTY };
+        assert_eq!(Free { key_disk: 2_800, ..roomy() }.entries(42, 1), 100);
+        assert_eq!(Free { cache_disk: 4_200, ..roomy() }.entries(42, 1), 100);
+        let shared = Free { key_disk: 7_000, cache_disk: 7_000, same_disk: true, ..roomy() };
+        assert_eq!(shared.entries(42, 1), 100);
+        assert_eq!(Free { memory: 100, ..roomy() }.entries(42, 1), 100);
+        assert_eq!(Free { memory: 4_300, cache_disk: 0, ..roomy() }.entries(0, 43), 100);
     }
 }

@@ -1,3 +1,5 @@
+mod restarts;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -8,9 +10,9 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use veil_protocol::tree::depth_for;
-use veil_protocol::{Frontier, IndexedLeaf};
+use veil_protocol::{Aged, Frontier, IndexedLeaf, RollupState};
 
-use super::insertion::Placed;
+use super::tree::Placed;
 use super::*;
 use crate::aged;
 
@@ -78,10 +80,19 @@ impl Fixture {
 
         self.keys.extend(nullifiers);
         assert_eq!(self.set.root(), self.model_root());
-        self.set.reader.prefetch(self.keys.iter().chain([&Nullifier::MAX]));
-        for (key, index) in self.keys[1..].iter().zip(0..) {
-            assert_eq!(self.set.reader.index_of(key).unwrap(), Some(index));
-        }
+        self.check_indexes();
+    }
+
+    fn check_indexes(&self) {
+        let found = self.set.reader().indexes_of(&self.keys[1..]).unwrap();
+        assert!(found.into_iter().eq((0..self.set.count()).map(Some)));
+    }
+
+    /// Writes the index's entries to its file.
+    fn settle(&mut self) {
+        (0..2).for_each(|_| self.set.checkpoint().save().unwrap());
+        let (index, floor) = (&self.set.shared.index, self.set.tree.len());
+        (0..index::SHARDS).for_each(|shard| index.merge(shard, floor, false).unwrap());
     }
 
     fn state(&self) -> RollupState {
@@ -92,7 +103,9 @@ impl Fixture {
         }
     }
 
+    /// The fixture's own set must be replaced before it is used again.
     fn reopen(&self, state: &RollupState) -> Result<NullifierSet, Error> {
+        self.set.shared.checkpoints.iter().for_each(Checkpoints::close);
         NullifierSet::open(&self.location, &self.aged, state)
     }
 
@@ -110,7 +123,8 @@ fn a_set_grown_from_nothing_matches_the_model_at_every_depth() {
     for count in [0, 1, 1, 1, 1, 3, 1, 7, 47, 1, 1, 63, 1, 400] {
         let nullifiers = fixture.fresh(count, 0);
         fixture.insert_and_check(&nullifiers);
-        assert_eq!(fixture.reopen(&fixture.state()).unwrap().root(), fixture.set.root());
+        fixture.set = fixture.reopen(&fixture.state()).unwrap();
+        assert_eq!(fixture.set.root(), fixture.model_root());
     }
 }
 
@@ -133,8 +147,10 @@ fn keys_ground_into_one_shard_or_one_tag_are_still_told_apart() {
     for (count, shared) in [(300, 6), (9_000, 2), (600, 4), (50, 6)] {
         let nullifiers = fixture.fresh(count, shared);
         fixture.insert_and_check(&nullifiers);
+        fixture.settle();
+        fixture.check_indexes();
         for absent in fixture.fresh(20, shared) {
-            assert_eq!(fixture.set.reader.index_of(&absent).unwrap(), None);
+            assert_eq!(fixture.set.reader().index_of(&absent).unwrap(), None);
         }
     }
     fixture.set = fixture.reopen(&fixture.state()).unwrap();
@@ -155,7 +171,7 @@ fn n1_a_spent_or_repeated_nullifier_is_refused_and_changes_nothing() {
     assert!(matches!(refused, Err(Error::NotSpent(named)) if named == other));
 
     assert_eq!(fixture.state(), before);
-    assert_eq!(fixture.set.reader.index_of(&new).unwrap(), None);
+    assert_eq!(fixture.set.reader().index_of(&new).unwrap(), None);
     fixture.insert_and_check(&[new, other]);
 }
 
@@ -168,7 +184,7 @@ fn only_an_unspent_nullifier_can_be_shown_absent() {
     let (note, _) = aged::spent_note(&fixture.aged, 3).unwrap();
     let spent = note.head.nullifier();
     assert!(matches!(fixture.set.prove_absent(&spent), Err(Error::AlreadySpent(_))));
-    assert_eq!(fixture.set.reader.index_of(&spent).unwrap(), Some(3));
+    assert_eq!(fixture.set.reader().index_of(&spent).unwrap(), Some(3));
 }
 
 #[test]
@@ -182,7 +198,7 @@ fn reopening_drops_later_nullifiers_and_a_torn_tail() {
 
     fixture.set = fixture.reopen(&saved).unwrap();
     assert_eq!(fs::metadata(path).unwrap().len(), bytes);
-    assert_eq!(fixture.set.reader.index_of(&dropped[0]).unwrap(), None);
+    assert_eq!(fixture.set.reader().index_of(&dropped[0]).unwrap(), None);
     fixture.insert_and_check(&dropped);
 }
 
@@ -216,15 +232,17 @@ fn a_damaged_short_or_newer_file_is_refused() {
 
 #[test]
 fn a_key_that_is_damaged_while_the_set_is_open_never_leads_to_a_new_root() {
-    let mut fixture = Fixture::new(1, 1 << 30);
-    let root = fixture.set.root();
-    fixture.edit_file(|bytes| *bytes.last_mut().unwrap() ^= 1);
-    for nullifier in [fixture.fresh(1, 0)[0], fixture.keys[1]] {
-        let error = fixture.set.insert_with_witness(&[nullifier], &[]).err();
-        assert!(matches!(error, Some(Error::DamagedKeyFile { .. })), "{error:?}");
-        assert!(matches!(fixture.set.insert(&[nullifier]), Err(Error::DamagedKeyFile { .. })));
+    for is_spent in [false, true] {
+        let mut fixture = Fixture::new(1, 1 << 30);
+        let root = fixture.set.root();
+        fixture.edit_file(|bytes| *bytes.last_mut().unwrap() ^= 1);
+        let nullifier = if is_spent { fixture.keys[1] } else { fixture.fresh(1, 0)[0] };
+        // The set's own check may come first.
+        let error = fixture.set.insert_with_witness(&[nullifier], &[]).unwrap_err();
+        assert!(error.to_string().contains("nullifiers is damaged"), "{error}");
+        assert!(matches!(fixture.set.insert(&[nullifier]), Err(Error::Withdrawn { .. })));
+        assert_eq!(fixture.set.root(), root);
     }
-    assert_eq!(fixture.set.root(), root);
 }
 
 #[test]
@@ -259,6 +277,7 @@ fn a_reader_is_exact_while_the_writer_inserts_and_merges() {
         let writer = scope.spawn(|| {
             for batch in nullifiers.chunks(100) {
                 fixture.set.insert(batch).unwrap();
+                fixture.set.checkpoint().save().unwrap();
                 inserted.fetch_add(batch.len(), Ordering::Release);
             }
         });

@@ -11,6 +11,7 @@ mod index;
 mod insertion;
 mod key_file;
 mod open;
+mod read_ahead;
 mod rebuild;
 mod room;
 mod sweep;

@@ -136,14 +136,9 @@ fn insert(
 ) -> anyhow::Result<Vec<Nullifier>> {
     let pool = background::pool("builder", BUILDER_THREADS)?;
     let (mut latency, mut since, mut last) = (Histogram::new(3)?, Usage::now(), Vec::new());
-    let (readers, reader) = (background::pool("reader", 4)?, set.reader());
-    let mut next = queue.recv()?;
-    for done in 1..=batches {
-        let (batch, start) = (std::mem::replace(&mut next, queue.recv()?), Instant::now());
-        readers.in_place_scope(|scope| {
-            scope.spawn(|_| reader.read_ahead(&next));
-            pool.install(|| set.insert_with_witness(&batch, &[]))
-        })?;
+    for (batch, done) in queue.iter().zip(1..=batches) {
+        let start = Instant::now();
+        pool.install(|| set.insert_with_witness(&batch, &[]))?;
         latency.record(start.elapsed().as_nanos().try_into()?)?;
         last = batch;
         if done % BATCHES_PER_CHECKPOINT == 0 {

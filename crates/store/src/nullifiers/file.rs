@@ -60,8 +60,8 @@ pub struct Read<'a> {
     pub into: &'a mut [u8],
 }
 
-/// Starts every read that needs the disk before it waits for any. Returns how many did.
-pub fn read_together<'a>(reads: impl IntoIterator<Item = Read<'a>>) -> io::Result<usize> {
+/// Starts every read that needs the disk before it waits for any.
+pub fn read_together<'a>(reads: impl IntoIterator<Item = Read<'a>>) -> io::Result<()> {
     let mut started = Vec::new();
     for read in reads {
         if !read.file.read_if_cached(read.offset, read.into) {
@@ -70,8 +70,7 @@ pub fn read_together<'a>(reads: impl IntoIterator<Item = Read<'a>>) -> io::Resul
         }
     }
     // The last to start is the last to end, so there is usually one wait.
-    started.iter_mut().rev().try_for_each(|read| read.file.read(read.offset, read.into))?;
-    Ok(started.len())
+    started.into_iter().rev().try_for_each(|read| read.file.read(read.offset, read.into))
 }
 
 impl DataFile {

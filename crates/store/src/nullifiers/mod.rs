@@ -11,7 +11,6 @@ mod index;
 mod insertion;
 mod key_file;
 mod open;
-mod read_ahead;
 mod rebuild;
 mod room;
 mod sweep;

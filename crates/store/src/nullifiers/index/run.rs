@@ -95,7 +95,6 @@ impl RunPlace {
             next += into.len();
             Read { file, offset, into }
         }))
-        .map(drop)
     }
 }
 

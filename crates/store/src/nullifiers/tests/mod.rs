@@ -103,9 +103,14 @@ impl Fixture {
         }
     }
 
+    /// As if the process had ended: the set no longer saves or deletes a checkpoint.
+    fn close(&self) {
+        self.set.shared.checkpoints.iter().for_each(Checkpoints::close);
+    }
+
     /// The fixture's own set must be replaced before it is used again.
     fn reopen(&self, state: &RollupState) -> Result<NullifierSet, Error> {
-        self.set.shared.checkpoints.iter().for_each(Checkpoints::close);
+        self.close();
         NullifierSet::open(&self.location, &self.aged, state)
     }
 

@@ -1,13 +1,13 @@
 //! Starts from a checkpoint, and damage to the files that it rests on.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use super::*;
 
-type Files = HashMap<PathBuf, Vec<u8>>;
+type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 impl Fixture {
     /// Inserts a few batches, in few enough shards for their runs to be written.
@@ -101,6 +101,7 @@ fn a_power_cut_may_keep_any_of_the_sectors_written_since_the_checkpoint() {
         let state = fixture.grow_and_save(6);
         let synced = fixture.files();
         fixture.grow(12);
+        fixture.close();
         for (path, mut bytes) in fixture.files() {
             let old = synced.get(&path).map_or(&[][..], Vec::as_slice);
             bytes.truncate(fixture.rng.random_range(old.len()..=bytes.len()));
@@ -130,11 +131,12 @@ fn a_derived_file_that_is_damaged_old_short_or_missing_is_made_again() {
         |path, _| fs::write(path, []).unwrap(),
         |path, _| fs::remove_file(path).unwrap(),
     ];
-    let (mut fixture, _) = worn(0);
     for name in ["leaves", "roots", "index", "checksums", "checkpoint", "log"] {
+        let (mut fixture, _) = worn(0);
         for harm in harms {
             let old = fixture.files();
-            let state = (0..3).map(|_| fixture.grow_and_save(5)).last().unwrap();
+            let state = (0..3).map(|_| fixture.grow_and_save(10)).last().unwrap();
+            fixture.close();
             let paths = if name == "log" { fixture.log_files() } else { vec![fixture.path(name)] };
             paths.iter().for_each(|path| harm(path, &old));
             // The log of so small a set may hold every page's root.
@@ -172,6 +174,7 @@ fn a_spent_nullifier_whose_key_has_rotted_is_not_called_unspent() {
 fn a_large_set_finds_a_rotted_key_that_nothing_asks_for() {
     let mut fixture = Fixture::new(1_100_000, 1 << 30);
     let state = fixture.grow_and_save(1);
+    fixture.close();
     fixture.edit_file(|bytes| bytes[KeyFile::bytes_for(200_000) as usize] ^= 1);
     fixture.set = fixture.reopen(&state).unwrap();
     let deadline = Instant::now() + Duration::from_secs(120);

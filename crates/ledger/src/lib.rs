@@ -27,6 +27,7 @@ use veil_monitor::Monitor;
 use veil_replication::Replica;
 use veil_rpc::Identity;
 
+pub use crate::archive::ColdStorage;
 pub use crate::limits::ClientLimits;
 use crate::machine::Machine;
 
@@ -45,6 +46,9 @@ pub struct Config {
     /// Below this much free disk the operator stops taking trades. Below half of it posts are
     /// refused, and below a quarter all writes. The default is 2,048, or a quarter of a small disk.
     pub reserve_mib: Option<u64>,
+    /// Other disks, to which the older parts of the archive are moved.
+    #[serde(default)]
+    pub cold: ColdStorage,
     /// A certificate with the ledger role.
     pub identity: Identity,
     /// The replica group, and where the log and its snapshots are kept.
@@ -69,6 +73,8 @@ pub enum Error {
     UpgradeFile(PathBuf, std::io::Error),
     #[error("the ledger refused its upgrade: {0}")]
     UpgradeRefused(veil_chain::Refusal),
+    #[error("cannot use a directory in `cold.dirs`: {0}")]
+    ColdStorage(std::io::Error),
     #[error("cannot start the verifier's threads: {0}")]
     Threads(#[from] rayon::ThreadPoolBuildError),
     #[error(transparent)]
@@ -88,8 +94,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
     let dirs = [config.archive_dir.clone(), config.replication.data_dir.clone()];
-    monitor.watch_disks(dirs.clone());
+    monitor.watch_disks(dirs.iter().chain(&config.cold.dirs).cloned());
     let (members, member) = (config.replication.members.clone(), config.replication.member);
+    let mover = archive::Mover::new(&config.archive_dir, &config.cold, member);
+    let mover = mover.map_err(Error::ColdStorage)?;
     let machine = Machine::new(genesis.clone(), config.archive_dir)?;
     let shared = machine.shared();
     let replica = Replica::start(config.replication, &config.identity, machine).await?;
@@ -125,6 +133,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
                 Err(Error::UpgradeRefused(refusal))
             }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
+            never = mover.run(&shared) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers) => match never {},
             error = replica.failed() => Err(error.into()),
         };

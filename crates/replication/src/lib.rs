@@ -43,6 +43,7 @@ pub use machine::{
 };
 pub use proposal::Proposal;
 pub use replica::Replica;
+pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};
 
 /// The largest command.

@@ -57,6 +57,7 @@ impl TestLedger {
                 upgrade: None,
                 archive_dir: dir.join("archive"),
                 reserve_mib: None,
+                cold: Default::default(),
                 identity: authority.identity(Role::Ledger),
                 replication: veil_replication::Config::new(dir.join("raft"), urls.clone(), member),
                 limits: Default::default(),

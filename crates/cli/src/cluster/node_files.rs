@@ -58,6 +58,7 @@ impl NodeFiles<'_> {
                 upgrade: self.upgrade()?,
                 archive_dir: Path::new(DATA).join("archive"),
                 reserve_mib: None,
+                cold: Default::default(),
                 identity,
                 replication: self.replication(),
                 limits: Default::default(),

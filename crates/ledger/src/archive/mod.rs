@@ -5,6 +5,7 @@
 //! are not final yet. Those of an undone block stay in the file with nothing pointing to them.
 //! Batches and scans are put together from their pieces when they are asked for.
 
+mod cold;
 mod records;
 
 use std::io::{self, ErrorKind};
@@ -20,6 +21,7 @@ use veil_chain::{
 use veil_disk::durable;
 use veil_protocol::{Batch, Encoded, Height, PostedBatch};
 
+pub use self::cold::{ColdStorage, Mover};
 use self::records::Records;
 pub use self::records::{Flaw, mend_flaws};
 

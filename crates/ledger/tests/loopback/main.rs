@@ -1,5 +1,6 @@
 //! Three real replicas over loopback, driven only through the public client.
 
+mod cold;
 mod faults;
 mod reorgs;
 mod requests;

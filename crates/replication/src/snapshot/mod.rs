@@ -14,7 +14,7 @@ mod tests;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -24,6 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use veil_disk::durable::{self, at};
+use veil_disk::tiered;
 
 use self::pace::Pace;
 use crate::compaction::Growth;
@@ -273,7 +274,7 @@ fn list(dir: &Path) -> io::Result<Vec<PathBuf>> {
 
 fn read_part(path: &Path, offset: u64, length: u64) -> io::Result<Bytes> {
     let mut data = vec![0; length as usize];
-    File::open(path)?.read_exact_at(&mut data, offset)?;
+    tiered::read(&File::open(path)?, path, offset, &mut data)?;
     Ok(data.into())
 }
 

@@ -131,6 +131,20 @@ impl Snapshots {
     }
 }
 
+/// The growing files that are arriving whole for `growing_dir`: where each is staged, its name, and
+/// how much of it is safely there. Parts of them may be moved as [`veil_disk::tiered`] does.
+pub fn arriving_files(growing_dir: &Path) -> io::Result<Vec<(PathBuf, String, u64)>> {
+    let incoming = growing_dir.join(INCOMING);
+    let mut files = Vec::new();
+    for dir in if incoming.exists() { list(&incoming)? } else { Vec::new() } {
+        let (path, name) = (dir.join("0"), dir.file_name().unwrap_or_default().to_string_lossy());
+        if let Some(length) = length_of(&path)?.checked_sub(CHUNK_BYTES_MAX) {
+            files.push((path, name.into_owned(), length));
+        }
+    }
+    Ok(files)
+}
+
 fn splice(tail: &Path, start: u64, path: &Path) -> io::Result<()> {
     if start == 0 {
         return fs::rename(tail, path);

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::{fmt, io};
 
 use tokio::sync::mpsc;
-use veil_disk::durable::at;
 use veil_host::blocking;
 use veil_replication::Replica;
 
@@ -88,11 +87,9 @@ impl SoundCopy {
 
     fn store(&self, Records { data, index, .. }: &Records) -> io::Result<()> {
         let (entry, end) = (self.number * ENTRY_BYTES, self.start + self.record.len() as u64);
-        data.write(self.start, &self.record)?;
-        index.write(entry, [end.to_le_bytes(), checksum(&self.record)].as_flattened())?;
-        if let Some(before) = entry.checked_sub(ENTRY_BYTES) {
-            index.write(before, &self.start.to_le_bytes())?;
-        }
-        [data, index].iter().try_for_each(|part| part.file.sync_data().map_err(at(&part.path)))
+        data.mend(self.start, &self.record)?;
+        index.mend(entry, [end.to_le_bytes(), checksum(&self.record)].as_flattened())?;
+        let before = entry.checked_sub(ENTRY_BYTES);
+        before.map_or(Ok(()), |before| index.mend(before, &self.start.to_le_bytes()))
     }
 }

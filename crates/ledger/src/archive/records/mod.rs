@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use veil_disk::durable::{self, at};
+use veil_disk::tiered;
 
 pub use self::mending::{Flaw, mend_flaws};
 
@@ -171,12 +172,16 @@ impl Part {
         self.file.write_all_at(bytes, offset).map_err(at(&self.path))
     }
 
+    fn mend(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        tiered::mend(&self.file, &self.path, offset, bytes)
+    }
+
     fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         if range.end > self.len()? {
             return Err(self.damaged());
         }
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.file.read_exact_at(&mut bytes, range.start).map_err(at(&self.path))?;
+        tiered::read(&self.file, &self.path, range.start, &mut bytes)?;
         Ok(bytes)
     }
 

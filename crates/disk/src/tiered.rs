@@ -1,0 +1,258 @@
+//! Append-only files whose older parts can be moved to other disks while they are in use.
+//!
+//! A part is copied, linked as `moved/NAME.OFFSET` beside the file, and only then made a hole in it.
+//! The file keeps its name and its length, and whoever reads it through [`read`] sees no change.
+//! The bytes at an offset must never change, other than to be mended.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::durable::{self, at};
+use crate::uncached;
+
+const LINKS: &str = "moved";
+/// A part is about a sixteenth of what lies before it, within these limits.
+const PART_BYTES_MIN: u64 = 64 << 10;
+const PART_BYTES_MAX: u64 = 64 << 20;
+
+/// A range of a file that is moved as one.
+pub struct Part {
+    pub bytes: Range<u64>,
+    link: PathBuf,
+}
+
+/// Fills `into` from `offset` of `file`, which is open at `path`.
+pub fn read(file: &File, path: &Path, offset: u64, mut into: &mut [u8]) -> io::Result<()> {
+    for (part, wanted) in parts(path, offset..offset + into.len() as u64) {
+        let own = into.split_off_mut(..wanted.clone().count()).expect("the parts add up");
+        if !part.is_moved()? {
+            file.read_exact_at(own, wanted.start).map_err(at(path))?;
+        }
+        // It may have been moved meanwhile, and then that read a hole.
+        if part.is_moved()? {
+            let copy = File::open(&part.link);
+            let read = copy.and_then(|it| it.read_exact_at(own, wanted.start - part.bytes.start));
+            read.map_err(at(&part.link))?;
+        }
+    }
+    Ok(())
+}
+
+/// Overwrites damaged bytes wherever they now are, and syncs them. A lost copy is begun again.
+pub fn mend(file: &File, path: &Path, offset: u64, mut bytes: &[u8]) -> io::Result<()> {
+    let write = |file: &File, offset, bytes: &[u8]| {
+        file.write_all_at(bytes, offset).and_then(|()| file.sync_data())
+    };
+    for (part, wanted) in parts(path, offset..offset + bytes.len() as u64) {
+        let own = bytes.split_off(..wanted.clone().count()).expect("the parts add up");
+        if part.is_moved()? {
+            let copy = File::options().write(true).create(true).truncate(false).open(&part.link);
+            let written = copy.and_then(|copy| write(&copy, wanted.start - part.bytes.start, own));
+            written.map_err(at(&part.link))?;
+        } else {
+            write(file, wanted.start, own).map_err(at(path))?;
+        }
+    }
+    Ok(())
+}
+
+/// The parts of the file at `path` that end by `offset`.
+pub fn parts_before(path: &Path, offset: u64) -> impl Iterator<Item = Part> {
+    parts(path, 0..offset).map(|(part, _)| part).filter(move |part| part.bytes.end <= offset)
+}
+
+/// Each part that `bytes` touch, and which of them it holds.
+fn parts(path: &Path, mut bytes: Range<u64>) -> impl Iterator<Item = (Part, Range<u64>)> {
+    std::iter::from_fn(move || {
+        let part = (!bytes.is_empty()).then(|| Part::at(path, bytes.start))?;
+        let own = bytes.start..bytes.end.min(part.bytes.end);
+        bytes.start = own.end;
+        Some((part, own))
+    })
+}
+
+impl Part {
+    fn at(path: &Path, offset: u64) -> Self {
+        let size = ((1 << (offset | 1).ilog2()) / 16).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
+        let start = offset - offset % size;
+        let mut name = path.file_name().unwrap_or_default().to_owned();
+        name.push(format!(".{start}"));
+        Self { bytes: start..start + size, link: path.with_file_name(LINKS).join(name) }
+    }
+
+    /// Where its copy is, if it has been moved.
+    pub fn copy(&self) -> io::Result<Option<PathBuf>> {
+        match fs::read_link(&self.link) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            copy => copy.map(Some).map_err(at(&self.link)),
+        }
+    }
+
+    fn is_moved(&self) -> io::Result<bool> {
+        self.copy().map(|copy| copy.is_some())
+    }
+
+    /// Whether it takes any room in `file`. One that was moved does again if it is written again.
+    pub fn is_in(&self, file: &File) -> io::Result<bool> {
+        Ok(holes::next_data(file, self.bytes.start)?.is_some_and(|at| at < self.bytes.end))
+    }
+
+    /// Moves it to `dir`, an absolute path, from `file` or from where it was moved before. A crash at
+    /// any point leaves it whole in one place or the other.
+    pub fn move_to(&self, dir: &Path, file: &File) -> io::Result<()> {
+        let (earlier, mut bytes) = (self.copy()?, vec![0; self.bytes.clone().count()]);
+        let is_whole = holes::next_hole(file, self.bytes.start)? >= self.bytes.end;
+        match &earlier {
+            Some(copy) if !is_whole => {
+                File::open(copy)
+                    .and_then(|it| it.read_exact_at(&mut bytes, 0))
+                    .map_err(at(copy))?;
+            }
+            // Zeros must not take the place of a copy that only lacks its link.
+            None if !self.is_in(file)? => {
+                return Err(at(&self.link)(io::ErrorKind::NotFound.into()));
+            }
+            _ => file.read_exact_at(&mut bytes, self.bytes.start)?,
+        }
+        let name = self.link.file_name().expect("a link has a name");
+        let (draft, copy) = (dir.join("part.tmp"), dir.join(name));
+        uncached::write(&draft, &bytes)?;
+        if fs::read(&draft).map_err(at(&draft))? != bytes {
+            return Err(at(&draft)(io::Error::other("it does not hold what was written")));
+        }
+        uncached::release(&draft);
+        durable::rename(&draft, &copy)?;
+
+        let new_link = self.link.with_file_name("link.tmp");
+        durable::create_dir(new_link.parent().expect("a link is in a directory"))?;
+        durable::remove(&new_link)?;
+        std::os::unix::fs::symlink(&copy, &new_link).map_err(at(&new_link))?;
+        durable::rename(&new_link, &self.link)?;
+        holes::punch(file, &self.bytes)?;
+        // Two paths may lead to one file.
+        let is_other =
+            |earlier: &PathBuf| fs::canonicalize(earlier).ok() != fs::canonicalize(&copy).ok();
+        earlier.filter(is_other).map_or(Ok(()), |earlier| durable::remove(&earlier))
+    }
+}
+
+mod holes {
+    use rustix::fs::{SeekFrom, seek};
+
+    use super::*;
+
+    pub fn next_data(file: &File, from: u64) -> io::Result<Option<u64>> {
+        match seek(file, SeekFrom::Data(from)) {
+            Err(rustix::io::Errno::NXIO) => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    pub fn next_hole(file: &File, from: u64) -> io::Result<u64> {
+        Ok(seek(file, SeekFrom::Hole(from))?)
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn punch(file: &File, bytes: &Range<u64>) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags as Flags, fallocate};
+        let flags = Flags::PUNCH_HOLE | Flags::KEEP_SIZE;
+        Ok(fallocate(file, flags, bytes.start, bytes.end - bytes.start)?)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn punch(_: &File, _: &Range<u64>) -> io::Result<()> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "freeing part of a file needs Linux"))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    struct Fixture {
+        file: File,
+        path: PathBuf,
+        bytes: Vec<u8>,
+        others: [PathBuf; 2],
+        _dir: tempfile::TempDir,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let dir = tempfile::tempdir().unwrap();
+            let (path, others) =
+                (dir.path().join("file"), ["a", "b"].map(|it| dir.path().join(it)));
+            let bytes: Vec<u8> = (0..3_000_000).map(|at| (at % 251 + 1) as u8).collect();
+            fs::write(&path, &bytes).unwrap();
+            others.iter().for_each(|dir| fs::create_dir(dir).unwrap());
+            let file = File::options().read(true).write(true).open(&path).unwrap();
+            Self { file, path, bytes, others, _dir: dir }
+        }
+
+        fn move_all(&self, to: usize) -> io::Result<()> {
+            let mut parts = parts_before(&self.path, self.bytes.len() as u64);
+            parts.try_for_each(|part| part.move_to(&self.others[to], &self.file))
+        }
+
+        fn is_whole(&self) -> bool {
+            let mut bytes = vec![0; self.bytes.len() - 7];
+            read(&self.file, &self.path, 7, &mut bytes).is_ok() && bytes == self.bytes[7..]
+        }
+    }
+
+    #[test]
+    fn parts_cover_a_file_of_any_size_exactly_once() {
+        let parts: Vec<_> = parts_before("file".as_ref(), 1 << 32).map(|it| it.bytes).collect();
+        assert!(parts.windows(2).all(|pair| pair[0].end == pair[1].start));
+        assert!(parts.iter().all(|it| Part::at("file".as_ref(), it.end - 1).bytes == *it));
+        assert_eq!((parts[0].start, parts[parts.len() - 1].end, parts.len()), (0, 1 << 32, 224));
+    }
+
+    #[test]
+    fn a_reader_sees_the_same_bytes_while_the_parts_move() {
+        let fixture = Fixture::new();
+        std::thread::scope(|scope| {
+            let mover = scope.spawn(|| fixture.move_all(0).unwrap());
+            while !mover.is_finished() {
+                assert!(fixture.is_whole());
+            }
+        });
+        assert!(fixture.file.metadata().unwrap().blocks() * 512 < 200_000);
+        for to in [0, 1] {
+            fixture.move_all(to).unwrap();
+            assert!(fixture.is_whole());
+        }
+        assert_eq!(fs::read_dir(&fixture.others[0]).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_part_that_is_cut_and_written_again_keeps_its_copy() {
+        let fixture = Fixture::new();
+        fixture.move_all(0).unwrap();
+        fixture.file.set_len(100_000).unwrap();
+        fixture.file.write_all_at(&fixture.bytes[100_000..], 100_000).unwrap();
+        assert!(fixture.is_whole());
+        fixture.move_all(0).unwrap();
+        assert!(fixture.is_whole());
+    }
+
+    #[test]
+    fn a_lost_copy_is_an_error_until_it_is_mended_and_a_lost_link_destroys_nothing() {
+        let fixture = Fixture::new();
+        fixture.move_all(0).unwrap();
+        let copy = fixture.others[0].join("file.65536");
+        fs::remove_file(&copy).unwrap();
+        assert!(read(&fixture.file, &fixture.path, 70_000, &mut [0]).is_err());
+        mend(&fixture.file, &fixture.path, 60_000, &fixture.bytes[60_000..140_000]).unwrap();
+        assert!(fixture.is_whole());
+
+        fs::remove_file(Part::at(&fixture.path, 65_536).link).unwrap();
+        assert!(fixture.move_all(0).is_err());
+        assert!(fs::read(copy).unwrap() == fixture.bytes[65_536..131_072]);
+    }
+}

@@ -37,9 +37,15 @@ impl NullifierSet {
 
     /// Shows that `nullifier` is not under the current root, as an exit from a frozen rollup must.
     pub fn prove_absent(&self, nullifier: &Nullifier) -> Result<AbsenceProof, Error> {
+        let proof = self.open_leaf(nullifier)?;
+        check_excluded(nullifier, &proof.leaf)?;
+        Ok(proof)
+    }
+
+    /// The leaf that holds `nullifier`, or else the one that rules it out, with its path.
+    pub fn open_leaf(&self, nullifier: &Nullifier) -> Result<AbsenceProof, Error> {
         let (leaves, opening) = self.shared.guard(|| self.open_at(&[*nullifier], None))?;
         let (index, leaf) = leaves[0];
-        check_excluded(nullifier, &leaf)?;
         Ok(AbsenceProof { index, leaf, path: opening.paths })
     }
 

@@ -34,7 +34,8 @@ pub enum Decree {
     SealingKey(SealingKey),
     /// Voids every certificate from an earlier authority, but for those whose fingerprints are kept.
     Authority {
-        key: [u8; 32],
+        /// The new one, and then all those before it.
+        keys: Vec<[u8; 32]>,
         kept: Vec<[u8; 32]>,
     },
     /// Names a certificate by its fingerprint.
@@ -97,7 +98,9 @@ impl ChainState {
                 key.can_sign() && *key != charter.receipt_key && !was_used
             }
             Decree::SealingKey(key) => key.is_strong(),
-            Decree::Authority { key, .. } => PublicKey(*key).can_sign(),
+            Decree::Authority { keys, .. } => {
+                keys.first().is_some_and(|key| PublicKey(*key).can_sign())
+            }
             Decree::Governor(governor) => governor.is_strong(),
         };
         ensure(usable, Refusal::UnusableKey)
@@ -126,8 +129,8 @@ impl ChainState {
                 rollup.bond.retire(retired);
             }
             Decree::SealingKey(key) => charter.sealing_key = *key,
-            Decree::Authority { key, kept } => {
-                (charter.authority, charter.kept_certificates) = (Some(*key), kept.clone());
+            Decree::Authority { keys, kept } => {
+                (charter.authorities, charter.kept_certificates) = (keys.clone(), kept.clone());
             }
             Decree::RevokeCertificate(fingerprint) => {
                 charter.revoked_certificates.push(*fingerprint);

@@ -40,7 +40,7 @@ pub use inbox::{
     REVOCATIONS_MAX, WAITING_PER_FEE_UNIT,
 };
 pub use lookahead::Lookahead;
-pub use postage::{LONE_BATCH_BYTES, lone_batch_cost};
+pub use postage::{LONE_BATCH_BYTES, lone_batch_cost, postage_max};
 pub use refusal::Refusal;
 pub use rollup::{ANCHOR_BLOCKS, POSTING_FLOAT, Settled, Settlement};
 pub use staged::{STAGED_AHEAD_BYTES, STAGED_BYTES_MAX, UPLOAD_BYTES_MIN};

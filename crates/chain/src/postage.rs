@@ -46,7 +46,7 @@ impl Postage {
         entries: u64,
     ) -> Result<(), Refusal> {
         if entries > 0 {
-            let paid = self.share(entries, self.entries + entries);
+            let paid = share(self.batch_cost, entries, self.entries + entries);
             account.pay(paid)?;
             self.entries += entries;
             self.advances.push(Advance { payer, entries, paid });
@@ -57,18 +57,23 @@ impl Postage {
     /// Pays `operator` each transaction's share, and refunds the rest.
     pub fn close(&self, operator: AccountId) -> impl Iterator<Item = Payment> {
         self.advances.iter().flat_map(move |&Advance { payer, entries, paid }| {
-            let share = self.share(entries, self.entries);
-            [(operator, share), (payer, paid - share)].map(|(to, amount)| Payment {
+            let due = share(self.batch_cost, entries, self.entries);
+            [(operator, due), (payer, paid - due)].map(|(to, amount)| Payment {
                 to,
                 asset: Asset::FEE,
                 amount: amount.into(),
             })
         })
     }
+}
 
-    /// All the block's entries share the first batch, and each pays for the room that it takes.
-    fn share(&self, entries: u64, block_entries: u64) -> u64 {
-        let cost = self.batch_cost * entries;
-        cost.div_ceil(block_entries) + cost.div_ceil(BATCH_INBOX_MAX as u64)
-    }
+/// What a transaction with this many entries must advance if it is the first of its block.
+pub fn postage_max(entries: u64, limits: &Limits) -> u64 {
+    share(lone_batch_cost(limits), entries, entries.max(1))
+}
+
+/// All the block's entries share the first batch, and each pays for the room that it takes.
+fn share(batch_cost: u64, entries: u64, block_entries: u64) -> u64 {
+    let cost = batch_cost * entries;
+    cost.div_ceil(block_entries) + cost.div_ceil(BATCH_INBOX_MAX as u64)
 }

@@ -121,6 +121,11 @@ impl ChainState {
         self.rollup.claimed.contains_key(nullifier)
     }
 
+    /// Whether this key was revoked before it could be spent, and its note has not been claimed.
+    pub fn is_parked(&self, nullifier: &Nullifier) -> bool {
+        self.rollup.parked.contains_key(nullifier)
+    }
+
     /// Refuses a transaction that no later state could take under `limits`: one that is too large,
     /// or whose nonce or batch is past, or a piece from anyone but the operator.
     pub fn screen(&self, transaction: &Transaction, limits: &Limits) -> Result<(), Refusal> {

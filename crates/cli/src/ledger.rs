@@ -152,7 +152,7 @@ impl From<Change> for SettingsChange {
 async fn fund_operator(ledger: &LedgerClient, amount: &str) -> anyhow::Result<()> {
     let rollup = Rollup::new(ledger.genesis().await?);
     let funds = rollup.funds(amount, rollup.symbol(Asset::FEE))?;
-    let to = ledger.status().await?.charter.operator;
+    let to = ledger.status().await?.operator;
     let payment = Call::Transfer { to, asset: funds.asset, amount: funds.amount.into() };
     pay_from_faucet(ledger, &rollup, funds, payment).await
 }

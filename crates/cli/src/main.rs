@@ -30,7 +30,7 @@ enum Command {
     Ledger(veil::ledger::Command),
     /// Govern a running chain: its tokens, fee, bond and keys.
     Operator(veil::operator::Command),
-    /// Submit a broken receipt to the ledger, which burns part of the operator's bond.
+    /// Submit a broken receipt to the ledger, which takes part of the operator's bond.
     Challenge(veil::challenge::Command),
     /// Show where one receipt stands, from the ledger alone.
     Receipt(veil::receipt::Command),

@@ -4,8 +4,10 @@
 //! Nonces are random, so replicas can share a key, and an old disk cannot make one repeat.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::{fmt, fs, io};
 
+use arc_swap::ArcSwap;
 use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305};
 
 use crate::durable;
@@ -19,8 +21,11 @@ const TAG_BYTES: usize = 16;
 ///
 /// Every method takes a `context` that names what the bytes are, such as `b"witness 17"`. It is
 /// authenticated but not stored, so that one file cannot stand in for another.
+///
+/// It can be replaced while it is in use, for all its clones at once. Earlier keys still open
+/// what they sealed.
 #[derive(Clone)]
-pub struct DataKey(XChaCha20Poly1305);
+pub struct DataKey(Arc<ArcSwap<Vec<XChaCha20Poly1305>>>);
 
 /// Why sealed bytes could not be opened.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +44,13 @@ impl DataKey {
 
     /// Uses 32 uniformly random bytes as the key.
     pub fn new(key: [u8; 32]) -> Self {
-        Self(XChaCha20Poly1305::new(&key.into()))
+        Self(Arc::new(ArcSwap::from_pointee(vec![XChaCha20Poly1305::new(&key.into())])))
+    }
+
+    /// From now on `current` seals, and it and the `others` open.
+    pub fn replace<'a>(&self, current: &'a [u8; 32], others: impl Iterator<Item = &'a [u8; 32]>) {
+        let keys = [current].into_iter().chain(others);
+        self.0.store(Arc::new(keys.map(|key| XChaCha20Poly1305::new(key.into())).collect()));
     }
 
     /// Encrypts and authenticates `plaintext`.
@@ -62,8 +73,7 @@ impl DataKey {
         sealed.push(VERSION);
         sealed.extend_from_slice(&nonce);
         append(sealed);
-        let tag = self
-            .0
+        let tag = self.0.load()[0]
             .encrypt_inout_detached(&nonce.into(), context, (&mut sealed[HEADER_BYTES..]).into())
             .expect("the cipher takes up to 256 GiB");
         sealed.extend_from_slice(&tag);
@@ -79,15 +89,12 @@ impl DataKey {
             rest.split_first_chunk::<NONCE_BYTES>().ok_or(OpenError::NotAuthentic)?;
         let (body, tag) = rest.split_last_chunk::<TAG_BYTES>().ok_or(OpenError::NotAuthentic)?;
         let mut plaintext = body.to_vec();
-        self.0
-            .decrypt_inout_detached(
-                nonce.into(),
-                context,
-                plaintext.as_mut_slice().into(),
-                tag.into(),
-            )
-            .map_err(|_| OpenError::NotAuthentic)?;
-        Ok(plaintext)
+        // The cipher checks the tag before it changes a byte.
+        let opens = |key: &XChaCha20Poly1305| {
+            let body = plaintext.as_mut_slice().into();
+            key.decrypt_inout_detached(nonce.into(), context, body, tag.into()).is_ok()
+        };
+        self.0.load().iter().any(opens).then_some(plaintext).ok_or(OpenError::NotAuthentic)
     }
 
     /// Seals `plaintext` and stores it atomically and durably, as [`durable::write`] does.
@@ -127,6 +134,16 @@ mod tests {
         assert_eq!(key.open(b"witness 1", &sealed).unwrap(), SECRET);
         assert_eq!(key.open(b"witness 2", &sealed), Err(OpenError::NotAuthentic));
         assert_eq!(DataKey::new([2; 32]).open(b"witness 1", &sealed), Err(OpenError::NotAuthentic));
+    }
+
+    #[test]
+    fn a_replaced_key_opens_old_data_and_its_thief_opens_no_new() {
+        let (key, stolen) = (DataKey::new([1; 32]), DataKey::new([1; 32]));
+        let old = key.seal(b"", SECRET);
+        key.clone().replace(&[2; 32], [&[3; 32], &[1; 32]].into_iter());
+        let new = key.seal(b"", SECRET);
+        assert_eq!([&old, &new].map(|sealed| key.open(b"", sealed).unwrap()), [SECRET; 2]);
+        assert_eq!(stolen.open(b"", &new), Err(OpenError::NotAuthentic));
     }
 
     #[test]

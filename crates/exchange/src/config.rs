@@ -21,6 +21,8 @@ pub struct Config {
     pub genesis: PathBuf,
     /// Where matches are sent. Markets are spread over all of them.
     pub gateways: Vec<NodeUrl>,
+    /// Every base-ledger replica. They tell the fee, and which certificates are revoked.
+    pub ledgers: Vec<NodeUrl>,
     /// A certificate with the exchange role.
     pub identity: Identity,
     /// The exchange's members. Left out, this is the only one, and its log is in `data_dir`.

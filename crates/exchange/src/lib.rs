@@ -30,7 +30,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use veil_api::exchange::proto::Group;
 use veil_api::gateways::Gateways;
-use veil_disk::DataKey;
+use veil_custody::Custody;
 use veil_monitor::Monitor;
 use veil_protocol::hash_of;
 use veil_replication::Replica;
@@ -47,21 +47,23 @@ use crate::session::{Checker, Service};
 /// Runs one member until `shutdown`, or until it fails.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let genesis = veil_api::read_genesis(&config.genesis)?;
-    let (chain, key) = (genesis.rules().chain, keyfile::read(&config.data_key)?);
+    let mut custody = Custody::new(&config.identity, &config.ledgers)?;
+    let (chain, key) = (genesis.rules().chain, custody.data_key(&config.data_key)?);
     let replication = config.replication()?;
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
     monitor.watch_disks([replication.data_dir.clone()]);
-    let (operator, asking) = Operator::new(Gateways::connect(&config.gateways)?);
+    let (operator, asking) = Operator::new(Gateways::connect(&config.gateways)?, custody.charter());
 
     // A lone member's address may be only that of an interface, and its callers know a better one.
     let others = replication.members.iter().filter(|_| replication.members.len() > 1);
     let members = others.map(|url| url.address().into()).collect();
-    let exchange = hash_of("veil/exchange", &*key).to_vec().into();
+    let exchange =
+        hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?).to_vec().into();
     let group = Arc::new(Group { exchange, members, term: 0 });
 
-    let shared = Shared::new(Engine::new(&genesis), chain, DataKey::new(*key));
+    let shared = Shared::new(Engine::new(&genesis), chain, key);
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
     let replica = Replica::start(replication, &config.identity, machine).await?;
     replica.report_to(&monitor);
@@ -72,6 +74,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let checker = Checker::new(shared.clone(), operator.clone());
     let clients = Arc::new(Clients::new(config.limits));
     let routes = replica.add_routes(Service { chain, group, clients, checker, leads }.routes());
+    let routes = custody.serve(routes, &shutdown);
     let old_book = OldBook::new(config.data_dir, shared.clone());
     let member = Member { replica: replica.clone(), shared, operator, old_book, lead };
 

@@ -1,14 +1,15 @@
 //! All that an exchange asks of the operator, through a gateway, as any wallet could.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateways::Gateways;
-use veil_protocol::{Fee, Note};
+use veil_protocol::{Charter, Fee, Note};
 
 use crate::engine::OperatorStatus;
 
@@ -22,15 +23,19 @@ type Question = (Note, oneshot::Sender<bool>);
 #[derive(Clone)]
 pub struct Operator {
     pub gateways: Gateways,
+    charter: watch::Receiver<Option<Arc<Charter>>>,
     /// Bounded by each stream's window.
     questions: mpsc::UnboundedSender<Question>,
 }
 
 impl Operator {
     /// Also returns the work that puts its questions.
-    pub fn new(gateways: Gateways) -> (Self, impl Future<Output = ()>) {
+    pub fn new(
+        gateways: Gateways,
+        charter: watch::Receiver<Option<Arc<Charter>>>,
+    ) -> (Self, impl Future<Output = ()>) {
         let (questions, asked) = mpsc::unbounded_channel();
-        (Self { gateways: gateways.clone(), questions }, ask_in_batches(gateways, asked))
+        (Self { gateways: gateways.clone(), charter, questions }, ask_in_batches(gateways, asked))
     }
 
     /// Asks at once whether a note can be spent. The answer is `None` if the operator gives none.
@@ -41,9 +46,11 @@ impl Operator {
         async { answer.await.ok()?.ok() }
     }
 
-    pub async fn status(&self, fee: Fee) -> Option<OperatorStatus> {
+    /// The fee stays `known` until the ledger has answered.
+    pub async fn status(&self, known: Fee) -> Option<OperatorStatus> {
         let status = timeout(PATIENCE, self.gateways.any().status()).await.ok()?.ok()?;
         let accepting = status.leader && status.refusing.is_none();
+        let fee = self.charter.borrow().as_ref().map_or(known, |it| it.fee_at(status.height));
         Some(OperatorStatus { height: status.height, accepting, fee })
     }
 }

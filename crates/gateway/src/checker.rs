@@ -46,6 +46,7 @@ impl Checker {
         let mut passed = Vec::with_capacity(arrivals.len());
         for (result, arrival) in self.key.check_all(actions, &self.rules).into_iter().zip(arrivals)
         {
+            let result = result.and_then(|action| self.unless_for_another_fee(action));
             let present = result.map(|action| Passed { action, rules: self.rules, decline: None });
             match present.or_else(|breach| self.under_other_rules(&arrival.action, breach)) {
                 Ok(it) => passed.push((it, arrival)),
@@ -61,11 +62,20 @@ impl Checker {
         .collect()
     }
 
+    /// After the fee has fallen, an action for the old one would still execute. But a leg would pay
+    /// less than its sender expects, and so make another note.
+    fn unless_for_another_fee(&self, action: CheckedAction) -> Result<CheckedAction, Breach> {
+        let is_for =
+            |rules: &Rules| rules.fee > self.rules.fee && action.action().is_made_for(rules.fee);
+        if self.other_rules.iter().any(is_for) { Err(Breach::FeeChanged) } else { Ok(action) }
+    }
+
     /// A copy of `action` may have got a receipt before the fee changed. Only the leader can tell.
     fn under_other_rules(&self, action: &Submission, breach: Breach) -> Result<Passed, Breach> {
         let under = |rules: &Rules| {
             let action = self.key.check_all(vec![action.clone()], rules).pop()?.ok()?;
-            Some(Passed { action, rules: *rules, decline: Some(breach.into()) })
+            let cause = if rules.fee == self.rules.fee { breach } else { Breach::FeeChanged };
+            Some(Passed { action, rules: *rules, decline: Some(cause.into()) })
         };
         let may_depend_on_rules = !matches!(breach, Breach::BadSeal | Breach::Unsigned);
         self.other_rules.iter().filter(|_| may_depend_on_rules).find_map(under).ok_or(breach)

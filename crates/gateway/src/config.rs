@@ -14,10 +14,12 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The chain's genesis file.
     pub genesis: PathBuf,
-    /// The key file behind the sealing key in genesis.
+    /// The key file that opens sealed legs.
     pub unsealing_key: PathBuf,
     /// Every sequencer replica.
     pub sequencers: Vec<NodeUrl>,
+    /// Every base-ledger replica. They tell which certificates are revoked.
+    pub ledgers: Vec<NodeUrl>,
     /// A certificate with the gateway role.
     pub identity: Identity,
     /// What one client may use.

@@ -31,10 +31,11 @@ const SPLIT_ACTIONS_MIN: usize = 4;
 pub type Arrivals = Vec<Arrival>;
 
 pub struct Forwarder {
-    key: UnsealingKey,
+    key: watch::Receiver<UnsealingKey>,
+    terms: Option<Terms>,
     cores: usize,
     door: Door<Arrival>,
-    /// `None` until a leader has named the terms.
+    /// `None` until a leader has named the terms, and while they name a key that this gateway lacks.
     checker: Option<Arc<Checker>>,
     /// Each job's number of actions, and its parcels.
     checking: FuturesOrdered<Join<Ready<usize>, JoinHandle<Vec<Parcel>>>>,
@@ -42,15 +43,16 @@ pub struct Forwarder {
     outstanding: Outstanding,
     link: Option<Link>,
     link_changed_at: Instant,
-    /// True while no leader has been reachable for longer than an election takes.
+    /// True while no leader has been reachable for longer than an election takes, or a key is missing.
     outage: watch::Sender<bool>,
 }
 
 impl Forwarder {
-    pub fn new(key: UnsealingKey, outage: watch::Sender<bool>) -> Self {
+    pub fn new(key: watch::Receiver<UnsealingKey>, outage: watch::Sender<bool>) -> Self {
         let now = Instant::now();
         Self {
             key,
+            terms: None,
             cores: std::thread::available_parallelism().map_or(1, NonZero::get),
             door: Door::new(now),
             checker: None,
@@ -91,6 +93,7 @@ impl Forwarder {
                         self.set_link(Some(link));
                     }
                 }
+                Ok(()) = self.key.changed() => self.renew_checker(),
                 _ = ticks.tick() => self.sweep(),
             }
             self.send(&broadcast);
@@ -134,10 +137,24 @@ impl Forwarder {
     fn deliver(&mut self, Answers { answers, terms, .. }: Answers) {
         if !terms.is_empty() {
             let terms = Terms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
-            self.checker = terms.ok().map(|terms| Checker::new(self.key.clone(), &terms).into());
+            self.terms = terms.ok();
+            self.renew_checker();
         }
         answers.into_iter().for_each(|answer| self.outstanding.deliver(answer));
         self.turn_away(Unavailable::Overloaded, Instant::now());
+    }
+
+    /// Without the key, a gateway would refuse good offers for ever.
+    fn renew_checker(&mut self) {
+        let key = self.key.borrow().clone();
+        let terms = self.terms.as_ref().filter(|terms| key.opens(&terms.charter.sealing_key));
+        if terms.is_none() && self.terms.is_some() {
+            tracing::error!(
+                "the unsealing key has been replaced; copy the keys from this gateway's folder in \
+                 the cluster's directory"
+            );
+        }
+        self.checker = terms.map(|terms| Checker::new(key, terms).into());
     }
 
     /// Answers on the old link are never read, so the refusal of an earlier copy cannot be taken
@@ -165,7 +182,8 @@ impl Forwarder {
         self.turn_away(cause, now);
         self.outstanding.give_up(now, cause);
 
-        let outage = self.link.is_none() && silent_for > PATIENCE;
+        let lacks_key = self.terms.is_some() && self.checker.is_none();
+        let outage = lacks_key || (self.link.is_none() && silent_for > PATIENCE);
         self.outage.send_if_modified(|before| std::mem::replace(before, outage) != outage);
         if self.link.is_some() && silent_for > SILENCE {
             self.set_link(None);

@@ -30,9 +30,10 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::sequencer::SequencerClient;
+use veil_custody::Custody;
 use veil_monitor::Monitor;
-use veil_protocol::{Genesis, UnsealingKey};
-use veil_rpc::{Clients, keyfile};
+use veil_protocol::Genesis;
+use veil_rpc::Clients;
 
 pub use crate::config::Config;
 use crate::forwarder::Forwarder;
@@ -61,8 +62,9 @@ pub enum Error {
 /// Serves traders until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
     let genesis = veil_api::read_genesis(&config.genesis)?;
-    let unsealing_key = UnsealingKey::from_bytes(&*keyfile::read(&config.unsealing_key)?);
-    if unsealing_key.public() != genesis.sealing_key {
+    let mut custody = Custody::new(&config.identity, &config.ledgers)?;
+    let unsealing_key = custody.unsealing_key(&config.unsealing_key)?;
+    if !unsealing_key.borrow().opens(&genesis.sealing_key) {
         return Err(Error::WrongKey(config.unsealing_key));
     }
 
@@ -86,7 +88,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = start_monitor(&config, genesis, &service)?;
     let readiness = become_ready(&monitor, service.sequencer.clone(), service.outage.clone());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
-    let serving = veil_rpc::serve_on(port, &config.identity, service.routes(), shutdown);
+    let routes = custody.serve(service.routes(), &shutdown);
+    let serving = veil_rpc::serve_on(port, &config.identity, routes, shutdown);
     tokio::select! {
         served = serving => Ok(served?),
         never = readiness => match never {},

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
+use veil_custody::Custody;
 use veil_monitor::Monitor;
 use veil_replication::Replica;
 use veil_rpc::Identity;
@@ -100,6 +101,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let mover = mover.map_err(Error::ColdStorage)?;
     let machine = Machine::new(genesis.clone(), config.archive_dir)?;
     let shared = machine.shared();
+    let custody = Custody::new(&config.identity, &config.replication.members)?;
     let replica = Replica::start(config.replication, &config.identity, machine).await?;
     replica.report_to(&monitor);
     let peers = peers::Peers::new(&members, member, &config.identity, replica.leadership())?;
@@ -116,7 +118,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         peers.clone(),
         room.clone(),
     );
-    let routes = replica.add_routes(Routes::new(service.into_server()));
+    let routes = custody.serve(replica.add_routes(Routes::new(service.into_server())), &shutdown);
 
     // The server outlives the replica, which needs it to hand over leadership.
     let stop_serving = CancellationToken::new();

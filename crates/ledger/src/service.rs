@@ -196,6 +196,7 @@ impl ledger_server::Ledger for Service {
         let nullifiers: Vec<Nullifier> = decode_list(&request.into_inner().nullifiers)?;
         let reply = self.read_state(move |ledger| proto::ClaimedReply {
             claimed: nullifiers.iter().map(|each| ledger.head().is_claimed(each)).collect(),
+            fates: encode(&Vec::from_iter(nullifiers.iter().map(|each| ledger.fate(each)))).into(),
             compensation: nullifiers.iter().map(|each| ledger.head().compensation(each)).collect(),
         });
         Ok(Response::new(reply.await?))

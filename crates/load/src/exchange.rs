@@ -135,8 +135,8 @@ async fn fund(
 ) -> Result<(Arc<Bench>, Vec<Purse>), Error> {
     let ledger = LedgerClient::new(&options.ledgers, None)?;
     let gateway = GatewayClient::new(&options.gateways)?;
-    let rollup = Rollup::new(ledger.genesis().await?);
-    let tokens = Tokens::find(rollup.genesis(), 2)?;
+    let rollup = Rollup::fetch(&ledger).await?;
+    let tokens = Tokens::find(&rollup, 2)?;
     let phrases: Vec<_> = (0..traders).into_par_iter().map(|_| Phrase::generate()).collect();
     let both = |trader| [0, 1].map(|token| Funding { trader, token, amount: FUNDS });
     let funding: Vec<_> = (0..traders as u32).flat_map(both).collect();
@@ -159,7 +159,7 @@ async fn fund(
 impl Bench {
     async fn sign_in(&self, options: &Options) -> Result<(ExchangeClient, Events), ExchangeError> {
         let seed = Seed::from_entropy(&rand::random::<[u8; 32]>());
-        ExchangeClient::connect(&options.exchange, self.rollup.chain(), &seed, &[]).await
+        ExchangeClient::connect(&options.exchange, &self.rollup.charter(), &seed, &[]).await
     }
 
     fn order(&self, side: Side, size: u64, price: u64, kind: Kind) -> LimitOrder {

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use veil_api::ledger::{self, LedgerClient, LedgerError, LedgerStatus};
 use veil_chain::Header;
 use veil_protocol::Promise;
+use veil_wallet::Rollup;
 
 use crate::events::{Event, Events, FinalBatch, fingerprint};
 
@@ -16,6 +17,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub(crate) struct Follower {
     pub ledger: LedgerClient,
+    pub rollup: Arc<Rollup>,
     pub events: Events,
     pub final_height: Arc<AtomicU32>,
 }
@@ -38,6 +40,7 @@ impl Follower {
         reported: &mut Header,
     ) -> Result<(), LedgerError> {
         *status = self.ledger.next_status(status).await?;
+        self.rollup.follow(status);
         let (now, at) = (&status.finalized, self.events.start.elapsed());
         self.final_height.fetch_max(now.height, Ordering::Relaxed);
 

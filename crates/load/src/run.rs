@@ -108,17 +108,17 @@ impl<'a> Run<'a> {
         let gateways = Gateways::connect(&options.gateways)?;
         // Only this first request gives up soon, because a cluster that is down should be reported.
         let ledger = LedgerClient::new(&options.ledgers, None)?;
-        let genesis = ledger.genesis().await?;
+        let rollup = Rollup::fetch(&ledger).await?;
         let brokers = match &options.exchanges[..] {
             [] => None,
-            exchanges => Some(Brokers::connect(exchanges, genesis.rules().chain).await?),
+            exchanges => Some(Brokers::connect(exchanges, &rollup.charter()).await?),
         };
         Ok(Self {
             brokers,
             ledger: ledger.with_patience(options.patience),
             gateways,
-            tokens: Tokens::find(&genesis, tokens)?,
-            rollup: Arc::new(Rollup::new(genesis)),
+            tokens: Tokens::find(&rollup, tokens)?,
+            rollup: Arc::new(rollup),
             out,
             patience: options.patience,
             progress,
@@ -149,7 +149,8 @@ impl<'a> Run<'a> {
         workload: Workload,
         purses: Vec<Purse>,
     ) -> Result<(Summary, Model), Error> {
-        let model = Model::new(purses.len(), &workload.funding, FEE_TOKENS, self.rollup.fee());
+        let model =
+            Model::new(purses.len(), &workload.funding, FEE_TOKENS, Rollup::clone(&self.rollup));
         let status = self.ledger.status().await?;
         let settled =
             Settled::new(status.finalized.rollup.batches, self.rollup.genesis().block_time());
@@ -165,7 +166,12 @@ impl<'a> Run<'a> {
             final_height: final_height.clone(),
         };
         let (_trading, events, received) = floor.trade(workload)?;
-        let follower = Follower { ledger: self.ledger.clone(), events, final_height };
+        let follower = Follower {
+            ledger: self.ledger.clone(),
+            rollup: self.rollup.clone(),
+            events,
+            final_height,
+        };
         let _following = AbortOnDropHandle::new(tokio::spawn(follower.run(status)));
 
         let (patience, progress) = (self.patience, self.progress.clone());

@@ -1,6 +1,7 @@
 //! Which of a chain's assets each of a workload's tokens is.
 
-use veil_protocol::{Asset, Genesis, Slot};
+use veil_protocol::{Asset, Slot};
+use veil_wallet::Rollup;
 
 use crate::Error;
 use crate::workload::{Side, Token};
@@ -11,8 +12,8 @@ pub(crate) struct Tokens(Vec<Asset>);
 
 impl Tokens {
     /// Finds the first `count` tokens.
-    pub fn find(genesis: &Genesis, count: usize) -> Result<Self, Error> {
-        let find = |n| genesis.asset(&format!("T{n}")).ok_or(Error::MissingToken(n));
+    pub fn find(rollup: &Rollup, count: usize) -> Result<Self, Error> {
+        let find = |n| rollup.asset(&format!("T{n}")).map_err(|_| Error::MissingToken(n));
         (0..count).map(find).collect::<Result<_, _>>().map(Self)
     }
 

@@ -101,6 +101,19 @@ impl Action {
         }
     }
 
+    /// Whether its legs were signed for each other, and to pay exactly this flat fee between them.
+    pub fn is_made_for(&self, flat_fee: Fee) -> bool {
+        match self {
+            Self::Withdrawal { leg, .. } => leg.terms().max_fee == flat_fee,
+            Self::Swap { legs, first } => {
+                let shares = legs.each_ref().map(|leg| leg.terms().max_fee);
+                let is_move = legs.iter().all(|leg| named_by(leg).is_some());
+                let is_offer = named_by(&legs[0]).is_some() && shares[1] == flat_fee.halves()[0];
+                (is_move || is_offer) && first.fee.rest_of(flat_fee) == Some(shares[1])
+            }
+        }
+    }
+
     /// Rule L9: the greatest height of a batch that may hold this action.
     pub fn expiry(&self) -> Height {
         self.legs().iter().map(|leg| leg.terms().expiry).fold(Height::MAX, Height::min)

@@ -52,6 +52,11 @@ impl Fee {
         Self::new(flat_fee.units() - self.units())
     }
 
+    /// The maker's and the taker's shares of a flat fee. The taker pays any odd unit.
+    pub fn halves(self) -> [Self; 2] {
+        [Self(self.0 / 2), Self(self.0 - self.0 / 2)]
+    }
+
     pub fn element(self) -> Element {
         Element::from_i32(self.0 + Self::OFFSET)
     }

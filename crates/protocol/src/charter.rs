@@ -10,6 +10,9 @@ use crate::{
 /// Rule U3. A day of 12-second blocks, in which to start every node and prove again what was in flight.
 pub const UPGRADE_GRACE_BLOCKS: Height = 7200;
 
+/// A new receipt key signs from this many blocks after its decree, so that clients hear of it first.
+pub const RECEIPT_KEY_NOTICE_BLOCKS: Height = 2;
+
 /// The ledger's record of a chain's terms. Only its governor can change it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Charter {
@@ -31,8 +34,9 @@ pub struct Charter {
     /// Each earlier receipt key, with the block that replaced it.
     pub retired_receipt_keys: Vec<(PublicKey, Height)>,
     pub sealing_key: SealingKey,
-    /// The certificate authority that nodes accept. Until there is one, each accepts its own.
-    pub authority: Option<[u8; 32]>,
+    /// The certificate authority that nodes accept, and then those before it, back to the first.
+    /// Until one has been replaced this is empty, and each node accepts its own.
+    pub authorities: Vec<[u8; 32]>,
     /// The fingerprints of the certificates that outlive the authority that issued them.
     pub kept_certificates: Vec<[u8; 32]>,
     /// The fingerprints of the certificates that no node accepts.
@@ -52,7 +56,7 @@ impl Charter {
             receipt_key: genesis.receipt_key,
             retired_receipt_keys: Vec::new(),
             sealing_key: genesis.sealing_key,
-            authority: None,
+            authorities: Vec::new(),
             kept_certificates: Vec::new(),
             revoked_certificates: Vec::new(),
         }
@@ -98,9 +102,15 @@ impl Charter {
         self.fee_changes.iter().copied().find(|(from, _)| *from > height)
     }
 
+    /// The authority that `key` has succeeded in the end, or else `key`. It is a lasting name.
+    pub fn first_authority(&self, key: [u8; 32]) -> [u8; 32] {
+        self.authorities.last().copied().filter(|_| self.authorities.contains(&key)).unwrap_or(key)
+    }
+
     /// The key that signs the receipts of a batch of this height. So a retry gets the same bytes.
     pub fn receipt_key_at(&self, height: Height) -> PublicKey {
-        let retired = self.retired_receipt_keys.iter().find(|(_, replaced)| height < *replaced);
+        let signs = |(_, replaced): &&(_, Height)| height < replaced + RECEIPT_KEY_NOTICE_BLOCKS;
+        let retired = self.retired_receipt_keys.iter().find(signs);
         retired.map_or(self.receipt_key, |(key, _)| *key)
     }
 

@@ -13,13 +13,14 @@ use crate::{
 
 const INFO: &[u8] = b"veil/sealed-leg";
 
-/// The operator's HPKE public key, from genesis.
+/// The operator's HPKE public key, from the chain's charter.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealingKey(pub [u8; 32]);
 
-/// The secret half of a [`SealingKey`]. Gateways hold it.
+/// The secret half of a [`SealingKey`], and then those of any others that offers may be sealed to.
+/// Gateways hold it.
 #[derive(Clone)]
-pub struct UnsealingKey(<DhKem as Kem>::PrivateKey);
+pub struct UnsealingKey(Vec<<DhKem as Kem>::PrivateKey>);
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedLeg {
@@ -90,11 +91,21 @@ impl SealingKey {
 
 impl UnsealingKey {
     pub fn from_bytes(bytes: &[u8; 32]) -> Self {
-        Self(DhKem::derive_keypair(bytes).0)
+        Self(vec![DhKem::derive_keypair(bytes).0])
+    }
+
+    /// Also opens what is sealed to `other`.
+    pub fn or(mut self, other: Self) -> Self {
+        self.0.extend(other.0);
+        self
     }
 
     pub fn public(&self) -> SealingKey {
-        SealingKey(DhKem::sk_to_pk(&self.0).to_bytes().into())
+        SealingKey(DhKem::sk_to_pk(&self.0[0]).to_bytes().into())
+    }
+
+    pub fn opens(&self, sealed_to: &SealingKey) -> bool {
+        self.0.iter().any(|key| DhKem::sk_to_pk(key).to_bytes()[..] == sealed_to.0)
     }
 
     /// Unseals and checks each submission, as [`Action::check_all`] does.
@@ -137,15 +148,17 @@ impl UnsealingKey {
 
     fn unseal(&self, sealed: &SealedLeg) -> Option<(Leg, Option<u64>)> {
         let encapsulated = Deserializable::from_bytes(&sealed.encapsulated).ok()?;
-        let plain = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, DhKem>(
-            &OpModeR::Base,
-            &self.0,
-            &encapsulated,
-            INFO,
-            &sealed.ciphertext,
-            &[],
-        );
-        let plain = plain.ok()?;
+        let open = |key| {
+            hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, DhKem>(
+                &OpModeR::Base,
+                key,
+                &encapsulated,
+                INFO,
+                &sealed.ciphertext,
+                &[],
+            )
+        };
+        let plain = self.0.iter().find_map(|key| open(key).ok())?;
         if plain.first() == Some(&TimedLeg::FORMAT.version) {
             TimedLeg::decode(&plain).ok().map(|timed| (timed.leg, Some(timed.until)))
         } else {

@@ -61,6 +61,12 @@ pub struct Token {
 }
 
 impl Token {
+    /// The asset with this symbol, in any case, among a chain's `tokens`.
+    pub fn find(tokens: &[Self], symbol: &str) -> Option<Asset> {
+        let index = tokens.iter().position(|token| token.symbol.eq_ignore_ascii_case(symbol))?;
+        index.try_into().ok().map(Asset)
+    }
+
     /// Whether its symbol is of letters and digits, and one whole token fits in a slot.
     pub fn is_well_formed(&self) -> bool {
         let Self { symbol, decimals } = self;
@@ -215,9 +221,7 @@ impl Genesis {
 
     /// The asset with this symbol, in any case.
     pub fn asset(&self, symbol: &str) -> Option<Asset> {
-        let index =
-            self.tokens.iter().position(|token| token.symbol.eq_ignore_ascii_case(symbol))?;
-        index.try_into().ok().map(Asset)
+        Token::find(&self.tokens, symbol)
     }
 }
 

@@ -40,7 +40,7 @@ pub use batch::{
     PostedProof,
 };
 pub use change::{Change, Ciphertext, Fee, Pad};
-pub use charter::{Charter, UPGRADE_GRACE_BLOCKS};
+pub use charter::{Charter, RECEIPT_KEY_NOTICE_BLOCKS, UPGRADE_GRACE_BLOCKS};
 pub use encoding::{DecodeError, Encoded, Format, hash_of};
 pub use envelope::{Envelope, SealedLeg, SealingKey, Submission, UnsealingKey};
 pub use field::{Digest, Element, Elements};

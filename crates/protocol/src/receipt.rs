@@ -8,7 +8,7 @@ use crate::encoding::tagged;
 use crate::signature::all_signed;
 use crate::{
     AccountId, Batch, ChainId, Commitment, DecodeError, Encoded, Format, Height, NoteKeys,
-    Nullifier, PostedAction, PublicKey, Signature, SigningKey,
+    Nullifier, PostedAction, PublicKey, RollupState, Signature, SigningKey,
 };
 
 const RECEIPT_DOMAIN: &str = "veil/receipt";
@@ -99,6 +99,12 @@ impl Promise {
     /// The height of the promised batch.
     pub fn height(&self) -> Height {
         self.deadline.saturating_sub(DEADLINE_BLOCKS)
+    }
+
+    /// Whether `state` has passed the place that it promises. It is then false, unless it has settled.
+    pub fn is_passed_by(&self, state: &RollupState) -> bool {
+        let is_taken = |leg: &ReceiptLeg| leg.position < state.notes.leaves();
+        self.height() < state.height || self.batch < state.batches || self.legs.iter().any(is_taken)
     }
 
     pub fn sign(self, chain: &ChainId, receipt_key: &SigningKey) -> Receipt {

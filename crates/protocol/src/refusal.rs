@@ -45,6 +45,8 @@ pub enum Breach {
     Mismatch,
     #[error("an order with a price gives nothing (rule L15)")]
     GivesNothing,
+    #[error("the flat fee has changed since the action was signed; sign it again")]
+    FeeChanged,
 }
 
 /// Why the operator cannot now promise that an action will be final in time.

@@ -1,15 +1,13 @@
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose,
 };
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, Der, PrivateKeyDer, TrustAnchor};
-use serde::{Deserialize, Serialize};
+use rustls::pki_types::{Der, TrustAnchor};
 use zeroize::Zeroizing;
 
-use crate::{Error, NodeUrl, Role, keyfile};
+use crate::{Credentials, Error, Identity, NodeUrl, Role, keyfile};
 
 const AUTHORITY_NAME: &str = "veil";
 /// DER of the name above: a set that holds one common name, as a UTF-8 string.
@@ -42,6 +40,10 @@ impl AuthorityKey {
 /// A cluster's certificate authority. No node needs it: it only issues identities.
 pub struct Authority {
     issuer: CertifiedIssuer<'static, KeyPair>,
+    /// The authorities that it replaced, the newest first.
+    predecessors: Vec<Authority>,
+    /// The certificates with which they vouch for it, so that URLs and nodes that know only them go on working.
+    endorsements: String,
 }
 
 impl Authority {
@@ -49,11 +51,23 @@ impl Authority {
     pub fn from_seed(seed: &[u8; 32]) -> Result<Self, Error> {
         let encoded = Zeroizing::new([PRIVATE_KEY_PREFIX, seed].concat());
         let key = KeyPair::from_pkcs8_der_and_sign_algo(&encoded[..].into(), &rcgen::PKCS_ED25519)?;
-        let mut params = CertificateParams::default();
-        params.distinguished_name = common_name(AUTHORITY_NAME);
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(Self { issuer: CertifiedIssuer::self_signed(params, key)? })
+        let issuer = CertifiedIssuer::self_signed(authority_params(), key)?;
+        Ok(Self { issuer, predecessors: Vec::new(), endorsements: String::new() })
+    }
+
+    /// The authority in the key file at `path`, as the successor of any others there.
+    pub fn from_key_file(path: &Path) -> Result<Self, Error> {
+        let seeds = keyfile::read_all(path)?;
+        let mut authority = Self::from_seed(&seeds[0])?;
+        for seed in &seeds[1..] {
+            let earlier = Self::from_seed(seed)?;
+            let mut params = authority_params();
+            params.use_authority_key_identifier_extension = true;
+            authority.endorsements +=
+                &params.signed_by(authority.issuer.key(), &earlier.issuer)?.pem();
+            authority.predecessors.push(earlier);
+        }
+        Ok(authority)
     }
 
     /// The key that URLs pin.
@@ -62,15 +76,37 @@ impl Authority {
         AuthorityKey(raw.try_into().expect("an Ed25519 public key has 32 bytes"))
     }
 
+    /// Its key, and then those of its predecessors.
+    pub fn lineage(&self) -> Vec<[u8; 32]> {
+        self.and_predecessors().map(|it| it.key().0).collect()
+    }
+
+    fn and_predecessors(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(&self.predecessors)
+    }
+
     /// The URL of this cluster's `role` node at `address`, which is `HOST:PORT`.
     pub fn url(&self, role: Role, address: impl ToString) -> Result<NodeUrl, Error> {
         NodeUrl::new(role, &address.to_string(), self.key())
     }
 
     /// Writes a new identity into `dir`, which must not hold one already.
-    ///
-    /// Certificates do not expire, so that a wrong clock cannot cut a node off.
     pub fn issue(&self, role: Role, name: &str, dir: &Path) -> Result<Identity, Error> {
+        let (identity, credentials) = (Identity::in_dir(dir), self.certify(role, name)?);
+        keyfile::write_private(&identity.key, &credentials.key)?;
+        keyfile::write_private(&identity.certificate, &credentials.certificates)?;
+        self.introduce_to(&identity)?;
+        Ok(identity)
+    }
+
+    /// Writes the authorities' certificates. Which of them still count is up to the [`Trust`](crate::Trust).
+    pub fn introduce_to(&self, identity: &Identity) -> Result<(), Error> {
+        let certificates = String::from_iter(self.and_predecessors().map(|it| it.issuer.pem()));
+        keyfile::replace_private(&identity.authority, certificates.as_bytes())
+    }
+
+    /// A new key and its certificate, which does not expire, so that a wrong clock cannot cut a node off.
+    pub fn certify(&self, role: Role, name: &str) -> Result<Credentials, Error> {
         // Not Ed25519: gRPC's C library, which Python's uses, refuses that in a handshake, and
         // OpenSSL 3.0 cannot load such a key as rcgen writes it.
         let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
@@ -80,14 +116,18 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let certificate = params.signed_by(&key, &self.issuer)?;
-
-        let identity = Identity::in_dir(dir);
-        keyfile::write_private(&identity.key, Zeroizing::new(key.serialize_pem()).as_bytes())?;
-        keyfile::write_private(&identity.certificate, certificate.pem().as_bytes())?;
-        keyfile::write_private(&identity.authority, self.issuer.pem().as_bytes())?;
-        Ok(identity)
+        let certificates = params.signed_by(&key, &self.issuer)?.pem() + &self.endorsements;
+        let key = Zeroizing::new(key.serialize_pem().into_bytes());
+        Ok(Credentials { key, certificates: certificates.into_bytes() })
     }
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = common_name(AUTHORITY_NAME);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
 }
 
 fn common_name(name: &str) -> DistinguishedName {
@@ -96,51 +136,10 @@ fn common_name(name: &str) -> DistinguishedName {
     distinguished
 }
 
-/// The PEM files with which a node proves its role and checks its callers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Identity {
-    /// The node's certificate.
-    pub certificate: PathBuf,
-    /// The certificate's private key.
-    pub key: PathBuf,
-    /// The authority's certificate.
-    pub authority: PathBuf,
-}
-
-impl Identity {
-    /// The files that [`Authority::issue`] writes into `dir`.
-    pub fn in_dir(dir: &Path) -> Self {
-        Self {
-            certificate: dir.join("tls.crt"),
-            key: dir.join("tls.key"),
-            authority: dir.join("authority.crt"),
-        }
-    }
-
-    pub(crate) fn certificates(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
-        certificates_in(&self.certificate)
-    }
-
-    pub(crate) fn authority_certificates(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
-        certificates_in(&self.authority)
-    }
-
-    pub(crate) fn private_key(&self) -> Result<PrivateKeyDer<'static>, Error> {
-        let key = PrivateKeyDer::from_pem_slice(&keyfile::read_private(&self.key)?);
-        key.map_err(|_| Error::NotPem { path: self.key.clone() })
-    }
-}
-
-fn certificates_in(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let all: Result<Vec<_>, _> =
-        CertificateDer::pem_slice_iter(&keyfile::read_bytes(path)?).collect();
-    all.ok().filter(|all| !all.is_empty()).ok_or_else(|| Error::NotPem { path: path.into() })
-}
-
 #[cfg(test)]
 mod tests {
     use rustls::pki_types::PrivatePkcs8KeyDer;
+    use rustls::pki_types::pem::PemObject;
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::time::timeout;
-use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_rustls::client::TlsStream;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use tonic::codegen::http::{Request, Uri};
@@ -14,7 +14,8 @@ use veil_host::Socket;
 
 use crate::liveness::{Patience, Watched};
 use crate::traffic::{Counted, Traffic};
-use crate::{Error, Identity, NodeUrl, tls};
+use crate::trust::Peer;
+use crate::{Error, Identity, NodeUrl, keyfile, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -33,8 +34,11 @@ pub(crate) fn counted_channel(
     identity: Option<&Identity>,
     traffic: Arc<Traffic>,
 ) -> Result<Channel, Error> {
-    let (tls, node) = (tls::connector(url.authority(), identity)?, url.clone());
-    let connector = tower::service_fn(move |_| connect(node.clone(), tls.clone(), traffic.clone()));
+    identity.inspect(|own| keyfile::warn_if_public(&own.key));
+    // Only to fail early. Each connection reads the files again, as they may have been renewed.
+    tls::connector(url.authority(), identity)?;
+    let (node, own) = (url.clone(), identity.cloned());
+    let connector = tower::service_fn(move |_| connect(node.clone(), own.clone(), traffic.clone()));
     let origin =
         Uri::builder().scheme("https").authority(url.address()).path_and_query("/").build();
     // With "https" here, tonic would add TLS of its own.
@@ -47,14 +51,17 @@ pub(crate) fn counted_channel(
 
 async fn connect(
     url: NodeUrl,
-    tls: TlsConnector,
+    own: Option<Identity>,
     traffic: Arc<Traffic>,
 ) -> io::Result<TokioIo<Connection>> {
     let socket = timeout(CONNECT_TIMEOUT, veil_host::connect(url.address())).await??;
     let socket = Counted::new(socket, traffic.clone());
+    let tls = tls::connector(url.authority(), own.as_ref()).map_err(io::Error::other)?;
     let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
     let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await??;
-    Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE)))
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    let peer = own.map(|own| Peer::admit(&own, chain)).transpose()?;
+    Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE).with_peer(peer)))
 }
 
 /// Whether the node, of any role, answers a call. A paused process still accepts connections.

@@ -17,10 +17,12 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 use veil_host::Socket;
 
+use crate::Identity;
 use crate::accept::Caller;
 use crate::liveness::{Patience, TICK, Watched};
 use crate::role::Certified;
 use crate::traffic::Counted;
+use crate::trust::Peer;
 use crate::unread::{Account, Unread};
 
 /// Calls in progress on one connection. Further calls wait at the client.
@@ -32,28 +34,30 @@ const PING_TIMEOUT: Duration = Duration::from_hours(24 * 365);
 
 #[derive(Clone)]
 pub(crate) struct Server {
-    pub tls: TlsAcceptor,
+    pub own: Arc<Identity>,
     pub routes: Routes,
     pub unread: Arc<Unread>,
     pub shutdown: CancellationToken,
 }
 
 impl Server {
-    pub async fn converse(self, socket: Box<dyn Socket>, caller: Caller) {
-        if let Err(error) = self.serve(Counted::new(socket, Arc::default()), &caller).await {
+    pub async fn converse(self, tls: TlsAcceptor, socket: Box<dyn Socket>, caller: Caller) {
+        if let Err(error) = self.serve(tls, Counted::new(socket, Arc::default()), &caller).await {
             tracing::debug!(%error, "a connection failed");
         }
     }
 
     async fn serve(
         self,
+        tls: TlsAcceptor,
         socket: Counted<Box<dyn Socket>>,
         caller: &Caller,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         let traffic = socket.traffic.clone();
-        let stream = timeout(crate::HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await??;
+        let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
         let certificates = stream.get_ref().1.peer_certificates();
-        let certified = certificates.and_then(|chain| Certified::of(chain.first()?));
+        let peer = certificates.map(|chain| Peer::admit(&self.own, chain)).transpose()?;
+        let certified = peer.as_ref().map(|peer| Certified(peer.role()));
         let public = certified.is_none();
         let account = public.then(|| Account::new(self.unread, caller.client.clone()));
 
@@ -70,7 +74,7 @@ impl Server {
             }
         });
         let patience = if public { Patience::PUBLIC } else { Patience::NODE };
-        let stream = TokioIo::new(Watched::new(stream, traffic.clone(), patience));
+        let stream = TokioIo::new(Watched::new(stream, traffic.clone(), patience).with_peer(peer));
         let mut connection = pin!(settings(public).serve_connection(stream, calls));
         let hoarding = async {
             match &account {

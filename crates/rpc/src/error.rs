@@ -25,6 +25,15 @@ pub enum Error {
     Certificate(#[from] rcgen::Error),
     #[error("{} does not hold the certificate or key in PEM; restore it from a backup", path.display())]
     NotPem { path: PathBuf },
+    #[error(
+        "{} is damaged or of a later release; delete it, and the node fetches it from the ledger",
+        path.display()
+    )]
+    MalformedTrust { path: PathBuf },
+    #[error(
+        "the new certificate is not for this node's role, or not from an authority that it accepts"
+    )]
+    BadRenewal,
     #[error("cannot set up TLS: {0}; check that the certificate and key files belong together")]
     Tls(#[from] rustls::Error),
     #[error("cannot set up a connection: {0:?}; check the node's URL")]

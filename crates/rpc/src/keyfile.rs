@@ -1,4 +1,7 @@
 //! Key files: 32 bytes as hex, readable by their owner only.
+//!
+//! Once a key has been replaced, its file has a line for each, the newest first. The key in use is the
+//! first whose line does not start with `+`.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
@@ -9,13 +12,63 @@ use zeroize::Zeroizing;
 
 use crate::Error;
 
-/// Reads the key at `path`.
-pub fn read(path: &Path) -> Result<Zeroizing<[u8; 32]>, Error> {
-    let text = read_private(path)?;
-    let mut key = Zeroizing::new([0; 32]);
-    hex::decode_to_slice(text.trim_ascii(), key.as_mut())
-        .map_err(|_| Error::MalformedKey { path: path.into() })?;
-    Ok(key)
+pub type Secret = Zeroizing<[u8; 32]>;
+
+const NOT_IN_USE: &str = "+";
+
+struct Line {
+    key: Secret,
+    has_been_used: bool,
+}
+
+/// Reads the key in use at `path`.
+pub fn read(path: &Path) -> Result<Secret, Error> {
+    Ok(read_all(path)?.swap_remove(0))
+}
+
+/// Reads the key in use at `path`, and then the others.
+pub fn read_all(path: &Path) -> Result<Vec<Secret>, Error> {
+    let mut lines = read_lines(path)?;
+    lines.sort_by_key(|line| !line.has_been_used);
+    Ok(lines.into_iter().map(|line| line.key).collect())
+}
+
+/// Reads the key that the file was made with.
+pub fn read_oldest(path: &Path) -> Result<Secret, Error> {
+    Ok(read_lines(path)?.pop().expect("a key file has a line").key)
+}
+
+/// Adds `key` to the file at `path`, which is made if it is missing. With `in_use`, it becomes the
+/// key in use, also if it was there before. No key is ever taken out. Returns as [`read_all`] does.
+pub fn add(path: &Path, key: &[u8; 32], in_use: bool) -> Result<Vec<Secret>, Error> {
+    let mut lines = if path.exists() { read_lines(path)? } else { Vec::new() };
+    lines.retain(|line| !in_use || *line.key != *key);
+    if lines.iter().all(|line| *line.key != *key) {
+        lines.insert(0, Line { key: Zeroizing::new(*key), has_been_used: in_use });
+    }
+    let write = |Line { key, has_been_used }: &Line| {
+        let mark = if *has_been_used { "" } else { NOT_IN_USE };
+        format!("{mark}{}\n", hex::encode(&key[..]))
+    };
+    replace_private(path, Zeroizing::new(String::from_iter(lines.iter().map(write))).as_bytes())?;
+    read_all(path)
+}
+
+fn read_lines(path: &Path) -> Result<Vec<Line>, Error> {
+    warn_if_public(path);
+    let text = Zeroizing::new(read_bytes(path)?);
+    let decode = |line: &[u8]| {
+        let (mut key, unused) = (Zeroizing::new([0; 32]), line.strip_prefix(NOT_IN_USE.as_bytes()));
+        hex::decode_to_slice(unused.unwrap_or(line).trim_ascii(), key.as_mut())
+            .map(|()| Line { key, has_been_used: unused.is_none() })
+            .map_err(|_| Error::MalformedKey { path: path.into() })
+    };
+    text.trim_ascii().split(|byte| *byte == b'\n').map(decode).collect()
+}
+
+/// Copies every key at `from` to a new file.
+pub fn copy(from: &Path, to: &Path) -> Result<(), Error> {
+    write_private(to, &Zeroizing::new(read_bytes(from)?))
 }
 
 /// Writes `key` durably to a new file. An existing key is never overwritten.
@@ -31,11 +84,10 @@ pub fn generate(path: &Path) -> Result<Zeroizing<[u8; 32]>, Error> {
 }
 
 /// Only warns of a file that others can read: the harm is done, and refusing would stop the node.
-pub(crate) fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, Error> {
+pub(crate) fn warn_if_public(path: &Path) {
     if fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o007 != 0) {
         tracing::warn!("every user can read the key {0}; run `chmod 600 {0}`", path.display());
     }
-    read_bytes(path).map(Zeroizing::new)
 }
 
 pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, Error> {
@@ -44,6 +96,11 @@ pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, Error> {
 
 pub(crate) fn write_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
     create_synced(path, contents).map_err(|cause| Error::Write { path: path.into(), cause })
+}
+
+pub(crate) fn replace_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    let written = veil_disk::durable::write(path, contents);
+    written.map_err(|cause| Error::Write { path: path.into(), cause })
 }
 
 fn create_synced(path: &Path, contents: &[u8]) -> io::Result<()> {
@@ -68,6 +125,27 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert!(matches!(write(&path, &[7; 32]), Err(Error::Write { .. })));
         assert_eq!(read(&path).unwrap(), key);
+    }
+
+    #[test]
+    fn a_new_key_joins_the_old_ones_and_is_not_used_until_it_is_chosen() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a.key");
+        let held = || Vec::from_iter(read_all(&path).unwrap().iter().map(|key| key[0]));
+        for (key, in_use, expected) in [
+            (1, true, &[1][..]),
+            (2, false, &[1, 2]),
+            (3, true, &[3, 1, 2]),
+            (2, true, &[2, 3, 1]),
+            (2, false, &[2, 3, 1]),
+        ] {
+            add(&path, &[key; 32], in_use).unwrap();
+            assert_eq!(held(), expected);
+        }
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace('\n', "\r\n") + "\r\n")
+            .unwrap();
+        assert_eq!((held(), read(&path).unwrap()[0]), (vec![2, 3, 1], 2));
+        assert_eq!(read_oldest(&path).unwrap()[0], 1);
     }
 
     #[test]

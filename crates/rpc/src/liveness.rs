@@ -15,6 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Interval, MissedTickBehavior, interval_at};
 
 use crate::traffic::Traffic;
+use crate::trust::Peer;
 
 /// Time is counted in ticks, so that a pause of this process is not taken for the peer's silence.
 pub(crate) const TICK: Duration = Duration::from_secs(1);
@@ -54,6 +55,7 @@ pub(crate) struct Watched<S> {
     between_frames: bool,
     /// What is left to write of a pulse, until it has been flushed.
     pulse: Option<&'static [u8]>,
+    peer: Option<Peer>,
 }
 
 impl<S: AsyncWrite + Unpin> Watched<S> {
@@ -72,11 +74,18 @@ impl<S: AsyncWrite + Unpin> Watched<S> {
             spoke,
             between_frames,
             pulse,
+            peer: None,
         }
+    }
+
+    /// Also fails once the peer's certificate has stopped counting.
+    pub fn with_peer(self, peer: Option<Peer>) -> Self {
+        Self { peer, ..self }
     }
 
     fn watch(&mut self, cx: &mut Context) -> io::Result<()> {
         while self.ticks.poll_tick(cx).is_ready() {
+            self.peer.as_mut().map_or(Ok(()), Peer::review)?;
             let now = (self.traffic.read.load(Relaxed), self.traffic.written.load(Relaxed));
             let (read, written) = std::mem::replace(&mut self.seen, now);
             let taking = self.patience.heeds_taking && now.1 - written > BULK_BYTES;

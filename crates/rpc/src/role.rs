@@ -1,6 +1,5 @@
 use std::{fmt, str::FromStr};
 
-use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use tonic::{Request, Status};
 
@@ -37,6 +36,10 @@ impl Role {
     /// Certificates name a role instead of a host, so a node can move without a new certificate.
     pub(crate) fn certificate_name(self) -> String {
         format!("{self}.veil.internal")
+    }
+
+    pub(crate) fn of_certificate_name(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|role| role.certificate_name() == name)
     }
 }
 
@@ -76,12 +79,4 @@ pub fn caller_role<T>(request: &Request<T>) -> Option<Role> {
 
 /// The role that a connection's handshake has proved.
 #[derive(Clone, Copy)]
-pub(crate) struct Certified(Role);
-
-impl Certified {
-    pub fn of(certificate: &CertificateDer) -> Option<Self> {
-        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-        let name = certificate.valid_dns_names().next()?;
-        Role::ALL.into_iter().find(|role| role.certificate_name() == name).map(Self)
-    }
-}
+pub(crate) struct Certified(pub Role);

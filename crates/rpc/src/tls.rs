@@ -4,16 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::RootCertStore;
-use rustls::client::{ClientConfig, Resumption};
+use rustls::client::{ClientConfig, Resumption, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::UnixTime;
-use rustls::server::{ServerConfig, WebPkiClientVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{ParsedCertificate, ServerConfig, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
+use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{AuthorityKey, Error, Identity};
+use crate::identity::Chain;
+use crate::{AuthorityKey, Error, Identity, keyfile};
 
 const HTTP_2: &[u8] = b"h2";
+const RELOAD_AFTER: Duration = Duration::from_millis(100);
 /// The authority's certificates are valid from 1975 to 4096. These lie just within that.
 const EARLIEST: Duration = Duration::from_secs(200_000_000);
 const LATEST: Duration = Duration::from_secs(60_000_000_000);
@@ -45,7 +49,10 @@ pub(crate) fn connector(
         .with_safe_default_protocol_versions()?
         .with_root_certificates(RootCertStore { roots: vec![authority.trust_anchor()] });
     let mut config = match identity {
-        Some(own) => config.with_client_auth_cert(own.certificates()?, own.private_key()?)?,
+        Some(own) => {
+            let (chain, key) = own.load()?;
+            config.with_client_auth_cert(chain, key)?
+        }
         None => config.with_no_client_auth(),
     };
     config.alpn_protocols = vec![HTTP_2.into()];
@@ -54,16 +61,70 @@ pub(crate) fn connector(
     Ok(Arc::new(config).into())
 }
 
-/// Callers need no certificate, but one that is presented must come from the node's own authority.
-pub(crate) fn acceptor(own: &Identity) -> Result<TlsAcceptor, Error> {
-    let (provider, mut roots) = (provider(), RootCertStore::empty());
+/// Whether `authority` issued the first certificate, directly or through the others.
+pub(crate) fn is_issued_by(authority: AuthorityKey, chain: &[CertificateDer]) -> bool {
+    leads_to(&RootCertStore { roots: vec![authority.trust_anchor()] }, chain)
+}
+
+/// Fails unless the nodes that accept the same authorities as `own` could talk to it with these.
+pub(crate) fn check_renewal(
+    own: &Identity,
+    chain: &Chain,
+    key: PrivateKeyDer<'static>,
+) -> Result<(), Error> {
+    CertifiedKey::from_der(chain.clone(), key, &provider())?;
+    leads_to(&roots(own)?, chain).then_some(()).ok_or(Error::BadRenewal)
+}
+
+fn leads_to(roots: &RootCertStore, chain: &[CertificateDer]) -> bool {
+    let Some((first, others)) = chain.split_first() else { return false };
+    let algorithms = provider().signature_verification_algorithms.all;
+    let verify = |first| {
+        let now = UnixTime::since_unix_epoch(EARLIEST);
+        verify_server_cert_signed_by_trust_anchor(&first, roots, others, now, algorithms)
+    };
+    ParsedCertificate::try_from(first).and_then(verify).is_ok()
+}
+
+fn roots(own: &Identity) -> Result<RootCertStore, Error> {
+    let mut roots = RootCertStore::empty();
     own.authority_certificates()?.into_iter().try_for_each(|root| roots.add(root))?;
-    let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+    Ok(roots)
+}
+
+/// A server's settings, which follow its files when they are renewed.
+pub(crate) struct Acceptor {
+    own: Identity,
+    current: TlsAcceptor,
+    loaded_at: Instant,
+}
+
+impl Acceptor {
+    pub fn new(own: &Identity) -> Result<Self, Error> {
+        keyfile::warn_if_public(&own.key);
+        own.trust()?;
+        Ok(Self { own: own.clone(), current: acceptor(own)?, loaded_at: Instant::now() })
+    }
+
+    /// Keeps the last settings while the files cannot be read.
+    pub fn current(&mut self) -> TlsAcceptor {
+        if self.loaded_at.elapsed() >= RELOAD_AFTER {
+            self.current = acceptor(&self.own).unwrap_or_else(|_| self.current.clone());
+            self.loaded_at = Instant::now();
+        }
+        self.current.clone()
+    }
+}
+
+/// Callers need no certificate, but one that is presented must come from the node's own authority.
+fn acceptor(own: &Identity) -> Result<TlsAcceptor, Error> {
+    let (provider, (chain, key)) = (provider(), own.load()?);
+    let callers = WebPkiClientVerifier::builder_with_provider(roots(own)?.into(), provider.clone());
     let callers = callers.allow_unauthenticated().build();
     let mut config = ServerConfig::builder_with_details(provider, Arc::new(PlausibleTime))
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(callers.map_err(|it| rustls::Error::General(it.to_string()))?)
-        .with_single_cert(own.certificates()?, own.private_key()?)?;
+        .with_single_cert(chain, key)?;
     config.alpn_protocols = vec![HTTP_2.into()];
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
@@ -84,7 +145,7 @@ mod tests {
         let node = authority.issue(Role::Ledger, "ledger", dir.path()).unwrap();
         let roots = RootCertStore { roots: vec![authority.key().trust_anchor()] };
         let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider());
-        let (verifier, chain) = (verifier.build().unwrap(), node.certificates().unwrap());
+        let (verifier, chain) = (verifier.build().unwrap(), node.load().unwrap().0);
         let name = Role::Ledger.certificate_name().try_into().unwrap();
         let accepts = |time| verifier.verify_server_cert(&chain[0], &[], &name, &[], time).is_ok();
         for clock in [0, u64::MAX / 2].map(Duration::from_secs) {

@@ -14,7 +14,10 @@ use tonic::server::NamedService;
 use tonic::service::Routes;
 use tonic::transport::Channel;
 use tonic::{Code, Request, Status};
-use veil_rpc::{Failover, Identity, NodeUrl, Role, channel, is_transient, require_role};
+use veil_rpc::{
+    Authority, Failover, Identity, NodeUrl, Role, Trust, channel, is_transient, keyfile,
+    require_role,
+};
 use veil_testkit::{TestAuthority, free_address};
 
 /// Lets gateways through, and answers them with `ALREADY_EXISTS`, which needs no message type.
@@ -118,4 +121,107 @@ async fn a_hedged_call_passes_a_node_that_never_answers() {
     };
     nodes.call_hedged(Duration::ZERO, first_hangs).await.unwrap();
     assert_eq!(nodes.current().0, 1);
+}
+
+/// A sequencer, and the key file of its authority.
+struct Governed {
+    dir: TempDir,
+    server: Identity,
+    address: SocketAddr,
+}
+
+impl Governed {
+    async fn start() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let (server, address) = (Identity::in_dir(&dir.path().join("server")), free_address());
+        let governed = Self { dir, server: server.clone(), address };
+        governed.issue(&governed.next_authority(), Role::Sequencer, "server");
+        let listener = veil_rpc::bind(address).await.unwrap();
+        let (routes, shutdown) = (Routes::new(GatewaysOnly), CancellationToken::new());
+        tokio::spawn(async move { veil_rpc::serve_on(listener, &server, routes, shutdown).await });
+        governed
+    }
+
+    fn next_authority(&self) -> Authority {
+        keyfile::add(&self.dir.path().join("authority.key"), &rand::random(), true).unwrap();
+        self.authority()
+    }
+
+    fn authority(&self) -> Authority {
+        Authority::from_key_file(&self.dir.path().join("authority.key")).unwrap()
+    }
+
+    fn issue(&self, authority: &Authority, role: Role, name: &str) -> Identity {
+        authority.issue(role, name, &self.dir.path().join(name)).unwrap()
+    }
+
+    fn url(&self, authority: &Authority) -> NodeUrl {
+        authority.url(Role::Sequencer, self.address).unwrap()
+    }
+}
+
+async fn call_until_cut_off(open: Channel) {
+    let calls = async {
+        while call(open.clone()).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), calls).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_revoked_certificate_loses_its_open_connections_and_gets_no_new_ones() {
+    let node = Governed::start().await;
+    let (authority, url) = (node.authority(), node.url(&node.authority()));
+    let [retired, other] = ["a", "b"].map(|name| node.issue(&authority, Role::Gateway, name));
+    let open = [&retired, &other].map(|own| channel(&url, Some(own)).unwrap());
+    futures::future::try_join_all(open.clone().map(call)).await.unwrap();
+
+    let revoking = |own: &Identity| Trust {
+        revision: 2,
+        revoked: vec![own.fingerprint().unwrap()],
+        ..Trust::default()
+    };
+    node.server.adopt(&revoking(&retired)).unwrap();
+    node.server.adopt(&Trust { revision: 1, ..Trust::default() }).unwrap();
+    assert!(call_as(&url, Some(&retired)).await.is_err());
+    call_until_cut_off(open[0].clone()).await;
+    call(open[1].clone()).await.unwrap();
+
+    // A caller leaves a server that is revoked, too.
+    other.adopt(&revoking(&node.server)).unwrap();
+    call_until_cut_off(open[1].clone()).await;
+    assert!(call_as(&url, Some(&other)).await.is_err());
+}
+
+#[tokio::test]
+async fn the_thief_of_a_replaced_authority_is_shut_out_and_old_urls_go_on_working() {
+    let node = Governed::start().await;
+    let first = node.authority();
+    let [kept, stolen] = ["a", "b"].map(|name| node.issue(&first, Role::Gateway, name));
+    let (second, third) = (node.next_authority(), node.next_authority());
+    let new = node.issue(&third, Role::Gateway, "c");
+    call_as(&node.url(&first), Some(&new)).await.unwrap();
+
+    node.server.renew(&third.certify(Role::Sequencer, "server").unwrap()).unwrap();
+    let (authority, fingerprint) = (Some(third.key().to_bytes()), kept.fingerprint().unwrap());
+    let trust = Trust { revision: 1, authority, kept: vec![fingerprint], revoked: Vec::new() };
+    node.server.adopt(&trust).unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let forged = node.issue(&second, Role::Gateway, "d");
+    for url in [&first, &second, &third].map(|authority| node.url(authority)) {
+        for (own, works) in [(&kept, true), (&new, true), (&stolen, false), (&forged, false)] {
+            assert_eq!(call_as(&url, Some(own)).await.is_ok(), works, "{own:?}");
+        }
+    }
+    assert_eq!(call_as(&node.url(&third), None).await.unwrap_err().code(), Code::Unauthenticated);
+
+    let stranger = Authority::from_seed(&[9; 32]).unwrap();
+    let mismatched = veil_rpc::Credentials {
+        key: third.certify(Role::Sequencer, "other").unwrap().key,
+        ..third.certify(Role::Sequencer, "server").unwrap()
+    };
+    let wrong = [(&first, Role::Sequencer), (&stranger, Role::Sequencer), (&third, Role::Prover)];
+    let wrong = wrong.map(|(authority, role)| authority.certify(role, "server").unwrap());
+    assert!(wrong.iter().chain([&mismatched]).all(|it| node.server.renew(it).is_err()));
 }

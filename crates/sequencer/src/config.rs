@@ -19,7 +19,7 @@ pub struct Config {
     pub genesis: PathBuf,
     /// The key file that encrypts private data. All replicas share it. Keep it outside `data_dir`.
     pub data_key: PathBuf,
-    /// The key file behind the operator's key in genesis.
+    /// The key file that signs posts.
     pub operator_key: PathBuf,
     /// The key file that signs receipts.
     pub receipt_key: PathBuf,

@@ -44,6 +44,7 @@ use std::io;
 use std::path::PathBuf;
 
 use tokio_util::sync::CancellationToken;
+use veil_custody::Custody;
 use veil_monitor::Monitor;
 
 pub use crate::config::{Cache, Config, Reserves};
@@ -77,7 +78,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     // The server outlives `shutdown`, because handing over the lead needs it.
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
-    let Some(started) = shutdown.run_until_cancelled(start(&config, &stop)).await else {
+    let mut custody = Custody::new(&config.identity, &config.ledgers)?;
+    let Some(started) = shutdown.run_until_cancelled(start(&config, &mut custody, &stop)).await
+    else {
         return Ok(());
     };
     let Started { node, driver, mut shells } = started?;
@@ -86,7 +89,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     monitor.watch_disks([config.data_dir.clone(), config.replication.data_dir.clone()]);
     monitor.watch_disks(config.cache.dir.clone());
 
-    let routes = Service::routes(node.clone());
+    let routes = custody.serve(Service::routes(node.clone()), &stop);
     let routes = node.pipeline.add_routes(node.replica.add_routes(routes));
     let working = async {
         let ended = tokio::select! {

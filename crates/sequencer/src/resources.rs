@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -32,6 +33,8 @@ pub struct Resources {
     pub reserves: Reserves,
     pub summary: watch::Receiver<Option<Summary>>,
     pub history: watch::Receiver<Option<History>>,
+    /// False on a replica that was left out when a key was replaced.
+    pub has_keys: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Resources {
@@ -49,6 +52,10 @@ impl Resources {
             Some("memory")
         } else if nullifier_room < NULLIFIER_ROOM_MIN + 2 * unbuilt {
             Some("room for nullifiers")
+        } else if !(self.has_keys)() {
+            Some(
+                "a key that has replaced its own; copy the keys from its folder in the cluster's directory",
+            )
         } else {
             None
         }
@@ -84,7 +91,8 @@ mod tests {
         let shortage = |disk_mib, memory_mib| {
             let (summary, history) = (watch::channel(None).1, watch::channel(None).1);
             let reserves = Reserves { disk_mib, memory_mib };
-            Resources { dirs: vec![dir.path().into()], reserves, summary, history }.shortage()
+            let (dirs, has_keys) = (vec![dir.path().into()], Arc::new(|| true));
+            Resources { dirs, reserves, summary, history, has_keys }.shortage()
         };
         assert_eq!(shortage(1, 1), None);
         assert_eq!(shortage(u64::MAX, 1), Some("disk"));

@@ -10,10 +10,10 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::Stub;
-use veil_disk::{DataKey, durable};
-use veil_protocol::SigningKey;
+use veil_custody::{Custody, KeyKind, SigningKeys};
+use veil_disk::durable;
+use veil_protocol::{Charter, PublicKey, SigningKey};
 use veil_replication::Replica;
-use veil_rpc::keyfile;
 use veil_settlement::{Pipeline, ProofCheck, Setup};
 
 use crate::archive::Archive;
@@ -39,12 +39,18 @@ pub struct Started {
     pub shells: JoinSet<Infallible>,
 }
 
-pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started, Error> {
+pub async fn start(
+    config: &Config,
+    custody: &mut Custody,
+    stop: &CancellationToken,
+) -> Result<Started, Error> {
     let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
     let (genesis_rules, block_time) = (genesis.rules(), genesis.block_time());
-    let codec = Codec { key: DataKey::new(*keyfile::read(&config.data_key)?), genesis_rules };
-    let notary =
-        Notary::new(genesis_rules.chain, signing_key(&config.receipt_key, genesis.receipt_key)?);
+    let codec = Codec { key: custody.data_key(&config.data_key)?, genesis_rules };
+    let receipt_keys = custody.signing_keys(KeyKind::Receipt, &config.receipt_key)?;
+    let first_key = key_of_genesis(&receipt_keys, &genesis.receipt_key, &config.receipt_key)?;
+    let operator_keys = custody.signing_keys(KeyKind::Operator, &config.operator_key)?;
+    key_of_genesis(&operator_keys, &genesis.operator, &config.operator_key)?;
     let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
     let mut shells = JoinSet::new();
 
@@ -54,7 +60,7 @@ pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started,
     let (leads, leading) = watch::channel(false);
     let setup = Setup {
         genesis: genesis.clone(),
-        operator_key: signing_key(&config.operator_key, genesis.operator)?,
+        operator_keys: operator_keys.clone(),
         ledger: ledger.clone(),
         witnesses: witnesses.clone(),
         leading,
@@ -67,6 +73,13 @@ pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started,
     let driver = veil_host::thread("core", driver.run())?;
     let (workers, (loaded, history)) = (Workers::new(), watch::channel(None));
     let shelf = Arc::new(Shelf::new(workers.clone(), history.clone()));
+    let notary = Notary {
+        keys: receipt_keys,
+        first_key,
+        first_charter: Charter::at_genesis(&genesis).into(),
+        ledger: tip.clone(),
+        summary: core.summary.clone(),
+    };
     let machine = Machine {
         genesis,
         codec: codec.clone(),
@@ -87,6 +100,7 @@ pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started,
         reserves: config.reserves,
         summary: core.summary.clone(),
         history: history.clone(),
+        has_keys: keys_check(notary.clone(), operator_keys),
     };
     let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
     let member = replica.clone();
@@ -123,7 +137,18 @@ pub async fn start(config: &Config, stop: &CancellationToken) -> Result<Started,
     Ok(Started { node: Arc::new(node), driver, shells })
 }
 
-fn signing_key(path: &Path, expected: veil_protocol::PublicKey) -> Result<SigningKey, Error> {
-    let key = SigningKey::from_bytes(&*keyfile::read(path)?);
-    (key.public() == expected).then_some(key).ok_or_else(|| Error::WrongKey(path.into()))
+/// A key file keeps its first key for ever, so that tells which chain it is for.
+fn key_of_genesis(
+    keys: &SigningKeys,
+    named: &PublicKey,
+    path: &Path,
+) -> Result<Arc<SigningKey>, Error> {
+    keys.get(named).ok_or_else(|| Error::WrongKey(path.into()))
+}
+
+fn keys_check(notary: Notary, operator_keys: SigningKeys) -> Arc<dyn Fn() -> bool + Send + Sync> {
+    Arc::new(move || {
+        let charter = notary.charter();
+        notary.keys.get(&charter.receipt_key).and(operator_keys.get(&charter.operator)).is_some()
+    })
 }

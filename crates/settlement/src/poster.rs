@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use veil_api::ledger::{LedgerError, LedgerStatus, Progress};
 use veil_chain::{Hash, Refusal, Transaction};
 use veil_proof::GroupProof;
-use veil_protocol::{Encoded, PostedGroup, Statement};
+use veil_protocol::{Encoded, PostedGroup, PublicKey, SigningKey, Statement};
 
 use crate::outbox::{Outbox, Post};
 use crate::shared::{Setup, Shared};
@@ -23,7 +23,7 @@ const POSTS_AT_ONCE: usize = 8;
 const DOUBT_BLOCKS: u32 = 3;
 
 pub(crate) async fn run(shared: &Shared) {
-    let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None };
+    let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None, operator: None };
     loop {
         let status = shared.setup.statuses.borrow().clone();
         let outcome = match status.filter(|_| *shared.setup.leading.borrow()) {
@@ -47,12 +47,19 @@ struct Poster<'a> {
     outbox: Outbox,
     /// The ledger's revision when it was last asked about the outbox.
     reviewed: Option<u64>,
+    /// The key that signed what is in the outbox.
+    operator: Option<PublicKey>,
 }
 
 impl Poster<'_> {
     /// Returns how many posts it sent.
     async fn round(&mut self, status: &LedgerStatus) -> Result<usize, LedgerError> {
-        let Setup { ledger, genesis, .. } = &self.shared.setup;
+        let Setup { ledger, genesis, operator_keys, .. } = &self.shared.setup;
+        // A replica without the key gives up the lead.
+        let Some(operator) = &operator_keys.get(&status.operator) else { return Ok(0) };
+        if self.operator.replace(status.operator) != Some(status.operator) {
+            self.outbox = Outbox::default();
+        }
         let (wanted, waited) = {
             let tracker = &self.shared.state.lock().tracker;
             (tracker.to_post(), tracker.next_waited(Instant::now()))
@@ -68,9 +75,12 @@ impl Poster<'_> {
         let limits = status.settings.limits;
         let posts = self.outbox.next_round(&wanted, limits.max_block_bytes.into());
         let shared = self.shared;
-        let mut sending = stream::iter(posts.clone())
-            .map(|post| async move { (post, send(shared, post, limits.max_post_bytes).await) })
-            .buffer_unordered(POSTS_AT_ONCE);
+        let mut sending =
+            stream::iter(posts.clone())
+                .map(|post| async move {
+                    (post, send(shared, operator, post, limits.max_post_bytes).await)
+                })
+                .buffer_unordered(POSTS_AT_ONCE);
         while let Some((post, sent)) = sending.next().await {
             let (ids, answers) = sent?;
             self.outbox.sent(post, ids, &answers);
@@ -82,11 +92,12 @@ impl Poster<'_> {
 /// Returns the ids of the post's pieces, and how far they have come.
 async fn send(
     shared: &Shared,
+    operator: &Arc<SigningKey>,
     post: Post,
     limit: u32,
 ) -> Result<(Vec<Hash>, Vec<Progress>), LedgerError> {
     let ledger = &shared.setup.ledger;
-    let pieces = cut(shared, post, limit).await;
+    let pieces = cut(shared, operator.clone(), post, limit).await;
     let ids: Vec<_> = pieces.iter().map(Transaction::id).collect();
     let (mut answers, mut missing) = (Vec::new(), Vec::new());
     for (piece, progress) in pieces.into_iter().zip(ledger.progress(&ids).await?) {
@@ -107,9 +118,13 @@ async fn send(
 }
 
 /// No pieces, if the post has become final meanwhile.
-async fn cut(shared: &Shared, post: Post, limit: u32) -> Vec<Transaction> {
+async fn cut(
+    shared: &Shared,
+    operator: Arc<SigningKey>,
+    post: Post,
+    limit: u32,
+) -> Vec<Transaction> {
     let Some((statements, proof)) = contents(shared, post) else { return Vec::new() };
-    let operator = shared.setup.operator_key.clone();
     let cutting = shared.reads.clone().run(move || {
         let Statement { rules, batch, .. } = &*statements[0];
         let Some(proof) = proof else {

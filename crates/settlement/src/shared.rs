@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use veil_api::ledger::{LedgerClient, LedgerStatus};
-use veil_protocol::{Genesis, SigningKey};
+use veil_custody::SigningKeys;
+use veil_protocol::Genesis;
 
 use crate::checks::ProofCheck;
 use crate::shelf::Shelf;
@@ -21,7 +22,7 @@ pub trait WitnessSource: Send + Sync + 'static {
 
 pub struct Setup {
     pub genesis: Arc<Genesis>,
-    pub operator_key: SigningKey,
+    pub operator_keys: SigningKeys,
     /// For posting.
     pub ledger: LedgerClient,
     /// The ledger's latest status, from whoever follows it.

@@ -16,7 +16,7 @@ pub fn sign_chain(
     order: LimitOrder,
     links: usize,
 ) -> Result<Chain, Flaw> {
-    let (flat_fee, (give, get)) = (rollup.genesis().fee, order.assets());
+    let (flat_fee, (give, get)) = (rollup.flat_fee(), order.assets());
     let slot = |asset| slot_for(&note.balances, asset).ok_or(Breach::WrongSlot);
     let mut chain = Chain {
         order,

@@ -34,8 +34,8 @@ pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, recover_
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
-    Amount, BadRequestId, Balance, Command, Connection, Cost, Effect, Entry, Error, Exited, Limit,
-    Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, Orders, Outcome,
-    ReplaceRequest, Request, RequestId, RevokeRequest, Status, Unfinished, Untold, Verdict, Wallet,
-    WithdrawRequest, Withdrawn, may_have_run,
+    Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
+    Exited, Limit, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState,
+    Orders, Outcome, ReplaceRequest, Request, RequestId, RevokeRequest, Status, Unfinished, Untold,
+    Verdict, Wallet, WithdrawRequest, Withdrawn, may_have_run,
 };

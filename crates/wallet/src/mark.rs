@@ -3,7 +3,7 @@
 //! A salt starts with random bytes, which make it differ between the orders on one key. The rest is a
 //! keyed hash of what the leg was for. To anyone else that looks just as random.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Kind, LimitOrder};
 use veil_protocol::{PublicKey, Salt, SealedLeg, Seed, hash_of};
 
@@ -16,7 +16,7 @@ const ACCEPTANCE_RANDOM_BYTES: usize = 3;
 const ACCEPTANCE_KIND_BYTES: usize = 2;
 
 /// What a leg was signed for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Mark {
     /// Its successor is to back an offer.
     Offer,

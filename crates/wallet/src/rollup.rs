@@ -1,18 +1,32 @@
 //! What a wallet must know about the chain that it is on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
+use veil_api::ledger::{LedgerClient, LedgerError, LedgerStatus};
 use veil_protocol::{
-    Asset, ChainId, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, Nullifier, Receipt, Slot,
+    Asset, ChainId, Charter, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, Nullifier, Receipt,
+    SealingKey, Slot, Token,
 };
 
 use crate::amount::{AmountError, format_amount, parse_amount};
 
-/// A chain's genesis and its id. Any number of purses can share one.
+/// A chain's genesis, and its fee, tokens and keys as of some final block. Any number of purses can
+/// share one.
 #[derive(Clone, Debug)]
 pub struct Rollup {
-    genesis: Genesis,
+    genesis: Arc<Genesis>,
     chain: ChainId,
+    tokens: Arc<[Token]>,
+    /// Clones share it.
+    terms: Arc<ArcSwap<Terms>>,
+}
+
+#[derive(Debug)]
+struct Terms {
+    charter: Arc<Charter>,
+    fee: Fee,
 }
 
 /// A receipt that the operator signed. Both sides of a trade can share one check.
@@ -22,9 +36,14 @@ pub struct GenuineReceipt(Receipt);
 /// Why an answer from the operator cannot be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadAnswer {
-    /// The signature is not by the receipt key in genesis.
+    /// The signature is not by the chain's receipt key.
     #[error("the gateway sent a receipt that the operator did not sign")]
     Unsigned,
+    /// The receipt promises a place or a height that the ledger has passed or not reached.
+    #[error(
+        "the operator signed a receipt that cannot come true, so the action may or may not settle"
+    )]
+    False,
     /// The receipt names other notes.
     #[error("the gateway sent a receipt for a different action")]
     WrongAction,
@@ -51,9 +70,33 @@ pub enum FundsError {
 }
 
 impl Rollup {
-    /// Works out the chain's id.
+    /// The chain as it began. Its governor may have changed it since, so prefer [`Self::fetch`].
     pub fn new(genesis: Genesis) -> Self {
-        Self { chain: genesis.rules().chain, genesis }
+        let charter = Arc::new(Charter::at_genesis(&genesis));
+        let (chain, tokens) = (*charter.chain(), genesis.tokens[..].into());
+        let terms = Arc::new(ArcSwap::from_pointee(Terms { charter, fee: genesis.fee }));
+        Self { genesis: genesis.into(), chain, tokens, terms }
+    }
+
+    /// The chain as it is now.
+    pub async fn fetch(ledger: &LedgerClient) -> Result<Self, LedgerError> {
+        Ok(Self::new(ledger.genesis().await?).at(&ledger.status().await?))
+    }
+
+    /// The same chain as of `status`.
+    pub fn at(&self, status: &LedgerStatus) -> Self {
+        let (first, listed) = (&self.genesis.tokens, &status.charter.listed);
+        let tokens = match first.len() + listed.len() > self.tokens.len() {
+            true => first.iter().chain(listed).cloned().collect(),
+            false => self.tokens.clone(),
+        };
+        let terms = Arc::new(ArcSwap::from_pointee(Terms::of(status)));
+        Self { tokens, terms, ..self.clone() }
+    }
+
+    /// Takes up the fee and the keys in `status`. A program that runs for long calls this for each block.
+    pub fn follow(&self, status: &LedgerStatus) {
+        self.terms.store(Terms::of(status).into());
     }
 
     /// All that is fixed for the life of the chain.
@@ -68,17 +111,37 @@ impl Rollup {
 
     /// The flat fee of an action, in base units of the fee token.
     pub fn fee(&self) -> u64 {
-        self.genesis.fee.units().unsigned_abs()
+        self.flat_fee().units().unsigned_abs()
+    }
+
+    /// The flat fee of an action.
+    pub fn flat_fee(&self) -> Fee {
+        self.terms.load().fee
+    }
+
+    /// The flat fee that the action behind `receipt` paid.
+    pub fn fee_of(&self, receipt: &Receipt) -> Fee {
+        self.terms.load().charter.fee_at(receipt.promise.height())
+    }
+
+    /// The ledger's record of the chain's terms.
+    pub fn charter(&self) -> Arc<Charter> {
+        self.terms.load().charter.clone()
+    }
+
+    /// What offers are sealed to.
+    pub fn sealing_key(&self) -> SealingKey {
+        self.terms.load().charter.sealing_key
     }
 
     /// What the maker of a direct swap pays.
     pub fn maker_fee(&self) -> Fee {
-        Fee::new(self.genesis.fee.units() / 2).expect("half a fee is in range")
+        self.flat_fee().halves()[0]
     }
 
     /// What the taker pays. The two add up to the flat fee, so the operator cannot shift either.
     pub fn taker_fee(&self) -> Fee {
-        self.maker_fee().rest_of(self.genesis.fee).expect("half a fee is in range")
+        self.flat_fee().halves()[1]
     }
 
     /// The expiry of an order that is to live for `lifetime` after the ledger's `final_height`.
@@ -89,14 +152,14 @@ impl Rollup {
 
     /// Checks the operator's signature.
     pub fn verify(&self, receipt: Receipt) -> Result<GenuineReceipt, BadAnswer> {
-        let signed = receipt.is_signed(&self.chain, &self.genesis.receipt_key);
+        let signed = self.terms.load().charter.has_signed(&receipt);
         signed.then_some(GenuineReceipt(receipt)).ok_or(BadAnswer::Unsigned)
     }
 
     /// [`Self::verify`] for each receipt, at about a third of the cost when all are good.
     pub fn verify_all(&self, receipts: Vec<Receipt>) -> Vec<Result<GenuineReceipt, BadAnswer>> {
         let all_good = receipts.len() > 1
-            && Receipt::are_signed(&receipts, &self.chain, &self.genesis.receipt_key);
+            && Receipt::are_signed(&receipts, &self.chain, &self.terms.load().charter.receipt_key);
         let verify =
             |receipt| if all_good { Ok(GenuineReceipt(receipt)) } else { self.verify(receipt) };
         receipts.into_iter().map(verify).collect()
@@ -104,14 +167,14 @@ impl Rollup {
 
     /// Every token, in the order of their assets' numbers.
     pub fn tokens(&self) -> &[veil_protocol::Token] {
-        &self.genesis.tokens
+        &self.tokens
     }
 
     /// The asset with this symbol, in any case.
     pub fn asset(&self, symbol: &str) -> Result<Asset, FundsError> {
         const SHOWN: usize = 12;
-        self.genesis.asset(symbol.trim()).ok_or_else(|| {
-            let tokens = &self.genesis.tokens;
+        let tokens = self.tokens();
+        Token::find(tokens, symbol.trim()).ok_or_else(|| {
             let first: Vec<_> = tokens.iter().take(SHOWN).map(|t| t.symbol.as_str()).collect();
             let more = if tokens.len() > SHOWN { ", ..." } else { "" };
             FundsError::UnknownAsset { known: first.join(", ") + more }
@@ -126,7 +189,7 @@ impl Rollup {
 
     /// The asset's symbol.
     pub fn symbol(&self, asset: Asset) -> &str {
-        self.genesis.token(asset).map_or("?", |token| &token.symbol)
+        self.tokens.get(usize::from(asset.0)).map_or("?", |token| &token.symbol)
     }
 
     /// Base units of `asset` as a decimal.
@@ -140,7 +203,13 @@ impl Rollup {
     }
 
     pub(crate) fn decimals(&self, asset: Asset) -> u8 {
-        self.genesis.token(asset).map_or(0, |token| token.decimals)
+        self.tokens.get(usize::from(asset.0)).map_or(0, |token| token.decimals)
+    }
+}
+
+impl Terms {
+    fn of(status: &LedgerStatus) -> Self {
+        Self { charter: status.charter.clone(), fee: status.rules().fee }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
-use veil_protocol::{ChainId, Encoded, Seed, SigningKey, hash_of};
+use veil_protocol::{ChainId, Charter, Encoded, Seed, SigningKey, hash_of};
 use veil_rpc::NodeUrl;
 
 use super::error::{ExchangeError, closed, unreachable};
@@ -31,13 +31,15 @@ impl ExchangeClient {
     /// each of `members` and `former_addresses`, pass to the present key.
     pub async fn connect(
         members: &[NodeUrl],
-        chain: &ChainId,
+        charter: &Charter,
         seed: &Seed,
         former_addresses: &[String],
     ) -> Result<(Self, Events), ExchangeError> {
+        let chain = charter.chain();
         let keys = |group: &Group| {
             // TLS proves the authority, so another operator cannot pass this key's sign-in on.
-            let name = (seed, chain, group.authority().to_bytes(), group.exchange());
+            let authority = charter.first_authority(group.authority().to_bytes());
+            let name = (seed, chain, authority, group.exchange());
             let listed = group.members();
             let given = members.iter().map(NodeUrl::address);
             let addresses = given.chain(former_addresses.iter().map(String::as_str));

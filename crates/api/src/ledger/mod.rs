@@ -15,7 +15,7 @@ pub use commit::Until;
 pub use history::FinalBatch;
 pub use scan::{ScanAction, ScanBatch, ScanLeg};
 pub use standing::{ReceiptStatus, Standing};
-pub use types::{AccountStatus, LedgerStatus, Progress, Settings};
+pub use types::{AccountStatus, LedgerStatus, NoteFate, Progress, Settings};
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -150,27 +150,27 @@ impl LedgerClient {
         Ok(self.call(ask).await?.nonce)
     }
 
-    /// For each nullifier, whether its note has been claimed, parked or frozen.
-    pub async fn claimed(&self, nullifiers: &[Nullifier]) -> Result<Vec<bool>, LedgerError> {
-        self.claims(nullifiers, |reply| reply.claimed).await
+    /// For each nullifier, whether its note is parked or has been claimed.
+    pub async fn fates(&self, nullifiers: &[Nullifier]) -> Result<Vec<NoteFate>, LedgerError> {
+        self.claims(nullifiers, |reply| decode(&reply.fates)).await
     }
 
     /// For each nullifier, the fee tokens that challenges have set aside for its owner.
     pub async fn compensation(&self, nullifiers: &[Nullifier]) -> Result<Vec<u64>, LedgerError> {
-        self.claims(nullifiers, |reply| reply.compensation).await
+        self.claims(nullifiers, |reply| Ok(reply.compensation)).await
     }
 
     async fn claims<T>(
         &self,
         nullifiers: &[Nullifier],
-        part: fn(proto::ClaimedReply) -> Vec<T>,
+        part: fn(proto::ClaimedReply) -> Result<Vec<T>, LedgerError>,
     ) -> Result<Vec<T>, LedgerError> {
         let mut answers = Vec::with_capacity(nullifiers.len());
         for asked in nullifiers.chunks(REQUEST_ITEMS_MAX) {
             let request = &proto::ClaimedRequest { nullifiers: encode(&asked).into() };
             let reply =
                 self.call(|mut stub| async move { stub.get_claimed(request.clone()).await });
-            answers.extend(one_each(part(reply.await?), asked.len())?);
+            answers.extend(one_each(part(reply.await?)?, asked.len())?);
         }
         Ok(answers)
     }

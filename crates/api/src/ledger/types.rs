@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{Header, Limits, Refusal, encode};
-use veil_protocol::{Asset, Charter, Height, Rules};
+use veil_protocol::{Asset, Charter, Height, PublicKey, Rules};
 
 use super::proto::StatusReply;
 
@@ -21,6 +21,8 @@ pub struct LedgerStatus {
     pub reorgs: u64,
     /// Admin orders since genesis, and so the number of the next.
     pub admin_orders: u64,
+    /// The key that must sign posts, at the head.
+    pub operator: PublicKey,
     /// The operator's fee tokens at the head, which pay for its posts.
     pub operator_funds: u128,
     /// As of the final block.
@@ -49,6 +51,7 @@ impl LedgerStatus {
             fees_earned: encode(&self.fees_earned).into(),
             late_batches: self.late_batches,
             short_of_room: self.short_of_room,
+            operator: encode(&self.operator).into(),
         }
     }
 
@@ -67,6 +70,7 @@ impl LedgerStatus {
             fees_earned: borsh::from_slice(&reply.fees_earned)?,
             late_batches: reply.late_batches,
             short_of_room: reply.short_of_room,
+            operator: borsh::from_slice(&reply.operator)?,
         })
     }
 }
@@ -96,6 +100,18 @@ impl AccountStatus {
     pub fn balance(&self, asset: Asset) -> u128 {
         self.balances.iter().find(|(held, _)| *held == asset).map_or(0, |&(_, amount)| amount)
     }
+}
+
+/// What has become of a note outside the rollup's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum NoteFate {
+    /// Nothing, or there is no such note.
+    InRollup,
+    /// Its key's revocation is final, so it can only be claimed.
+    Parked,
+    Claimed {
+        is_final: bool,
+    },
 }
 
 /// How far a transaction has come.

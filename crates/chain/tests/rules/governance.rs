@@ -174,15 +174,19 @@ fn d7_the_charter_records_sealing_keys_and_certificates_and_refuses_useless_ones
     let sealing_key = UnsealingKey::from_bytes(&[9; 32]).public();
     world.decree(Decree::SealingKey(sealing_key)).unwrap();
     let authority = id("authority").0;
-    world.decree(Decree::Authority { key: authority, kept: vec![[1; 32]] }).unwrap();
+    world
+        .decree(Decree::Authority { keys: vec![authority, [3; 32]], kept: vec![[1; 32]] })
+        .unwrap();
     world.decree(Decree::RevokeCertificate([2; 32])).unwrap();
     let weak = [Decree::SealingKey(SealingKey([0; 32])), Decree::ReceiptKey(PublicKey([0; 32]))];
-    for decree in weak.into_iter().chain([Decree::Authority { key: [0; 32], kept: Vec::new() }]) {
+    for decree in
+        weak.into_iter().chain([Decree::Authority { keys: vec![[0; 32]], kept: Vec::new() }])
+    {
         assert_eq!(world.decree(decree), Err(Refusal::UnusableKey));
     }
     let charter = world.state.charter();
     assert_eq!((charter.revision, charter.sealing_key), (3, sealing_key));
-    assert_eq!(charter.authority, Some(authority));
+    assert_eq!([authority, [4; 32]].map(|key| charter.first_authority(key)), [[3; 32], [4; 32]]);
     assert_eq!(charter.kept_certificates, [[1; 32]]);
     assert_eq!(charter.revoked_certificates, [[2; 32]]);
 }

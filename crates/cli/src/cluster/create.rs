@@ -13,7 +13,6 @@ use super::dir::{ClusterDir, GENESIS, Manifest, Node};
 use super::node_files::{self, DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
 use super::terms::Terms;
 
-const AUTHORITY_KEY: &str = "authority.key";
 const OPERATOR_FUNDS: u64 = 10_000_000_000;
 const BLOCK_TIME: Duration = Duration::from_secs(12);
 const BLOCK_TIME_MIN: Duration = Duration::from_millis(200);
@@ -106,14 +105,13 @@ pub fn create(
     let empty = fs::read_dir(path)?.next().is_none();
     ensure!(empty, "{} is not empty; a new cluster needs an empty directory", path.display());
     let proof_cost = options.proof_cost.unwrap_or(PROOF_COST);
-    let manifest = Manifest { local, proof_cost, nodes: Vec::new() };
+    let manifest = Manifest { local, proof_cost, removed: Vec::new(), nodes: Vec::new() };
     let mut cluster = ClusterDir { path: std::path::absolute(path)?, manifest };
 
     let genesis = new_genesis(&cluster, options, block_time_ms, tokens)?;
     veil_disk::durable::write(&path.join(GENESIS), &genesis.encode())?;
     keyfile::generate(&cluster.keys_dir().join(DATA_KEY))?;
-    let authority =
-        Authority::from_seed(&*keyfile::generate(&cluster.keys_dir().join(AUTHORITY_KEY))?)?;
+    let authority = Authority::from_seed(&*keyfile::generate(&cluster.authority_key_path())?)?;
     authority.issue(Role::Admin, "admin", &cluster.keys_dir().join("admin"))?;
     add_nodes(&mut cluster, nodes)?;
     Ok(cluster)
@@ -124,11 +122,11 @@ pub fn add_nodes(
     cluster: &mut ClusterDir,
     placements: Vec<Placement>,
 ) -> anyhow::Result<Vec<Node>> {
-    let authority =
-        Authority::from_seed(&*keyfile::read(&cluster.keys_dir().join(AUTHORITY_KEY))?)?;
+    let authority = Authority::from_key_file(&cluster.authority_key_path())?;
     let mut added = Vec::new();
     for Placement { role, address, monitor, joins, .. } in &placements {
-        let name = format!("{role}-{}", cluster.with_role(*role).count());
+        let removed = cluster.manifest.removed.iter().filter(|name| name.starts_with(role.name()));
+        let name = format!("{role}-{}", cluster.with_role(*role).count() + removed.count());
         let joins = joins.map(|back| cluster.nodes()[cluster.nodes().len() - back].name.clone());
         let url = address.as_ref().map(|address| authority.url(*role, address)).transpose()?;
         added.push(Node { name, role: *role, url, monitor: monitor.clone(), joins });

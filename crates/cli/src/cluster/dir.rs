@@ -52,6 +52,9 @@ pub(super) struct Manifest {
     pub local: bool,
     #[serde(with = "humantime_serde")]
     pub proof_cost: Duration,
+    /// The names of retired nodes, which are never used again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed: Vec<String>,
     pub nodes: Vec<Node>,
 }
 
@@ -87,6 +90,11 @@ impl ClusterDir {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Whether the nodes run on this machine, from this directory.
+    pub fn is_local(&self) -> bool {
+        self.manifest.local
     }
 
     pub fn nodes(&self) -> &[Node] {

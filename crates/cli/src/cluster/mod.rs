@@ -7,7 +7,9 @@ mod host;
 mod hosts;
 mod node_files;
 mod process;
+mod remove;
 mod restart;
+mod secrets;
 mod status;
 pub(crate) mod terms;
 mod up;
@@ -24,6 +26,7 @@ pub use status::{NodeStatus, Status};
 pub use up::Up;
 
 use crate::Output;
+use crate::operator::GovernorKeys;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,6 +67,15 @@ pub enum Command {
         /// A line `ROLE HOST[:PORT]` for each new node, or `exchange HOST HOST HOST` for an exchange.
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
+    },
+    /// Retire provers, gateways or a whole exchange, and revoke their certificates.
+    Remove {
+        #[command(flatten)]
+        dir: Dir,
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        governor: GovernorKeys,
     },
 }
 
@@ -137,6 +149,9 @@ impl Command {
                 };
                 output.print(&serde_json::json!({ "upgraded": upgraded }), text)
             }
+            Self::Remove { dir, names, governor } => {
+                remove::remove(dir.open()?, &names, &governor, output).await
+            }
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
                 let added = add(&mut cluster, &hosts)?;
@@ -165,6 +180,7 @@ fn init(hosts: &Path, out: &Path, chain: &ChainOptions) -> anyhow::Result<Cluste
 
 fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
     ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
+    let _lock = cluster.lock_keys()?;
     let taken = cluster.nodes().iter().flat_map(|node| {
         node.url.iter().map(|url| url.address().to_owned()).chain([node.monitor.clone()])
     });

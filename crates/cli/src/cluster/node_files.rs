@@ -34,7 +34,8 @@ pub(super) fn write(
     let folder = cluster.node_dir(node);
     let keys = keys_of(cluster, node);
     durable::create_dir(&folder.join(DATA))?;
-    authority.issue(node.role, &node.name, &folder.join(&keys))?;
+    let identity = authority.issue(node.role, &node.name, &folder.join(&keys))?;
+    identity.adopt(&cluster.admin_identity().trust()?)?;
     durable::write(&folder.join(GENESIS), &std::fs::read(cluster.path().join(GENESIS))?)?;
     let config = NodeFiles { cluster, node, keys }.config(slots)?;
     Ok(durable::write(&folder.join(CONFIG), settings::to_text(&config)?.as_bytes())?)
@@ -83,6 +84,7 @@ impl NodeFiles<'_> {
                 genesis,
                 unsealing_key: self.hand_over(UNSEALING_KEY)?,
                 sequencers,
+                ledgers: self.cluster.urls(Role::Ledger),
                 identity,
                 limits: Default::default(),
                 monitor,
@@ -107,6 +109,7 @@ impl NodeFiles<'_> {
                 data_key: self.exchange_key()?,
                 genesis,
                 gateways: self.cluster.urls(Role::Gateway),
+                ledgers: self.cluster.urls(Role::Ledger),
                 identity,
                 replication: Some(self.replication()),
                 limits: Default::default(),
@@ -131,7 +134,7 @@ impl NodeFiles<'_> {
         let path =
             |node| self.cluster.node_dir(node).join(keys_of(self.cluster, node)).join(DATA_KEY);
         match self.cluster.members(self.node).next().filter(|first| first.name != self.node.name) {
-            Some(first) => keyfile::write(&path(self.node), &*keyfile::read(&path(first))?)?,
+            Some(first) => keyfile::copy(&path(first), &path(self.node))?,
             None => drop(keyfile::generate(&path(self.node))?),
         }
         Ok(self.keys.join(DATA_KEY))
@@ -139,8 +142,8 @@ impl NodeFiles<'_> {
 
     /// Copies one of the cluster's keys to this node.
     fn hand_over(&self, name: &str) -> anyhow::Result<PathBuf> {
-        let key = keyfile::read(&self.cluster.keys_dir().join(name))?;
-        keyfile::write(&self.cluster.node_dir(self.node).join(&self.keys).join(name), &key)?;
+        let copy = self.cluster.node_dir(self.node).join(&self.keys).join(name);
+        keyfile::copy(&self.cluster.keys_dir().join(name), &copy)?;
         Ok(self.keys.join(name))
     }
 

@@ -63,6 +63,7 @@ impl ClusterDir {
         let mut file: Table = settings::from_text(&std::fs::read_to_string(folder.join(CONFIG))?)?;
         let config = file.get_mut(node.role.name()).and_then(toml::Value::as_table_mut);
         let config = config.with_context(|| format!("{CONFIG} has no [{}] table", node.role))?;
+        let ledgers = toml::Value::try_from(self.urls(Role::Ledger))?;
         match node.role {
             Role::Ledger => {
                 durable::write(&folder.join(UPGRADE), upgrade)?;
@@ -79,6 +80,7 @@ impl ClusterDir {
                 config.insert("receipt_key".into(), path.to_string_lossy().as_ref().into());
             }
             Role::Gateway => {
+                config.insert("ledgers".into(), ledgers);
                 let Some(path) = config.remove("receipt_key") else { return Ok(()) };
                 let path = folder.join(path.as_str().context("its receipt_key is not a path")?);
                 // An owner may have pointed it at the cluster's own copy.
@@ -87,6 +89,7 @@ impl ClusterDir {
                     durable::remove(&path)?;
                 }
             }
+            Role::Exchange => drop(config.insert("ledgers".into(), ledgers)),
             _ => return Ok(()),
         }
         Ok(durable::write(&folder.join(CONFIG), settings::to_text(&file)?.as_bytes())?)

@@ -1,11 +1,13 @@
 //! Finding two of the governor's keys, and signing with them.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
+use veil_api::custody::Delivery;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Decree, Refusal};
-use veil_protocol::{Height, SigningKey};
+use veil_protocol::{Approval, ChainId, Charter, Height, SigningKey};
 use veil_rpc::keyfile;
 
 use crate::cluster::ClusterDir;
@@ -20,6 +22,7 @@ pub struct GovernorKeys {
 /// Enough of the governor's keys to change the chain.
 pub struct Quorum {
     ledger: LedgerClient,
+    chain: ChainId,
     keys: [SigningKey; 2],
 }
 
@@ -29,13 +32,14 @@ impl GovernorKeys {
         ledger: &LedgerClient,
         cluster: Option<&Path>,
     ) -> anyhow::Result<Quorum> {
-        let governor = ledger.status().await?.charter.governor;
-        let governor = governor.context("the chain's upgrade is not final yet; try again")?;
+        let charter = ledger.status().await?.charter;
+        let governor =
+            charter.governor.context("the chain's upgrade is not final yet; try again")?;
         let cluster = cluster.map(ClusterDir::open).transpose()?;
         let at_hand = cluster.iter().flat_map(ClusterDir::governor_key_paths);
         let mut held = Vec::new();
         for path in self.files.iter().cloned().chain(at_hand.filter(|path| path.exists())) {
-            held.push(SigningKey::from_bytes(&*keyfile::read(&path)?));
+            held.extend(keyfile::read_all(&path)?.iter().map(|key| SigningKey::from_bytes(key)));
         }
         let find = |key| held.iter().find(|held| held.public() == key).cloned();
         let found: Vec<_> = governor.0.into_iter().filter_map(find).collect();
@@ -46,11 +50,32 @@ impl GovernorKeys {
                 found.len()
             )
         })?;
-        Ok(Quorum { ledger: ledger.clone(), keys })
+        Ok(Quorum { ledger: ledger.clone(), chain: *charter.chain(), keys })
     }
 }
 
 impl Quorum {
+    pub fn chain(&self) -> &ChainId {
+        &self.chain
+    }
+
+    pub async fn charter(&self) -> anyhow::Result<Arc<Charter>> {
+        Ok(self.ledger.status().await?.charter)
+    }
+
+    /// Returns once the charter's receipt key is the one that signs for new batches.
+    pub async fn await_receipt_key(&self) -> anyhow::Result<()> {
+        let mut status = self.ledger.status().await?;
+        while status.charter.receipt_key_at(status.finalized.height) != status.charter.receipt_key {
+            status = self.ledger.next_status(&status).await?;
+        }
+        Ok(())
+    }
+
+    pub fn approve(&self, delivery: &Delivery) -> Approval {
+        delivery.approve(&self.chain, self.keys.each_ref())
+    }
+
     /// Returns the decree's block, once that is final.
     pub async fn enact(&self, decree: Decree) -> anyhow::Result<Height> {
         self.try_to_enact(decree).await?.context("the ledger refused the change")

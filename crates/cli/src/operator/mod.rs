@@ -1,6 +1,8 @@
 //! `veil operator`: governs a running chain.
 
+mod courier;
 mod governor;
+mod rotation;
 
 use anyhow::Context;
 use serde_json::json;
@@ -9,8 +11,10 @@ use veil_chain::{Call, Decree, FEE_NOTICE_BLOCKS, Refusal};
 use veil_protocol::{Address, Asset, Fee};
 use veil_wallet::Rollup;
 
-pub(crate) use self::governor::GovernorKeys;
-use crate::cluster::terms;
+pub(crate) use self::courier::Courier;
+pub use self::governor::GovernorKeys;
+use self::rotation::Key;
+use crate::cluster::{ClusterDir, terms};
 use crate::ledger::pay_from_faucet;
 use crate::{Output, Target};
 
@@ -53,6 +57,13 @@ enum Action {
         #[arg(long, value_name = "ACCOUNT")]
         to: Address,
     },
+    /// Replace a key on every node that holds it, while the cluster goes on trading.
+    RotateKey {
+        key: Key,
+        /// A node that cannot be reached. Copy its folder's `keys` to it before it starts again.
+        #[arg(long, value_name = "NAME")]
+        without: Vec<String>,
+    },
 }
 
 /// A chain that is being governed.
@@ -74,6 +85,7 @@ impl Command {
             Action::SetFee { amount } => session.set_fee(*amount).await,
             Action::Bond { amount } => session.add_bond(amount).await,
             Action::Collect { to } => session.collect(*to).await,
+            Action::RotateKey { key, without } => session.rotate(*key, without).await,
         }
     }
 }
@@ -143,6 +155,23 @@ impl Session<'_> {
         let collected = self.amount(collected);
         let report = json!({ "collected": collected, "to": payee.to_string() });
         self.output.print(&report, format!("Paid {collected} FEE to {payee}."))
+    }
+
+    async fn rotate(&self, key: Key, without: &[String]) -> anyhow::Result<()> {
+        let dir = self.command.target.cluster.as_ref();
+        let cluster =
+            ClusterDir::open(dir.context("this needs the nodes' folders: give --cluster DIR")?)?;
+        without.iter().try_for_each(|name| cluster.node(name).map(drop))?;
+        let _lock = cluster.lock_keys()?;
+        let mut courier =
+            Courier { cluster, quorum: self.governor().await?, skipped: without.into() };
+        rotation::rotate(&mut courier, key).await?;
+        let next = match key {
+            Key::Authority => "Give traders the new URLs in `veil cluster status --json`.",
+            Key::Governor => "Take keys/governor-*.key to three separate places.",
+            _ => "Back up the cluster's directory again.",
+        };
+        self.output.print(&json!({ "rotated": key }), format!("The key is replaced. {next}"))
     }
 
     async fn governor(&self) -> anyhow::Result<governor::Quorum> {

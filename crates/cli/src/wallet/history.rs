@@ -39,8 +39,7 @@ impl Command {
         let rows: Vec<_> = entries.iter().flat_map(|entry| rows(wallet.rollup(), entry)).collect();
         let mut text = if self.csv { to_csv(&rows)? } else { to_table(&rows) };
         if !self.csv && entries.iter().any(|entry| entry.status.can_be_challenged()) {
-            text += "\nThe receipt of an overdue, late or broken entry can be challenged: take it \
-                     from `veil wallet history --json` to `veil challenge`.";
+            text += "\n`veil wallet challenge` holds the operator to each overdue or broken entry.";
         }
         session.output.print(&json!({ "history": rows }), text)
     }

@@ -1,6 +1,7 @@
 //! `veil wallet`: one owner's funds.
 
 mod balance;
+mod challenge;
 mod funding;
 mod history;
 mod keys;
@@ -72,6 +73,8 @@ enum Verb {
     History(history::Command),
     /// Force all funds out to the ledger account, without the operator's help.
     Exit(funding::Exit),
+    /// Challenge broken and overdue receipts, and collect the compensation.
+    Challenge(challenge::Command),
 }
 
 impl Command {
@@ -108,6 +111,7 @@ impl Verb {
             Self::Markets => markets::list(session).await?,
             Self::Book(command) => command.run(session).await?,
             Self::History(command) => command.run(session).await?,
+            Self::Challenge(command) => command.run(session).await?,
             Self::Exit(command) => command.run(session).await?,
         }
         Ok(())

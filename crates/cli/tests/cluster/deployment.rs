@@ -1,41 +1,18 @@
 //! docs/deployment.md, with a loopback address standing in for each machine.
 
 use std::fs;
-use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Cluster, ask, await_ready, eventually};
+use crate::shipping::{Process, copy_and_start};
 
 const GUIDE: &str = include_str!("../../../../docs/deployment.md");
-
-/// A node that was started by hand, and is killed if the test fails.
-struct Process(String, Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = (self.1.kill(), self.1.wait());
-    }
-}
 
 /// The guide's code block that starts with `comment`, on a loopback network of this test's own.
 fn write_hosts(cluster: &Cluster, comment: &str, network: &str) {
     let block = GUIDE[GUIDE.find(comment).unwrap()..].split("```").next().unwrap();
     fs::write(cluster.path("hosts"), block.replace("10.0.0.", network)).unwrap();
-}
-
-/// Takes the node's folder away from the cluster's, so that it can rely on nothing else.
-fn ship_and_start(cluster: &Cluster, name: &str) -> Process {
-    let folder = cluster.path(name);
-    fs::rename(cluster.path("cluster").join(name), &folder).unwrap();
-    let config = folder.join("node.toml");
-    if name.starts_with("prover") {
-        let text = fs::read_to_string(&config).unwrap();
-        fs::write(&config, text.replace("[prover]\n", "[prover]\nslots = 1\n")).unwrap();
-    }
-    let mut node = Command::new(env!("CARGO_BIN_EXE_veil"));
-    node.args(["node", "--config"]).arg(config).stderr(Stdio::null());
-    Process(name.into(), node.spawn().unwrap())
 }
 
 #[test]
@@ -45,7 +22,7 @@ fn the_guides_cluster_trades_grows_and_stops_in_good_order() {
     let create = |line: &str| {
         let listed = cluster.json(line);
         let names = listed["nodes"].as_array().unwrap().iter().map(|node| &node["name"]);
-        names.map(|name| ship_and_start(&cluster, name.as_str().unwrap())).collect::<Vec<_>>()
+        names.map(|name| copy_and_start(&cluster, name.as_str().unwrap())).collect::<Vec<_>>()
     };
     write_hosts(&cluster, "# hosts.txt", &network);
     let mut running =

@@ -46,7 +46,7 @@ impl<'a> Maker<'a> {
     fn connect(&self, seed: &Seed) -> (ExchangeClient, Events) {
         let members = self.cluster.target().exchange_urls().unwrap();
         self.runtime
-            .block_on(ExchangeClient::connect(&members, self.rollup.chain(), seed, &[]))
+            .block_on(ExchangeClient::connect(&members, &self.rollup.charter(), seed, &[]))
             .unwrap()
     }
 

@@ -78,7 +78,7 @@ fn with_the_operator_gone_receipts_fall_overdue_and_the_phrase_gets_everything_o
     bob.json("deposit 2 BTC");
 
     eventually("the deadline", || (bob.history("trade")[1]["status"] == "overdue").then_some(()));
-    assert!(stderr(&bob.run("balance")).contains("veil challenge"));
+    assert!(stderr(&bob.run("balance")).contains("veil wallet challenge"));
     let bond = block_on(async { cluster.ledger().status().await.unwrap().head.bond });
     let verdict = cluster.json(&format!("challenge {receipt}"));
     let deadline = receipt.parse::<Receipt>().unwrap().promise.deadline;
@@ -89,6 +89,7 @@ fn with_the_operator_gone_receipts_fall_overdue_and_the_phrase_gets_everything_o
     assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &true.into()));
     assert_eq!(tokens(&report), "10 USDC, 4 ETH, 2 BTC");
     assert_eq!(bob.history("trade")[1]["status"], "broken");
+    assert_eq!(bob.json("challenge")["paid"]["amount"], "500");
 
     let (copy, _) = cluster.restore("copy", &phrase);
     assert_eq!(tokens(&copy.json("exit")), "90 USDC, 1 ETH");

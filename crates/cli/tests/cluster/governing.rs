@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Cluster, await_deposits, eventually, sentence, stderr};
+use crate::harness::{Cluster, await_deposits, eventually, stderr, success};
 
 #[test]
 fn a_chain_starts_on_its_owners_terms_and_only_two_cold_keys_change_them() {
@@ -36,9 +36,29 @@ fn a_chain_starts_on_its_owners_terms_and_only_two_cold_keys_change_them() {
     for _ in 0..2 {
         govern("operator list-token OIL --decimals 3");
     }
+    alice.json("faucet 0.005 OIL");
+    alice.json("deposit 0.005 OIL --wait");
     let from = govern("operator set-fee 0.02")["from_block"].clone();
     assert_eq!([&status()["fee"], &status()["next_fee"]["from_block"]], [&"0.01".into(), &from]);
     eventually("the new fee", || (status()["fee"] == "0.02").then_some(()));
-    assert_eq!(sentence(&alice.json("balance")["balances"]), "0.99 FEE, 99 GOLD");
+    alice.json("withdraw 1 GOLD --wait");
+    assert_eq!(alice.holds(), "0.97 FEE, 98 GOLD, 0.005 OIL");
+    assert_eq!(status()["fees_earned"], "0.02");
+    assert_eq!(cluster.json("audit")["valid"], true);
+}
+
+#[test]
+fn trades_go_on_while_the_fee_rises_and_falls_and_each_pays_what_its_wallet_expects() {
+    let cluster = Cluster::up("--block-time 1s");
+    let load = cluster.spawn("load --out out --rate 100 --traders 200 --seconds 75 --json");
+    eventually("the load", || cluster.path("out/started").exists().then_some(()));
+    for fee in ["0.005", "0.001"] {
+        cluster.json(&format!("operator set-fee {fee}"));
+    }
+    let load = load.wait_with_output().unwrap();
+    let summary = success(&load).unwrap_or_else(|| panic!("{}", stderr(&load)));
+    assert!(!fs::read_to_string(cluster.path("out/history.jsonl")).unwrap().contains("invalid"));
+    assert_eq!(summary["final"], summary["receipted"]);
+    assert_eq!(cluster.json("operator status")["fee"], "0.001");
     assert_eq!(cluster.json("audit")["valid"], true);
 }

@@ -37,7 +37,9 @@ impl Cluster {
 
     pub fn up_with(nodes: &str, options: &str) -> Self {
         let mut cluster = Self::empty();
-        let small = format!("--proof-cost 0s --provers 1 --prover-slots 2 {nodes}");
+        // The amounts that tests expect do not change with the default.
+        let fee = if options.contains("--fee") { "" } else { "--fee 0.0024" };
+        let small = format!("--proof-cost 0s --provers 1 --prover-slots 2 {fee} {nodes}");
         cluster.json(&format!("cluster up --dir cluster --detach {small} {options}"));
         for node in ClusterDir::open(&cluster.path("cluster")).unwrap().nodes() {
             let addresses = node.url.iter().map(|url| url.address()).chain([node.monitor.as_str()]);
@@ -56,12 +58,16 @@ impl Cluster {
     }
 
     pub fn spawn(&self, line: &str) -> Child {
+        self.command(line).spawn().unwrap()
+    }
+
+    fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_veil"));
         command.args(line.split_whitespace()).current_dir(&self.root);
         command.env("VEIL_PASSPHRASE", PASSPHRASE).env("VEIL_CLUSTER", "cluster");
         command.envs(self.log_filter.map(|filter| ("RUST_LOG", filter)));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        command.spawn().unwrap()
+        command
     }
 
     pub fn run(&self, line: &str, input: &str) -> Output {
@@ -136,6 +142,14 @@ impl Trader<'_> {
         self.cluster.run(&format!("wallet {line} --wallet {}", self.name), "")
     }
 
+    /// Runs a command that must succeed, for an owner whom the operator and the exchanges ignore.
+    pub fn json_from_the_ledger(&self, line: &str) -> Value {
+        let urls = self.cluster.target().ledger_urls().unwrap();
+        let ledgers = String::from_iter(urls.iter().map(|url| format!(" --ledger {url}")));
+        let line = format!("wallet {line} --wallet {} --json{ledgers}", self.name);
+        parse(&line, &self.cluster.command(&line).env_remove("VEIL_CLUSTER").output().unwrap())
+    }
+
     /// Runs a command that must fail with `cause` in its message, and returns the message.
     #[track_caller]
     pub fn fails(&self, line: &str, cause: &str) -> String {
@@ -160,7 +174,8 @@ impl Trader<'_> {
         eventually("finality", || {
             let history = self.json("history");
             let mut rows = history["history"].as_array().unwrap().iter();
-            rows.all(|row| row["block"].is_u64()).then_some(())
+            rows.all(|row| ["final", "late", "broken"].iter().any(|over| row["status"] == *over))
+                .then_some(())
         });
     }
 

@@ -21,10 +21,10 @@ fn offered_note(maker: &Trader, file: &str, flags: &str) -> Nullifier {
 
 /// The notes of the owner's open orders, as the exchange knows them.
 fn ordered_notes(cluster: &Cluster, phrase: &str) -> Vec<Nullifier> {
-    let (members, chain) = (cluster.target().exchange_urls().unwrap(), *rollup(cluster).chain());
+    let (members, charter) = (cluster.target().exchange_urls().unwrap(), rollup(cluster).charter());
     let seed = phrase.parse::<Phrase>().unwrap().seed();
     let orders = block_on(async {
-        let (exchange, _) = ExchangeClient::connect(&members, &chain, &seed, &[]).await.unwrap();
+        let (exchange, _) = ExchangeClient::connect(&members, &charter, &seed, &[]).await.unwrap();
         exchange.orders(false).await.unwrap()
     });
     orders.iter().flat_map(|order| order.note).collect()

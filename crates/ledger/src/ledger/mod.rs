@@ -14,13 +14,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use veil_api::ledger::{
-    AccountStatus, LedgerStatus, Progress, ReorgReport, Settings, SignedAdminOrder,
+    AccountStatus, LedgerStatus, NoteFate, Progress, ReorgReport, Settings, SignedAdminOrder,
 };
 use veil_chain::{
     Arrival, ChainState, Effects, FINALITY_DEPTH, Hash, Header, Lookahead, OpenBlock, Refusal,
     Settled, Signed, Transaction, Verifier,
 };
-use veil_protocol::{AccountId, Genesis};
+use veil_protocol::{AccountId, Genesis, Nullifier};
 
 use crate::archive::{Archive, StoredBatch, StoredBlock};
 use crate::outcomes::Outcomes;
@@ -79,12 +79,23 @@ impl Ledger {
             settings: self.controls.settings,
             reorgs: self.controls.reorgs,
             admin_orders: self.controls.admin_orders(),
+            operator: self.head().charter().operator,
             operator_funds: self.head().operator_funds(),
             charter: self.finalized.charter().clone(),
             fees_earned: self.head().fees_earned(),
             late_batches: self.finalized.late_batches(),
             // Disks are no part of the replicated state, so the service fills this in.
             short_of_room: false,
+        }
+    }
+
+    pub fn fate(&self, note: &Nullifier) -> NoteFate {
+        if self.head().is_claimed(note) {
+            NoteFate::Claimed { is_final: self.finalized.is_claimed(note) }
+        } else if self.finalized.is_parked(note) {
+            NoteFate::Parked
+        } else {
+            NoteFate::InRollup
         }
     }
 

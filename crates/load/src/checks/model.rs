@@ -1,4 +1,7 @@
-//! What every trader should hold, by plain arithmetic. It uses nothing from the product.
+//! What every trader should hold, by plain arithmetic. It takes nothing from the product but the fee.
+
+use veil_protocol::Receipt;
+use veil_wallet::Rollup;
 
 use crate::workload::{Funding, Token, Trade, Trader};
 
@@ -7,35 +10,40 @@ type Holding = (Option<Token>, i128);
 
 pub(crate) struct Model {
     traders: Vec<Vec<Holding>>,
-    action_fee: i128,
+    rollup: Rollup,
 }
 
 impl Model {
-    pub fn new(traders: usize, funding: &[Funding], fee_tokens: u64, action_fee: u64) -> Self {
+    pub fn new(traders: usize, funding: &[Funding], fee_tokens: u64, rollup: Rollup) -> Self {
         let traders = vec![vec![(None, fee_tokens.into())]; traders];
-        let mut model = Self { traders, action_fee: action_fee.into() };
+        let mut model = Self { traders, rollup };
         funding.iter().for_each(|row| model.add(row.trader, Some(row.token), row.amount.into()));
         model
     }
 
     /// A trade got its receipt. Each side pays half the fee, and the taker any odd unit.
-    pub fn trade(&mut self, Trade { maker, taker, .. }: &Trade) {
+    pub fn trade(&mut self, Trade { maker, taker, .. }: &Trade, receipt: &Receipt) {
+        let fee = self.fee_of(receipt);
         for (from, to) in [(maker, taker), (taker, maker)] {
             self.add(from.trader, Some(from.token), -i128::from(from.amount));
             self.add(to.trader, Some(from.token), i128::from(from.amount));
         }
-        self.add(maker.trader, None, -(self.action_fee / 2));
-        self.add(taker.trader, None, self.action_fee / 2 - self.action_fee);
+        self.add(maker.trader, None, -(fee / 2));
+        self.add(taker.trader, None, fee / 2 - fee);
     }
 
     /// A split or merge got its receipt.
-    pub fn own_action(&mut self, trader: Trader) {
-        self.add(trader, None, -self.action_fee);
+    pub fn own_action(&mut self, trader: Trader, receipt: &Receipt) {
+        self.add(trader, None, -self.fee_of(receipt));
     }
 
     /// The balances that are not zero.
     pub fn holdings(&self, trader: Trader) -> impl Iterator<Item = Holding> + Clone {
         self.traders[trader as usize].iter().copied().filter(|&(_, amount)| amount != 0)
+    }
+
+    fn fee_of(&self, receipt: &Receipt) -> i128 {
+        self.rollup.fee_of(receipt).units().into()
     }
 
     fn add(&mut self, trader: Trader, token: Option<Token>, amount: i128) {

@@ -114,7 +114,7 @@ impl Recorder {
             Event::Answered { turn, sent, answer } => self.answered(turn, sent, at, answer),
             Event::Replanned => self.summary.replans += 1,
             Event::Moved { trader, receipt } => {
-                self.model.own_action(trader);
+                self.model.own_action(trader, &receipt);
                 self.summary.extra_actions += 1;
                 self.moves.push_back((receipt.promise, at));
             }
@@ -151,8 +151,8 @@ impl Recorder {
     ) {
         let (trade, row) = &mut self.open[(turn - self.written) as usize];
         match &answer {
-            Ok(_) => {
-                self.model.trade(trade);
+            Ok(receipt) => {
+                self.model.trade(trade, receipt);
                 self.progress.receipted += 1;
                 self.pause.receipted(trade.due, at);
             }

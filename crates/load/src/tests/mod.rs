@@ -32,13 +32,13 @@ struct Outcome {
 fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     let (operator, finals) = FakeOperator::new(behaviour);
     let (rollup, traders) = (operator.rollup.clone(), workload.traders.len());
-    let tokens = Tokens::find(rollup.genesis(), workload.tokens).unwrap();
+    let tokens = Tokens::find(&rollup, workload.tokens).unwrap();
     let phrases: Vec<_> = (0..traders).map(|_| Phrase::generate()).collect();
     let purses = Deposits::sign(rollup.chain(), &tokens, &phrases, &workload.funding).purses;
     operator.deposit(&purses);
 
     let dir = tempfile::tempdir().unwrap();
-    let model = Model::new(traders, &workload.funding, FEE_TOKENS, rollup.fee());
+    let model = Model::new(traders, &workload.funding, FEE_TOKENS, (*rollup).clone());
     let settled = Settled::new(0, rollup.genesis().block_time());
     let recorder = Recorder::new(OutDir::create(dir.path()).unwrap(), model, settled).unwrap();
     let floor = Floor {

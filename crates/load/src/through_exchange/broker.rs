@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use veil_api::exchange::{
     Event, Events, ExchangeClient, ExchangeError, Fill, OrderId, Rejection, TRADER_WEIGHT_MAX,
 };
-use veil_protocol::{ChainId, Seed};
+use veil_protocol::{Charter, Seed};
 use veil_rpc::NodeUrl;
 
 use crate::workload::Trader;
@@ -39,7 +39,7 @@ pub(super) struct Broker {
 #[derive(Clone)]
 struct Account {
     members: Vec<NodeUrl>,
-    chain: ChainId,
+    charter: Arc<Charter>,
     seed: Seed,
 }
 
@@ -52,10 +52,12 @@ struct Link {
 impl Brokers {
     pub async fn connect(
         exchanges: &[Vec<NodeUrl>],
-        chain: ChainId,
+        charter: &Arc<Charter>,
     ) -> Result<Self, ExchangeError> {
         let of = |members| {
-            try_join_all((0..BROKERS_AN_EXCHANGE).map(move |_| Broker::new(members, chain)))
+            try_join_all(
+                (0..BROKERS_AN_EXCHANGE).map(move |_| Broker::new(members, charter.clone())),
+            )
         };
         try_join_all(exchanges.iter().map(|members| of(members))).await.map(Self)
     }
@@ -77,16 +79,16 @@ impl Account {
     /// However the run ends, it leaves no order behind.
     async fn sign_in(self) -> Result<Link, ExchangeError> {
         let (client, events) =
-            ExchangeClient::connect(&self.members, &self.chain, &self.seed, &[]).await?;
+            ExchangeClient::connect(&self.members, &self.charter, &self.seed, &[]).await?;
         client.cancel_on_disconnect(true).await?;
         Ok(Link { client: client.into(), events, unclaimed: BTreeMap::new() })
     }
 }
 
 impl Broker {
-    async fn new(members: &[NodeUrl], chain: ChainId) -> Result<Arc<Self>, ExchangeError> {
+    async fn new(members: &[NodeUrl], charter: Arc<Charter>) -> Result<Arc<Self>, ExchangeError> {
         let seed = Seed::from_entropy(&rand::random::<[u8; 32]>());
-        let account = Account { members: members.into(), chain, seed };
+        let account = Account { members: members.into(), charter, seed };
         Ok(Arc::new(Self {
             link: account.clone().sign_in().await?.into(),
             account,

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 use veil_api::exchange::Rejection;
-use veil_protocol::Refusal;
+use veil_protocol::{Breach, Refusal};
 
 use super::Venue;
 use super::gate::{Gate, Release};
@@ -82,11 +82,12 @@ impl<V: Venue> Sender<V> {
 
 /// Whether the fault lay with how the trade was signed, and not with the trade or the operator's health.
 fn deserves_replan(reason: &Reason) -> bool {
-    use Refusal::{Expired, RefusedBefore, UnknownNote};
+    use Refusal::{Expired, Invalid, RefusedBefore, UnknownNote};
     matches!(
         reason,
         Reason::Undone
             | Reason::Exchange(Rejection::NoteInUse | Rejection::Expired | Rejection::OperatorDown)
             | Reason::Operator(UnknownNote { .. } | Expired { .. } | RefusedBefore)
+            | Reason::Operator(Invalid(Breach::FeeChanged))
     )
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use veil_api::sequencer::Terms;
-use veil_protocol::{CheckedAction, Height, InboxEntry, Refusal, Rules, Statement, Unavailable};
+use veil_protocol::{
+    Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, Statement, Unavailable,
+};
 use veil_settlement::Outlook;
 
 use crate::book::{Command, Draft, Placement, Spender};
@@ -131,6 +133,7 @@ pub struct Summary {
     /// Why the ledger would take none of the batches that follow from this state, if that is so.
     pub mismatch: Option<Unavailable>,
     pub height: Height,
+    pub charter: Arc<Charter>,
     pub sealed_batches: u64,
     pub final_batches: u64,
     pub unbuilt_batches: usize,

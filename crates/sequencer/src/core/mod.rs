@@ -82,6 +82,7 @@ impl Core {
             },
             mismatch: self.admission.mismatch(book, now),
             height: state.height.max(ledger_height),
+            charter: state.charter.clone(),
             sealed_batches: state.open.number,
             final_batches: state.final_batches,
             unbuilt_batches: book.unbuilt_batches(),

@@ -92,6 +92,7 @@ impl Cluster {
             genesis: dir.path().join("genesis"),
             unsealing_key: dir.path().join("key"),
             sequencers: sequencer_configs[0].replication.members.clone(),
+            ledgers: sequencer_configs[0].ledgers.clone(),
             identity: authority.identity(Role::Gateway),
             limits: Default::default(),
             monitor: None,

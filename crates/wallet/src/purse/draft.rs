@@ -4,7 +4,7 @@
 //! that shares one purse among threads does them after letting go of it.
 
 use veil_protocol::{
-    Action, Balances, Breach, ChainId, Fill, Leg, NoteKeys, Order, SealedLeg, Withdrawal,
+    Action, Balances, Breach, ChainId, Fill, Leg, NoteKeys, Order, Salt, SealedLeg, Withdrawal,
 };
 
 use super::{Outgoing, PurseError, Ticket};
@@ -29,6 +29,10 @@ pub struct Acceptance {
 }
 
 impl Draft {
+    pub(crate) fn salt(&self) -> Salt {
+        self.order.salt
+    }
+
     pub(super) fn sign(self, chain: &ChainId) -> Leg {
         let signed = self.keys.sign(chain, self.order, self.withdrawal.as_ref());
         Leg { signed, balances: self.balances }
@@ -50,7 +54,7 @@ impl Offer<Draft> {
         until: Option<u64>,
     ) -> Result<Offer<SealedLeg>, PurseError> {
         let Self { chain, swap, expiry, nullifier, leg } = self;
-        let (key, leg) = (rollup.genesis().sealing_key, leg.sign(&chain));
+        let (key, leg) = (rollup.sealing_key(), leg.sign(&chain));
         let leg = until.map_or_else(|| key.seal(&leg), |until| key.seal_until(&leg, until));
         Ok(Offer { chain, swap, expiry, nullifier, leg: leg.ok_or(Breach::BadSeal)? })
     }

@@ -192,7 +192,7 @@ impl Purse {
         let exact = Exact {
             give: Some(Slot { asset: withdrawal.asset, amount: withdrawal.amount }),
             get: None,
-            fee: rollup.genesis().fee,
+            fee: rollup.flat_fee(),
             expiry,
             counterparty: None,
             withdrawal: Some(withdrawal),
@@ -296,7 +296,7 @@ impl Purse {
         let from = &self.notes()[step.from];
         let to = &step.to.map_or_else(empty_note, |index| self.notes()[index].clone());
         let from_pays = Fee::new(step.from_pays).ok_or(Breach::FeeTooHigh)?;
-        let to_pays = from_pays.rest_of(rollup.genesis().fee).ok_or(Breach::FeeTooHigh)?;
+        let to_pays = from_pays.rest_of(rollup.flat_fee()).ok_or(Breach::FeeTooHigh)?;
         let send = step.send.map(|(asset, amount)| Slot { asset, amount });
         // Each leg names the other, or anyone could take what it gives for nothing.
         let draft = |note, give, get, fee, other: &OwnedNote, mark| {

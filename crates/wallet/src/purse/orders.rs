@@ -103,7 +103,7 @@ impl OwnedNote {
 
 /// The fee tokens to set aside for one fill. An order that gets fee tokens pays out of those.
 fn fill_cost(rollup: &Rollup, order: &LimitOrder) -> u64 {
-    let share = fee_share(rollup.genesis().fee).units().unsigned_abs();
+    let share = fee_share(rollup.flat_fee()).units().unsigned_abs();
     if order.assets().1 == Asset::FEE { 0 } else { share }
 }
 

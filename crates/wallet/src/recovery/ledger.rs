@@ -1,9 +1,9 @@
-//! Feeding scanners from the ledger. No request names an owner or a note while the rollup runs.
+//! Feeding scanners from the ledger. No request names an owner, or a note that is not leaving by force.
 
 use futures::StreamExt;
 use rayon::prelude::*;
-use veil_api::ledger::{LedgerClient, LedgerError};
-use veil_protocol::{InboxEntry, Seed};
+use veil_api::ledger::{LedgerClient, LedgerError, NoteFate};
+use veil_protocol::{InboxEntry, Nullifier, Seed};
 
 use super::{Activity, Checkpoint, Event, Scanner};
 use crate::{Rollup, Totals, totals};
@@ -49,7 +49,7 @@ pub async fn recover_all(
 }
 
 /// Brings `scanners`, which have all scanned the last final batch, up to the rest of the ledger:
-/// the waiting inbox, or the claims paid since a freeze. They can take no more batches afterwards.
+/// the waiting inbox, and the notes that are parked or claimed. They can take no more batches afterwards.
 ///
 /// A waiting exit is shown to `seen`, but its note stays, since the exit may yet turn out void.
 pub(crate) async fn add_unsettled(
@@ -58,13 +58,23 @@ pub(crate) async fn add_unsettled(
     frozen: bool,
     mut seen: impl FnMut(usize, Event),
 ) -> Result<(), LedgerError> {
-    if frozen {
+    for scanner in scanners.iter_mut() {
         // The freeze refunded the inbox. All that is left is to claim, which shows a note anyway.
-        for scanner in scanners {
-            let nullifiers: Vec<_> = scanner.keys.keys().copied().collect();
-            let claimed = nullifiers.iter().zip(ledger.claimed(&nullifiers).await?);
-            claimed.filter(|(_, paid)| *paid).for_each(|(note, _)| scanner.exit(note, &mut seen));
+        if frozen {
+            scanner.doubt_all();
         }
+        for (note, fate) in scanner.fates(ledger).await? {
+            match fate {
+                NoteFate::Claimed { .. } => scanner.exit(&note, &mut seen),
+                NoteFate::Parked => {
+                    scanner.parked.insert(note);
+                    scanner.leaving(&note, &mut seen);
+                }
+                NoteFate::InRollup => {}
+            }
+        }
+    }
+    if frozen {
         return Ok(());
     }
     let mut cursor = scanners[0].cursor.inbox;
@@ -85,11 +95,52 @@ impl Scanner {
         match entry {
             InboxEntry::Deposit(deposit) => self.deposit(deposit, None, seen),
             InboxEntry::Exit(exit) => {
-                if let Some(key) = self.keys.get(&exit.nullifier) {
-                    let event = Event::free(Activity::Exit(exit.balances), exit.nullifier);
-                    seen(self.notes[key].owner, event);
-                }
+                self.leaving(&exit.nullifier, seen);
+                // Its note may be one that a receipt has yet to show.
+                self.revoking.extend(exit.is_revocation().then_some(exit.nullifier));
             }
+        }
+    }
+
+    /// Takes out the notes whose claims are final.
+    pub(crate) async fn close_claims(
+        &mut self,
+        ledger: &LedgerClient,
+        mut seen: impl FnMut(usize, Event),
+    ) -> Result<(), LedgerError> {
+        for (note, fate) in self.fates(ledger).await? {
+            if fate == (NoteFate::Claimed { is_final: true }) {
+                self.exit(&note, &mut seen);
+            }
+        }
+        Ok(())
+    }
+
+    /// From now on the ledger is asked about each note that is held now.
+    pub(crate) fn doubt_all(&mut self) {
+        self.doubted.extend(self.keys.keys());
+    }
+
+    pub(crate) fn is_parked(&self, note: &Nullifier) -> bool {
+        self.parked.contains(note)
+    }
+
+    pub(crate) fn is_being_revoked(&self, note: &Nullifier) -> bool {
+        self.revoking.contains(note)
+    }
+
+    async fn fates(
+        &self,
+        ledger: &LedgerClient,
+    ) -> Result<Vec<(Nullifier, NoteFate)>, LedgerError> {
+        let notes = Vec::from_iter(self.doubted.iter().copied());
+        let fates = ledger.fates(&notes).await?;
+        Ok(notes.into_iter().zip(fates).collect())
+    }
+
+    fn leaving(&self, note: &Nullifier, seen: &mut impl FnMut(usize, Event)) {
+        if let Some(found) = self.keys.get(note).map(|key| &self.notes[key]) {
+            seen(found.owner, Event::free(Activity::Exit(found.note.balances), *note));
         }
     }
 }

@@ -9,12 +9,13 @@ mod ledger;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::{ScanAction, ScanBatch, ScanLeg};
 use veil_protocol::{
-    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, Withdrawal,
+    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, QueuedExit, Seed,
+    Withdrawal,
 };
 
 pub use self::event::{Activity, Event};
@@ -56,6 +57,8 @@ pub struct Checkpoint {
     pub cursor: Cursor,
     /// The notes that were unspent there.
     pub notes: Vec<Found>,
+    /// Those of them whose keys are or may be revoked. No batch shows that one has been claimed.
+    pub doubted: BTreeSet<Nullifier>,
 }
 
 /// Follows the notes of any number of seeds. Its memory depends only on their unspent notes.
@@ -68,6 +71,10 @@ pub struct Scanner {
     notes: HashMap<PublicKey, Box<Found>>,
     /// An exit shows a nullifier and not a key.
     keys: HashMap<Nullifier, PublicKey>,
+    doubted: BTreeSet<Nullifier>,
+    /// The notes that can be claimed, and anyone's revocations that wait, as [`add_unsettled`] found them.
+    parked: HashSet<Nullifier>,
+    revoking: HashSet<Nullifier>,
     /// The legs followed since it was last taken, if anyone has asked for them.
     trail: Option<Vec<Succession>>,
 }
@@ -76,7 +83,7 @@ impl Checkpoint {
     /// The start of a chain, or any later `state` before which the seeds were never used.
     pub fn at(state: &veil_protocol::RollupState) -> Self {
         let cursor = Cursor { batch: state.batches, inbox: state.inbox_cursor };
-        Self { cursor, notes: Vec::new() }
+        Self { cursor, notes: Vec::new(), doubted: BTreeSet::new() }
     }
 }
 
@@ -85,8 +92,19 @@ impl Scanner {
     pub fn new(rollup: &Rollup, seeds: Vec<Seed>, checkpoint: Checkpoint) -> Self {
         let accounts = seeds.iter().map(|seed| seed.account_key().public()).zip(0..).collect();
         let (chain, cursor) = (*rollup.chain(), checkpoint.cursor);
-        let (notes, keys) = Default::default();
-        let mut scanner = Self { chain, cursor, seeds, accounts, notes, keys, trail: None };
+        let ((notes, keys, parked, revoking), doubted) = (Default::default(), checkpoint.doubted);
+        let mut scanner = Self {
+            chain,
+            cursor,
+            seeds,
+            accounts,
+            notes,
+            keys,
+            doubted,
+            parked,
+            revoking,
+            trail: None,
+        };
         checkpoint.notes.into_iter().for_each(|found| scanner.keep(found));
         scanner
     }
@@ -98,7 +116,11 @@ impl Scanner {
 
     /// What [`Self::new`] needs to go on from here.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { cursor: self.cursor, notes: self.notes().cloned().collect() }
+        Checkpoint {
+            cursor: self.cursor,
+            notes: self.notes().cloned().collect(),
+            doubted: self.doubted.clone(),
+        }
     }
 
     /// How far the scan has come.
@@ -126,9 +148,7 @@ impl Scanner {
         for (deposit, position) in batch.deposits.iter().zip(batch.first_position..) {
             self.deposit(deposit, Some(position), &mut seen);
         }
-        for (exit, _) in batch.exits.iter().filter(|(_, paid)| *paid) {
-            self.exit(&exit.nullifier, &mut seen);
-        }
+        self.exits(&batch.exits, &mut seen);
         let mut position = batch.first_leg_position();
         for action in &batch.actions {
             let withdrawal = match action {
@@ -184,6 +204,25 @@ impl Scanner {
         }
     }
 
+    /// A key can be revoked before it has a note. The scan cannot remember everyone's, but then the
+    /// owner's revocation of the key before it turns out void.
+    fn exits(&mut self, exits: &[(QueuedExit, bool)], seen: &mut impl FnMut(usize, Event)) {
+        let mut void = HashSet::new();
+        for (exit, paid) in exits {
+            if !paid {
+                void.insert(exit.nullifier);
+            } else if !exit.is_revocation() {
+                self.exit(&exit.nullifier, seen);
+            } else if self.holds(&exit.nullifier) {
+                self.doubted.insert(exit.nullifier);
+            }
+        }
+        if !void.is_empty() {
+            let outran = self.notes.values().filter(|found| void.contains(&found.note.origin));
+            self.doubted.extend(outran.map(|found| found.note.nullifier()));
+        }
+    }
+
     fn exit(&mut self, nullifier: &Nullifier, seen: &mut impl FnMut(usize, Event)) {
         if let Some(found) = self.keys.get(nullifier).copied().and_then(|key| self.take(&key)) {
             seen(found.owner, Event::free(Activity::Exit(found.note.balances), *nullifier));
@@ -215,7 +254,9 @@ impl Scanner {
 
     fn take(&mut self, key: &PublicKey) -> Option<Box<Found>> {
         let found = self.notes.remove(key)?;
-        self.keys.remove(&found.note.nullifier());
+        let nullifier = found.note.nullifier();
+        self.keys.remove(&nullifier);
+        self.doubted.remove(&nullifier);
         Some(found)
     }
 }

@@ -15,6 +15,8 @@ use crate::OwnedNote;
 const TAKE_IN_PATIENCE: Duration = Duration::from_secs(90);
 /// The wait for a block, before the ledger counts as stalled, is this much beyond two block times.
 const BLOCK_SLACK: Duration = Duration::from_secs(20);
+/// An exit looks this often for notes that have moved or are parked while others wait.
+const REVIEW_BLOCKS: u32 = 10;
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 /// A batch that takes longer to fill is on a chain so quiet that waiting would hide little.
 const SEALING_PATIENCE: Duration = Duration::from_secs(20);
@@ -30,7 +32,7 @@ pub(super) enum Goal {
     TakenIn(Vec<OwnedNote>),
     /// The batches of these actions are final, or never will be.
     Settled(Vec<Receipt>),
-    /// All that is in the inbox has been consumed, or the rollup has frozen.
+    /// All that is in the inbox has been consumed, the rollup has frozen, or some blocks have passed.
     InboxDrained,
     /// This batch is sealed, and a random time has passed since.
     Distance(u64),
@@ -145,11 +147,14 @@ impl Connection {
 
     async fn inbox_drained(&self) -> Result<(), Error> {
         let mut status = self.ledger.status().await?;
-        let entries = status.finalized.inbox_entries;
+        let (entries, since) = (status.finalized.inbox_entries, status.finalized.height);
         loop {
             // At least one block, so that a caller that repeats its round does not spin.
             status = self.ledger.next_status(&status).await?;
-            if status.finalized.frozen || status.finalized.rollup.inbox_cursor >= entries {
+            if status.finalized.frozen
+                || status.finalized.rollup.inbox_cursor >= entries
+                || status.finalized.height >= since + REVIEW_BLOCKS
+            {
                 return Ok(());
             }
         }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::future::select_all;
 use tokio::time::{sleep, timeout};
 use veil_api::gateway::GatewayClient;
-use veil_api::ledger::LedgerClient;
+use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::sequencer::SequencerStatus;
+use veil_chain::Limits;
 use veil_protocol::{Height, Refusal};
 use veil_rpc::NodeUrl;
 
@@ -25,6 +26,8 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
 pub struct Connection {
     pub(super) ledger: LedgerClient,
     pub(super) rollup: Arc<Rollup>,
+    /// As the ledger last showed them.
+    pub(super) limits: Limits,
     pub(super) checkpoint_every: Duration,
     /// The members of each exchange.
     pub(super) exchanges: Vec<Vec<NodeUrl>>,
@@ -66,15 +69,23 @@ pub enum Notice {
 }
 
 impl Connection {
-    /// Fetches genesis. Without a `gateway`, a wallet can do all but trade and withdraw.
+    /// Fetches the chain's terms. Without a `gateway`, a wallet can do all but trade and withdraw.
     pub async fn open(
         ledger: LedgerClient,
         gateway: Option<GatewayClient>,
         listener: impl Fn(Notice) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
-        let rollup = Arc::new(Rollup::new(ledger.genesis().await?));
+        let (rollup, limits) = (Arc::new(Rollup::fetch(&ledger).await?), Limits::default());
         let (checkpoint_every, listener) = (CHECKPOINT_EVERY, Arc::new(listener));
-        Ok(Self { ledger, rollup, checkpoint_every, exchanges: Vec::new(), gateway, listener })
+        Ok(Self {
+            ledger,
+            rollup,
+            limits,
+            checkpoint_every,
+            exchanges: Vec::new(),
+            gateway,
+            listener,
+        })
     }
 
     /// Adds the exchange that has these `members`. Every command asks it for the owner's open orders.
@@ -93,6 +104,11 @@ impl Connection {
     /// The chain behind the connection.
     pub fn rollup(&self) -> &Rollup {
         &self.rollup
+    }
+
+    /// Takes up the terms in `status`. Clones keep theirs, so that none changes in the middle of a plan.
+    pub(super) fn follow(&mut self, status: &LedgerStatus) {
+        (self.rollup, self.limits) = (self.rollup.at(status).into(), status.settings.limits);
     }
 
     pub(super) fn notify(&self, notice: Notice) {
@@ -141,7 +157,7 @@ async fn ask_within<T>(
 
 impl fmt::Display for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const CHALLENGE: &str = "take it from `veil wallet history --json` to `veil challenge`";
+        const CHALLENGE: &str = "`veil wallet challenge` holds the operator to it";
         const EARLIER: &str = "an action that an earlier command left unanswered";
         match self {
             Self::Scanning { batch, batches } => write!(f, "scanned {batch} of {batches} batches"),

@@ -1,33 +1,34 @@
 //! Leaving without the operator's help, from ledger data alone.
+//!
+//! A settled note leaves by an exit. Every other key that holds the owner's funds, or could come to, is
+//! revoked at the same time. So one exit delay later each note has been paid or is parked, or else the
+//! rollup has frozen, and a claim pays it at once.
 
-use std::collections::HashSet;
-
-use futures::TryStreamExt;
-use veil_api::ledger::{LedgerStatus, ScanBatch};
-use veil_chain::{Call, Refusal};
-use veil_protocol::{Asset, Deposit, Exit, Nullifier};
-use veil_store::{Location, NoteTree, NullifierSet};
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::LINKS_MAX;
+use veil_chain::{BLOCK_REVOCATIONS_MAX, Call, Limits, REVOCATIONS_MAX, Refusal};
+use veil_protocol::{Asset, Height, NoteKeys, Revocation};
 
 use super::awaiting::Goal;
-use super::receipts::is_credible;
+use super::exposure::Exposure;
+use super::signed::SHORT_LIFETIME;
 use super::sync::View;
-use super::transactions::{add, cost_of};
-use super::{Error, Exited, Notice, Wallet};
-use crate::recovery::off_thread;
-use crate::{OwnedNote, Totals, totals};
+use super::transactions::{CALL_OVERHEAD_BYTES, add, cost_of};
+use super::{Error, Exited, Wallet};
+use crate::{Mark, OwnedNote, Totals, totals};
 
-/// The trees of the last final state, as far as some notes' exits need them.
-struct Trees {
-    batches: u64,
-    positions: HashSet<u64>,
-    notes: NoteTree,
-    /// Only a claim needs this, and it takes as much disk as a sequencer's.
-    nullifiers: Option<NullifierSet>,
+/// The keys that one round revokes ahead of the funds. The next round goes on with any others.
+const ROUND_REVOCATIONS: usize = 4 * BLOCK_REVOCATIONS_MAX as usize;
+
+/// An exit that has begun, and has not been seen to end.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Leaving {
+    began: Height,
+    last_demand: Height,
 }
 
 impl Wallet {
-    /// Demands every settled note. The operator must pay, or the rollup freezes and another round
-    /// claims the notes. Another round also collects whatever was still settling during this one.
+    /// Demands every note. Another round claims those that were parked or frozen.
     pub(super) async fn exit(&mut self, until_empty: bool) -> Result<Exited, Error> {
         loop {
             match self.exit_rounds(until_empty).await {
@@ -41,16 +42,18 @@ impl Wallet {
 
     async fn exit_rounds(&mut self, until_empty: bool) -> Result<Exited, Error> {
         loop {
-            let mut view = self.sync().await?;
+            let mut view = self.sync_to_leave().await?;
             if view.ledger.head.frozen && !view.ledger.finalized.frozen {
                 self.wait_for(Goal::Finality(view.ledger.into())).await?;
                 continue;
             }
             let before = self.intent().calls.len();
-            self.demand_notes(&view).await?;
+            if until_empty || before == 0 {
+                self.demand_notes(&view).await?;
+            }
             if !self.intent().calls.is_empty() {
                 self.await_inclusion().await?;
-                view = self.sync().await?;
+                view = self.sync_to_leave().await?;
             }
             let calls = &self.intent().calls;
             let round = &calls[if until_empty { before } else { 0 }..];
@@ -59,6 +62,9 @@ impl Wallet {
                 return Err(refusal.clone().into());
             }
             let exited = self.exited(&view).await?;
+            if exited.finished {
+                self.state.leaving = None;
+            }
             if exited.finished || !until_empty {
                 return Ok(exited);
             }
@@ -69,15 +75,33 @@ impl Wallet {
         }
     }
 
+    /// Asks the ledger about every note, which gives nothing away as all are about to be named.
+    async fn sync_to_leave(&mut self) -> Result<View, Error> {
+        self.take_directory().await?;
+        self.settled.doubt_all();
+        self.sync().await
+    }
+
     async fn demand_notes(&mut self, view: &View) -> Result<(), Error> {
-        let leaving = self.leaving(view);
-        if leaving.is_empty() {
+        let (opened, revoked) = self.to_demand(view);
+        let mut calls = self.open_notes(view, &opened).await?;
+        if !view.ledger.finalized.frozen {
+            let demanded = opened.iter().map(|(_, note)| note).chain(&revoked);
+            let ahead =
+                self.keys_ahead(view, demanded.filter(|it| !view.is_parked(&it.nullifier())));
+            let mut keys = Vec::from_iter(revoked.into_iter().map(|note| note.keys).chain(ahead));
+            if calls.is_empty() && keys.is_empty() && self.is_time_to_prod(view) {
+                keys.push(NoteKeys::from_material(rand::random()));
+            }
+            calls.extend(self.revocations(&keys, &view.ledger.settings.limits));
+        }
+        if calls.is_empty() {
             return Ok(());
         }
-        let trees = self.rebuild_trees(&leaving, view.ledger.finalized.frozen).await?;
-        let calls = leaving.iter().map(|(position, note)| self.demand(&trees, *position, note));
-        let calls = calls.collect::<Result<_, _>>()?;
-        self.transact_with_gas(view, calls).await
+        let began = self.state.leaving.map_or(view.height(), |leaving| leaving.began);
+        self.state.leaving = Some(Leaving { began, last_demand: view.height() });
+        let sent = self.transact_with_gas(view, calls).await;
+        sent.inspect_err(|_| self.state.signatures.doubt_revocations())
     }
 
     async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
@@ -91,61 +115,66 @@ impl Wallet {
         Ok(Exited { demanded, frozen, finished, left: totals(view.notes()), account })
     }
 
-    /// The settled notes to demand, with their positions.
-    fn leaving(&self, view: &View) -> Vec<(u64, OwnedNote)> {
-        // An exit opens its note in public. That is wasted on one that a working operator is about
-        // to settle as spent, but with the operator gone it is what starts the clock for a freeze.
-        let LedgerStatus { head, finalized, .. } = &view.ledger;
-        let settling = view.operator.as_ref().is_ok_and(|status| status.refusing.is_none())
-            && !self.state.history.has_broken()
-            && (self.state.receipted.iter())
-                .all(|held| !held.disowned && is_credible(&held.receipt, head, finalized));
-        let wanted = |note: &OwnedNote| {
-            !self.is_exiting(view, &note.nullifier())
-                && (view.holds(&note.nullifier()) || !settling)
-        };
-        let notes = self.settled.notes().filter(|found| wanted(&found.note));
-        notes.filter_map(|found| Some((found.position?, found.note.clone()))).collect()
-    }
-
-    /// Reads the whole chain again. Keeping paths fresh instead would cost every scan a hash a leg.
-    async fn rebuild_trees(
-        &self,
-        notes: &[(u64, OwnedNote)],
-        frozen: bool,
-    ) -> Result<Trees, Error> {
-        self.connection.notify(Notice::Waiting("the rollup's trees to be rebuilt from the ledger"));
-        let genesis = self.rollup().genesis();
-        let (aged, location) = (genesis.aged, frozen.then(|| Location::new(self.vault.dir())));
-        let open = move || location.map(|at| NullifierSet::temporary(&at, &aged)).transpose();
-        let mut trees = Trees {
-            batches: genesis.state.batches,
-            positions: notes.iter().map(|(position, _)| *position).collect(),
-            notes: NoteTree::new(genesis.state.notes.clone()),
-            nullifiers: off_thread(open).await?,
-        };
-        let mut batches = self.connection.ledger.scan(trees.batches);
-        while let Some(batch) = batches.try_next().await? {
-            trees = off_thread(move || trees.take(&batch).map(|()| trees)).await?;
+    /// The settled notes to open, with their positions, and the notes whose keys to revoke.
+    ///
+    /// Opening a note shows its balances. That would be wasted on one that a receipt has spent.
+    fn to_demand(&self, view: &View) -> (Vec<(u64, OwnedNote)>, Vec<OwnedNote>) {
+        let (mut opened, mut revoked) = (Vec::new(), Vec::new());
+        for (position, note) in self.settled.notes().filter_map(|it| Some((it.position?, &it.note)))
+        {
+            let nullifier = note.nullifier();
+            let can_claim = view.is_parked(&nullifier) && !self.is_being_opened(&nullifier);
+            let is_new = !self.is_exiting(view, note);
+            if can_claim || (is_new && view.holds(&nullifier)) {
+                opened.push((position, note.clone()));
+            } else if is_new {
+                revoked.push(note.clone());
+            }
         }
-        Ok(trees)
+        let unsettled = view.notes().filter(|note| !self.settled.holds(&note.nullifier()));
+        revoked.extend(unsettled.filter(|note| !self.is_exiting(view, note)).cloned());
+        (opened, revoked)
     }
 
-    fn demand(&self, trees: &Trees, position: u64, owned: &OwnedNote) -> Result<Call, Error> {
-        let (note, payee) = (owned.note(), self.account());
-        let signature = owned.keys.sign_exit(self.rollup().chain(), &note, &payee);
-        let path = trees.notes.paths([position]).ok_or(Error::LedgerForgot)?;
-        let exit = Box::new(Exit { note, payee, signature, anchor: trees.batches, position, path });
-        Ok(match &trees.nullifiers {
-            Some(spent) => Call::Claim(exit, spent.prove_absent(&owned.nullifier())?),
-            None => Call::Exit(exit),
+    /// The keys to which a signature could move funds, and that have not been revoked yet.
+    fn keys_ahead<'a>(
+        &mut self,
+        view: &View,
+        demanded: impl Iterator<Item = &'a OwnedNote>,
+    ) -> Vec<NoteKeys> {
+        // An order that was signed elsewhere has outrun an earlier round. Its length is unknown.
+        let is_elsewhere = |note: &&OwnedNote| {
+            self.state.leaving.is_some()
+                && self.state.exposures.of(&note.nullifier()) == Some(Exposure::OrderedElsewhere)
+        };
+        for key in Vec::from_iter(demanded.filter(is_elsewhere).map(OwnedNote::key)) {
+            let salt = Mark::Order.link_salt(&self.seed, &key);
+            self.state.signatures.add_chain(key, salt, (LINKS_MAX, Mark::Order), view.height());
+        }
+        let chain = self.connection.rollup.chain();
+        self.state.signatures.take_successors(&self.seed, chain, ROUND_REVOCATIONS)
+    }
+
+    /// The operator can keep using expired signatures until it must take in a later inbox entry. So
+    /// one entry is sent as soon as all the short-lived ones have expired.
+    fn is_time_to_prod(&self, view: &View) -> bool {
+        self.state.leaving.is_some_and(|Leaving { began, last_demand }| {
+            let expiry = self.rollup().expiry(began, SHORT_LIFETIME);
+            last_demand <= expiry && expiry < view.height() && self.settled.notes().next().is_some()
         })
+    }
+
+    fn revocations(&self, keys: &[NoteKeys], limits: &Limits) -> Vec<Call> {
+        let signed = Vec::from_iter(keys.iter().map(|keys| keys.revoke(self.rollup().chain())));
+        let fitting =
+            (limits.max_post_bytes as usize - CALL_OVERHEAD_BYTES) / size_of::<Revocation>();
+        signed.chunks(fitting.min(REVOCATIONS_MAX)).map(|list| Call::Revoke(list.into())).collect()
     }
 
     /// An empty ledger account must not keep an owner in, so the faucet's allowance pays if need be.
     async fn transact_with_gas(&mut self, view: &View, mut calls: Vec<Call>) -> Result<(), Error> {
         let account = self.account_ahead().await?.available();
-        let cost: u64 = calls.iter().map(cost_of).sum();
+        let cost: u64 = calls.iter().map(|call| cost_of(call, &view.ledger.settings.limits)).sum();
         // Twice, because the inbox's price rises as it fills.
         if account.get(&Asset::FEE).is_none_or(|&held| held < 2 * u128::from(cost)) {
             calls.insert(0, Call::Faucet(vec![(Asset::FEE, 2 * cost)]));
@@ -157,20 +186,4 @@ impl Wallet {
 /// Whether another device or a freeze got in first. A later round sees that, and demands the rest.
 fn is_overtaken(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::DuplicateExit | Refusal::Frozen | Refusal::UnknownAnchor)
-}
-
-impl Trees {
-    fn take(&mut self, batch: &ScanBatch) -> Result<(), veil_store::Error> {
-        let deposits = batch.deposits.iter().map(Deposit::commitment);
-        let leaves = deposits.chain(batch.legs().map(|leg| leg.commitment));
-        self.notes.extend(&Vec::from_iter(leaves), |position| self.positions.contains(&position));
-        if let Some(spent) = &mut self.nullifiers {
-            let exits =
-                batch.exits.iter().filter(|(_, paid)| *paid).map(|(exit, _)| exit.nullifier);
-            let legs = batch.legs().map(|leg| Nullifier::of_key(&leg.key));
-            spent.insert(&exits.chain(legs).collect::<Vec<_>>())?;
-        }
-        self.batches = batch.number + 1;
-        Ok(())
-    }
 }

@@ -91,8 +91,15 @@ pub(super) fn migrate(
         state.flight = Some(flight::Flight { actions, fee: rollup.genesis().fee, intent });
     }
     for Receipted { receipt, event, legs, withdrawal } in first.receipted {
-        let disowned = false;
-        state.receipted.push(receipts::Receipted { receipt, event, legs, withdrawal, disowned });
+        let (disowned, spent) = (false, Vec::new());
+        state.receipted.push(receipts::Receipted {
+            receipt,
+            event,
+            legs,
+            withdrawal,
+            spent,
+            disowned,
+        });
     }
     for transaction in first.transactions {
         let (intent, refusal) = (None, None);

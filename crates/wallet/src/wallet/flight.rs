@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use veil_api::exchange::Ending;
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{
-    Action, Breach, Envelope, Fee, Height, Receipt, Refusal, Submission, Withdrawal,
+    Action, Breach, Envelope, Fee, Height, Order, Receipt, Refusal, Submission, Withdrawal,
 };
 
 use super::sync::View;
@@ -45,7 +45,13 @@ impl Wallet {
         if !actions.iter().all(is_move) {
             self.begin_afresh();
         }
-        let (fee, intent) = (self.rollup().genesis().fee, Some(self.intent().name.clone()));
+        let (fee, intent) = (self.rollup().flat_fee(), Some(self.intent().name.clone()));
+        for envelope in actions.iter().flat_map(Submission::legs) {
+            if let Envelope::Open(leg) = envelope {
+                let Order { head, salt, terms, .. } = leg.signed.order;
+                self.state.signatures.add_leg(head.key, salt, terms.expiry);
+            }
+        }
         let flight = Flight { actions, fee, intent };
         // Saved first: once a copy is out, only these very bytes may be sent again.
         self.state.flight = Some(flight.clone());
@@ -81,7 +87,7 @@ impl Wallet {
         };
         for (action, receipt) in receipted() {
             let legs = own_legs(action, flight.fee).map_err(PurseError::from)?;
-            self.record(view, receipt.clone(), legs, withdrawal_in(action))?;
+            self.record(view, receipt.clone(), legs, withdrawal_in(action)).await?;
         }
         // Apart, because a bad receipt leaves the whole flight to be sent again.
         receipted().for_each(|(action, receipt)| self.credit(view, &flight, action, receipt));

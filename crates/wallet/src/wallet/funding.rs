@@ -7,13 +7,10 @@ use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote};
 use veil_protocol::{Asset, Balances, Digest, Lock, SLOTS, Slot};
 
 use super::awaiting::Goal;
-use super::transactions::{Sending, cost_of, deposit_call, funds_of};
+use super::transactions::{CALL_OVERHEAD_BYTES, Sending, cost_of, deposit_call, funds_of};
 use super::{Amount, Error, Wallet};
 use crate::Totals;
 use crate::planner::deposit_layout_within;
-
-/// More than a deposit's transaction takes beside its notes.
-const DEPOSIT_OVERHEAD_BYTES: usize = 256;
 
 impl Wallet {
     /// Returns once the ledger has the call.
@@ -86,9 +83,9 @@ fn affordable_deposit(
         layout(&funds.iter().map(units).collect::<Vec<_>>(), settings)
     };
     // Twice, because the inbox's price rises as it fills.
-    let call = call_leaving(2 * cost_of(&call_leaving(0)?))?;
+    let call = call_leaving(2 * cost_of(&call_leaving(0)?, &settings.limits))?;
     let mut cost = funds_of(&call);
-    *cost.entry(Asset::FEE).or_default() += u128::from(cost_of(&call));
+    *cost.entry(Asset::FEE).or_default() += u128::from(cost_of(&call, &settings.limits));
     // The fee token last, because any call to the faucet brings some.
     match cost.into_iter().rfind(|&(asset, units)| units > held(asset)) {
         Some((asset, units)) => Err(Error::AccountShort { asset, missing: units - held(asset) }),
@@ -99,7 +96,7 @@ fn affordable_deposit(
 /// Spreads `funds` over as many notes as the planner likes, and one transaction can hold.
 fn layout(funds: &[(Asset, u64)], settings: &Settings) -> Result<Call, Error> {
     let new = |balances| NewNote { lock: Lock(Digest::ZERO), balances };
-    let room = (settings.limits.max_post_bytes as usize).saturating_sub(DEPOSIT_OVERHEAD_BYTES);
+    let room = (settings.limits.max_post_bytes as usize).saturating_sub(CALL_OVERHEAD_BYTES);
     let note_bytes = borsh::object_length(&new(Balances::EMPTY)).expect("a note is small");
     let notes_max = DEPOSIT_NOTES_MAX.min(room / note_bytes);
     let notes = deposit_layout_within(funds, SLOTS, notes_max);
@@ -132,7 +129,10 @@ mod tests {
         for assets in [1, 512, 513, 1792] {
             let call = deposit_all(assets).unwrap();
             let funds = funds_of(&call);
-            assert_eq!(funds[&Asset::FEE], 1_000_000 - 2 * u128::from(cost_of(&call)));
+            assert_eq!(
+                funds[&Asset::FEE],
+                1_000_000 - 2 * u128::from(cost_of(&call, &Default::default()))
+            );
             assert!((1..=assets).all(|asset| funds[&Asset(asset)] == 1_000_000));
         }
         assert!(matches!(deposit_all(1793), Err(Error::TooManyAssets(1792))));

@@ -27,9 +27,9 @@ pub enum Status {
     Receipted,
     /// Not settled by its deadline. The receipt can be challenged.
     Overdue,
-    /// In a final batch, or claimed after a freeze.
+    /// In a final batch, or claimed.
     Final,
-    /// Final, but after its deadline. The receipt can be challenged.
+    /// Final, but after its deadline. The bond has paid for that.
     Late,
     /// It will never settle, and is not counted. The receipt can be challenged.
     Broken,
@@ -60,9 +60,9 @@ pub(super) struct History {
 }
 
 impl Status {
-    /// Whether the ledger would burn some of the operator's bond for the entry's receipt.
+    /// Whether the ledger would take some of the operator's bond for the entry's receipt.
     pub fn can_be_challenged(self) -> bool {
-        matches!(self, Self::Overdue | Self::Late | Self::Broken)
+        matches!(self, Self::Overdue | Self::Broken)
     }
 }
 
@@ -77,6 +77,11 @@ impl History {
     pub fn settled(&mut self, event: Event, batch: &ScanBatch) {
         let (batch, block) = (Some(batch.number), Some(batch.included));
         self.recent.push(Entry { event, status: Status::Final, batch, block, receipt: None });
+    }
+
+    pub fn claimed(&mut self, event: Event) {
+        let status = Status::Final;
+        self.recent.push(Entry { event, status, batch: None, block: None, receipt: None });
     }
 
     pub fn broken(&mut self, event: Event, receipt: Receipt) {
@@ -99,11 +104,6 @@ impl History {
     pub fn is_broken(&self, receipt: &Receipt) -> bool {
         let mut broken = self.recent.iter().filter(|entry| entry.status == Status::Broken);
         broken.any(|entry| entry.receipt.as_ref() == Some(receipt))
-    }
-
-    /// Whether the operator has lately broken a receipt.
-    pub fn has_broken(&self) -> bool {
-        self.recent.iter().any(|entry| entry.status == Status::Broken)
     }
 
     /// Gives `receipt` to the settled action that it is for, if that is recent.
@@ -209,11 +209,9 @@ fn segment_file(state_file: &str, segment: u32) -> String {
 
 #[cfg(test)]
 mod tests {
-    use veil_protocol::Promise;
-
     use super::*;
     use crate::testing::{Operator, seed, swap};
-    use crate::wallet::receipts::{is_credible, keeps};
+    use crate::wallet::receipts::keeps;
     use crate::{Checkpoint, Scanner};
 
     /// An operator after `trades` trades, and their receipts.
@@ -257,23 +255,6 @@ mod tests {
         let statuses: Vec<_> = history.recent.iter().map(|entry| entry.status).collect();
         assert_eq!(statuses, [Status::Final, Status::Final, Status::Late]);
         assert_eq!(history.recent[1].receipt.as_ref(), Some(&receipts[0]));
-    }
-
-    #[test]
-    fn an_exit_does_not_wait_for_a_receipt_that_could_never_fall_due() {
-        let (operator, receipts) = traded(1);
-        let mut header =
-            veil_chain::ChainState::genesis(operator.rollup.genesis()).header().clone();
-        header.rollup.batches = receipts[0].promise.batch;
-        let credible = |edit: fn(&mut Promise)| {
-            let mut receipt = receipts[0].clone();
-            edit(&mut receipt.promise);
-            is_credible(&receipt, &header, &header)
-        };
-        assert!(credible(|_| ()));
-        assert!(!credible(|promise| promise.deadline = 0));
-        assert!(!credible(|promise| promise.deadline = Height::MAX));
-        assert!(!credible(|promise| promise.batch -= 1));
     }
 
     #[test]

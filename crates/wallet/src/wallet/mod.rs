@@ -12,13 +12,16 @@ mod exposure;
 mod first_version;
 mod flight;
 mod funding;
+mod grievances;
 mod history;
 mod intent;
 mod notes;
 mod offers;
+mod openings;
 mod orders;
 mod receipts;
 mod revoke;
+mod signed;
 mod sync;
 mod transactions;
 mod withdraw;
@@ -29,8 +32,11 @@ use veil_protocol::{AccountId, Seed};
 pub use self::balance::Balance;
 pub use self::connection::{Connection, Notice};
 pub use self::error::Error;
+use self::exit::Leaving;
 use self::exposure::Exposures;
 use self::flight::Flight;
+pub use self::grievances::Challenged;
+use self::grievances::Grievance;
 use self::history::History;
 pub use self::history::{Entry, Status};
 pub use self::intent::{
@@ -43,6 +49,7 @@ use self::offers::OpenOffer;
 use self::orders::Tracked;
 pub use self::orders::{Order, OrderFill, OrderName, OrderState, Orders};
 use self::receipts::Receipted;
+use self::signed::Signatures;
 use self::sync::Landmark;
 use self::transactions::Sending;
 use crate::{Checkpoint, Phrase, Rollup, Scanner, Vault};
@@ -79,6 +86,10 @@ struct State {
     orders: Vec<Tracked>,
     exposures: Exposures,
     intents: Vec<Intent>,
+    signatures: Signatures,
+    leaving: Option<Leaving>,
+    /// Broken receipts whose compensation has not been collected.
+    grievances: Vec<Grievance>,
 }
 
 impl Wallet {
@@ -124,8 +135,10 @@ async fn load(
     seed: &Seed,
 ) -> Result<(Scanner, State), Error> {
     let rollup = connection.rollup();
-    let migrate =
-        |(checkpoint, first)| Ok((checkpoint, first_version::migrate(first, vault, rollup)?));
+    let migrate = |((cursor, notes), first)| {
+        let checkpoint = Checkpoint { cursor, notes, doubted: Default::default() };
+        Ok((checkpoint, first_version::migrate(first, vault, rollup)?))
+    };
     let (checkpoint, state) = match vault.load_migrating(&state_file(rollup), migrate)? {
         Some(saved) => saved,
         None => (first_checkpoint(connection, seed).await?, State::default()),

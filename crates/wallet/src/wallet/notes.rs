@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use veil_chain::Call;
 use veil_protocol::Nullifier;
 
 use super::connection::ask;
@@ -83,10 +84,19 @@ impl Wallet {
         Err(if shortfall == Shortfall::Fees { Error::NoFeeTokens } else { Error::NoFunds })
     }
 
-    /// Whether the note is on its way out, by an exit or claim that may not be final yet.
-    pub(super) fn is_exiting(&self, view: &View, note: &Nullifier) -> bool {
+    /// Whether the note is on its way out, by a call that may not be final yet.
+    pub(super) fn is_exiting(&self, view: &View, note: &OwnedNote) -> bool {
+        let lists = |call: &Call| matches!(call, Call::Revoke(keys) if keys.iter().any(|it| it.key == note.key()));
         let mut calls = self.state.transactions.iter().map(|sending| sending.transaction.call());
-        view.is_exiting(note) || calls.any(|call| demanded(call) == Some(*note))
+        view.is_exiting(&note.nullifier())
+            || self.is_being_opened(&note.nullifier())
+            || calls.any(lists)
+    }
+
+    /// Whether this wallet has sent an exit or a claim of the note that is not final.
+    pub(super) fn is_being_opened(&self, note: &Nullifier) -> bool {
+        let mut calls = self.state.transactions.iter().map(|sending| sending.transaction.call());
+        calls.any(|call| demanded(call) == Some(*note))
     }
 
     /// The notes that another device would withdraw from as they are, so no exchange may see them.
@@ -112,7 +122,7 @@ impl Wallet {
         let held: Vec<_> = view.notes().map(|note| (note.nullifier(), note)).collect();
         for (nullifier, note) in &held {
             let kind = match self.state.exposures.of(nullifier) {
-                _ if self.is_exiting(view, nullifier) => &mut notes.exiting,
+                _ if self.is_exiting(view, note) => &mut notes.exiting,
                 _ if aside.contains(nullifier) => &mut notes.set_aside,
                 Some(Exposure::OfferedElsewhere) => &mut notes.last_resort,
                 Some(Exposure::OrderedElsewhere) if is_unaccounted(nullifier) => {

@@ -61,7 +61,10 @@ impl Wallet {
         let until = view.now().map(|now| now.saturating_add(request.lifetime_ms.div_ceil(1000)));
         let drafted =
             Purse::new(self.seed.clone(), note).draft_offer(&rollup, request.swap, expiry);
-        let offer = drafted?.then.1.seal_until(&rollup, until)?;
+        let drafted = drafted?.then.1;
+        let salt = drafted.leg.salt();
+        let offer = drafted.seal_until(&rollup, until)?;
+        self.state.signatures.add_leg(isolated.then, salt, expiry);
         self.begin_afresh();
         self.state.exposures.show(offer.nullifier);
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
@@ -124,6 +127,7 @@ fn explain_swap(error: Error) -> Error {
         Error::Refused(Refusal::Spent { leg: 1 }) => Error::OfferGone,
         Error::Refused(Refusal::Expired { .. } | Refusal::Lapsed) => Error::OfferExpired,
         Error::Refused(Refusal::Invalid(Breach::SameNoteTwice)) => Error::OwnOffer,
+        Error::Refused(Refusal::Invalid(Breach::FeeChanged)) => error,
         Error::Refused(Refusal::UnknownNote { leg: 1 } | Refusal::Invalid(_)) => {
             Error::OfferUnsound
         }

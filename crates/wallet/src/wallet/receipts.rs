@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::timeout;
 use veil_api::gateway::Spend;
 use veil_api::ledger::{ScanBatch, ScanLeg};
 use veil_chain::Header;
 use veil_protocol::{
-    Change, DEADLINE_BLOCKS, Nullifier, PostedAction, PostedLeg, Receipt, ReceiptLeg, Withdrawal,
+    Change, Height, Nullifier, PostedAction, PostedLeg, Receipt, ReceiptLeg, Withdrawal,
 };
 
 use super::connection::ask;
@@ -18,6 +19,8 @@ use crate::{BadAnswer, Event, OwnedNote};
 
 /// Another device may trade faster than one lookup a step can follow.
 const FOLLOW_FOR: Duration = Duration::from_secs(20);
+/// A ledger that is down must not hold up a receipt for long.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// An action with a receipt, which the scan has not reached.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -27,33 +30,63 @@ pub(super) struct Receipted {
     /// At least the owner's legs, as they will be posted.
     pub legs: Vec<ScanLeg>,
     pub withdrawal: Option<Withdrawal>,
+    /// The owner's notes that it spends.
+    pub spent: Vec<OwnedNote>,
     /// The operator says that its note is unspent, as it would after going back to a backup.
     pub disowned: bool,
 }
 
 impl Wallet {
     /// Checks `receipt` against `legs` and applies them. Returns what they did, if they were news.
-    pub(super) fn record(
+    pub(super) async fn record(
         &mut self,
         view: &mut View,
         receipt: Receipt,
         legs: Vec<ScanLeg>,
         withdrawal: Option<Withdrawal>,
     ) -> Result<Option<Event>, Error> {
+        let final_height = self.final_height_for(view, &receipt).await;
         let genuine = self.rollup().verify(receipt.clone())?;
         if !legs.iter().all(|leg| genuine.promises(&Nullifier::of_key(&leg.key), &leg.commitment)) {
             return Err(BadAnswer::WrongAction.into());
+        }
+        let spent = legs.iter().filter_map(|leg| view.note(&Nullifier::of_key(&leg.key)));
+        let (spent, disowned) = (Vec::from_iter(spent.cloned()), false);
+        let promise = &receipt.promise;
+        let is_early = final_height.is_some_and(|height| promise.height() > height);
+        if !spent.is_empty() && (is_early || promise.is_passed_by(&view.ledger.finalized.rollup)) {
+            let mut seen = None;
+            view.ahead
+                .clone()
+                .action(&legs, withdrawal.as_ref(), None, &mut |_, it| seen = Some(it));
+            if let Some(event) = seen.filter(|_| !self.state.history.is_broken(&receipt)) {
+                self.note_broken(Receipted { receipt, event, legs, withdrawal, spent, disowned });
+                self.connection.notify(Notice::Broken);
+                self.save()?;
+            }
+            return Err(BadAnswer::False.into());
         }
         let news = self.apply(view, &receipt, &legs, withdrawal.as_ref());
         match news {
             Some(event) => {
                 self.state.receipted.retain(|held| held.receipt != receipt);
-                let disowned = false;
-                self.state.receipted.push(Receipted { receipt, event, legs, withdrawal, disowned });
+                let held = Receipted { receipt, event, legs, withdrawal, spent, disowned };
+                self.state.receipted.push(held);
             }
             None => self.state.history.attach(&receipt),
         }
         Ok(news)
+    }
+
+    /// A final height that the ledger had once `receipt` was signed, or else one that is enough for
+    /// it. `None` if the ledger does not say. A height that is false can be challenged later as well.
+    async fn final_height_for(&mut self, view: &View, receipt: &Receipt) -> Option<Height> {
+        if receipt.promise.height() <= view.height() {
+            return Some(view.height());
+        }
+        let status = timeout(LEDGER_PATIENCE, self.connection.ledger.status()).await.ok()?.ok()?;
+        self.connection.follow(&status);
+        Some(status.finalized.height)
     }
 
     /// Lays the saved receipts over the settled notes.
@@ -84,8 +117,8 @@ impl Wallet {
             self.connection.notify(Notice::Disowned);
         }
         let is_lost = |held: &mut Receipted| held.disowned && view.is_overdue(&held.receipt);
-        for held in self.state.receipted.extract_if(.., is_lost) {
-            self.state.history.broken(held.event, held.receipt);
+        for held in Vec::from_iter(self.state.receipted.extract_if(.., is_lost)) {
+            self.note_broken(held);
         }
         Ok(())
     }
@@ -110,12 +143,11 @@ impl Wallet {
     /// Moves the receipts for batches up to `number` into the history, as kept by `batch` or broken.
     pub(super) fn close_receipts(&mut self, number: u64, batch: Option<&ScanBatch>) {
         let due = self.state.receipted.extract_if(.., |held| held.receipt.promise.batch <= number);
-        for held in due {
+        for held in Vec::from_iter(due) {
             if batch.is_some_and(|batch| keeps(batch, &held.receipt)) {
                 self.state.history.attach(&held.receipt);
             } else {
-                self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
-                self.state.history.broken(held.event, held.receipt);
+                self.note_broken(held);
                 self.connection.notify(Notice::Broken);
             }
         }
@@ -131,7 +163,7 @@ impl Wallet {
             }
             for (receipt, posted) in spends {
                 let legs = posted.legs().iter().map(Into::into).collect();
-                let news = self.record(view, receipt, legs, posted.withdrawal().copied())?;
+                let news = self.record(view, receipt, legs, posted.withdrawal().copied()).await?;
                 news.ok_or(BadAnswer::WrongAction)?;
             }
         }
@@ -189,15 +221,6 @@ impl Wallet {
 /// Whether the last block that could have kept `receipt` has been made without it.
 pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
     head.rollup.batches <= receipt.promise.batch && head.height >= receipt.promise.deadline
-}
-
-/// Whether `receipt` is worth waiting for. The operator chooses its batch and its deadline, and
-/// could name a batch that is already final, or a block that is years away.
-pub(super) fn is_credible(receipt: &Receipt, head: &Header, finalized: &Header) -> bool {
-    let promise = &receipt.promise;
-    // Twice, because the receipt may be newer than the headers.
-    let soon = promise.deadline <= head.height.saturating_add(2 * DEADLINE_BLOCKS);
-    soon && promise.batch >= finalized.rollup.batches && !is_overdue(receipt, head)
 }
 
 /// Whether `batch` holds the action that `receipt` promised, in the promised place.

@@ -52,10 +52,14 @@ impl View {
         self.ahead.holds(nullifier)
     }
 
-    /// Whether an exit of the note is in the inbox, or has been paid since a freeze.
+    /// Whether the note's exit or revocation is in the inbox, or it is parked or claimed.
     pub fn is_exiting(&self, nullifier: &Nullifier) -> bool {
-        let mut events = self.unsettled.iter();
-        events.any(|event| matches!(event.activity, Activity::Exit(_)) && event.id == *nullifier)
+        let is_its = |it: &Event| matches!(it.activity, Activity::Exit(_)) && it.id == *nullifier;
+        self.unsettled.iter().any(is_its) || self.ahead.is_being_revoked(nullifier)
+    }
+
+    pub fn is_parked(&self, nullifier: &Nullifier) -> bool {
+        self.ahead.is_parked(nullifier)
     }
 
     /// Whether `note` is a deposit that no final batch has consumed.
@@ -180,6 +184,12 @@ impl Wallet {
             self.state.landmark = Some(Landmark::of(&ledger.finalized));
             self.scan(&ledger.finalized).await?;
         }
+        self.connection.follow(&ledger);
+        self.state.signatures.expire(ledger.finalized.rollup.height);
+        let history = &mut self.state.history;
+        self.settled
+            .close_claims(&self.connection.ledger, |_, event| history.claimed(event))
+            .await?;
         let frozen = ledger.finalized.frozen;
         if frozen {
             self.state.flight = None;
@@ -239,6 +249,10 @@ impl Wallet {
         // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(batch.number, Some(batch));
         let trail = self.settled.take_trail();
+        let (chain, signatures) = (self.connection.rollup.chain(), &mut self.state.signatures);
+        trail.iter().for_each(|step| signatures.follow(&self.seed, chain, &step.leg));
+        let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
+        exits.for_each(|exit| signatures.forget(&exit.id));
         self.witness(trail, &events, None);
     }
 

@@ -4,7 +4,7 @@
 //! is known only when that nonce is final, and the wallet gives the nonce of a refused one to a blank.
 
 use veil_api::ledger::{AccountStatus, Progress};
-use veil_chain::{Call, NewNote, Refusal, Transaction, gas};
+use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{Asset, Balances, Height, Nullifier};
 
 use super::awaiting::Goal;
@@ -14,6 +14,9 @@ use crate::{Activity, OwnedNote, Totals};
 
 /// The ledger can tell what became of a transaction for at least this many blocks, unless it is flooded.
 const REMEMBERED_BLOCKS: Height = 7200;
+
+/// More than a transaction takes beside its call's list.
+pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
 
 /// A transaction whose nonce is not final.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -110,7 +113,7 @@ impl Wallet {
         let waiting = self.state.transactions.iter().zip(included);
         for (sending, _) in waiting.filter(|(it, included)| !included && it.refusal.is_none()) {
             let call = sending.transaction.call();
-            add(&mut ahead.going, [(Asset::FEE, cost_of(call).into())]);
+            add(&mut ahead.going, [(Asset::FEE, cost_of(call, &self.connection.limits).into())]);
             match call {
                 Call::Faucet(_) => {
                     add(&mut ahead.coming, funds_of(call));
@@ -224,6 +227,9 @@ impl Wallet {
         if let Some(intent) = intent {
             intent.calls[sending.part] = Err(refusal.clone());
         }
+        if matches!(sending.transaction.call(), Call::Revoke(_)) {
+            self.state.signatures.doubt_revocations();
+        }
         if was_done {
             for note in self.deposit_notes(sending.nonce(), sending.transaction.call()) {
                 self.state.history.dropped(&note);
@@ -242,7 +248,8 @@ impl Wallet {
     /// The cheapest call that `account` can make.
     fn blank_call(&self, account: &AccountStatus) -> Call {
         let blank = Call::Transfer { to: self.account(), asset: Asset::FEE, amount: 0 };
-        let can_pay = account.balance(Asset::FEE) >= cost_of(&blank).into();
+        let can_pay =
+            account.balance(Asset::FEE) >= cost_of(&blank, &self.connection.limits).into();
         if can_pay { blank } else { Call::Faucet(Vec::new()) }
     }
 
@@ -290,9 +297,15 @@ impl Sending {
     }
 }
 
-/// The fee tokens that the sender of `call` pays, with an inbox that is nearly empty.
-pub(super) fn cost_of(call: &Call) -> u64 {
-    gas::cost(gas::of_call(call))
+/// The most fee tokens that the sender of `call` pays, with an inbox that is nearly empty. Part of
+/// the postage comes back if others share its block.
+pub(super) fn cost_of(call: &Call, limits: &Limits) -> u64 {
+    let entries = match call {
+        Call::Exit(_) => 1,
+        Call::Revoke(keys) => keys.len(),
+        _ => deposited(call).map_or(0, <[_]>::len),
+    };
+    gas::cost(gas::of_call(call)) + postage_max(entries as u64, limits)
 }
 
 pub(super) fn deposit_call(notes: Vec<NewNote>) -> Call {
@@ -306,7 +319,9 @@ fn deposited(call: &Call) -> Option<&[NewNote]> {
 /// The note that `call` takes out of the rollup by force.
 pub(super) fn demanded(call: &Call) -> Option<Nullifier> {
     match call {
-        Call::Exit(exit) | Call::Claim(exit, _) => Some(exit.note.head.nullifier()),
+        Call::Exit(exit) | Call::Claim(exit, _) | Call::ClaimParked(exit) => {
+            Some(exit.note.head.nullifier())
+        }
         _ => None,
     }
 }
@@ -318,7 +333,9 @@ pub(super) fn funds_of(call: &Call) -> Totals {
     };
     let amounts = match call {
         Call::Faucet(amounts) => amounts.clone(),
-        Call::Exit(exit) | Call::Claim(exit, _) => held(&exit.note.balances),
+        Call::Exit(exit) | Call::Claim(exit, _) | Call::ClaimParked(exit) => {
+            held(&exit.note.balances)
+        }
         _ => deposited(call).unwrap_or_default().iter().flat_map(|it| held(&it.balances)).collect(),
     };
     let mut totals = Totals::new();

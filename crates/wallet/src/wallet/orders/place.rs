@@ -17,7 +17,7 @@ use crate::wallet::flight::{ANSWER_PATIENCE, explain_own};
 use crate::wallet::notes::Notes;
 use crate::wallet::sync::View;
 use crate::wallet::{Amount, Error, Limit, OrderRequest, Wallet};
-use crate::{OwnedNote, Purse, PurseError, Rollup, sign_chain};
+use crate::{Mark, OwnedNote, Purse, PurseError, Rollup, sign_chain};
 
 /// An exchange could hold even an immediate order back for as long as its signatures are good.
 const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
@@ -127,6 +127,8 @@ impl Wallet {
         let (soon, hidden) = (self.action_expiry(view), self.unfit_for_orders(view));
         let (order, found) = self.plan(notes, |purse| {
             let order = order(purse)?;
+            let hidden =
+                Vec::from_iter(hidden.iter().copied().chain(self.unfit_until(view, order.expiry)));
             Ok((order, purse.note_for_order(self.rollup(), &order, links, &hidden, soon)?))
         })?;
         self.send(view, found.moves).await.map_err(explain_own)?;
@@ -228,6 +230,9 @@ impl Wallet {
         let last = self.seed.successor_keys(self.rollup().chain(), &last.key, &last.salt).key();
         let keys = chain.links.iter().map(|link| link.key).chain([last]);
         let notes = keys.map(|key| Nullifier::of_key(&key)).collect();
+        let (key, salt) = (backed.note.key(), chain.links[0].salt);
+        let links = (backed.links, Mark::ordering(&backed.order));
+        self.state.signatures.add_chain(key, salt, links, backed.order.expiry);
         self.state.exposures.show(backed.note.nullifier());
         Ok((chain, notes))
     }

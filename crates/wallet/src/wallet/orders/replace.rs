@@ -56,7 +56,8 @@ impl Wallet {
 
     /// The old note will do if it pays for at least half as many fills as before.
     fn on_old_note(&self, view: &View, old: &Tracked, order: LimitOrder) -> Option<Backed> {
-        let note = view.note(old.live_notes(view).first()?)?;
+        let is_fit = |note: &&_| !self.unfit_until(view, order.expiry).contains(*note);
+        let note = view.note(old.live_notes(view).first().filter(is_fit)?)?;
         let signed = old.chains.last().map(|chain| chain.len() - 1);
         let links = note.links_for(self.rollup(), &order);
         let links = (links >= signed.unwrap_or(1).div_ceil(2)).then_some(links)?;

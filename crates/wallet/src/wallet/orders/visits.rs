@@ -1,11 +1,12 @@
 //! Asking exchanges about the owner's orders, and checking what they say.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
 use veil_api::exchange::{ExchangeClient, ExchangeError, Fill, OrderId, Rejection, Report};
-use veil_protocol::{ChainId, Seed};
+use veil_protocol::{Charter, Seed};
 use veil_rpc::NodeUrl;
 
 use super::{OrderState, Tracked, Venue};
@@ -27,7 +28,7 @@ pub(in crate::wallet) struct Visit {
 /// What it takes to sign in, apart from the wallet, which is busy scanning meanwhile.
 pub(super) struct Caller {
     seed: Seed,
-    chain: ChainId,
+    charter: Arc<Charter>,
     former_addresses: Vec<String>,
 }
 
@@ -85,7 +86,7 @@ impl Venue {
 impl Caller {
     pub async fn sign_in(&self, urls: &[NodeUrl]) -> Result<ExchangeClient, ExchangeError> {
         let signing_in =
-            ExchangeClient::connect(urls, &self.chain, &self.seed, &self.former_addresses);
+            ExchangeClient::connect(urls, &self.charter, &self.seed, &self.former_addresses);
         Ok(within(signing_in).await?.0)
     }
 
@@ -105,7 +106,7 @@ impl Wallet {
         let old = self.state.orders.iter().filter(|order| order.venue.id.is_none());
         let members = old.flat_map(|order| order.venue.members());
         let former_addresses = members.map(|url| url.address().to_owned()).collect();
-        Caller { seed: self.seed.clone(), chain: *self.rollup().chain(), former_addresses }
+        Caller { seed: self.seed.clone(), charter: self.rollup().charter(), former_addresses }
     }
 
     /// Lists the open orders on the connection's exchanges, and on any other that holds signatures.
@@ -226,14 +227,19 @@ impl Wallet {
             self.state.orders.push(Tracked::new(report.id, report.order, venue, OrderState::Sent));
         }
         if !fills.is_empty() {
-            self.count_fills(view, report.id, fills)?;
+            self.count_fills(view, report.id, fills).await?;
         }
         self.tracked_mut(report.id).expect("it was just found or added").hear(report);
         Ok(())
     }
 
     /// Counts those of `fills` that have the operator's receipt, and are the owner's own trades.
-    fn count_fills(&mut self, view: &mut View, id: OrderId, fills: Vec<Fill>) -> Result<(), Error> {
+    async fn count_fills(
+        &mut self,
+        view: &mut View,
+        id: OrderId,
+        fills: Vec<Fill>,
+    ) -> Result<(), Error> {
         let mut genuine = Vec::new();
         for Fill { receipt, leg, .. } in fills {
             let (spent, leg) = (leg.nullifier(), (&leg).into());
@@ -247,7 +253,7 @@ impl Wallet {
             if view.note(&spent).is_none_or(follows)
                 && !is_denied
                 && !self.state.history.is_broken(&receipt)
-                && self.record(view, receipt.clone(), vec![leg], None).is_ok()
+                && self.record(view, receipt.clone(), vec![leg], None).await.is_ok()
             {
                 genuine.push((spent, receipt));
             }

@@ -1,0 +1,74 @@
+//! `veil cluster remove`: retires nodes, and revokes their certificates.
+
+use anyhow::ensure;
+use serde_json::json;
+use veil_api::ledger::LedgerClient;
+use veil_chain::Decree;
+use veil_rpc::Role;
+
+use super::dir::{ClusterDir, Node};
+use crate::Output;
+use crate::operator::{Courier, GovernorKeys};
+
+/// The list of nodes changes last, so a run that is interrupted can be repeated.
+pub(super) async fn remove(
+    mut cluster: ClusterDir,
+    names: &[String],
+    governor: &GovernorKeys,
+    output: Output,
+) -> anyhow::Result<()> {
+    let _lock = cluster.lock_keys()?;
+    let names = Vec::from_iter(names.iter().filter(|it| !cluster.manifest.removed.contains(it)));
+    let nodes = names.iter().map(|name| cluster.node(name).cloned());
+    let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
+    let is_leaving = |node: &Node| names.contains(&&node.name);
+    nodes.iter().try_for_each(|node| check_spare(&cluster, node, is_leaving))?;
+
+    let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
+    let quorum = governor.convene(&ledger, Some(cluster.path())).await?;
+    for node in &nodes {
+        let fingerprint = cluster.fingerprint(node)?;
+        if cluster.is_local() {
+            cluster.stop(node).await?;
+        }
+        if !quorum.charter().await?.revoked_certificates.contains(&fingerprint) {
+            quorum.enact(Decree::RevokeCertificate(fingerprint)).await?;
+        }
+    }
+    cluster.manifest.nodes.retain(|node| !is_leaving(node));
+    cluster.manifest.removed.extend(nodes.iter().map(|node| node.name.clone()));
+    let courier = Courier { cluster, quorum, skipped: Vec::new() };
+    courier.spread_trust().await?;
+    courier.cluster.save()?;
+
+    let mut text = "No node accepts the certificate any more.".to_owned();
+    if nodes.iter().any(|node| node.role == Role::Gateway) {
+        text += " A gateway also holds the unsealing key: if its machine is in other hands, run \
+                 `veil operator rotate-key unsealing`.";
+    }
+    output.print(&json!({ "removed": names }), text)
+}
+
+fn check_spare(
+    cluster: &ClusterDir,
+    node: &Node,
+    is_leaving: impl Fn(&Node) -> bool,
+) -> anyhow::Result<()> {
+    let Node { name, role, .. } = node;
+    match role {
+        Role::Exchange => {
+            let members = Vec::from_iter(cluster.members(node).map(|it| it.name.as_str()));
+            let advice = format!("an exchange is removed whole; name {}", members.join(" "));
+            ensure!(cluster.members(node).all(is_leaving), advice);
+        }
+        Role::Gateway | Role::Prover => {
+            let advice =
+                format!("{name} is the last {role}; first add one with `veil cluster add`");
+            ensure!(!cluster.with_role(*role).all(is_leaving), advice);
+        }
+        _ => anyhow::bail!(
+            "the number of replicas is fixed; `veil cluster replace` moves {name} to another machine"
+        ),
+    }
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! `veil operator rotate-key`.
+//!
+//! A new key is saved in the cluster's directory, then reaches every node that needs it, and only then
+//! takes effect. So a run that stops anywhere leaves a working cluster, and can be repeated.
+
+use std::path::Path;
+
+use veil_api::custody::KeyKind;
+use veil_chain::Decree;
+use veil_protocol::{Governor, SigningKey, UnsealingKey};
+use veil_rpc::keyfile::{self, Secret};
+use veil_rpc::{Authority, Role};
+
+use super::courier::Courier;
+use crate::cluster::Node;
+
+#[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Key {
+    /// Signs posts, and holds the funds that pay for them.
+    Operator,
+    /// Signs receipts.
+    Receipt,
+    /// Opens the notes behind offers.
+    Unsealing,
+    /// Encrypts the sequencers' disks. Each exchange gets a new one too.
+    Data,
+    /// Issues certificates. Every node gets a new one.
+    Authority,
+    /// All three of the keys that govern.
+    Governor,
+}
+
+pub async fn rotate(courier: &mut Courier, key: Key) -> anyhow::Result<()> {
+    let signer = |secret: &Secret| SigningKey::from_bytes(secret);
+    let chain = *courier.quorum.chain();
+    match key {
+        Key::Operator => {
+            let decree = |new: &Secret| Decree::operator_key(&chain, &signer(new));
+            replace_named(courier, KeyKind::Operator, Role::Sequencer, decree).await
+        }
+        Key::Receipt => {
+            let decree = |new: &Secret| Decree::ReceiptKey(signer(new).public());
+            replace_named(courier, KeyKind::Receipt, Role::Sequencer, decree).await?;
+            courier.quorum.await_receipt_key().await
+        }
+        Key::Unsealing => {
+            let decree = |new: &Secret| Decree::SealingKey(UnsealingKey::from_bytes(new).public());
+            replace_named(courier, KeyKind::Unsealing, Role::Gateway, decree).await
+        }
+        Key::Data => replace_data_keys(courier).await,
+        Key::Authority => replace_authority(courier).await,
+        Key::Governor => {
+            let new = |path: &Path| anyhow::Ok(signer(&new_key(path, true)?).public());
+            let [a, b, c] = courier.cluster.governor_key_paths().map(|path| new(&path));
+            courier.quorum.enact(Decree::Governor(Governor([a?, b?, c?]))).await.map(drop)
+        }
+    }
+}
+
+/// Replaces a key that the charter names.
+async fn replace_named(
+    courier: &Courier,
+    kind: KeyKind,
+    holder: Role,
+    decree: impl Fn(&Secret) -> Decree,
+) -> anyhow::Result<()> {
+    let (cluster, holders) = (&courier.cluster, Vec::from_iter(courier.cluster.with_role(holder)));
+    let new = new_key(&cluster.key_path(kind), false)?;
+    courier.hand_key(&holders, kind, &new, false).await?;
+    courier.quorum.enact(decree(&new)).await?;
+    keyfile::add(&cluster.key_path(kind), &new, true)?;
+    courier.hand_key(&holders, kind, &new, true).await
+}
+
+/// Replicas read what their leader encrypts, so all must have a key before any uses it.
+async fn replace_data_keys(courier: &Courier) -> anyhow::Result<()> {
+    let (cluster, kind) = (&courier.cluster, KeyKind::Data);
+    let new = new_key(&cluster.key_path(kind), false)?;
+    let mut groups = vec![(Vec::from_iter(cluster.with_role(Role::Sequencer)), new.clone())];
+    let exchanges = cluster.exchanges().map(|first| Vec::from_iter(cluster.members(first)));
+    groups.extend(exchanges.map(|members| (members, Secret::new(rand::random()))));
+    for in_use in [false, true] {
+        for (members, key) in &groups {
+            courier.hand_key(members, kind, key, in_use).await?;
+        }
+    }
+    Ok(keyfile::add(&cluster.key_path(kind), &new, true).map(drop)?)
+}
+
+/// The old authorities vouch for the new one, so its certificates work before the decree, and old
+/// URLs work after it.
+async fn replace_authority(courier: &mut Courier) -> anyhow::Result<()> {
+    let (cluster, path) = (&courier.cluster, courier.cluster.authority_key_path());
+    new_key(&path, true)?;
+    let (authority, admin) = (Authority::from_key_file(&path)?, cluster.admin_identity());
+    admin.renew(&authority.certify(Role::Admin, "admin")?)?;
+    authority.introduce_to(&admin)?;
+
+    // Nothing can be handed to a prover on another machine, as it takes no calls.
+    let is_kept = |node: &&Node| node.url.is_none() && !cluster.is_local();
+    let (kept, renewed): (Vec<_>, Vec<_>) = cluster.nodes().iter().partition(is_kept);
+    let kept = kept.iter().map(|node| cluster.fingerprint(node)).collect::<Result<_, _>>()?;
+    courier.hand_identities(&renewed, &authority).await?;
+    courier.quorum.enact(Decree::Authority { keys: authority.lineage(), kept }).await?;
+    courier.cluster.pin(&authority)?;
+    courier.spread_trust().await
+}
+
+fn new_key(path: &Path, in_use: bool) -> anyhow::Result<Secret> {
+    let key = Secret::new(rand::random());
+    keyfile::add(path, &key, in_use)?;
+    Ok(key)
+}

@@ -1,0 +1,96 @@
+//! An operator that fills an owner's order just ahead of each exit, and hides that it has.
+
+use futures::TryStreamExt;
+use serde_json::Value;
+use veil_protocol::QueuedExit;
+
+use crate::harness::{Cluster, Trader, await_deposits, block_on, eventually, sentence, tokens};
+
+/// An owner with a resting order, her phrase, and the operator's accomplice.
+fn resting_order(cluster: &Cluster) -> (Trader<'_>, String, Trader<'_>) {
+    let (alice, phrase) = cluster.trader("alice", "100 USDC 1 FEE");
+    let (mallory, _) = cluster.trader("mallory", "5 ETH 1 FEE");
+    await_deposits(&[&alice, &mallory]);
+    alice.json("buy 1 ETH/USDC --price 100");
+    alice.await_final();
+    (alice, phrase, mallory)
+}
+
+/// Lets the owner demand her funds while two fills that she cannot see are on their way to the ledger.
+/// Returns once the operator has taken in every demand.
+fn outrun(owner: &Trader, mallory: &Trader) {
+    for _ in 0..2 {
+        mallory.json("sell 0.1 ETH/USDC --price 100");
+    }
+    let cluster = owner.cluster;
+    cluster.signal("prover-0", "STOP");
+    cluster.json("cluster stop exchange-0");
+    let report = owner.json_from_the_ledger("exit");
+    cluster.json("cluster start exchange-0");
+    cluster.signal("prover-0", "CONT");
+    assert_eq!(report["finished"], false);
+    let entries = block_on(async { cluster.ledger().status().await.unwrap().head.inbox_entries });
+    eventually("the inbox to be consumed", || {
+        let status = block_on(async { cluster.ledger().status().await.unwrap() });
+        (status.finalized.rollup.inbox_cursor >= entries).then_some(())
+    });
+}
+
+/// The exit delay is three days, so this ends only if the owner needs no further round.
+fn leave_with_the_operator_gone(owner: &Trader) -> Value {
+    owner.cluster.stop_operator();
+    let report = owner.json_from_the_ledger("exit --wait");
+    assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &false.into()));
+    assert_eq!(owner.cluster.json("audit")["valid"], true);
+    report
+}
+
+/// The exits that opened a note and came too late.
+fn void_exits(cluster: &Cluster) -> usize {
+    let batches: Vec<_> = block_on(async { cluster.ledger().scan(0).try_collect().await.unwrap() });
+    let is_void = |(exit, paid): &&(QueuedExit, bool)| !paid && !exit.is_revocation();
+    batches.iter().flat_map(|batch| &batch.exits).filter(is_void).count()
+}
+
+#[test]
+fn one_round_is_enough_for_the_wallet_that_signed_the_order() {
+    let cluster = Cluster::up("--block-time 2s");
+    let (alice, phrase, mallory) = resting_order(&cluster);
+    outrun(&alice, &mallory);
+    assert_eq!(void_exits(&cluster), 1);
+
+    // The parked note is still hers, and the order can take no more of it.
+    assert_eq!(mallory.json("sell 0.1 ETH/USDC --price 100")["filled"], "0");
+    let (_, restored) = cluster.restore("before", &phrase);
+    assert!(sentence(&restored["balances"]).ends_with("FEE, 80 USDC, 0.2 ETH"));
+    let (other_device, _) = cluster.restore("other", &phrase);
+
+    assert_eq!(tokens(&leave_with_the_operator_gone(&alice)), "80 USDC, 0.2 ETH");
+    assert_eq!(other_device.holds(), "");
+    assert_eq!(cluster.restore("after", &phrase).0.holds(), "");
+}
+
+#[test]
+fn the_phrase_alone_gets_ahead_of_the_order_in_its_second_round() {
+    let cluster = Cluster::up("--block-time 2s");
+    let (_, phrase, mallory) = resting_order(&cluster);
+    let (copy, _) = cluster.restore("copy", &phrase);
+    outrun(&copy, &mallory);
+    outrun(&copy, &mallory);
+    assert_eq!(void_exits(&cluster), 2);
+    assert_eq!(tokens(&leave_with_the_operator_gone(&copy)), "60 USDC, 0.4 ETH");
+}
+
+#[test]
+fn no_long_order_is_signed_on_the_unsettled_first_fill_of_another() {
+    let cluster = Cluster::up("--block-time 4s");
+    let (alice, _, mallory) = resting_order(&cluster);
+    let order = alice.json("orders")["orders"][0]["id"].as_str().unwrap().to_owned();
+    let moves = alice.history("move").len();
+    mallory.json("sell 0.1 ETH/USDC --price 100");
+    let order =
+        alice.json(&format!("replace {order} --price 99"))["id"].as_str().unwrap().to_owned();
+    assert_eq!(alice.history("move").len(), moves + 1);
+    alice.json(&format!("replace {order} --price 98"));
+    assert_eq!(alice.history("move").len(), moves + 1);
+}

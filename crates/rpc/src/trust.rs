@@ -1,0 +1,121 @@
+//! Which of the certificates that pass a handshake a node still accepts.
+
+use std::io;
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustls::pki_types::CertificateDer;
+
+use crate::identity::Chain;
+use crate::{AuthorityKey, Error, Identity, Role, keyfile, tls};
+
+const VERSION: u8 = 1;
+
+/// The hash of a certificate's role and public key. Its holder cannot change either.
+pub type Fingerprint = [u8; 32];
+
+/// What the chain's governor has decided about certificates. A node keeps it beside its own
+/// certificate, so that it holds from the moment that the node starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Trust {
+    /// Of the charter that it was taken from.
+    pub revision: u64,
+    /// If it is set, no other authority's certificates count, but for those that are kept.
+    pub authority: Option<[u8; 32]>,
+    pub kept: Vec<Fingerprint>,
+    pub revoked: Vec<Fingerprint>,
+}
+
+/// A node's certificate.
+pub(crate) struct Certificate {
+    pub role: Role,
+    pub fingerprint: Fingerprint,
+    chain: Chain,
+}
+
+/// The certified other end of an open connection.
+pub(crate) struct Peer {
+    own: Identity,
+    certificate: Certificate,
+    admitted_under: Trust,
+}
+
+impl Trust {
+    pub(crate) fn admits(&self, certificate: &Certificate) -> bool {
+        let Certificate { fingerprint, chain, .. } = certificate;
+        let is_issued =
+            self.authority.is_none_or(|key| tls::is_issued_by(AuthorityKey(key), chain));
+        (is_issued || self.kept.contains(fingerprint)) && !self.revoked.contains(fingerprint)
+    }
+}
+
+impl Identity {
+    pub fn trust(&self) -> Result<Trust, Error> {
+        let path = self.trust_path();
+        let bytes = match std::fs::read(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Trust::default()),
+            read => read.map_err(|cause| Error::Read { path: path.clone(), cause })?,
+        };
+        match borsh::from_slice(&bytes) {
+            Ok((VERSION, trust)) => Ok(trust),
+            _ => Err(Error::MalformedTrust { path }),
+        }
+    }
+
+    /// Takes effect at once for new connections, and within a second for those that are open.
+    /// An older revision is ignored, so that no stale answer can bring a certificate back.
+    pub fn adopt(&self, trust: &Trust) -> Result<(), Error> {
+        if trust.revision <= self.trust()?.revision {
+            return Ok(());
+        }
+        let bytes = borsh::to_vec(&(VERSION, trust)).expect("writing to memory cannot fail");
+        keyfile::replace_private(&self.trust_path(), &bytes)
+    }
+
+    fn trust_path(&self) -> PathBuf {
+        self.certificate.with_file_name("trust")
+    }
+}
+
+impl Certificate {
+    pub fn of(chain: &[CertificateDer<'static>]) -> Option<Self> {
+        let parsed = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
+        let role = Role::of_certificate_name(parsed.valid_dns_names().next()?)?;
+        let mut hasher = blake3::Hasher::new_derive_key("veil certificate fingerprint");
+        hasher.update(role.name().as_bytes()).update(&parsed.subject_public_key_info());
+        Some(Self { role, fingerprint: hasher.finalize().into(), chain: chain.into() })
+    }
+}
+
+impl Peer {
+    /// `chain` has passed a handshake with `own`.
+    pub fn admit(own: &Identity, chain: &[CertificateDer<'static>]) -> io::Result<Self> {
+        let certificate = Certificate::of(chain).ok_or_else(revoked)?;
+        let admitted_under = own.trust().map_err(io::Error::other)?;
+        if !admitted_under.admits(&certificate) {
+            return Err(revoked());
+        }
+        Ok(Self { own: own.clone(), certificate, admitted_under })
+    }
+
+    pub fn role(&self) -> Role {
+        self.certificate.role
+    }
+
+    /// Fails if its certificate has stopped counting. A node that is out of file descriptors keeps
+    /// its connections.
+    pub fn review(&mut self) -> io::Result<()> {
+        match self.own.trust() {
+            Ok(trust) if trust == self.admitted_under => {}
+            Ok(trust) if !trust.admits(&self.certificate) => return Err(revoked()),
+            Ok(trust) => self.admitted_under = trust,
+            Err(_) => {}
+        }
+        Ok(())
+    }
+}
+
+fn revoked() -> io::Error {
+    let cause = "its certificate is revoked, or is from an authority that was replaced";
+    io::Error::new(io::ErrorKind::PermissionDenied, cause)
+}

@@ -1,0 +1,106 @@
+//! Broken receipts, and the compensation that the operator's bond pays for them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use veil_chain::Refusal;
+use veil_protocol::{Height, Nullifier, Receipt};
+
+use super::receipts::Receipted;
+use super::{Error, Wallet};
+use crate::{Checkpoint, OwnedNote, Scanner};
+
+/// A receipt that can be challenged.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Grievance {
+    receipt: Receipt,
+    /// The owner's notes that it spends. Only their keys can claim its compensation.
+    spent: Vec<OwnedNote>,
+}
+
+/// What came of a challenge.
+pub struct Challenged {
+    /// The receipt.
+    pub receipt: Receipt,
+    /// The block that took bond for it, or why none did this time.
+    pub verdict: Result<Height, Refusal>,
+    /// The base units of the fee token that were paid into the wallet's ledger account.
+    pub paid: u64,
+}
+
+impl Wallet {
+    /// Challenges `receipt`, or with `None` each of the wallet's that is broken or overdue. Collects
+    /// the compensation, whoever challenged first, and returns once that is final. Safe to repeat.
+    pub async fn challenge(&mut self, receipt: Option<Receipt>) -> Result<Vec<Challenged>, Error> {
+        let view = self.sync_to_read().await?;
+        let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
+        let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
+        let mut grievances = Vec::from_iter(self.state.grievances.iter().cloned().chain(due));
+        self.vault.release();
+        if let Some(receipt) = receipt {
+            grievances.retain(|known| known.receipt == receipt);
+            if grievances.is_empty() {
+                grievances.push(Grievance { receipt, spent: Vec::new() });
+            }
+        }
+        let results = try_join_all(grievances.into_iter().map(|each| self.press(each))).await?;
+
+        self.take_directory().await?;
+        let is_closed = |result: &&Challenged| {
+            result.paid > 0
+                || matches!(result.verdict, Err(Refusal::ReceiptKept | Refusal::AlreadyPunished))
+        };
+        let closed = Vec::from_iter(results.iter().filter(is_closed).map(|it| &it.receipt));
+        self.state.grievances.retain(|grievance| !closed.contains(&&grievance.receipt));
+        self.save().map(|()| results)
+    }
+
+    /// Records that `held` will never settle.
+    pub(super) fn note_broken(&mut self, held: Receipted) {
+        self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
+        self.state.grievances.push(Grievance::of(&held));
+        self.state.history.broken(held.event, held.receipt);
+    }
+
+    async fn press(&self, Grievance { receipt, spent }: Grievance) -> Result<Challenged, Error> {
+        let ledger = &self.connection.ledger;
+        let verdict = ledger.challenge(&receipt).await?;
+        let legs = Vec::from_iter(receipt.promise.legs.iter().map(|leg| leg.nullifier));
+        let owed = legs.iter().zip(ledger.compensation(&legs).await?);
+        let owed = Vec::from_iter(owed.filter(|(_, amount)| *amount > 0));
+        let spent = match spent.is_empty() && !owed.is_empty() {
+            true => self.past_notes(&legs).await?,
+            false => spent,
+        };
+        let collect = async |&(nullifier, amount): &(&Nullifier, u64)| {
+            let Some(note) = spent.iter().find(|note| note.nullifier() == *nullifier) else {
+                return Ok::<_, Error>(0);
+            };
+            let claim = note.keys.claim_compensation(self.rollup().chain(), self.account());
+            Ok(ledger.compensate(claim).await?.map_or(0, |_| amount))
+        };
+        let paid = try_join_all(owed.iter().map(collect)).await?.into_iter().sum();
+        Ok(Challenged { receipt, verdict, paid })
+    }
+
+    /// Those of `wanted` that some final batch left the owner with. It reads the whole chain.
+    async fn past_notes(&self, wanted: &[Nullifier]) -> Result<Vec<OwnedNote>, Error> {
+        let start = Checkpoint::at(&self.rollup().genesis().state);
+        let mut batches = self.connection.ledger.scan(start.cursor.batch);
+        let mut scanner = Scanner::new(self.rollup(), vec![self.seed.clone()], start);
+        let mut found = vec![None; wanted.len()];
+        while let Some(batch) = batches.try_next().await? {
+            scanner.scan(&batch, |_, _| ());
+            for (found, nullifier) in found.iter_mut().zip(wanted).filter(|(it, _)| it.is_none()) {
+                *found = scanner.note(nullifier).cloned();
+            }
+        }
+        Ok(found.into_iter().flatten().collect())
+    }
+}
+
+impl Grievance {
+    fn of(held: &Receipted) -> Self {
+        Self { receipt: held.receipt.clone(), spent: held.spent.clone() }
+    }
+}

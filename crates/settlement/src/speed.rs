@@ -7,7 +7,7 @@ use veil_proof::GROUP_ROWS_MAX;
 use veil_protocol::BATCH_ACTIONS_MAX;
 
 /// What a full batch takes of a group's proof, which is padded to a power of two of rows.
-pub const FULL_BATCH_ROWS: usize = 18_700;
+pub const FULL_BATCH_ROWS: usize = 26_200;
 
 const SAMPLES_MIN: usize = 8;
 const SAMPLES_MAX: usize = 128;

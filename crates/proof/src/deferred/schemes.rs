@@ -38,15 +38,16 @@ pub struct Hiding(FieldHash);
 #[derive(Default)]
 pub struct Plain(FieldHash);
 
-/// A query costs rows of the group's table, and no bytes. Twice the blow-up saves a third of them
-/// and doubles the work, so it is used where the work is small. Two more bits of grinding stand in
+/// A query costs rows of the group's table, and no bytes. Twice the blow-up needs fewer queries
+/// and doubles the hashing, so the blow-up falls as tables grow. Two more bits of grinding stand in
 /// for a query, at a fixed cost that is worth paying where the work is large.
-fn low_degree_test(heights: Heights, small_up_to: usize) -> LowDegreeTest {
-    let (log_blowup, queries, query_grinding_bits) = match heights.tallest {
-        tallest if tallest <= small_up_to => (3, 28, 18),
-        ..=14 => (2, 42, 18),
-        15..=16 => (2, 41, 20),
-        _ => (2, 40, 22),
+fn low_degree_test(heights: Heights, hiding: bool) -> LowDegreeTest {
+    let (log_blowup, queries, query_grinding_bits) = match (hiding, heights.tallest) {
+        (true, ..=11) | (false, ..=14) => (3, 28, 18),
+        (true, ..=14) => (2, 42, 18),
+        // A hiding proof's quotient is computed on the domain of blow-up 4.
+        (true, _) | (false, ..=17) => (2, 41, 20),
+        (false, _) => (1, 83, 20),
     };
     // A root in the head takes as many bytes as two coefficients.
     LowDegreeTest { log_blowup, queries, query_grinding_bits, max_log_arity: 3, log_final_len: 4 }
@@ -58,7 +59,7 @@ impl Scheme for Hiding {
     type Pcs = HidingPcs<SaltedTree>;
 
     fn low_degree_test(heights: Heights) -> LowDegreeTest {
-        low_degree_test(heights, 11)
+        low_degree_test(heights, true)
     }
 
     fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs {
@@ -88,7 +89,7 @@ impl Scheme for Plain {
     type Pcs = PlainPcs<Tree>;
 
     fn low_degree_test(heights: Heights) -> LowDegreeTest {
-        low_degree_test(heights, 14)
+        low_degree_test(heights, false)
     }
 
     fn pcs(&self, test: LowDegreeTest, _: StdRng) -> Self::Pcs {

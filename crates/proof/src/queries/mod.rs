@@ -26,11 +26,11 @@ impl Scheme for Posted {
     type Pcs = PlainPcs<ByteTree>;
 
     fn low_degree_test(heights: Heights) -> LowDegreeTest {
-        // A large table gets as great a blow-up as memory allows.
+        // A large table gets as great a blow-up as memory allows. There is little grinding, whose
+        // time is random, because a group is timed to reach a block.
         let (log_blowup, queries, query_grinding_bits) = match heights.tallest {
-            ..=14 => (3, 28, 18),
-            15..=17 => (4, 20, 23),
-            _ => (3, 27, 22),
+            15..=17 => (4, 21, 19),
+            _ => (3, 28, 18),
         };
         // Sending 256 coefficients is cheaper than another round of Merkle paths.
         let log_final_len = (heights.shortest - 1).min(8);

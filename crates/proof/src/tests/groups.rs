@@ -217,6 +217,6 @@ fn a_group_of_any_batches_has_100_conjectured_bits_and_room_for_each() {
 }
 
 #[test]
-fn seven_full_batches_at_200_million_nullifiers_take_half_of_a_group() {
-    assert!(7 * group_rows(&sized(BATCH_ACTIONS_MAX, 0, 200_000_000)) <= GROUP_ROWS_MAX / 2);
+fn five_full_batches_at_200_million_nullifiers_take_half_of_a_group() {
+    assert!(5 * group_rows(&sized(BATCH_ACTIONS_MAX, 0, 200_000_000)) <= GROUP_ROWS_MAX / 2);
 }

@@ -15,7 +15,8 @@ fn steady(rate: usize, seed: u64, fault: Fault) -> World {
 
 #[test]
 fn under_load_groups_are_nearly_full_and_trades_are_final_within_100_seconds() {
-    for (rate, least_mean) in [(5_000, 9), (30_000, 13)] {
+    // A group has room for ten.
+    for (rate, least_mean) in [(5_000, 7), (30_000, 9)] {
         let world = steady(rate, 1, Fault::None);
         assert_eq!(world.refused_at, [] as [u64; 0], "{rate}/s");
         assert!(world.longest_wait_s <= 100, "{rate}/s: {} s", world.longest_wait_s);

@@ -98,12 +98,12 @@ fn the_tables_hold_paths_that_share_as_little_as_they_can() {
 #[test]
 fn a_tall_hash_table_is_proven() {
     let mut rng = StdRng::seed_from_u64(6);
-    let indexes = Vec::from_iter((0..1200).map(|i| i << 29));
+    let indexes = Vec::from_iter((0..2400).map(|i| i << 28));
     let model = Model::sparse(&mut rng, 1 << 39 | 1 << 38, &indexes);
     let found = Vec::from_iter(indexes.iter().map(|index| model.known[index].key));
     let claim = model.claim(&random_keys(&mut rng, 3), &found);
-    assert_eq!(tables(&claim)[1].log_height(), 17);
-    assert!(honest_draft(&claim, &model.witness()).unwrap().hashes.len() > 1 << 16);
+    assert_eq!(tables(&claim)[1].log_height(), 18);
+    assert!(honest_draft(&claim, &model.witness()).unwrap().hashes.len() > 1 << 17);
     assert!(proof_verifies(&claim, &honest_traces(&model, &claim)));
 }
 

@@ -3,14 +3,16 @@
 //! No input may panic or take much more memory than its format allows, and whatever decodes must be
 //! in its one encoding (rule E1).
 
-use std::time::Duration;
+use std::sync::LazyLock;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_chain::{Call, Challenge, NewNote, Piece, Transaction, encode};
+use veil_proof::GroupProof;
 use veil_protocol::{
-    AbsenceProof, Action, Asset, Encoded, Envelope, Exit, IndexedLeaf, PostedBatch, Promise,
-    Receipt, SigningKey, Submission, UnsealingKey, Witness,
+    AbsenceProof, Action, Asset, Batch, Encoded, Envelope, Exit, IndexedLeaf, PostedGroup,
+    PostedProof, Promise, Receipt, SigningKey, Statement, Submission, UnsealingKey, Violation,
+    Witness,
 };
 use veil_sample::{Mix, Sample};
 
@@ -23,6 +25,16 @@ fn sample() -> (Sample, Witness) {
     let witness = sample.batch(Mix::each(1)).unwrap();
     (sample, witness)
 }
+
+/// The sample's statement, its whole proof, and the proof of a group of it alone.
+static PROVEN: LazyLock<(Statement, Vec<u8>, PostedGroup)> = LazyLock::new(|| {
+    let (_, witness) = sample();
+    let (proof, statement) =
+        (veil_proof::prove_batch(&witness, || false).unwrap(), witness.statement);
+    let GroupProof { heads, queries } =
+        veil_proof::aggregate(&[(&statement, &proof)], || false).unwrap();
+    (statement, proof, PostedGroup { data: vec![[7; 32]], heads, queries })
+});
 
 /// One to three edits of the kinds that find bugs in lengths, tags and ranges.
 fn mutate(rng: &mut StdRng, original: &[u8]) -> Vec<u8> {
@@ -115,29 +127,44 @@ fn e1_damaged_receipts_are_never_taken_as_signed() {
 }
 
 #[test]
-fn e1_damaged_batches_are_rejected_even_when_the_operator_signs_them() {
-    let (sample, Witness { statement, .. }) = sample();
-    let signature = statement.sign(&sample.operator);
-    let posted = PostedBatch { batch: statement.batch.clone(), signature, proof: vec![1; 9] };
-    fuzz(&[posted.encode()], 3_000, DECODING_BYTES_MAX, |bytes| {
-        decode_then(bytes, |mut posted: PostedBatch| {
-            let (rules, parent, inbox) = (&statement.rules, &statement.parent, &statement.inbox);
-            if let Ok(damaged) = parent.advance(rules, inbox.clone(), posted.batch.clone()) {
-                posted.signature = damaged.sign(&sample.operator);
+fn e1_damaged_batches_are_rejected() {
+    let (statement, _, group) = &*PROVEN;
+    let Statement { rules, parent, inbox, batch, .. } = statement;
+    let proof = PostedProof::Group(group.clone());
+    fuzz(&[batch.encode()], 3_000, DECODING_BYTES_MAX, |bytes| {
+        decode_then(bytes, |batch: Batch| {
+            if let Ok(damaged) = parent.advance(rules, inbox.clone(), batch) {
+                assert!(veil_proof::verify_posted(&[damaged], &proof).is_err());
             }
-            assert!(veil_proof::verify(rules, parent, inbox.clone(), &posted).is_err());
         })
     });
 }
 
+/// Whether `verdict` is a rejection that got past decoding.
+fn was_decoded(verdict: Result<(), Violation>) -> bool {
+    let error = verdict.unwrap_err().to_string();
+    assert!(!error.contains("broke the verifier"));
+    error.contains("does not prove the statement")
+}
+
 #[test]
-fn e1_damaged_proofs_are_rejected() {
-    let (_, witness) = sample();
-    let proof = veil_proof::prove(&witness, Duration::ZERO, || false).unwrap().proof;
-    fuzz(&[proof], 1_000, VERIFYING_BYTES_MAX, |bytes| {
-        let error = veil_proof::verify_proof(&witness.statement, bytes).unwrap_err().to_string();
-        assert!(!error.contains("broke the verifier"));
-        error.contains("does not prove the statement")
+fn e1_damaged_proofs_of_a_batch_are_rejected() {
+    let (statement, proof, _) = &*PROVEN;
+    fuzz(std::slice::from_ref(proof), 1_000, VERIFYING_BYTES_MAX, |bytes| {
+        was_decoded(veil_proof::verify_batch(statement, bytes))
+    });
+}
+
+#[test]
+fn e1_damaged_proofs_of_a_group_are_rejected() {
+    let (statement, _, group) = &*PROVEN;
+    fuzz(&[group.encode()], 1_000, VERIFYING_BYTES_MAX, |bytes| {
+        decode_then(bytes, |PostedGroup { heads, queries, .. }| {
+            // The ledger checks the hashes of the data.
+            if (&heads, &queries) != (&group.heads, &group.queries) {
+                was_decoded(veil_proof::verify_group(&[statement], &GroupProof { heads, queries }));
+            }
+        })
     });
 }
 

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use veil_disk::Memory;
 
+/// How long a prover keeps the memory of one proof for the next.
+pub const BETWEEN_PROOFS: Duration = Duration::from_mins(1);
+
 const PURGE_DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -6,16 +6,17 @@
 //! No machine holds such trees, so all that the batch does not touch is made of random digests.
 
 use std::error::Error;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use veil_proof::{BATCH_PROOF_BYTES_MAX, GROUP_ROWS_MAX, HEAD_BYTES_MAX};
 use veil_protocol::field::compress;
 use veil_protocol::tree::DEPTH_MAX;
 use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, CheckedAction, Digest, Elements, Encoded, Frontier,
-    InboxEntry, IndexedLeaf, InputSource, MultiProof, Nullifier, NullifierWitness, PostedBatch,
-    RollupState, Rules, SignatureSum, Witness,
+    InboxEntry, IndexedLeaf, InputSource, MultiProof, Nullifier, NullifierWitness, RollupState,
+    Rules, SignatureSum, Witness,
 };
 use veil_sample::{Mix, Sample};
 
@@ -37,18 +38,20 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("witness: {} bytes of {}", witness.len(), Witness::FORMAT.bytes_max);
 
     let witness = Witness::decode(&witness)?;
-    let proven = veil_proof::prove(&witness, Duration::ZERO, || false)?;
-    println!("proof: {} bytes of {}", proven.proof.len(), veil_proof::MAX_PROOF_BYTES);
-    let statement = witness.statement;
-    let signature = statement.sign(&sample.operator);
-    let posted = PostedBatch { batch: statement.batch.clone(), signature, proof: proven.proof };
-    let posted = posted.encode();
-    println!("posted: {} bytes of {}", posted.len(), PostedBatch::FORMAT.bytes_max);
+    let (statement, started) = (&witness.statement, Instant::now());
+    let proof = veil_proof::prove_batch(&witness, || false)?;
+    println!("proving: {:.1?}", started.elapsed());
+    println!("whole proof: {} bytes of {BATCH_PROOF_BYTES_MAX}", proof.len());
+    println!("rows: {} of {GROUP_ROWS_MAX}", veil_proof::group_rows(statement));
+    let group = veil_proof::aggregate(&[(statement, &proof)], || false)?;
+    println!("head: {} bytes of {HEAD_BYTES_MAX}", group.heads[0].len());
+    println!("data: {} bytes of {}", statement.batch.encode().len(), Batch::FORMAT.bytes_max);
 
-    let (started, inbox) = (Instant::now(), statement.inbox.clone());
-    veil_proof::verify(&statement.rules, &statement.parent, inbox, &PostedBatch::decode(&posted)?)?;
-    println!("proving: {:.1?} of CPU; verifying: {:.0?}", proven.real_cpu, started.elapsed());
-    println!("{:.1?}", veil_proof::security(&[&statement]));
+    let started = Instant::now();
+    statement.check_leg_signatures()?;
+    veil_proof::verify_group(&[statement], &group)?;
+    println!("verifying: {:.0?}", started.elapsed());
+    println!("{:.1?}", veil_proof::security(&[statement]));
     Ok(())
 }
 

@@ -23,7 +23,7 @@ pub fn prove_batch(witness: &Witness, cancelled: impl Fn() -> bool) -> Result<Ve
 }
 
 /// A decoded statement could hold any counts, and those size the prover's tables.
-pub(crate) fn check_derived(statement: &Statement) -> Result<(), ProveError> {
+fn check_derived(statement: &Statement) -> Result<(), ProveError> {
     let Statement { rules, parent, inbox, batch, .. } = statement;
     match parent.advance(rules, inbox.clone(), batch.clone()) {
         Ok(derived) if derived == *statement => Ok(()),

@@ -10,17 +10,15 @@
 mod batch;
 mod deferred;
 mod group;
-mod meter;
 mod nullifiers;
 mod parts;
 mod posted;
 mod private;
 mod queries;
-mod single;
 mod stark;
 #[cfg(test)]
 mod tests;
-pub mod v1;
+mod v1;
 
 pub use crate::batch::{CheckedHead, check_head, group_rows, prove_batch, verify_batch};
 pub use crate::group::{
@@ -29,7 +27,6 @@ pub use crate::group::{
 };
 pub use crate::parts::{BATCH_PROOF_BYTES_MAX, HEAD_BYTES_MAX};
 pub use crate::posted::verify_posted;
-pub use crate::single::{MAX_PROOF_BYTES, Proven, Verified, prove, verify, verify_proof};
 pub use crate::stark::{ProverFault, Security};
 
 /// Why [`prove_batch`] gave no proof.

@@ -15,19 +15,16 @@ use crate::stark::scheme::{
 };
 use crate::stark::{self, Scheme, byte_hash, log_height_for};
 
-/// No proof is longer than this.
-pub const PROOF_BYTES_MAX: usize = 2 * stark::MAX_PROOF_BYTES;
-
 const TRANSCRIPT: &str = "veilmarket stark transcript v1";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Proof {
-    pub private: Vec<u8>,
-    pub nullifiers: Vec<u8>,
+struct Proof {
+    private: Vec<u8>,
+    nullifiers: Vec<u8>,
 }
 
 impl Encoded for Proof {
-    const FORMAT: Format = Format { name: "proof", version: 1, bytes_max: PROOF_BYTES_MAX };
+    const FORMAT: Format = Format { name: "proof", version: 1, bytes_max: 1 << 20 };
 }
 
 /// Checks the two STARKs (rule B6), for a statement from `RollupState::advance`.
@@ -49,7 +46,7 @@ pub fn verify_proof(statement: &Statement, proof: &[u8]) -> Result<(), Violation
 }
 
 /// A tall table of nullifier hashes was split in two, where that saved a quarter of its rows.
-pub(crate) fn hash_log_heights(rows: usize) -> Vec<usize> {
+fn hash_log_heights(rows: usize) -> Vec<usize> {
     let whole = log_height_for(rows);
     if whole >= 17 {
         let rest = log_height_for(rows - (1 << (whole - 1)));
@@ -71,7 +68,7 @@ fn low_degree_test(heights: Heights, hiding: bool) -> LowDegreeTest {
     LowDegreeTest { log_blowup, queries, query_grinding_bits, max_log_arity: 3, log_final_len }
 }
 
-pub(crate) struct Plain;
+struct Plain;
 
 impl Scheme for Plain {
     const NAME: &'static str = TRANSCRIPT;
@@ -87,7 +84,7 @@ impl Scheme for Plain {
     }
 }
 
-pub(crate) struct Hiding;
+struct Hiding;
 
 impl Scheme for Hiding {
     const NAME: &'static str = TRANSCRIPT;

@@ -10,7 +10,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
 
-use crate::allocator::{keep_freed_memory, release_freed_memory_below};
+use crate::allocator::{BETWEEN_PROOFS, keep_freed_memory, release_freed_memory_below};
 
 /// The name of the configuration file in a node's folder.
 pub(crate) const CONFIG: &str = "node.toml";
@@ -53,7 +53,7 @@ impl Command {
         let read = crate::settings::from_text(&text).map_err(advise_upgrade);
         let config: NodeConfig = read.with_context(|| format!("in {}", path.display()))?;
         match config {
-            NodeConfig::Prover(_) => keep_freed_memory(Duration::from_mins(1)),
+            NodeConfig::Prover(_) => keep_freed_memory(BETWEEN_PROOFS),
             NodeConfig::Sequencer(_) | NodeConfig::Gateway(_) | NodeConfig::Exchange(_) => {
                 keep_freed_memory(Duration::from_hours(1));
             }

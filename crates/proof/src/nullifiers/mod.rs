@@ -106,21 +106,3 @@ fn traces(claim: &Claim, draft: &Draft) -> Vec<Trace> {
     let steps = steps::trace(&claim.steps(), &draft.gaps, draft.scratch_root);
     vec![steps, hashes::trace(&draft.hashes, log_height)]
 }
-
-pub(crate) fn prove_v1(witness: &veil_protocol::Witness) -> Result<Vec<u8>, ProveError> {
-    let claim = Claim::of(&witness.statement);
-    if claim.is_empty() {
-        return Ok(Vec::new());
-    }
-    let draft = honest_draft(&claim, &witness.nullifiers).map_err(ProveError::BadWitness)?;
-    let heights = crate::v1::hash_log_heights(claim.hashes_max());
-    let mut traces = vec![steps::trace(&claim.steps(), &draft.gaps, draft.scratch_root)];
-    let mut rest = &draft.hashes[..];
-    for &log_height in &heights {
-        let rows;
-        (rows, rest) = rest.split_at(rest.len().min(1 << log_height));
-        traces.push(hashes::trace(rows, log_height));
-    }
-    let tables = tables_with(&claim, &heights);
-    Ok(stark::prove(&crate::v1::Plain, &witness.statement.digest(), &tables, &traces)?)
-}

@@ -31,14 +31,6 @@ const WRONG_WITNESS: ProveError =
 
 /// Proves the batch's legs. A batch with none claims nothing here, and its proof is empty.
 pub fn prove(witness: &Witness) -> Result<Vec<u8>, ProveError> {
-    prove_with(&Hiding::default(), context(&witness.statement), witness)
-}
-
-pub fn prove_with(
-    scheme: &impl stark::Scheme,
-    context: [u8; 32],
-    witness: &Witness,
-) -> Result<Vec<u8>, ProveError> {
     let statement = &witness.statement;
     if statement.batch.actions.is_empty() {
         return Ok(Vec::new());
@@ -49,7 +41,7 @@ pub fn prove_with(
     if !filled.satisfied {
         return Err(WRONG_WITNESS);
     }
-    Ok(stark::prove(scheme, &context, &circuit.tables(), &filled.traces)?)
+    Ok(stark::prove(&Hiding::default(), &context(statement), &circuit.tables(), &filled.traces)?)
 }
 
 /// What checks a proof from [`prove`], unless that is empty.

@@ -8,14 +8,14 @@ use veil_chain::{
     Block, Call, ChainState, Hash, Limits, OpenBlock, Refusal, Transaction, Verifier,
 };
 use veil_protocol::{
-    Encoded, InboxEntry, PostedBatch, PostedGroup, RollupState, Rules, SigningKey, Statement,
-    Violation,
+    Batch, Encoded, Height, InboxEntry, PostedGroup, PostedProof, RollupState, Rules, SigningKey,
+    Statement, Violation,
 };
 use veil_store::Location;
 use veil_testkit::chain as testing;
 
 use super::forced;
-use crate::{GroupProof, Verified};
+use crate::{GroupProof, verify_batch, verify_group, verify_posted};
 
 /// Small enough that a batch with proofs is posted in several pieces.
 const POST_BYTES: u32 = 16 << 10;
@@ -35,47 +35,49 @@ impl<'a> Judges<'a> {
     }
 
     /// The verifier's verdict, once the ledger and the auditor have come to the same one. `whole`
-    /// has the batch's whole proof, which is aggregated however bad it is.
-    pub fn verdict(&self, whole: &PostedBatch) -> Result<Verified, Violation> {
-        let posted = &self.aggregated(whole);
-        let verdict = crate::verify(self.rules, self.parent, self.inbox.to_vec(), posted);
+    /// is the batch's whole proof, which is aggregated however bad it is.
+    pub fn verdict(&self, batch: &Batch, whole: &[u8]) -> Result<Statement, Violation> {
+        let (proof, data) = (self.aggregated(batch, whole), batch.encode());
+        let verdict = self.statement(batch).and_then(|statement| {
+            let posted = PostedProof::Group(posted(&data, &proof));
+            verify_posted(std::slice::from_ref(&statement), &posted).map(|()| statement)
+        });
         // The ledger picks the entries by the batch's count, so it would be judging another batch.
-        if posted.batch.inbox_entries as usize == self.inbox.len() {
-            let settled = self.settle(posted, &posted.batch.encode());
+        if batch.inbox_entries as usize == self.inbox.len() {
+            let settled = self.settle(batch.height, &data, &proof);
             assert_eq!(settled, verdict.clone().map(drop).map_err(Refusal::from));
         }
         verdict
     }
 
-    pub fn aggregated(&self, whole: &PostedBatch) -> PostedBatch {
-        let mut posted = whole.clone();
-        if let Ok(it) = self.parent.advance(self.rules, self.inbox.to_vec(), whole.batch.clone()) {
-            let group = forced::group_of_one(&it, &whole.proof);
-            let accepted = crate::verify_group(&[&it], &group).is_ok();
-            assert_eq!(accepted, crate::verify_batch(&it, &whole.proof).is_ok());
-            posted.proof = group.encode();
-        }
-        posted
+    pub fn aggregated(&self, batch: &Batch, whole: &[u8]) -> GroupProof {
+        let Ok(statement) = self.statement(batch) else {
+            return GroupProof { heads: vec![Vec::new()], queries: Vec::new() };
+        };
+        let group = forced::group_of_one(&statement, whole);
+        let accepted = verify_group(&[&statement], &group).is_ok();
+        assert_eq!(accepted, verify_batch(&statement, whole).is_ok());
+        group
     }
 
-    /// Posts `data` with the proof in `posted`, once that batch's height is final. The auditor is shown
-    /// the block whatever the ledger made of it, as if the ledger were dishonest too, and must name the
-    /// same fault.
-    pub fn settle(&self, posted: &PostedBatch, data: &[u8]) -> Result<(), Refusal> {
-        let height = posted.batch.height;
+    fn statement(&self, batch: &Batch) -> Result<Statement, Violation> {
+        self.parent.advance(self.rules, self.inbox.to_vec(), batch.clone())
+    }
+
+    /// Posts `data` with `proof`, once `height` is final. The auditor is shown the block whatever
+    /// the ledger made of it, as if the ledger were dishonest too, and must name the same fault.
+    pub fn settle(&self, height: Height, data: &[u8], proof: &GroupProof) -> Result<(), Refusal> {
         let before =
             ChainState::midway(testing::genesis(), self.rules, self.parent, self.inbox, height);
         let (chain, number) = (&self.rules.chain, self.parent.batches);
-        let no_proof = GroupProof { heads: vec![Vec::new()], queries: Vec::new() };
-        let GroupProof { heads, queries } = GroupProof::decode(&posted.proof).unwrap_or(no_proof);
-        let group = PostedGroup { data: vec![Hash::of_upload(data).0], heads, queries };
+        let group = posted(data, proof);
         let transactions = [
             Transaction::pieces(self.operator, chain, Call::Data, number, data, POST_BYTES),
             Transaction::group_pieces(self.operator, chain, number, &group, POST_BYTES),
         ]
         .concat();
 
-        let verifier = Verifier::new(crate::verify_posted).unwrap();
+        let verifier = Verifier::new(verify_posted).unwrap();
         let mut open = OpenBlock::new(&before, Limits::default(), 0);
         let settled = (transactions.iter())
             .try_for_each(|piece| open.push(&piece.check_signature(chain).unwrap(), &verifier));
@@ -100,4 +102,9 @@ impl<'a> Judges<'a> {
             Ok(()) => assert_eq!(link.is_none(), self.parent.nullifiers == 0, "{link:?}"),
         }
     }
+}
+
+fn posted(data: &[u8], proof: &GroupProof) -> PostedGroup {
+    let GroupProof { heads, queries } = proof.clone();
+    PostedGroup { data: vec![Hash::of_upload(data).0], heads, queries }
 }

@@ -4,15 +4,15 @@ mod binding;
 mod forced;
 mod groups;
 mod judges;
+mod old_proofs;
 mod proving;
 mod rules;
 
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use veil_protocol::{
-    Action, Batch, Encoded, InboxEntry, PostedAction, PostedBatch, RollupState, Rules,
-    SignatureSum, SigningKey, Statement, Violation, Witness,
+    Action, Batch, Encoded, InboxEntry, PostedAction, RollupState, Rules, SignatureSum, SigningKey,
+    Statement, Violation, Witness,
 };
 use veil_sample::{Mix, Sample};
 
@@ -88,17 +88,12 @@ impl Operator {
         prove_batch(&self.witness, || false).unwrap()
     }
 
-    fn posted(&self, proof: Vec<u8>) -> PostedBatch {
-        let statement = self.statement();
-        PostedBatch { batch: statement.batch.clone(), signature: statement.sign(&self.key), proof }
-    }
-
     fn judges(&self) -> Judges<'_> {
         Judges::of(self.statement(), &self.key)
     }
 
     /// What the ledger and the auditor make of the batch, once its whole `proof` is aggregated.
-    pub(crate) fn post(&self, proof: Vec<u8>) -> Result<Verified, Violation> {
-        self.judges().verdict(&self.posted(proof))
+    pub(crate) fn post(&self, proof: Vec<u8>) -> Result<Statement, Violation> {
+        self.judges().verdict(&self.statement().batch, &proof)
     }
 }

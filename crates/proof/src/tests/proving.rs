@@ -15,25 +15,17 @@ fn a_chain_of_batches_of_every_kind_verifies() {
             Operator { witness: sample.batch(mix).unwrap(), key: sample.operator.clone() };
         assert_eq!(operator.statement().parent, state);
         let proof = operator.prove();
-        state = operator.post(proof).unwrap().statement().next.clone();
+        state = operator.post(proof).unwrap().next;
     }
     assert_eq!(&state, sample.trees.state());
 }
 
 #[test]
-fn the_cost_is_topped_up_in_proportion_to_the_actions() {
-    let witness = Operator::new(Mix::swaps(2)).witness;
-    let proven = prove(&witness, Duration::from_secs(1_000), || false).unwrap();
-    assert!(proven.total_cpu >= Duration::from_secs(1));
-    assert!(Duration::ZERO < proven.real_cpu && proven.real_cpu <= proven.total_cpu);
-}
-
-#[test]
-fn proving_can_be_cancelled_before_either_stark_and_during_the_top_up() {
+fn proving_can_be_cancelled_before_either_stark() {
     let witness = Operator::new(Mix::swaps(1)).witness;
-    for allowed in [0, 1, 5] {
+    for allowed in [0, 1] {
         let asked = Cell::new(0);
-        let result = prove(&witness, Duration::MAX, || asked.replace(asked.get() + 1) == allowed);
+        let result = prove_batch(&witness, || asked.replace(asked.get() + 1) == allowed);
         assert!(matches!(result, Err(ProveError::Cancelled)));
     }
 }
@@ -48,9 +40,6 @@ fn a_witness_whose_statement_does_not_follow_from_its_batch_is_refused() {
     for edit in edits {
         let mut witness = HONEST.0.witness.clone();
         edit(&mut witness.statement);
-        assert!(matches!(
-            prove(&witness, Duration::ZERO, || false),
-            Err(ProveError::BadWitness(_))
-        ));
+        assert!(matches!(prove_batch(&witness, || false), Err(ProveError::BadWitness(_))));
     }
 }

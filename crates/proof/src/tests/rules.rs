@@ -57,7 +57,7 @@ fn with_edited_action(
 fn an_operator_that_edits_nothing_is_accepted() {
     let operator = with_edited_action(true, |_, _, _| ());
     let proof = operator.prove();
-    assert_eq!(operator.post(proof).unwrap().statement(), operator.statement());
+    assert_eq!(&operator.post(proof).unwrap(), operator.statement());
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn b1_rejects_a_batch_with_another_number_or_parent() {
 fn b1_rejects_a_batch_that_is_posted_twice() {
     let (operator, proof) = &*HONEST;
     let after = Judges { parent: &operator.statement().next, ..operator.judges() };
-    assert_eq!(after.verdict(&operator.posted(proof.clone())), Err(Violation::WrongParent));
+    assert_eq!(after.verdict(&operator.statement().batch, proof), Err(Violation::WrongParent));
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn b5_appends_the_ledgers_deposits_and_then_the_posted_successors() {
         .filter_map(InboxEntry::deposit)
         .for_each(|deposit| notes.push(deposit.commitment()));
     batch.legs().for_each(|leg| notes.push(leg.commitment));
-    assert_eq!(operator.post(proof.clone()).unwrap().statement().next.notes, notes);
+    assert_eq!(operator.post(proof.clone()).unwrap().next.notes, notes);
 }
 
 #[test]
@@ -170,22 +170,20 @@ fn s2_rejects_an_empty_note_under_someone_elses_key() {
 fn p1_rejects_a_valid_batch_from_anyone_but_the_operator() {
     let (operator, proof) = HONEST.clone();
     let stranger = Operator { key: SigningKey::from_bytes(&[7; 32]), ..operator.clone() };
-    let posted = stranger.judges().aggregated(&stranger.posted(proof));
-    assert_eq!(
-        stranger.judges().settle(&posted, &posted.batch.encode()),
-        Err(Refusal::NotOperator)
-    );
+    let (judges, batch) = (stranger.judges(), &operator.statement().batch);
+    let settled = judges.settle(batch.height, &batch.encode(), &judges.aggregated(batch, &proof));
+    assert_eq!(settled, Err(Refusal::NotOperator));
 }
 
 #[test]
 fn e1_rejects_a_second_encoding_of_a_valid_batch() {
     let (operator, proof) = &*HONEST;
-    let posted = operator.judges().aggregated(&operator.posted(proof.clone()));
-    let honest = posted.batch.encode();
-    let settle = |bytes: &[u8]| operator.judges().settle(&posted, bytes);
+    let (judges, batch) = (operator.judges(), &operator.statement().batch);
+    let (honest, proof) = (batch.encode(), judges.aggregated(batch, proof));
+    let settle = |bytes: &[u8]| judges.settle(batch.height, bytes, &proof);
     assert_eq!(settle(&honest), Ok(()));
 
-    let commitment = posted.batch.legs().next().unwrap().commitment;
+    let commitment = batch.legs().next().unwrap().commitment;
     let encoded = borsh::to_vec(&commitment).unwrap();
     let at = honest.windows(encoded.len()).position(|run| run == encoded).unwrap();
     let mut unreduced = honest.clone();

@@ -5,8 +5,8 @@ use rand::{RngExt, SeedableRng};
 use veil_protocol::{
     Action, Aged, Asset, Balances, Batch, ChainId, Deposit, Digest, Elements, Encoded, Fee, Fill,
     Frontier, HEIGHT_LIMIT, Height, InboxEntry, InputSource, Leg, Lock, Note, NoteKeys, Nullifier,
-    NullifierWitness, Order, Pad, PostedAction, PostedBatch, PostedLeg, Price, RollupState, Rules,
-    Salt, SignatureSum, SigningKey, SlotIndex, Statement, Terms, Violation, Withdrawal, Witness,
+    NullifierWitness, Order, Pad, PostedAction, PostedLeg, Price, RollupState, Rules, Salt,
+    SignatureSum, SigningKey, SlotIndex, Statement, Terms, Violation, Withdrawal, Witness,
 };
 use veil_store::{Location, NoteTree, NullifierSet};
 
@@ -324,9 +324,8 @@ impl Forgery {
             stark::prove(&Hiding::default(), &context(&statement), &tables, &traces).unwrap(),
             nullifiers::prove(&statement, &opened).unwrap(),
         ]);
-        let signature = statement.sign(&operator());
-        let posted = PostedBatch { batch, signature, proof: proof.encode() };
-        let verdict = Judges::of(&statement, &operator()).verdict(&posted).map(drop);
+        let verdict =
+            Judges::of(&statement, &operator()).verdict(&batch, &proof.encode()).map(drop);
         (audit::violations(&tables, &traces), verdict)
     }
 }

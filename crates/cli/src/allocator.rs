@@ -5,24 +5,36 @@ use std::time::Duration;
 
 use veil_disk::Memory;
 
-/// How long a prover keeps the memory of one proof for the next.
-pub const BETWEEN_PROOFS: Duration = Duration::from_mins(1);
-
 const PURGE_DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
+const ARENA_SIZE: &str = "MIMALLOC_ARENA_RESERVE";
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Starts this program afresh with the allocator told to hold on to freed memory for `delay`.
-/// Otherwise each proof spends seconds faulting gigabytes back in, and receipts wait whenever a
-/// virtual machine trades memory with its host. The allocator reads its options before `main`, and
-/// has no safe call to change them.
+/// Otherwise receipts wait whenever a virtual machine trades memory with its host.
 pub fn keep_freed_memory(delay: Duration) {
-    if std::env::var_os(PURGE_DELAY_MS).is_none()
+    restart_with(&[(PURGE_DELAY_MS, &delay.as_millis().to_string())]);
+}
+
+/// Starts this program afresh with the allocator told to reuse one proof's memory for the next.
+/// Otherwise each spends seconds faulting gigabytes back in. A group's table is larger than a default
+/// arena, so it would be mapped beside the memory that is kept, and add a gigabyte to the peak.
+pub fn reuse_memory_between_proofs() {
+    restart_with(&[(PURGE_DELAY_MS, "60000"), (ARENA_SIZE, "8GiB")]);
+}
+
+/// The allocator reads its options before `main`, and has no safe call to change them. An option
+/// that is set already is left alone.
+fn restart_with(options: &[(&str, &str)]) {
+    let unset =
+        Vec::from_iter(options.iter().copied().filter(|it| std::env::var_os(it.0).is_none()));
+    if !unset.is_empty()
         && let Ok(program) = std::env::current_exe()
     {
-        let mut command = std::process::Command::new(program);
-        command.env(PURGE_DELAY_MS, delay.as_millis().to_string());
         // It returns only if it fails, and then the program is merely slower.
-        let _ = command.args(std::env::args_os().skip(1)).exec();
+        let _ = std::process::Command::new(program)
+            .envs(unset)
+            .args(std::env::args_os().skip(1))
+            .exec();
     }
 }
 

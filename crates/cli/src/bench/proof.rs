@@ -12,7 +12,7 @@ use veil_prover::{Meter, cost_of};
 
 use super::witnesses::Batches;
 use crate::Output;
-use crate::allocator::{BETWEEN_PROOFS, keep_freed_memory};
+use crate::allocator::reuse_memory_between_proofs;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -58,7 +58,7 @@ type Member<'a> = (&'a Statement, &'a [u8]);
 
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
-        keep_freed_memory(BETWEEN_PROOFS);
+        reuse_memory_between_proofs();
         crate::vectors::warn_of_shortfall();
         let report = self.measure()?;
         output.print(&report, &report)

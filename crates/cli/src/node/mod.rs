@@ -10,7 +10,9 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
 
-use crate::allocator::{BETWEEN_PROOFS, keep_freed_memory, release_freed_memory_below};
+use crate::allocator::{
+    keep_freed_memory, release_freed_memory_below, reuse_memory_between_proofs,
+};
 
 /// The name of the configuration file in a node's folder.
 pub(crate) const CONFIG: &str = "node.toml";
@@ -53,7 +55,7 @@ impl Command {
         let read = crate::settings::from_text(&text).map_err(advise_upgrade);
         let config: NodeConfig = read.with_context(|| format!("in {}", path.display()))?;
         match config {
-            NodeConfig::Prover(_) => keep_freed_memory(BETWEEN_PROOFS),
+            NodeConfig::Prover(_) => reuse_memory_between_proofs(),
             NodeConfig::Sequencer(_) | NodeConfig::Gateway(_) | NodeConfig::Exchange(_) => {
                 keep_freed_memory(Duration::from_hours(1));
             }

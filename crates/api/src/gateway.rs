@@ -14,6 +14,9 @@ use tonic::transport::Channel;
 use veil_protocol::{Encoded, Format, Note, Nullifier, PostedAction, Receipt, Refusal, Submission};
 use veil_rpc::{Failover, NodeUrl};
 
+use self::proto::GuideRequest;
+use crate::guide::Leaves;
+use crate::ledger::ProvenExcerpt;
 pub use crate::outcome::Outcome;
 use crate::query;
 use crate::relay::{Link, Relay, lend_link};
@@ -113,6 +116,28 @@ impl GatewayClient {
             })
         })
         .await
+    }
+
+    /// The items of the first `batches` that spent any of a few `nullifiers`.
+    pub async fn find_spends(
+        &self,
+        nullifiers: &[Nullifier],
+        batches: u64,
+    ) -> Result<Vec<ProvenExcerpt>, Status> {
+        let request = &GuideRequest::new(nullifiers, batches);
+        let ask = |mut gateway: Stub| async move { gateway.find_spends(request.clone()).await };
+        self.gateways.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
+    }
+
+    /// The place of each of a few `nullifiers` in the operator's set, after at least `batches`.
+    pub async fn open_leaves(
+        &self,
+        nullifiers: &[Nullifier],
+        batches: u64,
+    ) -> Result<Leaves, Status> {
+        let request = &GuideRequest::new(nullifiers, batches);
+        let ask = |mut gateway: Stub| async move { gateway.open_leaves(request.clone()).await };
+        self.gateways.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
     }
 
     /// Whether each note exists and is unspent. A deposit becomes live soon after it is final.

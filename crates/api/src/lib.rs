@@ -7,6 +7,7 @@ pub mod exchange;
 pub mod gateway;
 pub mod gateways;
 mod genesis;
+pub mod guide;
 pub mod ledger;
 mod outcome;
 pub mod overview;

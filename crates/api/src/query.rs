@@ -12,21 +12,21 @@ use crate::sequencer::proto::CommitmentsRequest;
 impl LookupRequest {
     /// The nullifiers asked about.
     pub fn parse(&self) -> Result<Vec<Nullifier>, Status> {
-        parse_items(&self.nullifiers, "nullifier")
+        parse_items(&self.nullifiers, "nullifier", MESSAGE_ITEMS_MAX)
     }
 }
 
 impl AreLiveRequest {
     /// The notes asked about.
     pub fn parse(&self) -> Result<Vec<Note>, Status> {
-        parse_items(&self.notes, "note")
+        parse_items(&self.notes, "note", MESSAGE_ITEMS_MAX)
     }
 }
 
 impl CommitmentsRequest {
     /// The commitments asked about.
     pub fn parse(&self) -> Result<Vec<Commitment>, Status> {
-        parse_items(&self.commitments, "commitment")
+        parse_items(&self.commitments, "commitment", MESSAGE_ITEMS_MAX)
     }
 }
 
@@ -70,14 +70,18 @@ where
     Ok(live)
 }
 
-fn encode_items(items: &[impl BorshSerialize]) -> Vec<Bytes> {
+pub(crate) fn encode_items(items: &[impl BorshSerialize]) -> Vec<Bytes> {
     let encode = |item| borsh::to_vec(item).expect("writing to memory cannot fail").into();
     items.iter().map(encode).collect()
 }
 
-fn parse_items<T: BorshDeserialize>(items: &[Bytes], name: &str) -> Result<Vec<T>, Status> {
-    if items.len() > MESSAGE_ITEMS_MAX {
-        let advice = format!("ask about at most {MESSAGE_ITEMS_MAX} {name}s in one call");
+pub(crate) fn parse_items<T: BorshDeserialize>(
+    items: &[Bytes],
+    name: &str,
+    most: usize,
+) -> Result<Vec<T>, Status> {
+    if items.len() > most {
+        let advice = format!("ask about at most {most} {name}s in one call");
         return Err(Status::invalid_argument(advice));
     }
     let parse = |(index, item): (usize, &Bytes)| {

@@ -14,7 +14,8 @@ use veil_protocol::{ChainId, Charter, Commitment, Encoded, Format, Height, Nulli
 use veil_rpc::{Failover, Identity, NodeUrl};
 
 use crate::gateway::Spend;
-use crate::gateway::proto::{SequencerStatusReply, SequencerStatusRequest};
+use crate::gateway::proto::{GuideRequest, SequencerStatusReply, SequencerStatusRequest};
+use crate::guide::Leaves;
 use crate::overview::Overview;
 use crate::query;
 
@@ -189,6 +190,28 @@ impl SequencerClient {
             })
         })
         .await
+    }
+
+    /// Those of the first `batches` that spent any of a few `nullifiers`.
+    pub async fn find_spends(
+        &self,
+        nullifiers: &[Nullifier],
+        batches: u64,
+    ) -> Result<Vec<u64>, Status> {
+        let request = &GuideRequest::new(nullifiers, batches);
+        let ask = |mut replica: Stub| async move { replica.find_spends(request.clone()).await };
+        self.replicas.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
+    }
+
+    /// The place of each of a few `nullifiers` in the operator's set, after at least `batches`.
+    pub async fn open_leaves(
+        &self,
+        nullifiers: &[Nullifier],
+        batches: u64,
+    ) -> Result<Leaves, Status> {
+        let request = &GuideRequest::new(nullifiers, batches);
+        let ask = |mut replica: Stub| async move { replica.open_leaves(request.clone()).await };
+        self.replicas.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
     }
 
     /// Whether each note exists and is unspent.

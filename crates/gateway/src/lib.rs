@@ -13,6 +13,7 @@ mod checker;
 mod config;
 mod door;
 mod forwarder;
+mod guide;
 mod link;
 mod outstanding;
 mod reply;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::SequencerClient;
 use veil_custody::Custody;
 use veil_monitor::Monitor;
@@ -37,6 +39,7 @@ use veil_rpc::Clients;
 
 pub use crate::config::Config;
 use crate::forwarder::Forwarder;
+use crate::guide::Guide;
 use crate::service::Service;
 use crate::tally::Tally;
 use crate::unread::Unread;
@@ -78,6 +81,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         clients: Clients::new(config.limits),
         tally: Arc::new(Tally::new()),
         unread: Unread::default(),
+        guide: Guide::new(LedgerClient::new(&config.ledgers, Some(&config.identity))?),
         shutdown: shutdown.clone(),
         sequencer,
         forwarder,

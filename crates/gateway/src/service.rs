@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use tokio::sync::{mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::sync::CancellationToken;
@@ -10,14 +11,15 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use veil_api::gateway::proto::gateway_server::{Gateway, GatewayServer};
 use veil_api::gateway::proto::{
-    AreLiveReply, AreLiveRequest, LookupReply, LookupRequest, SequencerStatusReply,
-    SequencerStatusRequest, SubmitReply, SubmitRequest,
+    AreLiveReply, AreLiveRequest, GuideReply, GuideRequest, LookupReply, LookupRequest,
+    SequencerStatusReply, SequencerStatusRequest, SubmitReply, SubmitRequest,
 };
 use veil_api::sequencer::SequencerClient;
 use veil_protocol::Note;
 use veil_rpc::Clients;
 
 use crate::forwarder::Arrivals;
+use crate::guide::{BATCH_COST, Guide, LEAF_COST};
 use crate::session::Session;
 use crate::tally::Tally;
 use crate::unread::Unread;
@@ -33,6 +35,7 @@ pub struct Service {
     pub clients: Clients,
     pub tally: Arc<Tally>,
     pub unread: Unread,
+    pub guide: Guide,
     pub sequencer: SequencerClient,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<bool>,
@@ -102,6 +105,28 @@ impl Gateway for Service {
         let commit = move || Vec::from_iter(notes.iter().map(Note::commitment));
         let notes = veil_host::blocking(commit).await.map_err(|_| out_of_service())?;
         Ok(Response::new(AreLiveReply { live: self.sequencer.are_live(&notes).await? }))
+    }
+
+    async fn find_spends(
+        &self,
+        request: Request<GuideRequest>,
+    ) -> Result<Response<GuideReply>, Status> {
+        let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
+        self.charge(&request, nullifiers.len())?;
+        let numbers = self.sequencer.find_spends(&nullifiers, batches).await?;
+        self.charge(&request, numbers.len() * BATCH_COST)?;
+        let excerpts =
+            numbers.iter().map(|&number| self.guide.excerpt(number, batches, &nullifiers));
+        Ok(Response::new(GuideReply::new(&try_join_all(excerpts).await?)))
+    }
+
+    async fn open_leaves(
+        &self,
+        request: Request<GuideRequest>,
+    ) -> Result<Response<GuideReply>, Status> {
+        let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
+        self.charge(&request, nullifiers.len() * LEAF_COST)?;
+        Ok(Response::new(GuideReply::new(&self.sequencer.open_leaves(&nullifiers, batches).await?)))
     }
 
     async fn status(

@@ -6,6 +6,8 @@
 
 mod archive;
 mod clock;
+mod index;
+mod indexing;
 mod ledger;
 mod limits;
 mod machine;
@@ -42,7 +44,7 @@ pub struct Config {
     pub genesis: PathBuf,
     /// For a chain that began before 0.3.0: the transaction that `veil cluster upgrade` signed.
     pub upgrade: Option<PathBuf>,
-    /// Holds every block, and nothing else. It may be on a second disk, and is created if missing.
+    /// Holds every block, and an index of them. It may be on a second disk, and is created if missing.
     pub archive_dir: PathBuf,
     /// Below this much free disk the operator stops taking trades. Below half of it posts are
     /// refused, and below a quarter all writes. The default is 2,048, or a quarter of a small disk.
@@ -99,6 +101,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (members, member) = (config.replication.members.clone(), config.replication.member);
     let mover = archive::Mover::new(&config.archive_dir, &config.cold, member);
     let mover = mover.map_err(Error::ColdStorage)?;
+    let index_dir = config.archive_dir.join("index");
     let machine = Machine::new(genesis.clone(), config.archive_dir)?;
     let shared = machine.shared();
     let custody = Custody::new(&config.identity, &config.replication.members)?;
@@ -114,7 +117,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         replica.clone(),
         shared.clone(),
         meter,
-        report_flaw,
+        report_flaw.clone(),
         peers.clone(),
         room.clone(),
     );
@@ -136,6 +139,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
             never = mover.run(&shared) => match never {},
+            never = indexing::keep_up(index_dir, &genesis.state, &shared, report_flaw) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers) => match never {},
             error = replica.failed() => Err(error.into()),
         };

@@ -12,6 +12,8 @@ use veil_rpc::{Clients, Role, caller_role};
 pub const REQUEST: usize = 10;
 /// The further units for a page of history or a batch, which can be megabytes.
 pub const PAGE: usize = 500;
+/// The further units for each batch that an answer is made from.
+pub const BATCH: usize = 50;
 /// A list costs a unit for each item, or for each this many bytes if that is more.
 const UNIT_BYTES: usize = 1024;
 

@@ -15,6 +15,7 @@ use veil_protocol::{Encoded, Format, Genesis};
 use veil_replication::{GrowingFile, Saved, SnapshotJob, StateMachine, snapshot_job};
 
 use crate::archive::Archive;
+use crate::index::Index;
 use crate::ledger::{AdminError, Ledger};
 
 /// An entry of the replicated log.
@@ -59,11 +60,12 @@ pub struct View {
     pub last_block_at: Instant,
 }
 
-/// The state for readers. Both parts are empty until it has been restored.
+/// The state for readers. Its parts are empty until it has been restored.
 #[derive(Clone, Default)]
 pub struct Shared {
     pub ledger: Arc<RwLock<Option<Ledger>>>,
     pub views: watch::Sender<Option<Arc<View>>>,
+    pub indexes: watch::Sender<Option<Index>>,
 }
 
 impl Shared {

@@ -36,6 +36,10 @@ impl Peers {
         members.map(|(member, stub)| (member != self.own).then(|| stub.clone()))
     }
 
+    pub fn own(&self) -> usize {
+        self.own
+    }
+
     pub fn leader(&self) -> Option<usize> {
         self.leadership.borrow().leader
     }

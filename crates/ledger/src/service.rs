@@ -4,6 +4,7 @@
 //! say that there is no more of it.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,20 +13,27 @@ use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Request, Response, Status};
 use veil_api::ledger::proto::ledger_server::{self, LedgerServer};
-use veil_api::ledger::{LATEST_HEADERS, PAGE_BYTES, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, proto};
+use veil_api::ledger::{
+    Choice, LATEST_HEADERS, NOTE_PATHS_MAX, PAGE_BYTES, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX,
+    WINDOW_BATCHES, proto,
+};
 use veil_chain::{Hash, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Nullifier};
 use veil_replication::Replica;
 
 use crate::archive::{Archive, Flaw};
+use crate::index::{Index, Scans};
 use crate::ledger::{AdminError, Ledger};
-use crate::limits::{Meter, PAGE, cost_of, items_in};
+use crate::limits::{BATCH, Meter, PAGE, cost_of, items_in};
 use crate::machine::{Command, Output, Shared, View};
 use crate::peers::Peers;
 use crate::room::Room;
 
 /// How long a status request is held while nothing changes.
 const STATUS_HOLD: Duration = Duration::from_secs(2);
+
+/// How long a request waits for the index to take in a new block.
+const INDEX_WAIT: Duration = Duration::from_secs(1);
 
 /// Reads of each kind that run at once. Others wait their turn, holding only their small requests.
 const READS_MAX: usize = 16;
@@ -40,6 +48,7 @@ pub struct Service {
     state_reads: Arc<Semaphore>,
     /// Apart from the others, so that recovery scans cannot hold up the settler.
     archive_reads: Arc<Semaphore>,
+    scans: Arc<Scans>,
     flaws: mpsc::Sender<Flaw>,
     peers: Peers,
     room: Room,
@@ -63,6 +72,7 @@ impl Service {
             meter,
             state_reads: permits(),
             archive_reads: permits(),
+            scans: Arc::new(Scans::new()),
             flaws,
             peers,
             room,
@@ -100,6 +110,40 @@ impl Service {
         };
         let page = read_in(self.shared.view().ok_or_else(restoring)?).await?;
         if page.is_empty() { read_in(self.current_view().await?).await } else { Ok(page) }
+    }
+
+    /// Reads the index once it covers `batches`.
+    async fn read_index<T: Send + 'static>(
+        &self,
+        batches: u64,
+        read: impl FnOnce(&Index) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Status> {
+        let mut indexes = self.shared.indexes.subscribe();
+        let covers =
+            indexes.wait_for(|index| index.as_ref().is_some_and(|it| it.batches() >= batches));
+        let index =
+            tokio::time::timeout(INDEX_WAIT, covers).await.ok().and_then(|it| it.ok()?.clone());
+        let index =
+            index.ok_or_else(|| unavailable("this replica has not indexed so many batches"))?;
+        blocking(&self.archive_reads, move || read(&index)).await?.map_err(|error| {
+            match error.kind() {
+                io::ErrorKind::InvalidInput => Status::invalid_argument(error.to_string()),
+                _ => self.unreadable(error),
+            }
+        })
+    }
+
+    async fn read_window<T: Send + 'static>(
+        &self,
+        window: Range<u64>,
+        read: impl FnOnce(&Scans, &Archive, Range<u64>) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Status> {
+        let (view, scans) = (self.current_view().await?, self.scans.clone());
+        if window.end > view.archive.batches() {
+            return Err(Status::invalid_argument("the window has a batch that is not final"));
+        }
+        let read = blocking(&self.archive_reads, move || read(&scans, &view.archive, window));
+        read.await?.map_err(|error| self.unreadable(error))
     }
 
     /// Another replica's copy may be whole, so the client should move on while this one is mended.
@@ -280,6 +324,81 @@ impl ledger_server::Ledger for Service {
         Ok(Response::new(proto::ScanReply { batches }))
     }
 
+    async fn get_summary(
+        &self,
+        request: Request<proto::SummaryRequest>,
+    ) -> Reply<proto::SummaryReply> {
+        self.meter.charge(&request, 0)?;
+        let batches = request.into_inner().batches;
+        let summary = self.read_index(batches, move |index| index.summary(batches)).await?;
+        Ok(Response::new(proto::SummaryReply { summary: encode(&summary).into() }))
+    }
+
+    async fn get_indexed_batch(
+        &self,
+        request: Request<proto::IndexedBatchRequest>,
+    ) -> Reply<proto::IndexedBatchReply> {
+        self.meter.charge(&request, BATCH)?;
+        let (proto::IndexedBatchRequest { number, batches }, scans) =
+            (request.into_inner(), self.scans.clone());
+        let reply = self.read_index(batches, move |index| {
+            let path = encode(&index.batch_path(number, batches)?).into();
+            Ok(proto::IndexedBatchReply { batch: scans.batch(index.archive(), number)?, path })
+        });
+        Ok(Response::new(reply.await?))
+    }
+
+    async fn get_deposits(
+        &self,
+        request: Request<proto::DepositsRequest>,
+    ) -> Reply<proto::DepositsReply> {
+        self.meter.charge(&request, PAGE)?;
+        let proto::DepositsRequest { account, cursor, batches } = request.into_inner();
+        let account: AccountId = decode(&account)?;
+        let page = self.read_index(batches, move |index| index.deposits(&account, cursor, batches));
+        let (excerpts, next_cursor) = page.await?;
+        Ok(Response::new(proto::DepositsReply { excerpts: encode(&excerpts).into(), next_cursor }))
+    }
+
+    async fn get_note_paths(
+        &self,
+        request: Request<proto::NotePathsRequest>,
+    ) -> Reply<proto::NotePathsReply> {
+        let count = request.get_ref().positions.len();
+        self.meter.charge(&request, PAGE * count.min(NOTE_PATHS_MAX))?;
+        if count > NOTE_PATHS_MAX {
+            return Err(Status::invalid_argument(format!(
+                "ask for at most {NOTE_PATHS_MAX} paths"
+            )));
+        }
+        let proto::NotePathsRequest { positions, batches } = request.into_inner();
+        let paths = self.read_index(batches, move |index| index.note_paths(&positions, batches));
+        Ok(Response::new(proto::NotePathsReply { paths: encode(&paths.await?).into() }))
+    }
+
+    async fn get_filters(
+        &self,
+        request: Request<proto::FiltersRequest>,
+    ) -> Reply<proto::FiltersReply> {
+        let window = window(request.get_ref().first, request.get_ref().end)?;
+        self.meter.charge(&request, BATCH * window.clone().count())?;
+        let filters = self.read_window(window, Scans::filters).await?;
+        Ok(Response::new(proto::FiltersReply { filters }))
+    }
+
+    async fn get_blend(&self, request: Request<proto::BlendRequest>) -> Reply<proto::BlendReply> {
+        let proto::BlendRequest { first, end, ref choice } = *request.get_ref();
+        let (window, choice) = (window(first, end)?, Choice(decode(choice)?));
+        self.meter.charge(&request, BATCH * choice.of(window.clone()).count())?;
+        let blend = self.read_window(window, move |scans, archive, window| {
+            scans.blend(archive, window, choice)
+        });
+        Ok(Response::new(proto::BlendReply {
+            blend: blend.await?.into(),
+            member: self.peers.own() as u32,
+        }))
+    }
+
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<proto::AdminReply> {
         self.meter.charge(&request, PAGE)?;
         if let Some(leader) = self.peers.leader_for(&request) {
@@ -310,6 +429,13 @@ async fn blocking<T: Send + 'static>(
     let permit = permits.clone().acquire_owned().await.map_err(unavailable)?;
     let done = veil_host::blocking(move || (work(), permit).0);
     done.await.map_err(unavailable)
+}
+
+fn window(first: u64, end: u64) -> Result<Range<u64>, Status> {
+    let fits = end.checked_sub(first).is_some_and(|count| count <= WINDOW_BATCHES as u64);
+    let refusal =
+        || Status::invalid_argument(format!("a window has at most {WINDOW_BATCHES} batches"));
+    fits.then_some(first..end).ok_or_else(refusal)
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Status> {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
 
 use crate::field::compress;
-use crate::tree::depth_for;
+use crate::tree::{LEAVES_MAX, depth_for};
 use crate::{AccountId, Digest, Element, Elements, MultiProof, PublicKey, hash_of, hex_display};
 
 /// A 224-bit hash of a note's one-time key. Spending needs the key's signature, so nobody else can
@@ -91,7 +91,12 @@ pub struct AbsenceProof {
 impl AbsenceProof {
     /// Whether `nullifier` is absent from the set of `count` nullifiers under `root`.
     pub fn shows_absent(&self, nullifier: &Nullifier, root: &Digest, count: u64) -> bool {
-        let found = self.path.root(depth_for(count + 1), &[(self.index, self.leaf.hash())]);
-        self.leaf.excludes(nullifier) && found == Some(*root)
+        self.leaf.excludes(nullifier) && self.is_under(root, count)
+    }
+
+    /// Whether the leaf is in the set of `count` nullifiers under `root`.
+    pub fn is_under(&self, root: &Digest, count: u64) -> bool {
+        let depth = depth_for(count.min(LEAVES_MAX - 1) + 1);
+        self.path.root(depth, &[(self.index, self.leaf.hash())]) == Some(*root)
     }
 }

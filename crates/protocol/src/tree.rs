@@ -1,6 +1,7 @@
 //! The shape that the note tree and the nullifier tree share: binary, filled from the left, and
 //! only as deep as its leaves need. Leaves are at level 0, and an unused leaf is zero.
 
+use std::cmp::Ordering;
 use std::io::Read;
 use std::sync::LazyLock;
 
@@ -96,6 +97,21 @@ impl Frontier {
             1 => compress(peaks.next().expect("one peak for each set bit"), &node),
             _ => compress(&node, &empty_root(below)),
         })
+    }
+
+    /// The paths of `positions`, which must increase. `full` gives the root of a full subtree.
+    pub fn paths<E>(
+        &self,
+        positions: &[u64],
+        mut full: impl FnMut(u32, u64) -> Result<Digest, E>,
+    ) -> Result<MultiProof, E> {
+        let node = |(level, index): (u32, u64)| match index.cmp(&(self.leaves >> level)) {
+            Ordering::Less => full(level, index),
+            Ordering::Equal => Ok(self.open_node(level)),
+            Ordering::Greater => Ok(empty_root(level)),
+        };
+        let needed = MultiProof::siblings_needed(self.depth(), positions);
+        Ok(MultiProof { siblings: needed.into_iter().map(node).collect::<Result<_, _>>()? })
     }
 
     pub fn root(&self) -> Digest {

@@ -9,6 +9,7 @@ use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -18,6 +19,7 @@ use veil_replication::GrowingFile;
 use veil_store::{Checkpoint, NoteSnapshot, Trees};
 
 use crate::book::Draft;
+use crate::guide::LeafRequests;
 use crate::history::History;
 use crate::witnesses::Witnesses;
 
@@ -77,6 +79,7 @@ impl Builder {
         witnesses: Arc<Witnesses>,
         first_witness: u64,
         audience: Arc<dyn Audience>,
+        leaf_requests: LeafRequests,
     ) -> io::Result<Self> {
         let ((jobs, new_jobs), (announced, queue)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
@@ -91,7 +94,7 @@ impl Builder {
         };
         let stages = vec![
             stage("announcer", Box::pin(announce(new_jobs, announced, audience.clone())))?,
-            stage("builder", Box::pin(change_trees(trees, history, queue, steps)))?,
+            stage("builder", Box::pin(change_trees(trees, history, queue, leaf_requests, steps)))?,
             stage("publisher", Box::pin(publish(built, witnesses, first_witness, audience)))?,
         ];
         Ok(Self { jobs, stopping, stages })
@@ -129,12 +132,26 @@ async fn change_trees(
     mut trees: Trees,
     history: History,
     mut jobs: mpsc::UnboundedReceiver<Job>,
+    leaf_requests: LeafRequests,
     steps: mpsc::Sender<Step>,
 ) -> io::Result<()> {
     // One batch has too little parallel work for more.
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(4);
     let pool = background::pool("trees", threads)?;
-    while let Some(job) = jobs.recv().await {
+    loop {
+        // One between any two jobs, so that neither wallets nor batches can starve the other.
+        if let Some(request) = leaf_requests.next().now_or_never() {
+            pool.install(|| request.answer(&trees))?;
+        }
+        let job = tokio::select! {
+            biased;
+            job = jobs.recv() => job,
+            request = leaf_requests.next() => {
+                pool.install(|| request.answer(&trees))?;
+                continue;
+            }
+        };
+        let Some(job) = job else { return Ok(()) };
         let step = match job {
             Job::Build(draft, rules) => {
                 let witness = pool.install(|| build(&mut trees, &draft, rules))?;
@@ -148,7 +165,6 @@ async fn change_trees(
         // A stop is noticed only here.
         tokio::task::yield_now().await;
     }
-    Ok(())
 }
 
 fn build(trees: &mut Trees, draft: &Draft, rules: Rules) -> io::Result<Witness> {

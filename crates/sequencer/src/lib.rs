@@ -19,6 +19,7 @@ mod config;
 mod core;
 mod driver;
 mod errands;
+mod guide;
 mod history;
 mod ledger_tip;
 mod log;

@@ -13,6 +13,7 @@ use veil_settlement::Pipeline;
 use crate::archive::Archive;
 use crate::driver::CoreHandle;
 use crate::errands::unix_time;
+use crate::guide::LeafRequests;
 use crate::history::History;
 use crate::ledger_tip::LedgerTip;
 use crate::notary::Notary;
@@ -30,6 +31,7 @@ pub struct Node {
     pub pipeline: Pipeline,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
+    pub leaf_requests: LeafRequests,
     pub shelf: Arc<Shelf>,
     pub second_check: SecondCheck,
     pub workers: Workers,

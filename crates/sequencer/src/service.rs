@@ -13,7 +13,8 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use veil_api::gateway::Spend;
 use veil_api::gateway::proto::{
-    AreLiveReply, LookupReply, LookupRequest, SequencerStatusReply, SequencerStatusRequest,
+    AreLiveReply, GuideReply, GuideRequest, LookupReply, LookupRequest, SequencerStatusReply,
+    SequencerStatusRequest,
 };
 use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
@@ -137,6 +138,24 @@ impl Sequencer for Service {
         let look = move |book: &Book| notes.iter().map(|note| book.is_live(note)).collect();
         let live = self.node.core.read(look).await.ok_or_else(loading)?;
         Ok(Response::new(AreLiveReply { live }))
+    }
+
+    async fn find_spends(
+        &self,
+        request: Request<GuideRequest>,
+    ) -> Result<Response<GuideReply>, Status> {
+        require_role(&request, CALLERS)?;
+        let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
+        Ok(Response::new(GuideReply::new(&self.node.spending_batches(nullifiers, batches).await?)))
+    }
+
+    async fn open_leaves(
+        &self,
+        request: Request<GuideRequest>,
+    ) -> Result<Response<GuideReply>, Status> {
+        require_role(&request, CALLERS)?;
+        let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
+        Ok(Response::new(GuideReply::new(&self.node.leaves(nullifiers, batches).await?)))
     }
 
     async fn status(

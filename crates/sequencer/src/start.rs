@@ -19,6 +19,7 @@ use veil_settlement::{Pipeline, ProofCheck, Setup};
 use crate::archive::Archive;
 use crate::driver::Driver;
 use crate::errands::{self, Senses, Settle};
+use crate::guide::LeafRequests;
 use crate::log::Codec;
 use crate::machine::Machine;
 use crate::node::Node;
@@ -80,6 +81,7 @@ pub async fn start(
         ledger: tip.clone(),
         summary: core.summary.clone(),
     };
+    let leaf_requests = LeafRequests::default();
     let machine = Machine {
         genesis,
         codec: codec.clone(),
@@ -90,6 +92,7 @@ pub async fn start(
         audience: Arc::new(Settle { pipeline: pipeline.clone(), core: core.clone() }),
         unbuilt_batches_max: unbuilt_batches_max(),
         history: loaded,
+        leaf_requests: leaf_requests.clone(),
         builder: None,
     };
     durable::create_dir(&machine.nullifiers.dir)?;
@@ -129,6 +132,7 @@ pub async fn start(
         pipeline,
         ledger: tip,
         history,
+        leaf_requests,
         shelf,
         workers,
         notary,

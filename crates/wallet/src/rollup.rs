@@ -53,6 +53,12 @@ pub enum BadAnswer {
     /// An action was receipted although it, or one that it builds on, was refused.
     #[error("the gateway both refused an action and gave a receipt that depends on it")]
     Contradiction,
+    /// It is not under the root that the ledger gave.
+    #[error("the gateway sent a part of history that the ledger does not have")]
+    Unproven,
+    /// Its nullifier set is not the ledger's, or has a note that it called unspent.
+    #[error("the gateway called a note unspent, and could not show it")]
+    HiddenSpend,
 }
 
 /// Why some text does not name an amount of an asset.

@@ -3,16 +3,21 @@
 mod admin;
 mod challenge;
 mod commit;
-mod evidence;
+mod excerpt;
 mod governance;
 mod history;
+mod index;
+mod retrieval;
 mod scan;
 mod standing;
 mod types;
 
 pub use admin::{AdminOrder, Fate, Reorg, ReorgReport, SettingsChange, SignedAdminOrder};
 pub use commit::Until;
+pub use excerpt::{BatchHead, Excerpt, Item, ProvenExcerpt};
 pub use history::FinalBatch;
+pub use index::{NOTE_PATHS_MAX, Summary};
+pub use retrieval::{Choice, Filter, Fingerprint, ReplicaPair, WINDOW_BATCHES, blend};
 pub use scan::{ScanAction, ScanBatch, ScanLeg};
 pub use standing::{ReceiptStatus, Standing};
 pub use types::{AccountStatus, LedgerStatus, NoteFate, Progress, Settings};

@@ -65,6 +65,12 @@ impl ScanBatch {
         self.first_position + self.deposits.len() as u64
     }
 
+    /// The leaves that it adds to the note tree.
+    pub fn new_notes(&self) -> Vec<Commitment> {
+        let deposits = self.deposits.iter().map(Deposit::commitment);
+        deposits.chain(self.legs().map(|leg| leg.commitment)).collect()
+    }
+
     pub fn legs(&self) -> impl Iterator<Item = &ScanLeg> {
         self.actions.iter().flat_map(ScanAction::legs)
     }

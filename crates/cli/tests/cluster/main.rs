@@ -18,6 +18,8 @@ mod keys;
 mod kills;
 mod lateness;
 mod ledger;
+mod liar;
+mod light;
 mod load;
 mod operating;
 mod outages;

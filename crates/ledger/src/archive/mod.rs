@@ -19,11 +19,10 @@ use veil_chain::{
     Arrival, Block, Call, Hash, Header, Piece, Settlement, Signed, Transaction, encode,
 };
 use veil_disk::durable;
-use veil_protocol::{Batch, Encoded, Height, PostedBatch};
+use veil_protocol::{Batch, Digest, Encoded, Height, PostedBatch};
 
 pub use self::cold::{ColdStorage, Mover};
-use self::records::Records;
-pub use self::records::{Flaw, mend_flaws};
+pub use self::records::{Flaw, Records, mend_flaws};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 const PAGE_BLOCKS_MAX: usize = 1024;
@@ -189,16 +188,27 @@ impl Archive {
                 break;
             }
         }
-        page.par_iter().map(|stored| Ok(encode(&self.scan(stored)?).into())).collect()
+        page.par_iter().map(|stored| Ok(encode(&self.scan(stored)?.0).into())).collect()
     }
 
-    fn scan(&self, stored: &StoredBatch) -> io::Result<ScanBatch> {
+    /// The number of final batches.
+    pub fn batches(&self) -> u64 {
+        self.batches.count()
+    }
+
+    /// A final batch as a scan shows it, and its nullifier root.
+    pub fn scan_batch(&self, number: u64) -> io::Result<(ScanBatch, Digest)> {
+        self.scan(&decode(&self.batches.get(number)?)?)
+    }
+
+    fn scan(&self, stored: &StoredBatch) -> io::Result<(ScanBatch, Digest)> {
         let StoredBatch { settlement, inbox_entries, .. } = stored;
         let posted = self.posted(settlement)?;
         let cursor = settlement.inbox_cursor;
         let arrivals = self.inbox.read_all(cursor..cursor + inbox_entries)?;
         let inbox = arrivals.iter().map(|record| Ok(decode::<Arrival>(record)?.entry));
-        Ok(ScanBatch::new(&posted.batch, settlement, &inbox.collect::<io::Result<Vec<_>>>()?))
+        let inbox = inbox.collect::<io::Result<Vec<_>>>()?;
+        Ok((ScanBatch::new(&posted.batch, settlement, &inbox), posted.batch.nullifier_root))
     }
 
     fn posted(&self, settlement: &Settlement) -> io::Result<PostedBatch> {

@@ -2,6 +2,7 @@
 
 mod cold;
 mod faults;
+mod index;
 mod reorgs;
 mod requests;
 mod settlement;

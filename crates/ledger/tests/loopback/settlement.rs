@@ -6,7 +6,7 @@ use super::*;
 
 impl Cluster {
     /// A batch of deposits, a swap, and a withdrawal, all at `height`.
-    async fn three_batches(&mut self, stall: bool) -> [Witness; 3] {
+    pub async fn three_batches(&mut self, stall: bool) -> [Witness; 3] {
         let ([a, b], inbox) = self.deposit().await;
         let height = self.stall(stall).await.finalized.height;
         let (swap, [a, _]) = self.rollup.owner.swap(&a, &b);
@@ -15,7 +15,7 @@ impl Cluster {
             .map(|(inbox, actions)| self.rollup.build(height, inbox, actions))
     }
 
-    fn pieces(&self, batches: &[testing::Group], limit: u32) -> Vec<Transaction> {
+    pub fn pieces(&self, batches: &[testing::Group], limit: u32) -> Vec<Transaction> {
         batches.iter().flat_map(|posted| testing::pieces(&self.chain, posted, limit)).collect()
     }
 }

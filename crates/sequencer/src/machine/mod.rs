@@ -20,6 +20,7 @@ use crate::book::{Book, Command, State};
 use crate::builder::{Audience, Builder};
 use crate::core::{Admission, Core, Input, Summary};
 use crate::driver::CoreHandle;
+use crate::guide::LeafRequests;
 use crate::history::History;
 use crate::log::{Codec, Outline};
 use crate::shelf::Shelf;
@@ -38,6 +39,7 @@ pub struct Machine {
     pub unbuilt_batches_max: usize,
     /// These two are `None` while no state is loaded.
     pub history: watch::Sender<Option<History>>,
+    pub leaf_requests: LeafRequests,
     pub builder: Option<Builder>,
 }
 
@@ -126,8 +128,14 @@ impl StateMachine for Machine {
         self.history.send_replace(Some(history.clone()));
 
         let (witnesses, first_witness) = (self.witnesses.clone(), batches - unsettled.len() as u64);
-        let builder =
-            Builder::start(trees, history, witnesses, first_witness, self.audience.clone())?;
+        let builder = Builder::start(
+            trees,
+            history,
+            witnesses,
+            first_witness,
+            self.audience.clone(),
+            self.leaf_requests.clone(),
+        )?;
         self.core.load(core, builder.jobs.clone()).await;
         self.builder = Some(builder);
         Ok(())

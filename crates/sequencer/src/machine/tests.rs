@@ -54,6 +54,7 @@ impl Replica {
             shelf: Arc::new(Shelf::new(Workers::new(), loaded)),
             audience: audience.clone(),
             unbuilt_batches_max: 64,
+            leaf_requests: Default::default(),
             builder: None,
             core,
             history,

@@ -5,17 +5,18 @@
 //! guessed, which is why refused trades and second devices cannot lead it astray.
 
 mod event;
+pub(crate) mod guided;
 mod ledger;
 #[cfg(test)]
 mod tests;
+pub(crate) mod unseen;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::ledger::{ScanAction, ScanBatch, ScanLeg};
+use veil_api::ledger::{BatchHead, Excerpt, Item, ScanAction, ScanBatch, ScanLeg};
 use veil_protocol::{
-    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, QueuedExit, Seed,
-    Withdrawal,
+    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, Withdrawal,
 };
 
 pub use self::event::{Activity, Event};
@@ -144,21 +145,59 @@ impl Scanner {
     }
 
     /// Takes the next final batch, and shows `seen` each owner's index and what happened to them.
-    pub fn scan(&mut self, batch: &ScanBatch, mut seen: impl FnMut(usize, Event)) {
-        for (deposit, position) in batch.deposits.iter().zip(batch.first_position..) {
-            self.deposit(deposit, Some(position), &mut seen);
+    pub fn scan(&mut self, batch: &ScanBatch, seen: impl FnMut(usize, Event)) {
+        self.scan_items(&batch.head(), batch.items(), seen);
+    }
+
+    /// [`Self::scan`] for an excerpt that has all of the owners' items.
+    pub(crate) fn scan_excerpt(&mut self, excerpt: &Excerpt, seen: impl FnMut(usize, Event)) {
+        self.scan_items(&excerpt.head, excerpt.items.iter().map(|&(_, item)| item), seen);
+    }
+
+    /// Passes over batches that hold nothing of the owners'.
+    pub(crate) fn advance(&mut self, to: Cursor) {
+        if to.batch > self.cursor.batch {
+            self.cursor = to;
         }
-        self.exits(&batch.exits, &mut seen);
-        let mut position = batch.first_leg_position();
-        for action in &batch.actions {
-            let withdrawal = match action {
-                ScanAction::Swap(_) => None,
-                ScanAction::Withdrawal(_, withdrawal) => Some(withdrawal),
-            };
-            self.action(action.legs(), withdrawal, Some(position), &mut seen);
-            position += action.legs().len() as u64;
+    }
+
+    pub(crate) fn nullifiers(&self) -> impl Iterator<Item = Nullifier> {
+        self.keys.keys().copied()
+    }
+
+    /// Notes that the keys of those of `notes` that are held may be revoked.
+    pub(crate) fn doubt(&mut self, notes: impl IntoIterator<Item = Nullifier>) {
+        self.doubted.extend(notes.into_iter().filter(|note| self.keys.contains_key(note)));
+    }
+
+    /// A batch may come again, to be searched for spends that were missed. Its deposits never are.
+    fn scan_items(
+        &mut self,
+        head: &BatchHead,
+        items: impl Iterator<Item = Item>,
+        mut seen: impl FnMut(usize, Event),
+    ) {
+        let (is_new, mut void) = (head.number >= self.cursor.batch, HashSet::new());
+        for item in items {
+            match item {
+                Item::Deposit { position, deposit } if is_new => {
+                    self.deposit(&deposit, Some(position), &mut seen)
+                }
+                Item::Deposit { .. } => {}
+                Item::Exit { exit, paid: false } => drop(void.insert(exit.nullifier)),
+                Item::Exit { exit, .. } if exit.is_revocation() => self.doubt([exit.nullifier]),
+                Item::Exit { exit, .. } => self.exit(&exit.nullifier, &mut seen),
+                Item::Action { position, action, .. } => {
+                    let withdrawal = match &action {
+                        ScanAction::Swap(_) => None,
+                        ScanAction::Withdrawal(_, withdrawal) => Some(withdrawal),
+                    };
+                    self.action(action.legs(), withdrawal, Some(position), &mut seen);
+                }
+            }
         }
-        self.cursor = Cursor { batch: batch.number + 1, inbox: batch.inbox_cursor };
+        self.doubt_successors(&void);
+        self.advance(Cursor { batch: head.number + 1, inbox: head.inbox_cursor });
     }
 
     /// Follows one action. For one that has not settled, the owner's own `legs` are enough.
@@ -206,17 +245,7 @@ impl Scanner {
 
     /// A key can be revoked before it has a note. The scan cannot remember everyone's, but then the
     /// owner's revocation of the key before it turns out void.
-    fn exits(&mut self, exits: &[(QueuedExit, bool)], seen: &mut impl FnMut(usize, Event)) {
-        let mut void = HashSet::new();
-        for (exit, paid) in exits {
-            if !paid {
-                void.insert(exit.nullifier);
-            } else if !exit.is_revocation() {
-                self.exit(&exit.nullifier, seen);
-            } else if self.holds(&exit.nullifier) {
-                self.doubted.insert(exit.nullifier);
-            }
-        }
+    fn doubt_successors(&mut self, void: &HashSet<Nullifier>) {
         if !void.is_empty() {
             let outran = self.notes.values().filter(|found| void.contains(&found.note.origin));
             self.doubted.extend(outran.map(|found| found.note.nullifier()));

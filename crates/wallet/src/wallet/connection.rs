@@ -20,6 +20,7 @@ use crate::{BadAnswer, Rollup};
 pub(super) const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
+const READ_WHOLE_UP_TO: u64 = 1 << 20;
 
 /// Clients for one chain. Clones share them.
 #[derive(Clone)]
@@ -29,6 +30,7 @@ pub struct Connection {
     /// As the ledger last showed them.
     pub(super) limits: Limits,
     pub(super) checkpoint_every: Duration,
+    pub(super) read_whole_up_to: u64,
     /// The members of each exchange.
     pub(super) exchanges: Vec<Vec<NodeUrl>>,
     gateway: Option<GatewayClient>,
@@ -78,6 +80,7 @@ impl Connection {
         let (rollup, limits) = (Arc::new(Rollup::fetch(&ledger).await?), Limits::default());
         let (checkpoint_every, listener) = (CHECKPOINT_EVERY, Arc::new(listener));
         Ok(Self {
+            read_whole_up_to: READ_WHOLE_UP_TO,
             ledger,
             rollup,
             limits,
@@ -99,6 +102,12 @@ impl Connection {
     /// this much of it. The default is 2 seconds.
     pub fn with_checkpoints_every(self, checkpoint_every: Duration) -> Self {
         Self { checkpoint_every, ..self }
+    }
+
+    /// Sets how many `bytes` of new batches a wallet simply downloads, rather than look for its own
+    /// part of them. The default is 1 MiB.
+    pub fn with_whole_batches_up_to(self, bytes: u64) -> Self {
+        Self { read_whole_up_to: bytes, ..self }
     }
 
     /// The chain behind the connection.

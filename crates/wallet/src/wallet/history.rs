@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::gateway::Spend;
-use veil_api::ledger::ScanBatch;
+use veil_api::ledger::BatchHead;
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::connection::ask;
@@ -74,7 +74,7 @@ impl Entry {
 }
 
 impl History {
-    pub fn settled(&mut self, event: Event, batch: &ScanBatch) {
+    pub fn settled(&mut self, event: Event, batch: &BatchHead) {
         let (batch, block) = (Some(batch.number), Some(batch.included));
         self.recent.push(Entry { event, status: Status::Final, batch, block, receipt: None });
     }
@@ -213,6 +213,7 @@ mod tests {
     use crate::testing::{Operator, seed, swap};
     use crate::wallet::receipts::keeps;
     use crate::{Checkpoint, Scanner};
+    use veil_api::ledger::ScanBatch;
 
     /// An operator after `trades` trades, and their receipts.
     fn traded(trades: u64) -> (Operator, Vec<Receipt>) {
@@ -229,7 +230,7 @@ mod tests {
         let mut scanner = Scanner::new(&operator.rollup, vec![seed(1)], start);
         let mut history = History::default();
         for batch in &operator.batches {
-            scanner.scan(batch, |_, event| history.settled(event, batch));
+            scanner.scan(batch, |_, event| history.settled(event, &batch.head()));
         }
         history
     }
@@ -238,6 +239,7 @@ mod tests {
     fn a_receipt_is_kept_only_by_its_own_action_in_its_own_place() {
         let (operator, receipts) = traded(2);
         let batch = &operator.batches[2];
+        let keeps = |batch: &ScanBatch, receipt| keeps(&batch.excerpt(|_| true), receipt);
         assert!(keeps(batch, &receipts[0]));
         assert!(!keeps(&ScanBatch { number: 2, ..operator.batches[3].clone() }, &receipts[0]));
         assert!(!keeps(&ScanBatch { first_position: 9, ..batch.clone() }, &receipts[0]));

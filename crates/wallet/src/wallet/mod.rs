@@ -21,6 +21,7 @@ mod openings;
 mod orders;
 mod receipts;
 mod revoke;
+mod scanning;
 mod signed;
 mod sync;
 mod transactions;
@@ -49,6 +50,7 @@ use self::offers::OpenOffer;
 use self::orders::Tracked;
 pub use self::orders::{Order, OrderFill, OrderName, OrderState, Orders};
 use self::receipts::Receipted;
+use self::scanning::Unconfirmed;
 use self::signed::Signatures;
 use self::sync::Landmark;
 use self::transactions::Sending;
@@ -74,6 +76,8 @@ struct State {
     history: History,
     /// The last final block seen. A ledger without it has gone back.
     landmark: Option<Landmark>,
+    /// Oldest first.
+    unconfirmed: Vec<Unconfirmed>,
     /// Actions with a receipt that the scan has not reached. Each comes after those it builds on.
     receipted: Vec<Receipted>,
     /// Actions that may have been sent, and have no answer yet.

@@ -1,26 +1,14 @@
 //! Showing the ledger whole notes, with their paths in its trees.
 
-use std::collections::HashSet;
-
-use futures::TryStreamExt;
-use veil_api::ledger::ScanBatch;
+use futures::{StreamExt, TryStreamExt};
 use veil_chain::Call;
-use veil_protocol::{Deposit, Exit, Nullifier};
-use veil_store::{Location, NoteTree, NullifierSet};
+use veil_protocol::{AbsenceProof, Exit, Nullifier};
+use veil_store::{Location, NullifierSet};
 
 use super::sync::View;
 use super::{Error, Notice, Wallet};
 use crate::OwnedNote;
 use crate::recovery::off_thread;
-
-/// The trees of the last final state, as far as some notes' exits need them.
-struct Trees {
-    batches: u64,
-    positions: HashSet<u64>,
-    notes: NoteTree,
-    /// Only a claim needs this, and it takes as much disk as a sequencer's.
-    nullifiers: Option<NullifierSet>,
-}
 
 impl Wallet {
     /// An exit or a claim for each of these settled notes, which come with their positions.
@@ -29,67 +17,50 @@ impl Wallet {
         view: &View,
         notes: &[(u64, OwnedNote)],
     ) -> Result<Vec<Call>, Error> {
+        let (finalized, payee) = (&view.ledger.finalized, self.account());
+        let (anchor, positions) =
+            (finalized.rollup.batches, Vec::from_iter(notes.iter().map(|it| it.0)));
+        let paths = self.connection.ledger.note_paths(&positions, anchor).await?;
+        let nullifiers = notes.iter().map(|(_, note)| note.nullifier());
+        let claimed =
+            Vec::from_iter(nullifiers.filter(|it| finalized.frozen && !view.is_parked(it)));
+        let mut absences = self.prove_unspent(&claimed, anchor).await?.into_iter();
+        let demand = |(&(position, ref owned), (_, path)): (&(u64, OwnedNote), _)| {
+            let note = owned.note();
+            let signature = owned.keys.sign_exit(self.rollup().chain(), &note, &payee);
+            let exit = Box::new(Exit { note, payee, signature, anchor, position, path });
+            if view.is_parked(&owned.nullifier()) {
+                return Call::ClaimParked(exit);
+            }
+            match absences.next() {
+                Some(absence) => Call::Claim(exit, absence),
+                None => Call::Exit(exit),
+            }
+        };
+        Ok(notes.iter().zip(paths).map(demand).collect())
+    }
+
+    /// Rebuilds the nullifier set of the first `batches`, which takes as much disk as a sequencer's.
+    async fn prove_unspent(
+        &self,
+        notes: &[Nullifier],
+        batches: u64,
+    ) -> Result<Vec<AbsenceProof>, Error> {
         if notes.is_empty() {
             return Ok(Vec::new());
         }
-        let trees = self.rebuild_trees(notes, view.ledger.finalized.frozen).await?;
-        notes.iter().map(|(position, note)| self.demand(view, &trees, *position, note)).collect()
-    }
-
-    /// Reads the whole chain again. Keeping paths fresh instead would cost every scan a hash a leg.
-    async fn rebuild_trees(
-        &self,
-        notes: &[(u64, OwnedNote)],
-        frozen: bool,
-    ) -> Result<Trees, Error> {
-        self.connection.notify(Notice::Waiting("the rollup's trees to be rebuilt from the ledger"));
-        let genesis = self.rollup().genesis();
-        let (aged, location) = (genesis.aged, frozen.then(|| Location::new(self.vault.dir())));
-        let open = move || location.map(|at| NullifierSet::temporary(&at, &aged)).transpose();
-        let mut trees = Trees {
-            batches: genesis.state.batches,
-            positions: notes.iter().map(|(position, _)| *position).collect(),
-            notes: NoteTree::new(genesis.state.notes.clone()),
-            nullifiers: off_thread(open).await?,
-        };
-        let mut batches = self.connection.ledger.scan(trees.batches);
-        while let Some(batch) = batches.try_next().await? {
-            trees = off_thread(move || trees.take(&batch).map(|()| trees)).await?;
+        self.connection.notify(Notice::Waiting("the nullifier set to be rebuilt from the ledger"));
+        let (aged, location) = (self.rollup().genesis().aged, Location::new(self.vault.dir()));
+        let mut set = off_thread(move || NullifierSet::temporary(&location, &aged)).await?;
+        let mut scan = self.connection.ledger.scan(0).take(batches as usize);
+        while let Some(batch) = scan.try_next().await? {
+            let insert = move || {
+                let spent =
+                    Vec::from_iter(batch.items().flat_map(|item| Vec::from_iter(item.spent())));
+                set.insert(&spent).map(|_| set)
+            };
+            set = off_thread(insert).await?;
         }
-        Ok(trees)
-    }
-
-    fn demand(
-        &self,
-        view: &View,
-        trees: &Trees,
-        position: u64,
-        owned: &OwnedNote,
-    ) -> Result<Call, Error> {
-        let (note, payee) = (owned.note(), self.account());
-        let signature = owned.keys.sign_exit(self.rollup().chain(), &note, &payee);
-        let path = trees.notes.paths([position]).ok_or(Error::LedgerForgot)?;
-        let exit = Box::new(Exit { note, payee, signature, anchor: trees.batches, position, path });
-        Ok(match &trees.nullifiers {
-            _ if view.is_parked(&owned.nullifier()) => Call::ClaimParked(exit),
-            Some(spent) => Call::Claim(exit, spent.prove_absent(&owned.nullifier())?),
-            None => Call::Exit(exit),
-        })
-    }
-}
-
-impl Trees {
-    fn take(&mut self, batch: &ScanBatch) -> Result<(), veil_store::Error> {
-        let deposits = batch.deposits.iter().map(Deposit::commitment);
-        let leaves = deposits.chain(batch.legs().map(|leg| leg.commitment));
-        self.notes.extend(&Vec::from_iter(leaves), |position| self.positions.contains(&position));
-        if let Some(spent) = &mut self.nullifiers {
-            let exits =
-                batch.exits.iter().filter(|(_, paid)| *paid).map(|(exit, _)| exit.nullifier);
-            let legs = batch.legs().map(|leg| Nullifier::of_key(&leg.key));
-            spent.insert(&exits.chain(legs).collect::<Vec<_>>())?;
-        }
-        self.batches = batch.number + 1;
-        Ok(())
+        Ok(notes.iter().map(|note| set.prove_absent(note)).collect::<Result<_, _>>()?)
     }
 }

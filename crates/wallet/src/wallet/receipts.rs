@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::timeout;
 use veil_api::gateway::Spend;
-use veil_api::ledger::{ScanBatch, ScanLeg};
+use veil_api::ledger::{Excerpt, Item, ScanLeg};
 use veil_chain::Header;
 use veil_protocol::{
     Change, Height, Nullifier, PostedAction, PostedLeg, Receipt, ReceiptLeg, Withdrawal,
@@ -54,7 +54,13 @@ impl Wallet {
         let (spent, disowned) = (Vec::from_iter(spent.cloned()), false);
         let promise = &receipt.promise;
         let is_early = final_height.is_some_and(|height| promise.height() > height);
-        if !spent.is_empty() && (is_early || promise.is_passed_by(&view.ledger.finalized.rollup)) {
+        let is_passed = promise.is_passed_by(&view.ledger.finalized.rollup);
+        // Either the receipt is false or the operator hid its action. Only the ledger can say which.
+        if !spent.is_empty() && is_passed && self.distrust_attestations() {
+            self.save()?;
+            return Err(BadAnswer::HiddenSpend.into());
+        }
+        if !spent.is_empty() && (is_early || is_passed) {
             let mut seen = None;
             view.ahead
                 .clone()
@@ -141,7 +147,7 @@ impl Wallet {
     }
 
     /// Moves the receipts for batches up to `number` into the history, as kept by `batch` or broken.
-    pub(super) fn close_receipts(&mut self, number: u64, batch: Option<&ScanBatch>) {
+    pub(super) fn close_receipts(&mut self, number: u64, batch: Option<&Excerpt>) {
         let due = self.state.receipted.extract_if(.., |held| held.receipt.promise.batch <= number);
         for held in Vec::from_iter(due) {
             if batch.is_some_and(|batch| keeps(batch, &held.receipt)) {
@@ -224,18 +230,18 @@ pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
 }
 
 /// Whether `batch` holds the action that `receipt` promised, in the promised place.
-pub(super) fn keeps(batch: &ScanBatch, receipt: &Receipt) -> bool {
+pub(super) fn keeps(batch: &Excerpt, receipt: &Receipt) -> bool {
     let promise = &receipt.promise;
-    let Some((before, [action, ..])) = batch.actions.split_at_checked(promise.index as usize)
-    else {
-        return false;
+    let is_promised = |(_, item): &(u32, Item)| match *item {
+        Item::Action { index, position, ref action } if index == promise.index => {
+            let settled = action.legs().iter().zip(position..).map(|(leg, position)| ReceiptLeg {
+                nullifier: Nullifier::of_key(&leg.key),
+                commitment: leg.commitment,
+                position,
+            });
+            settled.eq(promise.legs.iter().copied())
+        }
+        _ => false,
     };
-    let legs_before: usize = before.iter().map(|action| action.legs().len()).sum();
-    let positions = batch.first_leg_position() + legs_before as u64..;
-    let settled = action.legs().iter().zip(positions).map(|(leg, position)| ReceiptLeg {
-        nullifier: Nullifier::of_key(&leg.key),
-        commitment: leg.commitment,
-        position,
-    });
-    batch.number == promise.batch && settled.eq(promise.legs.iter().copied())
+    batch.head.number == promise.batch && batch.items.iter().any(is_promised)
 }

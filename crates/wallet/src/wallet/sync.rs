@@ -4,8 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::TryStreamExt;
-use veil_api::ledger::{LedgerStatus, ScanBatch};
+use veil_api::ledger::LedgerStatus;
 use veil_api::sequencer::SequencerStatus;
 use veil_chain::{Hash, Header};
 use veil_protocol::{Height, Nullifier, Receipt};
@@ -18,6 +17,8 @@ use crate::{Activity, Event, OwnedNote, Scanner};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
 const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
+
+const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// The present, as far as it can be known.
 pub(super) struct View {
@@ -176,14 +177,16 @@ impl Wallet {
             true => 0,
             false => self.connection.ledger.final_nonce(&self.account()).await?,
         };
-        let mut ledger = self.connection.ledger.status().await?;
-        self.check_landmark(&ledger.finalized).await?;
-        self.scan(&ledger.finalized).await?;
-        if self.settled.cursor().batch > ledger.finalized.rollup.batches {
-            ledger = self.connection.ledger.status().await?;
-            self.state.landmark = Some(Landmark::of(&ledger.finalized));
+        let ledger = loop {
+            let ledger = self.connection.ledger.status().await?;
+            self.check_landmark(&ledger.finalized).await?;
+            let asked = Instant::now();
             self.scan(&ledger.finalized).await?;
-        }
+            // After a long scan that status is out of date.
+            if asked.elapsed() < STATUS_AGE_MAX {
+                break ledger;
+            }
+        };
         self.connection.follow(&ledger);
         self.state.signatures.expire(ledger.finalized.rollup.height);
         let history = &mut self.state.history;
@@ -221,39 +224,6 @@ impl Wallet {
         }
         self.state.landmark = Some(Landmark::of(finalized));
         Ok(())
-    }
-
-    async fn scan(&mut self, finalized: &Header) -> Result<(), Error> {
-        let batches = finalized.rollup.batches;
-        if self.settled.cursor().batch >= batches {
-            return Ok(());
-        }
-        let mut stream = self.connection.ledger.scan(self.settled.cursor().batch);
-        let mut saved = Instant::now();
-        while let Some(batch) = stream.try_next().await? {
-            self.take_batch(&batch);
-            if saved.elapsed() >= self.connection.checkpoint_every {
-                self.save()?;
-                let batch = batch.number + 1;
-                self.connection.notify(Notice::Scanning { batch, batches: batches.max(batch) });
-                saved = Instant::now();
-            }
-        }
-        Ok(())
-    }
-
-    fn take_batch(&mut self, batch: &ScanBatch) {
-        let mut events = Vec::new();
-        self.settled.scan(batch, |_, event| events.push(event));
-        events.iter().for_each(|&event| self.state.history.settled(event, batch));
-        // First, so that an action which settles in another place than promised still counts.
-        self.close_receipts(batch.number, Some(batch));
-        let trail = self.settled.take_trail();
-        let (chain, signatures) = (self.connection.rollup.chain(), &mut self.state.signatures);
-        trail.iter().for_each(|step| signatures.follow(&self.seed, chain, &step.leg));
-        let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
-        exits.for_each(|exit| signatures.forget(&exit.id));
-        self.witness(trail, &events, None);
     }
 
     /// Learns what some own legs mean for orders, and for who knows of their successors.

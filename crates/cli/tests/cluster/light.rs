@@ -1,0 +1,143 @@
+//! Wallets that catch up through the operator, which may lie to them.
+
+use std::sync::{Arc, Mutex};
+
+use veil_api::gateway::GatewayClient;
+use veil_api::guide::Leaves;
+use veil_protocol::tree::depth_for;
+use veil_protocol::{AbsenceProof, Digest, IndexedLeaf, MultiProof, Nullifier};
+use veil_rpc::NodeUrl;
+use veil_wallet::{BadAnswer, Connection, Event, Notice, Totals, Vault, Wallet};
+
+use crate::harness::{Cluster, PASSPHRASE, Trader, await_deposits, block_on};
+use crate::liar::{Lies, TRUTH, serve_lies};
+
+/// What a wallet made of the chain.
+#[derive(Debug, PartialEq)]
+struct Picture {
+    total: Totals,
+    history: Vec<(Event, Option<u64>)>,
+    caught: Vec<BadAnswer>,
+    read_whole_batches: bool,
+}
+
+/// Opens the directory `name`, which is made from `phrase` if it is new, and catches up.
+fn look(cluster: &Cluster, name: &str, phrase: &str, gateway: Option<&NodeUrl>) -> Picture {
+    let (dir, notices) = (cluster.path(name), Arc::new(Mutex::new(Vec::new())));
+    let vault = match dir.exists() {
+        true => Vault::open(&dir, PASSPHRASE),
+        false => Vault::create(&dir, PASSPHRASE, phrase),
+    };
+    let heard = notices.clone();
+    let (total, history) = block_on(async {
+        let gateway = gateway.map(|url| GatewayClient::new(std::slice::from_ref(url)).unwrap());
+        let listener = move |notice| heard.lock().unwrap().push(notice);
+        let connection = Connection::open(cluster.ledger(), gateway, listener).await.unwrap();
+        let connection =
+            connection.with_whole_batches_up_to(0).with_checkpoints_every(Default::default());
+        let mut wallet = Wallet::open(vault.unwrap(), connection).await.unwrap();
+        let history = wallet.history().await.unwrap();
+        let total = wallet.balance().await.unwrap().total;
+        (total, history.iter().map(|entry| (entry.event, entry.batch)).collect())
+    });
+    let notices = notices.lock().unwrap();
+    let lie = |notice: &Notice| match notice {
+        Notice::Distrusted(answer) => Some(*answer),
+        _ => None,
+    };
+    let read_whole_batches = notices.iter().any(|it| matches!(it, Notice::Scanning { .. }));
+    Picture { total, history, caught: notices.iter().filter_map(lie).collect(), read_whole_batches }
+}
+
+/// Alice has deposited twice, split, traded, merged and withdrawn, and all of it is final.
+fn eventful(cluster: &Cluster) -> (Trader<'_>, String, Trader<'_>) {
+    let (alice, phrase) = cluster.trader("alice", "100 USDC 2 FEE");
+    let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    alice.json("offer --give 10 USDC --get 1 ETH --out offer.json");
+    bob.json("accept offer.json");
+    alice.json("faucet 50 USDC");
+    alice.json("deposit 50 USDC --wait");
+    alice.json("withdraw 120 USDC");
+    alice.await_final();
+    (alice, phrase, bob)
+}
+
+#[test]
+fn through_the_operator_a_wallet_finds_just_what_the_ledger_shows_and_reads_no_batch() {
+    let cluster = Cluster::up_with("--sequencers 3 --gateways 1", "--block-time 500ms");
+    let (alice, phrase, _) = eventful(&cluster);
+    let gateway = cluster.target().gateway_urls().unwrap().remove(0);
+    for (stage, last_step) in ["balance", "exit --wait"].into_iter().enumerate() {
+        alice.json(last_step);
+        let alone = look(&cluster, &format!("alone-{stage}"), &phrase, None);
+        assert!(alone.read_whole_batches && alone.history.len() >= 5, "{alone:?}");
+        let expected = Picture { read_whole_batches: false, ..alone };
+        for name in ["kept".into(), format!("new-{stage}")] {
+            assert_eq!(look(&cluster, &name, &phrase, Some(&gateway)), expected, "{name}");
+        }
+    }
+}
+
+fn hide(spends: &mut Vec<u8>) {
+    *spends = borsh::to_vec(&[0u8; 0][..]).unwrap();
+}
+
+/// Attests a set in which one leaf rules out every nullifier.
+fn forge(leaves: &mut Leaves) {
+    let (leaf, depth) = (
+        IndexedLeaf { key: Nullifier::MIN, next: Nullifier::MAX },
+        depth_for(leaves.under.nullifiers + 1),
+    );
+    let path = MultiProof { siblings: vec![Digest::ZERO; depth as usize] };
+    leaves.under.nullifier_root = path.root(depth, &[(0, leaf.hash())]).unwrap();
+    leaves.proofs.fill(AbsenceProof { index: 0, leaf, path });
+}
+
+#[test]
+fn a_gateway_can_invent_nothing_and_a_spend_that_it_hides_comes_to_light() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let (_, phrase, bob) = eventful(&cluster);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let truth = look(&cluster, "alone", &phrase, None);
+    let lies = [
+        // The low byte of the block that the first excerpt settled in.
+        (
+            Lies { spends: |bytes| bytes.get_mut(12).into_iter().for_each(|it| *it ^= 1), ..TRUTH },
+            BadAnswer::Unproven,
+        ),
+        (Lies { spends: hide, ..TRUTH }, BadAnswer::HiddenSpend),
+        (Lies { spends: hide, leaves: forge, ..TRUTH }, BadAnswer::HiddenSpend),
+    ];
+    for (nth, (lies, answer)) in lies.into_iter().enumerate() {
+        let liar = runtime.block_on(serve_lies(&cluster, lies));
+        let seen = look(&cluster, &format!("misled-{nth}"), &phrase, Some(&liar));
+        assert_eq!(
+            (&seen.total, &seen.history, &seen.caught[..]),
+            (&truth.total, &truth.history, &[answer][..])
+        );
+    }
+
+    // A false set can pass only while it is of batches that are not final.
+    let of_the_next_batch = |leaves: &mut Leaves| {
+        forge(leaves);
+        leaves.under.batches += 1;
+    };
+    let careless = Lies { spends: hide, leaves: of_the_next_batch, ..TRUTH };
+    let careful = Lies { lookups: |spends| spends.fill(Default::default()), ..careless };
+    let [careless, careful] =
+        [careless, careful].map(|lies| runtime.block_on(serve_lies(&cluster, lies)));
+    assert_eq!(look(&cluster, "tipped-off", &phrase, Some(&careless)).total, truth.total);
+    let misled = look(&cluster, "misled", &phrase, Some(&careful));
+    assert!(!misled.read_whole_batches && misled.total != truth.total);
+    bob.json("withdraw 1 ETH --wait");
+    let mended = look(&cluster, "misled", &phrase, Some(&careful));
+    assert_eq!((&mended.total, &mended.caught[..]), (&truth.total, &[BadAnswer::HiddenSpend][..]));
+    let in_order = |mut history: Vec<(Event, Option<u64>)>| {
+        history.sort_by_key(|(event, batch)| (*batch, event.id));
+        history
+    };
+    for history in [mended.history, look(&cluster, "tipped-off", &phrase, None).history] {
+        assert_eq!(in_order(history), in_order(truth.history.clone()));
+    }
+}

@@ -1,0 +1,108 @@
+//! Opening the index, and adding batches to it.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rayon::prelude::*;
+use veil_chain::{Arrival, encode};
+use veil_disk::durable;
+use veil_protocol::{Digest, Frontier, InboxEntry, RollupState};
+
+use super::{Index, Tally};
+use crate::archive::{Archive, Records};
+
+const FILE: &str = "tallies-v1";
+/// The batches that are read at once, on every core.
+const BATCHES_A_STEP: u64 = 32;
+
+impl Index {
+    /// Keeps at most `sound` of the stored tallies, and none that is torn or past the archive's end.
+    pub fn open(
+        dir: &Path,
+        genesis: &RollupState,
+        archive: Archive,
+        sound: u64,
+    ) -> io::Result<Self> {
+        durable::create_dir(dir)?;
+        let (mut count, mut step) = (sound.min(archive.batches()), 1);
+        let tallies = loop {
+            match Records::open(dir, FILE, count) {
+                Err(_) if count > 0 => (count, step) = (count.saturating_sub(step), 2 * step),
+                opened => break opened?,
+            }
+        };
+        let (genesis, damaged_from) = (Arc::new(Tally::at(genesis)), Arc::new(u64::MAX.into()));
+        let index = Self { archive, genesis, tallies, inbox: Arc::default(), damaged_from };
+        index.read_inbox()?;
+        Ok(index)
+    }
+
+    /// The batches before the first whose tally has been found damaged.
+    pub fn sound_batches(&self) -> u64 {
+        self.batches().min(self.damaged_from.load(Relaxed))
+    }
+
+    pub fn is_abreast(&self, archive: &Archive) -> bool {
+        self.sound_batches() == self.batches() && self.batches() >= archive.batches()
+    }
+
+    /// With some more of the batches in `archive`.
+    pub fn grown(mut self, archive: Archive) -> io::Result<Self> {
+        self.archive = archive;
+        self.read_inbox()?;
+        let numbers = self.batches()..self.archive.batches().min(self.batches() + BATCHES_A_STEP);
+        let read = numbers.into_par_iter().map(|number| {
+            let (batch, nullifier_root) = self.archive.scan_batch(number)?;
+            Ok((batch.digest(), batch.new_notes(), batch, nullifier_root))
+        });
+        let (mut tally, mut records) = (self.after(self.batches())?, Vec::new());
+        for (digest, notes, batch, nullifier_root) in read.collect::<io::Result<Vec<_>>>()? {
+            let paid_exits = batch.exits.iter().filter(|(_, paid)| *paid).count();
+            tally.batches.push(digest);
+            tally.notes.extend(&notes);
+            tally.nullifiers += (paid_exits + batch.legs().count()) as u64;
+            tally.scan_bytes += borsh::object_length(&batch)? as u64;
+            tally = Tally {
+                last_batch: digest,
+                nullifier_root,
+                inbox_cursor: batch.inbox_cursor,
+                ..tally
+            };
+            records.push(encode(&tally));
+        }
+        self.tallies.append(records)?;
+        Ok(self)
+    }
+
+    fn read_inbox(&self) -> io::Result<()> {
+        loop {
+            let page = self.archive.inbox_page(self.inbox.read().len() as u64)?;
+            if page.is_empty() {
+                return Ok(());
+            }
+            let mut inbox = self.inbox.write();
+            for record in page {
+                inbox.push(match borsh::from_slice::<Arrival>(&record)?.entry {
+                    InboxEntry::Deposit(deposit) => (&deposit.account).into(),
+                    InboxEntry::Exit(exit) => (&exit.nullifier).into(),
+                });
+            }
+        }
+    }
+}
+
+impl Tally {
+    fn at(genesis: &RollupState) -> Self {
+        Self {
+            batches: Frontier::default(),
+            last_batch: Digest::ZERO,
+            notes: genesis.notes.clone(),
+            nullifiers: genesis.nullifiers,
+            nullifier_root: genesis.nullifier_root,
+            inbox_cursor: genesis.inbox_cursor,
+            scan_bytes: 0,
+        }
+    }
+}

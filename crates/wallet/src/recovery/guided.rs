@@ -1,0 +1,155 @@
+//! Finding one owner's final items by asking the operator, and believing only what the ledger backs.
+
+use std::collections::{BTreeMap, HashSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tonic::Status;
+use veil_api::guide::{Attestation, GUIDED_NULLIFIERS_MAX, Leaves};
+use veil_api::ledger::{BatchHead, Excerpt, Item, ProvenExcerpt, ScanLeg, Summary};
+use veil_protocol::{ChainId, Change, Nullifier, Seed};
+
+use crate::{BadAnswer, OwnedNote};
+
+/// An owner with more items than this, and [`ITEMS_A_BATCH`] more for each batch that they span, is
+/// quicker to read whole batches.
+const ITEMS_MAX: usize = 256;
+const ITEMS_A_BATCH: usize = 2;
+const REQUESTS_AT_ONCE: usize = 8;
+
+/// The operator, as a gateway or as a test's liar.
+pub(crate) trait Guide {
+    async fn find_spends(
+        &self,
+        nullifiers: &[Nullifier],
+        batches: u64,
+    ) -> Result<Vec<ProvenExcerpt>, Status>;
+
+    async fn open_leaves(&self, nullifiers: &[Nullifier], batches: u64) -> Result<Leaves, Status>;
+}
+
+/// Why the ledger has to be searched after all.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Unguided {
+    Silent,
+    Busy,
+    Lied(BadAnswer),
+}
+
+/// A search of the first `batches`, which the ledger sums up as `summary`.
+pub(crate) struct Inquiry<'a, G> {
+    pub guide: &'a G,
+    pub seed: &'a Seed,
+    pub chain: &'a ChainId,
+    pub batches: u64,
+    pub summary: Summary,
+}
+
+/// The items found so far, by batch and by place.
+#[derive(Default)]
+struct Findings(BTreeMap<u64, (BatchHead, BTreeMap<u32, Item>)>);
+
+impl<G: Guide> Inquiry<'_, G> {
+    /// The owner's `deposits`, and all that came of them and of `notes`, in order.
+    pub async fn follow(
+        &self,
+        notes: Vec<Nullifier>,
+        deposits: Vec<Excerpt>,
+    ) -> Result<Vec<Excerpt>, Unguided> {
+        let (mut findings, mut asked, mut items) = (Findings::default(), HashSet::new(), 0);
+        let (mut to_ask, mut news) = (notes, deposits);
+        loop {
+            for excerpt in news {
+                to_ask.extend(excerpt.items.iter().flat_map(|(_, item)| self.notes_made_by(item)));
+                items += excerpt.items.len();
+                findings.add(excerpt);
+            }
+            to_ask.retain(|nullifier| asked.insert(*nullifier));
+            if to_ask.is_empty() {
+                return Ok(findings.into_excerpts());
+            }
+            if is_busy(items, findings.span()) {
+                return Err(Unguided::Busy);
+            }
+            let answers =
+                in_parts(&to_ask, |part| self.guide.find_spends(part, self.batches)).await?;
+            let open = |proven: ProvenExcerpt| proven.open(self.batches, &self.summary.batch_root);
+            let opened = answers.into_iter().flatten().map(open).collect::<Option<_>>();
+            news = opened.ok_or(Unguided::Lied(BadAnswer::Unproven))?;
+            to_ask.clear();
+        }
+    }
+
+    /// Has the operator show that no final batch spent any of `notes`. Returns what it attested of
+    /// later batches to do so, which only their settlement can confirm.
+    pub async fn rule_out(&self, notes: &[Nullifier]) -> Result<Vec<Attestation>, Unguided> {
+        let answers = in_parts(notes, |part| self.guide.open_leaves(part, self.batches)).await?;
+        let mut later = Vec::new();
+        for (leaves, part) in answers.iter().zip(notes.chunks(GUIDED_NULLIFIERS_MAX)) {
+            let is_later = leaves.under.batches > self.batches;
+            let can_be_true = is_later || leaves.under == self.summary.attestation(self.batches);
+            if !can_be_true || !leaves.rule_out(part, self.summary.nullifiers) {
+                return Err(Unguided::Lied(BadAnswer::HiddenSpend));
+            }
+            later.extend((is_later && !later.contains(&leaves.under)).then_some(leaves.under));
+        }
+        Ok(later)
+    }
+
+    /// Keys do not depend on balances, so items can be followed in any order.
+    fn notes_made_by(&self, item: &Item) -> Vec<Nullifier> {
+        let Self { seed, chain, .. } = *self;
+        match item {
+            Item::Deposit { deposit, .. } => OwnedNote::deposited(seed, chain, deposit)
+                .iter()
+                .map(OwnedNote::nullifier)
+                .collect(),
+            Item::Exit { .. } => Vec::new(),
+            Item::Action { action, .. } => (action.legs().iter().filter(|leg| self.is_own(leg)))
+                .map(|leg| {
+                    Nullifier::of_key(&seed.successor_keys(chain, &leg.key, &leg.salt).key())
+                })
+                .collect(),
+        }
+    }
+
+    /// The number of legs in `excerpts` that a scan must follow.
+    pub fn own_legs(&self, excerpts: &[Excerpt]) -> usize {
+        let items = excerpts.iter().flat_map(|excerpt| &excerpt.items);
+        items.flat_map(|(_, item)| item.legs()).filter(|leg| self.is_own(leg)).count()
+    }
+
+    fn is_own(&self, leg: &ScanLeg) -> bool {
+        Change::decrypt(&leg.ciphertext, &self.seed.pad(self.chain, &leg.key, &leg.salt)).is_some()
+    }
+}
+
+/// Whether an owner with `items` in so many `batches` should read them whole.
+pub(crate) fn is_busy(items: usize, batches: u64) -> bool {
+    items > ITEMS_MAX + ITEMS_A_BATCH * batches as usize
+}
+
+impl Findings {
+    fn add(&mut self, Excerpt { head, items }: Excerpt) {
+        self.0.entry(head.number).or_insert((head, BTreeMap::new())).1.extend(items);
+    }
+
+    fn span(&self) -> u64 {
+        let ends = self.0.keys().next().zip(self.0.keys().next_back());
+        ends.map_or(0, |(first, last)| last - first + 1)
+    }
+
+    fn into_excerpts(self) -> Vec<Excerpt> {
+        let excerpt =
+            |(head, items): (_, BTreeMap<_, _>)| Excerpt { head, items: Vec::from_iter(items) };
+        self.0.into_values().map(excerpt).collect()
+    }
+}
+
+async fn in_parts<'a, T, F: Future<Output = Result<T, Status>>>(
+    nullifiers: &'a [Nullifier],
+    ask: impl Fn(&'a [Nullifier]) -> F,
+) -> Result<Vec<T>, Unguided> {
+    let questions = Vec::from_iter(nullifiers.chunks(GUIDED_NULLIFIERS_MAX).map(ask));
+    let answers = stream::iter(questions).buffered(REQUESTS_AT_ONCE).try_collect().await;
+    answers.map_err(|_| Unguided::Silent)
+}

@@ -1,0 +1,232 @@
+//! Catching up with final batches, by the cheapest way that is open: through the operator, by a
+//! search that the ledger's replicas cannot follow, or by reading every batch.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::time::Instant;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::timeout;
+use tonic::Status;
+use veil_api::gateway::GatewayClient;
+use veil_api::guide::{Attestation, Leaves};
+use veil_api::ledger::{Excerpt, Item, ProvenExcerpt, Summary};
+use veil_chain::Header;
+use veil_protocol::{DEADLINE_BLOCKS, Height, Nullifier};
+
+use super::connection::OPERATOR_PATIENCE;
+use super::receipts::keeps;
+use super::{Error, Notice, Wallet};
+use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
+use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
+use crate::{Activity, BadAnswer, Cursor};
+
+/// What the wallet took on the operator's word when it skipped the batches from `from` on.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Unconfirmed {
+    from: u64,
+    attestation: Attestation,
+    /// An honest operator has settled the attested batches by this height.
+    deadline: Height,
+}
+
+impl Wallet {
+    pub(super) async fn scan(&mut self, finalized: &Header) -> Result<(), Error> {
+        let is_trusted = self.confirm_attestations(finalized).await?;
+        let unread = self.settled.cursor().batch..finalized.rollup.batches;
+        if unread.is_empty() {
+            return Ok(());
+        }
+        let ledger = &self.connection.ledger;
+        if let Ok((before, after)) =
+            tokio::try_join!(ledger.summary(unread.start), ledger.summary(unread.end))
+        {
+            if after.scan_bytes.saturating_sub(before.scan_bytes)
+                <= self.connection.read_whole_up_to
+            {
+                return self.read_whole(unread).await;
+            }
+            if is_trusted && self.follow_guide(finalized, after).await? {
+                return Ok(());
+            }
+        }
+        self.search_ledger(unread).await
+    }
+
+    /// Has the next scan search the ledger for all that rests on the operator's word. Returns whether anything does.
+    pub(super) fn distrust_attestations(&mut self) -> bool {
+        self.state.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.deadline = 0);
+        !self.state.unconfirmed.is_empty()
+    }
+
+    /// Searches the ledger again wherever the operator's word has not come true. Returns whether it all has.
+    async fn confirm_attestations(&mut self, finalized: &Header) -> Result<bool, Error> {
+        while let Some(&Unconfirmed { from, attestation, deadline }) =
+            self.state.unconfirmed.first()
+        {
+            let batches = attestation.batches;
+            let truth = match batches <= finalized.rollup.batches {
+                true => self.connection.ledger.summary(batches).await.ok(),
+                false => None,
+            };
+            match truth.map(|summary| summary.attestation(batches) == attestation) {
+                Some(true) => {
+                    self.state.unconfirmed.remove(0);
+                    continue;
+                }
+                Some(false) => self.connection.notify(Notice::Distrusted(BadAnswer::HiddenSpend)),
+                None if finalized.height <= deadline && !finalized.frozen => break,
+                None => {}
+            }
+            self.search_ledger(from..self.settled.cursor().batch).await?;
+            self.state.unconfirmed.clear();
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the operator showed the way. If not, nothing has changed.
+    async fn follow_guide(&mut self, finalized: &Header, summary: Summary) -> Result<bool, Error> {
+        let (Cursor { batch: from, inbox }, batches) =
+            (self.settled.cursor(), finalized.rollup.batches);
+        let due = self.state.receipted.iter().filter(|held| held.receipt.promise.batch < batches);
+        let Ok(guide) = self.connection.gateway() else { return Ok(false) };
+        if is_busy(due.count(), batches - from) {
+            return Ok(false);
+        }
+        let deposits = self.connection.ledger.deposits(&self.account(), inbox, batches).await?;
+        let inquiry =
+            Inquiry { guide, seed: &self.seed, chain: self.rollup().chain(), batches, summary };
+        let (excerpts, attestations) = match self.inquire(&inquiry, deposits).await {
+            Ok(found) => found,
+            Err(Unguided::Silent | Unguided::Busy) => return Ok(false),
+            Err(Unguided::Lied(answer)) => {
+                self.connection.notify(Notice::Distrusted(answer));
+                return Ok(false);
+            }
+        };
+        excerpts.iter().for_each(|excerpt| self.take_excerpt(excerpt));
+        // A key can be revoked before its note is made.
+        self.settled.doubt(spent_by(&excerpts));
+        self.skip_to(Cursor { batch: batches, inbox: summary.inbox_cursor });
+        let deadline = finalized.height + 2 * DEADLINE_BLOCKS;
+        let unconfirmed =
+            attestations.into_iter().map(|attestation| Unconfirmed { from, attestation, deadline });
+        self.state.unconfirmed.extend(unconfirmed);
+        Ok(true)
+    }
+
+    async fn inquire(
+        &self,
+        inquiry: &Inquiry<'_, GatewayClient>,
+        deposits: Vec<Excerpt>,
+    ) -> Result<(Vec<Excerpt>, Vec<Attestation>), Unguided> {
+        let excerpts = inquiry.follow(self.settled.nullifiers().collect(), deposits).await?;
+        // Only the ledger may say that a receipt is broken.
+        let receipts = self.state.receipted.iter().map(|held| &held.receipt);
+        let mut due = receipts.filter(|receipt| receipt.promise.batch < inquiry.batches);
+        if !due.all(|receipt| excerpts.iter().any(|excerpt| keeps(excerpt, receipt))) {
+            return Err(Unguided::Silent);
+        }
+        let (mut after, spent) = (self.settled.clone(), spent_by(&excerpts));
+        excerpts.iter().for_each(|excerpt| after.scan_excerpt(excerpt, |_, _| ()));
+        // Half of a merge would go into the history as a trade.
+        if after.take_trail().len() != inquiry.own_legs(&excerpts) {
+            return Err(Unguided::Silent);
+        }
+        let unspent = Vec::from_iter(after.nullifiers().filter(|note| !spent.contains(note)));
+        let attestations = inquiry.rule_out(&unspent).await?;
+        Ok((excerpts, attestations))
+    }
+
+    async fn search_ledger(&mut self, batches: Range<u64>) -> Result<(), Error> {
+        for first in batches.clone().step_by(SPAN_BATCHES_MAX as usize) {
+            let span = first..batches.end.min(first + SPAN_BATCHES_MAX);
+            let Some(Retrieved { batches, inbox_cursor }) =
+                self.retrieve(span.clone(), batches.end).await
+            else {
+                self.read_whole(span).await?;
+                continue;
+            };
+            batches.iter().for_each(|batch| self.take_excerpt(&batch.excerpt(|_| true)));
+            self.skip_to(Cursor { batch: span.end, inbox: inbox_cursor });
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    /// `None` if the span has to be read whole.
+    async fn retrieve(&self, span: Range<u64>, batches: u64) -> Option<Retrieved> {
+        let (ledger, mut told) = (&self.connection.ledger, Instant::now());
+        if span.end - span.start < SPAN_BATCHES_MIN {
+            return None;
+        }
+        let tell = |batch| {
+            if told.elapsed() >= self.connection.checkpoint_every {
+                self.connection.notify(Notice::Scanning { batch, batches });
+                told = Instant::now();
+            }
+        };
+        retrieve(&(ledger, ledger.pair().await?), self.settled.clone(), span, tell).await.ok()?
+    }
+
+    async fn read_whole(&mut self, span: Range<u64>) -> Result<(), Error> {
+        let mut stream =
+            self.connection.ledger.scan(span.start).take((span.end - span.start) as usize);
+        let mut saved = Instant::now();
+        while let Some(batch) = stream.try_next().await? {
+            self.take_excerpt(&batch.excerpt(|_| true));
+            if saved.elapsed() >= self.connection.checkpoint_every {
+                self.save()?;
+                self.connection
+                    .notify(Notice::Scanning { batch: batch.number + 1, batches: span.end });
+                saved = Instant::now();
+            }
+        }
+        (self.settled.cursor().batch >= span.end).then_some(()).ok_or(Error::LedgerForgot)
+    }
+
+    /// `excerpt` must have all of the owner's items in its batch, and no earlier batch any more.
+    fn take_excerpt(&mut self, excerpt: &Excerpt) {
+        let mut events = Vec::new();
+        self.settled.scan_excerpt(excerpt, |_, event| events.push(event));
+        events.iter().for_each(|&event| self.state.history.settled(event, &excerpt.head));
+        // First, so that an action which settles in another place than promised still counts.
+        self.close_receipts(excerpt.head.number, Some(excerpt));
+        let trail = self.settled.take_trail();
+        let (chain, signatures) = (self.connection.rollup.chain(), &mut self.state.signatures);
+        trail.iter().for_each(|step| signatures.follow(&self.seed, chain, &step.leg));
+        let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
+        exits.for_each(|exit| signatures.forget(&exit.id));
+        self.witness(trail, &events, None);
+    }
+
+    fn skip_to(&mut self, cursor: Cursor) {
+        self.settled.advance(cursor);
+        self.close_receipts(cursor.batch - 1, None);
+    }
+}
+
+impl Guide for GatewayClient {
+    async fn find_spends(
+        &self,
+        nullifiers: &[Nullifier],
+        batches: u64,
+    ) -> Result<Vec<ProvenExcerpt>, Status> {
+        in_time(GatewayClient::find_spends(self, nullifiers, batches)).await
+    }
+
+    async fn open_leaves(&self, nullifiers: &[Nullifier], batches: u64) -> Result<Leaves, Status> {
+        in_time(GatewayClient::open_leaves(self, nullifiers, batches)).await
+    }
+}
+
+async fn in_time<T>(answer: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
+    timeout(OPERATOR_PATIENCE, answer).await.map_err(|_| Status::unavailable("no answer"))?
+}
+
+fn spent_by(excerpts: &[Excerpt]) -> HashSet<Nullifier> {
+    let items = excerpts.iter().flat_map(|excerpt| &excerpt.items);
+    items.map(|(_, item)| item).flat_map(Item::spent).collect()
+}

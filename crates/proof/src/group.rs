@@ -1,7 +1,7 @@
 //! A group of batches: each one's head, and one proof that answers the queries of all.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Statement, Violation};
+use veil_protocol::{GROUP_BATCHES_MAX, Statement, Violation};
 
 use crate::batch::{CheckedHead, Cut, check_head, group_rows, starks};
 use crate::deferred::Obligation;
@@ -11,8 +11,6 @@ use crate::stark::{ProverFault, Security};
 
 /// The most that [`group_rows`] may add up to in one group.
 pub const GROUP_ROWS_MAX: usize = queries::ROWS_MAX;
-/// The most batches in a group. Those of deposits alone take no rows.
-pub const GROUP_BATCHES_MAX: usize = 64;
 /// No proof of a group's queries is longer than this.
 pub const QUERIES_BYTES_MAX: usize = 256 << 10;
 

@@ -22,8 +22,8 @@ mod v1;
 
 pub use crate::batch::{CheckedHead, check_head, group_rows, prove_batch, verify_batch};
 pub use crate::group::{
-    AggregateError, GROUP_BATCHES_MAX, GROUP_ROWS_MAX, GroupProof, QUERIES_BYTES_MAX, aggregate,
-    security, verify_group, verify_queries,
+    AggregateError, GROUP_ROWS_MAX, GroupProof, QUERIES_BYTES_MAX, aggregate, security,
+    verify_group, verify_queries,
 };
 pub use crate::parts::{BATCH_PROOF_BYTES_MAX, HEAD_BYTES_MAX};
 pub use crate::posted::verify_posted;

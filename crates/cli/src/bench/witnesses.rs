@@ -4,9 +4,8 @@ use std::io::Write;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use veil_proof::GROUP_BATCHES_MAX;
 use veil_protocol::tree::LEAVES_MAX;
-use veil_protocol::{BATCH_ACTIONS_MAX, Witness};
+use veil_protocol::{BATCH_ACTIONS_MAX, GROUP_BATCHES_MAX, Witness};
 use veil_sample::{Mix, Sample};
 
 const NEW_LEAVES_MAX: u64 = (2 * BATCH_ACTIONS_MAX * GROUP_BATCHES_MAX) as u64;

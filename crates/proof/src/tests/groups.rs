@@ -6,7 +6,9 @@ use std::collections::HashSet;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::tree::LEAVES_MAX;
-use veil_protocol::{BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Digest, Frontier, Nullifier};
+use veil_protocol::{
+    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Digest, Frontier, GROUP_BATCHES_MAX, Nullifier,
+};
 
 use super::*;
 use crate::batch::Cut;

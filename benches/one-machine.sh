@@ -13,19 +13,23 @@ Usage: benches/one-machine.sh traffic RATE TRADERS SECONDS [FLAGS]
          Every trader holds 50 assets, and any two swap any two.
        benches/one-machine.sh wallet RATE LOTS SECONDS [FLAGS]
          One trader is in every trade, and owns only enough for LOTS of them.
+       benches/one-machine.sh maker RATE LOTS SECONDS [FLAGS]
+         The same traffic, and then times that trader's commands.
+       benches/one-machine.sh quotes RATE LEVELS SECONDS [FLAGS]
+         Requotes through `veil wallet serve`. PYTHON names an interpreter that has aiohttp.
 FLAGS go to `veil cluster up`. Needs jq and GNU time. VEIL names the program to measure,
 and SEED repeats the traffic of another run.
 END
   exit 2
 }
 
-[[ $# -ge 4 && $1 =~ ^(traffic|receipts|wide|wallet)$ ]] || usage
+[[ $# -ge 4 && $1 =~ ^(traffic|receipts|wide|wallet|maker|quotes)$ ]] || usage
 veil=${VEIL:-target/release/veil}
 seed=${SEED:-$RANDOM}
 work=$(mktemp -d)
 cluster=$work/cluster
 export VEIL_PASSPHRASE=benchmark
-trap '"$veil" cluster down --dir "$cluster" >/dev/null; rm -rf "$work"' EXIT
+trap 'jobs -p | xargs -r kill; "$veil" cluster down --dir "$cluster" >/dev/null; rm -rf "$work"' EXIT
 
 # timed LABEL COMMAND...
 timed() {
@@ -113,7 +117,7 @@ wide() {
 }
 
 # Trader 0 swaps all its lots for a second asset, one a trade, and then swaps the proceeds back.
-wallet() {
+one_trader() {
   mkdir "$work/trace"
   awk -v lots="$2" 'BEGIN {
     print "trader,asset,amount\n0,0," 100 * lots
@@ -127,8 +131,49 @@ wallet() {
     }
   }' >"$work/trace/trades.csv"
   load --trace "$work/trace"
+}
+
+wallet() {
+  one_trader "$@"
   jq -rs 'map(select(.outcome == "receipt").answered_ms) |
     "receipts a second: \(length * 1000 / max | round)"' "$work/out/history.jsonl"
+}
+
+# as OWNER COMMAND...
+as() { timed "$2, $1" "$veil" wallet --wallet "$work/$1" --cluster "$cluster" "${@:2}"; }
+
+maker() {
+  one_trader "$@"
+  restore "restore, maker" 0
+  restore "restore, taker" 1
+  for _ in 1 2 3; do
+    as 0 balance
+    as 0 sell 100 T0/T1 --price 1
+    as 1 buy 50 T0/T1 --price 1
+    as 0 orders
+    as 0 history --last 100
+    as 0 cancel --all
+  done
+  du -sh "$work/0"
+}
+
+quotes() {
+  local owner funds=(100000000 T0 100000000 T1 1000000000000 T2 1000 FEE)
+  export VEIL_TOKEN=$seed-benchmark-benchmark-benchmark-benchmark
+  for owner in maker taker; do
+    { as $owner new && as $owner faucet "${funds[@]}" && as $owner deposit "${funds[@]}" --wait; } >/dev/null
+    "$veil" wallet serve --wallet "$work/$owner" --cluster "$cluster" --listen 127.0.0.1:0 --json \
+      >"$work/$owner.json" &
+    while [[ ! -s $work/$owner.json && -e /proc/$! ]]; do sleep 0.1; done
+  done
+  local run=("${PYTHON:-python3}" "$(dirname "$0")/../examples/python/quote_rate.py")
+  run+=("$(jq -r .url "$work/maker.json")" --rate "$1" --levels "$2" --seconds "$3")
+  local taker
+  taker=--taker=$(jq -r .url "$work/taker.json")
+  echo "prices alone: $("${run[@]}")"
+  echo "signed: $("${run[@]}" --sign)"
+  echo "prices alone, with a taker: $("${run[@]}" "$taker")"
+  echo "signed, with a taker: $("${run[@]}" --sign "$taker")"
 }
 
 timed "first start" "$veil" cluster up --dir "$cluster" --detach "${@:5}"

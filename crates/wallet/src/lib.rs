@@ -2,7 +2,8 @@
 //!
 //! [`Purse`] is the core: it signs actions and keeps track of notes, in memory and with no I/O.
 //! [`Scanner`] rebuilds notes from the ledger. [`Wallet`] joins the two with an encrypted directory
-//! and the network, for one command at a time. `docs/trading.md` shows how to use each.
+//! and the network, for one command at a time. [`Desk`] keeps a maker's quotes beside it.
+//! `docs/trading.md` shows how to use each.
 
 mod amount;
 mod chain;
@@ -34,8 +35,9 @@ pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, recover_
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
-    Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
-    Exited, Limit, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState,
-    Orders, Outcome, ReplaceRequest, Request, RequestId, RevokeRequest, Status, Unfinished, Untold,
-    Verdict, Wallet, WithdrawRequest, Withdrawn, may_have_run,
+    Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Desk, Effect, Entry,
+    Error, Exited, Lifeline, Limit, News, Notice, OfferRequest, Order, OrderFill, OrderName,
+    OrderRequest, OrderState, Orders, Outcome, Quote, Quoted, ReplaceRequest, Request, RequestId,
+    Requote, Requoted, RevokeRequest, Standing, Status, Unfinished, Untold, Verdict, Wallet,
+    WithdrawRequest, Withdrawn, may_have_run,
 };

@@ -1,6 +1,7 @@
 //! `balance`.
 
 use serde::Serialize;
+use utoipa::ToSchema;
 use veil_protocol::Height;
 use veil_wallet::{Balance, Rollup, Wallet};
 
@@ -14,8 +15,8 @@ pub struct Command {
     wait: bool,
 }
 
-#[derive(Serialize)]
-struct Report {
+#[derive(Serialize, ToSchema)]
+pub struct BalanceReport {
     balances: Vec<Funds>,
     in_offers: Vec<Funds>,
     in_orders: Vec<Funds>,
@@ -28,14 +29,14 @@ struct Report {
     up_to_date: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 struct Unfinished {
     command: &'static str,
     request_id: Option<String>,
 }
 
 /// An offer, seen from the maker's side.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct OpenOffer {
     pub give: Funds,
     pub get: Funds,
@@ -54,27 +55,35 @@ impl Command {
 }
 
 pub fn print(session: &Session, wallet: &Wallet, balance: &Balance) -> anyhow::Result<()> {
-    let list = |totals| Funds::list(wallet.rollup(), totals);
-    let unfinished = |it: &veil_wallet::Unfinished| Unfinished {
-        command: it.request.verb(),
-        request_id: it.id.as_ref().map(|id| id.as_str().into()),
-    };
-    let report = Report {
-        balances: list(&balance.total),
-        in_offers: list(&balance.in_offers),
-        in_orders: list(&balance.in_orders),
-        exiting: list(&balance.exiting),
-        arriving: list(&balance.arriving),
-        offers: balance.offers.iter().map(|offer| OpenOffer::of(wallet.rollup(), offer)).collect(),
-        account: veil_protocol::Address(wallet.account()).to_string(),
-        ledger_balances: list(&balance.account),
-        unfinished: balance.unfinished.iter().map(unfinished).collect(),
-        up_to_date: balance.up_to_date,
-    };
+    let report = BalanceReport::new(wallet, balance);
     session.output.print(&report, report.lines().join("\n"))
 }
 
-impl Report {
+impl BalanceReport {
+    pub fn new(wallet: &Wallet, balance: &Balance) -> Self {
+        let list = |totals| Funds::list(wallet.rollup(), totals);
+        let unfinished = |it: &veil_wallet::Unfinished| Unfinished {
+            command: it.request.verb(),
+            request_id: it.id.as_ref().map(|id| id.as_str().into()),
+        };
+        Self {
+            balances: list(&balance.total),
+            in_offers: list(&balance.in_offers),
+            in_orders: list(&balance.in_orders),
+            exiting: list(&balance.exiting),
+            arriving: list(&balance.arriving),
+            offers: balance
+                .offers
+                .iter()
+                .map(|offer| OpenOffer::of(wallet.rollup(), offer))
+                .collect(),
+            account: veil_protocol::Address(wallet.account()).to_string(),
+            ledger_balances: list(&balance.account),
+            unfinished: balance.unfinished.iter().map(unfinished).collect(),
+            up_to_date: balance.up_to_date,
+        }
+    }
+
     fn lines(&self) -> Vec<String> {
         let width = self.balances.iter().map(|funds| funds.amount.len()).max().unwrap_or(0);
         let held = |funds: &Funds| format!("{:>width$} {}", funds.amount, funds.asset);

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{bail, ensure};
-use serde_json::json;
 use veil_protocol::{Address, Asset, Slot};
-use veil_wallet::{Amount, Effect, Exited, Request, Rollup, WithdrawRequest, Withdrawn};
+use veil_wallet::{Amount, Effect, Request, Rollup, Wallet, WithdrawRequest};
 
 use super::Session;
-use super::outcome::{Ended, Naming, Shown, other_effect, report};
-use super::session::{Funds, amount};
+use super::outcome::{self, Ended, Naming};
+use super::session::amount;
 
 #[derive(clap::Args)]
 pub struct Faucet {
@@ -64,105 +63,66 @@ pub struct Exit {
 impl Faucet {
     pub async fn run(self, session: &Session) -> Ended {
         let mut wallet = self.naming.open(session, "faucet").await?;
-        let slot = |(asset, amount)| match amount {
-            Amount::Units(amount) => Ok(Slot { asset, amount }),
-            Amount::All => bail!("the faucet needs an amount, as in 100 USDC"),
-        };
-        let slots = read_funds(wallet.rollup(), &self.funds)?.into_iter().map(slot);
-        let request = Request::Faucet(slots.collect::<anyhow::Result<_>>()?);
-        let outcome = wallet.run(self.naming.command(request, self.wait)).await;
-        report(session, wallet.rollup(), outcome, |effect| {
-            let Effect::Minted(funds) = effect else { return Err(other_effect()) };
-            let funds = Funds::list(wallet.rollup(), &funds);
-            let when = if self.wait { "now" } else { "with the next block" };
-            let text = format!("{} in the ledger account {when}.", Funds::sentence(&funds));
-            Ok(Shown { json: json!({ "funds": funds, "usable": self.wait }), text })
-        })
+        let request = faucet(wallet.rollup(), &self.funds)?;
+        outcome::run(session, &mut wallet, self.naming.command(request, self.wait)).await
     }
 }
 
 impl Deposit {
     pub async fn run(self, session: &Session) -> Ended {
         let mut wallet = self.naming.open(session, "deposit").await?;
-        let funds = match &self.funds[..] {
-            [word] if word.trim().eq_ignore_ascii_case("all") => None,
-            words => Some(read_funds(wallet.rollup(), words)?),
-        };
-        let outcome = wallet.run(self.naming.command(Request::Deposit(funds), self.wait)).await;
-        report(session, wallet.rollup(), outcome, |effect| {
-            let Effect::Deposited(funds) = effect else { return Err(other_effect()) };
-            let funds = Funds::list(wallet.rollup(), &funds);
-            let when = if self.wait { "now" } else { "once three more blocks make it final" };
-            let text = format!("Deposited {}. It can be traded {when}.", Funds::sentence(&funds));
-            Ok(Shown { json: json!({ "funds": funds, "usable": self.wait }), text })
-        })
+        let request = deposit(wallet.rollup(), &self.funds)?;
+        outcome::run(session, &mut wallet, self.naming.command(request, self.wait)).await
     }
 }
 
 impl Withdraw {
     pub async fn run(self, session: &Session) -> Ended {
         let mut wallet = self.naming.open(session, "withdraw").await?;
-        let asset = wallet.rollup().asset(&self.asset).map_err(anyhow::Error::from)?;
-        let amount = amount(wallet.rollup(), &self.amount, asset)?;
-        let payee = self.to.map_or(wallet.account(), |address| address.0);
-        let request = Request::Withdraw(WithdrawRequest { asset, amount, payee });
-        let outcome = wallet.run(self.naming.command(request, self.wait)).await;
-        let (rollup, payee) = (wallet.rollup(), Address(payee).to_string());
-        report(session, rollup, outcome, |effect| {
-            let Effect::Withdrew(Withdrawn { units, receipts, left_behind }) = effect else {
-                return Err(other_effect());
-            };
-            if left_behind > 0 {
-                let left = rollup.show(asset, left_behind);
-                eprintln!(
-                    "{left} stays, in open offers or orders, or in deposits that cannot be used yet"
-                );
-            }
-            let funds = Funds::new(rollup, asset, units);
-            let receipts: Vec<_> = receipts.iter().map(ToString::to_string).collect();
-            let when = if self.wait { "now" } else { "once its batch settles" };
-            let text = format!(
-                "Withdrew {funds} to {payee}. It is on the ledger {when}.\nReceipt: {}",
-                receipts.join("\nReceipt: ")
-            );
-            let json = json!({ "funds": [funds], "payee": payee, "receipts": receipts, "usable": self.wait });
-            Ok(Shown { json, text })
-        })
+        let request = withdrawal(&wallet, &self.amount, &self.asset, self.to)?;
+        outcome::run(session, &mut wallet, self.naming.command(request, self.wait)).await
     }
 }
 
 impl Exit {
     pub async fn run(self, session: &Session) -> Ended {
         let mut wallet = self.naming.open(session, "exit").await?;
-        let outcome = wallet.run(self.naming.command(Request::Exit, self.wait)).await;
-        report(session, wallet.rollup(), outcome, |effect| {
-            let Effect::Exited(Exited { demanded, frozen, finished, left, account }) = effect
-            else {
-                return Err(other_effect());
-            };
-            let [demanded, left, on_ledger] =
-                [demanded, left, account].map(|totals| Funds::list(wallet.rollup(), &totals));
-            let text = if finished {
-                format!("Nothing is left in the rollup. On the ledger: {}", or_nothing(&on_ledger))
-            } else {
-                let next = session.command("exit --wait");
-                format!(
-                    "Demanded {}. Still in the rollup: {}.\nThe operator must pay, or the rollup \
-                     freezes and the funds can be claimed. To see it through, run\n  {next}",
-                    or_nothing(&demanded),
-                    or_nothing(&left),
-                )
-            };
-            let json = json!({
-                "finished": finished,
-                "frozen": frozen,
-                "demanded": demanded,
-                "balances": left,
-                "ledger_balances": on_ledger,
-            });
-            Ok(Shown { json, text })
-        })
+        let command = self.naming.command(Request::Exit, self.wait);
+        let advise = |effect: &Effect, text: &mut String| {
+            if matches!(effect, Effect::Exited(exited) if !exited.finished) {
+                *text += &format!(" To see it through, run\n  {}", session.command("exit --wait"));
+            }
+            Ok(())
+        };
+        outcome::run_and(session, &mut wallet, command, advise).await
     }
+}
+
+pub fn faucet(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
+    let slot = |(asset, amount)| match amount {
+        Amount::Units(amount) => Ok(Slot { asset, amount }),
+        Amount::All => bail!("the faucet needs an amount, as in 100 USDC"),
+    };
+    read_funds(rollup, words)?.into_iter().map(slot).collect::<Result<_, _>>().map(Request::Faucet)
+}
+
+pub fn deposit(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
+    Ok(Request::Deposit(match words {
+        [word] if word.trim().eq_ignore_ascii_case("all") => None,
+        words => Some(read_funds(rollup, words)?),
+    }))
+}
+
+pub fn withdrawal(
+    wallet: &Wallet,
+    how_much: &str,
+    symbol: &str,
+    to: Option<Address>,
+) -> anyhow::Result<Request> {
+    let asset = wallet.rollup().asset(symbol)?;
+    let amount = amount(wallet.rollup(), how_much, asset)?;
+    let payee = to.map_or(wallet.account(), |address| address.0);
+    Ok(Request::Withdraw(WithdrawRequest { asset, amount, payee }))
 }
 
 /// Amounts of one asset add up, so the order of the words is no part of the terms.
@@ -183,8 +143,4 @@ fn read_funds(rollup: &Rollup, words: &[String]) -> anyhow::Result<BTreeMap<Asse
         funds.insert(asset, sum);
     }
     Ok(funds)
-}
-
-fn or_nothing(list: &[Funds]) -> String {
-    if list.is_empty() { "nothing".into() } else { Funds::sentence(list) }
 }

@@ -1,7 +1,7 @@
 //! `history`, as a table, JSON or CSV.
 
 use serde::Serialize;
-use serde_json::json;
+use utoipa::ToSchema;
 use veil_protocol::{Address, Asset, Height, Slot};
 use veil_wallet::{Activity, Entry, Rollup, Status};
 
@@ -12,17 +12,26 @@ pub struct Command {
     /// Print CSV, with the same columns as --json.
     #[arg(long, conflicts_with = "json")]
     csv: bool,
+    /// List only the latest N entries.
+    #[arg(long, value_name = "N")]
+    last: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct HistoryReport {
+    history: Vec<Row>,
 }
 
 /// A deposit or exit of several assets takes a row for each.
-#[derive(Clone, Default, Serialize)]
-struct Row<'a> {
+#[derive(Clone, Default, Serialize, ToSchema)]
+#[schema(as = HistoryRow)]
+struct Row {
     kind: &'static str,
     status: &'static str,
     gave_amount: Option<String>,
-    gave_asset: Option<&'a str>,
+    gave_asset: Option<String>,
     got_amount: Option<String>,
-    got_asset: Option<&'a str>,
+    got_asset: Option<String>,
     fee: String,
     batch: Option<u64>,
     block: Option<Height>,
@@ -35,17 +44,23 @@ struct Row<'a> {
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let mut wallet = session.open().await?;
-        let entries = wallet.history().await?;
-        let rows: Vec<_> = entries.iter().flat_map(|entry| rows(wallet.rollup(), entry)).collect();
-        let mut text = if self.csv { to_csv(&rows)? } else { to_table(&rows) };
+        let entries = wallet.latest_history(self.last.unwrap_or(usize::MAX)).await?;
+        let report = HistoryReport::new(wallet.rollup(), &entries);
+        let mut text = if self.csv { to_csv(&report.history)? } else { to_table(&report.history) };
         if !self.csv && entries.iter().any(|entry| entry.status.can_be_challenged()) {
             text += "\n`veil wallet challenge` holds the operator to each overdue or broken entry.";
         }
-        session.output.print(&json!({ "history": rows }), text)
+        session.output.print(&report, text)
     }
 }
 
-fn rows<'a>(rollup: &'a Rollup, entry: &Entry) -> Vec<Row<'a>> {
+impl HistoryReport {
+    pub fn new(rollup: &Rollup, entries: &[Entry]) -> Self {
+        Self { history: entries.iter().flat_map(|entry| rows(rollup, entry)).collect() }
+    }
+}
+
+fn rows(rollup: &Rollup, entry: &Entry) -> Vec<Row> {
     let leaving = |slot| (Some(slot), None);
     let (kind, flows): (_, Vec<(Option<Slot>, Option<Slot>)>) = match entry.event.activity {
         Activity::Deposit(note) => {
@@ -65,9 +80,9 @@ fn rows<'a>(rollup: &'a Rollup, entry: &Entry) -> Vec<Row<'a>> {
         kind,
         status: status_name(entry.status),
         gave_amount: gave.map(amount),
-        gave_asset: gave.map(|slot| rollup.symbol(slot.asset)),
+        gave_asset: gave.map(|slot| rollup.symbol(slot.asset).into()),
         got_amount: got.map(amount),
-        got_asset: got.map(|slot| rollup.symbol(slot.asset)),
+        got_asset: got.map(|slot| rollup.symbol(slot.asset).into()),
         fee: format!("{sign}{}", rollup.decimal(Asset::FEE, entry.event.fee.unsigned_abs())),
         batch: entry.batch,
         block: entry.block,
@@ -96,12 +111,9 @@ fn status_name(status: Status) -> &'static str {
 fn to_csv(rows: &[Row]) -> anyhow::Result<String> {
     let mut writer = csv::Writer::from_writer(Vec::new());
     for row in rows {
-        let [gave, got] = [row.gave_asset, row.got_asset].map(|symbol| symbol.map(as_text));
-        writer.serialize(Row {
-            gave_asset: gave.as_deref(),
-            got_asset: got.as_deref(),
-            ..row.clone()
-        })?;
+        let [gave_asset, got_asset] =
+            [&row.gave_asset, &row.got_asset].map(|it| it.as_deref().map(as_text));
+        writer.serialize(Row { gave_asset, got_asset, ..row.clone() })?;
     }
     // The writer takes its header from the first row, so an empty history borrows a blank one.
     if rows.is_empty() {
@@ -139,14 +151,14 @@ fn as_text(symbol: &str) -> String {
 }
 
 fn to_table(rows: &[Row]) -> String {
-    let funds = |amount: &Option<String>, asset: Option<&str>| {
-        amount.as_ref().zip(asset).map(|(amount, asset)| format!("{amount} {asset}"))
+    let funds = |amount: &Option<String>, asset: &Option<String>| {
+        amount.as_ref().zip(asset.as_ref()).map(|(amount, asset)| format!("{amount} {asset}"))
     };
     let cells = |row: &Row| {
         [
             Some(row.kind.to_owned()),
-            funds(&row.gave_amount, row.gave_asset),
-            funds(&row.got_amount, row.got_asset),
+            funds(&row.gave_amount, &row.gave_asset),
+            funds(&row.got_amount, &row.got_asset),
             Some(row.fee.clone()),
             Some(row.status.to_owned()),
             row.batch.map(|batch| batch.to_string()),
@@ -174,8 +186,8 @@ mod tests {
 
     #[test]
     fn a_symbol_stays_text_in_a_spreadsheet_and_an_ordinary_one_is_left_alone() {
-        let cell = |symbol| {
-            let csv = to_csv(&[Row { got_asset: Some(symbol), ..Row::default() }]).unwrap();
+        let cell = |symbol: &str| {
+            let csv = to_csv(&[Row { got_asset: Some(symbol.into()), ..Row::default() }]).unwrap();
             csv::Reader::from_reader(csv.as_bytes()).records().next().unwrap().unwrap()[5]
                 .to_owned()
         };

@@ -3,8 +3,9 @@
 use std::fmt;
 
 use serde::Serialize;
-use serde_json::json;
+use utoipa::ToSchema;
 use veil_api::exchange::{Market, Prices};
+use veil_protocol::Token;
 use veil_wallet::Rollup;
 
 use super::Session;
@@ -16,8 +17,21 @@ pub struct Book {
     market: String,
 }
 
-#[derive(Serialize)]
-struct PricesRow {
+#[derive(Serialize, ToSchema)]
+pub struct MarketsReport {
+    tokens: Vec<TokenRow>,
+    /// `null` if the exchange did not answer.
+    markets: Option<Vec<PricesRow>>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct TokenRow {
+    symbol: String,
+    decimals: u8,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct PricesRow {
     market: String,
     bid: Option<String>,
     ask: Option<String>,
@@ -34,28 +48,29 @@ impl Book {
 
 pub async fn list(session: &Session) -> anyhow::Result<()> {
     let wallet = session.open().await?;
-    let (rollup, tokens) = (wallet.rollup(), wallet.rollup().tokens());
-    let row = |(market, prices)| PricesRow::new(rollup, market, prices);
-    let markets: Option<Vec<_>> = match wallet.markets().await {
-        Ok(markets) => Some(markets.into_iter().map(row).collect()),
-        Err(error) => {
-            eprintln!("the markets are unknown: {error}");
-            None
-        }
-    };
-    let symbols: Vec<_> = tokens.iter().map(|token| token.symbol.as_str()).collect();
+    let markets =
+        wallet.markets().await.inspect_err(|it| eprintln!("the markets are unknown: {it}"));
+    let report = MarketsReport::new(wallet.rollup(), markets.ok());
+    let symbols: Vec<_> = report.tokens.iter().map(|token| token.symbol.as_str()).collect();
     let mut lines = vec![format!("Tokens: {}", symbols.join(", "))];
-    lines.extend(markets.iter().flatten().map(ToString::to_string));
-    if markets.as_ref().is_some_and(Vec::is_empty) {
+    lines.extend(report.markets.iter().flatten().map(ToString::to_string));
+    if report.markets.as_ref().is_some_and(Vec::is_empty) {
         lines.push("No order rests in any market. Any two tokens make one.".into());
     }
-    let tokens = tokens.iter().map(|it| json!({ "symbol": it.symbol, "decimals": it.decimals }));
-    let json = json!({ "tokens": Vec::from_iter(tokens), "markets": markets });
-    session.output.print(&json, lines.join("\n"))
+    session.output.print(&report, lines.join("\n"))
+}
+
+impl MarketsReport {
+    pub fn new(rollup: &Rollup, markets: Option<Vec<(Market, Prices)>>) -> Self {
+        let token = |it: &Token| TokenRow { symbol: it.symbol.clone(), decimals: it.decimals };
+        let row = |(market, prices)| PricesRow::new(rollup, market, prices);
+        let markets = markets.map(|markets| markets.into_iter().map(row).collect());
+        Self { tokens: rollup.tokens().iter().map(token).collect(), markets }
+    }
 }
 
 impl PricesRow {
-    fn new(rollup: &Rollup, market: Market, prices: Prices) -> Self {
+    pub fn new(rollup: &Rollup, market: Market, prices: Prices) -> Self {
         let [bid, ask] =
             [prices.bid, prices.ask].map(|best| best.map(|price| rollup.show_price(price, market)));
         Self { market: rollup.show_market(market), bid, ask }

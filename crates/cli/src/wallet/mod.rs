@@ -2,6 +2,7 @@
 
 mod balance;
 mod challenge;
+mod effects;
 mod funding;
 mod history;
 mod keys;
@@ -10,6 +11,7 @@ mod order_rows;
 mod orders;
 mod outcome;
 mod phrase_prompt;
+mod serve;
 mod session;
 mod swaps;
 
@@ -75,6 +77,8 @@ enum Verb {
     Exit(funding::Exit),
     /// Challenge broken and overdue receipts, and collect the compensation.
     Challenge(challenge::Command),
+    /// Serve the wallet to programs on this machine, as a JSON API with a WebSocket feed.
+    Serve(serve::Command),
 }
 
 impl Command {
@@ -112,6 +116,7 @@ impl Verb {
             Self::Book(command) => command.run(session).await?,
             Self::History(command) => command.run(session).await?,
             Self::Challenge(command) => command.run(session).await?,
+            Self::Serve(command) => command.run(session).await?,
             Self::Exit(command) => command.run(session).await?,
         }
         Ok(())

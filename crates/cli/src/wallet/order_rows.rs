@@ -3,15 +3,16 @@
 use std::fmt;
 
 use serde::Serialize;
+use utoipa::ToSchema;
 use veil_api::exchange::{Ending, Market, Rate, Side};
 use veil_protocol::Height;
-use veil_wallet::{Order, OrderFill, OrderState, Rollup};
+use veil_wallet::{Order, OrderFill, OrderState, Orders, Rollup};
 
-use super::outcome::Shown;
+use super::effects::Shown;
 use super::session::Funds;
 
-#[derive(Serialize)]
-struct OrderRow {
+#[derive(Serialize, ToSchema)]
+pub struct OrderRow {
     id: String,
     market: String,
     side: &'static str,
@@ -24,6 +25,7 @@ struct OrderRow {
     filled: String,
     /// What the filled part was traded for, in the quote asset.
     value: String,
+    /// `open`, `filled`, `cancelled`, `replaced`, `expired`, `unknown` or `lost`.
     status: &'static str,
     reason: Option<String>,
     expires_at_height: Height,
@@ -31,34 +33,59 @@ struct OrderRow {
     at_market: bool,
 }
 
-#[derive(Serialize)]
-struct FillRow {
+#[derive(Serialize, ToSchema)]
+pub struct FillRow {
     base: Funds,
     quote: Funds,
     price: Option<String>,
     receipt: Option<String>,
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct OrderDetails {
+    #[serde(flatten)]
+    order: Box<OrderRow>,
+    fills: Vec<FillRow>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct OrdersReport {
+    orders: Vec<OrderRow>,
+    /// Whether every exchange answered.
+    up_to_date: bool,
+}
+
 /// One order, with its fills and their receipts.
-pub fn with_fills(rollup: &Rollup, order: &Order) -> anyhow::Result<Shown> {
+pub fn with_fills(rollup: &Rollup, order: &Order) -> Shown<OrderDetails> {
     let fills = order.fills.iter().map(|fill| FillRow::new(rollup, order.terms.market, fill));
-    let (row, fills) = (OrderRow::new(rollup, order), Vec::from_iter(fills));
+    let (order, fills) = (OrderRow::new(rollup, order), Vec::from_iter(fills));
     let lines: String = fills.iter().map(|fill| format!("\n  {fill}")).collect();
-    let mut json = serde_json::to_value(&row)?;
-    json["fills"] = serde_json::to_value(fills)?;
-    Ok(Shown { json, text: format!("{row}{lines}") })
+    Shown { text: format!("{order}{lines}"), value: OrderDetails { order: order.into(), fills } }
 }
 
 /// A line for each order.
-pub fn listed(rollup: &Rollup, orders: &[Order]) -> Shown {
+pub fn listed(rollup: &Rollup, orders: &[Order]) -> Shown<Vec<OrderRow>> {
     let rows: Vec<_> = orders.iter().map(|order| OrderRow::new(rollup, order)).collect();
     let lines: Vec<_> = rows.iter().map(OrderRow::to_string).collect();
     let text = if lines.is_empty() { "No order is open.".into() } else { lines.join("\n") };
-    Shown { json: serde_json::json!({ "orders": rows }), text }
+    Shown { value: rows, text }
+}
+
+pub fn found(rollup: &Rollup, found: &Orders) -> Shown<OrdersReport> {
+    let Shown { value: orders, mut text } = listed(rollup, &found.orders);
+    if !found.up_to_date && orders.is_empty() {
+        text =
+            "This directory knows of no open order, but not every exchange could be asked.".into();
+    }
+    Shown { value: OrdersReport { orders, up_to_date: found.up_to_date }, text }
+}
+
+pub fn side_name(side: Side) -> &'static str {
+    if side == Side::Buy { "buy" } else { "sell" }
 }
 
 impl OrderRow {
-    fn new(rollup: &Rollup, order: &Order) -> Self {
+    pub fn new(rollup: &Rollup, order: &Order) -> Self {
         let (terms, market) = (&order.terms, order.terms.market);
         let limit = rollup.show_price(terms.price, market);
         let average = Rate::new(order.value(), order.filled().into());
@@ -67,7 +94,7 @@ impl OrderRow {
         Self {
             id: order.id.to_string(),
             market: rollup.show_market(market),
-            side: if terms.side == Side::Buy { "buy" } else { "sell" },
+            side: side_name(terms.side),
             amount: rollup.decimal(market.base, terms.size),
             price: if order.at_market { average_price.clone() } else { Some(limit.clone()) },
             limit,
@@ -82,7 +109,7 @@ impl OrderRow {
     }
 }
 
-fn status(state: &OrderState) -> (&'static str, Option<String>) {
+pub fn status(state: &OrderState) -> (&'static str, Option<String>) {
     let (status, reason) = match state {
         OrderState::Open => return ("open", None),
         OrderState::Sent => ("unknown", "it was sent, and its exchange has not answered".into()),
@@ -102,7 +129,7 @@ fn status(state: &OrderState) -> (&'static str, Option<String>) {
 }
 
 impl FillRow {
-    fn new(rollup: &Rollup, market: Market, fill: &OrderFill) -> Self {
+    pub fn new(rollup: &Rollup, market: Market, fill: &OrderFill) -> Self {
         let price = Rate::new(fill.value.into(), fill.size.into());
         Self {
             base: Funds::new(rollup, market.base, fill.size.into()),

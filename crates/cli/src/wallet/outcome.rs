@@ -1,15 +1,16 @@
 //! Telling a person or a script how a command ended.
 
-use std::fmt::Write;
 use std::process::ExitCode;
 
-use serde_json::{Value, json};
+use serde::Serialize;
+use utoipa::ToSchema;
 use veil_protocol::Asset;
 use veil_wallet::{
-    Command, Cost, Effect, Error, Outcome, Request, RequestId, Rollup, Verdict, Wallet,
+    Command, Effect, Error, Outcome, Request, RequestId, Rollup, Untold, Verdict, Wallet,
 };
 
 use super::Session;
+use super::effects::{self, EffectRow, Shown};
 use super::session::Funds;
 use crate::describe;
 
@@ -24,22 +25,56 @@ pub struct Naming {
     pub request_id: Option<RequestId>,
 }
 
-/// A result, for scripts and for people.
-pub struct Shown {
-    pub json: Value,
-    pub text: String,
+/// A command that has taken effect.
+#[derive(Serialize, ToSchema)]
+pub struct Done<T> {
+    #[schema(value_type = String, example = "done")]
+    outcome: Verdict,
+    /// An earlier run did the work, and this one only finished or reported it.
+    repeated: bool,
+    /// What its moves between the wallet's own notes cost.
+    fee: Funds,
+    /// Their receipts.
+    moves: Vec<String>,
+    /// The orders that it took off a book.
+    ended_orders: Vec<String>,
+    #[serde(flatten)]
+    effect: T,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct FailureReport {
+    /// `refused`, `failed` or `unknown`.
+    #[schema(value_type = String)]
+    outcome: Verdict,
+    error: ErrorRow,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ErrorRow {
+    /// The outcome again.
+    #[schema(value_type = String)]
+    kind: Verdict,
+    message: String,
+    /// `null` unless the cause is one that passes.
+    retry_after_ms: Option<u32>,
+    repeated: bool,
+    /// What the moves that it made all the same cost.
+    fee: Option<Funds>,
+    moves: Vec<String>,
+    ended_orders: Vec<String>,
 }
 
 /// Why a command has no result, and what it did all the same.
 pub struct Failure {
-    cause: anyhow::Error,
-    verdict: Verdict,
+    pub cause: anyhow::Error,
+    pub verdict: Verdict,
     repeated: bool,
     /// The fee and the receipts of its moves, if it made any.
     paid: Option<Box<(Funds, Vec<String>)>>,
     ended_orders: Vec<String>,
     /// Stands for the command until this has been printed.
-    untold: Option<veil_wallet::Untold>,
+    untold: Option<Untold>,
 }
 
 pub type Ended = Result<(), Failure>;
@@ -66,42 +101,53 @@ impl Naming {
     }
 }
 
-/// Prints `outcome`, and only then lets the wallet forget it.
-pub fn report(
+/// Runs `command`, prints its outcome, and only then lets the wallet forget it.
+pub async fn run(session: &Session, wallet: &mut Wallet, command: Command) -> Ended {
+    run_and(session, wallet, command, |_, _| Ok(())).await
+}
+
+/// [`run`], with a last step that can add to the text.
+pub async fn run_and(
     session: &Session,
-    rollup: &Rollup,
-    outcome: Outcome,
-    show: impl FnOnce(Effect) -> anyhow::Result<Shown>,
+    wallet: &mut Wallet,
+    command: Command,
+    finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
 ) -> Ended {
+    let outcome = wallet.run(command.clone()).await;
+    let (Shown { value, text }, untold) = judge(wallet.rollup(), &command, outcome, finish)?;
+    if value.repeated {
+        eprintln!("an earlier run of this command did this, so it is not done again");
+    }
+    let printed = session.output.print(&value, text);
+    printed.map_err(|cause| Failure { verdict: Verdict::Unknown, ..cause.into() })?;
+    forget(untold);
+    Ok(())
+}
+
+/// Puts `outcome` into words.
+pub fn judge(
+    rollup: &Rollup,
+    command: &Command,
+    outcome: Outcome,
+    finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
+) -> Result<(Shown<Done<EffectRow>>, Untold), Failure> {
     let Outcome { result, verdict, repeated, cost, ended_orders, untold } = outcome;
-    let Cost { fee, moves } = cost;
-    let fee = Funds::new(rollup, Asset::FEE, fee.into());
-    let moves: Vec<_> = moves.iter().map(ToString::to_string).collect();
+    let (fee, moves) =
+        (Funds::new(rollup, Asset::FEE, cost.fee.into()), effects::in_hex(&cost.moves));
     let ended_orders: Vec<_> = ended_orders.iter().map(ToString::to_string).collect();
-    let print = |effect| {
-        let Shown { mut json, mut text } = show(effect)?;
-        if repeated {
-            eprintln!("an earlier run of this command did this, so it is not done again");
-        }
-        let unnamed: Vec<_> = ended_orders.iter().filter(|id| !text.contains(*id)).collect();
-        text.extend(unnamed.into_iter().map(|id| format!("\n{}", ended_text(id))));
-        if !moves.is_empty() {
-            write!(text, "\nThat took {}.", moves_text(&fee, &moves))?;
-        }
-        let common = [
-            ("outcome", json!(Verdict::Done)),
-            ("repeated", json!(repeated)),
-            ("fee", json!(fee)),
-            ("moves", json!(moves)),
-            ("ended_orders", json!(ended_orders)),
-        ];
-        common.into_iter().for_each(|(field, value)| json[field] = value);
-        session.output.print(&json, text)
+    let show = |effect| {
+        let mut shown = effects::show(rollup, command, &effect, &cost)?;
+        finish(&effect, &mut shown.text).map(|()| shown)
     };
-    let (cause, verdict, untold) = match result.map(print) {
-        Ok(Ok(())) => {
-            forget(untold);
-            return Ok(());
+    let (cause, verdict, untold) = match result.map(show) {
+        Ok(Ok(Shown { value: effect, mut text })) => {
+            let unnamed: Vec<_> = ended_orders.iter().filter(|id| !text.contains(*id)).collect();
+            text.extend(unnamed.into_iter().map(|id| format!("\n{}", ended_text(id))));
+            text.extend(
+                (!moves.is_empty()).then(|| format!("\nThat took {}.", moves_text(&fee, &moves))),
+            );
+            let value = Done { outcome: verdict, repeated, fee, moves, ended_orders, effect };
+            return Ok((Shown { value, text }, untold));
         }
         // It has taken effect, and only a rerun can say how.
         Ok(Err(cause)) => (cause, Verdict::Unknown, None),
@@ -111,11 +157,6 @@ pub fn report(
     Err(Failure { cause, verdict, repeated, paid, ended_orders, untold })
 }
 
-/// For a match on the one effect that a request can have.
-pub fn other_effect() -> anyhow::Error {
-    anyhow::anyhow!("the wallet has saved another kind of outcome for this request")
-}
-
 impl Failure {
     /// Prints it, and returns the status with which `veil` ends.
     pub fn print(mut self, output: crate::Output, session: Option<&Session>) -> ExitCode {
@@ -123,7 +164,7 @@ impl Failure {
             self.cause = session.advise(self.cause);
         }
         // One of the two streams is enough.
-        let _ = output.json.then(|| output.print(&self.json(), ""));
+        let _ = output.json.then(|| output.print(&self.report(), ""));
         eprintln!("error: {}", self.message());
         self.untold.into_iter().for_each(forget);
         if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
@@ -144,28 +185,29 @@ impl Failure {
         lines.join("\n")
     }
 
-    fn json(&self) -> Value {
+    pub fn report(&self) -> FailureReport {
         let (fee, moves) = self.paid.as_deref().cloned().unzip();
-        json!({
-            "outcome": self.verdict,
-            "error": {
-                "kind": self.verdict,
-                "message": self.message(),
-                "retry_after_ms": self.cause.downcast_ref().and_then(Error::retry_after_ms),
-                "repeated": self.repeated,
-                "fee": fee,
-                "moves": moves.unwrap_or_default(),
-                "ended_orders": self.ended_orders,
-            },
-        })
+        let error = ErrorRow {
+            kind: self.verdict,
+            message: self.message(),
+            retry_after_ms: self.cause.downcast_ref().and_then(Error::retry_after_ms),
+            repeated: self.repeated,
+            fee,
+            moves: moves.unwrap_or_default(),
+            ended_orders: self.ended_orders.clone(),
+        };
+        FailureReport { outcome: self.verdict, error }
     }
 }
 
-/// An error before anything was sent.
+/// An error that came with no verdict of its own.
 impl From<anyhow::Error> for Failure {
     fn from(cause: anyhow::Error) -> Self {
-        let is_refusal = cause.downcast_ref().is_some_and(Error::is_refusal);
-        let verdict = if is_refusal { Verdict::Refused } else { Verdict::Failed };
+        let verdict = match cause.downcast_ref() {
+            Some(Error::Unknown) => Verdict::Unknown,
+            Some(error) if error.is_refusal() => Verdict::Refused,
+            _ => Verdict::Failed,
+        };
         let (repeated, ended_orders) = (false, Vec::new());
         Self { cause, verdict, repeated, paid: None, ended_orders, untold: None }
     }
@@ -177,7 +219,7 @@ impl From<Error> for Failure {
     }
 }
 
-fn forget(untold: veil_wallet::Untold) {
+fn forget(untold: Untold) {
     if let Err(error) = untold.reported() {
         eprintln!("the next such command will be taken for a rerun of this one: {error}");
     }
@@ -196,6 +238,7 @@ fn moves_text(fee: &Funds, moves: &[String]) -> String {
 mod tests {
     use std::time::Duration;
 
+    use serde_json::{Value, json};
     use veil_api::exchange::Ending;
     use veil_protocol::Unavailable;
 
@@ -209,7 +252,7 @@ mod tests {
             (Error::NotPlaced(Ending::Refused(busy())), "refused", json!(1000)),
             (Error::NoGateway, "failed", Value::Null),
         ] {
-            let printed = Failure::from(error).json();
+            let printed = json!(Failure::from(error).report());
             assert_eq!([&printed["outcome"], &printed["error"]["kind"]], [kind; 2]);
             assert_eq!(printed["error"]["retry_after_ms"], retry_after_ms);
         }

@@ -32,7 +32,7 @@ pub struct Session {
 }
 
 /// An amount of an asset, as every JSON result shows it.
-#[derive(Clone, Serialize)]
+#[derive(Clone, Serialize, utoipa::ToSchema)]
 pub struct Funds {
     pub asset: String,
     pub amount: String,

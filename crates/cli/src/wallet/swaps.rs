@@ -5,14 +5,14 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use serde_json::{Value, json};
 use veil_disk::durable;
-use veil_wallet::{Effect, OfferRequest, Outcome, Request, RevokeRequest, Rollup, Swap, Wallet};
+use veil_wallet::{Effect, OfferRequest, Request, RevokeRequest, Rollup, Swap, Wallet};
 
 use super::Session;
-use super::balance::OpenOffer;
-use super::outcome::{Ended, Naming, Shown, other_effect, report};
-use super::session::{Funds, lifetime_ms};
+use super::outcome::{self, Ended, Naming};
+use super::session::lifetime_ms;
+
+pub const USUAL_LIFETIME: &str = "1h";
 
 #[derive(clap::Args)]
 pub struct Offer {
@@ -26,7 +26,7 @@ pub struct Offer {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// How long the offer stays open.
-    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = lifetime_ms)]
+    #[arg(long, value_name = "DURATION", default_value = USUAL_LIFETIME, value_parser = lifetime_ms)]
     expires: u64,
     #[command(flatten)]
     naming: Naming,
@@ -70,25 +70,24 @@ impl Offer {
             return Err(self.occupied().into());
         }
 
-        let outcome = wallet.run(command).await;
-        let (rollup, receipts) = (wallet.rollup(), receipts_of_moves(&outcome));
-        report(session, rollup, outcome, |effect| {
-            let Effect::Offered(offer) = effect else { return Err(other_effect()) };
-            let (terms, out) = (OpenOffer::of(rollup, &offer), self.out.display());
-            let mut text = format!("Offered {terms}. Send {out} to the taker.");
+        let (rollup, out) = (wallet.rollup().clone(), self.out.display());
+        let write = |effect: &Effect, text: &mut String| {
+            let Effect::Offered(offer) = effect else { return Ok(()) };
             if is_free {
-                let written = durable::write(&path, offer.to_text(rollup).as_bytes());
+                let written = durable::write(&path, offer.to_text(&rollup).as_bytes());
                 written.context("the offer is made, but its file cannot be written")?;
-            } else if read_offer(&path, rollup).ok().as_ref() != Some(&offer) {
+            } else if read_offer(&path, &rollup).ok().as_ref() != Some(offer) {
                 ensure!(self.naming.request_id.is_some(), self.occupied());
-                let offer = offer.to_text(rollup);
-                text = format!("Offered {terms}. {out} now holds something else. It was:\n{offer}");
+                *text += &format!(
+                    " {out} now holds something else. It was:\n{}",
+                    offer.to_text(&rollup)
+                );
+                return Ok(());
             }
-            let mut json = serde_json::to_value(terms)?;
-            json["receipts"] = receipts;
-            json["file"] = serde_json::from_str(&offer.to_text(rollup))?;
-            Ok(Shown { json, text })
-        })
+            *text += &format!(" Send {out} to the taker.");
+            Ok(())
+        };
+        outcome::run_and(session, &mut wallet, command, write).await
     }
 
     /// Checked first, because making the offer costs a fee and sets funds aside.
@@ -115,14 +114,12 @@ impl Accept {
         let mut wallet = self.naming.open(session, "accept").await?;
         let offer = read_offer(&self.file, wallet.rollup());
         let offer = offer.map_err(|cause| self.naming.unstarted(session, "accept", cause))?;
-        let [gave, got] = [offer.swap.get, offer.swap.give].map(|f| Funds::of(wallet.rollup(), f));
-        let outcome = wallet.run(self.naming.command(Request::Accept(offer.into()), false)).await;
-        report(session, wallet.rollup(), outcome, |effect| {
-            let Effect::Accepted(receipt) = effect else { return Err(other_effect()) };
-            let text = format!("Gave {gave} and got {got}.\nReceipt: {receipt}");
-            let json = json!({ "gave": gave, "got": got, "receipt": receipt.to_string() });
-            Ok(Shown { json, text })
-        })
+        outcome::run(
+            session,
+            &mut wallet,
+            self.naming.command(Request::Accept(offer.into()), false),
+        )
+        .await
     }
 }
 
@@ -137,28 +134,9 @@ impl Revoke {
             None if self.all => RevokeRequest::Everything,
             None => RevokeRequest::Offers,
         };
-        let outcome = wallet.run(self.naming.command(Request::Revoke(request), false)).await;
-        let (has_moved, receipts) = (!outcome.cost.moves.is_empty(), receipts_of_moves(&outcome));
-        report(session, wallet.rollup(), outcome, |effect| {
-            let Effect::Revoked(revoked) = effect else { return Err(other_effect()) };
-            let revoked: Vec<_> =
-                revoked.iter().map(|offer| OpenOffer::of(wallet.rollup(), offer)).collect();
-            let offers = revoked.iter().map(|it| format!("Revoked {} for {}.", it.give, it.get));
-            let last = match (self.all, &self.file, has_moved) {
-                (true, ..) => Some("Nothing that this phrase has signed can trade any more."),
-                (_, Some(_), _) => None,
-                (.., true) => Some("No offer is open now, from this device or another."),
-                (.., false) => Some("No offer is open."),
-            };
-            let lines: Vec<_> = offers.chain(last.map(String::from)).collect();
-            let json = json!({ "revoked": revoked, "receipts": receipts });
-            Ok(Shown { json, text: lines.join("\n") })
-        })
+        outcome::run(session, &mut wallet, self.naming.command(Request::Revoke(request), false))
+            .await
     }
-}
-
-fn receipts_of_moves(outcome: &Outcome) -> Value {
-    outcome.cost.moves.iter().map(ToString::to_string).collect()
 }
 
 /// Whether writing to `path` would lose nothing: it is empty, or holds an offer that has ended.

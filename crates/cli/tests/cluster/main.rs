@@ -27,6 +27,7 @@ mod outcomes;
 mod outrunning;
 mod privacy;
 mod processes;
+mod serve;
 mod shipping;
 mod trading;
 mod truth;

@@ -44,8 +44,14 @@ fn a_request_id_gives_its_first_outcome_for_ever_and_binds_its_terms() {
         "cancel --all",
         "sell 1 ETH/USDC --price 70",
     ];
-    let run = |(n, line)| alice.json(&format!("{line} --request-id=-{n}"));
-    let mut first: Vec<_> = lines.into_iter().enumerate().map(run).collect();
+    // A busy operator's refusal is an outcome too, so each try has an id of its own.
+    let run = |line: &str| {
+        eventually(line, || {
+            let named = format!("{line} --request-id=-{}", rand::random::<u32>());
+            Some((success(&alice.run(&format!("{named} --json")))?, named))
+        })
+    };
+    let (mut first, named): (Vec<_>, Vec<_>) = lines.into_iter().map(run).unzip();
     assert!(first.iter().all(|report| report["repeated"] == false && report["outcome"] == "done"));
     assert_eq!(alice.ends("withdraw 500 USDC --request-id big", "refused")["repeated"], false);
     alice.json("faucet 500 USDC");
@@ -54,10 +60,10 @@ fn a_request_id_gives_its_first_outcome_for_ever_and_binds_its_terms() {
 
     let before = (alice.json("balance"), alice.json("history"));
     first.iter_mut().for_each(|report| report["repeated"] = true.into());
-    assert_eq!(Vec::from_iter(lines.into_iter().enumerate().map(run)), first);
+    assert_eq!(Vec::from_iter(named.iter().map(|line| alice.json(line))), first);
     assert_eq!(alice.ends("withdraw 500 USDC --request-id big", "refused")["repeated"], true);
     for other_terms in ["withdraw 8 USDC", "faucet 7 USDC"] {
-        let error = alice.ends(&format!("{other_terms} --request-id=-2"), "failed");
+        let error = alice.ends(&named[2].replace("withdraw 7 USDC", other_terms), "failed");
         assert!(error["message"].as_str().unwrap().contains("other terms"));
     }
     assert_eq!((alice.json("balance"), alice.json("history")), before);

@@ -119,6 +119,21 @@ fn a_hard_cancel_from_another_device_spends_the_note_and_names_every_order_that_
 }
 
 #[test]
+fn a_fill_is_not_credited_to_an_earlier_order_on_the_same_note() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (laptop, phrase) = cluster.trader("laptop", "10 ETH 1 FEE");
+    let (bob, _) = cluster.trader("bob", "10000 USDC 1 FEE");
+    await_deposits(&[&laptop, &bob]);
+    let first = id(laptop.json("sell 1 ETH/USDC --price 2000"));
+    let (phone, _) = cluster.restore("phone", &phrase);
+    let second = id(laptop.json(&format!("replace {first} --price 1000")));
+    bob.json("buy 0.25 ETH/USDC --price 1000");
+    let filled =
+        [first, second].map(|order| phone.json(&format!("orders {order}"))["filled"].clone());
+    assert_eq!(filled, ["0", "0.25"]);
+}
+
+#[test]
 fn an_exchange_with_an_old_disk_hides_no_fill_repeats_no_order_and_revives_none() {
     let cluster = Cluster::up("--block-time 1s");
     let (alice, _) = cluster.trader("alice", "10 ETH 1 FEE");

@@ -66,6 +66,8 @@ pub enum Notice {
     Overdue(Height),
     /// A receipted action will never settle.
     Broken,
+    /// A wallet behind a desk cannot catch up, for this reason.
+    Behind(String),
     /// The rollup has frozen.
     Frozen,
 }
@@ -96,6 +98,11 @@ impl Connection {
     pub fn with_exchange(mut self, members: Vec<NodeUrl>) -> Self {
         self.exchanges.push(members);
         self
+    }
+
+    /// Sends its notices to `listener` instead.
+    pub fn with_listener(self, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
+        Self { listener: Arc::new(listener), ..self }
     }
 
     /// Sets how often a long scan saves its place and reports. An interruption loses no more than
@@ -204,6 +211,7 @@ impl fmt::Display for Notice {
                 write!(f, "a receipt was due by block {deadline} and has not settled; {CHALLENGE}")
             }
             Self::Broken => write!(f, "a receipted action will never settle; {CHALLENGE}"),
+            Self::Behind(cause) => write!(f, "the wallet cannot catch up: {cause}"),
             Self::Frozen => {
                 f.write_str("the rollup is frozen; claim your funds with `veil wallet exit`")
             }

@@ -117,6 +117,15 @@ pub enum Error {
     )]
     NoPrice,
 
+    #[error("{0}")]
+    BadQuotes(&'static str),
+    #[error("every quote was cancelled while this one was on its way")]
+    CancelledMeanwhile,
+    #[error("its call was interrupted before it was placed; set it anew")]
+    Interrupted,
+    #[error("too many commands are waiting for the wallet; try again in 1 s")]
+    TooManyCommands,
+
     /// The ledger account lacks this many base units, gas included.
     #[error("the ledger account holds too little for this deposit and its gas")]
     AccountShort { asset: Asset, missing: u128 },
@@ -195,6 +204,7 @@ impl Error {
             Self::Exchange(ExchangeError::Rejected(
                 Rejection::Overloaded | Rejection::RateLimited | Rejection::OperatorDown,
             )) => Some(EXCHANGE_RETRY_MS),
+            Self::TooManyCommands => Some(EXCHANGE_RETRY_MS),
             Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,
             _ => None,
         }

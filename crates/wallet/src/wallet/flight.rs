@@ -45,7 +45,7 @@ impl Wallet {
         if !actions.iter().all(is_move) {
             self.begin_afresh();
         }
-        let (fee, intent) = (self.rollup().flat_fee(), Some(self.intent().name.clone()));
+        let (fee, intent) = (self.rollup().flat_fee(), self.running_name().cloned());
         for envelope in actions.iter().flat_map(Submission::legs) {
             if let Envelope::Open(leg) = envelope {
                 let Order { head, salt, terms, .. } = leg.signed.order;

@@ -130,24 +130,40 @@ impl History {
         Ok(())
     }
 
-    fn all(&self, vault: &Vault, state_file: &str) -> Result<Vec<Entry>, VaultError> {
-        let mut entries = Vec::new();
-        for segment in 0..self.segments {
-            entries.extend(vault.require::<Vec<Entry>>(&segment_file(state_file, segment))?);
+    /// The latest entries, oldest first. It reads one more file at a time, until it `has_enough` of
+    /// the number of entries so far and the oldest that has settled.
+    fn latest(
+        &self,
+        vault: &Vault,
+        state_file: &str,
+        has_enough: impl Fn(usize, Option<&Entry>) -> bool,
+    ) -> Result<Vec<Entry>, VaultError> {
+        let (mut count, mut parts) = (self.recent.len(), vec![self.recent.clone()]);
+        for segment in (0..self.segments).rev() {
+            if has_enough(count, parts[parts.len() - 1].iter().find(|entry| entry.block.is_some()))
+            {
+                break;
+            }
+            count += parts.push_mut(vault.require(&segment_file(state_file, segment))?).len();
         }
-        entries.extend_from_slice(&self.recent);
-        Ok(entries)
+        Ok(parts.into_iter().rev().flatten().collect())
     }
 }
 
 impl Wallet {
     /// Catches up, and lists everything, oldest first.
     pub async fn history(&mut self) -> Result<Vec<Entry>, Error> {
+        self.latest_history(usize::MAX).await
+    }
+
+    /// The last `count` entries of [`Self::history`], at a cost that does not grow with the rest.
+    pub async fn latest_history(&mut self, count: usize) -> Result<Vec<Entry>, Error> {
         let view = self.sync_to_read().await?;
         if view.operator.is_ok() {
             self.fetch_receipts().await?;
         }
-        let mut entries = self.closed_entries()?;
+        let name = state_file(self.rollup());
+        let mut entries = self.state.history.latest(&self.vault, &name, |read, _| read >= count)?;
         let status = if view.ledger.finalized.frozen { Status::Final } else { Status::Queued };
         let unsettled = |&event| Entry { event, status, batch: None, block: None, receipt: None };
         entries.extend(view.unsettled.iter().map(unsettled));
@@ -159,12 +175,14 @@ impl Wallet {
             };
             Entry::promised(held.event, held.receipt.clone(), status)
         }));
+        entries.drain(..entries.len().saturating_sub(count));
         Ok(entries)
     }
 
-    /// This wallet's side of each trade that stands, by the note that it spent.
-    pub(super) fn own_trades(&self) -> Result<HashMap<Nullifier, Swap>, Error> {
-        let closed = self.closed_entries()?;
+    /// This wallet's side of each trade that stands, by the note that it spent. Those before
+    /// `batch` may be left out.
+    pub(super) fn own_trades_since(&self, batch: u64) -> Result<HashMap<Nullifier, Swap>, Error> {
+        let closed = self.closed_since(|entry| entry.batch < Some(batch))?;
         let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
         let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
         let trade = |event: &Event| match event.activity {
@@ -174,8 +192,13 @@ impl Wallet {
         Ok(settled.chain(receipted.map(|held| &held.event)).filter_map(trade).collect())
     }
 
-    pub(super) fn closed_entries(&self) -> Result<Vec<Entry>, VaultError> {
-        self.state.history.all(&self.vault, &state_file(self.rollup()))
+    /// The closed entries, at least as far back as the last settled one that `is_too_old`.
+    pub(super) fn closed_since(
+        &self,
+        is_too_old: impl Fn(&Entry) -> bool,
+    ) -> Result<Vec<Entry>, VaultError> {
+        let has_enough = |_, oldest: Option<&Entry>| oldest.is_some_and(&is_too_old);
+        self.state.history.latest(&self.vault, &state_file(self.rollup()), has_enough)
     }
 
     /// Gets receipts for actions that the wallet first saw on the ledger, the newest first.
@@ -269,6 +292,11 @@ mod tests {
 
         history.spill(&vault, "chain").unwrap();
         assert_eq!((history.segments, history.recent.len()), (3, 7));
-        assert_eq!(events(&history.all(&vault, "chain").unwrap()), before);
+        assert_eq!(events(&history.latest(&vault, "chain", |_, _| false).unwrap()), before);
+
+        // A question about a recent batch opens no older file.
+        std::fs::remove_file(dir.path().join(segment_file("chain", 1))).unwrap();
+        let is_enough = |_, oldest: Option<&Entry>| oldest.is_some_and(|it| it.batch < Some(12));
+        assert_eq!(events(&history.latest(&vault, "chain", is_enough).unwrap()), before[8..]);
     }
 }

@@ -6,6 +6,7 @@
 mod awaiting;
 mod balance;
 mod connection;
+mod desk;
 mod error;
 mod exit;
 mod exposure;
@@ -27,11 +28,16 @@ mod sync;
 mod transactions;
 mod withdraw;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use veil_protocol::{AccountId, Seed};
 
 pub use self::balance::Balance;
 pub use self::connection::{Connection, Notice};
+use self::desk::Board;
+pub use self::desk::{Desk, Lifeline, News, Quote, Quoted, Requote, Requoted, Standing};
 pub use self::error::Error;
 use self::exit::Leaving;
 use self::exposure::Exposures;
@@ -66,6 +72,8 @@ pub struct Wallet {
     settled: Scanner,
     state: State,
     running: Option<Running>,
+    /// The quotes of the desk that it runs behind, if it does.
+    desk: Option<Arc<Mutex<Board>>>,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
 }
@@ -101,7 +109,7 @@ impl Wallet {
     pub async fn open(vault: Vault, connection: Connection) -> Result<Self, Error> {
         let seed = vault.phrase().parse::<Phrase>()?.seed();
         let (settled, state) = load(&vault, &connection, &seed).await?;
-        Ok(Self { connection, vault, seed, settled, state, running: None, awaited: "" })
+        Ok(Self { connection, vault, seed, settled, state, running: None, desk: None, awaited: "" })
     }
 
     /// The chain that the wallet is on.

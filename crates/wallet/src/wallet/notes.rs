@@ -107,7 +107,7 @@ impl Wallet {
 
     pub(super) fn notes_in_orders(&self, view: &View) -> HashSet<Nullifier> {
         let open = self.state.orders.iter().filter(|order| order.state().is_open());
-        open.flat_map(|order| order.live_notes(view)).collect()
+        open.flat_map(|order| order.live_notes(view)).chain(self.notes_in_quotes()).collect()
     }
 
     pub(super) fn sort(&self, view: &View) -> Notes {

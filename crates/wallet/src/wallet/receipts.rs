@@ -131,10 +131,10 @@ impl Wallet {
 
     /// Fails if the operator has broken or disowned any of `receipts`.
     pub(super) fn check_receipts_stand(&self, receipts: &[&Receipt]) -> Result<(), Error> {
-        if receipts.is_empty() {
+        let Some(earliest) = receipts.iter().map(|it| it.promise.batch).min() else {
             return Ok(());
-        }
-        let closed = self.closed_entries()?;
+        };
+        let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
         let broken = closed.iter().filter(|entry| entry.status == Status::Broken);
         if broken.flat_map(|entry| &entry.receipt).any(|receipt| receipts.contains(&receipt)) {
             return Err(Error::BrokenReceipt);

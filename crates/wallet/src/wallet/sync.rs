@@ -13,7 +13,7 @@ use super::connection::OPERATOR_PATIENCE;
 use super::orders::Visit;
 use super::{Error, Notice, Wallet};
 use crate::recovery::{Succession, add_unsettled};
-use crate::{Activity, Event, OwnedNote, Scanner};
+use crate::{Activity, Event, Mark, OwnedNote, Scanner};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
 const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
@@ -121,7 +121,9 @@ impl Wallet {
         view.operator = Ok(std::mem::replace(&mut view.operator, Err(Error::NoGateway))?);
         match &self.state.flight {
             None => Ok(()),
-            Some(flight) if flight.intent.as_ref() == Some(&self.intent().name) => {
+            Some(flight)
+                if self.running.is_some() && flight.intent.as_ref() == self.running_name() =>
+            {
                 Err(Error::Unknown)
             }
             Some(_) => Err(Error::Blocked),
@@ -147,6 +149,7 @@ impl Wallet {
             view.operator = Err(error);
         }
         self.apply_receipts(&mut view);
+        self.take_desk_fills(&mut view).await;
         if view.operator.is_ok() {
             // An operator that lies must not be able to stop a balance or an exit.
             match self.sync_with_operator(&mut view).await {
@@ -238,8 +241,11 @@ impl Wallet {
             let spent = Nullifier::of_key(&step.leg.key);
             let (activity, mut is_own_link) = (activities.get(&spent), false);
             if let Some(&Activity::Trade(swap)) = activity {
+                let is_later_link =
+                    step.leg.salt == Mark::Order.link_salt(&self.seed, &step.leg.key);
                 for order in &mut self.state.orders {
-                    is_own_link |= order.observe(spent, step.successor, swap, receipt);
+                    is_own_link |=
+                        order.observe([spent, step.successor], is_later_link, swap, receipt);
                 }
             }
             self.state.exposures.follow(&self.seed, &step, is_own_link);

@@ -206,7 +206,7 @@ impl Wallet {
     fn has_left_traces(&self, view: &View, sending: &Sending) -> Result<bool, Error> {
         let call = sending.transaction.call();
         if let Some(note) = self.deposit_notes(sending.nonce(), call).first() {
-            let closed = self.closed_entries()?;
+            let closed = self.closed_since(|entry| entry.block < Some(sending.signed_at))?;
             let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
             let mut events = settled.chain(&view.unsettled);
             let made = Activity::Deposit(note.balances);

@@ -56,6 +56,11 @@ impl Wallet {
         }
     }
 
+    /// Whether a command with this id has ended for good.
+    pub fn has_outcome(&self, id: &RequestId) -> Result<bool, Error> {
+        Ok(self.intent_of(id)?.is_some_and(|intent| intent.conclusion.is_some()))
+    }
+
     /// Makes the intent for `command` the running one: an earlier run's, or else a new one.
     pub(super) fn take_up(&mut self, command: Command) -> Result<Option<Claim>, Error> {
         let Command { request, id, .. } = command;
@@ -107,8 +112,12 @@ impl Wallet {
         &mut self.state.intents[index]
     }
 
+    pub(in crate::wallet) fn running_name(&self) -> Option<&String> {
+        self.running.as_ref().map(|running| &running.name)
+    }
+
     pub(in crate::wallet) fn running_index(&self) -> Option<usize> {
-        let name = &self.running.as_ref()?.name;
+        let name = self.running_name()?;
         self.state.intents.iter().position(|intent| intent.name == *name)
     }
 
@@ -128,7 +137,7 @@ impl Wallet {
     /// Takes out of the state each intent that has been reported, came to nothing, or has an id and
     /// can no longer change. The caller saves.
     pub(in crate::wallet) fn retire_intents(&mut self) -> Result<(), VaultError> {
-        let running = self.running.as_ref().map(|running| running.name.clone());
+        let running = self.running_name().cloned();
         for index in (0..self.state.intents.len()).rev() {
             let mut intent = self.state.intents[index].clone();
             intent.attempts.retain(|id| self.tracked(*id).is_some_and(Tracked::can_matter));

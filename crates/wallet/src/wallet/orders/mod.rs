@@ -12,9 +12,8 @@ use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices,
 use veil_api::gateway::Spend;
 
 pub use self::tracked::{Order, OrderFill, OrderState};
-pub(super) use self::tracked::{Tracked, Venue};
-pub(super) use self::visits::Visit;
-use self::visits::within;
+pub(super) use self::tracked::{Tracked, Venue, ran_its_course};
+pub(super) use self::visits::{Visit, within};
 use super::connection::ask;
 use super::sync::View;
 use super::{Error, RequestId, Wallet};
@@ -22,6 +21,8 @@ use super::{Error, RequestId, Wallet};
 const ID_DIGITS: usize = 16;
 /// Ended orders are forgotten, oldest first, beyond about this many bytes of the state file.
 const ENDED_BYTES_KEPT: usize = 1 << 20;
+/// Of those that only an exchange remembers.
+const ENDED_LISTED: usize = 1024;
 
 /// A list of orders.
 pub struct Orders {
@@ -139,7 +140,10 @@ impl Wallet {
         };
         let mut silence = view.silent_exchange().cloned();
         if fitting(self).is_empty() {
-            silence = silence.or(self.absorb_ended(view, |id| name.fits(id)).await?);
+            silence = silence.or(match name.whole() {
+                Some(id) => self.look_up(view, id).await?,
+                None => self.absorb_ended(view, |id| name.fits(id)).await?,
+            });
         }
         match (&fitting(self)[..], silence) {
             (&[id], _) => Ok(id),
@@ -148,6 +152,21 @@ impl Wallet {
             ([], None) => Err(Error::NoSuchOrder),
             _ => Err(Error::AmbiguousOrder),
         }
+    }
+
+    /// Adds the order `id`, if an exchange has it. Returns why one did not answer, if so.
+    pub(super) async fn look_up(
+        &mut self,
+        view: &mut View,
+        id: OrderId,
+    ) -> Result<Option<ExchangeError>, Error> {
+        let mut silence = None;
+        for client in view.exchanges() {
+            let found =
+                async { self.absorb(view, &client, &within(client.order(id)).await?).await };
+            silence = silence_in(found.await)?.or(silence);
+        }
+        Ok(silence)
     }
 
     /// Adds the ended orders that only the exchanges remember. Returns why one did not answer, if so.
@@ -159,18 +178,18 @@ impl Wallet {
         let mut silence = None;
         for client in view.exchanges() {
             let absorbed = async {
-                for report in within(client.orders(true)).await? {
-                    if is_wanted(report.id) && self.tracked(report.id).is_none() {
-                        self.absorb(view, &client, &report).await?;
-                    }
+                let mut ended = within(client.orders(true)).await?;
+                ended.retain(|it| {
+                    is_wanted(it.id) && !self.is_quote(it.id) && self.tracked(it.id).is_none()
+                });
+                // A maker has left far more than anyone would read, and most never traded.
+                ended.sort_by_key(|report| report.fills == 0);
+                for report in ended.iter().take(ENDED_LISTED) {
+                    self.absorb(view, &client, report).await?;
                 }
                 Ok(())
             };
-            match absorbed.await {
-                Err(Error::Exchange(ExchangeError::Rejected(Rejection::NoSuchOrder))) => {}
-                Err(Error::Exchange(error)) => silence = Some(error),
-                other => other?,
-            }
+            silence = silence_in(absorbed.await)?.or(silence);
         }
         Ok(silence)
     }
@@ -178,6 +197,14 @@ impl Wallet {
     async fn sign_in(&self) -> Result<ExchangeClient, Error> {
         let members = self.connection.exchanges.first().ok_or(Error::NoExchange)?;
         Ok(self.caller().sign_in(members).await?)
+    }
+}
+
+fn silence_in(asked: Result<(), Error>) -> Result<Option<ExchangeError>, Error> {
+    match asked {
+        Ok(()) | Err(Error::Exchange(ExchangeError::Rejected(Rejection::NoSuchOrder))) => Ok(None),
+        Err(Error::Exchange(error)) => Ok(Some(error)),
+        Err(other) => Err(other),
     }
 }
 

@@ -37,7 +37,7 @@ pub struct OrderFill {
     pub value: u64,
     /// `None` if the wallet first saw it on the ledger, and has not been able to ask for it.
     pub receipt: Option<Receipt>,
-    pub(super) spent: Nullifier,
+    pub(in crate::wallet) spent: Nullifier,
 }
 
 /// Whether an order can trade more.
@@ -127,12 +127,6 @@ impl Tracked {
 
     /// Whether it traded, rested or ran its course, as opposed to being turned away on arrival.
     pub fn was_placed(&self) -> bool {
-        let ran_its_course = |ending: &Ending| {
-            matches!(
-                ending,
-                Ending::Unmatched | Ending::Expired | Ending::Cancelled | Ending::Replaced
-            )
-        };
         !self.fills.is_empty()
             || match self.state() {
                 OrderState::Open | OrderState::Lost => true,
@@ -169,16 +163,20 @@ impl Tracked {
     }
 
     /// Counts a trade of the owner's if it is a fill. Returns whether a link signed here made it.
+    ///
+    /// A first link on the note of another device's order may be that of a newer order, so only the
+    /// exchange can say whose fill it is. `is_later_link` rules that out.
     pub fn observe(
         &mut self,
-        spent: Nullifier,
-        successor: Nullifier,
+        [spent, successor]: [Nullifier; 2],
+        is_later_link: bool,
         swap: Swap,
         receipt: Option<&Receipt>,
     ) -> bool {
         let is_link = |chain: &Vec<_>| chain.windows(2).any(|link| link == [spent, successor]);
         let is_own_link = self.chains.iter().any(is_link);
-        let is_reported = self.reported == Some(spent) && self.state == OrderState::Open;
+        let is_reported =
+            is_later_link && self.reported == Some(spent) && self.state == OrderState::Open;
         let is_fill = (is_own_link || is_reported) && self.count_fill(spent, swap, receipt);
         if is_fill && !is_own_link {
             self.reported = Some(successor);
@@ -241,6 +239,11 @@ impl Tracked {
         let signed = self.chains.iter().flat_map(|chain| &chain[..chain.len() - 1]);
         signed.chain(&self.reported)
     }
+}
+
+/// Whether an order that ended in this way, with no fills, had its chance on the book.
+pub(in crate::wallet) fn ran_its_course(ending: &Ending) -> bool {
+    matches!(ending, Ending::Unmatched | Ending::Expired | Ending::Cancelled | Ending::Replaced)
 }
 
 fn filled(fills: &[OrderFill]) -> u64 {

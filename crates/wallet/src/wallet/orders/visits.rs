@@ -160,7 +160,12 @@ impl Wallet {
         }
         for report in &visit.open {
             let Some(known) = self.tracked(report.id) else {
-                self.absorb(view, &client, report).await?;
+                if !self.is_quote(report.id) {
+                    self.absorb(view, &client, report).await?;
+                    // A fill since it was listed has moved it to a note that must be left alone too.
+                    unlisted
+                        .extend(report.note.filter(|note| !view.holds(note)).map(|_| report.id));
+                }
                 continue;
             };
             // An old disk can bring back an order that its owner was told is over.
@@ -258,7 +263,8 @@ impl Wallet {
                 genuine.push((spent, receipt));
             }
         }
-        let trades = self.own_trades()?;
+        let earliest = genuine.iter().map(|(_, receipt)| receipt.promise.batch).min();
+        let trades = self.own_trades_since(earliest.unwrap_or(u64::MAX))?;
         let others = self.state.orders.iter().filter(|order| order.id != id);
         let taken: Vec<_> = others.flat_map(|order| &order.fills).map(|fill| fill.spent).collect();
         let order = self.tracked_mut(id).expect("the caller has added it");
@@ -275,7 +281,7 @@ impl Wallet {
 }
 
 /// Bounds a question to an exchange.
-pub(super) async fn within<T>(
+pub(in crate::wallet) async fn within<T>(
     question: impl Future<Output = Result<T, ExchangeError>>,
 ) -> Result<T, ExchangeError> {
     let late = |_| ExchangeError::Unreachable("it did not answer in time".into());

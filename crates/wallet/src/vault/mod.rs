@@ -3,6 +3,8 @@
 //! The file `key` is written once. It holds `MAGIC || version || Argon2id costs || salt` and then
 //! the sealed phrase. Every other file is sealed under the same key with its name as context.
 
+mod log;
+
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
@@ -15,6 +17,7 @@ use unicode_normalization::UnicodeNormalization;
 use veil_disk::{DataKey, OpenError, durable};
 use zeroize::Zeroizing;
 
+pub(crate) use self::log::Log;
 use crate::recovery::off_thread;
 
 const MAGIC: &[u8] = b"veilwallet";
@@ -44,6 +47,9 @@ pub enum VaultError {
     /// Another process kept the lock.
     #[error("another command is using the wallet in {0}; try again when it has finished")]
     Busy(PathBuf),
+    /// Another process keeps the wallet's quotes.
+    #[error("the wallet in {0} is being served already; stop that `veil wallet serve` first")]
+    Served(PathBuf),
     /// Written by a later release.
     #[error("{0} has format version {1}, which this release cannot read; upgrade veil")]
     UnknownVersion(PathBuf, u8),
@@ -73,6 +79,7 @@ struct KeyFile {
 pub struct Vault {
     dir: PathBuf,
     key: DataKey,
+    salt: [u8; 16],
     phrase: Zeroizing<String>,
     /// `None` while others may use the directory.
     lock: Option<File>,
@@ -107,7 +114,7 @@ impl Vault {
         let body = encode(KEY_VERSION, &KeyFile { cost, salt, sealed_phrase });
         durable::write(&dir.join(KEY_FILE), &[MAGIC, &body].concat())?;
         let phrase = phrase.to_owned().into();
-        Ok(Self { dir: dir.to_owned(), key, phrase, lock: Some(lock), observer: None })
+        Ok(Self { dir: dir.to_owned(), key, salt, phrase, lock: Some(lock), observer: None })
     }
 
     /// Unlocks the wallet in `dir`, waiting a while if another process is using it.
@@ -125,7 +132,14 @@ impl Vault {
             if let Ok(phrase) = key.open(KEY_FILE.as_bytes(), &file.sealed_phrase) {
                 let phrase = String::from_utf8(phrase).map_err(|_| damaged())?.into();
                 let lock = Some(lock(dir, Self::PATIENCE)?);
-                return Ok(Self { dir: dir.to_owned(), key, phrase, lock, observer: None });
+                return Ok(Self {
+                    dir: dir.to_owned(),
+                    key,
+                    salt: file.salt,
+                    phrase,
+                    lock,
+                    observer: None,
+                });
             }
         }
         Err(VaultError::WrongPassphrase)
@@ -142,6 +156,25 @@ impl Vault {
         observer: impl Fn() -> io::Result<()> + Send + Sync + 'static,
     ) -> Self {
         Self { observer: Some(Box::new(observer)), ..self }
+    }
+
+    /// Random, and the directory's own.
+    pub(crate) fn identity(&self) -> [u8; 16] {
+        self.salt
+    }
+
+    /// Another handle, which has yet to [take the directory](Self::take_back).
+    pub(crate) fn share(&self) -> Self {
+        let (dir, key, phrase) = (self.dir.clone(), self.key.clone(), self.phrase.clone());
+        Self { dir, key, salt: self.salt, phrase, lock: None, observer: None }
+    }
+
+    /// Locks the file `name` for as long as the result lives, unless another process has.
+    pub(crate) fn lock_alone(&self, name: &str) -> Result<File, VaultError> {
+        lock_file(&self.dir, name, Duration::ZERO).map_err(|error| match error {
+            VaultError::Busy(dir) => VaultError::Served(dir),
+            other => other,
+        })
     }
 
     /// Lets others use the directory, until [`Self::take_back`].
@@ -236,9 +269,13 @@ fn stretch(passphrase: &str, salt: &[u8; 16], cost: Cost) -> Option<DataKey> {
     Some(DataKey::new(*key))
 }
 
-/// The operating system releases the lock when its holder dies, so a kill leaves nothing stale.
 fn lock(dir: &Path, patience: Duration) -> Result<File, VaultError> {
-    let path = dir.join(LOCK_FILE);
+    lock_file(dir, LOCK_FILE, patience)
+}
+
+/// The operating system releases the lock when its holder dies, so a kill leaves nothing stale.
+fn lock_file(dir: &Path, name: &str, patience: Duration) -> Result<File, VaultError> {
+    let path = dir.join(name);
     let file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path);
     let file = file.map_err(durable::at(&path))?;
     let started = Instant::now();
@@ -249,7 +286,7 @@ fn lock(dir: &Path, patience: Duration) -> Result<File, VaultError> {
             Err(TryLockError::WouldBlock) if started.elapsed() >= patience => {
                 return Err(VaultError::Busy(dir.to_owned()));
             }
-            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(20)),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
         }
     }
 }

@@ -1,0 +1,87 @@
+//! Who may call: a program on this machine that has the token, and no web page.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use subtle::ConstantTimeEq;
+
+use super::answers::Problem;
+
+const TOKEN_VARIABLE: &str = "VEIL_TOKEN";
+const TOKEN_BYTES_MIN: usize = 32;
+
+#[derive(Clone)]
+pub struct Token(Arc<str>);
+
+impl Token {
+    pub fn from_environment() -> anyhow::Result<Self> {
+        let Some(given) = std::env::var_os(TOKEN_VARIABLE) else {
+            return Ok(Self(hex::encode(rand::random::<[u8; 32]>()).into()));
+        };
+        let given = given.to_str().unwrap_or_default().trim();
+        ensure!(
+            given.len() >= TOKEN_BYTES_MIN && given.bytes().all(|byte| byte.is_ascii_graphic()),
+            "{TOKEN_VARIABLE} must be at least {TOKEN_BYTES_MIN} ASCII characters, with no spaces"
+        );
+        Ok(Self(given.into()))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Reads `--listen`. The API has no TLS, so it must not leave the machine.
+pub fn loopback(text: &str) -> anyhow::Result<SocketAddr> {
+    let address = text.trim().to_ascii_lowercase().replace("localhost:", "127.0.0.1:");
+    let address = address.parse().ok().filter(|it: &SocketAddr| it.ip().is_loopback());
+    address.context("give a loopback address and a port, such as 127.0.0.1:7878")
+}
+
+pub async fn require_token(
+    State(token): State<Token>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let given = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+    let given =
+        given.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
+    if !given.is_some_and(|(_, given)| given.trim().as_bytes().ct_eq(token.0.as_bytes()).into()) {
+        let message =
+            "send the token that `veil wallet serve` printed, as `Authorization: Bearer TOKEN`";
+        return Err(Problem::new(StatusCode::UNAUTHORIZED, message));
+    }
+    Ok(next.run(request).await)
+}
+
+/// A browser names the page behind a call in `Origin`. A page whose name has been pointed at this
+/// machine counts as the same origin, and gives itself away in `Host`.
+pub async fn refuse_other_origins(request: Request, next: Next) -> Result<Response, Problem> {
+    let text = |value: &HeaderValue| value.to_str().unwrap_or_default().to_ascii_lowercase();
+    let host = request.headers().get(header::HOST).map(text).unwrap_or_default();
+    let mut origins = request.headers().get_all(header::ORIGIN).iter().map(text);
+    if !is_this_machine(&host) || origins.any(|origin| origin != format!("http://{host}")) {
+        let message = "the wallet answers only programs on its own machine, and no web page";
+        return Err(Problem::new(StatusCode::FORBIDDEN, message));
+    }
+    Ok(next.run(request).await)
+}
+
+pub async fn forbid(_: Request, _: Next) -> Problem {
+    Problem::new(
+        StatusCode::FORBIDDEN,
+        "this wallet is served with --trade-only; use `veil wallet` for that",
+    )
+}
+
+fn is_this_machine(host: &str) -> bool {
+    let is_loopback =
+        |name: &str| name.trim_matches(['[', ']']).parse().is_ok_and(|it: IpAddr| it.is_loopback());
+    host.parse().is_ok_and(|it: Authority| it.host() == "localhost" || is_loopback(it.host()))
+}

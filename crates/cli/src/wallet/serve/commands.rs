@@ -1,0 +1,350 @@
+//! The calls that run one of the wallet's commands.
+
+use anyhow::{Context, bail};
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::Value;
+use utoipa::ToSchema;
+use veil_api::exchange::Side;
+use veil_protocol::Address;
+use veil_wallet::{
+    Command, Desk, Offer, OfferRequest, OrderName, OrderRequest, Request, RequestId, RevokeRequest,
+    Rollup, Swap, Verdict, Wallet,
+};
+
+use super::answers::{Answer, Body, Problem, Problems};
+use crate::wallet::effects::{Accepted, Cancelled, EffectRow, Funded, Offered, Revoked, Withdrew};
+use crate::wallet::order_rows::OrderDetails;
+use crate::wallet::outcome::{Done, Failure, judge};
+use crate::wallet::session::lifetime_ms;
+use crate::wallet::{funding, orders, swaps};
+
+type Ended = Answer<Done<EffectRow>>;
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SideName {
+    Buy,
+    Sell,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AmountOf {
+    amount: String,
+    asset: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FundsCall {
+    request_id: String,
+    /// In a deposit, an amount may be "all".
+    funds: Vec<AmountOf>,
+    /// Answer only once the funds can be used.
+    #[serde(default)]
+    wait: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WithdrawCall {
+    request_id: String,
+    /// A decimal, or "all".
+    amount: String,
+    asset: String,
+    /// The ledger account to pay [default: the wallet's own].
+    to: Option<String>,
+    /// Answer only once the payment is final.
+    #[serde(default)]
+    wait: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OfferCall {
+    request_id: String,
+    give: AmountOf,
+    get: AmountOf,
+    /// As in "90s" [default: 1h].
+    expires: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AcceptCall {
+    request_id: String,
+    /// An offer's `file`.
+    #[schema(value_type = Object)]
+    file: Value,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeCall {
+    request_id: String,
+    /// One offer's `file` [default: every open offer].
+    #[schema(value_type = Option<Object>)]
+    file: Option<Value>,
+    /// Every offer, order and quote that the phrase ever signed.
+    #[serde(default)]
+    all: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OrderCall {
+    request_id: String,
+    /// As in ETH/USDC.
+    market: String,
+    side: SideName,
+    /// Of the base asset. A sale can be of "all".
+    amount: String,
+    /// The worst price. Give this or `slippage`.
+    price: Option<String>,
+    /// Makes it a market order, up to this far from the best price, as in "0.5%".
+    slippage: Option<String>,
+    /// Trade what can be traded now, and leave nothing on the book.
+    #[serde(default)]
+    ioc: bool,
+    /// Only rest, and be refused if it would trade at once.
+    #[serde(default)]
+    post_only: bool,
+    /// As in "90s" [default: 24h].
+    expires: Option<String>,
+    /// The most times that it may fill.
+    fills: Option<u16>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReplaceCall {
+    request_id: String,
+    id: String,
+    price: Option<String>,
+    amount: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CancelCall {
+    request_id: String,
+    /// Give this or `all`.
+    id: Option<String>,
+    /// Every order and quote.
+    #[serde(default)]
+    all: bool,
+    /// Also spend the orders' notes, for a fee.
+    #[serde(default)]
+    hard: bool,
+}
+
+/// Mint test tokens in the ledger account.
+#[utoipa::path(
+    post, path = "/faucet", request_body = FundsCall,
+    responses((status = 200, description = "Done", body = Done<Funded>), Problems)
+)]
+pub async fn faucet(State(desk): State<Desk>, Body(call): Body<FundsCall>) -> Ended {
+    let request = funding::faucet(&desk.rollup(), &call.words()?)?;
+    run(&desk, &call.request_id, call.wait, async |_, _| Ok(request)).await
+}
+
+/// Move tokens from the ledger account into the rollup.
+#[utoipa::path(
+    post, path = "/deposit", request_body = FundsCall,
+    responses((status = 200, description = "Done", body = Done<Funded>), Problems)
+)]
+pub async fn deposit(State(desk): State<Desk>, Body(call): Body<FundsCall>) -> Ended {
+    let request = funding::deposit(&desk.rollup(), &call.words()?)?;
+    run(&desk, &call.request_id, call.wait, async |_, _| Ok(request)).await
+}
+
+/// Pay a ledger account.
+#[utoipa::path(
+    post, path = "/withdraw", request_body = WithdrawCall,
+    responses((status = 200, description = "Done", body = Done<Withdrew>), Problems)
+)]
+pub async fn withdraw(State(desk): State<Desk>, Body(call): Body<WithdrawCall>) -> Ended {
+    let WithdrawCall { request_id, amount, asset, to, wait } = call;
+    let to = to.map(|to| to.parse::<Address>()).transpose().context("to")?;
+    let request = async move |wallet: &mut Wallet, _: &_| {
+        Ok(funding::withdrawal(wallet, &amount, &asset, to)?)
+    };
+    run(&desk, &request_id, wait, request).await
+}
+
+/// Make an offer that whoever gets its `file` can accept.
+#[utoipa::path(
+    post, path = "/offer", request_body = OfferCall,
+    responses((status = 200, description = "Done", body = Done<Offered>), Problems)
+)]
+pub async fn offer(State(desk): State<Desk>, Body(call): Body<OfferCall>) -> Ended {
+    let rollup = desk.rollup();
+    let funds = |it: &AmountOf| rollup.funds(&it.amount, &it.asset);
+    let swap =
+        Swap { give: funds(&call.give).context("give")?, get: funds(&call.get).context("get")? };
+    let lifetime_ms =
+        lifetime_ms(call.expires.as_deref().unwrap_or(swaps::USUAL_LIFETIME)).context("expires")?;
+    let request = Request::Offer(OfferRequest { swap, lifetime_ms, label: String::new() });
+    run(&desk, &call.request_id, false, async |_, _| Ok(request)).await
+}
+
+/// Take an offer.
+#[utoipa::path(
+    post, path = "/accept", request_body = AcceptCall,
+    responses((status = 200, description = "Done", body = Done<Accepted>), Problems)
+)]
+pub async fn accept(State(desk): State<Desk>, Body(call): Body<AcceptCall>) -> Ended {
+    let request = Request::Accept(read_offer(&desk.rollup(), &call.file)?);
+    run(&desk, &call.request_id, false, async |_, _| Ok(request)).await
+}
+
+/// Make offers unusable by spending their notes, or with `all` everything that was ever signed.
+#[utoipa::path(
+    post, path = "/revoke", request_body = RevokeCall,
+    responses((status = 200, description = "Done", body = Done<Revoked>), Problems)
+)]
+pub async fn revoke(State(desk): State<Desk>, Body(call): Body<RevokeCall>) -> Ended {
+    let request = Request::Revoke(match (&call.file, call.all) {
+        (Some(_), true) => return Err(anyhow::anyhow!("give `file` or `all`, and not both").into()),
+        (Some(file), _) => RevokeRequest::Offer(read_offer(&desk.rollup(), file)?),
+        (None, true) => RevokeRequest::Everything,
+        (None, false) => RevokeRequest::Offers,
+    });
+    let quotes = call.all.then(|| desk.clone());
+    let request = async move |wallet: &mut Wallet, id: &RequestId| {
+        // Their notes are spent whether or not the exchange answers.
+        let _ = cancel_quotes_once(quotes, wallet, id).await;
+        Ok(request)
+    };
+    run(&desk, &call.request_id, false, request).await
+}
+
+/// Place an order, which may take. The answer comes once it has filled or rests.
+#[utoipa::path(
+    post, path = "/orders", request_body = OrderCall,
+    responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
+)]
+pub async fn place(State(desk): State<Desk>, Body(call): Body<OrderCall>) -> Ended {
+    let OrderCall {
+        request_id,
+        market,
+        side,
+        amount,
+        price,
+        slippage,
+        ioc,
+        post_only,
+        expires,
+        fills,
+    } = call;
+    let slippage =
+        slippage.as_deref().map(orders::parts_per_million).transpose().context("slippage")?;
+    let expires = expires
+        .as_deref()
+        .map_or(Ok(OrderRequest::USUAL_LIFETIME_MS), lifetime_ms)
+        .context("expires")?;
+    let terms = orders::Terms { amount, market, price, slippage, ioc, post_only, expires, fills };
+    let request = terms.request(&desk.rollup(), side.into())?;
+    run(&desk, &request_id, false, async |_, _| Ok(request)).await
+}
+
+/// Change an open order's price or amount. The new order has a new id.
+#[utoipa::path(
+    post, path = "/replace", request_body = ReplaceCall,
+    responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
+)]
+pub async fn replace(State(desk): State<Desk>, Body(call): Body<ReplaceCall>) -> Ended {
+    let ReplaceCall { request_id, id, price, amount } = call;
+    let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
+    let request = async move |wallet: &mut Wallet, id: &RequestId| {
+        let order = wallet.identify(&name, Some(id)).await?;
+        Ok(orders::replacement(wallet.rollup(), order, amount.as_deref(), price.as_deref())?)
+    };
+    run(&desk, &request_id, false, request).await
+}
+
+/// Take one order off the book, or every order and quote.
+#[utoipa::path(
+    post, path = "/cancel", request_body = CancelCall,
+    responses((status = 200, description = "Done", body = Done<Cancelled>), Problems)
+)]
+pub async fn cancel(State(desk): State<Desk>, Body(call): Body<CancelCall>) -> Ended {
+    if call.id.is_some() == call.all {
+        return Err(anyhow::anyhow!("give either `id` or `all`").into());
+    }
+    let name: Option<OrderName> =
+        call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?;
+    let (quotes, hard) = (call.all.then(|| desk.clone()), call.hard);
+    let request = async move |wallet: &mut Wallet, id: &RequestId| {
+        cancel_quotes_once(quotes, wallet, id).await?;
+        let order = match name {
+            Some(name) => Some(wallet.identify(&name, Some(id)).await?.0),
+            None => None,
+        };
+        Ok(Request::Cancel { order, hard })
+    };
+    run(&desk, &call.request_id, false, request).await
+}
+
+/// A repeat must leave the quotes that have come since.
+async fn cancel_quotes_once(
+    desk: Option<Desk>,
+    wallet: &Wallet,
+    id: &RequestId,
+) -> Result<(), Failure> {
+    if let Some(desk) = desk
+        && !wallet.has_outcome(id)?
+    {
+        desk.cancel_quotes().await?;
+    }
+    Ok(())
+}
+
+async fn run(
+    desk: &Desk,
+    id: &str,
+    wait: bool,
+    request: impl AsyncFnOnce(&mut Wallet, &RequestId) -> Result<Request, Failure> + Send + 'static,
+) -> Ended {
+    let id: RequestId = id.parse().context("request_id")?;
+    let rerun = id.clone();
+    let ran = desk.with_wallet(async move |wallet| {
+        let command = Command { request: request(wallet, &id).await?, id: Some(id), wait };
+        let outcome = wallet.run(command.clone()).await;
+        judge(wallet.rollup(), &command, outcome, |_, _| Ok(())).map(|(shown, _)| shown.value)
+    });
+    let ran = ran.await.unwrap_or_else(|error| {
+        let mut failure = Failure::from(error);
+        if desk.may_have_run(&rerun) {
+            failure.verdict = Verdict::Unknown;
+        }
+        Err(failure)
+    });
+    desk.look_again();
+    ran.map(Json).map_err(Problem::from)
+}
+
+fn read_offer(rollup: &Rollup, file: &Value) -> anyhow::Result<Box<Offer>> {
+    let text = file.as_str().map_or_else(|| file.to_string(), String::from);
+    Ok(Offer::from_text(text.as_bytes(), rollup).context("file")?.into())
+}
+
+impl FundsCall {
+    fn words(&self) -> anyhow::Result<Vec<String>> {
+        if self.funds.is_empty() {
+            bail!("give at least one amount in `funds`");
+        }
+        Ok(self.funds.iter().flat_map(|it| [it.amount.clone(), it.asset.clone()]).collect())
+    }
+}
+
+impl From<SideName> for Side {
+    fn from(side: SideName) -> Self {
+        match side {
+            SideName::Buy => Self::Buy,
+            SideName::Sell => Self::Sell,
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! `veil wallet serve`: the wallet as a local JSON API.
+
+mod access;
+mod answers;
+mod commands;
+mod feed;
+mod quotes;
+mod reading;
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+use axum::extract::DefaultBodyLimit;
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use axum::{Router, middleware};
+use serde_json::json;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use veil_wallet::Desk;
+
+use self::access::Token;
+use super::Session;
+
+/// Far more than 64 quotes, or an offer, take.
+const BODY_BYTES_MAX: usize = 256 << 10;
+
+#[derive(clap::Args)]
+#[command(after_help = "The token is new at each start, unless VEIL_TOKEN gives one.")]
+pub struct Command {
+    /// A loopback address and a port. Port 0 picks a free one.
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7878", value_parser = access::loopback)]
+    listen: SocketAddr,
+    /// Allow only reading, and trading on the exchange. The token then cannot withdraw or give funds away
+    /// in an offer.
+    #[arg(long)]
+    trade_only: bool,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Veilmarket wallet",
+        description = "One owner's wallet. Amounts and prices are decimals in strings. Every call that \
+                       moves money takes a `request_id`, and a repeat with that id only reports the \
+                       first outcome."
+    ),
+    security(("token" = [])),
+    components(schemas(feed::Message, super::outcome::FailureReport))
+)]
+struct Api;
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let token = Token::from_environment()?;
+        let listener = tokio::net::TcpListener::bind(self.listen).await;
+        let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+        let vault = session.unlock()?;
+        let notices = feed::Notices::default();
+        let connection = session.connect().await?.with_listener(notices.listener());
+        let desk = Desk::open(vault, connection).await?;
+
+        let (url, stopped) =
+            (format!("http://{}", listener.local_addr()?), crate::signal::on_interrupt()?);
+        let text = format!("Serving {url}\nToken: {}", token.as_str());
+        session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
+        let routes = self.routes(desk.clone(), notices, token)?;
+        let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+        stopped
+            .run_until_cancelled(axum::serve(listener, routes).into_future())
+            .await
+            .transpose()?;
+        let cancelled = desk.cancel_quotes().await;
+        ensure!(
+            cancelled.is_ok(),
+            "the exchange did not answer, so the quotes stay until they expire"
+        );
+        Ok(())
+    }
+
+    fn routes(&self, desk: Desk, notices: feed::Notices, token: Token) -> anyhow::Result<Router> {
+        let mut beyond_trading = OpenApiRouter::new()
+            .routes(routes!(commands::faucet))
+            .routes(routes!(commands::deposit))
+            .routes(routes!(commands::withdraw))
+            .routes(routes!(commands::offer))
+            .routes(routes!(commands::accept));
+        if self.trade_only {
+            beyond_trading = beyond_trading.route_layer(middleware::from_fn(access::forbid));
+        }
+        let (routes, mut api) = OpenApiRouter::with_openapi(Api::openapi())
+            .routes(routes!(reading::balance))
+            .routes(routes!(reading::history))
+            .routes(routes!(reading::markets))
+            .routes(routes!(reading::book))
+            .routes(routes!(reading::order))
+            .routes(routes!(reading::orders, commands::place))
+            .routes(routes!(commands::replace))
+            .routes(routes!(commands::cancel))
+            .routes(routes!(commands::revoke))
+            .routes(routes!(quotes::list, quotes::set, quotes::cancel_all))
+            .routes(routes!(quotes::cancel_after))
+            .routes(routes!(feed::open))
+            .merge(beyond_trading)
+            .split_for_parts();
+        let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        api.components.get_or_insert_default().add_security_scheme("token", scheme);
+        api.info.version = env!("CARGO_PKG_VERSION").into();
+        let document = axum::Json(serde_json::to_value(api)?);
+        Ok(routes
+            .fallback(answers::no_such_path)
+            .method_not_allowed_fallback(answers::no_such_path)
+            .layer(axum::Extension(notices))
+            .layer(middleware::from_fn_with_state(token, access::require_token))
+            .route("/openapi.json", get(async move || document))
+            .layer(middleware::from_fn(access::refuse_other_origins))
+            .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+            .with_state(desk))
+    }
+}

@@ -1,0 +1,108 @@
+//! The calls that change nothing.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use veil_wallet::{Desk, OrderName};
+
+use super::answers::{Answer, Problems, Query};
+use crate::wallet::balance::BalanceReport;
+use crate::wallet::history::HistoryReport;
+use crate::wallet::markets::{MarketsReport, PricesRow};
+use crate::wallet::order_rows::{self, OrderDetails, OrdersReport};
+
+const USUAL_ENTRIES: usize = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Latest {
+    /// How many of the latest entries to list [default: 1000].
+    last: Option<u16>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// Also list the orders that ended lately.
+    #[serde(default)]
+    all: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct InMarket {
+    /// As in ETH/USDC.
+    market: String,
+}
+
+/// What the wallet holds. The notes of quotes count under `in_orders`.
+#[utoipa::path(
+    get, path = "/balance",
+    responses((status = 200, description = "Done", body = BalanceReport), Problems)
+)]
+pub async fn balance(State(desk): State<Desk>) -> Answer<BalanceReport> {
+    let read = desk.with_wallet(async |wallet| {
+        wallet.balance().await.map(|balance| BalanceReport::new(wallet, &balance))
+    });
+    Ok(Json(read.await??))
+}
+
+/// Deposits, trades and withdrawals, oldest first.
+#[utoipa::path(
+    get, path = "/history", params(Latest),
+    responses((status = 200, description = "Done", body = HistoryReport), Problems)
+)]
+pub async fn history(
+    State(desk): State<Desk>,
+    Query(latest): Query<Latest>,
+) -> Answer<HistoryReport> {
+    let count = latest.last.map_or(USUAL_ENTRIES, usize::from);
+    let entries =
+        desk.with_wallet(async move |wallet| wallet.latest_history(count).await).await??;
+    Ok(Json(HistoryReport::new(&desk.rollup(), &entries)))
+}
+
+/// The tokens, and the markets that have resting orders.
+#[utoipa::path(
+    get, path = "/markets",
+    responses((status = 200, description = "Done", body = MarketsReport), Problems)
+)]
+pub async fn markets(State(desk): State<Desk>) -> Answer<MarketsReport> {
+    Ok(Json(MarketsReport::new(&desk.rollup(), desk.markets().await.ok())))
+}
+
+/// The best prices at which a market can be traded.
+#[utoipa::path(
+    get, path = "/book", params(InMarket),
+    responses((status = 200, description = "Done", body = PricesRow), Problems)
+)]
+pub async fn book(State(desk): State<Desk>, Query(asked): Query<InMarket>) -> Answer<PricesRow> {
+    let rollup = desk.rollup();
+    let market = rollup.market(&asked.market).map_err(anyhow::Error::from)?;
+    Ok(Json(PricesRow::new(&rollup, market, desk.prices(market).await?)))
+}
+
+/// The open orders, other than quotes.
+#[utoipa::path(
+    get, path = "/orders", params(Which),
+    responses((status = 200, description = "Done", body = OrdersReport), Problems)
+)]
+pub async fn orders(State(desk): State<Desk>, Query(which): Query<Which>) -> Answer<OrdersReport> {
+    let found = desk.with_wallet(async move |wallet| wallet.orders(which.all).await).await??;
+    Ok(Json(order_rows::found(&desk.rollup(), &found).value))
+}
+
+/// One order or quote, with its fills and their receipts.
+#[utoipa::path(
+    get, path = "/orders/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "Done", body = OrderDetails), Problems)
+)]
+pub async fn order(State(desk): State<Desk>, Path(id): Path<String>) -> Answer<OrderDetails> {
+    let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
+    let order = desk.with_wallet(async move |wallet| wallet.order(&name).await).await??;
+    Ok(Json(order_rows::with_fills(&desk.rollup(), &order).value))
+}

@@ -1,0 +1,120 @@
+//! A running `veil wallet serve`, and plain clients for it.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Child;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tungstenite::{ClientRequestBuilder, WebSocket};
+
+use crate::harness::{Trader, eventually, stderr};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// It is killed when this is dropped.
+pub struct Daemon {
+    pub process: Child,
+    pub address: String,
+    pub token: String,
+}
+
+pub struct Feed(WebSocket<TcpStream>);
+
+impl Daemon {
+    pub fn start(owner: &Trader, flags: &str) -> Self {
+        let line =
+            format!("wallet serve --listen 127.0.0.1:0 --json --wallet {} {flags}", owner.name);
+        let (mut process, mut printed) = (owner.cluster.spawn(&line), String::new());
+        BufReader::new(process.stdout.take().unwrap()).read_line(&mut printed).unwrap();
+        let Ok(printed @ Value::Object(_)) = serde_json::from_str(&printed) else {
+            panic!("{}", stderr(&process.wait_with_output().unwrap()));
+        };
+        let [url, token] = ["url", "token"].map(|field| printed[field].as_str().unwrap());
+        Self { process, address: url.replace("http://", ""), token: token.into() }
+    }
+
+    pub fn connect(&self) -> TcpStream {
+        let stream = TcpStream::connect(&self.address).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream
+    }
+
+    /// Sends a call, and leaves its answer unread.
+    pub fn send(&self, call: &str, headers: &str, body: &str) -> TcpStream {
+        let (mut stream, length) = (self.connect(), body.len());
+        let head =
+            format!("{call} HTTP/1.1\r\n{headers}Connection: close\r\nContent-Length: {length}");
+        // A body that is too large is refused before it has all been sent.
+        let _ = write!(stream, "{head}\r\n\r\n{body}");
+        stream
+    }
+
+    pub fn headers(&self) -> String {
+        format!("Host: {}\r\nAuthorization: Bearer {}\r\n", self.address, self.token)
+    }
+
+    pub fn call_with(&self, call: &str, headers: &str, body: &str) -> (u16, Value) {
+        let mut answer = String::new();
+        let _ = self.send(call, headers, body).read_to_string(&mut answer);
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap())
+    }
+
+    pub fn call(&self, call: &str, body: &Value) -> (u16, Value) {
+        self.call_with(call, &self.headers(), &body.to_string())
+    }
+
+    #[track_caller]
+    pub fn done(&self, call: &str, body: Value) -> Value {
+        let (status, answer) = self.call(call, &body);
+        assert_eq!(status, 200, "{call}: {answer}");
+        answer
+    }
+
+    pub fn get(&self, path: &str) -> Value {
+        self.done(&format!("GET {path}"), Value::Null)
+    }
+
+    /// Sets quotes that must all be placed. On a busy machine the operator may ask for a retry.
+    pub fn set(&self, quotes: &[Value]) -> Value {
+        eventually("quotes", || {
+            let id = rand::random::<u64>().to_string();
+            let answer = self.done("POST /quotes", json!({ "request_id": id, "set": quotes }));
+            let results = answer["results"].as_array().unwrap();
+            let mut refused = results.iter().filter(|it| it["outcome"] != "done").peekable();
+            let is_done = refused.peek().is_none();
+            assert!(refused.all(|it| it["retry_after_ms"].is_u64()), "{answer}");
+            is_done.then_some(answer)
+        })
+    }
+
+    pub fn feed(&self, query: &str) -> Feed {
+        let url = format!("ws://{}/feed?{query}", self.address).parse().unwrap();
+        let request = ClientRequestBuilder::new(url);
+        let request = request.with_header("Authorization", format!("Bearer {}", self.token));
+        Feed(tungstenite::client(request, self.connect()).unwrap().0)
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+impl Feed {
+    /// Skips to the next message of this type that `is_wanted`.
+    pub fn find(&mut self, kind: &str, is_wanted: impl Fn(&Value) -> bool) -> Value {
+        let started = std::time::Instant::now();
+        loop {
+            assert!(started.elapsed() < PATIENCE, "no such {kind} came");
+            let message: Value =
+                serde_json::from_slice(&self.0.read().unwrap().into_data()).unwrap();
+            if message["type"] == kind && is_wanted(&message) {
+                return message;
+            }
+        }
+    }
+}

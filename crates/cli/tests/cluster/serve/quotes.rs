@@ -1,0 +1,211 @@
+//! A maker's quotes through `veil wallet serve`, while takers, other commands and faults come at them.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use super::daemon::Daemon;
+use crate::harness::{Cluster, Trader, await_deposits, eventually, send_signal, sentence, success};
+
+fn quote(side: &str, amount: u32, price: u32) -> Value {
+    let (amount, price) = (amount.to_string(), price.to_string());
+    json!({ "name": side, "market": "T0/T1", "side": side, "amount": amount, "price": price })
+}
+
+fn traders(cluster: &Cluster) -> [Trader<'_>; 2] {
+    let traders =
+        ["maker", "taker"].map(|name| cluster.trader(name, "10000 T0 1000000 T1 50 FEE").0);
+    await_deposits(&traders.each_ref());
+    traders
+}
+
+/// The bid and the ask, as anyone sees them.
+fn book(anyone: &Trader) -> Option<String> {
+    let book = success(&anyone.run("book T0/T1 --json"))?;
+    Some(["bid", "ask"].map(|side| book[side].as_str().unwrap_or("none")).join(" "))
+}
+
+#[track_caller]
+fn await_book(anyone: &Trader, expected: &str) {
+    eventually(expected, || (book(anyone)? == expected).then_some(()));
+}
+
+fn held(balance: &Value, symbol: &str) -> i64 {
+    let funds = balance["balances"].as_array().unwrap().iter().find(|it| it["asset"] == symbol);
+    funds.map_or(0, |funds| funds["units"].as_str().unwrap().parse().unwrap())
+}
+
+#[test]
+fn a_quote_moves_for_free_is_set_once_for_its_id_and_goes_when_its_successor_is_refused() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let mut feed = daemon.feed("");
+    let mut ask = quote("sell", 10, 102);
+    ask["limit"] = "100".into();
+    let first = daemon.set(&[ask, quote("buy", 10, 90)]);
+    assert_eq!(first["fee"]["amount"], "0.0048");
+
+    // The ask stays within what was signed, and the bid does not.
+    let call =
+        json!({ "request_id": "once", "set": [quote("sell", 10, 101), quote("buy", 10, 91)] });
+    let moved = daemon.done("POST /quotes", call.clone());
+    let is_same = |at: usize| moved["results"][at]["id"] == first["results"][at]["id"];
+    assert_eq!((is_same(0), is_same(1), &moved["fee"]["amount"]), (true, false, &"0".into()));
+    await_book(&taker, "91 101");
+
+    taker.json("buy 10 T0/T1 --price 200");
+    let fill = feed.find("fill", |_| true);
+    assert_eq!([&fill["name"], &fill["side"], &fill["price"]], ["sell", "sell", "101"]);
+    feed.find("quote", |news| news["name"] == "sell" && news["status"] == "filled");
+    let again = daemon.done("POST /quotes", call);
+    assert_eq!((&again["repeated"], &again["results"]), (&true.into(), &moved["results"]));
+    assert_eq!(
+        daemon.call("POST /quotes", &json!({ "request_id": "once", "cancel": ["buy"] })).0,
+        400
+    );
+    await_book(&taker, "91 none");
+
+    // The wallet leaves the quotes' notes alone, and has them back once the quotes have gone.
+    daemon.set(&[quote("sell", 10, 101)]);
+    let all = |id: &str| {
+        daemon.done("POST /withdraw", json!({ "request_id": id, "amount": "all", "asset": "T0" }))
+    };
+    all("most");
+    await_book(&taker, "91 101");
+    taker.json("sell 1 T0/T1 --price 95");
+    let refused =
+        json!({ "request_id": "bad", "set": [quote("buy", 10, 96), quote("sell", 5000, 101)] });
+    let results = daemon.done("POST /quotes", refused)["results"].clone();
+    assert!(results[0]["message"].as_str().unwrap().contains("would have traded"), "{results}");
+    assert!(results[1]["message"].as_str().unwrap().contains("too little"), "{results}");
+    assert_eq!(
+        (book(&taker).unwrap(), daemon.get("/quotes")),
+        ("none 95".into(), json!({ "quotes": [] }))
+    );
+    all("rest");
+    let balance = daemon.get("/balance");
+    assert_eq!((held(&balance, "T0"), sentence(&balance["in_orders"])), (0, String::new()));
+}
+
+#[test]
+fn no_quote_outlives_a_dead_bot_a_silent_bot_or_a_dead_daemon() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let stand = |daemon: &Daemon| {
+        let mut ask = quote("sell", 10, 101);
+        ask["expires"] = "50m".into();
+        daemon.set(&[ask]);
+        assert_eq!(book(&taker).unwrap(), "none 101");
+    };
+    let daemon = Daemon::start(&maker, "");
+    let feed = daemon.feed("cancel_on_disconnect=true");
+    stand(&daemon);
+    drop(feed);
+    await_book(&taker, "none none");
+
+    stand(&daemon);
+    daemon.done("POST /cancel-after", json!({ "after": "1s" }));
+    await_book(&taker, "none none");
+    stand(&daemon);
+    daemon.done("DELETE /quotes", Value::Null);
+    assert_eq!(book(&taker).unwrap(), "none none");
+
+    let cancel_all = || daemon.done("POST /cancel", json!({ "request_id": "all", "all": true }));
+    for expected in ["none none", "none 101"] {
+        stand(&daemon);
+        cancel_all();
+        assert_eq!(book(&taker).unwrap(), expected);
+    }
+
+    let feed = daemon.feed("cancel_on_disconnect=true");
+    drop((daemon, feed));
+    await_book(&taker, "none none");
+
+    // With no such feed, they go at the next start, or when it is told to stop.
+    stand(&Daemon::start(&maker, ""));
+    assert_eq!(book(&taker).unwrap(), "none 101");
+    let mut daemon = Daemon::start(&maker, "");
+    assert_eq!(book(&taker).unwrap(), "none none");
+    stand(&daemon);
+    send_signal(daemon.process.id().into(), "TERM");
+    assert!(daemon.process.wait().unwrap().success());
+    assert_eq!(book(&taker).unwrap(), "none none");
+}
+
+#[test]
+fn a_call_whose_daemon_dies_before_the_answer_is_not_made_again() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    daemon.set(&[quote("sell", 10, 101)]);
+    let call = json!({ "request_id": "lost", "set": [quote("sell", 7, 100)] });
+    cluster.signal("exchange-0", "STOP");
+    let unread = daemon.send("POST /quotes", &daemon.headers(), &call.to_string());
+    std::thread::sleep(Duration::from_secs(1));
+    drop((daemon, unread));
+    cluster.signal("exchange-0", "CONT");
+    let filled = taker.json("buy 20 T0/T1 --price 100 --ioc")["filled"].clone();
+
+    let daemon = Daemon::start(&maker, "");
+    let again = daemon.done("POST /quotes", call);
+    assert_eq!(again["repeated"], true);
+    assert!(again["results"][0]["outcome"] == "done" || filled == "0", "{again}");
+    assert_eq!(book(&taker).unwrap(), "none none");
+    assert_eq!((10_000 - held(&daemon.get("/balance"), "T0")).to_string(), filled);
+}
+
+#[test]
+fn the_feed_has_every_fill_once_through_requotes_and_the_death_of_the_exchanges_leader() {
+    const TAKES: usize = 40;
+    let cluster = Cluster::up_with("--sequencers 1 --gateways 2", "--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let (daemon, is_over) = (Daemon::start(&maker, ""), AtomicBool::new(false));
+    let mut feed = daemon.feed("quiet=true");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for round in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                let size = 10 + round / 3 % 2;
+                let quotes =
+                    [quote("sell", size, 101 + round % 3), quote("buy", size, 99 - round % 3)];
+                daemon.call(
+                    "POST /quotes",
+                    &json!({ "request_id": round.to_string(), "set": quotes }),
+                );
+            }
+        });
+        let taking = std::panic::AssertUnwindSafe(|| {
+            for take in 0..TAKES {
+                let line =
+                    ["buy 7 T0/T1 --price 200 --ioc --json", "sell 5 T0/T1 --price 1 --ioc --json"]
+                        [take % 2];
+                eventually("a fill", || success(&taker.run(line)).filter(|it| it["filled"] != "0"));
+                if take == TAKES / 2 {
+                    let mut nodes = cluster.nodes().into_iter();
+                    let leader =
+                        nodes.find(|it| it["role"] == "exchange" && it["leader"] == true).unwrap();
+                    cluster.signal(leader["name"].as_str().unwrap(), "KILL");
+                }
+            }
+        });
+        let taken = std::panic::catch_unwind(taking);
+        is_over.store(true, Ordering::Relaxed);
+        taken.unwrap();
+    });
+    daemon.done("DELETE /quotes", Value::Null);
+
+    let mut traded: Vec<_> =
+        taker.history("trade").iter().map(|row| row["receipt"].to_string()).collect();
+    let mut told: Vec<_> =
+        traded.iter().map(|_| feed.find("fill", |_| true)["receipt"].to_string()).collect();
+    traded.sort();
+    told.sort();
+    assert_eq!(told, traded);
+    let (makers, takers) = (daemon.get("/balance"), taker.json("balance"));
+    let both = |symbol| held(&makers, symbol) + held(&takers, symbol);
+    assert_eq!(
+        (both("T0"), both("T1"), sentence(&makers["in_orders"])),
+        (20_000, 2_000_000, String::new())
+    );
+}

@@ -1,0 +1,222 @@
+//! One round of a call: choosing what to send for each change, signing it, and taking the answers.
+
+use std::time::Instant;
+
+use rayon::prelude::*;
+use veil_api::exchange::{
+    Chain, Change, Changed, Conditions, ExchangeError, Flaw, LimitOrder, OrderId, Placement,
+    Rejection, Repricing,
+};
+
+use super::board::{Board, Live};
+use super::requote::{Requoting, was_turned_away};
+use super::{Requote, Requoted};
+use crate::recovery::off_thread;
+use crate::wallet::orders::within;
+use crate::{Error, OwnedNote, PurseError, sign_chain};
+
+/// By the index of the change. `None` cancels a name under which nothing stands.
+type Steps<Order> = Vec<(usize, Option<Step<Order>>)>;
+type Unsigned = (OwnedNote, LimitOrder);
+type Signed = Result<Chain, Flaw>;
+
+/// What a round sends for one change.
+enum Step<Order> {
+    Reprice(Repricing),
+    Cancel(OrderId),
+    Place { order: Order, replaces: Option<OrderId> },
+}
+
+/// What a change in a batch was, once it has gone.
+enum Sent {
+    Reprice(OrderId),
+    Cancel,
+    Place { replaces: Option<OrderId> },
+}
+
+impl Sent {
+    fn of(change: &Change) -> Self {
+        match change {
+            Change::Reprice(repricing) => Self::Reprice(repricing.id),
+            Change::Cancel(_) => Self::Cancel,
+            Change::Place(placement, _) => Self::Place { replaces: placement.replaces },
+        }
+    }
+}
+
+impl Requoting<'_> {
+    pub(super) async fn send_round(&mut self) -> Result<(), ExchangeError> {
+        let steps = self.sign(self.plan()).await;
+        self.send(steps).await
+    }
+
+    /// What can be sent at once. A change that is left out needs its name cleared, or a note.
+    fn plan(&self) -> Steps<Unsigned> {
+        let mut board = self.shared.board.lock();
+        let step = |index: usize| {
+            let Requote { name, quote } = &self.changes[index];
+            let slot = board.slot(name);
+            if slot.orders.len() > 1 || (slot.is_in_doubt && !slot.orders.is_empty()) {
+                return None;
+            }
+            let old = slot.orders.first_mut();
+            let Some(quote) = quote else {
+                return Some((index, old.map(|it| Step::Cancel(it.id))));
+            };
+            let replaces = old.as_ref().map(|old| old.id);
+            if let Some(old) = old.filter(|old| old.can_move_to(quote)) {
+                old.revision += 1;
+                let repricing =
+                    Repricing { id: old.id, revision: old.revision, price: quote.price };
+                return Some((index, Some(Step::Reprice(repricing))));
+            }
+            let order = self.order_for(quote);
+            let note = slot.note_for(&self.rollup, &order, quote)?.clone();
+            Some((index, Some(Step::Place { order: (note, order), replaces })))
+        };
+        self.open().into_iter().filter_map(step).collect()
+    }
+
+    async fn sign(&self, steps: Steps<Unsigned>) -> Steps<Signed> {
+        let needs_signing = steps.iter().any(|(_, step)| matches!(step, Some(Step::Place { .. })));
+        let links: Vec<_> =
+            self.changes.iter().map(|it| it.quote.map_or(0, |it| it.fills)).collect();
+        let (shared, rollup) = (self.shared.clone(), self.rollup.clone());
+        let sign = move |(index, step): (usize, Option<Step<Unsigned>>)| {
+            let signed = step.map(|step| match step {
+                Step::Reprice(repricing) => Step::Reprice(repricing),
+                Step::Cancel(order) => Step::Cancel(order),
+                Step::Place { order: (note, order), replaces } => {
+                    let order =
+                        sign_chain(&shared.seed, &rollup, &note, order, links[index].into());
+                    Step::Place { order, replaces }
+                }
+            });
+            (index, signed)
+        };
+        match needs_signing {
+            true => off_thread(move || steps.into_par_iter().map(sign).collect()).await,
+            false => steps.into_iter().map(sign).collect(),
+        }
+    }
+
+    async fn send(&mut self, steps: Steps<Signed>) -> Result<(), ExchangeError> {
+        let (shared, mut sent, mut changes) = (self.shared, Vec::new(), Vec::new());
+        let answers = {
+            // Held until the batch is in the stream, so that a "cancel all" is wholly before or after it.
+            let mut board = shared.board.lock();
+            for (index, step) in steps {
+                if let Some(change) = self.enter(&mut board, index, step) {
+                    sent.push(index);
+                    changes.push(change);
+                }
+            }
+            (!sent.is_empty()).then(|| {
+                let kinds: Vec<_> = changes.iter().map(Sent::of).collect();
+                (kinds, self.client.batch(changes))
+            })
+        };
+        let Some((kinds, answers)) = answers else { return Ok(()) };
+        let answers = match within(answers).await {
+            Err(ExchangeError::Rejected(rejection)) => vec![Err(rejection); sent.len()],
+            answers => answers?,
+        };
+        for ((index, kind), answer) in sent.into_iter().zip(kinds).zip(answers) {
+            self.take_answer(index, kind, answer).await?;
+        }
+        Ok(())
+    }
+
+    /// Puts a step on the board, and returns what to send for it.
+    fn enter(
+        &mut self,
+        board: &mut Board,
+        index: usize,
+        step: Option<Step<Signed>>,
+    ) -> Option<Change> {
+        let Requote { name, quote } = &self.changes[index];
+        let (chain, replaces, quote) = match (step, *quote) {
+            (Some(Step::Cancel(order)), _) => return Some(Change::Cancel(order)),
+            (None, _) | (_, None) => {
+                self.results[index] = Some(Requoted::Cancelled);
+                return None;
+            }
+            (Some(_), Some(_)) if board.epoch() != self.epoch => {
+                self.refuse(index, &Error::CancelledMeanwhile);
+                return None;
+            }
+            (Some(Step::Reprice(repricing)), Some(quote)) => {
+                // Moving it to where it stands would cost it its place in the queue.
+                if board.live(repricing.id)?.quote.price != quote.price {
+                    return Some(Change::Reprice(repricing));
+                }
+                self.results[index] = Some(Requoted::Placed(repricing.id));
+                return None;
+            }
+            (Some(Step::Place { order: Ok(chain), replaces }), Some(quote)) => {
+                (chain, replaces, quote)
+            }
+            (Some(Step::Place { order: Err(flaw), replaces }), Some(_)) => {
+                if replaces.is_none() {
+                    self.refuse(index, &PurseError::from(flaw).into());
+                }
+                return None;
+            }
+        };
+        let (id, signed, signed_at) = (self.call.order(index), chain.order, Instant::now());
+        let notes = (0..chain.links.len()).filter_map(|link| chain.nullifier(link)).collect();
+        board.add(
+            name,
+            Live { id, quote, signed, signed_at, notes, revision: 0, fills: 0, filled: 0 },
+        );
+        let (lifetime_ms, shown) = (Some(quote.lifetime_ms), Some(quote.price));
+        let conditions = Conditions { lifetime_ms, shown, ..Conditions::default() };
+        Some(Change::Place(Placement { id, replaces, chain }.into(), conditions))
+    }
+
+    /// Leaves the change open if another round may do better.
+    async fn take_answer(
+        &mut self,
+        index: usize,
+        sent: Sent,
+        answer: Result<Changed, Rejection>,
+    ) -> Result<(), ExchangeError> {
+        let (shared, Requote { name, quote }) = (self.shared, &self.changes[index]);
+        match (sent, answer) {
+            (Sent::Reprice(id), Ok(_)) => {
+                let mut board = shared.board.lock();
+                board
+                    .live(id)
+                    .into_iter()
+                    .zip(quote)
+                    .for_each(|(it, new)| it.quote.price = new.price);
+                shared.tell(board.tell_of(id));
+                self.results[index] = Some(Requoted::Placed(id));
+            }
+            (Sent::Cancel, Ok(Some(report))) => {
+                shared.hear(&self.client, &report).await?;
+                self.results[index] = Some(Requoted::Cancelled);
+            }
+            (Sent::Place { replaces }, Ok(Some(report))) => {
+                replaces.and_then(|old| shared.board.lock().remove(old));
+                shared.hear(&self.client, &report).await?;
+                match report.ending.clone().filter(|_| was_turned_away(&report)) {
+                    Some(ending) => self.refuse(index, &Error::NotPlaced(ending)),
+                    None => self.results[index] = Some(Requoted::Placed(report.id)),
+                }
+            }
+            (Sent::Place { replaces }, Err(rejection)) => {
+                let mut board = shared.board.lock();
+                board.remove(self.call.order(index));
+                match rejection {
+                    Rejection::NoSuchNote | Rejection::NoteInUse => board.slot(name).note = None,
+                    _ if replaces.is_some() => {}
+                    rejection => self.refuse(index, &ExchangeError::from(rejection).into()),
+                }
+            }
+            (Sent::Reprice(_) | Sent::Cancel, Err(_)) => {}
+            (_, Ok(None)) => return Err(ExchangeError::Unreachable("it gave no report".into())),
+        }
+        Ok(())
+    }
+}

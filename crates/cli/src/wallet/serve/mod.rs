@@ -72,7 +72,7 @@ impl Command {
             .run_until_cancelled(axum::serve(listener, routes).into_future())
             .await
             .transpose()?;
-        let cancelled = desk.cancel_quotes().await;
+        let cancelled = desk.close().await;
         ensure!(
             cancelled.is_ok(),
             "the exchange did not answer, so the quotes stay until they expire"

@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use veil_api::exchange::{LimitOrder, OrderId, fee_share};
+use veil_api::exchange::{LINKS_MAX, LimitOrder, OrderId, fee_share};
 use veil_protocol::{Asset, Nullifier};
 
-use crate::purse::LINKS_WANTED;
+use crate::purse::LINKS_FEW;
 use crate::wallet::flight::explain_own;
 use crate::wallet::notes::Notes;
 use crate::wallet::sync::View;
@@ -89,10 +89,10 @@ impl Wallet {
 }
 
 /// A note that holds more than its quote lasts through more fills and changes of price, but keeps those
-/// funds from other quotes. So a first note has a quarter more, and only a refill up to 16 times as much.
-/// Together they take at most a quarter of what is spare.
+/// funds from other quotes. So refills together take a quarter of what is spare, and first notes, most
+/// of which will never trade, far less.
 fn with_room(rollup: &Rollup, wanted: &[Wanted], free: &Totals) -> Vec<(LimitOrder, usize)> {
-    const SPARE_PARTS: u128 = 4;
+    const TIMES_MAX: u128 = 64;
     let mut needed = Totals::new();
     for Wanted { order, .. } in wanted {
         let (give, _) = order.side.give_and_get(order.size, order.total().unwrap_or(0));
@@ -100,15 +100,16 @@ fn with_room(rollup: &Rollup, wanted: &[Wanted], free: &Totals) -> Vec<(LimitOrd
     }
     let held = |asset| free.get(&asset).map_or(0, |units| *units);
     let fill_cost = u128::from(fee_share(rollup.flat_fee()).units().unsigned_abs().max(1));
-    let spare_links = held(Asset::FEE) / SPARE_PARTS / wanted.len() as u128 / fill_cost;
     let roomy = |&Wanted { order, links, is_refill, .. }: &Wanted| {
-        let (give, size) = (order.assets().0, u128::from(order.size));
-        let spare = held(give).saturating_sub(needed[&give]) / SPARE_PARTS;
-        let (more_max, links_max) =
-            if is_refill { (15 * size, LINKS_WANTED) } else { (size / 4, LINKS_WANTED / 8) };
-        let more = (size.saturating_mul(spare) / needed[&give].max(1)).min(more_max);
+        let (give, size, parts) =
+            (order.assets().0, u128::from(order.size), if is_refill { 4 } else { 256 });
+        let spare = held(give).saturating_sub(needed[&give]);
+        let share = size.saturating_mul(spare) / needed[&give].max(1);
+        let more = (share / parts).max(share.min(size) / 4).min((TIMES_MAX - 1) * size);
+        let affordable = held(Asset::FEE) / wanted.len() as u128 / fill_cost;
+        let more_links = (affordable / parts).max((affordable / 8).min(LINKS_FEW.into()));
         let size = (size + more).try_into().unwrap_or(u64::MAX);
-        (LimitOrder { size, ..order }, links.max(spare_links.min(links_max.into()) as usize))
+        (LimitOrder { size, ..order }, links.max(more_links.min(LINKS_MAX as u128) as usize))
     };
     wanted.iter().map(roomy).collect()
 }

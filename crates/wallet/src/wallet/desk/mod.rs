@@ -55,6 +55,7 @@ struct Shared {
     changed: Mutex<BTreeSet<OrderId>>,
     look_again: Notify,
     commands: Arc<Semaphore>,
+    is_closing: latest::Sender<bool>,
     _only_desk: std::fs::File,
 }
 
@@ -113,6 +114,7 @@ impl Desk {
             changed: Mutex::default(),
             look_again: Notify::new(),
             commands: Semaphore::new(COMMANDS_MAX).into(),
+            is_closing: latest::Sender::new(false),
             _only_desk: only_desk,
         });
         drop(vault);
@@ -123,6 +125,16 @@ impl Desk {
         tasks.spawn(shared.clone().follow_ledger());
         tasks.spawn(shared.clone().follow_wallet(known));
         Ok(Self { shared, _tasks: tasks.into() })
+    }
+
+    /// Cuts every command off, as a kill would, and takes the quotes off the book. Call it before the
+    /// runtime stops.
+    pub async fn close(self) -> Result<(), Error> {
+        self.shared.is_closing.send_replace(true);
+        let cancelled = self.cancel_quotes().await;
+        let _all = self.shared.commands.acquire_many(COMMANDS_MAX as u32).await;
+        self.shared.commands.close();
+        cancelled.map(drop)
     }
 
     /// The chain as it is now.
@@ -221,7 +233,17 @@ impl Shared {
             let mut wallet = Wallet { desk: Some(board), ..Wallet::open(vault, connection).await? };
             Ok(command(&mut wallet).await)
         };
-        std::thread::spawn(move || drop((reply.send(runtime.block_on(run())), turn)));
+        let mut is_closing = self.is_closing.subscribe();
+        let until_closing = async move || {
+            tokio::select! {
+                result = run() => drop(reply.send(result)),
+                _ = is_closing.wait_for(|is_closing| *is_closing) => {}
+            }
+        };
+        std::thread::spawn(move || {
+            runtime.block_on(until_closing());
+            drop(turn);
+        });
         result.await.map_err(|_| Error::Unknown)?
     }
 }

@@ -141,7 +141,9 @@ impl Requoting<'_> {
                 self.results[index] = Some(Requoted::Cancelled);
                 return None;
             }
-            (Some(_), Some(_)) if board.epoch() != self.epoch => {
+            (Some(_), Some(_))
+                if board.epoch() != self.epoch || *self.shared.is_closing.borrow() =>
+            {
                 self.refuse(index, &Error::CancelledMeanwhile);
                 return None;
             }

@@ -50,6 +50,7 @@ impl Shared {
                     self.tell(found.news_since(&known));
                     (known, last_error) = (found, String::new());
                 }
+                Err(_) if *self.is_closing.borrow() => return,
                 Err(error) => {
                     let cause = error.to_string();
                     if std::mem::replace(&mut last_error, cause.clone()) != cause {

@@ -22,7 +22,7 @@ use crate::link::{Link, stand_by};
 use crate::outstanding::{Outstanding, Parcel};
 
 const TICK: Duration = Duration::from_millis(5);
-/// A leader that owes answers and gives none for this long is dialled again.
+/// A leader that owes answers and says nothing for this long is dialled again.
 const SILENCE: Duration = Duration::from_secs(10);
 /// Signatures are cheaper to check together, so fewer than this are not split between cores.
 const SPLIT_ACTIONS_MIN: usize = 4;

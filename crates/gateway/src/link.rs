@@ -40,7 +40,7 @@ impl Link {
         self.window
     }
 
-    /// For how long the leader has owed answers and given none.
+    /// For how long the leader has owed answers and said nothing.
     pub fn silent_for(&self, now: Instant) -> Duration {
         if self.in_flight() > 0 { now - self.heard_at } else { Duration::ZERO }
     }

@@ -19,6 +19,9 @@ use crate::book::{Book, Command, Verdict};
 const ENTRY_ACTIONS_MAX: usize = 128;
 /// About 12 MB. Credit keeps far below it, unless gateways are very many.
 const IN_LOG_MAX: usize = 1 << 14;
+/// So that a gateway can tell a slow log from a leader that is gone.
+const SILENCE_MAX: Duration = Duration::from_millis(250);
+/// See [`Grant::beat`].
 const BEAT: Duration = Duration::from_millis(50);
 
 pub struct Leader {
@@ -37,6 +40,7 @@ struct Stream {
     credit: Credit,
     decisions: Vec<(u64, Decision)>,
     has_news: bool,
+    told_at: Instant,
     /// The charter's revision and the rules, as the gateway knows them.
     terms: Option<(u64, Rules)>,
 }
@@ -61,7 +65,8 @@ impl Leader {
 
     pub fn join(&mut self, id: StreamId, now: Instant) {
         let (credit, decisions) = (Credit::new(now), Vec::new());
-        self.streams.insert(id, Stream { credit, decisions, has_news: true, terms: None });
+        self.streams
+            .insert(id, Stream { credit, decisions, has_news: true, told_at: now, terms: None });
     }
 
     pub fn leave(&mut self, stream: StreamId) {
@@ -97,7 +102,16 @@ impl Leader {
 
     pub fn decided(&mut self, group: Vec<Logged>, verdicts: Vec<Verdict>) {
         self.actions_in_log -= group.len();
+        self.for_each_woken(&group, Credit::done);
         group.into_iter().zip(verdicts).for_each(|(it, verdict)| self.triage.logged(it, verdict));
+    }
+
+    fn for_each_woken(&mut self, group: &[Logged], change: fn(&mut Credit)) {
+        for ticket in group.iter().map(|it| &it.ticket).filter(|it| it.parked_at.is_some()) {
+            if let Some(stream) = self.streams.get_mut(&ticket.stream) {
+                change(&mut stream.credit);
+            }
+        }
     }
 
     /// Does all that has become possible.
@@ -156,8 +170,9 @@ impl Leader {
             if count < gathered || self.actions_in_log >= IN_LOG_MAX {
                 return;
             }
-            let (entries, group) = self.triage.for_log.drain(..count).unzip();
+            let (entries, group): (_, Vec<_>) = self.triage.for_log.drain(..count).unzip();
             outputs.push(Output::Propose { epoch: self.epoch, command: Command::Actions(entries) });
+            self.for_each_woken(&group, Credit::wake);
             self.in_log.push_back(group);
             self.actions_in_log += count;
         }
@@ -178,7 +193,8 @@ impl Leader {
         let terms = Some((state.charter.revision, *book.rules()));
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
-            if std::mem::take(&mut stream.has_news) || has_new_terms {
+            if stream.has_news || has_new_terms || now >= stream.told_at + SILENCE_MAX {
+                (stream.has_news, stream.told_at) = (false, now);
                 let terms = || Terms { charter: state.charter.clone(), height: state.height };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
@@ -196,7 +212,7 @@ impl Stream {
         if ticket.parked_at.is_none() {
             self.credit.clear();
         }
-        self.credit.answered(now - ticket.since, matches!(verdict, Verdict::Placed(_)));
+        self.credit.answered(now - ticket.since, matches!(verdict, Verdict::Placed(_)), now);
         let decision = match verdict {
             Verdict::Placed(placement) => {
                 Decision::Placed(placement, ticket.action.checked.clone())

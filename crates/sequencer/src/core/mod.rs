@@ -9,6 +9,8 @@ mod chores;
 mod credit;
 mod leader;
 mod messages;
+#[cfg(test)]
+mod tests;
 mod traffic;
 mod triage;
 

@@ -37,7 +37,7 @@ pub struct Ticket {
 
 /// The ticket of an action in the log.
 pub struct Logged {
-    ticket: Ticket,
+    pub ticket: Ticket,
     /// The action's id, and what the entry asks for it.
     entry: (ActionId, bool, Option<Refusal>),
 }

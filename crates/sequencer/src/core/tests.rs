@@ -1,0 +1,204 @@
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use veil_api::ledger::{LedgerStatus, Settings};
+use veil_chain::ChainState;
+use veil_protocol::{Charter, Refusal};
+use veil_settlement::Outlook;
+
+use super::*;
+use crate::ledger_tip::LedgerTip;
+use crate::parcel::ActionRef;
+use crate::testing::Bench;
+
+const EPOCH: u64 = 5;
+const TICK: Duration = Duration::from_millis(20);
+
+/// A leader with gateways 0 and 1, and a log that commits when the test says so.
+struct World {
+    core: Core,
+    now: Instant,
+    surroundings: Surroundings,
+    log: VecDeque<Command>,
+    decisions: BTreeMap<u64, Decision>,
+    /// Every grant of each stream, in order.
+    grants: [Vec<Grant>; 2],
+    closed: Vec<StreamId>,
+}
+
+impl World {
+    /// Also returns a chain of this many swaps.
+    fn new(links: usize) -> (Self, Vec<ActionRef>) {
+        let (mut bench, now) = (Bench::new(), Instant::now());
+        let notes = bench.deposit();
+        let chain = bench.chain(notes, links);
+        let (genesis, block_time) = (&bench.genesis, bench.genesis.block_time());
+        let header = ChainState::genesis(genesis).header().clone();
+        let status = LedgerStatus {
+            revision: 0,
+            settings: Settings {
+                limits: header.limits,
+                reorg_rate: 0.0,
+                reorg_seed: 0,
+                stalled: false,
+            },
+            head: header.clone(),
+            finalized: header,
+            reorgs: 0,
+            admin_orders: 0,
+            operator_funds: u128::MAX,
+            charter: Charter::at_genesis(genesis).into(),
+            fees_earned: 0,
+            late_batches: 0,
+            short_of_room: false,
+            operator: genesis.operator,
+        };
+        let surroundings = Surroundings {
+            leading: Some(EPOCH),
+            ledger: Some(LedgerTip { asked_at: now, status: Arc::new(status) }),
+            outlook: Outlook::at_rest(now, block_time, 4),
+            short_of_room: false,
+            unix_time: Duration::ZERO,
+        };
+        let core = Core::new(bench.book, Admission::new(block_time, 1 << 20));
+        let (log, decisions, grants, closed) = Default::default();
+        let mut world = Self { core, now, surroundings, log, decisions, grants, closed };
+        world.wait(TICK);
+        (0..2).for_each(|stream| world.step(Input::Joined { stream, epoch: EPOCH }));
+        (world, chain)
+    }
+
+    fn step(&mut self, input: Input) {
+        for output in self.core.step(self.now, input).unwrap() {
+            match output {
+                Output::Propose { command, .. } => self.log.push_back(command),
+                Output::Reply { stream, reply } => {
+                    self.decisions.extend(reply.decisions);
+                    self.grants[stream as usize].push(reply.grant);
+                }
+                Output::Close { stream } => self.closed.push(stream),
+                _ => {}
+            }
+        }
+    }
+
+    fn wait(&mut self, time: Duration) {
+        for _ in 0..time.div_duration_f64(TICK).ceil() as u32 {
+            self.now += TICK;
+            self.step(Input::Tick(self.surroundings.clone()));
+        }
+    }
+
+    fn send(&mut self, stream: StreamId, first_id: u64, actions: &[ActionRef]) {
+        let request = |(action, id): (&ActionRef, _)| Request {
+            id,
+            action: action.clone(),
+            resend: false,
+            until: None,
+            decline: None,
+        };
+        let requests = actions.iter().zip(first_id..).map(request).collect();
+        self.step(Input::Requests { stream, arrived: self.now, requests });
+    }
+
+    fn commit(&mut self) {
+        while let Some(command) = self.log.pop_front() {
+            self.step(Input::Committed(command));
+        }
+    }
+
+    fn placed(&self) -> usize {
+        self.decisions.values().filter(|it| matches!(it, Decision::Placed(..))).count()
+    }
+
+    fn grant(&self, stream: usize) -> Grant {
+        *self.grants[stream].last().unwrap()
+    }
+}
+
+#[test]
+fn an_action_is_answered_only_after_its_commit_and_a_retry_at_once() {
+    let (mut world, chain) = World::new(3);
+    world.send(0, 0, &chain);
+    world.wait(Duration::from_secs(1));
+    assert_eq!((world.decisions.len(), world.grant(0).cleared), (0, 0));
+    world.commit();
+    assert_eq!((world.placed(), world.grant(0).cleared), (3, 3));
+
+    world.surroundings.short_of_room = true;
+    world.wait(TICK);
+    world.send(1, 9, &chain[1..2]);
+    assert!(matches!(world.decisions[&9], Decision::Retry(..)));
+}
+
+#[test]
+fn a_parked_action_gives_its_credit_back_but_takes_it_again_in_the_log() {
+    let (mut world, chain) = World::new(101);
+    let window = world.grant(1).window;
+    world.send(1, 1, &chain[1..]);
+    assert_eq!((world.grant(1).cleared, world.grant(1).window), (100, window));
+    world.send(0, 0, &chain[..1]);
+    world.wait(Duration::from_millis(300));
+    assert_eq!(world.grant(1).window, window - 100);
+    world.commit();
+    assert_eq!((world.placed(), world.grant(1).cleared), (101, 100));
+    assert!(world.grant(1).window >= window);
+}
+
+#[test]
+fn a_gateway_hears_from_a_leader_whose_log_is_slow_and_all_hear_the_same_beat() {
+    let (mut world, chain) = World::new(1);
+    world.send(0, 0, &chain);
+    world.wait(Duration::from_secs(2));
+    let beats = world.grants.each_ref().map(|it| Vec::from_iter(it.iter().map(|it| it.beat)));
+    assert!(beats[0].len() > 6 && beats[0].is_sorted_by(|a, b| a < b), "{beats:?}");
+    assert_eq!(beats[0], beats[1]);
+}
+
+#[test]
+fn broadcasting_is_asked_for_in_heavy_traffic_only() {
+    let (mut world, chain) = World::new(700);
+    world.send(0, 0, &chain[..50]);
+    world.commit();
+    assert!(!world.grant(0).wants_broadcast);
+    world.send(0, 50, &chain[50..]);
+    world.commit();
+    assert!(world.grant(0).wants_broadcast && world.placed() == 700);
+    world.wait(Duration::from_secs(2));
+    assert!(!world.grant(0).wants_broadcast);
+}
+
+#[test]
+fn a_leader_that_has_fallen_unawares_never_answers_with_the_verdict_on_another_action() {
+    let (mut world, chain) = World::new(2);
+    world.send(0, 0, &chain[..1]);
+    let its_successors = world.log.pop_back().unwrap();
+    world.surroundings.leading = Some(EPOCH + 1);
+    world.wait(TICK);
+    assert_eq!(world.closed, [0, 1]);
+    world.step(Input::Joined { stream: 0, epoch: EPOCH });
+    world.step(Input::Joined { stream: 1, epoch: EPOCH + 1 });
+    assert_eq!(world.closed, [0, 1, 0]);
+
+    world.send(1, 0, &chain[..1]);
+    let Command::Actions(mut entries) = its_successors else { panic!("it is a chore") };
+    entries[0].decline = Some(Refusal::Lapsed);
+    world.step(Input::Committed(Command::Actions(entries)));
+    assert!(world.decisions.is_empty());
+}
+
+#[test]
+fn a_stale_view_of_the_ledger_closes_admission_and_a_fresh_one_opens_it() {
+    let (mut world, chain) = World::new(1);
+    world.now += Duration::from_secs(600);
+    world.send(0, 0, &chain);
+    let Decision::Refused(Refusal::Unavailable { cause, .. }) = world.decisions[&0] else {
+        panic!("it was not refused");
+    };
+    assert_eq!(cause, Unavailable::LedgerStalled);
+    world.surroundings.ledger.as_mut().unwrap().asked_at = world.now;
+    world.wait(TICK);
+    world.send(0, 1, &chain);
+    world.commit();
+    assert_eq!(world.placed(), 1);
+}

@@ -1,5 +1,7 @@
 # Overloading the receipt path
 
+[One core, credit and parcels](core.md) has since replaced the valves and the window of four groups.
+
 Every figure is from one run. The machines are those of `docs/performance.md`, and the current figures are there.
 
 ## Problem

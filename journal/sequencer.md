@@ -1,5 +1,7 @@
 # The receipt path
 
+[One core, credit and parcels](core.md) has since replaced the threads, the lock and the grouping described here.
+
 All figures come from one 32-core machine that other builds and benchmarks were using, so each is given with the load
 average. They show that things work and roughly what they cost. They do not show whether the latency targets are met.
 

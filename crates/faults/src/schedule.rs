@@ -22,8 +22,11 @@ const TRADING_BLOCKS_WITH_BACKLOG: f64 = 72.0;
 const OVERLOAD: Range<f64> = 3.0..13.0;
 /// Trades a second that a slowed receipt path carries: room for [`RATE`], and cheap to offer ten times over.
 pub(crate) const SLOW_CAPACITY: u32 = 150;
-/// When that is offered. The path is slow for the whole storm, so the end of the burst must be enough.
+/// When that is offered. The path stays slow, so the end of the burst must be enough.
 const BURST: Range<f64> = 7.0..14.0;
+/// Beside another fault, the burst outlasts the storm and the time to recover from it.
+const LONG_BURST: Range<f64> = 7.0..31.0;
+const TRADING_BLOCKS_WITH_LONG_BURST: f64 = 42.0;
 /// Seeds draw from the scenarios up to this one, so that a new scenario changes no seed's schedule.
 const LAST_DRAWN: Scenario = Scenario::LoneTrade;
 /// The exception: these seeds play the scenarios that come next after that one.
@@ -153,12 +156,13 @@ impl Scenario {
         self != other && !families.iter().any(|of| of.contains(&self) && of.contains(&other))
     }
 
-    fn blocks(self, rng: &mut StdRng) -> Range<f64> {
+    fn blocks(self, alone: bool, rng: &mut StdRng) -> Range<f64> {
         match self {
             Self::StopPool | Self::StallLedger | Self::FrozenProver | Self::DryAccount => STORM,
             _ if self.spoils_groups() => STORM,
             Self::Overload => OVERLOAD,
-            Self::SlowLink | Self::SlowLog => BURST,
+            Self::SlowLink | Self::SlowLog if alone => BURST,
+            Self::SlowLink | Self::SlowLog => LONG_BURST,
             _ => {
                 let start = STORM.start + rng.random_range(0.0..4.0);
                 start..rng.random_range(start + 7.0..STORM.end)
@@ -213,7 +217,7 @@ impl Schedule {
         let (sequencers, short_logs) = (if rng.random_bool(0.2) { 5 } else { 3 }, rng.random());
         let episode = |&scenario: &Scenario| Episode {
             scenario,
-            blocks: scenario.blocks(&mut rng),
+            blocks: scenario.blocks(scenarios.len() == 1, &mut rng),
             seed: rng.random(),
         };
         Self { seed, sequencers, short_logs, episodes: scenarios.iter().map(episode).collect() }
@@ -232,8 +236,11 @@ impl Schedule {
     }
 
     pub(crate) fn trading_blocks(&self) -> f64 {
-        let backlog = self.has(Scenario::Overload) && self.episodes.len() > 1;
-        if backlog { TRADING_BLOCKS_WITH_BACKLOG } else { TRADING_BLOCKS }
+        match self.episodes.len() {
+            2.. if self.has(Scenario::Overload) => TRADING_BLOCKS_WITH_BACKLOG,
+            2.. if self.scenarios().any(Scenario::congests) => TRADING_BLOCKS_WITH_LONG_BURST,
+            _ => TRADING_BLOCKS,
+        }
     }
 
     /// Provers of one slot each, and the CPU seconds that they top 2,000 trades up to. An overload
@@ -290,6 +297,8 @@ mod tests {
             assert!(alone.len() >= 2 && overlapping.len() >= 4, "{scenario}");
         }
         let mut episodes = schedules.iter().flat_map(|schedule| &schedule.episodes);
-        assert!(episodes.all(|episode| episode.blocks.end <= STORM.end));
+        assert!(
+            episodes.all(|episode| episode.blocks.end <= STORM.end || episode.blocks == LONG_BURST)
+        );
     }
 }

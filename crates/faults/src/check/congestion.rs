@@ -19,21 +19,27 @@ const RETURNED_MS: Range<u64> = 4000..10_000;
 /// How the refusals for a full queue and for a backlog of batches begin.
 const OVERLOADED: &str = "too many ";
 
-/// The overloads of the receipt path that no other fault disturbed.
-pub(super) fn bursts(record: &Record) -> impl Iterator<Item = &Fault> {
-    let disturbs = |other: &Fault, burst: &Fault| {
-        other.capacity.is_none()
-            && other.start_ms <= burst.end_ms + RETURNED_MS.end
-            && burst.start_ms <= other.end_ms + reaction_ms(record)
-    };
-    record.faults.iter().filter(move |burst| {
-        burst.capacity.is_some() && !record.faults.iter().any(|other| disturbs(other, burst))
-    })
+/// An overload of the receipt path.
+pub(super) struct Burst {
+    capacity: u32,
+    /// Its last stretch that no other fault disturbs. A collapse that such a fault sets off lasts for
+    /// as long as the overload does, so it shows here.
+    undisturbed: Range<u64>,
+    /// The part of that in its second half. The first is left for noticing the overload.
+    settled: Range<u64>,
 }
 
-/// The first half is left for noticing the overload. A collapse is at its worst in the second.
-fn second_half(burst: &Fault) -> Range<u64> {
-    burst.start_ms.midpoint(burst.end_ms)..burst.end_ms
+/// Every burst, unless another fault hides how it ends.
+pub(super) fn bursts(record: &Record) -> impl Iterator<Item = Burst> {
+    record.faults.iter().filter_map(|burst| {
+        let Fault { start_ms, end_ms, .. } = *burst;
+        let others = record.faults.iter().filter(|other| other.capacity.is_none());
+        let earlier = others.filter(|other| other.start_ms <= end_ms + RETURNED_MS.end);
+        let calm_ms = earlier.map(|other| other.end_ms + reaction_ms(record)).max().unwrap_or(0);
+        let (undisturbed, capacity) = (start_ms.max(calm_ms)..end_ms, burst.capacity?);
+        let settled = start_ms.midpoint(end_ms).max(calm_ms)..end_ms;
+        (calm_ms + WAIT_MS_MAX < end_ms).then_some(Burst { capacity, undisturbed, settled })
+    })
 }
 
 fn sent_in(record: &Record, time: Range<u64>) -> impl Iterator<Item = &Request> + Clone {
@@ -56,20 +62,21 @@ fn ill_served<'a>(
 
 /// Receipts are counted apart, or quick refusals would hide a queue in front of the few that pass.
 pub(super) fn standing_queues(record: &Record) -> Vec<String> {
-    let slow = |(burst, receipted): (&Fault, bool)| {
-        let sent = sent_in(record, second_half(burst));
+    let slow = |(time, receipted): (Range<u64>, bool)| {
+        let sent = sent_in(record, time);
         let alike = sent.filter(|trade| has_receipt(trade) == receipted);
         let count = ill_served(alike, |trade| trade.answer != Answer::Unknown)?;
         let answers = if receipted { "receipts" } else { "refusals" };
         Some(format!("{count} {answers} took over {WAIT_MS_MAX} ms"))
     };
-    bursts(record).flat_map(|burst| [(burst, true), (burst, false)]).filter_map(slow).collect()
+    let both = |Burst { settled, .. }| [(settled.clone(), true), (settled, false)];
+    bursts(record).flat_map(both).filter_map(slow).collect()
 }
 
 /// Any other reason sends the trader, or the operator, after the wrong cause.
 pub(super) fn misnamed_refusals(record: &Record) -> Vec<String> {
-    let misnamed = |burst: &Fault| {
-        let mut reasons = reasons(sent_in(record, burst.start_ms..burst.end_ms));
+    let misnamed = |burst: Burst| {
+        let mut reasons = reasons(sent_in(record, burst.undisturbed));
         let all: usize = reasons.values().sum();
         reasons.retain(|reason, _| !reason.starts_with(OVERLOADED));
         let too_many = reasons.values().sum::<usize>() * 100 > all;
@@ -79,9 +86,8 @@ pub(super) fn misnamed_refusals(record: &Record) -> Vec<String> {
 }
 
 pub(super) fn wasted_capacity(record: &Record) -> Vec<String> {
-    let wasted = |burst: &Fault| {
-        let time = second_half(burst);
-        let room = u64::from(burst.capacity?) * (time.end - time.start) / 1000;
+    let wasted = |Burst { capacity, settled: time, .. }| {
+        let room = u64::from(capacity) * (time.end - time.start) / 1000;
         let receipts = trades(record).filter(has_receipt);
         let given = receipts.filter(|trade| time.contains(&trade.answered_ms)).count() as u64;
         (given * 100 < room * USED_PERCENT_MIN)
@@ -91,8 +97,8 @@ pub(super) fn wasted_capacity(record: &Record) -> Vec<String> {
 }
 
 pub(super) fn slow_returns(record: &Record) -> Vec<String> {
-    let slow = |burst: &Fault| {
-        let after = burst.end_ms + RETURNED_MS.start..burst.end_ms + RETURNED_MS.end;
+    let slow = |Burst { settled, .. }| {
+        let after = settled.end + RETURNED_MS.start..settled.end + RETURNED_MS.end;
         let count = ill_served(sent_in(record, after), has_receipt)?;
         Some(format!("{count} trades after the burst had no receipt within {WAIT_MS_MAX} ms"))
     };

@@ -74,9 +74,8 @@ impl Link {
 
     /// Slows each connection on its own. What it cannot carry queues in the sockets before it,
     /// which hold megabytes, so pings wait behind it as they do on a badly buffered link.
-    pub fn throttle(&self, bytes_per_s: u32) -> Held<'_> {
+    pub fn throttle(&self, bytes_per_s: u32) {
         self.state.send_modify(|state| state.bytes_per_s = Some(bytes_per_s));
-        Held::until(|| self.state.send_modify(|state| state.bytes_per_s = None))
     }
 
     /// Breaks every connection, and loses the bytes that are held.

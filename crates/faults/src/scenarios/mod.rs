@@ -21,7 +21,7 @@ use veil_rpc::Role;
 use crate::cluster::{Cluster, Node, POLL};
 use crate::files::now_ms;
 use crate::record::{Fault, FaultKind};
-use crate::schedule::{Episode, SLOW_CAPACITY, STORM};
+use crate::schedule::{Episode, SLOW_CAPACITY};
 use crate::{Scenario, Schedule};
 
 /// Longer than an election.
@@ -71,15 +71,12 @@ pub(crate) async fn play(
         end,
         log,
     };
-    let (since, _slowed) = (now_ms(), congestion::slow_path(cluster, scenario));
+    let since = now_ms();
+    congestion::slow_path(cluster, scenario);
     stage.act().await.with_context(|| format!("cannot play {scenario}"))?;
     let overloads = scenario == Scenario::Overload || scenario.congests();
     let kind = if overloads { FaultKind::Overload } else { FaultKind::Fault };
     stage.record(since, kind, "from start to end");
-    // The burst is over, and the path stays slow.
-    if scenario.congests() {
-        sleep_until(at(STORM.end)).await;
-    }
     Ok(())
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::fs;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -100,4 +101,12 @@ impl fmt::Display for Outcome {
         skipped.iter().try_for_each(|scenario| write!(f, "; SKIPPED {scenario}"))?;
         played.as_ref().err().map_or(Ok(()), |error| write!(f, "; ERROR {error:#}"))
     }
+}
+
+/// Reads `7` or `0..200`.
+pub fn seeds(text: &str) -> Result<Range<u64>> {
+    Ok(match text.split_once("..") {
+        Some((start, end)) => start.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    })
 }

@@ -19,7 +19,9 @@ mod trace;
 mod watcher;
 
 pub use check::{Promise, Verdict, check};
-pub use files::RunDir;
+pub use files::{RunDir, now_ms};
+pub use probes::{Holder, Probes};
 pub use record::Record;
 pub use run::{Options, run};
 pub use schedule::{Scenario, Schedule};
+pub use watcher::watch_ledgers;

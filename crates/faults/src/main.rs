@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
-use veil_faults::campaign::{Outcome, play_all};
+use veil_faults::campaign::{Outcome, play_all, seeds};
 use veil_faults::record::Sources;
 use veil_faults::{Options, Promise, Record, RunDir, Scenario, Schedule, check};
 use veil_load::workload::{Burst, Reference, read_trace};
@@ -175,11 +175,4 @@ async fn cancel_on_signal(stop: CancellationToken) -> std::io::Result<()> {
     }
     stop.cancel();
     Ok(())
-}
-
-fn seeds(text: &str) -> Result<Range<u64>> {
-    Ok(match text.split_once("..") {
-        Some((start, end)) => start.parse()?..end.parse()?,
-        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
-    })
 }

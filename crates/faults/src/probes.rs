@@ -11,14 +11,14 @@ use veil_api::gateway::{GatewayClient, Outcome};
 use veil_api::ledger::{LedgerClient, Until};
 use veil_chain::{Call, NewNote, Transaction};
 use veil_protocol::{
-    Asset, Balances, Height, Receipt, Seed, SigningKey, Slot, Submission, Withdrawal,
+    Asset, Balances, Genesis, Height, Receipt, Seed, SigningKey, Slot, Submission, Withdrawal,
 };
-use veil_rpc::Role;
+use veil_rpc::NodeUrl;
 use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, Swap};
 
-use crate::cluster::{Cluster, Held, POLL};
+use crate::cluster::{Held, POLL};
 use crate::files::{RunDir, now_ms, write_csv, write_lines};
-use crate::record::{Intent, Owner, PhraseRow, Side};
+use crate::record::{Intent, Owner, PhraseRow, Request, Side, Signer};
 
 /// Apart from the numbers of the traders in a trace.
 const FIRST_OWNER: Owner = 1 << 40;
@@ -43,7 +43,7 @@ pub(crate) struct ProbeRow {
     pub reason: Option<String>,
 }
 
-pub(crate) struct Probes {
+pub struct Probes {
     pub rollup: Rollup,
     ledger: LedgerClient,
     /// Each starts at another gateway.
@@ -54,7 +54,7 @@ pub(crate) struct Probes {
 }
 
 /// The owner of one note.
-pub(crate) struct Holder {
+pub struct Holder {
     pub owner: Owner,
     pub seed: Seed,
     pub note: OwnedNote,
@@ -75,20 +75,25 @@ enum Sending {
 
 impl Holder {
     /// A purse that knows of no earlier spend, as on a second device.
-    fn purse(&self) -> Purse {
+    pub fn purse(&self) -> Purse {
         Purse::new(self.seed.clone(), [self.note.clone()])
     }
 }
 
 impl Probes {
-    pub fn connect(cluster: &Cluster) -> Result<Self> {
-        let urls = cluster.public_urls(Role::Gateway);
+    /// `urls` are the gateways'. Nothing is waited for longer than `patience`.
+    pub fn connect(
+        genesis: Genesis,
+        ledger: LedgerClient,
+        urls: &[NodeUrl],
+        patience: Duration,
+    ) -> Result<Self> {
         let reversed: Vec<_> = urls.iter().rev().cloned().collect();
         Ok(Self {
-            rollup: Rollup::new(cluster.genesis.clone()),
-            ledger: cluster.ledger()?,
-            gateways: [GatewayClient::new(&urls)?, GatewayClient::new(&reversed)?],
-            patience: cluster.patience(),
+            rollup: Rollup::new(genesis),
+            ledger,
+            gateways: [GatewayClient::new(urls)?, GatewayClient::new(&reversed)?],
+            patience,
             phrases: Mutex::default(),
             rows: Mutex::default(),
         })
@@ -131,7 +136,7 @@ impl Probes {
     }
 
     /// Sends one trade. `crash` comes the moment that it has its receipt, before its batch is sealed.
-    pub async fn lone_trade<'a>(
+    pub(crate) async fn lone_trade<'a>(
         &self,
         [maker, taker]: &[Holder; 2],
         crash: impl FnOnce() -> Held<'a>,
@@ -144,12 +149,16 @@ impl Probes {
         Ok(())
     }
 
-    /// Returns once the new note can be spent.
     pub async fn deposit(&self) -> Result<Holder> {
+        self.deposit_of(FUNDS).await
+    }
+
+    /// Makes a note with this much of each of three assets. Returns once it can be spent.
+    pub async fn deposit_of(&self, amount: u64) -> Result<Holder> {
         let phrase = Phrase::generate();
         let (seed, chain, owner) = (phrase.seed(), self.rollup.chain(), self.enrol(&phrase));
-        let (key, funds) = (seed.account_key(), [0, 1, 2].map(|asset| (Asset(asset), FUNDS)));
-        let balances = Balances::of(FUNDS, &funds[1..]).expect("three slots fit");
+        let (key, funds) = (seed.account_key(), [0, 1, 2].map(|asset| (Asset(asset), amount)));
+        let balances = Balances::of(amount, &funds[1..]).expect("three slots fit");
         let note = OwnedNote::to_deposit(&seed, chain, (&key.public(), 1, 0), balances);
         let deposit = Call::Deposit(vec![NewNote { lock: note.keys.lock(), balances }]);
         let calls = [(0, Call::Faucet(funds.into())), (1, deposit)];
@@ -194,6 +203,16 @@ impl Probes {
         Ok(())
     }
 
+    /// Everything that was sent so far.
+    pub fn requests(&self) -> Result<Vec<Request>> {
+        let signer = Signer::of(self.rollup.genesis());
+        self.rows.lock().iter().map(|row| signer.probe(row)).collect()
+    }
+
+    pub fn owners(&self) -> Result<Vec<(Owner, Seed)>> {
+        self.phrases.lock().iter().map(PhraseRow::owner).collect()
+    }
+
     pub fn save(&self, run: &RunDir) -> Result<()> {
         write_csv(&run.probe_phrases(), &self.phrases.lock())?;
         write_lines(&run.probes(), &self.rows.lock())
@@ -228,7 +247,8 @@ impl Probes {
         let (_, offer) = maker.purse().offer(&self.rollup, SWAP, expiry)?.then;
         let mut purse = taker.purse();
         let submission = purse.accept(&self.rollup, &offer, expiry)?.then.submission;
-        let intent = Intent::Swap([side(maker.owner, SWAP.give), side(taker.owner, SWAP.get)]);
+        let intent =
+            Intent::Swap([Side::new(maker.owner, SWAP.give), Side::new(taker.owner, SWAP.get)]);
         Ok((Signed { action: rand::random(), intent, submission }, purse))
     }
 
@@ -239,7 +259,7 @@ impl Probes {
             purse.withdraw(&self.rollup, withdrawal, self.expiry().await?)?.then.submission;
         Ok(Signed {
             action: rand::random(),
-            intent: Intent::Withdrawal(side(owner, funds)),
+            intent: Intent::Withdrawal(Side::new(owner, funds)),
             submission,
         })
     }
@@ -281,6 +301,8 @@ impl Probes {
     }
 }
 
-fn side(owner: Owner, gives: Slot) -> Side {
-    Side { owner, asset: gives.asset.0, amount: gives.amount }
+impl Side {
+    pub fn new(owner: Owner, gives: Slot) -> Self {
+        Self { owner, asset: gives.asset.0, amount: gives.amount }
+    }
 }

@@ -19,7 +19,7 @@ use crate::orders::{Flow, MARKET};
 use crate::probes::Probes;
 use crate::record::{Fault, FaultKind, Order};
 use crate::schedule::STORM;
-use crate::{RunDir, Scenario, Schedule, scenarios, trace, watcher};
+use crate::{RunDir, Scenario, Schedule, scenarios, trace, watch_ledgers};
 
 /// Restarts and timeouts take seconds whatever the block time, so shorter blocks leave little slack.
 const BLOCK_TIME: Duration = Duration::from_secs(2);
@@ -64,13 +64,15 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     trace::write(&dir.trace(), schedule, options.block_time)?;
     let cluster = Cluster::create(options, schedule, dir).await?;
     cluster.nodes.iter().for_each(Node::start);
-    let (probes, faults, seen) = (Probes::connect(&cluster)?, Mutex::default(), Mutex::default());
+    let (genesis, gateways) = (cluster.genesis.clone(), cluster.public_urls(Role::Gateway));
+    let probes = Probes::connect(genesis, cluster.ledger()?, &gateways, cluster.patience())?;
+    let (faults, seen) = (Mutex::default(), Mutex::default());
     let (cluster, orders, commands) = (&cluster, &Mutex::default(), &Mutex::default());
     let run =
         Run { options, schedule, dir, cluster, probes: &probes, faults: &faults, orders, commands };
     let played = tokio::select! {
         played = run.play() => played,
-        Err(error) = watcher::watch(cluster, &seen) => Err(error),
+        Err(error) = watch_ledgers(cluster.direct_urls(Role::Ledger), &seen) => Err(error),
         () = sleep(cluster.patience() * DEADLINES_MAX) => Err(anyhow::anyhow!("the run is stuck")),
     };
     let exported = run.export().await;

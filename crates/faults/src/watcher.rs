@@ -7,16 +7,16 @@ use anyhow::Result;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
-use veil_rpc::Role;
+use veil_rpc::NodeUrl;
 
-use crate::cluster::{Cluster, POLL};
+use crate::cluster::POLL;
 use crate::files::now_ms;
 use crate::record::Sighting;
 
 /// Runs until it is dropped.
-pub(crate) async fn watch(cluster: &Cluster, seen: &Mutex<Vec<Sighting>>) -> Result<Infallible> {
+pub async fn watch_ledgers(urls: Vec<NodeUrl>, seen: &Mutex<Vec<Sighting>>) -> Result<Infallible> {
     let mut followers = Vec::new();
-    for (replica, url) in cluster.direct_urls(Role::Ledger).into_iter().enumerate() {
+    for (replica, url) in urls.into_iter().enumerate() {
         let ledger = LedgerClient::new(&[url], None)?.with_patience(Duration::ZERO);
         followers.push(Box::pin(follow(replica, ledger, seen)));
     }

@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use crate::record::{Action, Answer, Fault, FaultKind, Record, Request};
 
-/// Trades a second that a run must offer, and seconds of them that must meet a healthy cluster.
-const RATE_MIN: u64 = 50;
+/// For how long a run's least rate of trades must meet a healthy cluster.
 const HEALTHY_SECONDS_MIN: u64 = 10;
 /// The time in which a dead connection or prover is noticed, whatever the block time.
 const NOTICE_MS: u64 = 5000;
@@ -81,11 +80,11 @@ pub(super) fn needless_refusals(record: &Record) -> Vec<String> {
     let (passed, healthy) = healthy_counts(record);
     let times = trades(record).map(|trade| trade.sent_ms);
     let span_ms = times.clone().max().unwrap_or(0) - times.clone().min().unwrap_or(0);
-    let mut breaches = Vec::new();
-    if (times.count() as u64) * 1000 < RATE_MIN * span_ms {
-        breaches.push(format!("fewer than {RATE_MIN} trades a second were sent"));
+    let (rate_min, mut breaches) = (record.rate_min, Vec::new());
+    if (times.count() as u64) * 1000 < rate_min * span_ms {
+        breaches.push(format!("fewer than {rate_min} trades a second were sent"));
     }
-    if (healthy as u64) < RATE_MIN * HEALTHY_SECONDS_MIN {
+    if (healthy as u64) < rate_min * HEALTHY_SECONDS_MIN {
         breaches.push(format!("only {healthy} trades met a healthy cluster"));
     }
     if passed * 100 < healthy * 99 {

@@ -21,19 +21,18 @@ struct Reading<'a> {
 pub(super) fn read(
     genesis: &Genesis,
     blocks: impl Iterator<Item = Result<Block, export::Error>>,
+    verifier: &Verifier,
     owners: &[(Owner, Seed)],
     secrets: &mut Secrets,
 ) -> Result<Chain> {
-    let (mut state, verifier) =
-        (ChainState::genesis(genesis), Verifier::new(veil_proof::verify_posted)?);
-    let mut reading = Reading::new(genesis, owners);
+    let (mut state, mut reading) = (ChainState::genesis(genesis), Reading::new(genesis, owners));
     reading.chain.block_hashes.push(hex::encode(state.header().hash().0));
     for block in blocks {
         let block = block?;
         for piece in block.transactions.iter().filter_map(|transaction| transaction.piece()) {
             secrets.search_post(piece.batch, &piece.bytes);
         }
-        match state.replay(&block, &verifier) {
+        match state.replay(&block, verifier) {
             Ok(effects) => {
                 reading.add_block(&block);
                 effects.settled.iter().for_each(|settled| reading.add_batch(settled));

@@ -32,7 +32,7 @@ struct HistoryRow {
 }
 
 /// Checks receipts' signatures.
-pub(super) struct Signer(ChainId, PublicKey);
+pub struct Signer(ChainId, PublicKey);
 
 impl PhraseRow {
     pub fn owner(&self) -> Result<(Owner, Seed)> {
@@ -81,16 +81,19 @@ pub(super) fn read_history(
 
 pub(super) fn read_probes(genesis: &Genesis, run: &RunDir) -> Result<Vec<Request>> {
     let signer = Signer::of(genesis);
-    let request = |ProbeRow { action, intent, sent_ms, answered_ms, receipt, reason }| {
-        let (action, answer) = (Action::Probe(action), signer.answer(receipt, reason)?);
-        Ok(Request { action, intent, sent_ms, answered_ms, answer, final_ms: None })
-    };
-    read_lines(&run.probes())?.into_iter().map(request).collect()
+    read_lines(&run.probes())?.iter().map(|row| signer.probe(row)).collect()
 }
 
 impl Signer {
     pub fn of(genesis: &Genesis) -> Self {
         Self(genesis.rules().chain, genesis.receipt_key)
+    }
+
+    pub(crate) fn probe(&self, row: &ProbeRow) -> Result<Request> {
+        let ProbeRow { action, intent, sent_ms, answered_ms, .. } = *row;
+        let (action, answer) =
+            (Action::Probe(action), self.answer(row.receipt.clone(), row.reason.clone())?);
+        Ok(Request { action, intent, sent_ms, answered_ms, answer, final_ms: None })
     }
 
     fn answer(&self, receipt: Option<String>, reason: Option<String>) -> Result<Answer> {
@@ -101,7 +104,10 @@ impl Signer {
     }
 
     pub fn receipt(&self, text: &str) -> Result<Receipt> {
-        let receipt: veil_protocol::Receipt = text.parse()?;
+        Ok(self.check(text.parse()?))
+    }
+
+    pub fn check(&self, receipt: veil_protocol::Receipt) -> Receipt {
         let (signed, promise) = (receipt.is_signed(&self.0, &self.1), receipt.promise);
         let legs = promise.legs.iter().map(|leg| Leg {
             nullifier: leg.nullifier.0,
@@ -109,6 +115,6 @@ impl Signer {
             position: leg.position,
         });
         let veil_protocol::Promise { batch, index, deadline, .. } = promise;
-        Ok(Receipt { batch, index, deadline, legs: legs.collect(), signed })
+        Receipt { batch, index, deadline, legs: legs.collect(), signed }
     }
 }

@@ -10,19 +10,23 @@ mod leaks;
 mod orders;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use veil_chain::export;
+use veil_chain::{Block, Verifier, export};
 use veil_load::workload::Workload;
+use veil_protocol::{Genesis, Seed};
 
 pub(crate) use self::clients::PhraseRow;
+pub use self::clients::Signer;
 pub use self::commands::{Asked, Command, Funds, Outcome, Printed};
 use self::leaks::Secrets;
 pub use self::orders::{Fill, Order};
 use crate::RunDir;
 use crate::files::{open, read_csv, read_lines};
+
+const RATE_MIN: u64 = 50;
 
 /// A trader's number.
 pub type Owner = u64;
@@ -51,6 +55,8 @@ pub struct Record {
     pub block_ms: u64,
     /// The flat fee of an action.
     pub fee: u64,
+    /// The trades a second below which the run shows too little.
+    pub rate_min: u64,
     pub requests: Vec<Request>,
     pub orders: Vec<Order>,
     pub commands: Vec<Command>,
@@ -239,21 +245,37 @@ impl Record {
             (sightings, nodes) = (read_lines(&run.sightings())?, read_lines(&run.nodes())?);
         }
         let owners = phrases.iter().map(PhraseRow::owner).collect::<Result<Vec<_>>>()?;
-        let mut secrets = Secrets::new(&requests, &commands, &owners);
-        let chain = chain::read(&genesis, blocks, &owners, &mut secrets)?;
-        node_files.map_or(Ok(()), |dir| secrets.search_files(&dir))?;
-        Ok(Self {
-            block_ms: genesis.ledger.block_time_ms.into(),
-            fee: genesis.fee.units().unsigned_abs(),
+        let faults = faults.map_or(Ok(Vec::new()), |path| read_csv(&path))?;
+        let seen = Self {
+            rate_min: RATE_MIN,
             requests,
             orders,
             commands,
-            chain,
             sightings,
-            faults: faults.map_or(Ok(Vec::new()), |path| read_csv(&path))?,
+            faults,
             nodes,
-            leaks: secrets.leaks,
-        })
+            ..Self::default()
+        };
+        let verifier = Verifier::new(veil_proof::verify_posted)?;
+        seen.with_ledger(&genesis, blocks, &verifier, &owners, node_files.as_deref())
+    }
+
+    /// Adds to what clients saw: the final `blocks`, what `owners` recover from them, and any secret
+    /// in them or in the nodes' files.
+    pub fn with_ledger(
+        self,
+        genesis: &Genesis,
+        blocks: impl Iterator<Item = Result<Block, export::Error>>,
+        verifier: &Verifier,
+        owners: &[(Owner, Seed)],
+        node_files: Option<&Path>,
+    ) -> Result<Self> {
+        let mut secrets = Secrets::new(&self.requests, &self.commands, owners);
+        let chain = chain::read(genesis, blocks, verifier, owners, &mut secrets)?;
+        node_files.map_or(Ok(()), |dir| secrets.search_files(dir))?;
+        let (block_ms, fee) =
+            (genesis.ledger.block_time_ms.into(), genesis.fee.units().unsigned_abs());
+        Ok(Self { block_ms, fee, chain, leaks: secrets.leaks, ..self })
     }
 
     /// Every request that got a receipt.

@@ -56,12 +56,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     monitor.watch_disks([replication.data_dir.clone()]);
     let (operator, asking) = Operator::new(Gateways::connect(&config.gateways)?, custody.charter());
 
-    // A lone member's address may be only that of an interface, and its callers know a better one.
-    let others = replication.members.iter().filter(|_| replication.members.len() > 1);
-    let members = others.map(|url| url.address().into()).collect();
     let exchange =
         hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?).to_vec().into();
-    let group = Arc::new(Group { exchange, members, term: 0 });
+    let group = Arc::new(Group { exchange, ..Group::default() });
 
     let shared = Shared::new(Engine::new(&genesis), chain, key);
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
@@ -73,7 +70,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (lead, leads) = watch::channel(None);
     let checker = Checker::new(shared.clone(), operator.clone());
     let clients = Arc::new(Clients::new(config.limits));
-    let routes = replica.add_routes(Service { chain, group, clients, checker, leads }.routes());
+    // A lone member's address may be only that of an interface, and its callers know a better one.
+    let members =
+        replica.members().iter().filter(|_| replica.members().len() > 1).cloned().collect();
+    let routes =
+        replica.add_routes(Service { chain, group, members, clients, checker, leads }.routes());
     let routes = custody.serve(routes, &shutdown);
     let old_book = OldBook::new(config.data_dir, shared.clone());
     let member = Member { replica: replica.clone(), shared, operator, old_book, lead };

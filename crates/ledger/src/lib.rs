@@ -98,7 +98,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = Monitor::start(config.monitor, &shutdown);
     let dirs = [config.archive_dir.clone(), config.replication.data_dir.clone()];
     monitor.watch_disks(dirs.iter().chain(&config.cold.dirs).cloned());
-    let (members, member) = (config.replication.members.clone(), config.replication.member);
+    let member = config.replication.member;
     let mover = archive::Mover::new(&config.archive_dir, &config.cold, member);
     let mover = mover.map_err(Error::ColdStorage)?;
     let index_dir = config.archive_dir.join("index");
@@ -107,7 +107,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let custody = Custody::new(&config.identity, &config.replication.members)?;
     let replica = Replica::start(config.replication, &config.identity, machine).await?;
     replica.report_to(&monitor);
-    let peers = peers::Peers::new(&members, member, &config.identity, replica.leadership())?;
+    let peers =
+        peers::Peers::new(replica.members(), member, &config.identity, replica.leadership())?;
     let room = room::Room::new();
     metrics::report_to(&monitor, shared.clone(), replica.leadership(), room.clone());
     let meter = limits::Meter::new(config.limits, &monitor);

@@ -4,7 +4,7 @@ use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 use veil_api::ledger::proto::ledger_client::LedgerClient;
 use veil_replication::Leadership;
-use veil_rpc::{Channel, Identity, NodeUrl, Role, caller_role};
+use veil_rpc::{Channel, Identity, Role, Route, caller_role};
 
 pub type Stub = LedgerClient<Channel>;
 
@@ -17,12 +17,12 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(
-        members: &[NodeUrl],
+        members: &[Route],
         own: usize,
         identity: &Identity,
         leadership: watch::Receiver<Leadership>,
     ) -> Result<Self, veil_rpc::Error> {
-        let connect = |url| veil_rpc::channel(url, Some(identity)).map(Stub::new);
+        let connect = |route: &Route| route.channel(Some(identity)).map(Stub::new);
         Ok(Self {
             members: members.iter().map(connect).collect::<Result<_, _>>()?,
             own,

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use veil_api::proving::SLOTS_MAX;
 use veil_monitor::Monitor;
-use veil_rpc::{Identity, NodeUrl};
+use veil_rpc::{Directory, Identity, NodeUrl};
 
 pub use crate::engine::{Engine, Failure};
 pub use crate::meter::{Meter, cost_of};
@@ -57,7 +57,8 @@ pub async fn run_with(
     shutdown: CancellationToken,
 ) -> Result<(), veil_rpc::Error> {
     let slots = config.slots.map_or_else(slots_for_machine, NonZeroUsize::get).min(SLOTS_MAX);
-    let replicas = config.sequencers.iter().map(|url| Replica::new(url, &config.identity));
+    let directory = Directory::follow(&config.sequencers, Some(&config.identity))?;
+    let replicas = directory.routes().iter().map(|route| Replica::new(route, &config.identity));
     let replicas: Arc<[Replica]> = replicas.collect::<Result<_, _>>()?;
     if replicas.is_empty() {
         return Err(veil_rpc::Error::NoUrls);

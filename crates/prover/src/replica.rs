@@ -8,7 +8,7 @@ use tonic::Status;
 use tonic::transport::Channel;
 use veil_api::proving::proto::proving_client::ProvingClient;
 use veil_api::proving::{JobId, LEASE, proto};
-use veil_rpc::{Identity, NodeUrl};
+use veil_rpc::{Identity, Route};
 
 /// A download is given up when nothing arrives for this long, however long it has taken so far.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -17,7 +17,7 @@ const INPUT_BYTES_MAX: usize = 256 << 20;
 
 /// One sequencer replica, as a prover calls it.
 pub struct Replica {
-    url: NodeUrl,
+    route: Route,
     control: ProvingClient<Channel>,
     /// A connection of its own, so that no check-in waits behind megabytes.
     bulk: ProvingClient<Channel>,
@@ -33,10 +33,10 @@ enum Heard {
 }
 
 impl Replica {
-    pub fn new(url: &NodeUrl, identity: &Identity) -> Result<Self, veil_rpc::Error> {
-        let connect = || veil_rpc::channel(url, Some(identity)).map(ProvingClient::new);
+    pub fn new(route: &Route, identity: &Identity) -> Result<Self, veil_rpc::Error> {
+        let connect = || route.channel(Some(identity)).map(ProvingClient::new);
         Ok(Self {
-            url: url.clone(),
+            route: route.clone(),
             control: connect()?,
             bulk: connect()?,
             heard: Mutex::default(),
@@ -61,7 +61,7 @@ impl Replica {
         };
         let is_news = self.heard.lock().replace(heard) != Some(Heard::Nothing);
         if let (true, Err(status)) = (is_news, &reply) {
-            tracing::warn!(replica = ?self.url, reason = status.message(), "cannot check in");
+            tracing::warn!(replica = ?self.route.url(), reason = status.message(), "cannot check in");
         }
         reply.ok()
     }

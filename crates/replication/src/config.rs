@@ -2,7 +2,7 @@ use std::{collections::HashSet, path::PathBuf, time::Duration};
 
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
-use veil_rpc::NodeUrl;
+use veil_rpc::{Member, NodeUrl};
 
 use crate::Error;
 
@@ -17,6 +17,9 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// Every member, in the same order on each. Addresses may change, but their number may not.
     pub members: Vec<NodeUrl>,
+    /// For each member, the addresses that it has moved from, oldest first. It may be empty if none has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_addresses: Vec<Vec<String>>,
     /// This member's position in `members`.
     pub member: usize,
     /// The operator's word that this disk holds everything that was acknowledged. With it, any
@@ -77,7 +80,24 @@ impl Tuning {
 impl Config {
     /// Member number `member` of `members`, with default tuning.
     pub fn new(data_dir: PathBuf, members: Vec<NodeUrl>, member: usize) -> Self {
-        Self { data_dir, members, member, trust_disk: false, tuning: Tuning::default() }
+        let (former_addresses, tuning) = Default::default();
+        Self { data_dir, members, former_addresses, member, trust_disk: false, tuning }
+    }
+
+    /// Each member, with the addresses that it has had.
+    pub fn roster(&self) -> Vec<Member> {
+        let member = |(position, url): (usize, &NodeUrl)| Member {
+            address: url.address().into(),
+            former: self.former_addresses.get(position).cloned().unwrap_or_default(),
+        };
+        self.members.iter().enumerate().map(member).collect()
+    }
+
+    /// Notes that `member` is at `url` from now on.
+    pub fn move_member(&mut self, member: usize, url: NodeUrl) {
+        let old = std::mem::replace(&mut self.members[member], url);
+        self.former_addresses.resize(self.members.len(), Vec::new());
+        self.former_addresses[member].push(old.address().into());
     }
 
     pub(crate) fn own_url(&self) -> &NodeUrl {
@@ -97,6 +117,10 @@ impl Config {
         let rules = [
             (matches!(size, 1 | 3 | 5 | 7), "`members` must list 1, 3, 5 or 7 URLs"),
             (addresses.len() == size, "`members` must not list an address twice"),
+            (
+                [0, size].contains(&self.former_addresses.len()),
+                "`former_addresses` must have a list for each member",
+            ),
             (self.member < size, "`member` must be a position in `members`, counted from 0"),
             (leases.contains(&tuning.lease), "`lease` must be between 40ms and 60s"),
             (tuning.snapshot_every_bytes > 0, "`snapshot_every_bytes` must not be 0"),

@@ -18,6 +18,8 @@ pub enum Error {
         "the data is damaged ({0}) and there is no other member to copy it from; restore a backup"
     )]
     Damaged(String),
+    #[error("this member has moved to {0}, so this machine is no longer part of its group")]
+    Replaced(String),
     #[error("storage failed: {0}; free or repair the disk, then start the node again")]
     Storage(Arc<io::Error>),
     #[error("replication stopped: {0}; fix that, then start the node again")]

@@ -102,6 +102,9 @@ impl<'a> Join<'a> {
     async fn survey(&self) -> Result<Floor, String> {
         let uptime = self.started.elapsed();
         let answers = join_all((0..self.node.size()).map(|member| self.ask(member))).await;
+        if !self.node.roster.is_settled() {
+            return Err("the news of a member's move to spread".into());
+        }
         let reports: Vec<_> = answers.iter().map(|answer| answer.as_ref().ok().copied()).collect();
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         decide(&reports, uptime).map_err(|waiting| {

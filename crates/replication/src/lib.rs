@@ -1,4 +1,4 @@
-//! A durable, replicated log on Raft, for a fixed group of members.
+//! A durable, replicated log on Raft, for a group with a fixed number of members.
 //!
 //! Give [`Replica::start`] a [`StateMachine`], serve [`Replica::add_routes`], and [`Replica::propose`]
 //! commands on the leader. A command is applied once a majority has synced it to disk.
@@ -27,6 +27,7 @@ mod peers;
 mod proposal;
 mod record;
 mod replica;
+mod roster;
 mod service;
 mod snapshot;
 mod status;

@@ -1,10 +1,13 @@
 //! A replica from opening its directory to releasing it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use veil_rpc::Identity;
 
@@ -14,12 +17,14 @@ use crate::join::Join;
 use crate::monitor::Monitor;
 use crate::node::{Node, Standing};
 use crate::proposal::{self, Proposer, Queued};
+use crate::roster::Roster;
 use crate::succession::Succession;
 use crate::survey::Condition;
 use crate::{Config, Error, Leadership, Shorthand, peers};
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const ASK_AROUND_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Life {
     pub config: Config,
@@ -33,18 +38,23 @@ impl Life {
     pub async fn run(self, disk: Disk, opened: oneshot::Sender<Arc<Node>>) -> Result<(), Error> {
         let (node, damage, queued) = self.open(disk).await?;
         let _ = opened.send(node.clone());
-        let outcome = self.dropped.run_until_cancelled(self.work(&node, damage, queued)).await;
+        let outcome = tokio::select! {
+            biased;
+            () = self.dropped.cancelled() => Ok(()),
+            replaced = node.roster.replaced() => Err(replaced),
+            outcome = self.work(&node, damage, queued) => outcome,
+            never = ask_around_while_leaderless(&node) => match never {},
+        };
         stop(&node).await;
-        outcome
-            .unwrap_or(Ok(()))
-            .inspect_err(|error| tracing::error!(%error, "the replica stopped"))
+        outcome.inspect_err(|error| tracing::error!(%error, "the replica stopped"))
     }
 
     async fn open(
         &self,
         disk: Disk,
     ) -> Result<(Arc<Node>, Option<Damage>, mpsc::UnboundedReceiver<Queued>), Error> {
-        let peers = peers::connect(&self.config, &self.identity)?;
+        let roster = Arc::new(Roster::open(&self.config).await?);
+        let peers = peers::connect(&self.config, &roster, &self.identity)?;
         let found = disk.open().await?;
         let mut condition = found.unwrap_or(Condition::Lost);
         if self.config.trust_disk && condition == Condition::Restarted {
@@ -58,6 +68,7 @@ impl Life {
         let node = Node {
             config: self.config.clone(),
             disk,
+            roster,
             peers,
             shorthand: self.shorthand.clone(),
             proposer,
@@ -99,6 +110,18 @@ impl Life {
     }
 }
 
+/// A member that hears from no leader may have missed a move: that of the leader, or its own.
+async fn ask_around_while_leaderless(node: &Node) -> Infallible {
+    loop {
+        sleep(ASK_AROUND_INTERVAL).await;
+        if node.leadership.borrow().leader.is_none() {
+            let others = node.peers.iter().enumerate().filter(|(at, _)| *at != node.config.member);
+            let _ =
+                timeout(ASK_AROUND_INTERVAL, join_all(others.map(|(_, peer)| peer.report()))).await;
+        }
+    }
+}
+
 async fn stop(node: &Node) {
     node.proposer.admit(None);
     node.leadership.send_replace(Leadership::default());
@@ -110,7 +133,7 @@ async fn stop(node: &Node) {
         node.disk.machine.stop().await;
         node.disk.release().await;
     };
-    if tokio::time::timeout(STOP_TIMEOUT, stopped).await.is_err() {
+    if timeout(STOP_TIMEOUT, stopped).await.is_err() {
         tracing::warn!("the state machine or the disk is still busy; stopping without it");
     }
 }

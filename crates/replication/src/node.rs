@@ -13,6 +13,7 @@ use crate::disk::Disk;
 use crate::fitness::Fitness;
 use crate::peers::Peer;
 use crate::proposal::Proposer;
+use crate::roster::Roster;
 use crate::survey::{Condition, Report};
 use crate::types::{Position, Raft, Types};
 use crate::wire::Frame;
@@ -29,6 +30,7 @@ pub(crate) fn metrics(raft: &Raft) -> Metrics {
 pub(crate) struct Node {
     pub config: Config,
     pub disk: Disk,
+    pub roster: Arc<Roster>,
     pub peers: Arc<[Arc<Peer>]>,
     pub shorthand: Option<Arc<dyn Shorthand>>,
     pub proposer: Proposer,

@@ -6,22 +6,25 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::time::sleep;
+use tonic::service::interceptor::InterceptedService;
 use tonic::{Response, Status, transport::Channel};
-use veil_rpc::{Identity, NodeUrl};
+use veil_rpc::{Identity, Route};
 
 use crate::Config;
+use crate::roster::{Roster, Stamp};
 use crate::survey::Report;
 use crate::wire::proto::replication_client::ReplicationClient;
-use crate::wire::{Frame, SurveyRequest};
+use crate::wire::{Frame, SurveyReply, SurveyRequest};
 
-pub(crate) type Client = ReplicationClient<Channel>;
+pub(crate) type Client = ReplicationClient<InterceptedService<Channel, Stamp>>;
 
 /// One member, with three connections so that no heartbeat queues behind bulk data.
 pub(crate) struct Peer {
     pub control: Client,
     pub log: Client,
     pub snapshot: Client,
-    expected: SurveyRequest,
+    member: usize,
+    roster: Arc<Roster>,
     hedge_after: Duration,
     fed_until: Mutex<Option<Instant>>,
     whole_until: Mutex<Option<Instant>>,
@@ -30,21 +33,24 @@ pub(crate) struct Peer {
 /// Every member, this one included, by position.
 pub(crate) fn connect(
     config: &Config,
+    roster: &Arc<Roster>,
     identity: &Identity,
 ) -> Result<Arc<[Arc<Peer>]>, veil_rpc::Error> {
-    let peer = |(member, url): (usize, &NodeUrl)| {
-        let client = || veil_rpc::channel(url, Some(identity)).map(Client::new);
+    let peer = |(member, route): (usize, &Route)| {
+        let stamped = |channel| ReplicationClient::with_interceptor(channel, roster.own.into());
+        let client = || route.channel(Some(identity)).map(stamped);
         Ok(Arc::new(Peer {
             control: client()?,
             log: client()?,
             snapshot: client()?,
-            expected: SurveyRequest { member, size: config.members.len() },
+            member,
+            roster: roster.clone(),
             hedge_after: config.tuning.lease / 4,
             fed_until: Mutex::default(),
             whole_until: Mutex::default(),
         }))
     };
-    config.members.iter().enumerate().map(peer).collect()
+    roster.routes.iter().enumerate().map(peer).collect()
 }
 
 impl Peer {
@@ -72,8 +78,15 @@ impl Peer {
         reply.get_ref().open()
     }
 
+    /// Both ends also learn of the moves that the other knows of.
     pub async fn report(&self) -> Result<Report, Status> {
-        self.ask(&self.expected, |mut client, it| async move { client.survey(it).await }).await
+        let request =
+            SurveyRequest { member: self.member, roster: self.roster.members.borrow().clone() };
+        let call = |mut client: Client, request| async move { client.survey(request).await };
+        let SurveyReply { report, roster } = self.ask(&request, call).await?;
+        self.roster.learn(roster).await?;
+        let report = report.filter(|_| self.roster.is_settled());
+        report.ok_or_else(|| Status::unavailable("a member has just moved"))
     }
 
     /// Notes that the member is taking the log or a snapshot, and is expected to for this long.

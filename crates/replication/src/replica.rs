@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::service::Routes;
-use veil_rpc::Identity;
+use veil_rpc::{Identity, Route};
 
 use crate::disk::Disk;
 use crate::life::Life;
@@ -118,6 +118,11 @@ impl<O: Send + Sync + 'static> Replica<O> {
     pub fn others(&self) -> Vec<usize> {
         let node = &self.shared.node;
         (0..node.size()).filter(|member| *member != node.config.member).collect()
+    }
+
+    /// The way to every member, this one included, wherever it has moved.
+    pub fn members(&self) -> &[Route] {
+        &self.shared.node.roster.routes
     }
 
     /// Part of `member`'s copy of a [growing file](crate::GrowingFile), if it answers and has it.

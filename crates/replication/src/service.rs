@@ -7,17 +7,19 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::Mutex;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
+use veil_rpc::Directory;
 
 use crate::append;
 use crate::applier::for_raft;
 use crate::node::Node;
+use crate::roster::Caller;
 use crate::snapshot::receive::Transfer;
 use crate::snapshot::{Manifest, blocking};
 use crate::types::{Ballot, Raft};
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
-    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Piece, SurveyRequest,
-    VoteReply, VoteRequest,
+    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Piece, SurveyReply,
+    SurveyRequest, VoteReply, VoteRequest,
 };
 
 type Answer = Result<Response<Frame>, Status>;
@@ -35,11 +37,18 @@ impl Service {
     }
 
     pub fn add_to(self, routes: Routes) -> Routes {
+        let routes = Directory::add_routes(self.node.roster.members.subscribe(), routes);
         routes.add_service(ReplicationServer::new(self).max_decoding_message_size(FRAME_BYTES_MAX))
     }
 
-    fn require_member<T>(&self, request: &Request<T>) -> Result<(), Status> {
+    fn require_role<T>(&self, request: &Request<T>) -> Result<(), Status> {
         veil_rpc::require_role(request, &[self.node.config.own_url().role()]).map(drop)
+    }
+
+    fn require_member<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
+        self.require_role(request)?;
+        let caller = Caller::of(request.metadata()).filter(|it| self.node.roster.counts(*it));
+        caller.ok_or_else(|| Status::failed_precondition("another machine has the caller's place"))
     }
 
     fn open<T: BorshDeserialize>(&self, request: &Request<Frame>) -> Result<T, Status> {
@@ -99,20 +108,23 @@ impl Replication for Service {
     }
 
     async fn survey(&self, request: Request<Frame>) -> Answer {
-        let this = SurveyRequest { member: self.node.config.member, size: self.node.size() };
-        if self.open::<SurveyRequest>(&request)? != this {
+        self.require_role(&request)?;
+        let (SurveyRequest { member, roster }, own) =
+            (request.get_ref().open()?, &self.node.roster);
+        if (member, roster.len()) != (self.node.config.member, self.node.size()) {
             return Err(Status::failed_precondition("give every member the same `members` list"));
         }
-        answer(&self.node.report())
+        own.learn(roster).await?;
+        let report = own.is_settled().then(|| self.node.report());
+        answer(&SurveyReply { report, roster: own.members.borrow().clone() })
     }
 
     async fn append(
         &self,
         request: Request<Streaming<Piece>>,
     ) -> Result<Response<Self::AppendStream>, Status> {
-        self.require_member(&request)?;
-        let replies =
-            append::receive::answer(self.node.clone(), self.raft()?, request.into_inner());
+        let (caller, pieces) = (self.require_member(&request)?, request.into_inner());
+        let replies = append::receive::answer(self.node.clone(), self.raft()?, caller, pieces);
         Ok(Response::new(replies))
     }
 

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use veil_rpc::{Identity, NodeUrl};
 
-use crate::{peers::Client, wire::Frame};
+use crate::wire::Frame;
+use crate::wire::proto::replication_client::ReplicationClient;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -68,7 +69,7 @@ impl Status {
 pub async fn status_of(url: &NodeUrl, admin: &Identity) -> Result<Status, tonic::Status> {
     let channel = veil_rpc::channel(url, Some(admin));
     let channel = channel.map_err(|error| tonic::Status::invalid_argument(error.to_string()))?;
-    let mut client = Client::new(channel);
+    let mut client = ReplicationClient::new(channel);
     let reply = tokio::time::timeout(STATUS_TIMEOUT, client.status(Frame::of(&()))).await;
     let silent = |_| tonic::Status::deadline_exceeded(format!("{url:?} did not answer in time"));
     reply.map_err(silent)??.get_ref().open()

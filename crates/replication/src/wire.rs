@@ -7,7 +7,9 @@ use openraft::raft::{
     VoteResponse,
 };
 use tonic::Status;
+use veil_rpc::Member;
 
+use crate::survey::Report;
 use crate::types::{Ballot, Command, Payload, Position, Types, from_entry, to_entry};
 use crate::{COMMAND_BYTES_MAX, Shorthand};
 
@@ -35,11 +37,18 @@ impl Frame {
     }
 }
 
-/// Who the caller takes the receiver to be, so that mismatched member lists are noticed.
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SurveyRequest {
+    /// Who the caller takes the receiver to be, so that mismatched member lists are noticed.
     pub member: usize,
-    pub size: usize,
+    pub roster: Vec<Member>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct SurveyReply {
+    /// `None` just after the member has learned of a move.
+    pub report: Option<Report>,
+    pub roster: Vec<Member>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -12,10 +12,10 @@ use tonic::codegen::http::{Request, Uri};
 use tonic::transport::{Channel, Endpoint};
 use veil_host::Socket;
 
-use crate::liveness::{Patience, Watched};
+use crate::liveness::{Patience, Watched, has_moved};
 use crate::traffic::{Counted, Traffic};
 use crate::trust::Peer;
-use crate::{Error, Identity, NodeUrl, keyfile, tls};
+use crate::{Error, Identity, NodeUrl, Route, keyfile, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -25,19 +25,20 @@ type Connection = Watched<TlsStream<Counted<Box<dyn Socket>>>>;
 ///
 /// Public methods need no `identity`. Must be called inside a Tokio runtime.
 pub fn channel(url: &NodeUrl, identity: Option<&Identity>) -> Result<Channel, Error> {
-    counted_channel(url, identity, Arc::default())
+    Route::new(url).channel(identity)
 }
 
 /// A [`channel`] whose connections add to `traffic`.
 pub(crate) fn counted_channel(
-    url: &NodeUrl,
+    route: &Route,
     identity: Option<&Identity>,
     traffic: Arc<Traffic>,
 ) -> Result<Channel, Error> {
+    let url = route.url();
     identity.inspect(|own| keyfile::warn_if_public(&own.key));
     // Only to fail early. Each connection reads the files again, as they may have been renewed.
     tls::connector(url.authority(), identity)?;
-    let (node, own) = (url.clone(), identity.cloned());
+    let (node, own) = (route.clone(), identity.cloned());
     let connector = tower::service_fn(move |_| connect(node.clone(), own.clone(), traffic.clone()));
     let origin =
         Uri::builder().scheme("https").authority(url.address()).path_and_query("/").build();
@@ -50,18 +51,24 @@ pub(crate) fn counted_channel(
 }
 
 async fn connect(
-    url: NodeUrl,
+    route: Route,
     own: Option<Identity>,
     traffic: Arc<Traffic>,
 ) -> io::Result<TokioIo<Connection>> {
-    let socket = timeout(CONNECT_TIMEOUT, veil_host::connect(url.address())).await??;
-    let socket = Counted::new(socket, traffic.clone());
+    let mut moves = route.url.subscribe();
+    let url = moves.borrow().clone();
+    let socket = tokio::select! {
+        socket = timeout(CONNECT_TIMEOUT, veil_host::connect(url.address())) => socket,
+        _ = moves.changed() => return Err(has_moved()),
+    };
+    route.note_attempt(!matches!(socket, Ok(Ok(_))));
+    let socket = Counted::new(socket??, traffic.clone());
     let tls = tls::connector(url.authority(), own.as_ref()).map_err(io::Error::other)?;
     let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
     let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let peer = own.map(|own| Peer::admit(&own, chain)).transpose()?;
-    Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE).with_peer(peer)))
+    Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE).with_peer(peer).until(moves)))
 }
 
 /// Whether the node, of any role, answers a call. A paused process still accepts connections.

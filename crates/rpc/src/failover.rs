@@ -10,7 +10,7 @@ use tonic::{Code, Status, transport::Channel};
 use crate::client::counted_channel;
 use crate::liveness::BULK_BYTES;
 use crate::traffic::Traffic;
-use crate::{Error, Identity, NodeUrl};
+use crate::{Directory, Error, Identity, NodeUrl};
 
 /// A node whose disk hangs keeps its connection alive, so a call ends after this long with no data.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
@@ -40,6 +40,7 @@ pub fn is_transient(status: &Status) -> bool {
 pub struct Failover<C> {
     nodes: Arc<[(NodeUrl, C)]>,
     traffic: Arc<[Arc<Traffic>]>,
+    directory: Directory,
     current: Arc<AtomicUsize>,
 }
 
@@ -54,13 +55,15 @@ impl<C: Clone> Failover<C> {
             return Err(Error::NoUrls);
         }
         let traffic: Arc<[Arc<Traffic>]> = urls.iter().map(|_| Arc::default()).collect();
-        let nodes = urls.iter().zip(&*traffic).map(|(url, traffic)| {
-            Ok((url.clone(), client(counted_channel(url, identity, traffic.clone())?)))
+        let directory = Directory::follow(urls, identity)?;
+        let nodes = directory.routes().iter().zip(&*traffic).map(|(route, traffic)| {
+            Ok((route.url(), client(counted_channel(route, identity, traffic.clone())?)))
         });
-        Ok(Self { nodes: nodes.collect::<Result<_, Error>>()?, traffic, current: Arc::default() })
+        let nodes = nodes.collect::<Result<_, Error>>()?;
+        Ok(Self { nodes, traffic, directory, current: Arc::default() })
     }
 
-    /// Every node, in the order given.
+    /// Every node, in the order given and under the URL given, though it may have moved since.
     pub fn nodes(&self) -> &[(NodeUrl, C)] {
         &self.nodes
     }
@@ -101,7 +104,7 @@ impl<C: Clone> Failover<C> {
             let first = self.current.load(Relaxed);
             let mut failures = Vec::new();
             for position in (first..self.nodes.len()).chain(0..first) {
-                let (url, client) = &self.nodes[position];
+                let (_, client) = &self.nodes[position];
                 let answer = tokio::select! {
                     biased;
                     answer = attempt(client.clone()) => answer,
@@ -112,6 +115,7 @@ impl<C: Clone> Failover<C> {
                 match answer {
                     Err(status) if is_transient(&status) => {
                         self.failed(position);
+                        let url = self.directory.routes()[position].url();
                         failures.push(format!("{url:?}: {}", root_cause(&status)));
                     }
                     answer => {
@@ -177,10 +181,13 @@ mod tests {
 
     /// Two nodes, whose clients are their positions.
     fn pair() -> Failover<usize> {
-        let url = NodeUrl::new(crate::Role::Ledger, "127.0.0.1:1", crate::AuthorityKey([9; 32]));
-        let nodes = [0, 1].map(|position| (url.as_ref().unwrap().clone(), position));
-        let traffic = [Arc::default(), Arc::default()].into();
-        Failover { nodes: nodes.into(), traffic, current: Arc::default() }
+        let url = NodeUrl::new(
+            crate::Role::Ledger,
+            "127.0.0.1:1",
+            crate::Authority::from_seed(&[9; 32]).unwrap().key(),
+        );
+        let (url, made) = (url.unwrap(), AtomicUsize::new(0));
+        Failover::new(&[url.clone(), url], None, |_| made.fetch_add(1, Relaxed)).unwrap()
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,8 +12,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::watch;
 use tokio::time::{Interval, MissedTickBehavior, interval_at};
 
+use crate::NodeUrl;
 use crate::traffic::Traffic;
 use crate::trust::Peer;
 
@@ -40,6 +42,10 @@ impl Patience {
 /// More than pings and pulses come to in a tick.
 pub(crate) const BULK_BYTES: u64 = 1 << 10;
 
+pub(crate) fn has_moved() -> io::Error {
+    io::Error::other("the node has moved")
+}
+
 /// An HTTP/2 connection that sends pulses, and fails once its peer has been silent for too long.
 pub(crate) struct Watched<S> {
     stream: S,
@@ -47,6 +53,8 @@ pub(crate) struct Watched<S> {
     patience: Patience,
     ticks: Interval,
     silent_ticks: u32,
+    /// The peer's URL, if this end called it.
+    url: Option<watch::Receiver<NodeUrl>>,
     /// The traffic read and written by the last tick.
     seen: (u64, u64),
     /// Whether HTTP/2 has written since the last tick.
@@ -70,6 +78,7 @@ impl<S: AsyncWrite + Unpin> Watched<S> {
             patience,
             ticks,
             silent_ticks: 0,
+            url: None,
             seen,
             spoke,
             between_frames,
@@ -83,7 +92,15 @@ impl<S: AsyncWrite + Unpin> Watched<S> {
         Self { peer, ..self }
     }
 
+    /// Also fails once `url` has changed.
+    pub fn until(self, url: watch::Receiver<NodeUrl>) -> Self {
+        Self { url: Some(url), ..self }
+    }
+
     fn watch(&mut self, cx: &mut Context) -> io::Result<()> {
+        if self.url.as_ref().is_some_and(|url| url.has_changed().unwrap_or(false)) {
+            return Err(has_moved());
+        }
         while self.ticks.poll_tick(cx).is_ready() {
             self.peer.as_mut().map_or(Ok(()), Peer::review)?;
             let now = (self.traffic.read.load(Relaxed), self.traffic.written.load(Relaxed));

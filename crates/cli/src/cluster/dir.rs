@@ -40,6 +40,11 @@ impl Node {
         }
     }
 
+    /// Each `HOST:PORT` that it listens on.
+    pub fn addresses(&self) -> impl Iterator<Item = String> {
+        self.url.iter().map(|url| url.address().to_owned()).chain([self.monitor.clone()])
+    }
+
     pub fn monitor_url(&self) -> String {
         format!("http://{}/", self.monitor)
     }

@@ -32,6 +32,13 @@ pub(super) fn read(path: &Path, taken: HashSet<String>) -> anyhow::Result<Vec<Pl
     parse(&pasted::read_file(path)?, taken).with_context(|| format!("in {}", path.display()))
 }
 
+/// Places one node on `host`, which is `HOST[:PORT]`.
+pub(super) fn one(role: Role, host: &str, taken: HashSet<String>) -> anyhow::Result<Placement> {
+    let host = host.trim().to_lowercase();
+    Host::with_port(&host)?;
+    Ok(parse(&format!("{role} {host}"), taken)?.remove(0))
+}
+
 fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
     let mut ports = Ports::default();
     for (host, port) in taken.iter().flat_map(|address| Host::with_port(address)) {

@@ -8,6 +8,7 @@ mod hosts;
 mod node_files;
 mod process;
 mod remove;
+mod replace;
 mod restart;
 mod secrets;
 mod status;
@@ -60,6 +61,13 @@ pub enum Command {
     },
     /// Rewrite the folders of a stopped cluster that an earlier release made. `up` does so too.
     Upgrade(Dir),
+    /// Move a replica to a new address, while the cluster goes on trading.
+    Replace {
+        #[command(flatten)]
+        node: NodeName,
+        /// The new HOST[:PORT].
+        host: String,
+    },
     /// Write folders for more provers, gateways or exchanges, which can join while the cluster runs.
     Add {
         #[command(flatten)]
@@ -152,6 +160,15 @@ impl Command {
             Self::Remove { dir, names, governor } => {
                 remove::remove(dir.open()?, &names, &governor, output).await
             }
+            Self::Replace { node: NodeName { dir, name }, host } => {
+                let mut cluster = dir.open()?;
+                let veil = std::env::current_exe()?;
+                let node = replace::replace(&mut cluster, &veil, &name, &host).await?;
+                match cluster.manifest.local {
+                    true => print_status(&cluster, output).await,
+                    false => print_folders(&cluster, &[node], output),
+                }
+            }
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
                 let added = add(&mut cluster, &hosts)?;
@@ -181,15 +198,9 @@ fn init(hosts: &Path, out: &Path, chain: &ChainOptions) -> anyhow::Result<Cluste
 fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
     ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
     let _lock = cluster.lock_keys()?;
-    let taken = cluster.nodes().iter().flat_map(|node| {
-        node.url.iter().map(|url| url.address().to_owned()).chain([node.monitor.clone()])
-    });
-    let nodes = hosts::read(hosts, taken.collect())?;
+    let nodes = hosts::read(hosts, cluster.nodes().iter().flat_map(Node::addresses).collect())?;
     let replicas = nodes.iter().any(|node| matches!(node.role, Role::Ledger | Role::Sequencer));
-    ensure!(
-        !replicas,
-        "the number of replicas is fixed; to replace one, start its folder with an empty data directory"
-    );
+    ensure!(!replicas, "the number of replicas is fixed; to move one, use `veil cluster replace`");
     create::add_nodes(cluster, nodes)
 }
 

@@ -159,7 +159,7 @@ impl NodeFiles<'_> {
 }
 
 /// Loopback for a local cluster. Elsewhere a host's name may not be that of an interface.
-fn interface_for(address: &str) -> anyhow::Result<SocketAddr> {
+pub(super) fn interface_for(address: &str) -> anyhow::Result<SocketAddr> {
     let (host, port) = address.rsplit_once(':').context("the address has no port")?;
     let interface: IpAddr = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,

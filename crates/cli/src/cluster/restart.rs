@@ -33,7 +33,7 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
 }
 
 /// A restarted replica may need all the others to rejoin, so none may be missing.
-async fn ensure_spare(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
+pub(super) async fn ensure_spare(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
     if cluster.pid(node).is_some() {
         for peer in cluster.members(node).filter(|peer| peer.name != node.name) {
             wait_until_ready(cluster, peer, PEER_PATIENCE).await.with_context(|| {
@@ -47,7 +47,7 @@ async fn ensure_spare(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn wait_until_ready(
+pub(super) async fn wait_until_ready(
     cluster: &ClusterDir,
     node: &Node,
     patience: Duration,

@@ -94,3 +94,33 @@ fn a_rolling_restart_under_load_replaces_every_process_and_loses_no_trade() {
     assert_eq!(summary["final"], summary["receipted"]);
     assert_eq!(summary["recovered_exactly"], 50);
 }
+
+#[test]
+fn every_sequencer_and_a_ledger_move_under_load_and_the_gateway_and_provers_follow_unprompted() {
+    let cluster = Cluster::up_with("--sequencers 3", "--block-time 3s");
+    let (before, mut ports) = (cluster.nodes(), veil_rpc::free_ports());
+    let moved = ["sequencer-0", "ledger-1", "sequencer-1", "sequencer-2"];
+    let claims = moved.map(|name| (name, ports.next().unwrap()));
+    let summary = std::thread::scope(|scope| {
+        let load =
+            scope.spawn(|| cluster.json("load --out out --rate 10 --traders 50 --seconds 30"));
+        let begun = || cluster.path("out/started").exists() || load.is_finished();
+        eventually("the first trade", || begun().then_some(()));
+        for (name, (port, _)) in &claims {
+            cluster.json(&format!("cluster replace {name} 127.0.0.1:{port}"));
+        }
+        load.join().unwrap()
+    });
+    assert_eq!(summary["final"], summary["receipted"]);
+    for (old, new) in before.iter().zip(cluster.nodes()) {
+        let has_moved = moved.iter().any(|name| new["name"] == *name);
+        assert_eq!((new["url"] != old["url"], new["pid"] != old["pid"]), (has_moved, has_moved));
+    }
+    let summary = cluster.json("load --out later --rate 5 --traders 10 --seconds 2");
+    assert!(summary["final"].as_u64() > Some(0));
+
+    let old = before[1]["url"].as_str().unwrap().parse::<veil_rpc::NodeUrl>().unwrap();
+    let refused = |line: &str| stderr(&cluster.run(&format!("cluster replace {line}"), ""));
+    assert!(refused(&format!("ledger-0 {}", old.address())).contains("another member"));
+    assert!(refused("gateway-0 127.0.0.1:1").contains("not a replica"));
+}

@@ -39,6 +39,7 @@ type Checking = AbortOnDropHandle<Option<Input>>;
 pub struct Service {
     pub chain: ChainId,
     pub group: Arc<Group>,
+    pub members: Arc<[veil_rpc::Route]>,
     pub clients: Arc<Clients>,
     pub checker: Checker,
     pub leads: watch::Receiver<Option<Lead>>,
@@ -113,6 +114,7 @@ impl Service {
     async fn greet(&self, messages: &Messages) -> Result<(Lead, [u8; 32]), Status> {
         let lead = self.leads.borrow().clone().filter(|lead| !lead.inputs.is_closed());
         let (mut greeting, mut group) = (ExchangeMessage::default(), Group::clone(&self.group));
+        group.members = self.members.iter().map(|route| route.url().address().into()).collect();
         let challenge: [u8; 32] = rand::random();
         if let Some(lead) = &lead {
             (greeting.challenge, group.term) = (challenge.to_vec().into(), lead.term);

@@ -46,7 +46,7 @@ impl MockProver {
         Ok(Self {
             replicas: urls
                 .iter()
-                .map(|url| Replica::new(url, &identity))
+                .map(|url| Replica::new(&veil_rpc::Route::new(url), &identity))
                 .collect::<Result<_, _>>()?,
             scenario,
             block_time: cluster.genesis.block_time(),

@@ -12,6 +12,7 @@ use tokio_stream::wrappers::WatchStream;
 use tonic::{Status, Streaming};
 
 use crate::node::Node;
+use crate::roster::Caller;
 use crate::types::{Raft, Types};
 use crate::wire::{Append, FRAME_BYTES_MAX, Frame, Piece, Progress, Verdict};
 
@@ -25,11 +26,12 @@ const UNAPPLIED_PAUSE: Duration = Duration::from_millis(5);
 pub(crate) fn answer(
     node: Arc<Node>,
     raft: &Raft,
+    caller: Caller,
     pieces: Streaming<Piece>,
 ) -> BoxStream<'static, Result<Frame, Status>> {
     let ((count, received), (cannot_expand, failure)) = (watch::channel(0), oneshot::channel());
     let alarm = Alarm(node.clone());
-    let receiver = Receiver { node, pieces, count, cannot_expand };
+    let receiver = Receiver { node, caller, pieces, count, cannot_expand };
     let judged = raft.stream_append(stream::unfold(receiver, Receiver::next)).map(|result| {
         let result = result.map_err(|fatal| Status::unavailable(fatal.to_string()))?;
         Ok(Some(Verdict::Judged(result.into())))
@@ -55,6 +57,7 @@ impl Drop for Alarm {
 
 struct Receiver {
     node: Arc<Node>,
+    caller: Caller,
     pieces: Streaming<Piece>,
     /// The bytes so far. A change is announced unless a verdict will soon tell of it.
     count: watch::Sender<u64>,
@@ -71,7 +74,7 @@ impl Receiver {
             let _ = self.cannot_expand.send(());
             return None;
         };
-        Some((request, self))
+        self.node.roster.counts(self.caller).then_some((request, self))
     }
 
     async fn assemble(&mut self) -> Option<Frame> {

@@ -54,7 +54,9 @@ pub struct Group {
     pub configs: Vec<Config>,
     pub addresses: Vec<SocketAddr>,
     pub authority: TestAuthority,
-    root: TempDir,
+    /// What restoring a snapshot takes, in members that start from now on.
+    pub restore_time: Duration,
+    _root: TempDir,
 }
 
 impl Group {
@@ -72,7 +74,8 @@ impl Group {
             ..Config::new(root.path().join(format!("{member}/raft")), urls.clone(), member)
         };
         let configs = (0..size).map(config).collect();
-        Self { members: (0..size).map(|_| None).collect(), configs, addresses, authority, root }
+        let (members, restore_time) = ((0..size).map(|_| None).collect(), Duration::ZERO);
+        Self { members, configs, addresses, authority, restore_time, _root: root }
     }
 
     pub fn running(size: usize, tuning: Tuning) -> Self {
@@ -93,13 +96,14 @@ impl Group {
 
     /// Everything that a member stores.
     pub fn disk(&self, member: usize) -> PathBuf {
-        self.root.path().join(member.to_string())
+        self.configs[member].data_dir.parent().unwrap().into()
     }
 
     pub fn start(&mut self, member: usize) -> Result<(), Error> {
         let (runtime, numbers) = (runtime(), Arc::<Mutex<Vec<u64>>>::default());
         let identity = self.authority.identity(Role::Sequencer);
-        let machine = Recorder::new(self.disk(member).join("growing"), numbers.clone());
+        let machine =
+            Recorder::new(self.disk(member).join("growing"), numbers.clone(), self.restore_time);
         let replica = block_on(Replica::start(self.configs[member].clone(), &identity, machine))?;
         let bind = || runtime.block_on(veil_rpc::bind(self.addresses[member])).ok();
         let (listener, routes) =

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -25,11 +26,12 @@ pub struct Recorder {
     file: Option<File>,
     /// The numbers of the commands applied so far.
     numbers: Arc<Mutex<Vec<u64>>>,
+    restore_time: Duration,
 }
 
 impl Recorder {
-    pub fn new(dir: PathBuf, numbers: Arc<Mutex<Vec<u64>>>) -> Self {
-        Self { dir, file: None, numbers }
+    pub fn new(dir: PathBuf, numbers: Arc<Mutex<Vec<u64>>>, restore_time: Duration) -> Self {
+        Self { dir, file: None, numbers, restore_time }
     }
 
     fn file(&mut self) -> &mut File {
@@ -67,6 +69,7 @@ impl StateMachine for Recorder {
             Some(dir) => borsh::from_slice(&fs::read(dir.join("state"))?)?,
             None => (0, Vec::new()),
         };
+        snapshot.inspect(|_| std::thread::sleep(self.restore_time));
         let file = File::options().append(true).create(true).open(self.dir.join(GROWING_FILE))?;
         file.set_len(length)?;
         self.file = Some(file);

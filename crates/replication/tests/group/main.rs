@@ -7,6 +7,7 @@ mod hanging;
 mod harness;
 mod leadership;
 mod machine;
+mod moving;
 mod rejoining;
 mod schedules;
 mod snapshots;

@@ -1,5 +1,6 @@
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use veil_replication::Tuning;
 
@@ -112,8 +113,12 @@ fn old_log_and_old_snapshots_are_deleted() {
     (0..25).for_each(|_| client.write(&group, 4));
     let dir = &group.configs[0].data_dir;
     eventually("the log to shrink", || {
-        client.write(&group, 4);
-        (bytes_under(dir) < 50 * MIB).then_some(())
+        // Only while no snapshot is due, or the log's length would depend on the disk's speed.
+        let status = group.replica(0).status();
+        if status.last_index - status.snapshot_index < 4 {
+            client.write(&group, 1);
+        }
+        (bytes_under(dir) < 30 * MIB).then_some(())
     });
     eventually("one snapshot", || (files_under(&dir.join("snapshots")).len() == 2).then_some(()));
 }
@@ -132,4 +137,24 @@ fn a_member_that_hangs_does_not_keep_the_leader_from_deleting_its_log() {
         group.up().for_each(|member| group.replica(member).request_snapshot());
         group.up().all(shrunk).then_some(())
     });
+}
+
+#[test]
+fn an_empty_member_catches_up_although_the_log_is_cut_many_times_during_its_transfer_and_restore() {
+    let tuning = Tuning { transfer_bytes_per_s: MIB, ..forgetful() };
+    let (mut group, mut client) = (Group::running(3, tuning), Client::new(10_000));
+    client.write(&group, 300);
+    outrun_the_log(&group, &mut client);
+    let empty = group.roles().1[0];
+    group.kill(empty);
+    group.wipe(empty);
+    outrun_the_log(&group, &mut client);
+    group.restore_time = Duration::from_secs(3);
+    group.start(empty).unwrap();
+    // Each round is two snapshots' worth of log.
+    eventually("the member to catch up", || {
+        client.write(&group, 10);
+        group.replica(empty).status().leadership.ready.then_some(())
+    });
+    client.check(&group);
 }

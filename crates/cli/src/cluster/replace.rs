@@ -1,0 +1,127 @@
+//! `veil cluster replace`: gives a replica a new address.
+//!
+//! Only files change here. The replica tells its group when it starts, and they tell everyone else.
+//! The list of nodes is saved last, so a run that is interrupted is finished by the next.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use toml::{Table, Value};
+use veil_disk::durable;
+use veil_rpc::NodeUrl;
+
+use super::dir::{ClusterDir, Node};
+use super::node_files::interface_for;
+use super::up::START_PATIENCE;
+use super::{hosts, restart};
+use crate::node::CONFIG;
+use crate::settings;
+
+/// Moves the replica `name` to `host`. In a local cluster it is restarted there, with the program `veil`.
+pub async fn replace(
+    cluster: &mut ClusterDir,
+    veil: &Path,
+    name: &str,
+    host: &str,
+) -> anyhow::Result<Node> {
+    ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
+    let _lock = cluster.lock_keys()?;
+    let old = cluster.node(name)?.clone();
+    ensure!(old.group().is_some(), "{name} is not a replica; use `veil cluster add` for a new one");
+    ensure!(
+        cluster.members(&old).count() > 1,
+        "{name} has no other member to copy its data from, or to tell of its new address"
+    );
+    let others = cluster.nodes().iter().filter(|node| node.name != name);
+    let place = hosts::one(old.role, host, others.flat_map(Node::addresses).collect())?;
+    let old_url = old.url.as_ref().context("the node has no address")?;
+    let address = place.address.context("the node has no address")?;
+    let url = NodeUrl::new(old.role, &address, old_url.authority())?;
+    let monitor = if cluster.manifest.local { old.monitor.clone() } else { place.monitor };
+    let new = Node { url: Some(url.clone()), monitor, ..old.clone() };
+
+    if cluster.manifest.local {
+        restart::ensure_spare(cluster, &old).await?;
+    }
+    rewrite_configs(cluster, old_url, &new, &url)?;
+    cluster.manifest.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| *it = new.clone());
+    cluster.save()?;
+    if cluster.manifest.local {
+        cluster.stop(&new).await?;
+        cluster.start(veil, &new, true).await?;
+        restart::wait_until_ready(cluster, &new, START_PATIENCE).await?;
+    }
+    Ok(new)
+}
+
+/// They are edited and not written anew, so that their owner's settings stay.
+fn rewrite_configs(
+    cluster: &ClusterDir,
+    old: &NodeUrl,
+    moved: &Node,
+    new: &NodeUrl,
+) -> anyhow::Result<()> {
+    let former = former_addresses(cluster, moved, new)?;
+    let others = cluster.nodes().iter().filter(|node| node.name != moved.name);
+    for node in others.chain([moved]) {
+        let mut file = read_config(cluster, node)?;
+        let config =
+            file.get_mut(node.role.name()).context("a configuration is of another role")?;
+        replace_text(config, &old.to_string(), &new.to_string());
+        if node.group() == moved.group() {
+            set(config, "replication", "former_addresses", former.clone())?;
+        }
+        if node.name == moved.name {
+            config["listen"] = interface_for(new.address())?.to_string().into();
+            if config.get("monitor").is_some() {
+                set(config, "monitor", "listen", interface_for(&moved.monitor)?.to_string())?;
+            }
+        }
+        durable::write(&cluster.node_dir(node).join(CONFIG), settings::to_text(&file)?.as_bytes())?;
+    }
+    Ok(())
+}
+
+/// Those of the whole group, once `moved` is at `new`.
+fn former_addresses(
+    cluster: &ClusterDir,
+    moved: &Node,
+    new: &NodeUrl,
+) -> anyhow::Result<Vec<Vec<String>>> {
+    let file = read_config(cluster, moved)?;
+    let group = file.get(moved.role.name()).and_then(|config| config.get("replication"));
+    let mut group: veil_replication::Config =
+        group.context("it has no group")?.clone().try_into()?;
+    let roster = group.roster();
+    let user = roster.iter().position(|member| member.addresses().any(|it| it == new.address()));
+    ensure!(
+        user.is_none_or(|user| user == group.member),
+        "another member of the group has had {}, so callers could not tell the two apart; use another port",
+        new.address()
+    );
+    if roster.get(group.member).context("its `member` is wrong")?.address != new.address() {
+        group.move_member(group.member, new.clone());
+    }
+    Ok(group.former_addresses)
+}
+
+fn read_config(cluster: &ClusterDir, node: &Node) -> anyhow::Result<Table> {
+    let path = cluster.node_dir(node).join(CONFIG);
+    let text = std::fs::read_to_string(&path).map_err(durable::at(&path))?;
+    settings::from_text(&text).with_context(|| format!("in {}", path.display()))
+}
+
+fn set(config: &mut Value, table: &str, key: &str, value: impl Into<Value>) -> anyhow::Result<()> {
+    let found = config.get_mut(table).and_then(Value::as_table_mut);
+    found.with_context(|| format!("a {CONFIG} has no `{table}`"))?.insert(key.into(), value.into());
+    Ok(())
+}
+
+fn replace_text(value: &mut Value, old: &str, new: &str) {
+    match value {
+        Value::String(text) if text == old => *text = new.into(),
+        Value::Array(items) => items.iter_mut().for_each(|item| replace_text(item, old, new)),
+        Value::Table(table) => table.iter_mut().for_each(|(_, item)| replace_text(item, old, new)),
+        _ => {}
+    }
+}

@@ -1,0 +1,133 @@
+//! Where each member is, and which of the machines that have had its place counts.
+//!
+//! A member that has moved brings the news itself, in its survey. The others store it, and from then
+//! on neither call its old machine nor answer that. So the two never act as one member at once.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tonic::metadata::{AsciiMetadataValue, MetadataMap};
+use tonic::service::Interceptor;
+use tonic::{Request, Status};
+use veil_rpc::{Member, Route};
+
+use crate::error::is_damage;
+use crate::snapshot::blocking;
+use crate::{Config, Error, record};
+
+const FILE: &str = "members";
+const CALLER_HEADER: &str = "veil-member";
+/// What the old machine sent before the news may still be in a queue, where no report would show it.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+pub(crate) struct Roster {
+    path: PathBuf,
+    pub own: Caller,
+    pub routes: Vec<Route>,
+    pub members: watch::Sender<Vec<Member>>,
+    /// Held while the file is written.
+    learning: tokio::sync::Mutex<()>,
+    changed_at: Mutex<Option<Instant>>,
+}
+
+/// A member, and how many moves it had made when its machine was set up.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    member: usize,
+    moves: usize,
+}
+
+impl Roster {
+    /// The configured members, and the later moves that are on record.
+    pub async fn open(config: &Config) -> Result<Self, Error> {
+        let (path, members) = (config.data_dir.join(FILE), config.roster());
+        let stored = match record::read::<Vec<Member>>(&path) {
+            // The others tell it again before it takes part.
+            Err(error) if is_damage(&error) => None,
+            stored => stored?,
+        };
+        let roster = Self {
+            path,
+            own: Caller { member: config.member, moves: members[config.member].former.len() },
+            routes: config.members.iter().map(Route::new).collect(),
+            members: watch::Sender::new(members),
+            learning: Default::default(),
+            changed_at: Mutex::default(),
+        };
+        if let Some(members) = roster.merged(stored.unwrap_or_default()) {
+            roster.adopt(members)?;
+        }
+        Ok(roster)
+    }
+
+    /// Takes in the moves that another member knows of.
+    pub async fn learn(&self, heard: Vec<Member>) -> io::Result<()> {
+        if self.merged(heard.clone()).is_none() {
+            return Ok(());
+        }
+        let _learning = self.learning.lock().await;
+        let Some(members) = self.merged(heard) else { return Ok(()) };
+        let (path, stored) = (self.path.clone(), members.clone());
+        blocking(move || record::write(&path, &stored)).await?;
+        *self.changed_at.lock() = Some(Instant::now());
+        self.adopt(members).map_err(io::Error::other)
+    }
+
+    /// `None` if `heard` has nothing new.
+    fn merged(&self, heard: Vec<Member>) -> Option<Vec<Member>> {
+        let mut members = self.members.borrow().clone();
+        let pairs = members.iter_mut().zip(heard);
+        let later = pairs.filter(|(known, heard)| heard.former.len() > known.former.len());
+        (later.map(|(known, heard)| *known = heard).count() > 0).then_some(members)
+    }
+
+    fn adopt(&self, members: Vec<Member>) -> Result<(), veil_rpc::Error> {
+        self.routes.iter().zip(&members).try_for_each(|(route, it)| route.move_to(&it.address))?;
+        self.members.send_replace(members);
+        Ok(())
+    }
+
+    /// Whether this member's report can be relied on.
+    pub fn is_settled(&self) -> bool {
+        self.changed_at.lock().is_none_or(|at| at.elapsed() > SETTLING_TIME)
+    }
+
+    /// Whether no other machine is known to have taken the caller's place.
+    pub fn counts(&self, Caller { member, moves }: Caller) -> bool {
+        self.members.borrow().get(member).is_some_and(|known| known.former.len() <= moves)
+    }
+
+    /// Returns once another machine has taken this one's place.
+    pub async fn replaced(&self) -> Error {
+        let (Caller { member, moves }, mut members) = (self.own, self.members.subscribe());
+        let moved = members.wait_for(|members| members[member].former.len() > moves).await;
+        Error::Replaced(moved.expect("the roster outlives this call")[member].address.clone())
+    }
+}
+
+impl Caller {
+    pub fn of(metadata: &MetadataMap) -> Option<Self> {
+        let (member, moves) = metadata.get(CALLER_HEADER)?.to_str().ok()?.split_once('.')?;
+        Some(Self { member: member.parse().ok()?, moves: moves.parse().ok()? })
+    }
+}
+
+/// Says who is calling.
+#[derive(Clone)]
+pub(crate) struct Stamp(AsciiMetadataValue);
+
+impl From<Caller> for Stamp {
+    fn from(Caller { member, moves }: Caller) -> Self {
+        Self(format!("{member}.{moves}").try_into().expect("digits are valid in a header"))
+    }
+}
+
+impl Interceptor for Stamp {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request.metadata_mut().insert(CALLER_HEADER, self.0.clone());
+        Ok(request)
+    }
+}

@@ -1,0 +1,59 @@
+//! Members that move to another machine, while the others keep their old settings.
+
+use veil_replication::{Error, Tuning};
+use veil_rpc::{Directory, Role};
+use veil_testkit::free_address;
+
+use crate::client::Client;
+use crate::harness::{Group, Member, block_on, eventually};
+
+/// Starts `member` on an empty disk at a new address. Returns its old machine, if that is running.
+fn move_member(group: &mut Group, member: usize) -> Option<Member> {
+    let (old, address) = (group.members[member].take(), free_address());
+    group.addresses[member] = address;
+    group.configs[member].move_member(member, group.authority.url(Role::Sequencer, address));
+    group.configs[member].data_dir =
+        group.disk(member).with_extension(address.port().to_string()).join("raft");
+    group.start_all();
+    old
+}
+
+#[test]
+fn every_member_moves_in_turn_and_a_caller_that_knew_only_the_first_addresses_follows() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
+    let (first, identity) =
+        (group.configs[0].members.clone(), group.authority.identity(Role::Gateway));
+    let caller = block_on(async { Directory::follow(&first, Some(&identity)).unwrap() });
+    for member in 0..3 {
+        client.write(&group, 20);
+        // What its operator would know by now.
+        group.configs[member].members = caller.routes().iter().map(|route| route.url()).collect();
+        group.kill(member);
+        move_member(&mut group, member);
+        let (route, address) = (&caller.routes()[member], group.addresses[member].to_string());
+        eventually("the caller to follow", || (route.url().address() == address).then_some(()));
+    }
+    (0..3).for_each(|member| group.kill(member));
+    group.start_all();
+    client.write(&group, 20);
+    client.check(&group);
+}
+
+#[test]
+fn a_leader_whose_place_is_taken_while_it_runs_stops_and_never_starts_again() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
+    client.write(&group, 20);
+    let leader = group.roles().0;
+    let before = (group.configs[leader].clone(), group.addresses[leader]);
+    let old = move_member(&mut group, leader).unwrap();
+    client.write(&group, 20);
+    client.check(&group);
+    assert!(matches!(block_on(old.replica.failed()), Error::Replaced(_)));
+
+    drop(old);
+    group.kill(leader);
+    (group.configs[leader], group.addresses[leader]) = before;
+    group.wipe(leader);
+    group.start(leader).unwrap();
+    assert!(matches!(block_on(group.replica(leader).failed()), Error::Replaced(_)));
+}

@@ -20,6 +20,8 @@ const ONSET_WAIT: Duration = Duration::from_millis(70);
 const OFF_BEAT_WAIT: Duration = Duration::from_millis(80);
 /// The period over which the line's growth is judged.
 const PERIOD: Duration = Duration::from_millis(20);
+/// On a slow link the line moves more rarely, and is never long. It is judged over these periods too.
+const SLOW_PERIOD: Duration = Duration::from_millis(200);
 /// A stall makes a line grow while it moves only in its first period and its last.
 const GROWING_PERIODS: u32 = 3;
 /// A shorter line may be the work of a busy machine's scheduler.
@@ -29,15 +31,18 @@ const MEMORY: Duration = Duration::from_secs(1);
 
 pub struct Door<T> {
     line: VecDeque<(Instant, T)>,
-    period: Period,
-    /// The periods in a row in which the line both moved and grew.
-    growing: u32,
+    growth: Growth,
+    slow_growth: Growth,
     beat: u32,
     overloaded_until: Instant,
     excused_until: Instant,
 }
 
-struct Period {
+/// Notices a line that grows although it moves.
+struct Growth {
+    period: Duration,
+    /// The periods in a row in which it did.
+    growing: u32,
     start: Instant,
     length_at_start: usize,
     has_moved: bool,
@@ -45,11 +50,10 @@ struct Period {
 
 impl<T> Door<T> {
     pub fn new(now: Instant) -> Self {
-        let period = Period { start: now, length_at_start: 0, has_moved: false };
         Self {
             line: VecDeque::new(),
-            period,
-            growing: 0,
+            growth: Growth::new(PERIOD, now),
+            slow_growth: Growth::new(SLOW_PERIOD, now),
             beat: 0,
             overloaded_until: now,
             excused_until: now,
@@ -71,7 +75,7 @@ impl<T> Door<T> {
 
     /// Lets in the first `count`.
     pub fn admit(&mut self, count: usize) -> Vec<T> {
-        self.period.has_moved = true;
+        (self.growth.has_moved, self.slow_growth.has_moved) = (true, true);
         self.line.drain(..count).map(|(_, action)| action).collect()
     }
 
@@ -83,10 +87,11 @@ impl<T> Door<T> {
     /// The actions to refuse now. `beat` is the latest from the leader.
     pub fn turn_away(&mut self, beat: u32, now: Instant) -> Vec<T> {
         let on_beat = std::mem::replace(&mut self.beat, beat) != beat;
-        self.judge_growth(now);
         let waited = self.line.front().map_or(Duration::ZERO, |(since, _)| now - *since);
-        let outgrown =
-            self.growing >= GROWING_PERIODS && self.line.len() > LONG_LINE && waited >= ONSET_WAIT;
+        let length = self.line.len();
+        let quickly = self.growth.judge(length, now) && length > LONG_LINE && waited >= ONSET_WAIT;
+        let slowly = self.slow_growth.judge(length, now) && waited >= 2 * SLOW_PERIOD;
+        let outgrown = quickly || slowly;
         let is_overloaded = now < self.overloaded_until || (outgrown && now >= self.excused_until);
         let allowed = match (is_overloaded, on_beat) {
             (true, true) => OVERLOAD_WAIT,
@@ -99,14 +104,21 @@ impl<T> Door<T> {
         self.overloaded_until = now + MEMORY;
         self.line.drain(..).map(|(_, action)| action).collect()
     }
+}
 
-    fn judge_growth(&mut self, now: Instant) {
-        let Period { start, length_at_start, has_moved } = self.period;
-        if now >= start + PERIOD {
-            let has_grown = self.line.len() > length_at_start;
-            self.growing = if has_moved && has_grown { self.growing + 1 } else { 0 };
-            self.period = Period { start: now, length_at_start: self.line.len(), has_moved: false };
+impl Growth {
+    fn new(period: Duration, now: Instant) -> Self {
+        Self { period, growing: 0, start: now, length_at_start: 0, has_moved: false }
+    }
+
+    /// Whether it has for several periods.
+    fn judge(&mut self, length: usize, now: Instant) -> bool {
+        if now >= self.start + self.period {
+            let has_grown = length > self.length_at_start;
+            self.growing = if self.has_moved && has_grown { self.growing + 1 } else { 0 };
+            (self.start, self.length_at_start, self.has_moved) = (now, length, false);
         }
+        self.growing >= GROWING_PERIODS
     }
 }
 
@@ -166,6 +178,16 @@ mod tests {
             let waits = [&run.admitted_after, &run.refused_after].map(|waits| p99(waits));
             assert!(waits.iter().all(|wait| *wait <= 70), "{waits:?} at {offered}");
         }
+    }
+
+    #[test]
+    fn a_slow_link_is_found_to_be_overloaded_well_within_the_patience() {
+        let run = run(
+            3000,
+            |milli| usize::from(milli % 4 == 0),
+            |milli| 2 * usize::from(milli % 80 == 0),
+        );
+        assert!(run.refused_after.iter().max().is_some_and(|wait| *wait < 800));
     }
 
     #[test]

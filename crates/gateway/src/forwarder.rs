@@ -179,11 +179,15 @@ impl Forwarder {
         };
         let is_cut_off = self.link.is_none() || silent_for > PATIENCE * 3 / 4;
         let cause = if is_cut_off { Unavailable::NoQuorum } else { Unavailable::Overloaded };
-        self.turn_away(cause, now);
-        self.outstanding.give_up(now, cause);
-
         let lacks_key = self.terms.is_some() && self.checker.is_none();
         let outage = lacks_key || (self.link.is_none() && silent_for > PATIENCE);
+        if outage {
+            // It ends the streams, and what was left in line would come back as resends.
+            let line = self.door.admit(self.door.len());
+            line.into_iter().for_each(|it| it.reply_to.turn_away(cause, it.resend));
+        }
+        self.turn_away(cause, now);
+        self.outstanding.give_up(now, cause);
         self.outage.send_if_modified(|before| std::mem::replace(before, outage) != outage);
         if self.link.is_some() && silent_for > SILENCE {
             self.set_link(None);

@@ -11,6 +11,10 @@ use veil_api::sequencer::{EPOCH_HEADER, SequencerClient};
 use crate::broadcast::Broadcast;
 
 const DIAL_PAUSE: Duration = Duration::from_millis(25);
+/// What may be in flight on a link that has shown nothing yet: about a second of 0.25 Mbit/s.
+const UNPROVEN_WINDOW: usize = 32;
+/// Beyond that, twice what it has cleared in about this time.
+const PROOF_TIME: Duration = Duration::from_millis(250);
 
 /// One open call to a leader, with the credit that it has granted.
 pub struct Link {
@@ -26,6 +30,8 @@ pub struct Link {
     inbound: Streaming<Answers>,
     sent: u64,
     cleared: u64,
+    /// As of `heard_at`, each counting for less as it gets older.
+    cleared_lately: f64,
     window: usize,
     _in_use: oneshot::Sender<()>,
 }
@@ -36,8 +42,10 @@ impl Link {
         self.sent.saturating_sub(self.cleared) as usize
     }
 
+    /// The leader's credit, as far as the link has been seen to carry it. The leader learns that a link
+    /// is slow only when what was sent has crossed it.
     pub fn window(&self) -> usize {
-        self.window
+        self.window.min(UNPROVEN_WINDOW + 2 * self.cleared_lately as usize)
     }
 
     /// For how long the leader has owed answers and said nothing.
@@ -48,7 +56,7 @@ impl Link {
     pub fn send(&mut self, mut parcel: Parcel, broadcast: &Broadcast) {
         let now = Instant::now();
         if self.in_flight() == 0 {
-            self.heard_at = now;
+            self.hear(now);
         }
         if let Some(contents) = parcel.contents.as_mut().filter(|_| self.wants_broadcast) {
             broadcast.send(contents, self.member);
@@ -62,10 +70,17 @@ impl Link {
     /// `None` once the call has ended.
     pub async fn receive(&mut self) -> Option<Answers> {
         let answers = self.inbound.message().await.ok()??;
+        self.hear(Instant::now());
+        self.cleared_lately += answers.cleared.saturating_sub(self.cleared) as f64;
         (self.cleared, self.window) = (answers.cleared, answers.window as usize);
         self.beat = answers.beat;
-        (self.heard_at, self.wants_broadcast) = (Instant::now(), answers.wants_broadcast);
+        self.wants_broadcast = answers.wants_broadcast;
         Some(answers)
+    }
+
+    fn hear(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.heard_at, now);
+        self.cleared_lately *= (-elapsed.div_duration_f64(PROOF_TIME)).exp();
     }
 }
 
@@ -107,6 +122,7 @@ async fn lend(
         inbound,
         sent: 0,
         cleared: 0,
+        cleared_lately: 0.0,
         window: 0,
         _in_use,
     };

@@ -41,6 +41,7 @@ impl<'a> Monitor<'a> {
             metrics.running_state.as_ref().map_err(Error::halted)?;
             self.publish_leadership(&metrics, idle);
             self.judge_fitness(&metrics)?;
+            self.size_appends()?;
         }
     }
 
@@ -103,6 +104,14 @@ impl<'a> Monitor<'a> {
             let now = Leadership { leader, leading, ready: shown.ready || leading.is_some() };
             std::mem::replace(shown, now) != now
         });
+    }
+
+    /// An append is acknowledged only as a whole, so a large one would make a slow link commit in lumps.
+    fn size_appends(&self) -> Result<(), Error> {
+        let fed = self.node.peers.iter().filter(|peer| peer.is_being_fed());
+        let widest = fed.map(|peer| peer.window_bytes.load(Relaxed)).max();
+        self.node.disk.log()?.limit_appends(widest.unwrap_or(0));
+        Ok(())
     }
 
     fn judge_fitness(&mut self, metrics: &Metrics) -> Result<(), Error> {

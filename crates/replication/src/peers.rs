@@ -1,6 +1,7 @@
 //! The connections to the other members, and what a leader remembers about each.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +24,8 @@ pub(crate) struct Peer {
     pub control: Client,
     pub log: Client,
     pub snapshot: Client,
+    /// What may be on its way to the member, as of its last reply.
+    pub window_bytes: AtomicU64,
     member: usize,
     roster: Arc<Roster>,
     hedge_after: Duration,
@@ -43,6 +46,7 @@ pub(crate) fn connect(
             control: client()?,
             log: client()?,
             snapshot: client()?,
+            window_bytes: AtomicU64::new(0),
             member,
             roster: roster.clone(),
             hedge_after: config.tuning.lease / 4,

@@ -1,6 +1,7 @@
 //! The leader's end of an append call.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -106,6 +107,7 @@ impl Replies {
             self.peer.feed_for(self.patience);
             self.flow.send_modify(|flow| {
                 flow.window.deliver(progress.received_bytes, Instant::now());
+                self.peer.window_bytes.store(flow.window.bytes(), Relaxed);
                 flow.unanswered = flow.unanswered.saturating_sub(progress.verdict.is_some().into());
             });
             match progress.verdict {

@@ -28,14 +28,18 @@ impl Window {
         Self { horizon, sent: 0, received: 0, busy, counted_at: now, deliveries }
     }
 
-    /// The largest piece that may be sent now, or zero. One piece never fills the window, or the link
-    /// would stand idle until the news of its arrival came.
-    pub fn room(&self) -> usize {
+    pub fn bytes(&self) -> u64 {
         let ((since, before), (until, _)) =
             (self.deliveries[0], self.deliveries[self.deliveries.len() - 1]);
         let share = self.horizon.div_duration_f64((until - since).max(self.horizon));
         let lately = ((self.received - before) as f64 * share) as u64;
-        let window = (BYTES_MIN + lately).min(BYTES_MAX);
+        (BYTES_MIN + lately).min(BYTES_MAX)
+    }
+
+    /// The largest piece that may be sent now, or zero. One piece never fills the window, or the link
+    /// would stand idle until the news of its arrival came.
+    pub fn room(&self) -> usize {
+        let window = self.bytes();
         let room = window.saturating_sub(self.sent - self.received);
         if room < BYTES_MIN / 4 { 0 } else { room.min(window / 4) as usize }
     }

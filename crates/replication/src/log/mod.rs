@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Acquire};
+use std::sync::atomic::{AtomicU64, Ordering::Acquire, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -35,9 +35,11 @@ use crate::error::damage;
 use crate::snapshot::blocking;
 use crate::timing::Timer;
 use crate::types::{Ballot, Payload, Position};
+use crate::wire::APPEND_BYTES;
 
 /// The files' worth of latest entries that stay in memory.
 const CACHED_FILES: u64 = 2;
+const APPEND_BYTES_MIN: u64 = 4 << 10;
 
 /// A handle on the log. Clones share it.
 #[derive(Clone)]
@@ -48,6 +50,7 @@ struct Shared {
     file_bytes: u64,
     state: Mutex<State>,
     synced: Arc<AtomicU64>,
+    append_bytes: AtomicU64,
 }
 
 struct State {
@@ -66,7 +69,13 @@ impl Log {
         let (end, synced) = (index.end(), Arc::new(AtomicU64::new(index.end())));
         let writer = Writer { dir: dir.clone(), file, mark, synced: synced.clone(), end, timer };
         let state = Mutex::new(State { index, writer: Some(writer.start()?) });
-        Ok(Self(Arc::new(Shared { dir, file_bytes, state, synced })))
+        Ok(Self(Arc::new(Shared {
+            dir,
+            file_bytes,
+            state,
+            synced,
+            append_bytes: APPEND_BYTES_MIN.into(),
+        })))
     }
 
     /// Finishes what is queued and releases the files, whatever handles are left.
@@ -91,6 +100,11 @@ impl Log {
     /// The bytes of log that `indexes` span.
     pub fn bytes_of(&self, indexes: Range<u64>) -> u64 {
         self.0.state.lock().index.bytes_of(indexes)
+    }
+
+    /// Sets about how much is read for one append to another member.
+    pub fn limit_appends(&self, bytes: u64) {
+        self.0.append_bytes.store(bytes.clamp(APPEND_BYTES_MIN, APPEND_BYTES as u64), Relaxed);
     }
 
     /// Returns once `ballot` and everything before it is synced.

@@ -3,13 +3,13 @@
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
+use std::sync::atomic::Ordering::Relaxed;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 
 use super::format::Record;
 use super::{Extent, Log};
 use crate::types::{Entry, LogId, Types, Vote, from_entry, to_entry};
-use crate::wire::APPEND_BYTES;
 
 /// What is read at once for the state machine.
 const READ_BYTES: u64 = 2 << 20;
@@ -45,7 +45,8 @@ impl RaftLogReader<Types> for Log {
 
     /// openraft itself limits only the count.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        Ok(self.read(start..end, APPEND_BYTES as u64).await?.into_iter().map(to_entry).collect())
+        let bytes_max = self.0.append_bytes.load(Relaxed);
+        Ok(self.read(start..end, bytes_max).await?.into_iter().map(to_entry).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

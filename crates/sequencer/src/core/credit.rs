@@ -21,6 +21,8 @@ const QUEUE_TARGET: Duration = Duration::from_millis(35);
 /// How quickly the baseline follows answers that beat it by a little. One lucky commit on a
 /// jittery disk must not make all the others look queued.
 const BASELINE_FALLING_TIME: Duration = Duration::from_secs(1);
+/// A longer wait is a queue, even on a stream that began behind one and has seen no quicker commit.
+const COMMIT_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// One stream's credit.
 pub struct Credit {
@@ -64,6 +66,9 @@ impl Credit {
         let unqueued = self.baseline.map_or(took, |(baseline, _)| baseline.min(took));
         let fullness = (took - unqueued).div_duration_f64(QUEUE_TARGET);
         self.window += agility(unqueued) * (2.0 - 2.0 * fullness).max(-0.75);
+        if took > COMMIT_TIME_MAX {
+            self.window = WINDOW_MIN.into();
+        }
     }
 
     /// A wait that the narrowest window does not shorten is not a queue: the disks or links have

@@ -2,6 +2,11 @@
 //!
 //! It sends in order, matches answers to senders, and after a break sends everything unanswered
 //! again, marked as a resend.
+//!
+//! An overloaded gateway can refuse a first copy at once, but a resend has to reach the leader. So
+//! the relay lets few actions become resends, and lets those go first.
+
+mod backlog;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,6 +19,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 use veil_protocol::Unavailable;
 
+use self::backlog::Backlog;
 use crate::gateway::{MESSAGE_ITEMS_MAX, proto};
 use crate::outcome::Outcome;
 
@@ -23,6 +29,11 @@ const UNANSWERED_MAX: usize = 1 << 20;
 const OUTAGE: Duration = Duration::from_secs(2);
 /// A gateway answers every action within 5 s, so one that is silent for this long is replaced.
 const SILENCE: Duration = Duration::from_secs(7);
+/// A gateway that has owed answers for this long may be gone, and is left owing at most so many.
+const DOUBT: Duration = Duration::from_millis(500);
+const OWED_IN_DOUBT_MAX: usize = 64;
+/// The longest that a first copy waits behind a backlog of resends.
+const BACKLOG_WAIT: Duration = Duration::from_secs(1);
 /// A link of 0.5 Mbit/s carries a message of this many actions in a second, so it is never silent.
 const MESSAGE_ACTIONS: usize = MESSAGE_ITEMS_MAX / 8;
 
@@ -57,6 +68,7 @@ struct Entry {
     action: Bytes,
     /// Whether a copy may already be somewhere downstream.
     resend: bool,
+    queued_at: Instant,
     reply: oneshot::Sender<Outcome>,
     _room: OwnedSemaphorePermit,
 }
@@ -82,7 +94,13 @@ impl Relay {
     pub fn send(&self, action: Bytes, resend: bool) -> impl Future<Output = Outcome> + use<> {
         let (reply, outcome) = oneshot::channel();
         if let Ok(_room) = self.room.clone().try_acquire_owned() {
-            let _ = self.entries.send(Entry { action, resend, reply, _room });
+            let _ = self.entries.send(Entry {
+                action,
+                resend,
+                queued_at: Instant::now(),
+                reply,
+                _room,
+            });
         } else {
             let _ = reply.send(Outcome::turned_away(Unavailable::Overloaded, resend));
         }
@@ -97,8 +115,8 @@ struct Task {
     next_id: u64,
     unanswered: BTreeMap<u64, Entry>,
     to_send: VecDeque<u64>,
-    /// Answered "unknown". They wait for the next sweep, so that resends cannot spin.
-    resting: Vec<u64>,
+    /// Its rounds start only at a sweep, so that resends cannot spin.
+    backlog: Backlog,
 }
 
 enum Traffic {
@@ -115,7 +133,7 @@ impl Task {
             next_id: 0,
             unanswered: BTreeMap::new(),
             to_send: VecDeque::new(),
-            resting: Vec::new(),
+            backlog: Backlog::default(),
         }
     }
 
@@ -129,13 +147,16 @@ impl Task {
         let mut arrived = Vec::new();
         let mut open = true;
         while open || !self.unanswered.is_empty() {
+            let owed = self.unanswered.len().saturating_sub(self.to_send.len());
+            let has_room = owed < OWED_IN_DOUBT_MAX || self.last_progress.elapsed() < DOUBT;
+            let may_send = has_room && self.is_next_due();
             tokio::select! {
                 count = entries.recv_many(&mut arrived, MESSAGE_ITEMS_MAX), if open => {
                     open = count > 0;
                     arrived.drain(..).for_each(|entry| self.queue(entry));
                 }
                 Some(link) = links.recv() => self.set_link(Some(link)),
-                traffic = traffic(&mut self.link, !self.to_send.is_empty()) => match traffic {
+                traffic = traffic(&mut self.link, may_send) => match traffic {
                     Traffic::Writable(permit) => drop(permit.send(self.next_message())),
                     Traffic::Answers(reply) => self.deliver(reply),
                     Traffic::Broken => self.set_link(None),
@@ -159,13 +180,22 @@ impl Task {
     fn set_link(&mut self, link: Option<Link>) {
         self.link = link;
         self.last_progress = Instant::now();
-        self.resting.clear();
+        self.backlog = Backlog::default();
         self.to_send = self.unanswered.keys().copied().collect();
+    }
+
+    /// Whether the next action may go. A first copy would take the backlog's place at the gateway, and
+    /// may spend the successor of an action in it.
+    fn is_next_due(&self) -> bool {
+        let is_held = self.backlog.is_long();
+        let is_first_copy = |id| self.unanswered.get(id).is_some_and(|entry| !entry.resend);
+        self.to_send.front().is_some_and(|id| !(is_held && is_first_copy(id)))
     }
 
     fn next_message(&mut self) -> proto::SubmitRequest {
         let mut actions = Vec::new();
         while actions.len() < MESSAGE_ACTIONS
+            && self.is_next_due()
             && let Some(id) = self.to_send.pop_front()
         {
             if let Some(entry) = self.unanswered.get_mut(&id) {
@@ -180,8 +210,11 @@ impl Task {
         self.last_progress = Instant::now();
         for answer in reply.answers {
             match Outcome::of_answer(&answer) {
-                Outcome::Unknown => self.resting.push(answer.id),
+                Outcome::Unknown if self.unanswered.contains_key(&answer.id) => {
+                    self.backlog.add(answer.id);
+                }
                 outcome => {
+                    self.backlog.resolve(answer.id);
                     let Some(entry) = self.unanswered.remove(&answer.id) else { continue };
                     let _ = entry.reply.send(outcome);
                 }
@@ -190,19 +223,26 @@ impl Task {
     }
 
     fn sweep(&mut self) {
-        // They are older than all that has yet to be sent, which may spend their successors.
-        self.resting.sort_unstable();
-        self.resting.drain(..).rev().for_each(|id| self.to_send.push_front(id));
+        let next = self.to_send.front().and_then(|id| self.unanswered.get(id));
+        let waits_too_long = next.is_some_and(|entry| entry.queued_at.elapsed() > BACKLOG_WAIT);
+        let is_overloaded = waits_too_long && !self.is_next_due();
+        // Each goes before the later actions, which may spend its successors.
+        for id in self.backlog.next_round(Instant::now().into()) {
+            self.to_send.insert(self.to_send.partition_point(|earlier| *earlier < id), id);
+        }
+
         let stalled_for = self.last_progress.elapsed();
         if self.link.is_some() && !self.unanswered.is_empty() && stalled_for > SILENCE {
             return self.set_link(None);
         }
         let in_outage = self.link.is_none() && stalled_for > OUTAGE;
         let is_over = |_: &u64, entry: &mut Entry| {
-            if entry.resend { entry.reply.is_closed() } else { in_outage }
+            if entry.resend { entry.reply.is_closed() } else { in_outage || is_overloaded }
         };
-        for (_, entry) in self.unanswered.extract_if(.., is_over) {
-            let _ = entry.reply.send(Outcome::turned_away(Unavailable::Unreachable, entry.resend));
+        let cause = if in_outage { Unavailable::Unreachable } else { Unavailable::Overloaded };
+        for (id, entry) in self.unanswered.extract_if(.., is_over) {
+            self.backlog.resolve(id);
+            let _ = entry.reply.send(Outcome::turned_away(cause, entry.resend));
         }
         if in_outage {
             self.to_send = self.unanswered.keys().copied().collect();

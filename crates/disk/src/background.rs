@@ -18,10 +18,26 @@ pub fn lower_priority() {
 }
 
 /// Threads of low priority. Parallel work that is started on one of them stays among them.
-pub fn pool(name: &'static str, threads: usize) -> io::Result<ThreadPool> {
+pub struct Pool(Option<ThreadPool>);
+
+impl Pool {
+    /// Runs `work` there, and waits for it.
+    pub fn install<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        match &self.0 {
+            Some(threads) => threads.install(work),
+            None => work(),
+        }
+    }
+}
+
+/// A simulator gets a pool with no threads.
+pub fn pool(name: &'static str, threads: usize) -> io::Result<Pool> {
+    if veil_host::is_simulated() {
+        return Ok(Pool(None));
+    }
     let pool = ThreadPoolBuilder::new().num_threads(threads);
     let pool = pool.thread_name(move |n| format!("{name}-{n}")).start_handler(|_| lower_priority());
-    pool.build().map_err(io::Error::other)
+    pool.build().map(Some).map(Pool).map_err(io::Error::other)
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -32,7 +48,7 @@ mod tests {
     fn a_pool_runs_below_the_thread_that_made_it() {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let own = niceness();
-        let theirs = pool("test", 2).unwrap().broadcast(|_| niceness());
+        let theirs = pool("test", 2).unwrap().install(|| rayon::broadcast(|_| niceness()));
         assert_eq!(theirs, [(own + NICENESS).min(19); 2]);
         assert_eq!(niceness(), own);
     }

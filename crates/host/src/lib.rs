@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 use futures::future::BoxFuture;
 
 pub use socket::{Accept, Listener, Socket, connect, listen};
-pub use thread::{Thread, blocking, thread, threads};
+pub use thread::{Thread, blocking, give_way, thread, threads};
 
 /// What takes the place of the operating system's threads and sockets.
 pub trait Host: Sync {
@@ -29,6 +29,11 @@ pub trait Host: Sync {
 }
 
 static HOST: OnceLock<&'static dyn Host> = OnceLock::new();
+
+/// Whether a [`Host`] has been installed.
+pub fn is_simulated() -> bool {
+    HOST.get().is_some()
+}
 
 /// Replaces the operating system for the rest of this process.
 ///

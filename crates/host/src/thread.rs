@@ -57,6 +57,14 @@ where
     start(name, Builder::new_multi_thread().worker_threads(workers), work)
 }
 
+/// Gives the calling [`thread`] the lowest priority, for good.
+pub fn give_way() -> io::Result<()> {
+    match HOST.get() {
+        Some(_) => Ok(()),
+        None => Ok(rustix::process::setpriority_process(None, 19)?),
+    }
+}
+
 fn start<F>(name: &str, builder: &mut Builder, work: F) -> io::Result<Thread<F::Output>>
 where
     F: Future<Output: Send> + Send + 'static,

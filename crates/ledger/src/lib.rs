@@ -25,6 +25,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
+use veil_chain::Verifier;
 use veil_custody::Custody;
 use veil_monitor::Monitor;
 use veil_replication::Replica;
@@ -88,6 +89,15 @@ pub enum Error {
 
 /// Runs a replica until `shutdown`, or until it can no longer store what it must.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
+    run_with(config, Verifier::new(veil_proof::verify_posted)?, shutdown).await
+}
+
+/// [`run`], with a simulator's stand-in for the proof system.
+pub async fn run_with(
+    config: Config,
+    verifier: Verifier,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
     let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
     let upgrade = config.upgrade.map(read_upgrade).transpose()?;
     if genesis.governor.is_none() && upgrade.is_none() {
@@ -102,7 +112,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let mover = archive::Mover::new(&config.archive_dir, &config.cold, member);
     let mover = mover.map_err(Error::ColdStorage)?;
     let index_dir = config.archive_dir.join("index");
-    let machine = Machine::new(genesis.clone(), config.archive_dir)?;
+    let machine = Machine::new(genesis.clone(), verifier, config.archive_dir);
     let shared = machine.shared();
     let custody = Custody::new(&config.identity, &config.replication.members)?;
     let replica = Replica::start(config.replication, &config.identity, machine).await?;

@@ -93,18 +93,9 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(
-        genesis: Arc<Genesis>,
-        archive_dir: PathBuf,
-    ) -> Result<Self, rayon::ThreadPoolBuildError> {
-        let verifier = Arc::new(Verifier::new(veil_proof::verify_posted)?);
-        Ok(Self {
-            genesis,
-            verifier,
-            archive_dir,
-            shared: Shared::default(),
-            last_block_at: Instant::now(),
-        })
+    pub fn new(genesis: Arc<Genesis>, verifier: Verifier, archive_dir: PathBuf) -> Self {
+        let (verifier, shared) = (verifier.into(), Shared::default());
+        Self { genesis, verifier, archive_dir, shared, last_block_at: Instant::now() }
     }
 
     pub fn shared(&self) -> Shared {
@@ -196,7 +187,8 @@ mod tests {
     fn machine(dir: &Path, bond: u64) -> Machine {
         let mut genesis = veil_testkit::chain::genesis();
         genesis.ledger.bond = bond;
-        let mut machine = Machine::new(genesis.into(), dir.join(bond.to_string())).unwrap();
+        let verifier = Verifier::without_threads(veil_proof::verify_posted);
+        let mut machine = Machine::new(genesis.into(), verifier, dir.join(bond.to_string()));
         block_on(machine.restore(None)).unwrap();
         machine
     }

@@ -22,10 +22,12 @@ pub(crate) async fn run(replicas: &[Replica], worker: &Arc<Worker>, engine: Engi
         let slot = slot.downloaded(since.elapsed());
         let proof_cost = worker.proof_cost;
         let working = async move {
-            if let Err(error) = rustix::process::setpriority_process(None, 19) {
+            if let Err(error) = veil_host::give_way() {
                 tracing::debug!(%error, "could not lower the proving thread's priority");
             }
             let outcome = engine.work(job, input, proof_cost, &slot.abandoned);
+            // A simulated proof takes its time here.
+            tokio::task::yield_now().await;
             slot.finish(outcome);
         };
         // A thread of its own, since it yields for good to any other work on the machine.

@@ -47,6 +47,7 @@ use std::path::PathBuf;
 use tokio_util::sync::CancellationToken;
 use veil_custody::Custody;
 use veil_monitor::Monitor;
+use veil_settlement::ProofCheck;
 
 pub use crate::config::{Cache, Config, Reserves};
 use crate::service::Service;
@@ -74,13 +75,23 @@ pub enum Error {
 
 /// Runs one replica until `shutdown`, or until it fails.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
+    run_with(config, ProofCheck::REAL, shutdown).await
+}
+
+/// [`run`], with a simulator's stand-in for the proof system.
+pub async fn run_with(
+    config: Config,
+    verifier: ProofCheck,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
     let listener = veil_rpc::bind(config.listen).await?;
     let monitor = Monitor::start(config.monitor, &shutdown);
     // The server outlives `shutdown`, because handing over the lead needs it.
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
     let mut custody = Custody::new(&config.identity, &config.ledgers)?;
-    let Some(started) = shutdown.run_until_cancelled(start(&config, &mut custody, &stop)).await
+    let Some(started) =
+        shutdown.run_until_cancelled(start(&config, &mut custody, verifier, &stop)).await
     else {
         return Ok(());
     };

@@ -43,6 +43,7 @@ pub struct Started {
 pub async fn start(
     config: &Config,
     custody: &mut Custody,
+    verifier: ProofCheck,
     stop: &CancellationToken,
 ) -> Result<Started, Error> {
     let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
@@ -66,7 +67,7 @@ pub async fn start(
         witnesses: witnesses.clone(),
         leading,
         statuses,
-        verifier: ProofCheck::REAL,
+        verifier,
     };
     let pipeline = Pipeline::start(setup, stop.clone())?;
 

@@ -3,14 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use rayon::ThreadPool;
 use tokio::sync::Semaphore;
 use tonic::Status;
+use veil_disk::background::{Pool, pool};
 
 /// Runs a few jobs at once, in the order asked. Clones share the threads.
 #[derive(Clone)]
 pub struct Workers {
-    threads: Arc<ThreadPool>,
+    threads: Arc<Pool>,
     idle: Arc<Semaphore>,
 }
 
@@ -18,7 +18,7 @@ impl Workers {
     /// One thread for every two cores.
     pub fn start(name: &'static str) -> io::Result<Self> {
         let count = (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(2, 8);
-        let threads = veil_disk::background::pool(name, count)?.into();
+        let threads = pool(name, count)?.into();
         Ok(Self { threads, idle: Semaphore::new(count).into() })
     }
 

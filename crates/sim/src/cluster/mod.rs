@@ -1,0 +1,194 @@
+//! A cluster of simulated machines, each with the configuration of one node.
+
+mod node;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use veil_api::ledger::LedgerClient;
+use veil_protocol::{Aged, Encoded, Genesis, SigningKey};
+use veil_replication::{Leadership, Tuning};
+use veil_rpc::{Authority, Identity, NodeUrl, Role, keyfile};
+
+pub use self::node::{Config, Node, Stop};
+use crate::proofs::Proofs;
+use crate::schedule::{BLOCK_TIME, Defect, Schedule};
+use crate::world::{Machine, Syncing};
+
+const PORT: u16 = 7000;
+const AGED: Aged = Aged { seed: [3; 32], count: 100 };
+const TOKENS: usize = 3;
+const DEADLINE_BLOCKS: u32 = 50;
+
+pub struct Cluster {
+    pub genesis: Genesis,
+    pub nodes: Vec<Arc<Node>>,
+    pub ledger: LedgerClient,
+    pub ledger_admin: SigningKey,
+    admin: Identity,
+}
+
+/// What the nodes' configurations are made from.
+struct Plan<'a> {
+    schedule: &'a Schedule,
+    dir: &'a Path,
+    authority: Authority,
+    urls: Vec<NodeUrl>,
+    proofs: Proofs,
+}
+
+impl Cluster {
+    /// No node is running yet. Each has a folder in `dir`, which is its disk.
+    pub fn create(schedule: &Schedule, proofs: Proofs, dir: &Path) -> Result<Self> {
+        let mut genesis = veil_sample::genesis(AGED, dir)?;
+        genesis.tokens.truncate(TOKENS);
+        genesis.ledger.block_time_ms = BLOCK_TIME.as_millis() as u32;
+        let authority = Authority::from_seed(&rand::random())?;
+        let admin = authority.issue(Role::Admin, "admin", &dir.join("keys"))?;
+        let mut plan = Plan { schedule, dir, authority, urls: Vec::new(), proofs };
+        std::fs::write(plan.genesis(), genesis.encode())?;
+        keyfile::write(&plan.key(), &veil_sample::SECRET)?;
+
+        let counts = [
+            (Role::Ledger, 3),
+            (Role::Sequencer, schedule.sequencers),
+            (Role::Gateway, 2),
+            (Role::Prover, 2),
+        ];
+        let mut machines = Vec::new();
+        for (role, member) in
+            counts.into_iter().flat_map(|(role, n)| (0..n).map(move |n| (role, n)))
+        {
+            let machine = Machine::new(&dir.join(format!("{role}-{member}")));
+            plan.urls.push(plan.authority.url(role, SocketAddr::new(machine.ip(), PORT))?);
+            if role == Role::Sequencer && schedule.plants(Defect::NoSync) {
+                machine.set_syncing(Syncing::Pretends);
+            }
+            machines.push((machine, member));
+        }
+        let node = |((machine, member), url): ((Machine, usize), &NodeUrl)| {
+            Ok(Node::new(machine, url.clone(), plan.config(machine, url.role(), member)?))
+        };
+        Ok(Self {
+            nodes: machines.into_iter().zip(&plan.urls).map(node).collect::<Result<_>>()?,
+            ledger: LedgerClient::new(&plan.urls(Role::Ledger), None)?.with_patience(patience()),
+            ledger_admin: SigningKey::from_bytes(&veil_sample::SECRET),
+            genesis,
+            admin,
+        })
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<&Arc<Node>> {
+        self.nodes.iter().filter(|node| node.role() == role).collect()
+    }
+
+    pub fn urls(&self, role: Role) -> Vec<NodeUrl> {
+        self.with_role(role).into_iter().map(|node| node.url()).collect()
+    }
+
+    /// What each replica of a group says of itself, if it answers.
+    pub async fn leaderships(&self, role: Role) -> Vec<Option<Leadership>> {
+        let ask = async |url: NodeUrl| {
+            veil_replication::status_of(&url, &self.admin).await.ok().map(|it| it.leadership)
+        };
+        join_all(self.urls(role).into_iter().map(ask)).await
+    }
+}
+
+/// The longest that anything is waited for.
+pub fn patience() -> Duration {
+    BLOCK_TIME * DEADLINE_BLOCKS
+}
+
+impl Plan<'_> {
+    fn genesis(&self) -> PathBuf {
+        self.dir.join("genesis.bin")
+    }
+
+    /// It serves for every purpose.
+    fn key(&self) -> PathBuf {
+        self.dir.join("keys/secret.key")
+    }
+
+    fn urls(&self, role: Role) -> Vec<NodeUrl> {
+        self.urls.iter().filter(|url| url.role() == role).cloned().collect()
+    }
+
+    fn config(&self, machine: Machine, role: Role, member: usize) -> Result<Config> {
+        let (name, listen) = (machine.name(), SocketAddr::new(machine.ip(), PORT));
+        let (data_dir, genesis) = (self.dir.join(&name), self.genesis());
+        let identity = self.authority.issue(role, &name, &self.dir.join("keys").join(&name))?;
+        let snapshot_every_bytes = self.schedule.snapshot_every_bytes;
+        let replication = veil_replication::Config {
+            tuning: Tuning {
+                snapshot_every_bytes,
+                log_bytes_max: snapshot_every_bytes,
+                ..Tuning::default()
+            },
+            ..veil_replication::Config::new(data_dir.join("raft"), self.urls(role), member)
+        };
+        let (sequencers, proofs) = (self.urls(Role::Sequencer), self.proofs);
+        Ok(match role {
+            Role::Ledger => {
+                let config = veil_ledger::Config {
+                    listen,
+                    genesis,
+                    upgrade: None,
+                    archive_dir: data_dir.join("archive"),
+                    identity,
+                    replication,
+                    limits: Default::default(),
+                    cold: Default::default(),
+                    reserve_mib: Some(0),
+                    monitor: None,
+                };
+                Config::Ledger(config, proofs.by_ledgers)
+            }
+            Role::Sequencer => {
+                let config = veil_sequencer::Config {
+                    listen,
+                    data_dir,
+                    genesis,
+                    data_key: self.key(),
+                    operator_key: self.key(),
+                    receipt_key: self.key(),
+                    ledgers: self.urls(Role::Ledger),
+                    identity,
+                    replication,
+                    // The real machine's room must have no bearing on a run.
+                    reserves: veil_sequencer::Reserves { disk_mib: 0, memory_mib: 0 },
+                    cache: veil_sequencer::Cache { memory_mib: Some(256), dir: None },
+                    monitor: None,
+                };
+                Config::Sequencer(config, proofs.by_sequencers)
+            }
+            Role::Gateway => Config::Gateway(veil_gateway::Config {
+                listen,
+                genesis,
+                unsealing_key: self.key(),
+                ledgers: self.urls(Role::Ledger),
+                sequencers,
+                identity,
+                limits: Default::default(),
+                monitor: None,
+                peers: Vec::new(),
+            }),
+            _ => {
+                let (proof_cost, slots) = (Duration::ZERO, 2.try_into().ok());
+                let config = veil_prover::Config {
+                    name,
+                    identity,
+                    sequencers,
+                    proof_cost,
+                    slots,
+                    monitor: None,
+                };
+                Config::Prover(config, proofs.engine)
+            }
+        })
+    }
+}

@@ -1,0 +1,144 @@
+//! Plays each fault of a schedule on a cluster, and notes when the cluster was not healthy.
+
+mod disks;
+mod ledger;
+mod links;
+mod processes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, sleep, sleep_until};
+use veil_faults::now_ms;
+use veil_faults::record::{self, FaultKind};
+use veil_rpc::Role;
+
+pub use self::links::SLOW_CAPACITY;
+use crate::cluster::{Cluster, Node, Stop};
+use crate::schedule::{Episode, Fault, Schedule};
+use crate::traffic::Traffic;
+
+/// The trades that are sent just before a blow.
+const FLURRY: u32 = 4;
+
+/// What all the faults of a run share.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub schedule: &'a Schedule,
+    pub cluster: &'a Cluster,
+    pub traffic: &'a Arc<Traffic>,
+    /// Of the first trade.
+    pub start: Instant,
+    pub log: &'a Mutex<Vec<record::Fault>>,
+}
+
+/// One fault in progress.
+struct Stage<'a> {
+    scene: Scene<'a>,
+    cluster: &'a Cluster,
+    fault: Fault,
+    rng: StdRng,
+    start: Instant,
+    end: Instant,
+}
+
+impl Scene<'_> {
+    pub async fn play(self, Episode { fault, time, seed }: &Episode) -> Result<()> {
+        let (start, end) = (self.start + time.start, self.start + time.end);
+        let (cluster, rng) = (self.cluster, StdRng::seed_from_u64(*seed));
+        let mut stage = Stage { scene: self, cluster, fault: *fault, rng, start, end };
+        sleep_until(start).await;
+        tracing::info!("{fault} begins");
+        let since = now_ms();
+        stage.act().await.with_context(|| format!("cannot play {fault}"))?;
+        stage.record(
+            since,
+            if *fault == Fault::Burst { FaultKind::Overload } else { FaultKind::Fault },
+        );
+        tracing::info!("{fault} ends");
+        Ok(())
+    }
+}
+
+impl<'a> Stage<'a> {
+    async fn act(&mut self) -> Result<()> {
+        match self.fault {
+            Fault::KillLeader => self.lose_leader(Stop::Kill).await,
+            Fault::SilenceLeader => self.lose_leader(Stop::PowerCut).await,
+            Fault::Kill => self.stop_in_turn(Stop::Kill).await,
+            Fault::Restart => self.stop_in_turn(Stop::Shutdown).await,
+            Fault::PowerCut => self.stop_in_turn(Stop::PowerCut).await,
+            Fault::Pause => self.pause().await,
+            Fault::KillAll => self.stop_all(Stop::Kill).await,
+            Fault::PowerCutAll => self.stop_all(Stop::PowerCut).await,
+            Fault::ClockJump => self.jump_clocks().await,
+            Fault::StopProvers => self.stop_provers().await,
+            Fault::LyingProver => self.corrupt_prover().await,
+            Fault::Isolate => self.isolate().await,
+            Fault::CutLinks => self.cut_links().await,
+            Fault::ResetConnections => self.break_connections(true).await,
+            Fault::ForgetConnections => self.break_connections(false).await,
+            Fault::SlowLinks => self.slow_links().await,
+            Fault::Flood => self.flood().await,
+            Fault::Burst => self.congest().await,
+            Fault::WipeDisk | Fault::OldDisk | Fault::FlipBit => self.damage_disk().await,
+            Fault::FailingDisk | Fault::SlowDisk => self.hamper_disk().await,
+            Fault::NoRoom => self.take_room().await,
+            Fault::Move => self.move_replica().await,
+            Fault::Reorgs => self.reorganize().await,
+            Fault::StallLedger => self.stall_ledger().await,
+            Fault::SmallPosts => self.shrink_posts().await,
+        }
+    }
+
+    /// Sleeps until this share of the episode has passed, so that a slow step delays no later one.
+    async fn until(&self, share: f64) {
+        sleep_until(self.start + (self.end - self.start).mul_f64(share)).await;
+    }
+
+    /// Sends a few trades, and returns while they are at some step of their way.
+    async fn flurry(&mut self) -> Result<()> {
+        let way = Duration::from_millis(4) + 6 * self.scene.schedule.latency;
+        for _ in 0..FLURRY {
+            self.scene.traffic.trade()?;
+            sleep(way.mul_f64(self.rng.random()) / FLURRY * 2).await;
+        }
+        Ok(())
+    }
+
+    /// The sequencer's group twice as often as the ledger's.
+    fn group(&mut self) -> Role {
+        if self.rng.random_ratio(2, 3) { Role::Sequencer } else { Role::Ledger }
+    }
+
+    fn any(&mut self, role: Role) -> &'a Arc<Node> {
+        self.cluster.with_role(role).choose(&mut self.rng).expect("every role has nodes")
+    }
+
+    /// Any replica stands in if the group has no leader.
+    async fn leader(&mut self, role: Role) -> &'a Arc<Node> {
+        let (stand_in, answers) = (self.any(role), self.cluster.leaderships(role).await);
+        let leader = answers.iter().position(|it| it.is_some_and(|it| it.leading.is_some()));
+        leader.map_or(stand_in, |leader| self.cluster.with_role(role)[leader])
+    }
+
+    /// A leader more often than not, and otherwise any node.
+    async fn victim(&mut self) -> &'a Arc<Node> {
+        if self.rng.random_ratio(2, 5) {
+            return self.cluster.nodes.choose(&mut self.rng).expect("there are nodes");
+        }
+        let role = self.group();
+        self.leader(role).await
+    }
+
+    fn record(&self, start_ms: u64, kind: FaultKind) {
+        let (what, end_ms) = (self.fault.to_string(), now_ms());
+        let capacity = (self.fault == Fault::Burst).then_some(SLOW_CAPACITY);
+        self.scene.log.lock().push(record::Fault { start_ms, end_ms, kind, what, capacity });
+    }
+}

@@ -1,0 +1,183 @@
+//! What a seed stands for: a cluster, and one storm of overlapping faults.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+pub const BLOCK_TIME: Duration = Duration::from_secs(1);
+/// From the first trade.
+const STORM_START: Duration = Duration::from_secs(2);
+/// Three minutes of 12-second blocks: the longest outage that the deadline must cover.
+const STORM_BLOCKS: Range<f64> = 3.0..15.0;
+/// The checks allow 8 s to recover from a storm, and need 10 s of a healthy cluster in all.
+const CALM: Duration = Duration::from_secs(17);
+/// How long a burst goes on after a storm: the time to recover, and 4 s in which it is judged.
+const BURST_AFTER_STORM: Duration = Duration::from_secs(12);
+/// A burst or a flood takes as long to simulate as several other schedules, so each is this rare.
+const HEAVY_ONE_IN: usize = 25;
+const FAULTS_MAX: usize = 5;
+
+/// One way to break a cluster. `docs/simulator.md` describes each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    KillLeader,
+    SilenceLeader,
+    Kill,
+    Restart,
+    Pause,
+    PowerCut,
+    KillAll,
+    PowerCutAll,
+    Isolate,
+    CutLinks,
+    ResetConnections,
+    ForgetConnections,
+    SlowLinks,
+    WipeDisk,
+    OldDisk,
+    FlipBit,
+    FailingDisk,
+    SlowDisk,
+    NoRoom,
+    Move,
+    ClockJump,
+    Reorgs,
+    StallLedger,
+    SmallPosts,
+    StopProvers,
+    LyingProver,
+    Burst,
+    Flood,
+}
+
+/// A mistake that the checks must notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Defect {
+    /// The sequencers' syncs do nothing.
+    NoSync,
+    /// A replica with an old disk takes it for the truth, as plain Raft does.
+    TrustedDisk,
+    /// Sequencers and ledgers accept any proof.
+    UncheckedProofs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Play these faults in place of those that the seed draws.
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<Fault>,
+    /// Trades a second, apart from a burst and the few that come with each fault.
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(2..))]
+    pub rate: u32,
+    /// Make and check real proofs, which takes about a hundred times as long.
+    #[arg(long)]
+    pub real_proofs: bool,
+    /// Plant a defect, to see that it is caught.
+    #[arg(long)]
+    pub plant: Option<Defect>,
+}
+
+/// A fault's place in a schedule.
+#[derive(Clone, Debug)]
+pub struct Episode {
+    pub fault: Fault,
+    /// From the first trade.
+    pub time: Range<Duration>,
+    /// Decides its victims and its variant.
+    pub seed: u64,
+}
+
+/// All that is decided before a run.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    pub seed: u64,
+    pub options: Options,
+    pub sequencers: usize,
+    /// Of a packet between any two machines.
+    pub latency: Duration,
+    pub snapshot_every_bytes: u64,
+    pub episodes: Vec<Episode>,
+}
+
+impl Fault {
+    /// Whether the promises still apply when the two overlap.
+    fn goes_with(self, other: Self) -> bool {
+        use Fault::*;
+        // Only a minority of the disks may be lost, and the others set what they later set back.
+        let families: [&[Self]; 5] = [
+            &[WipeDisk, OldDisk, FlipBit, FailingDisk, SlowDisk, NoRoom, Move],
+            &[SlowLinks, Burst, Flood],
+            &[StopProvers, LyingProver],
+            &[StallLedger],
+            &[SmallPosts],
+        ];
+        !families.iter().any(|family| family.contains(&self) && family.contains(&other))
+    }
+}
+
+impl Schedule {
+    pub fn new(seed: u64, options: Options) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let sequencers = if rng.random_ratio(1, 6) { 5 } else { 3 };
+        let latency =
+            Duration::from_micros(*[50, 250, 1000, 10_000].choose(&mut rng).unwrap_or(&0));
+        let snapshot_every_bytes = (16 << 10) << rng.random_range(0..6);
+        let storm = BLOCK_TIME.mul_f64(rng.random_range(STORM_BLOCKS));
+        let drawn = draw_faults(&mut rng);
+        let faults = if options.faults.is_empty() { &drawn } else { &options.faults };
+        let episode = |&fault: &Fault| {
+            let (start, end) = (rng.random_range(0.0..0.5), rng.random_range(0.6..1.0));
+            let time = match fault {
+                Fault::Burst => STORM_START..STORM_START + storm + BURST_AFTER_STORM,
+                _ => STORM_START + storm.mul_f64(start)..STORM_START + storm.mul_f64(end),
+            };
+            Episode { fault, time, seed: rng.random() }
+        };
+        let episodes = faults.iter().map(episode).collect();
+        Self { seed, options, sequencers, latency, snapshot_every_bytes, episodes }
+    }
+
+    pub fn trading_time(&self) -> Duration {
+        self.episodes.iter().map(|episode| episode.time.end).max().unwrap_or_default() + CALM
+    }
+
+    pub fn burst(&self) -> Option<Range<Duration>> {
+        let burst = self.episodes.iter().find(|episode| episode.fault == Fault::Burst);
+        burst.map(|burst| burst.time.clone())
+    }
+
+    pub fn plants(&self, defect: Defect) -> bool {
+        self.options.plant == Some(defect)
+    }
+}
+
+fn draw_faults(rng: &mut StdRng) -> Vec<Fault> {
+    let (common, heavy) = Fault::value_variants().split_at(Fault::Burst as usize);
+    let mut faults = Vec::from_iter(heavy.get(rng.random_range(0..HEAVY_ONE_IN)).copied());
+    let count = rng.random_range(1..=FAULTS_MAX);
+    while faults.len() < count {
+        let drawn = *common.choose(rng).expect("there are faults");
+        if faults.iter().all(|chosen| chosen.goes_with(drawn)) {
+            faults.push(drawn);
+        }
+    }
+    faults
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}
+
+impl fmt::Display for Schedule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names: Vec<_> = self.episodes.iter().map(|it| it.fault.to_string()).collect();
+        f.write_str(&names.join(","))
+    }
+}

@@ -1,0 +1,60 @@
+//! Stands in for the operating system's threads and sockets.
+//!
+//! Work that would have a thread becomes a task. When it sleeps or syncs a file, the call returns at
+//! once, and the task is held back for that long at its next `await`.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::ready;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use veil_host::{Host, Listener, Socket};
+
+use super::{clock, socket};
+
+/// One wake-up in this many finds no free core, so that threads overtake each other.
+const DELAYED_ONE_IN: u32 = 8;
+const DELAY_MAX: Duration = Duration::from_millis(2);
+
+static SPENT_NS: AtomicU64 = AtomicU64::new(0);
+
+pub(super) struct SimulatedHost;
+
+/// Notes that the running task would have waited this long.
+pub(super) fn spend(time: Duration) {
+    SPENT_NS.fetch_add(time.as_nanos() as u64, Relaxed);
+}
+
+impl Host for SimulatedHost {
+    fn as_task(&self, mut work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        let mut held = None;
+        Box::pin(std::future::poll_fn(move |context| {
+            if held.is_none() && rand::random_ratio(1, DELAYED_ONE_IN) {
+                held = Some(clock::sleep(DELAY_MAX.mul_f64(rand::random())));
+            }
+            if let Some(hold) = &mut held {
+                let _ = ready!(hold.poll_unpin(context));
+            }
+            SPENT_NS.store(0, Relaxed);
+            let polled = work.poll_unpin(context);
+            let spent = Duration::from_nanos(SPENT_NS.load(Relaxed));
+            held = (!spent.is_zero()).then(|| clock::sleep(spent));
+            if held.is_some() {
+                context.waker().wake_by_ref();
+            }
+            polled
+        }))
+    }
+
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
+        let address = address.parse().map_err(io::Error::other);
+        Box::pin(async move { socket::connect(address?).await })
+    }
+
+    fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
+        socket::listen(address)
+    }
+}

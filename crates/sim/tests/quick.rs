@@ -1,0 +1,83 @@
+//! The simulator's quick set. All times here are virtual, so no result depends on the machine.
+
+use std::process::Command;
+
+fn simulator(line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_veil-sim"));
+    command.args(line.split(' ')).env_remove("RUST_LOG");
+    command
+}
+
+fn output(command: &mut Command) -> (bool, String) {
+    let output = command.output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+fn passes(line: &str) -> String {
+    let (passed, text) = output(&mut simulator(line));
+    assert!(passed, "{line}: {text}");
+    text
+}
+
+/// The word after `label` in a verdict.
+fn after<'a>(label: &str, verdict: &'a str) -> &'a str {
+    verdict.split_once(label).unwrap().1.split_whitespace().next().unwrap()
+}
+
+#[test]
+fn the_first_hundred_seeds_pass() {
+    assert_eq!(passes("run --seeds 0..100").trim(), "100 of 100 schedules passed");
+}
+
+#[test]
+fn a_burst_on_a_slow_link_is_served_at_its_pace_whatever_else_fails() {
+    for other in ["kill-leader", "power-cut-all", "reset-connections"] {
+        passes(&format!("run --seeds 0..2 -- --faults burst,{other}"));
+    }
+}
+
+#[test]
+fn a_schedule_passes_with_real_proofs() {
+    passes("play 0 --faults power-cut-all,reorgs --real-proofs");
+}
+
+#[test]
+fn one_seed_gives_one_trace_wherever_it_runs_and_whatever_it_logs() {
+    let faults = "--faults power-cut-all,flip-bit,cut-links,slow-links,clock-jump,reorgs";
+    let traces = [1, 2, 3].map(|seed| {
+        let (line, dir) = (format!("play {seed} {faults}"), tempfile::tempdir().unwrap());
+        let first = output(&mut simulator(&line));
+        let mut again = simulator(&line);
+        again.arg("--keep").arg(dir.path().join("elsewhere")).env("RUST_LOG", "veil=debug");
+        assert_eq!(output(&mut again), first);
+        after("trace", &first.1).to_owned()
+    });
+    assert!(traces[0] != traces[1] && traces[1] != traces[2]);
+}
+
+#[test]
+fn each_planted_defect_breaks_the_promise_that_it_should() {
+    for (defect, fault, promise) in [
+        ("no-sync", "power-cut-all", "ReceiptsSettle"),
+        ("trusted-disk", "old-disk", "ReceiptsSettle"),
+        ("unchecked-proofs", "lying-prover", "ProofsVerify"),
+    ] {
+        let line = |seed| format!("play {seed} --faults {fault}");
+        let is_caught = |seed: &u64| {
+            let (_, verdict) = output(simulator(&line(*seed)).args(["--plant", defect]));
+            verdict.contains(&format!("BROKEN {promise}"))
+        };
+        passes(&line((0..20).find(is_caught).expect(defect)));
+    }
+}
+
+#[test]
+fn no_trade_is_refused_or_waits_long_when_the_leader_dies_or_falls_silent() {
+    for (fault, wait_ms_max) in [("kill-leader", 300), ("silence-leader", 1000)] {
+        for seed in 0..4 {
+            let verdict = passes(&format!("play {seed} --faults {fault} --rate 30"));
+            let wait_ms: u32 = after("longest wait", &verdict).parse().unwrap();
+            assert!(wait_ms <= wait_ms_max && after("ms,", &verdict) == "0", "{verdict}");
+        }
+    }
+}

@@ -1,5 +1,7 @@
 # The replicated log
 
+The log library and the failover here were [later replaced](log-and-failover.md).
+
 ## Problem
 
 The sequencer and the ledger both need a log that is synced on a majority before anyone is answered. The

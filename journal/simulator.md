@@ -1,0 +1,39 @@
+# The simulator
+
+## Problem
+
+A seed of the fault harness fixes the faults but not their timing, a schedule takes 90 to 180 s, and a killed process keeps its
+unsynced writes. So no failure could be replayed, and nothing but a cluster that really lost power tested a sync.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Simulate only the pure cores | It leaves out Raft, the relay, the transport and the disk, where the known faults were |
+| Pass a clock, a source of randomness and a disk trait through every crate | A review counted about 50 clock reads of our own, and those in openraft, hyper and rustls would be missed |
+| turmoil, or madsim | By its design turmoil steps every host at a fixed tick, and the review noted that bandwidth would have to be added. madsim replaces Tokio and tonic in the whole build |
+| Define the C library's functions in the simulator's own program | Chosen. Clocks, randomness and syncs need no change in any crate. Only threads and sockets go through `veil-host` |
+
+Each process is an ordinary Tokio runtime. When it would wait, it calls our `epoll_wait` with the time to its next timer, which is
+all that a scheduler needs to know. Dropping the runtime is a kill, and not running it is a pause.
+
+## What went wrong
+
+- I meant to notice that a process had been woken by catching Tokio's write to its event file. Tokio skips that write unless it
+  believes that it is parked, so nodes woke only at their timers, and the ledgers never started. The network now asks for a turn itself.
+- A sync cannot suspend its caller, since all run on one thread. It takes effect at once, and its time passes at the task's next
+  `await`. Cutting power at a random instant would then never find a write half done, so a power cut waits up to 30 ms for a sync to interrupt.
+- A prover lowers its thread's priority, which here would be the whole simulator's. That call moved into `veil-host`.
+
+## Cost
+
+A schedule of about 45 virtual seconds takes 1.2 CPU-seconds, and a burst 6 or 7. The profile is flat, with TLS handshakes the largest part at about a tenth.
+The harness's rate of 60 trades a second was not affordable, so there are 6, and four more just before each blow, where they matter.
+Real proofs would take nearly all of the time, so they are an option.
+
+## What it found
+
+No lost receipt or wrong answer in the first 1,800 schedules. Every failure was in a burst on a slow link, and [slow-links.md](slow-links.md) has the causes.
+One was in a check: a refusal counted as slow although the trade had waited through a whole fault.

@@ -1,0 +1,59 @@
+# Slow is not dead
+
+## Problem
+
+With 0.2.0, receipts stopped for good on a link of 1.4 Mbit/s between sequencers once a backlog had formed, and `restore` and
+`audit` failed at 0.5 to 1 Mbit/s. HTTP/2's ping waited behind the data, the connection was closed for want of a reply, and the next one
+sent the same data from its start. The fault tests passed only because their throttle ended early, and because the checks on
+bursts skipped any burst that met a second fault.
+
+## The transport
+
+| Option | Verdict |
+|---|---|
+| Smaller frames and a longer ping timeout | hyper times out on the missing reply whatever data arrives, so some backlog always beats it, and a dead node is noticed later. Not built |
+| Smaller pages that halve after a failure | It helps one call, and only after failing. Not built |
+| Count any byte as life, and have an idle end send an empty frame each second | Chosen. A receiver is heard from even while the sender's ping is queued |
+
+A call to a node also had a limit of 60 s, which alone ruled out a page of 4 MiB below 0.56 Mbit/s. It now lasts while the
+connection moves data, up to ten minutes.
+
+Between replicas, heartbeats share the link with the log. So the leader sends only what the link delivered in the last 100 ms.
+
+## What the simulator then found
+
+With the transport fixed, a burst alone passed. With a second fault it still collapsed, for reasons above the transport. The
+figures are schedules that passed, at 0.5 Mbit/s and five times the link's capacity.
+
+| Step | `burst,power-cut-all` | `burst,reset-connections` |
+|---|---|---|
+| At first: no receipt for up to 30 s. A new stream's credit of 1,024 actions was 20 to 40 s of the link, and the gateway gave each up after 5 s | Not counted | |
+| A first credit of 32 | 2 of 24 | |
+| A client stops sending to a silent gateway, and holds new actions while its resends are being answered | 16 of 24 | |
+| It holds them whenever it has 8 resends waiting, and a gateway refuses its whole line when it loses the leader | 40 of 40 | |
+| Resends go in rounds of 64 that do not overlap | | 26 of 30 |
+| A gateway sends only what its link has carried, in place of the small first credit. Its door judges growth over 200 ms too. Appends shrink with the link | 24 of 24 | 38 of 40 |
+
+Last, an answer that takes over a second resets the credit, because a stream that began behind a queue took the queue for the time of a commit.
+
+The root is that a first copy can be refused at the gateway, and a resend cannot: only the leader can rule out the earlier copy. So
+whatever turns first copies into resends makes work that the link must carry. And since a new action arrived at the gateway more
+often than a round of resends, new ones won the credit, waited at the leader for parents that never got through, and were refused
+with "the note does not exist".
+
+Wrong guesses:
+- That holding new actions only while the backlog moves would be safer. A backlog that loses every race does not move.
+- That a small first credit was enough. It slowed the start at a 100 ms commit to several seconds, which a unit test caught, and it
+  did nothing for a link that turns slow later.
+
+Not built: a resend that carries only a header, which would make a backlog cheap. A broken connection still leaves up to about a
+second of offered trades to be resent, and at five times the capacity those take 5 to 20 s to cross.
+
+## Clients that do not read
+
+1,200 unread pages of history took a ledger replica to 5 GB. A limit on calls in progress would have to assume the largest answer
+for each, so bytes are counted instead, from when an answer is encoded until it reaches the socket, for every server alike.
+
+At first each client had 64 MiB until all held 512 MiB, and 256 KiB after that. Eight hoarders could then deny every page to everyone
+else. Now a client's share is an eighth of what is left, so something is always left. A hoarder was also cut off only when it was over
+its share, which one that asks for pages of 4 MiB never quite is. It is now cut off at half.

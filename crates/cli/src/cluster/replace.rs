@@ -67,7 +67,7 @@ fn rewrite_configs(
         let mut file = read_config(cluster, node)?;
         let config =
             file.get_mut(node.role.name()).context("a configuration is of another role")?;
-        replace_text(config, &old.to_string(), &new.to_string());
+        readdress(config, old.address(), new.address());
         if node.group() == moved.group() {
             set(config, "replication", "former_addresses", former.clone())?;
         }
@@ -117,11 +117,14 @@ fn set(config: &mut Value, table: &str, key: &str, value: impl Into<Value>) -> a
     Ok(())
 }
 
-fn replace_text(value: &mut Value, old: &str, new: &str) {
+/// Each URL keeps its authority, which is an earlier one if that has been replaced.
+fn readdress(value: &mut Value, old: &str, new: &str) {
     match value {
-        Value::String(text) if text == old => *text = new.into(),
-        Value::Array(items) => items.iter_mut().for_each(|item| replace_text(item, old, new)),
-        Value::Table(table) => table.iter_mut().for_each(|(_, item)| replace_text(item, old, new)),
+        Value::String(text) if text.parse().is_ok_and(|url: NodeUrl| url.address() == old) => {
+            *text = text.replace(&format!("@{old}/"), &format!("@{new}/"));
+        }
+        Value::Array(items) => items.iter_mut().for_each(|item| readdress(item, old, new)),
+        Value::Table(table) => table.iter_mut().for_each(|(_, item)| readdress(item, old, new)),
         _ => {}
     }
 }

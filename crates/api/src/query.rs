@@ -24,8 +24,8 @@ impl AreLiveRequest {
 }
 
 impl CommitmentsRequest {
-    /// The commitments asked about.
-    pub fn parse(&self) -> Result<Vec<Commitment>, Status> {
+    /// The commitments asked about, with their nullifiers.
+    pub fn parse(&self) -> Result<Vec<(Commitment, Nullifier)>, Status> {
         parse_items(&self.commitments, "commitment", MESSAGE_ITEMS_MAX)
     }
 }

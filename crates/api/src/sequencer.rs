@@ -215,7 +215,7 @@ impl SequencerClient {
     }
 
     /// Whether each note exists and is unspent.
-    pub async fn are_live(&self, notes: &[Commitment]) -> Result<Vec<bool>, Status> {
+    pub async fn are_live(&self, notes: &[(Commitment, Nullifier)]) -> Result<Vec<bool>, Status> {
         query::are_live(notes, |commitments| {
             let request = proto::CommitmentsRequest { commitments };
             self.replicas.call(QUERY_PATIENCE, move |mut replica| {

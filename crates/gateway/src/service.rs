@@ -102,7 +102,8 @@ impl Gateway for Service {
     ) -> Result<Response<AreLiveReply>, Status> {
         let notes = request.get_ref().parse()?;
         self.charge(&request, notes.len())?;
-        let commit = move || Vec::from_iter(notes.iter().map(Note::commitment));
+        let names = |note: &Note| (note.commitment(), note.head.nullifier());
+        let commit = move || Vec::from_iter(notes.iter().map(names));
         let notes = veil_host::blocking(commit).await.map_err(|_| out_of_service())?;
         Ok(Response::new(AreLiveReply { live: self.sequencer.are_live(&notes).await? }))
     }

@@ -134,9 +134,22 @@ impl Sequencer for Service {
         request: Request<CommitmentsRequest>,
     ) -> Result<Response<AreLiveReply>, Status> {
         self.catch_up(&request).await?;
-        let notes = request.get_ref().parse()?;
-        let look = move |book: &Book| notes.iter().map(|note| book.is_live(note)).collect();
-        let live = self.node.core.read(look).await.ok_or_else(loading)?;
+        let (notes, nullifiers): (Vec<_>, Vec<_>) = request.get_ref().parse()?.into_iter().unzip();
+        let history = self.node.history.borrow().clone().ok_or_else(loading)?;
+        let probe = move || history.probe_all(&nullifiers).into_iter().zip(nullifiers).zip(notes);
+        let probed = self.node.workers.run(probe).await;
+        // A revocation names no note, so the book still lists the one that it has parked.
+        let look = move |book: &Book| {
+            let is_live = |((probe, nullifier), note)| {
+                let is_unspent = || {
+                    book.status_of(&nullifier, probe)
+                        .map(|it| matches!(it, NullifierStatus::Unspent))
+                };
+                Ok(book.is_live(&note) && is_unspent()?)
+            };
+            probed.map(is_live).collect::<std::io::Result<_>>()
+        };
+        let live = self.node.core.read(look).await.ok_or_else(loading)??;
         Ok(Response::new(AreLiveReply { live }))
     }
 

@@ -67,12 +67,22 @@ fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stop
     eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
     assert_eq!(tokens(&carol.json("balance")), "2 BTC");
 
+    // The upgraded chain has a governor, and its old nodes, wallets and orders outlive their keys.
+    assert!(cluster.json("operator status")["rules_since_block"].as_u64() > Some(0));
+    assert!(!cluster.path("cluster/gateway-0/keys/receipt.key").exists());
+    for key in ["authority", "receipt", "data", "operator"] {
+        cluster.json(&format!("operator rotate-key {key}"));
+    }
+    assert_eq!(alice.json("orders")["orders"].as_array().unwrap().len(), 1);
+
     bob.json("faucet 1 BTC");
     bob.json("deposit 1 BTC --wait");
     bob.json("sell 1 BTC/USDC --price 30");
     eventually("the old bid's fill", || {
         alice.holds().ends_with("620 USDC, 2.5 ETH, 1 BTC").then_some(())
     });
+    alice.await_final();
+    assert_eq!(cluster.json("audit")["valid"], true);
 }
 
 /// What every release's fixture holds: an unsettled fill, the order that made it, and an open offer.

@@ -60,6 +60,8 @@ fn one_round_is_enough_for_the_wallet_that_signed_the_order() {
     assert_eq!(void_exits(&cluster), 1);
 
     // The parked note is still hers, and the order can take no more of it.
+    let is_gone = || mallory.json("book ETH/USDC")["bid"].is_null().then_some(());
+    eventually("the exchange to drop the order", is_gone);
     assert_eq!(mallory.json("sell 0.1 ETH/USDC --price 100")["filled"], "0");
     let (_, restored) = cluster.restore("before", &phrase);
     assert!(sentence(&restored["balances"]).ends_with("FEE, 80 USDC, 0.2 ETH"));

@@ -112,7 +112,7 @@ impl<'a> Reading<'a> {
                 .accounts
                 .extend(held.map(|&(asset, amount)| ((owner, asset.0), amount as i128)));
         }
-        for found in self.scanner.notes() {
+        for found in self.scanner.notes().filter(|it| !state.is_claimed(&it.note.nullifier())) {
             for slot in found.note.balances.held() {
                 let holding = (self.owners[found.owner].0, slot.asset.0);
                 *self.chain.recovered.entry(holding).or_default() += i128::from(slot.amount);

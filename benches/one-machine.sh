@@ -9,6 +9,8 @@ Usage: benches/one-machine.sh traffic RATE TRADERS SECONDS [FLAGS]
          Sends the reference traffic, then times the other commands on the chain that it leaves.
        benches/one-machine.sh receipts RATE TRADERS SECONDS [FLAGS]
          Only sends the reference traffic.
+       benches/one-machine.sh exchange RATE TRADERS SECONDS [FLAGS]
+         Sends it through the exchanges.
        benches/one-machine.sh wide RATE TRADERS SECONDS [FLAGS]
          Every trader holds 50 assets, and any two swap any two.
        benches/one-machine.sh wallet RATE LOTS SECONDS [FLAGS]
@@ -23,7 +25,7 @@ END
   exit 2
 }
 
-[[ $# -ge 4 && $1 =~ ^(traffic|receipts|wide|wallet|maker|quotes)$ ]] || usage
+[[ $# -ge 4 && $1 =~ ^(traffic|receipts|exchange|wide|wallet|maker|quotes)$ ]] || usage
 veil=${VEIL:-target/release/veil}
 seed=${SEED:-$RANDOM}
 work=$(mktemp -d)
@@ -78,6 +80,11 @@ restore() {
 
 receipts() {
   load --rate "$1" --traders "$2" --seconds "$3" --seed "$seed"
+}
+
+exchange() {
+  load --rate "$1" --traders "$2" --seconds "$3" --seed "$seed" --through exchange
+  jq -c .quoting "$work/out/summary.json"
 }
 
 traffic() {

@@ -85,6 +85,40 @@ fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stop
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 
+/// By the steps in docs/exchange.md.
+#[test]
+fn an_old_exchange_becomes_a_group_of_three_that_outlives_its_first_member() {
+    let cluster = unpack("0.2.0");
+    let read = |file: &str| fs::read_to_string(cluster.path(file)).unwrap();
+    let (mut nodes, config) = (read("cluster/cluster.toml"), read("cluster/exchange-0/node.toml"));
+    let first =
+        nodes.split("[[nodes]]").find(|node| node.contains("exchange-0")).unwrap().to_owned();
+    let moved = |text: &str, member: usize| {
+        let port = |old: usize| format!(":{}", old + 10 * member);
+        text.replace(":7103", &port(7103)).replace(":7203", &port(7203))
+    };
+    let url = first.lines().find_map(|line| line.strip_prefix("url = ")).unwrap();
+    let members = [0, 1, 2].map(|member| moved(url, member)).join(", ");
+    for member in [2, 1, 0] {
+        let (name, original) = (format!("exchange-{member}"), cluster.path("cluster/exchange-0"));
+        let folder = cluster.path("cluster").join(&name);
+        if member > 0 {
+            copy(&original, &folder, THEIR_HOST);
+            let node = moved(&first, member).replace("exchange-0", &name);
+            nodes += &format!("[[nodes]]{node}joins = \"exchange-0\"\n");
+        }
+        let group = format!("data_dir = \"data/raft\"\nmembers = [{members}]\nmember = {member}");
+        let config = format!("{}[exchange.replication]\n{group}\n", moved(&config, member));
+        fs::write(folder.join("node.toml"), config).unwrap();
+    }
+    fs::write(cluster.path("cluster/cluster.toml"), nodes).unwrap();
+    cluster.json("cluster up --dir cluster --detach");
+    let old_book = |member| cluster.path(&format!("cluster/exchange-{member}/data/snapshot"));
+    eventually("the takeover", || (0..3).all(|member| !old_book(member).exists()).then_some(()));
+    crate::exchange_group::kill(&cluster, "exchange-0");
+    trade_on(&cluster, "0.988 FEE");
+}
+
 /// What every release's fixture holds: an unsettled fill, the order that made it, and an open offer.
 fn trade_on(cluster: &Cluster, alices_fee_tokens: &str) {
     let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster, name });

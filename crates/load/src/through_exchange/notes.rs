@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use veil_api::exchange::{Kind, LimitOrder};
 use veil_protocol::{Asset, Balances, PublicKey, Receipt, Refusal};
@@ -19,7 +21,7 @@ const HALVING_MARGIN: u64 = 4;
 /// The most notes that a trader makes in order to have more orders under way at once.
 const BUSY_NOTES_MAX: usize = 96;
 /// A market maker makes more notes, to quote more markets, up to this number.
-const MAKERS_NOTES_MAX: usize = 2048;
+const NOTES_MAX: usize = 2048;
 /// It does so only while it has made this many trades for each of its moves.
 const TRADES_A_MOVE: u64 = 16;
 
@@ -35,10 +37,21 @@ pub(super) struct Plan {
     untouched: HashSet<PublicKey>,
 }
 
+/// Those who wait for a note with one asset to give.
+#[derive(Default)]
+pub(super) struct Line {
+    turns: tokio::sync::Mutex<()>,
+    /// The first is gathering funds, so no newcomer may take a note before it.
+    is_short: AtomicBool,
+}
+
 enum Step {
     Use(OwnedNote),
     Move(Plan),
-    Wait,
+    /// If `is_short`, the funds of several busy notes are needed.
+    Wait {
+        is_short: bool,
+    },
 }
 
 impl<O: Operator> ThroughExchange<O> {
@@ -49,54 +62,52 @@ impl<O: Operator> ThroughExchange<O> {
         order: &LimitOrder,
     ) -> Result<OwnedNote, Reason> {
         let (give, _) = order.assets();
-        let (line, changed) = {
-            let mut seat = self.seat(trader);
-            seat.lines.retain(|_, line| Arc::strong_count(line) > 1);
-            if !seat.lines.contains_key(&give)
-                && let Some(idle) = seat.choose(&self.pit.rollup, order)
-            {
-                return Ok(seat.lend(idle));
-            }
-            (seat.lines.entry(give).or_default().clone(), seat.changed.clone())
-        };
-        let mut has_waited = false;
         loop {
-            let turn = line.lock().await;
-            let note = loop {
-                let change = changed.notified();
-                let step = self.next_step(&mut self.seat(trader), order)?;
-                match step {
-                    Step::Use(note) => break note,
-                    Step::Move(plan) => self.carry_out(trader, plan).await?,
-                    Step::Wait => {
-                        has_waited = true;
-                        change.await;
-                    }
+            let (line, changed) = {
+                let mut seat = self.seat(trader);
+                seat.lines.retain(|_, line| Arc::strong_count(line) > 1);
+                if !seat.lines.get(&give).is_some_and(|line| line.is_short.load(Relaxed))
+                    && let Some(idle) = seat.choose(&self.pit.rollup, order)
+                {
+                    return Ok(seat.lend(idle));
                 }
+                (seat.lines.entry(give).or_default().clone(), seat.changed.clone())
+            };
+            let (turn, mut has_waited) = (line.turns.lock().await, false);
+            let plan = loop {
+                let change = changed.notified();
+                let step = self.next_step(&mut self.seat(trader), order);
+                line.is_short.store(matches!(step, Ok(Step::Wait { is_short: true })), Relaxed);
+                match step? {
+                    Step::Wait { .. } => change.await,
+                    Step::Use(note)
+                        if has_waited && self.is_worth_halving(trader, &note, order) =>
+                    {
+                        break self.halving(trader, note, give);
+                    }
+                    Step::Use(note) => return Ok(note),
+                    Step::Move(plan) => break plan,
+                }
+                has_waited = true;
             };
             drop(turn);
-            // With one more note, the next trade need not wait.
-            let is_ample = note.held(give) / HALVING_MARGIN >= given_by(order)?;
-            if !std::mem::take(&mut has_waited)
-                || !is_ample
-                || self.seat(trader).lent.len() >= BUSY_NOTES_MAX
-            {
-                return Ok(note);
-            }
-            let halving = self.halving(trader, note, give);
-            self.carry_out(trader, halving).await?;
-            let mut seat = self.seat(trader);
-            if let Some(idle) = seat.choose(&self.pit.rollup, order) {
-                return Ok(seat.lend(idle));
-            }
+            self.carry_out(trader, plan).await?;
         }
+    }
+
+    /// With one more note, the next trade need not wait as this one did.
+    fn is_worth_halving(&self, trader: Trader, note: &OwnedNote, order: &LimitOrder) -> bool {
+        let (seat, held) = (self.seat(trader), note.held(order.assets().0));
+        given_by(order).is_ok_and(|given| held / HALVING_MARGIN >= given)
+            && seat.lent.len() < BUSY_NOTES_MAX
+            && seat.notes() < NOTES_MAX
     }
 
     /// Halves a market maker's richest idle note of `asset`, if it has too few notes for its markets.
     pub(super) async fn add_note(self: Arc<Self>, trader: Trader, asset: Asset) {
         let note = {
             let mut seat = self.seat(trader);
-            if seat.notes() >= MAKERS_NOTES_MAX || (seat.moves + 1) * TRADES_A_MOVE > seat.made {
+            if seat.notes() >= NOTES_MAX || (seat.moves + 1) * TRADES_A_MOVE > seat.made {
                 return;
             }
             let richest = seat.idle().max_by_key(|(_, note, _)| note.held(asset));
@@ -117,17 +128,13 @@ impl<O: Operator> ThroughExchange<O> {
             let has_enough = held.held().any(|it| it.asset == give && it.amount >= given);
             has_enough && slot_for(held, get).is_some()
         };
-        if !seat.is_market_maker() && seat.lent.iter().any(would_do) {
-            return Ok(Step::Wait);
+        if seat.lent.iter().any(would_do) || seat.drain_one(|note| would_do(&note.balances)) {
+            return Ok(Step::Wait { is_short: false });
         }
         match self.plan(seat, order) {
             Err(PurseError::Short(_)) if seat.idle().count() < seat.notes() => {
-                // A quote that keeps trading would never give its note up.
-                let busy = seat.quotes.values_mut().filter(|quote| quote.busy > 0);
-                busy.filter(|it| it.note.held(give) > 0)
-                    .take(1)
-                    .for_each(|it| it.is_retired = true);
-                Ok(Step::Wait)
+                seat.drain_one(|note| note.held(give) > 0);
+                Ok(Step::Wait { is_short: true })
             }
             planned => planned.map(Step::Move),
         }

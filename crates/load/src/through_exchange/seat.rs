@@ -11,6 +11,7 @@ use veil_wallet::{OwnedNote, Purse, Rollup};
 
 use super::broker::Broker;
 use super::markets::Spread;
+use super::notes::Line;
 use super::quote::Quote;
 
 /// A market's first quote is signed for so many fills. Each that uses them all doubles the number.
@@ -31,8 +32,7 @@ pub(crate) struct Seat {
     pub(super) made: u64,
     pub(super) taken: u64,
     pub(super) moves: u64,
-    /// Those who wait for a note with an asset to give do so in turn.
-    pub(super) lines: HashMap<Asset, Arc<tokio::sync::Mutex<()>>>,
+    pub(super) lines: HashMap<Asset, Arc<Line>>,
     /// Signals that a note has come back, or a quote has become idle.
     pub(super) changed: Arc<Notify>,
 }
@@ -115,6 +115,12 @@ impl Seat {
             let note = self.withdraw(id);
             self.keep(note);
         }
+    }
+
+    /// Retires one busy quote whose note `is_wanted`, if there is one. It might never be idle otherwise.
+    pub(super) fn drain_one(&mut self, is_wanted: impl Fn(&OwnedNote) -> bool) -> bool {
+        let quote = self.quotes.values_mut().find(|quote| quote.busy > 0 && is_wanted(&quote.note));
+        quote.map(|quote| quote.is_retired = true).is_some()
     }
 
     pub(super) fn idle(&self) -> impl Iterator<Item = (Idle, &OwnedNote, Option<u64>)> {

@@ -27,7 +27,7 @@ pub enum Entry {
 }
 
 /// All that the members replicate.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct State {
     pub engine: Engine,
     /// Whether the engine started from the book of an earlier release.
@@ -56,7 +56,8 @@ pub struct Shared {
 
 pub struct Machine {
     shared: Arc<Shared>,
-    initial: State,
+    /// Encoded.
+    initial: Vec<u8>,
     /// Stays empty.
     growing_dir: PathBuf,
 }
@@ -97,6 +98,11 @@ impl Shared {
 }
 
 impl State {
+    fn for_saving(&self) -> Self {
+        let (engine, old_book_parts) = (self.engine.for_saving(), self.old_book_parts.clone());
+        Self { engine, old_book_parts, ..*self }
+    }
+
     fn apply(&mut self, wall_ms: u64, commands: Vec<Command>) -> Applied {
         let engine = &mut self.engine;
         engine.pass_time(wall_ms);
@@ -104,7 +110,7 @@ impl State {
         let results = commands.into_iter().map(|command| engine.apply(command)).collect();
         let mut effects = engine.take_effects();
         asked.append(&mut effects.touched);
-        asked.sort_unstable();
+        asked.sort_unstable_by(|a, b| a.id.cmp(&b.id).then_with(|| a.trader.cmp(&b.trader)));
         asked.dedup();
         let reports = asked.into_iter().filter_map(|key| Some((key, engine.report(&key)?)));
         Applied { results, effects, reports: reports.collect() }
@@ -126,7 +132,7 @@ impl State {
 
 impl Machine {
     pub fn new(shared: Arc<Shared>, growing_dir: PathBuf) -> Self {
-        let initial = shared.state.lock().clone();
+        let initial = shared.state.lock().encode();
         Self { shared, initial, growing_dir }
     }
 }
@@ -148,7 +154,7 @@ impl StateMachine for Machine {
     }
 
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
-        let (shared, state) = (self.shared.clone(), self.shared.state.lock().clone());
+        let (shared, state) = (self.shared.clone(), self.shared.state.lock().for_saving());
         Ok(snapshot_job(move |dir| async move {
             let path = dir.join(SNAPSHOT);
             std::fs::write(&path, shared.encrypt(&state)).map_err(at(&path))?;
@@ -159,7 +165,7 @@ impl StateMachine for Machine {
     async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         let state = match snapshot.map(|dir| dir.join(SNAPSHOT)) {
             Some(path) => self.shared.decrypt(&std::fs::read(&path).map_err(at(&path))?)?,
-            None => self.initial.clone(),
+            None => State::decode(&self.initial).map_err(io::Error::other)?,
         };
         *self.shared.fee.lock() = state.engine.fee();
         *self.shared.state.lock() = state;

@@ -1,31 +1,47 @@
 //! The open orders, and every way to find one without a search.
 
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use veil_api::exchange::{Chain, Ending, weight_of};
-use veil_chain::persistent::Map;
 use veil_protocol::{Height, Nullifier, PublicKey};
 
 use super::Serial;
+use super::by_key::ByKey;
 use super::command::OrderKey;
 use super::order::{OpenOrder, Progress};
 use super::queue::{Pair, Queue};
 use super::slots::Slots;
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+/// Only the orders are stored. The rest follows from them.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = rebuild)]
 pub struct Book {
-    pub queue: Queue,
     orders: Slots,
-    by_key: Map<OrderKey, Serial>,
+    #[borsh(skip)]
+    pub queue: Queue,
+    #[borsh(skip)]
+    lists: Lists,
+}
+
+#[derive(Default, PartialEq)]
+struct Lists {
+    by_key: ByKey<Serial>,
     /// One note backs one order.
-    by_note: Map<Nullifier, Serial>,
-    /// These three list only orders that have no ending yet.
-    by_trader: Map<(PublicKey, Pair, Serial), ()>,
-    by_expiry: Map<(Height, Serial), ()>,
-    by_deadline: Map<(u64, Serial), ()>,
-    weights: Map<PublicKey, usize>,
+    by_note: HashMap<Nullifier, Serial>,
+    traders: HashMap<PublicKey, Trader>,
+    /// These two list only orders that have no ending yet.
+    by_expiry: BTreeSet<(Height, Serial)>,
+    by_deadline: BTreeSet<(u64, Serial)>,
+    weight: usize,
+}
+
+#[derive(Default, PartialEq)]
+struct Trader {
+    /// Its orders that have no ending yet.
+    live: BTreeSet<(Pair, Serial)>,
     weight: usize,
 }
 
@@ -33,33 +49,54 @@ pub fn weight(chain: &Chain) -> usize {
     weight_of(chain.links.len())
 }
 
+impl Lists {
+    fn add(&mut self, serial: Serial, order: &OpenOrder) {
+        let trader = self.traders.entry(order.key.trader).or_default();
+        if order.ending.is_none() {
+            trader.live.insert((order.place.pair, serial));
+            self.by_expiry.insert((order.order.expiry, serial));
+            self.by_deadline.insert((order.deadline, serial));
+        }
+        trader.weight += weight(&order.chain);
+        self.weight += weight(&order.chain);
+        self.by_key.insert(order.key, serial);
+    }
+
+    fn trader(&mut self, order: &OpenOrder) -> &mut Trader {
+        self.traders.get_mut(&order.key.trader).expect("it has an open order")
+    }
+}
+
 impl Book {
+    /// A copy that shares the orders, and is good only for encoding.
+    pub fn for_saving(&self) -> Self {
+        Self { orders: self.orders.clone(), ..Self::default() }
+    }
+
+    #[cfg(test)]
+    pub fn has_lists_of(&self, other: &Self) -> bool {
+        self.queue == other.queue && self.lists == other.lists
+    }
+
     /// Does not queue it.
     pub fn insert(&mut self, order: OpenOrder) -> Serial {
         let serial = self.orders.insert(order);
-        let order = &self.orders[serial];
-        if order.ending.is_none() {
-            self.by_trader.insert((order.key.trader, order.place.pair, serial), ());
-            self.by_expiry.insert((order.order.expiry, serial), ());
-            self.by_deadline.insert((order.deadline, serial), ());
-        }
-        self.weight += weight(&order.chain);
-        *self.weights.entry(order.key.trader).or_default() += weight(&order.chain);
-        self.by_key.insert(order.key, serial);
-        self.claim(order.note, serial);
+        self.lists.add(serial, &self.orders[serial]);
+        self.claim_note(serial);
         serial
     }
 
     pub fn remove(&mut self, serial: Serial) -> OpenOrder {
         self.withdraw(serial);
+        self.release_note(serial);
         let order = self.orders.remove(serial);
-        self.release(order.note, serial);
-        self.by_key.remove(&order.key);
-        self.weight -= weight(&order.chain);
-        match self.weight_of(&order.key.trader) - weight(&order.chain) {
-            0 => self.weights.remove(&order.key.trader),
-            left => self.weights.insert(order.key.trader, left),
-        };
+        self.lists.by_key.remove(&order.key);
+        self.lists.weight -= weight(&order.chain);
+        let trader = self.lists.trader(&order);
+        trader.weight -= weight(&order.chain);
+        if trader.weight == 0 {
+            self.lists.traders.remove(&order.key.trader);
+        }
         order
     }
 
@@ -71,16 +108,14 @@ impl Book {
 
     /// Moves the order on to the note after a fill.
     pub fn advance(&mut self, serial: Serial, receipted: Progress) {
+        self.release_note(serial);
         let order = &mut self[serial];
-        let next = order.chain.nullifier(receipted.link);
-        order.receipted = receipted;
-        let spent = std::mem::replace(&mut order.note, next);
-        self.release(spent, serial);
-        self.claim(next, serial);
+        (order.note, order.receipted) = (order.chain.nullifier(receipted.link), receipted);
+        self.claim_note(serial);
     }
 
     pub fn hand_over(&mut self, key: OrderKey, trader: PublicKey) {
-        let serial = self.by_key[&key];
+        let serial = self.find(&key).expect("the order is open");
         let (place, queued) = (self[serial].place, self[serial].is_queued());
         let order = self.remove(serial);
         let order = OpenOrder { key: OrderKey { trader, ..key }, adopted: true, ..order };
@@ -91,7 +126,7 @@ impl Book {
     }
 
     pub fn find(&self, key: &OrderKey) -> Option<Serial> {
-        self.by_key.get(key).copied()
+        self.lists.by_key.get(key)
     }
 
     pub fn get(&self, key: &OrderKey) -> Option<&OpenOrder> {
@@ -99,51 +134,58 @@ impl Book {
     }
 
     pub fn holder_of(&self, note: &Nullifier) -> Option<Serial> {
-        self.by_note.get(note).copied()
+        self.lists.by_note.get(note).copied()
     }
 
     pub fn len(&self) -> usize {
         self.orders.len()
     }
 
-    pub fn orders(&self) -> impl Iterator<Item = (Serial, &OpenOrder)> {
-        self.orders.iter()
+    /// By serial, which a replacement takes over.
+    pub fn orders(&self, from: Serial) -> impl Iterator<Item = (Serial, &OpenOrder)> {
+        self.orders.iter_from(from)
     }
 
     /// One trader's orders, by id.
     pub fn orders_from(&self, from: OrderKey) -> impl Iterator<Item = &OpenOrder> {
-        self.by_key.range(from.onwards()).map(|(_, serial)| &self[*serial])
-    }
-
-    /// In the order of their notes, which a replacement does not change.
-    pub fn orders_after(&self, note: Option<Nullifier>) -> impl Iterator<Item = &OpenOrder> {
-        let notes = self.by_note.range((note.map_or(Unbounded, Excluded), Unbounded));
-        notes.map(|(_, serial)| &self[*serial])
+        self.lists.by_key.onwards(from).map(|serial| &self[serial])
     }
 
     /// A trader's orders that have no ending yet, in one market or in all.
     pub fn live_orders(&self, trader: PublicKey, pair: Option<Pair>) -> Vec<Serial> {
         let (first, last) = (pair.unwrap_or(Pair::FIRST), pair.unwrap_or(Pair::LAST));
-        let orders = self.by_trader.range((trader, first, 0)..=(trader, last, Serial::MAX));
-        orders.map(|((_, _, serial), ())| *serial).collect()
+        let live = self.lists.traders.get(&trader).into_iter().map(|trader| &trader.live);
+        live.flat_map(|live| live.range((first, 0)..=(last, Serial::MAX))).map(|it| it.1).collect()
     }
 
     pub fn first_expired(&self, height: Height) -> Option<Serial> {
-        let ((expiry, serial), ()) = self.by_expiry.get_min()?;
-        (*expiry < height).then_some(*serial)
+        let &(expiry, serial) = self.lists.by_expiry.first()?;
+        (expiry < height).then_some(serial)
     }
 
     pub fn first_overdue(&self, now: u64) -> Option<Serial> {
-        let ((deadline, serial), ()) = self.by_deadline.get_min()?;
-        (*deadline <= now).then_some(*serial)
+        let &(deadline, serial) = self.lists.by_deadline.first()?;
+        (deadline <= now).then_some(serial)
     }
 
     pub fn weight(&self) -> usize {
-        self.weight
+        self.lists.weight
     }
 
     pub fn weight_of(&self, trader: &PublicKey) -> usize {
-        self.weights.get(trader).copied().unwrap_or(0)
+        self.lists.traders.get(trader).map_or(0, |trader| trader.weight)
+    }
+
+    fn rebuild(&mut self) {
+        for (serial, order) in self.orders.iter_from(0) {
+            self.lists.add(serial, order);
+            self.lists
+                .by_note
+                .extend(order.note.filter(|_| order.holds_note).map(|it| (it, serial)));
+            if order.is_queued() {
+                self.queue.insert(order.place, serial);
+            }
+        }
     }
 
     /// Takes the order out of all that could match or end it.
@@ -151,22 +193,23 @@ impl Book {
         let order = &self.orders[serial];
         if order.ending.is_none() {
             self.queue.remove(&order.place);
-            self.by_trader.remove(&(order.key.trader, order.place.pair, serial));
-            self.by_expiry.remove(&(order.order.expiry, serial));
-            self.by_deadline.remove(&(order.deadline, serial));
+            self.lists.trader(order).live.remove(&(order.place.pair, serial));
+            self.lists.by_expiry.remove(&(order.order.expiry, serial));
+            self.lists.by_deadline.remove(&(order.deadline, serial));
         }
     }
 
     /// Another order may have claimed a successor before this one heard of its receipt.
-    fn claim(&mut self, note: Option<Nullifier>, serial: Serial) {
-        if let Some(note) = note {
-            self.by_note.entry(note).or_insert(serial);
-        }
+    fn claim_note(&mut self, serial: Serial) {
+        let (order, by_note) = (&mut self.orders[serial], &mut self.lists.by_note);
+        order.holds_note =
+            order.note.is_some_and(|it| *by_note.entry(it).or_insert(serial) == serial);
     }
 
-    fn release(&mut self, note: Option<Nullifier>, serial: Serial) {
-        if let Some(note) = note.filter(|note| self.holder_of(note) == Some(serial)) {
-            self.by_note.remove(&note);
+    fn release_note(&mut self, serial: Serial) {
+        let order = &self.orders[serial];
+        if let Some(note) = order.note.filter(|_| order.holds_note) {
+            self.lists.by_note.remove(&note);
         }
     }
 }

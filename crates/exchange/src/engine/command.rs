@@ -1,9 +1,5 @@
 //! What goes into the engine, and what comes out.
 
-use std::cmp::Ordering;
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Conditions, Event, Market, OrderId, Placement, Renewal, Repricing};
 use veil_protocol::{
@@ -13,7 +9,7 @@ use veil_protocol::{
 use super::deal::posted_leg;
 use super::queue::Pair;
 
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OrderKey {
     pub trader: PublicKey,
     pub id: OrderId,
@@ -107,32 +103,12 @@ pub struct Effects {
     /// Orders that may have come to rest, or ended.
     pub touched: Vec<OrderKey>,
     /// Markets whose best prices may have changed.
-    pub markets: BTreeSet<Pair>,
-}
-
-/// By trader and then by id, a word at a time: the derived order calls `memcmp` at each step of a search.
-impl Ord for OrderKey {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let word = |key: &Self, at: usize| u64::from_be_bytes(key.trader.0.as_chunks().0[at]);
-        let differing = (0..4).map(|at| word(self, at).cmp(&word(other, at))).find(|it| it.is_ne());
-        differing.unwrap_or_else(|| self.id.cmp(&other.id))
-    }
-}
-
-impl PartialOrd for OrderKey {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
+    pub markets: Vec<Pair>,
 }
 
 impl OrderKey {
     pub fn first_of(trader: PublicKey) -> Self {
         Self { trader, id: OrderId(0) }
-    }
-
-    /// This key, and all later ones of its trader.
-    pub fn onwards(self) -> RangeInclusive<Self> {
-        self..=Self { id: OrderId(u64::MAX), ..self }
     }
 }
 

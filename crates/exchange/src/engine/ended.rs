@@ -7,6 +7,7 @@ use veil_api::exchange::{Ending, Fill, Report};
 use veil_chain::persistent::Map;
 use veil_protocol::{PublicKey, Signature};
 
+use super::by_key::ByKey;
 use super::command::OrderKey;
 use super::order::OpenOrder;
 
@@ -30,19 +31,30 @@ pub struct EndedOrder {
     pub adopted: bool,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+/// Each list is in the order in which it is forgotten, so it changes only at its two ends.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = rebuild)]
 pub struct Ended {
-    /// Each with its turn to be forgotten.
-    orders: Map<OrderKey, (u64, Arc<EndedOrder>)>,
-    barred: Map<OrderKey, ()>,
-    turns: u64,
-    filled_turns: Map<u64, OrderKey>,
-    unfilled_turns: Map<u64, OrderKey>,
-    barred_turns: Map<u64, OrderKey>,
+    /// Those without a fill, and those with.
+    orders: [Map<Turn, (OrderKey, Arc<EndedOrder>)>; 2],
+    barred: Map<Turn, OrderKey>,
+    turns: Turn,
     fills: usize,
+    #[borsh(skip)]
+    places: ByKey<(usize, Turn)>,
+    #[borsh(skip)]
+    barred_keys: ByKey<()>,
 }
 
+type Turn = u64;
+
 impl Ended {
+    /// A copy that shares the lists, and is good only for encoding.
+    pub fn for_saving(&self) -> Self {
+        let (orders, barred) = (self.orders.clone(), self.barred.clone());
+        Self { orders, barred, turns: self.turns, fills: self.fills, ..Self::default() }
+    }
+
     /// Returns the order's last report.
     pub fn add(&mut self, order: OpenOrder, ending: Ending) -> Report {
         let renewable_until = (ending == Ending::OutOfLinks).then_some(order.deadline);
@@ -66,9 +78,9 @@ impl Ended {
     pub fn insert(&mut self, key: OrderKey, order: EndedOrder) {
         self.turns += 1;
         self.fills += order.fills.len();
-        let turn = self.turns;
-        self.turns_of(&order).insert(turn, key);
-        self.orders.insert(key, (turn, order.into()));
+        let list = usize::from(!order.fills.is_empty());
+        self.orders[list].insert(self.turns, (key, order.into()));
+        self.places.insert(key, (list, self.turns));
         while let Some(oldest) = self.first_excess() {
             self.take(&oldest);
         }
@@ -80,17 +92,18 @@ impl Ended {
 
     /// Keeps any placement or renewal from starting an order under `key`, which is not open.
     pub fn bar(&mut self, key: OrderKey) {
-        if let Some((_, order)) = self.orders.get_mut(&key) {
-            if order.renewable_until.is_some() {
-                Arc::make_mut(order).renewable_until = None;
+        if let Some((list, turn)) = self.places.get(&key) {
+            if self.orders[list][&turn].1.renewable_until.is_some() {
+                Arc::make_mut(&mut self.orders[list][&turn].1).renewable_until = None;
             }
-        } else if self.barred.insert(key, ()).is_none() {
+        } else if !self.is_barred(&key) {
             self.turns += 1;
-            self.barred_turns.insert(self.turns, key);
-            let oldest = self.barred_turns.get_min().copied();
+            self.barred.insert(self.turns, key);
+            self.barred_keys.insert(key, ());
+            let oldest = self.barred.get_min().copied();
             if let Some((turn, oldest)) = oldest.filter(|_| self.barred.len() > BARRED_KEPT) {
-                self.barred_turns.remove(&turn);
-                self.barred.remove(&oldest);
+                self.barred.remove(&turn);
+                self.barred_keys.remove(&oldest);
             }
         }
     }
@@ -101,37 +114,45 @@ impl Ended {
     }
 
     pub fn is_barred(&self, key: &OrderKey) -> bool {
-        self.barred.contains_key(key)
+        self.barred_keys.get(key).is_some()
+    }
+
+    pub fn contains(&self, key: &OrderKey) -> bool {
+        self.places.get(key).is_some()
     }
 
     pub fn get(&self, key: &OrderKey) -> Option<&EndedOrder> {
-        self.orders.get(key).map(|(_, order)| &**order)
+        self.places.get(key).map(|(list, turn)| &*self.orders[list][&turn].1)
     }
 
     /// One trader's orders, by id.
     pub fn orders_from(&self, from: OrderKey) -> impl Iterator<Item = &EndedOrder> {
-        self.orders.range(from.onwards()).map(|(_, (_, order))| &**order)
+        self.places.onwards(from).map(|(list, turn)| &*self.orders[list][&turn].1)
+    }
+
+    fn rebuild(&mut self) {
+        for (list, orders) in self.orders.iter().enumerate() {
+            orders.iter().for_each(|(turn, (key, _))| self.places.insert(*key, (list, *turn)));
+        }
+        self.barred.values().for_each(|key| self.barred_keys.insert(*key, ()));
     }
 
     fn take(&mut self, key: &OrderKey) -> Option<Arc<EndedOrder>> {
-        let (turn, order) = self.orders.remove(key)?;
-        self.turns_of(&order).remove(&turn);
+        let (list, turn) = self.places.remove(key)?;
+        let (_, order) = self.orders[list].remove(&turn)?;
         self.fills -= order.fills.len();
         Some(order)
     }
 
-    fn turns_of(&mut self, order: &EndedOrder) -> &mut Map<u64, OrderKey> {
-        if order.fills.is_empty() { &mut self.unfilled_turns } else { &mut self.filled_turns }
-    }
-
     fn first_excess(&self) -> Option<OrderKey> {
+        let [unfilled, filled] = &self.orders;
         let excess = if self.fills > FILLS_KEPT {
-            self.filled_turns.get_min()
-        } else if self.unfilled_turns.len() > UNFILLED_KEPT {
-            self.unfilled_turns.get_min()
+            filled.get_min()
+        } else if unfilled.len() > UNFILLED_KEPT {
+            unfilled.get_min()
         } else {
             None
         };
-        excess.map(|(_, key)| *key)
+        excess.map(|(_, (key, _))| *key)
     }
 }

@@ -1,10 +1,10 @@
 //! The matching engine: no I/O, no clock and no randomness, so its commands rebuild it exactly.
-//!
-//! A clone shares nearly all of its memory, so taking a snapshot holds little up.
+//! Its hash maps are only ever searched, never walked.
 
 mod admission;
 mod answers;
 mod book;
+mod by_key;
 mod command;
 mod deal;
 mod ended;
@@ -40,7 +40,7 @@ use self::timers::{Clock, Timers};
 pub type Serial = usize;
 
 /// Every market of one exchange.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Engine {
     chain: ChainId,
     block_time_ms: u64,
@@ -79,6 +79,29 @@ impl Engine {
             tethered: Map::default(),
             effects: Effects::default(),
         }
+    }
+
+    /// A copy that is good only for encoding. It shares nearly all of its memory, so taking a
+    /// snapshot holds little up.
+    pub fn for_saving(&self) -> Self {
+        Self {
+            book: self.book.for_saving(),
+            ended: self.ended.for_saving(),
+            flows: self.flows.clone(),
+            timers: self.timers.clone(),
+            tethered: self.tethered.clone(),
+            effects: Effects::default(),
+            ..*self
+        }
+    }
+
+    /// What a member would restore from a snapshot, which must find every order as this one does.
+    #[cfg(test)]
+    pub fn restored(&self) -> Self {
+        let restored: Self =
+            borsh::from_slice(&borsh::to_vec(&self.for_saving()).unwrap()).unwrap();
+        assert!(restored.book.has_lists_of(&self.book));
+        restored
     }
 
     /// Takes the leader's time of day, and ends the orders whose time is up.
@@ -142,7 +165,7 @@ impl Engine {
     fn observe(&mut self, OperatorStatus { height, accepting, fee }: OperatorStatus) {
         self.expire(height);
         if std::mem::replace(&mut self.fee, fee) < fee {
-            let short = self.book.orders().filter(|(_, it)| fee_share(it.fee) < fee_share(fee));
+            let short = self.book.orders(0).filter(|(_, it)| fee_share(it.fee) < fee_share(fee));
             for serial in short.map(|(serial, _)| serial).collect::<Vec<_>>() {
                 self.end(serial, Ending::FeeRaised);
             }
@@ -188,7 +211,7 @@ impl Engine {
     fn close_if_over(&mut self, serial: Serial) {
         let order = &self.book[serial];
         self.effects.touched.push(order.key);
-        self.effects.markets.insert(order.place.pair);
+        self.effects.markets.push(order.place.pair);
         let Some(ending) = order.outcome() else { return };
         let order = self.book.remove(serial);
         if let Some(flow) = self.flows.get_mut(&order.place.pair) {

@@ -62,6 +62,8 @@ pub struct OpenOrder {
     pub ahead: Progress,
     /// The note of the receipted link.
     pub note: Option<Nullifier>,
+    /// Whether the book lists that note as this order's.
+    pub holds_note: bool,
     pub fills: Vec<Fill>,
     /// The quote units of those fills.
     pub value: u64,
@@ -106,6 +108,7 @@ impl OpenOrder {
             receipted: Progress::start_of(&chain),
             ahead: Progress::start_of(&chain),
             note: chain.nullifier(0),
+            holds_note: false,
             chain,
             fills: Vec::new(),
             value: 0,

@@ -1,15 +1,15 @@
 //! Reading the engine.
 
 use veil_api::exchange::{Chain, Fill, Market, PAGE_ITEMS, Prices, Rejection, Report};
-use veil_protocol::{Fee, Note, Nullifier, PublicKey};
+use veil_protocol::{Fee, Note, PublicKey};
 
-use super::Engine;
 use super::command::{OperatorStatus, OrderKey, Swap};
 use super::queue::Pair;
+use super::{Engine, Serial};
 
 impl Engine {
     pub fn knows(&self, key: &OrderKey) -> bool {
-        self.book.find(key).is_some() || self.ended.get(key).is_some()
+        self.book.find(key).is_some() || self.ended.contains(key)
     }
 
     /// Whether `chain` is the last that the order was given.
@@ -55,16 +55,14 @@ impl Engine {
 
     /// A page of the markets with resting orders, each named as one of its best orders names it.
     pub fn markets(&self, after: Option<Market>) -> Vec<(Market, Prices)> {
-        let first = self.book.queue.first_after(after.map(Pair::of));
-        let all =
-            std::iter::successors(first, |(pair, _)| self.book.queue.first_after(Some(*pair)));
-        let markets = all.take(PAGE_ITEMS).map(|(_, serial)| self.book[serial].order.market);
+        let best = self.book.queue.markets_after(after.map(Pair::of)).take(PAGE_ITEMS);
+        let markets = best.map(|serial| self.book[serial].order.market);
         markets.map(|market| (market, self.prices(market))).collect()
     }
 
-    /// The notes of the open orders, from the one after `after`.
-    pub fn notes(&self, after: Option<Nullifier>) -> impl Iterator<Item = Note> {
-        self.book.orders_after(after).filter_map(|order| order.whole_note())
+    /// The notes of the open orders, each with the serial to go on from.
+    pub fn notes(&self, from: Serial) -> impl Iterator<Item = (Note, Serial)> {
+        self.book.orders(from).filter_map(|(serial, order)| Some((order.whole_note()?, serial + 1)))
     }
 
     /// The actions that have no answer, each market's oldest first.

@@ -1,16 +1,17 @@
 //! Price-time priority, for every market at once.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use veil_api::exchange::{LimitOrder, Market, Rate, Side};
-use veil_chain::persistent::Map;
 use veil_protocol::Asset;
 
 use super::Serial;
 
 /// A market, whichever way round it is named. The lesser asset is first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Pair(Asset, Asset);
 
 /// Where an order stands. Among those that give one asset of a pair, the one that wants less goes
@@ -24,9 +25,16 @@ pub struct Place {
     pub arrival: u64,
 }
 
-/// The orders that can be matched now, by their market and the asset that they give.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Queue(Map<(Pair, Asset), Map<(Rate, u64), Serial>>);
+/// By what they want, and then by arrival.
+type Ranking = BTreeMap<(Rate, u64), Serial>;
+
+/// The orders that can be matched now.
+#[derive(Default, PartialEq)]
+pub struct Queue {
+    /// Of each market, the orders that give its lesser asset and those that give its greater.
+    sides: HashMap<Pair, [Ranking; 2]>,
+    markets: BTreeSet<Pair>,
+}
 
 impl Pair {
     pub const FIRST: Self = Self(Asset(0), Asset(0));
@@ -57,52 +65,55 @@ impl Place {
         others_wants <= self.wants.inverse()
     }
 
-    pub fn gets(&self) -> Asset {
-        if self.gives == self.pair.0 { self.pair.1 } else { self.pair.0 }
+    fn side(&self) -> usize {
+        usize::from(self.gives != self.pair.0)
     }
 }
 
 impl Queue {
     pub fn insert(&mut self, place: Place, serial: Serial) {
-        self.0
-            .entry((place.pair, place.gives))
-            .or_default()
-            .insert((place.wants, place.arrival), serial);
+        let sides = self.sides.entry(place.pair).or_insert_with(|| {
+            self.markets.insert(place.pair);
+            Default::default()
+        });
+        sides[place.side()].insert((place.wants, place.arrival), serial);
     }
 
     pub fn remove(&mut self, place: &Place) {
-        let Some(side) = self.0.get_mut(&(place.pair, place.gives)) else { return };
-        side.remove(&(place.wants, place.arrival));
-        if side.is_empty() {
-            self.0.remove(&(place.pair, place.gives));
+        let Some(sides) = self.sides.get_mut(&place.pair) else { return };
+        sides[place.side()].remove(&(place.wants, place.arrival));
+        if sides.iter().all(BTreeMap::is_empty) {
+            self.sides.remove(&place.pair);
+            self.markets.remove(&place.pair);
         }
     }
 
     /// Moves a queued order along its side.
     pub fn shift(&mut self, from: &Place, to: &Place) {
-        let side = self.0.get_mut(&(from.pair, from.gives)).expect("the order is queued");
+        let side = &mut self.sides.get_mut(&from.pair).expect("the order is queued")[from.side()];
         let serial = side.remove(&(from.wants, from.arrival)).expect("the order is queued");
         side.insert((to.wants, to.arrival), serial);
     }
 
     /// The orders that give one asset of `pair`, the best first.
     pub fn side(&self, pair: Pair, gives: Asset) -> impl Iterator<Item = (Place, Serial)> {
-        let side = self.0.get(&(pair, gives)).into_iter().flat_map(|side| side.iter());
-        side.map(move |(&(wants, arrival), &serial)| {
-            (Place { pair, gives, wants, arrival }, serial)
-        })
+        let side = self.sides.get(&pair).map(|sides| &sides[usize::from(gives != pair.0)]);
+        let place = move |(wants, arrival)| Place { pair, gives, wants, arrival };
+        side.into_iter().flatten().map(move |(&rank, &serial)| (place(rank), serial))
     }
 
     /// The best order on the other side, if `taker` accepts its price.
     pub fn best_for(&self, taker: &Place) -> Option<Serial> {
-        let &((wants, _), serial) = self.0.get(&(taker.pair, taker.gets()))?.get_min()?;
+        let (&(wants, _), &serial) =
+            self.sides.get(&taker.pair)?[1 - taker.side()].first_key_value()?;
         taker.crosses(wants).then_some(serial)
     }
 
-    /// The best order on some side of the first market after `pair`.
-    pub fn first_after(&self, pair: Option<Pair>) -> Option<(Pair, Serial)> {
-        let from = pair.map_or(Unbounded, |pair| Excluded((pair, pair.1)));
-        let ((pair, _), side) = self.0.range((from, Unbounded)).next()?;
-        Some((*pair, side.get_min()?.1))
+    /// The best order on some side of each market after `pair`.
+    pub fn markets_after(&self, pair: Option<Pair>) -> impl Iterator<Item = Serial> {
+        let markets = self.markets.range((pair.map_or(Unbounded, Excluded), Unbounded));
+        markets
+            .filter_map(|pair| self.sides[pair].iter().flatten().next())
+            .map(|(_, serial)| *serial)
     }
 }

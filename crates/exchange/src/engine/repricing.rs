@@ -41,7 +41,7 @@ impl Engine {
             self.match_waiting(to.pair);
         } else if is_queued {
             self.book.queue.shift(&from, &to);
-            self.effects.markets.insert(to.pair);
+            self.effects.markets.push(to.pair);
         }
         Ok(())
     }

@@ -37,8 +37,9 @@ impl Slots {
         self.orders.len() - self.vacant.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Serial, &OpenOrder)> {
-        self.orders.iter().enumerate().filter_map(|(serial, it)| Some((serial, it.as_deref()?)))
+    pub fn iter_from(&self, from: Serial) -> impl Iterator<Item = (Serial, &OpenOrder)> {
+        let orders = self.orders.iter().enumerate().skip(from);
+        orders.filter_map(|(serial, order)| Some((serial, order.as_deref()?)))
     }
 }
 

@@ -61,12 +61,14 @@ impl Audience {
         self.streams.get(trader).is_some_and(|all| all.values().any(|stream| stream.is_tether))
     }
 
-    pub fn tell(&mut self, events: &[(PublicKey, Event)], markets: BTreeSet<Pair>) {
+    pub fn tell(&mut self, events: &[(PublicKey, Event)], markets: Vec<Pair>) {
         for (trader, event) in events {
             let streams = self.streams.get(trader).into_iter().flat_map(BTreeMap::values);
             streams.for_each(|stream| stream.outbox.tell(event));
         }
-        self.changed.extend(markets);
+        if !self.watchers.is_empty() {
+            self.changed.extend(markets);
+        }
     }
 
     pub fn await_report(&mut self, key: OrderKey, to: ReplyTo) {

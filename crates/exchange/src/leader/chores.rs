@@ -36,13 +36,13 @@ pub async fn sweep(
     operator: &Operator,
     inputs: &mpsc::Sender<Input>,
 ) -> Infallible {
-    let mut swept = None;
+    let mut swept = 0;
     loop {
         sleep(SWEEP_INTERVAL).await;
         let notes: Vec<_> = shared.state.lock().engine.notes(swept).take(SWEEP_NOTES).collect();
-        swept = notes.get(SWEEP_NOTES - 1).map(|note| note.head.nullifier());
-        let asked: Vec<_> = notes.iter().map(|note| operator.is_live(*note)).collect();
-        for (note, live) in notes.into_iter().zip(asked) {
+        swept = notes.get(SWEEP_NOTES - 1).map_or(0, |&(_, next)| next);
+        let asked: Vec<_> = notes.iter().map(|(note, _)| operator.is_live(*note)).collect();
+        for ((note, _), live) in notes.into_iter().zip(asked) {
             if live.await == Some(false) {
                 let _ = inputs.send(Input::Command(Command::Gone(note.head.nullifier()))).await;
             }

@@ -36,13 +36,14 @@ impl OldBook {
 
     /// What a leader must log before it serves anyone. Nearly always, nothing.
     pub fn entries(&self) -> Result<Vec<Entry>, Error> {
-        let state = self.shared.state.lock().clone();
-        if state.has_old_book || !self.files.exist().map_err(Error::OldBook)? {
+        if self.shared.state.lock().has_old_book || !self.files.exist().map_err(Error::OldBook)? {
             return Ok(Vec::new());
         }
         self.refuse_if_overtaken()?;
         let old = self.files.restore().map_err(Error::OldBook)?;
-        let engine = convert::convert(old, state.engine);
+        // It has no orders, so a copy lacks nothing.
+        let new = self.shared.state.lock().engine.for_saving();
+        let engine = convert::convert(old, new);
         tracing::info!(orders = engine.open_orders(), "taking over an earlier release's book");
         let bytes = borsh::to_vec(&engine)?;
         let parts = bytes.len().div_ceil(PART_BYTES);

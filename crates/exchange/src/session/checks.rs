@@ -23,26 +23,22 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(shared: Arc<Shared>, operator: Operator) -> Self {
-        // With a thread for every waiting check, a backlog would starve the engine and so grow further.
+        // With every thread checking, a backlog would starve the engine and so grow further.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self { shared, operator, threads: Semaphore::new(cores.div_ceil(2)).into() }
     }
 
-    /// Returns nothing if a check panicked.
-    pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Option<Input> {
+    pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Input {
         let (chain, fee) = (self.shared.chain, *self.shared.fee.lock());
         let any_signed = requests.iter().any(|(_, request)| chain_of(request).is_some());
         let check = move |(reply_to, request)| {
             let note = note_to_look_up(&request, &chain, fee);
             (reply_to, request, note)
         };
-        let check_all = move || requests.into_iter().map(check).collect::<Vec<_>>();
-        let sound = if any_signed {
-            let _turn = self.threads.acquire().await;
-            veil_host::blocking(check_all).await.ok()?
-        } else {
-            check_all()
-        };
+        // In place, because handing one signature to another thread and back costs as much again.
+        let turn = if any_signed { self.threads.acquire().await.ok() } else { None };
+        let sound: Vec<_> = requests.into_iter().map(check).collect();
+        drop(turn);
         let tasks = sound.into_iter().map(async |(reply_to, request, note)| {
             let checked = match note {
                 Ok(Some(note)) => match self.operator.is_live(note).await {
@@ -54,7 +50,7 @@ impl Checker {
             let task = task_for(reply_to.trader, request, checked, fee);
             (reply_to, task)
         });
-        Some(Input::Requests(futures::future::join_all(tasks).await))
+        Input::Requests(futures::future::join_all(tasks).await)
     }
 }
 

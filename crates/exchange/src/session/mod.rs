@@ -32,7 +32,7 @@ const WINDOW: usize = 16_384;
 const CHUNK_SIGNATURES: usize = 16;
 const CHUNK_REQUESTS: usize = 256;
 
-type Checking = AbortOnDropHandle<Option<Input>>;
+type Checking = AbortOnDropHandle<Input>;
 
 /// What all streams share.
 #[derive(Clone)]
@@ -207,7 +207,7 @@ fn next_chunk(
 
 async fn forward(mut checked: mpsc::Receiver<Checking>, leader: &mpsc::Sender<Input>) {
     while let Some(checking) = checked.recv().await {
-        let Ok(Some(input)) = checking.await else { return };
+        let Ok(input) = checking.await else { return };
         if leader.send(input).await.is_err() {
             return;
         }

@@ -12,7 +12,7 @@ use super::*;
 impl World {
     /// Another member takes over from a snapshot, and resends what has no answer.
     fn fail_over(&mut self) {
-        self.engine = borsh::from_slice(&borsh::to_vec(&self.engine).unwrap()).unwrap();
+        self.engine = self.engine.restored();
         self.sent = self.engine.unanswered().map(sent).collect();
     }
 
@@ -63,7 +63,7 @@ fn through_failovers_and_refusals_each_receipt_is_one_fill_for_each_side_and_no_
                 let _ =
                     world.reprice(order, step, if rng.random() { price } else { price.inverse() });
             }
-            let prices = world.engine.prices(MARKET);
+            let prices = world.engine.restored().prices(MARKET);
             assert!(prices.bid.zip(prices.ask).is_none_or(|(bid, ask)| bid < ask), "seed {seed}");
         }
         world.settle();
@@ -94,7 +94,7 @@ fn through_failovers_and_refusals_each_receipt_is_one_fill_for_each_side_and_no_
         for trader in (0..8).map(|trader| PublicKey([trader; 32])) {
             world.apply(Command::CancelAll { trader, market: None }).unwrap();
         }
-        assert_eq!((world.engine.open_orders(), world.engine.notes(None).count()), (0, 0));
+        assert_eq!((world.engine.open_orders(), world.engine.notes(0).count()), (0, 0));
         assert!(world.engine.markets(None).is_empty(), "seed {seed}");
         world.engine.pass_time(0);
         assert!(!world.engine.is_due(u64::MAX), "seed {seed}");

@@ -38,7 +38,7 @@ impl Member {
         for entry in self.old_book().entries().unwrap() {
             block_on(machine.apply(0, self.shared.encrypt(&entry).into())).unwrap();
         }
-        self.shared.state.lock().engine.clone()
+        self.shared.state.lock().engine.restored()
     }
 
     fn files(&self) -> usize {

@@ -13,7 +13,7 @@ use veil_wallet::{OwnedNote, PurseError, sign_chain};
 
 use super::broker::Broker;
 use super::markets::Spread;
-use super::{ThroughExchange, successor};
+use super::{ThroughExchange, next_id, successor};
 use crate::events::{Event, Quoted, Reason};
 use crate::trading::Operator;
 use crate::workload::Trader;
@@ -53,8 +53,9 @@ impl<O: Operator> ThroughExchange<O> {
             seat.taken += 1;
             seat.seed.clone()
         };
-        // In the order of the traders' numbers, so that no two trades wait for each other's notes.
-        let (backing, note) = if maker < taker {
+        // From the higher number down, so that no two trades wait for each other's notes, and
+        // those of the busiest traders are held for the least time.
+        let (backing, note) = if maker > taker {
             let backing = self.backing(maker, &sale, spread).await?;
             match self.note_for(taker, &purchase).await {
                 Ok(note) => (backing, note),
@@ -71,7 +72,7 @@ impl<O: Operator> ThroughExchange<O> {
         let broker = self.brokers.of(spread.exchange, maker);
         let chain = sign_chain(&seed, &self.pit.rollup, &note, purchase, 1);
         let chain = chain.expect("the note was chosen to back the order");
-        let placement = Placement { id: OrderId(rand::random()), replaces: None, chain };
+        let placement = Placement { id: next_id(), replaces: None, chain };
         let sent = match self.send(maker, backing, sale, spread, placement) {
             Ok(sent) => sent,
             Err(error) => return Err(self.give_up(taker, Backing::Note(note), error.into())),

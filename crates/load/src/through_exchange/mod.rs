@@ -14,10 +14,11 @@ mod quoting;
 mod seat;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use veil_api::exchange::{Fill, Kind, LimitOrder, Market, Rate, Side};
+use veil_api::exchange::{Fill, Kind, LimitOrder, Market, OrderId, Rate, Side};
 use veil_protocol::{Receipt, Seed};
 use veil_wallet::{OwnedNote, Purse, PurseError, Rollup};
 
@@ -86,6 +87,11 @@ impl<O: Operator> ThroughExchange<O> {
         self.pit.events.send(Event::Broken(promise.to_string()));
         Reason::BadReceipt
     }
+}
+
+fn next_id() -> OrderId {
+    static IDS: AtomicU64 = AtomicU64::new(1);
+    OrderId(IDS.fetch_add(1, Ordering::Relaxed))
 }
 
 /// The note that `fill` made of `note`, if its receipt promises one that gave and got `amounts`.

@@ -110,7 +110,7 @@ impl<O: Operator> ThroughExchange<O> {
             if seat.notes() >= NOTES_MAX || (seat.moves + 1) * TRADES_A_MOVE > seat.made {
                 return;
             }
-            let richest = seat.idle().max_by_key(|(_, note, _)| note.held(asset));
+            let richest = seat.idle_with(asset).max_by_key(|(_, note, _)| note.held(asset));
             let Some((idle, ..)) = richest.filter(|(_, note, _)| note.held(asset) > 1) else {
                 return;
             };
@@ -128,12 +128,12 @@ impl<O: Operator> ThroughExchange<O> {
             let has_enough = held.held().any(|it| it.asset == give && it.amount >= given);
             has_enough && slot_for(held, get).is_some()
         };
-        if seat.lent.iter().any(would_do) || seat.drain_one(|note| would_do(&note.balances)) {
+        if seat.lent.iter().any(would_do) || seat.drain_one(give, |note| would_do(&note.balances)) {
             return Ok(Step::Wait { is_short: false });
         }
         match self.plan(seat, order) {
             Err(PurseError::Short(_)) if seat.idle().count() < seat.notes() => {
-                seat.drain_one(|note| note.held(give) > 0);
+                seat.drain_one(give, |note| note.held(give) > 0);
                 Ok(Step::Wait { is_short: true })
             }
             planned => planned.map(Step::Move),

@@ -12,7 +12,7 @@ use veil_wallet::{OwnedNote, PurseError, Rollup, sign_chain};
 
 use super::broker::Broker;
 use super::markets::{Spread, scaled};
-use super::successor;
+use super::{next_id, successor};
 
 /// A standing quote is signed for this many thousandths of its first price, and needs no new
 /// signature for any price above that.
@@ -95,7 +95,7 @@ impl Terms {
         note: &OwnedNote,
         price: Option<Rate>,
     ) -> Result<(Quote, Change), PurseError> {
-        let (Self { order, links, standing }, id) = (self, OrderId(rand::random()));
+        let (Self { order, links, standing }, id) = (self, next_id());
         let chain = sign_chain(seed, rollup, note, order, links)?;
         let shown = price.or(standing.as_ref().map(|standing| standing.ask));
         let placement = Placement { id, replaces: None, chain }.into();

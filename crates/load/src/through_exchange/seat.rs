@@ -15,8 +15,10 @@ use super::notes::Line;
 use super::quote::Quote;
 
 /// A market's first quote is signed for so many fills. Each that uses them all doubles the number.
-const LINKS_FIRST: usize = 4;
+const LINKS_FIRST: usize = 2;
 const LINKS_MOST: usize = 64;
+/// How many of the oldest quotes whose notes could back an order are compared.
+const CANDIDATES_MAX: usize = 6;
 /// A trader keeps quotes standing once it has been the maker this many times as often as the taker.
 const MAKER_RATIO: u64 = 4;
 
@@ -24,6 +26,8 @@ pub(crate) struct Seat {
     pub(super) seed: Seed,
     pub(super) free: Vec<OwnedNote>,
     pub(super) quotes: BTreeMap<OrderId, Quote>,
+    /// The quotes, oldest first, each with a [`bit`] for every asset that its note may hold.
+    holdings: Vec<(u128, OrderId)>,
     pub(super) lent: Vec<Balances>,
     /// The last quote that sold the base of each market, and how many links the next one gets.
     latest: BTreeMap<Market, (OrderId, usize)>,
@@ -50,6 +54,7 @@ impl Seat {
             seed: purse.seed().clone(),
             free: purse.notes().into(),
             quotes: BTreeMap::new(),
+            holdings: Vec::new(),
             lent: Vec::new(),
             latest: BTreeMap::new(),
             requoted: OrderId(0),
@@ -89,6 +94,9 @@ impl Seat {
             let before = self.latest.insert(market, (quote.id, self.links_for(market)));
             before.into_iter().for_each(|(id, _)| self.retire(id));
         }
+        let assets =
+            quote.note.balances.held().map(|slot| slot.asset).chain([quote.order.market.quote]);
+        self.holdings.push((assets.fold(0, |bits, asset| bits | bit(asset)), quote.id));
         self.quotes.entry(quote.id).or_insert(quote)
     }
 
@@ -117,24 +125,45 @@ impl Seat {
         }
     }
 
-    /// Retires one busy quote whose note `is_wanted`, if there is one. It might never be idle otherwise.
-    pub(super) fn drain_one(&mut self, is_wanted: impl Fn(&OwnedNote) -> bool) -> bool {
-        let quote = self.quotes.values_mut().find(|quote| quote.busy > 0 && is_wanted(&quote.note));
-        quote.map(|quote| quote.is_retired = true).is_some()
+    /// Retires one busy quote that holds `asset` in a note that `is_wanted`, if there is one. It
+    /// might never be idle otherwise.
+    pub(super) fn drain_one(
+        &mut self,
+        asset: Asset,
+        is_wanted: impl Fn(&OwnedNote) -> bool,
+    ) -> bool {
+        let found =
+            self.holding(bit(asset)).find(|it| it.busy > 0 && is_wanted(&it.note)).map(|it| it.id);
+        found.map(|id| self.retire(id)).is_some()
     }
 
+    /// With each, when its quote last traded.
     pub(super) fn idle(&self) -> impl Iterator<Item = (Idle, &OwnedNote, Option<u64>)> {
-        let free = self.free.iter().enumerate().map(|(at, note)| (Idle::Free(at), note, None));
-        let quoted = self.quotes.values().filter(|quote| quote.busy == 0);
-        free.chain(quoted.map(|it| (Idle::Quoted(it.id), &it.note, Some(it.last_used))))
+        self.free_notes().chain(self.quotes.values().filter_map(idle))
+    }
+
+    /// Leaves out most of those that lack `asset`.
+    pub(super) fn idle_with(
+        &self,
+        asset: Asset,
+    ) -> impl Iterator<Item = (Idle, &OwnedNote, Option<u64>)> {
+        self.free_notes().chain(self.holding(bit(asset)).filter_map(idle))
     }
 
     /// The idle note that suits `order` best. It takes one from a quote that has not traded lately,
     /// and then, as free slots are what runs out, one that holds both assets.
     pub(super) fn choose(&self, rollup: &Rollup, order: &LimitOrder) -> Option<Idle> {
         let ((give, get), lately) = (order.assets(), self.notes() as u64 / 2);
-        let ready = self.idle().filter(|(_, note, _)| note.held(give) > 0);
-        let ready = ready.filter(|(_, note, _)| note.links_for(rollup, order) > 0);
+        let is_ready = |(_, note, _): &(Idle, &OwnedNote, _)| {
+            note.held(give) > 0 && note.links_for(rollup, order) > 0
+        };
+        let quoted =
+            |assets| self.holding(assets).filter_map(idle).filter(is_ready).take(CANDIDATES_MAX);
+        let ready = self
+            .free_notes()
+            .filter(is_ready)
+            .chain(quoted(bit(give) | bit(get)))
+            .chain(quoted(bit(give)));
         let merit = |(_, note, used): &(Idle, &OwnedNote, Option<u64>)| {
             let age = used.map_or(u64::MAX, |used| self.made - used);
             (age > lately, note.held(get) > 0, age, note.held(give))
@@ -179,6 +208,15 @@ impl Seat {
         changes
     }
 
+    fn free_notes(&self) -> impl Iterator<Item = (Idle, &OwnedNote, Option<u64>)> {
+        self.free.iter().enumerate().map(|(at, note)| (Idle::Free(at), note, None))
+    }
+
+    fn holding(&self, assets: u128) -> impl Iterator<Item = &Quote> {
+        let holding = self.holdings.iter().filter(move |(bits, _)| bits & assets == assets);
+        holding.map(|(_, id)| &self.quotes[id])
+    }
+
     fn keep(&mut self, note: OwnedNote) {
         if !note.is_empty() {
             self.free.push(note);
@@ -194,6 +232,7 @@ impl Seat {
     /// goes before any later order of this maker.
     fn withdraw(&mut self, id: OrderId) -> OwnedNote {
         let quote = self.quotes.remove(&id).expect("the quote is idle");
+        self.holdings.retain(|&(_, other)| other != id);
         if quote.standing.is_some() && !quote.has_used_its_links() {
             let (broker, sent) =
                 (quote.broker.clone(), quote.broker.client().batch(vec![Change::Cancel(id)]));
@@ -205,4 +244,12 @@ impl Seat {
         }
         quote.note
     }
+}
+
+fn idle(quote: &Quote) -> Option<(Idle, &OwnedNote, Option<u64>)> {
+    (quote.busy == 0).then_some((Idle::Quoted(quote.id), &quote.note, Some(quote.last_used)))
+}
+
+fn bit(asset: Asset) -> u128 {
+    1 << (u32::from(asset.0) % u128::BITS)
 }

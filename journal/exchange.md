@@ -1,5 +1,8 @@
 # The exchange
 
+Its disk, least fills, late checks and the pause after a refusal have since been [replaced](replicated-exchange.md).
+[Requotes](requotes.md) has its later speed.
+
 Unless a row says otherwise, figures are from a 32-core machine at a load average of 70 to 120, where a thread waited for a
 core two to ten times as long as it ran. A sync of 30 KB took 4 ms at the median and 10 ms at p99.
 Options without a figure were ruled out on paper.

@@ -70,7 +70,7 @@ impl Checker {
         if self.other_rules.iter().any(is_for) { Err(Breach::FeeChanged) } else { Ok(action) }
     }
 
-    /// A copy of `action` may have got a receipt before the fee changed. Only the leader can tell.
+    /// A copy of `action` may have got a receipt before the rules changed. Only the leader can tell.
     fn under_other_rules(&self, action: &Submission, breach: Breach) -> Result<Passed, Breach> {
         let under = |rules: &Rules| {
             let action = self.key.check_all(vec![action.clone()], rules).pop()?.ok()?;
@@ -94,4 +94,63 @@ fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parce
         requests.push(Some((request, arrival.reply_to)));
     }
     Parcel { contents, requests }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use veil_protocol::{
+        Action, Asset, Balances, Charter, Envelope, Fee, Fill, Genesis, Leg, NoteKeys, Nullifier,
+        Price, RulesVersion, Salt, Seed, SlotIndex,
+    };
+
+    use super::*;
+
+    /// Two orders with a price, neither of which gives anything.
+    fn sold_out_fill(rules: &Rules) -> Submission {
+        let terms = veil_protocol::Terms {
+            from_empty: true,
+            give_slot: SlotIndex::FEE,
+            give_asset: Asset::FEE,
+            get_slot: SlotIndex::all().last().unwrap(),
+            get_asset: Asset(1),
+            price: Price { give: 1, get: 1 },
+            least_get: 0,
+            floor: 0,
+            ceiling: u64::MAX,
+            max_fee: rules.fee,
+            expiry: 100,
+            counterparty: None,
+        };
+        let legs = [1, 2].map(|owner| {
+            let (seed, keys) = (Seed::from_entropy(&[owner]), NoteKeys::from_material([owner; 32]));
+            let (order, _) =
+                seed.order(&rules.chain, keys.head(Nullifier::MIN), terms, Salt([owner; 8]));
+            let signed = keys.sign(&rules.chain, order, None);
+            Envelope::Open(Leg { signed, balances: Balances::EMPTY }.into())
+        });
+        Action::Swap { legs, first: Fill { give: 0, get: 0, fee: rules.fee } }
+    }
+
+    #[test]
+    fn a_fill_that_only_the_first_rules_allow_goes_to_the_leader_in_case_it_has_a_receipt() {
+        let genesis = Genesis { fee: Fee::new(0).unwrap(), ..veil_testkit::chain::genesis() };
+        let check = |since| {
+            let charter = Charter { since: Some(since), ..Charter::at_genesis(&genesis) };
+            let terms = Terms { charter: charter.into(), height: 10 };
+            let (stream, _) = tokio::sync::mpsc::unbounded_channel();
+            let reply_to = ReplyTo::new(0, Instant::now(), stream);
+            let arrival =
+                Arrival { action: sold_out_fill(&genesis.rules()), resend: true, reply_to };
+            Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms).check(vec![arrival]).pop()
+        };
+        assert!(check(0).is_none());
+
+        let Parcel { contents, requests } = check(10).expect("the chain has had the first rules");
+        let rules: Rules = borsh::from_slice(&contents.rules).unwrap();
+        assert_eq!(rules.version, RulesVersion::First);
+        let (request, _) = requests[0].as_ref().unwrap();
+        assert_eq!(request.decline, Refusal::from(Breach::GivesNothing).encode());
+    }
 }

@@ -74,7 +74,7 @@ impl<L> Action<L> {
 
 impl Action {
     /// Fills each leg. With [`Self::expiry`] and rule L1, this is exactly what the private
-    /// statement proves.
+    /// statement proves under the second rules.
     pub fn execute(&self, flat_fee: Fee) -> Result<Vec<FilledLeg>, Breach> {
         self.execute_with(flat_fee, Leg::fill)
     }
@@ -82,7 +82,7 @@ impl Action {
     pub(crate) fn execute_with(
         &self,
         flat_fee: Fee,
-        fill: fn(&Leg, Fill) -> Result<FilledLeg, Breach>,
+        fill: impl Fn(&Leg, Fill) -> Result<FilledLeg, Breach>,
     ) -> Result<Vec<FilledLeg>, Breach> {
         match self {
             Self::Swap { legs: [a, b], first } => {
@@ -121,7 +121,8 @@ impl Action {
 
     /// Checks every rule that needs no state, signatures included.
     pub fn check(self, rules: &Rules) -> Result<CheckedAction, Breach> {
-        let filled = self.execute(rules.fee)?;
+        let filled =
+            self.execute_with(rules.fee, |leg, fill| leg.fill_under(rules.version, fill))?;
         let inputs = self.legs().iter().map(Leg::input).collect();
         self.check_keys(&filled, inputs)?.confirm_signed(rules)
     }

@@ -42,7 +42,9 @@ impl CheckedAction {
 
 impl Unhashed {
     pub fn new(action: Action, rules: &Rules, until: Option<u64>) -> Result<Self, Breach> {
-        Ok(Self { filled: action.execute_with(rules.fee, Leg::fill_unhashed)?, action, until })
+        let filled =
+            action.execute_with(rules.fee, |leg, fill| leg.fill_unhashed(rules.version, fill))?;
+        Ok(Self { filled, action, until })
     }
 
     pub fn finish_all(all: Vec<Result<Self, Breach>>) -> Vec<Result<CheckedAction, Breach>> {

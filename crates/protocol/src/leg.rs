@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Balances, Breach, Change, Commitment, Elements, Fee, HEIGHT_LIMIT, Note, Nullifier, PostedLeg,
-    SignedOrder, Terms, hidden_debug,
+    RulesVersion, SignedOrder, Terms, hidden_debug,
 };
 
 /// A signed order with the balances of the note that it spends.
@@ -37,6 +37,15 @@ impl Terms {
     /// Checks `fill` against these terms and the note's `balances` (rules L3 to L8, L14 and L15).
     /// Returns the change and the successor's balances.
     pub fn fill(&self, balances: &Balances, fill: Fill) -> Result<(Change, Balances), Breach> {
+        self.fill_under(RulesVersion::Second, balances, fill)
+    }
+
+    fn fill_under(
+        &self,
+        version: RulesVersion,
+        balances: &Balances,
+        fill: Fill,
+    ) -> Result<(Change, Balances), Breach> {
         let Fill { give, get, fee } = fill;
         let Self { give_slot, get_slot, get_asset, .. } = *self;
         ensure(self.expiry < HEIGHT_LIMIT, Breach::ExpiryOutOfRange)?;
@@ -53,7 +62,8 @@ impl Terms {
         let finishes = (give > 0 && left == self.floor) || (get > 0 && total == self.ceiling);
         ensure(get >= self.least_get || finishes, Breach::Underfilled)?;
         // A sell has no ceiling, so it could otherwise be paid for nothing once it is sold out.
-        ensure(give > 0 || !self.price.is_set(), Breach::GivesNothing)?;
+        let must_give = self.price.is_set() && version != RulesVersion::First;
+        ensure(give > 0 || !must_give, Breach::GivesNothing)?;
         ensure(fee <= self.max_fee, Breach::FeeTooHigh)?;
         Ok((change, successor))
     }
@@ -75,16 +85,28 @@ impl Leg {
 
     /// Applies `fill`, and works out what is posted (rules L11 to L13).
     pub fn fill(&self, fill: Fill) -> Result<FilledLeg, Breach> {
-        let (order, mut filled) = (&self.signed.order, self.fill_unhashed(fill)?);
+        self.fill_under(RulesVersion::Second, fill)
+    }
+
+    pub(crate) fn fill_under(
+        &self,
+        version: RulesVersion,
+        fill: Fill,
+    ) -> Result<FilledLeg, Breach> {
+        let (order, mut filled) = (&self.signed.order, self.fill_unhashed(version, fill)?);
         filled.posted.order = order.digest();
         filled.posted.commitment = order.next.commit(&filled.nullifier, &filled.successor);
         Ok(filled)
     }
 
     /// Leaves the order's digest and the successor's commitment zero, for the caller to work out.
-    pub(crate) fn fill_unhashed(&self, fill: Fill) -> Result<FilledLeg, Breach> {
+    pub(crate) fn fill_unhashed(
+        &self,
+        version: RulesVersion,
+        fill: Fill,
+    ) -> Result<FilledLeg, Breach> {
         let order = &self.signed.order;
-        let (change, successor) = order.terms.fill(&self.balances, fill)?;
+        let (change, successor) = order.terms.fill_under(version, &self.balances, fill)?;
         let nullifier = order.head.nullifier();
         let posted = PostedLeg {
             key: order.head.key,

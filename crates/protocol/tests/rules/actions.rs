@@ -96,6 +96,22 @@ fn l15_refuses_a_fill_of_an_order_with_a_price_that_gives_nothing() {
     assert_eq!([priced(0, 70), priced(30, 0), priced(0, 0)], [None; 3]);
 }
 
+/// Release 0.2.0 may have given such a fill a receipt, which its retry must find.
+#[test]
+fn l15_does_not_bind_under_the_first_rules() {
+    let mut swap = Swap::between(1, 2);
+    swap.fill.give = 0;
+    (swap.b.terms.price.get, swap.b.terms.least_get) = (0, 0);
+    for (version, breach) in
+        [(RulesVersion::First, None), (RulesVersion::Second, Some(Breach::GivesNothing))]
+    {
+        let rules = Rules { version, ..rules() };
+        let alone = swap.action().check(&rules);
+        assert_eq!(alone.as_ref().err(), breach.as_ref());
+        assert_eq!(Action::check_all(vec![swap.action()], &rules), [alone]);
+    }
+}
+
 #[test]
 fn l7_refuses_a_fill_past_the_floor_or_the_ceiling() {
     assert_eq!(breach(|swap| swap.a.terms.floor = 71), Some(Breach::Overfilled));

@@ -39,8 +39,11 @@ impl Equations<'_> {
         for point in matrices.flat_map(|matrix| &matrix.points) {
             transcript.observe_algebra_slice(&point.values);
         }
-        let mut draw = || transcript.sample_algebra_element();
+        self.weigh(|| transcript.sample_algebra_element())
+    }
 
+    /// The sum of the equations, each times a weight of its own from `draw`.
+    pub fn weigh(&self, mut draw: impl FnMut() -> Challenge) -> Result<Obligation, InvalidProof> {
         let mut obligation = Obligation { paths: Vec::new(), constant: Challenge::ZERO };
         let mut openings = self.openings();
         for &position in &self.draws.positions {

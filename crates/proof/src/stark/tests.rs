@@ -89,6 +89,19 @@ fn a_proof_holds_only_for_its_context_columns_and_heights() {
     });
 }
 
+/// Otherwise a prover could change several after the challenges, and keep the value at the point.
+#[test]
+fn every_cell_of_a_public_column_changes_where_the_transcript_starts() {
+    let seed = |changed: Option<usize>| {
+        let mut cells = F::zero_vec(4 << MIN_LOG_HEIGHT);
+        changed.into_iter().for_each(|cell| cells[cell] = F::ONE);
+        let columns = Vec::from_iter(cells.chunks(1 << MIN_LOG_HEIGHT).map(<[F]>::to_vec));
+        let tables = Vec::from_iter(columns.chunks(2).map(|two| Toy::Claims(two.to_vec())));
+        system::seed::<crate::deferred::Plain, _>(b"", &tables)
+    };
+    assert!((0..4 << MIN_LOG_HEIGHT).all(|cell| seed(Some(cell)) != seed(None)));
+}
+
 #[test]
 fn the_verifier_and_the_audit_agree_on_broken_traces() {
     for_each_scheme!(|scheme| {

@@ -19,6 +19,9 @@ fn load_within_capacity_is_never_refused() {
         let world = World::new(seed, Fault::None).run([1, CAPACITY * 9 / 10][seed as usize % 2]);
         assert_eq!(world.refused_at, [] as [u64; 0], "seed {seed}");
         assert!(world.longest_full_wait_s <= 120 && world.longest_wait_s <= 200, "seed {seed}");
+        // Under load, only the last batch may take the longer time.
+        let partial = world.batches.iter().filter(|(actions, _)| *actions < BATCH_ACTIONS_MAX);
+        assert!(seed % 2 == 0 || partial.count() <= 1, "seed {seed}");
     }
 }
 

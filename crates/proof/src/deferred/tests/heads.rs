@@ -4,6 +4,7 @@ use p3_field::{BasedVectorSpace, PrimeCharacteristicRing};
 
 use super::layout::Kind;
 use super::*;
+use crate::stark::field_hash::RATE;
 use crate::stark::tests::shapes::for_each_reshaped;
 use crate::stark::{CHALLENGE_DEGREE, Challenge, F, Trace};
 
@@ -82,6 +83,41 @@ fn g3_rejects_too_little_work_before_any_challenge() {
                 named += usize::from(error.is_some_and(|error| error.contains(name)));
             }
             assert!(named >= 2, "step {step}");
+        }
+    }
+}
+
+/// The work that follows a value fails once the value changes. So the transcript has taken it in
+/// before the next challenge, and a prover cannot choose it afterwards.
+#[test]
+fn g3_takes_in_each_cell_of_a_commitment_before_the_next_challenge() {
+    fn check(proven: &Proven, next_work: &str, change: impl Fn(&mut Head, F)) {
+        // One change in 1,024 leaves the work good.
+        let spoils = |error| {
+            let mut head = proven.head.clone();
+            change(&mut head, F::from_u8(error));
+            proven.obligation(&head).is_err_and(|error| error.to_string().contains(next_work))
+        };
+        assert!((1..=4).any(spoils), "{next_work}");
+    }
+    for proven in &honest() {
+        for cell in 0..RATE {
+            check(proven, "LookupPow", |head, error| head.trace_root[cell] += error);
+            check(proven, "OodPow", |head, error| head.lookup_root[cell] += error);
+            check(proven, "OodPow", |head, error| head.quotient_root[cell] += error);
+            if proven.head.mask_root.is_some() {
+                check(proven, "OodPow", |it, error| it.mask_root.as_mut().unwrap()[cell] += error);
+            }
+            check(proven, "before batching", |head, error| head.folding.seal[cell] += error);
+            for round in 0..proven.head.folding.roots.len() {
+                check(proven, "CommitPhase", |it, error| it.folding.roots[round][cell] += error);
+            }
+        }
+        for table in 0..2 {
+            check(proven, "OodPow", |head, error| head.tables[table].lookup_total += error);
+        }
+        for power in 0..proven.head.folding.final_polynomial.len() {
+            check(proven, "Query", |head, error| head.folding.final_polynomial[power] += error);
         }
     }
 }

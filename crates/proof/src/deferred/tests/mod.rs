@@ -4,6 +4,7 @@ mod agreement;
 mod heads;
 mod liar;
 pub(crate) mod toy;
+mod weights;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::queries::table::{SAVED, SUM, WIDTH};
+use crate::stark::field_hash::RATE;
 use crate::stark::poseidon;
 
 /// A table of two obligations, its trace, and the link of each row that is not padding.
@@ -22,6 +23,29 @@ fn only_a_saved_digest_that_no_row_reads_can_change_alone() {
         for column in 0..WIDTH {
             let free = audit::survives(&table, &mut trace, row, |cells| cells[column] += F::ONE);
             assert_eq!(free, !in_leaf && (SAVED..SUM).contains(&column), "{row}, {column}");
+        }
+    }
+}
+
+/// A forged digest differs in all its cells, so a forgery cannot show that each of them is held.
+#[test]
+fn g6_the_row_before_holds_every_single_cell_that_a_link_names() {
+    let (table, mut trace, links) = honest();
+    let height = trace.values.len() / WIDTH;
+    for (row, link) in links.iter().enumerate() {
+        for column in (0..2 * RATE).chain(SAVED..WIDTH) {
+            let is_held = column >= SUM
+                || match link {
+                    Link::FirstBlock | Link::NextBlock => column >= RATE,
+                    Link::LeftChild => column < RATE,
+                    Link::RightChild => (RATE..2 * RATE).contains(&column),
+                    Link::Join => column < 2 * RATE,
+                };
+            let mut before = audit::Outcome::default();
+            trace.row_mut(row)[column] += F::ONE;
+            audit::evaluate_row(&table, &trace, (row + height - 1) % height, &mut before);
+            trace.row_mut(row)[column] -= F::ONE;
+            assert_eq!(!before.broken.is_empty(), is_held, "{row}, {column}");
         }
     }
 }

@@ -123,4 +123,5 @@ So with no top-up, a core proves about 40% fewer trades than before. With the to
 
 A sold-out sell order could be filled again for its fee. Rule L15 is one constraint of degree 4 and no new column. A receipt of 0.2.0
 may be for just such a fill, and one receipt that cannot be proven stops settlement. So the circuit has the rule only for batches
-under the second rules, and the transcript starts from that version. Admission applies the rule to every new action.
+under the second rules, and the transcript starts from that version. Admission applied the rule to every action at first, and
+[the review](group-proofs-review.md) made it follow the version too.

@@ -243,7 +243,7 @@ impl Tracker {
         if prover.delivers || prover.trial.is_some_and(|trial| self.knows(&trial)) {
             return None;
         }
-        let trial = self.waiting().map(|it| it.built).min_by_key(|built| built.work)?.id;
+        let trial = self.batches.values().map(|it| it.built).min_by_key(|built| built.work)?.id;
         self.dispatcher.provers.update(worker, |prover| prover.trial = Some(trial));
         Some(trial)
     }

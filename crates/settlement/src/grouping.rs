@@ -17,6 +17,8 @@ use crate::speed::{Pace, Work};
 const BATCHES_MAX: usize = 24;
 /// With very short blocks, groups are kept small enough to aggregate in this many.
 const AGGREGATING_BLOCKS_MAX: u32 = 3;
+/// For a finished group to be checked and sent to the ledger.
+const POSTING_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]
 pub struct Group {
@@ -40,6 +42,15 @@ impl Rhythm {
         sizes
             .find(|rows| pace.time_for(Work::of_group(*rows)) <= limit)
             .unwrap_or(GROUP_ROWS_MAX >> 4)
+    }
+
+    /// The last moment to start `aggregating` for the first block that can be reached from `since`.
+    /// Until then, waiting for more batches delays none.
+    fn last_call(&self, since: Instant, aggregating: Duration) -> Instant {
+        let lead = aggregating + POSTING_MARGIN.min(self.block_time / 4);
+        let earliest = (since + lead).saturating_duration_since(self.last_block);
+        let blocks = earliest.div_duration_f64(self.block_time).ceil() as u32;
+        self.last_block + self.block_time * blocks - lead
     }
 }
 
@@ -89,6 +100,7 @@ impl Groups {
     ) {
         self.cancel(jobs, |id| id.first < included);
         let rows_max = rhythm.rows_max(jobs.pace());
+        let aggregating = jobs.pace().time_for(Work::of_group(rows_max));
         loop {
             let first = self.end_of_line(included);
             let mut members = self.fitting(first, batches, rows_max);
@@ -99,7 +111,7 @@ impl Groups {
 
             let gathering = self.gathering.filter(|(open, _)| *open == first);
             let (_, since) = *self.gathering.insert(gathering.unwrap_or((first, now)));
-            if next.is_some() && now < since + rhythm.block_time {
+            if next.is_some_and(|next| next.max(now) < rhythm.last_call(since, aggregating)) {
                 return;
             }
             let id = JobId { task: Task::Aggregate, first, ..last.id };

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::{Code, Status};
 use veil_api::proving::{JobId, proto};
 
-use crate::replica::Replica;
+use crate::replica::{Replica, in_turn};
 use crate::worker::Worker;
 
 /// Between check-ins with a leader that has a slot to fill.
@@ -18,9 +19,9 @@ const EAGER_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Never returns.
-pub(crate) async fn run(replica: &Replica, worker: &Arc<Worker>) {
+pub(crate) async fn run(replica: &Replica, all: &[Replica], worker: &Arc<Worker>) {
     let wanted = watch::Sender::new(BTreeSet::new());
-    tokio::join!(check_in(replica, worker, &wanted), deliver(replica, worker, &wanted));
+    tokio::join!(check_in(replica, worker, &wanted), deliver(replica, all, worker, &wanted));
 }
 
 async fn check_in(
@@ -53,23 +54,40 @@ fn follow(
 }
 
 /// One proof at a time, the most urgent first. The replica asks again for any that it still needs.
-async fn deliver(replica: &Replica, worker: &Worker, wanted: &watch::Sender<BTreeSet<JobId>>) {
+async fn deliver(
+    replica: &Replica,
+    all: &[Replica],
+    worker: &Worker,
+    wanted: &watch::Sender<BTreeSet<JobId>>,
+) {
     let mut asked = wanted.subscribe();
     let mut last_taken = None;
     while asked.changed().await.is_ok() {
+        let is_first = |job| in_turn(all, job).next().is_some_and(|it| std::ptr::eq(it, replica));
+        let is_due = |job: &JobId| !worker.awaits_voucher(*job) || is_first(*job);
         // A check-in that crossed the last delivery still asks for it.
-        let job = asked.borrow_and_update().iter().copied().find(|job| Some(*job) != last_taken);
+        let job = asked
+            .borrow_and_update()
+            .iter()
+            .copied()
+            .filter(is_due)
+            .find(|job| Some(*job) != last_taken);
         last_taken = None;
         let Some((job, delivery)) = job.and_then(|job| Some((job, worker.delivery(job)?))) else {
             continue;
         };
         match replica.deliver(delivery).await {
-            Ok(()) => last_taken = Some(job),
+            Ok(voucher) => {
+                worker.keep_voucher(job, voucher);
+                last_taken = Some(job);
+            }
             Err(status) if status.code() == Code::InvalidArgument => {
                 let (batch, reason) = (job.first, status.message());
                 tracing::error!(batch, reason, "a proof was rejected; check this machine");
                 worker.failures.inc();
-                worker.discard(|held| *held == job);
+                // The leader must see it too, or it would go on counting on this machine.
+                worker.keep_voucher(job, Bytes::new());
+                worker.discard(|held| *held == job && replica.is_leading());
             }
             Err(_) => continue,
         }

@@ -9,7 +9,7 @@ use std::time::Instant;
 use veil_api::proving::JobId;
 
 use crate::engine::Engine;
-use crate::replica::Replica;
+use crate::replica::{Replica, in_turn};
 use crate::worker::Worker;
 
 /// Never returns. A job whose download fails drops out of the next report.
@@ -37,14 +37,9 @@ pub(crate) async fn run(replicas: &[Replica], worker: &Arc<Worker>, engine: Engi
     }
 }
 
-/// Followers come first, in turn, to keep megabytes off the leader's receipt path.
 async fn fetch(replicas: &[Replica], job: JobId) -> Option<Vec<u8>> {
-    let (leaders, mut followers): (Vec<_>, Vec<_>) =
-        replicas.iter().filter(|it| it.is_answering()).partition(|it| it.is_leading());
-    let turn = job.first as usize % followers.len().max(1);
-    followers.rotate_left(turn);
     let mut failure = None;
-    for source in followers.into_iter().chain(leaders) {
+    for source in in_turn(replicas, job) {
         match source.fetch(job).await {
             Ok(input) => return Some(input),
             Err(status) => failure = Some(status),

@@ -72,7 +72,8 @@ pub async fn run_with(
         heard.then_some(()).ok_or_else(|| "no sequencer answers".into())
     });
     tracing::info!(worker = worker.id, slots, "ready to prove");
-    let attending = join_all(replicas.iter().map(|replica| attend::run(replica, &worker)));
+    let attending =
+        join_all(replicas.iter().map(|replica| attend::run(replica, &replicas, &worker)));
     shutdown.run_until_cancelled(join(attending, download::run(&replicas, &worker, engine))).await;
     worker.abandon_all();
     Ok(())

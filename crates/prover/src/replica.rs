@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::Status;
@@ -79,9 +80,20 @@ impl Replica {
         Ok(input)
     }
 
-    pub async fn deliver(&self, delivery: proto::Delivery) -> Result<(), Status> {
-        self.bulk.clone().deliver(delivery).await.map(drop)
+    /// Returns the replica's voucher, which may be empty.
+    pub async fn deliver(&self, delivery: proto::Delivery) -> Result<Bytes, Status> {
+        Ok(self.bulk.clone().deliver(delivery).await?.into_inner().voucher)
     }
+}
+
+/// The replicas that answer, in the order to give them work on `job`. Followers come first, in turn, to
+/// keep that work off the leader's receipt path.
+pub(crate) fn in_turn(replicas: &[Replica], job: JobId) -> impl Iterator<Item = &Replica> {
+    let (leaders, mut followers): (Vec<_>, Vec<_>) =
+        replicas.iter().filter(|it| it.is_answering()).partition(|it| it.is_leading());
+    let turn = job.first as usize % followers.len().max(1);
+    followers.rotate_left(turn);
+    followers.into_iter().chain(leaders)
 }
 
 async fn within<T>(

@@ -16,6 +16,8 @@ use crate::slots::Link;
 
 const PROOF_SECONDS: [f64; 9] = [1.0, 5.0, 15.0, 25.0, 35.0, 45.0, 60.0, 120.0, 300.0];
 const GROUP_SECONDS: [f64; 7] = [0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 60.0];
+/// If no replica has verified a proof by then, each is left to verify it for itself.
+const VOUCHER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Jobs {
@@ -23,8 +25,17 @@ struct Jobs {
     /// Those of them whose download has not begun.
     queued: BTreeSet<JobId>,
     downloading: bool,
-    finished: BTreeMap<JobId, (Bytes, Duration)>,
+    finished: BTreeMap<JobId, Finished>,
     link: Link,
+}
+
+#[derive(Clone)]
+struct Finished {
+    proof: Bytes,
+    took: Duration,
+    at: Instant,
+    /// From the first replica that checked the proof. It is empty if that one rejected it.
+    voucher: Option<Bytes>,
 }
 
 pub(crate) struct Worker {
@@ -145,13 +156,26 @@ impl Worker {
     }
 
     pub fn delivery(&self, job: JobId) -> Option<proto::Delivery> {
-        let (proof, took) = self.jobs.lock().finished.get(&job)?.clone();
+        let Finished { proof, took, voucher, .. } = self.jobs.lock().finished.get(&job)?.clone();
         Some(proto::Delivery {
             worker: self.id,
             job: Some(job.into()),
             proof,
             took_ms: millis(took),
+            voucher: voucher.unwrap_or_default(),
         })
+    }
+
+    /// Whether the proof is of a batch, and so new that one replica should have it before the others.
+    pub fn awaits_voucher(&self, job: JobId) -> bool {
+        let awaits = |it: &Finished| it.voucher.is_none() && it.at.elapsed() < VOUCHER_PATIENCE;
+        job.task == Task::Prove && self.jobs.lock().finished.get(&job).is_some_and(awaits)
+    }
+
+    pub fn keep_voucher(&self, job: JobId, voucher: Bytes) {
+        if let Some(finished) = self.jobs.lock().finished.get_mut(&job) {
+            finished.voucher.get_or_insert(voucher);
+        }
     }
 
     /// Drops the proofs that `unwanted` picks.
@@ -173,8 +197,9 @@ impl Slot {
         let (worker, job, took) = (self.worker.clone(), self.job, self.since.elapsed());
         match outcome {
             Ok(proof) => {
-                let mut jobs = worker.jobs.lock();
-                jobs.finished.insert(job, (proof.into(), took));
+                let (mut jobs, at) = (worker.jobs.lock(), Instant::now());
+                jobs.finished
+                    .insert(job, Finished { proof: proof.into(), took, at, voucher: None });
                 if job.task == Task::Prove {
                     jobs.link.record(self.download.unwrap_or_default(), took);
                     worker.proof_seconds.observe(took.as_secs_f64());

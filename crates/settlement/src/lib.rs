@@ -28,6 +28,7 @@ mod shelf;
 mod simulation;
 mod speed;
 mod tracker;
+mod voucher;
 mod workers;
 
 pub use admission::Gate;

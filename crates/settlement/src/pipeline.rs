@@ -62,16 +62,16 @@ impl Pipeline {
     }
 
     /// Takes a built batch. Call it in order, and again after a restart for batches not yet final.
-    /// It computes for a few milliseconds.
+    /// It blocks for a few milliseconds.
     pub fn batch_built(&self, statement: Arc<Statement>) {
         let batch = &statement.batch;
-        let built = Built {
+        let built = self.shared.reads.wait_for(|| Built {
             id: JobId::of_batch(batch.number, statement.digest()),
             height: batch.height,
             actions: batch.actions.len(),
             work: Work::of(batch.actions.len(), statement.inbox.len()),
             rows: (self.shared.setup.verifier.rows)(&statement),
-        };
+        });
         let State { tracker, shelf } = &mut *self.shared.state.lock();
         if tracker.batch_built(Instant::now(), built) {
             shelf.statements.insert(batch.number, statement);

@@ -9,14 +9,13 @@ use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
 use veil_api::proving::proto::proving_server::Proving;
 use veil_api::proving::{CHUNK_BYTES, JobId, SLOTS_MAX, Task, proto};
-use veil_proof::GroupProof;
-use veil_protocol::{Statement, Violation};
+use veil_protocol::SigningKey;
 use veil_rpc::{Role, require_role};
 
-use crate::checks::ProofCheck;
+use crate::checks::{Checked, check_batch, check_group};
 use crate::dispatch::Report;
 use crate::provers::Claims;
-use crate::shared::{Shared, State};
+use crate::shared::{Setup, Shared, State};
 
 /// Jobs in one report. It is above the batches that can be unsettled within the deadline.
 const REPORTED_JOBS_MAX: usize = 16_384;
@@ -33,6 +32,11 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self { shared }
+    }
+
+    fn operator_key(&self) -> Option<Arc<SigningKey>> {
+        let Setup { statuses, operator_keys, .. } = &self.shared.setup;
+        operator_keys.get(&statuses.borrow().as_ref()?.operator)
     }
 
     async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T, Status> {
@@ -105,15 +109,20 @@ impl Proving for Service {
         request: Request<proto::Delivery>,
     ) -> Result<Response<proto::Delivered>, Status> {
         require_role(&request, &[Role::Prover])?;
-        let proto::Delivery { worker, job, proof, took_ms } = request.into_inner();
+        let proto::Delivery { worker, job, proof, took_ms, voucher } = request.into_inner();
         let job = JobId::try_from(job.unwrap_or_default())?;
         let statements = {
             let State { tracker, shelf } = &*self.shared.state.lock();
             shelf.statements_of(&job).filter(|_| tracker.takes(worker, &job))
         };
-        let Some(statements) = statements else { return Ok(Response::new(proto::Delivered {})) };
-        let verifier = self.shared.setup.verifier;
-        let checking = move || check(verifier, job.task, &statements, &proof);
+        let Some(statements) = statements else { return Ok(Response::new(Default::default())) };
+        let (verifier, operator) = (self.shared.setup.verifier, self.operator_key());
+        let checking = move || match job.task {
+            Task::Prove => {
+                check_batch(verifier, operator.as_deref(), &job, &statements[0], &proof, &voucher)
+            }
+            Task::Aggregate => check_group(verifier, &statements, &proof),
+        };
         let checked = self.shared.checks.clone().run(checking).await?;
 
         let (batch, batches, task) = (job.first, job.end - job.first, job.task);
@@ -123,9 +132,13 @@ impl Proving for Service {
             tracker.dispatcher.bar(Instant::now(), worker);
             Status::invalid_argument(violation.to_string())
         })?;
+        let voucher = match &checked {
+            Checked::Batch { voucher, .. } => voucher.clone(),
+            Checked::Group(_) => Bytes::new(),
+        };
         if tracker.proven(Instant::now(), worker, &job, Duration::from_millis(took_ms.into())) {
             match checked {
-                Checked::Batch(proof) => {
+                Checked::Batch { proof, .. } => {
                     tracing::info!(batch, worker, took_ms, "proven");
                     shelf.proofs.insert(batch, proof);
                 }
@@ -136,29 +149,8 @@ impl Proving for Service {
             }
             self.shared.news.notify_one();
         }
-        Ok(Response::new(proto::Delivered {}))
+        Ok(Response::new(proto::Delivered { voucher }))
     }
-}
-
-enum Checked {
-    Batch(Bytes),
-    Group(GroupProof),
-}
-
-fn check(
-    verifier: ProofCheck,
-    task: Task,
-    statements: &[Arc<Statement>],
-    proof: &[u8],
-) -> Result<Checked, Violation> {
-    if task == Task::Prove {
-        // A copy, or the proof would keep its request's whole buffer until it is final.
-        let keep = |()| Checked::Batch(Bytes::copy_from_slice(proof));
-        return (verifier.batch)(&statements[0], proof).map(keep);
-    }
-    let proof = borsh::from_slice(proof).map_err(|error| Violation::BadProof(error.to_string()))?;
-    (verifier.group)(&Vec::from_iter(statements.iter().map(Arc::as_ref)), &proof)?;
-    Ok(Checked::Group(proof))
 }
 
 fn read_report(report: proto::Report) -> Result<Report, Status> {

@@ -109,7 +109,8 @@ impl Tracker {
     pub fn check_in(&mut self, now: Instant, report: &Report, leading: bool) -> Instructions {
         let Report { worker, claims, room, working, finished } = report;
         if !self.dispatcher.take_report(now, report) {
-            return Instructions { abandon: Vec::from_iter(working.clone()), ..Default::default() };
+            let abandon = working.iter().copied().filter(|_| leading).collect();
+            return Instructions { abandon, ..Instructions::default() };
         }
         let deliver: Vec<_> =
             finished.iter().copied().filter(|id| self.takes(*worker, id)).collect();

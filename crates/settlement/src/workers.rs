@@ -22,6 +22,11 @@ impl Workers {
         Ok(Self { threads, idle: Semaphore::new(count).into() })
     }
 
+    /// [`Self::run`], for a caller that may block.
+    pub fn wait_for<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.threads.install(work)
+    }
+
     /// `work` must take no lock that the receipt path needs, as it can be left waiting for a core.
     pub async fn run<T: Send + 'static>(
         self,

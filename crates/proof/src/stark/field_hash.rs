@@ -2,7 +2,6 @@
 //! for a leaf, and its truncated permutation for a node.
 
 use std::array::from_fn;
-use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
 use p3_field::{PackedValue, PrimeCharacteristicRing};
@@ -31,7 +30,7 @@ static POSEIDON2: LazyLock<Poseidon2KoalaBear<16>> = LazyLock::new(default_koala
 #[derive(Default)]
 pub struct Record {
     /// For each half of an output, the input that gave it.
-    inputs: [HashMap<Digest, State>; 2],
+    inputs: [foldhash::HashMap<Digest, State>; 2],
     /// The last result of [`FieldHash::seal`].
     pub seal: Digest,
 }

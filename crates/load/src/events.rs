@@ -75,6 +75,7 @@ fn describe(refusal: &Refusal) -> String {
 }
 
 /// What the checks need of a final batch.
+#[derive(Default)]
 pub(crate) struct FinalBatch {
     pub number: u64,
     /// The height of the block that settled it.
@@ -83,8 +84,13 @@ pub(crate) struct FinalBatch {
     pub at: Duration,
     /// The [`fingerprint`] of the promise that each action keeps.
     pub promises: Vec<u64>,
+    /// Of its data, and of checking it.
     pub posted_bytes: u64,
     pub gas: u64,
+    /// All else that the ledger has charged since the run began: groups' proofs, the posts' framing,
+    /// and for a while the data of later batches.
+    pub unassigned_bytes: u64,
+    pub unassigned_gas: u64,
 }
 
 /// Stands for a promise in 8 bytes, so that millions can be kept until their receipts come.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use veil_api::ledger::{self, LedgerClient, LedgerError, LedgerStatus};
-use veil_chain::Header;
-use veil_protocol::Promise;
+use veil_chain::{Header, gas};
+use veil_protocol::{Encoded, Promise};
 use veil_wallet::Rollup;
 
 use crate::events::{Event, Events, FinalBatch, fingerprint};
@@ -34,6 +34,7 @@ impl Follower {
         }
     }
 
+    /// `reported` counts the batches that were passed on, and their own costs.
     async fn step(
         &self,
         status: &mut LedgerStatus,
@@ -51,35 +52,32 @@ impl Follower {
             let stopping = |_| LedgerError::Unavailable("this process is stopping".into());
             batches.push(spawn_blocking(move || digest(&batch, at)).await.map_err(stopping)?);
         }
-        // What the ledger charged, shared out by size: it keeps totals, not a figure for each batch.
-        let total_size: u64 = batches.iter().map(|(size, _)| size).sum();
-        for (size, mut batch) in batches {
-            let share =
-                |whole| (u128::from(whole) * u128::from(size) / u128::from(total_size)) as u64;
-            batch.posted_bytes = share(now.posted_bytes - reported.posted_bytes);
-            batch.gas = share(now.posting_gas - reported.posting_gas);
+        for mut batch in batches {
+            reported.rollup.batches += 1;
+            reported.posted_bytes += batch.posted_bytes;
+            reported.posting_gas += batch.gas;
+            batch.unassigned_bytes = now.posted_bytes.saturating_sub(reported.posted_bytes);
+            batch.unassigned_gas = now.posting_gas.saturating_sub(reported.posting_gas);
             self.events.send(Event::Final(batch));
-        }
-        if total_size > 0 {
-            *reported = now.clone();
         }
         Ok(())
     }
 }
 
-/// A batch's size, and what the checks need of it but for its costs.
+/// What the checks need of a batch, with its own costs.
 fn digest(
     ledger::FinalBatch { settlement, batch: posted }: &ledger::FinalBatch,
     at: Duration,
-) -> (u64, FinalBatch) {
+) -> FinalBatch {
     let promises = Promise::kept_by(&posted.batch, settlement.first_leg_position);
-    let batch = FinalBatch {
+    let posted_bytes = posted.batch.encode().len() as u64;
+    FinalBatch {
         number: posted.batch.number,
         included: settlement.included,
         at,
         promises: promises.map(|promise| fingerprint(&promise)).collect(),
-        posted_bytes: 0,
-        gas: 0,
-    };
-    (veil_chain::encode(posted).len() as u64, batch)
+        posted_bytes,
+        gas: gas::BYTE * posted_bytes + gas::of_batch(posted.batch.legs().count() as u64),
+        ..FinalBatch::default()
+    }
 }

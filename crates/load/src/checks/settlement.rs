@@ -64,15 +64,37 @@ impl Settled {
         Some(Verdict::Final { at: batch.at, late })
     }
 
-    /// A batch that is shared with other clients counts in proportion.
+    /// A batch that is shared with other clients counts in proportion. The ledger keeps only totals, so
+    /// the batches with actions bear equal parts of what is not any one's own.
     pub fn costs(&self) -> Costs {
         let mut costs = Costs::default();
+        let Some(Seen { batch: last, .. }) = self.batches.last() else { return costs };
+        let bearers = self.batches.iter().filter(|seen| !seen.batch.promises.is_empty()).count();
         for Seen { batch, kept } in self.batches.iter().filter(|seen| seen.kept > 0) {
-            let share = |whole| whole * kept / batch.promises.len() as u64;
+            let share = |own, unassigned| {
+                (own + unassigned / bearers as u64) * kept / batch.promises.len() as u64
+            };
             costs.actions += kept;
-            costs.posted_bytes += share(batch.posted_bytes);
-            costs.gas += share(batch.gas);
+            costs.posted_bytes += share(batch.posted_bytes, last.unassigned_bytes);
+            costs.gas += share(batch.gas, last.unassigned_gas);
         }
         costs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_that_was_posted_ahead_is_charged_to_its_own_batch() {
+        let mut settled = Settled::new(0, Duration::from_secs(1));
+        // A stranger's batch settles with the data of the run's batch beside it. Each proof is 100 bytes.
+        for (number, posted_bytes, unassigned_bytes) in [(0, 300, 100 + 3000), (1, 3000, 200)] {
+            let (promises, rest) = (vec![0; 10], FinalBatch::default());
+            settled.add(FinalBatch { number, promises, posted_bytes, unassigned_bytes, ..rest });
+        }
+        settled.batches[1].kept = 10;
+        assert_eq!(settled.costs().posted_bytes, 3100);
     }
 }

@@ -182,6 +182,7 @@ impl FakeOperator {
             promises: vec![fingerprint(promise)],
             posted_bytes: 500,
             gas: 20_000,
+            ..FinalBatch::default()
         };
         match (promise.batch, self.behaviour) {
             (FAULTY_BATCH, Behaviour::SettlesSomethingElse) => batch.promises[0] ^= 1,

@@ -1,8 +1,8 @@
 //! Builds trees and witnesses behind the receipt path, in stages that overlap: the first tells
-//! settlement of each sealed batch, the second changes the trees, and the third writes the witness
-//! and publishes the batch.
+//! settlement of each sealed batch, the second changes the trees, the third writes the witness, and the
+//! fourth publishes the batch.
 //!
-//! The last two hand their heavy work to threads of low priority, so receipts win the cores. Their
+//! The last three hand their heavy work to threads of low priority, so receipts win the cores. Their
 //! own threads keep the usual priority, because publishing takes settlement's lock.
 
 use std::io;
@@ -84,6 +84,7 @@ impl Builder {
         let ((jobs, new_jobs), (announced, queue)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (steps, built) = mpsc::channel(UNWRITTEN_MAX);
+        let (to_publish, written) = mpsc::channel(UNWRITTEN_MAX);
         let stopping = CancellationToken::new();
         let stage = |name, work: BoxFuture<'static, io::Result<()>>| {
             let stopping = stopping.clone();
@@ -95,7 +96,8 @@ impl Builder {
         let stages = vec![
             stage("announcer", Box::pin(announce(new_jobs, announced, audience.clone())))?,
             stage("builder", Box::pin(change_trees(trees, history, queue, leaf_requests, steps)))?,
-            stage("publisher", Box::pin(publish(built, witnesses, first_witness, audience)))?,
+            stage("writer", Box::pin(write(built, witnesses, first_witness, to_publish)))?,
+            stage("publisher", Box::pin(publish(written, audience)))?,
         ];
         Ok(Self { jobs, stopping, stages })
     }
@@ -189,27 +191,39 @@ fn save(trees: &mut Trees) -> SavedTrees {
     }
 }
 
-async fn publish(
+/// Passes every step on, so that the next stage keeps their order.
+async fn write(
     mut steps: mpsc::Receiver<Step>,
     witnesses: Arc<Witnesses>,
     mut first_witness: u64,
-    audience: Arc<dyn Audience>,
+    to_publish: mpsc::Sender<Step>,
 ) -> io::Result<()> {
     let (files, mut buffer) = (background::pool("witnesses", 1)?, Vec::new());
     while let Some(step) = steps.recv().await {
+        match &step {
+            Step::Publish(witness) => files.install(|| witnesses.write(witness, &mut buffer))?,
+            &Step::Forget(final_batches) => {
+                let mut settled = first_witness..final_batches;
+                first_witness = first_witness.max(final_batches);
+                files.install(|| settled.try_for_each(|batch| witnesses.delete(batch)))?;
+            }
+            Step::Save(..) => {}
+        }
+        let _ = to_publish.send(step).await;
+    }
+    Ok(())
+}
+
+async fn publish(mut steps: mpsc::Receiver<Step>, audience: Arc<dyn Audience>) -> io::Result<()> {
+    while let Some(step) = steps.recv().await {
         match step {
             Step::Publish(witness) => {
-                files.install(|| witnesses.write(&witness, &mut buffer))?;
                 let Statement { batch, inbox, .. } = &witness.statement;
                 let (actions, inbox) = (batch.actions.len(), inbox.len());
                 tracing::debug!(batch = batch.number, actions, inbox, "built a batch");
                 audience.built(Arc::new(witness.statement)).await;
             }
-            Step::Forget(final_batches) => {
-                let mut settled = first_witness..final_batches;
-                first_witness = first_witness.max(final_batches);
-                files.install(|| settled.try_for_each(|batch| witnesses.delete(batch)))?;
-            }
+            Step::Forget(_) => {}
             Step::Save(to, trees) => drop(to.send(*trees)),
         }
     }

@@ -1,12 +1,14 @@
 //! Checks one block after another, in two stages that can work on different blocks at once.
 
 use std::io;
+use std::sync::Arc;
 
+use parking_lot::RwLock;
 use veil_chain::{BadBlock, Block, ChainState, Settled, Verifier};
 use veil_protocol::{Genesis, Token};
 use veil_store::Location;
 
-use crate::spent::Spent;
+use crate::spent::{FrozenSet, Spent};
 use crate::{BadLink, Error, LateBatch, Report};
 
 /// An audit in progress. Its methods block, and use every core.
@@ -34,7 +36,7 @@ pub(crate) struct Findings {
     tokens: Vec<Token>,
     late: Vec<LateBatch>,
     /// The audit ends at the first bad link.
-    spent: Result<Spent, BadLink>,
+    spent: Result<Arc<RwLock<Spent>>, BadLink>,
 }
 
 impl Auditor {
@@ -62,7 +64,12 @@ impl Auditor {
             .map_err(|error| Error::Threads(io::Error::other(error)))?;
         Ok(Self {
             replayer: Replayer { chain: chain.clone(), verifier },
-            findings: Findings { chain, tokens, late: Vec::new(), spent },
+            findings: Findings {
+                chain,
+                tokens,
+                late: Vec::new(),
+                spent: spent.map(|it| Arc::new(it.into())),
+            },
         })
     }
 
@@ -96,9 +103,13 @@ impl Findings {
         self.spent.is_ok()
     }
 
+    pub fn frozen_set(&self) -> Option<FrozenSet> {
+        self.spent.clone().ok().filter(|_| self.chain.header().frozen).map(FrozenSet)
+    }
+
     /// Takes what the first stage made of the next block.
     pub fn take(&mut self, replayed: Result<Replayed, BadLink>) -> Result<(), Error> {
-        let Ok(spent) = &mut self.spent else { return Ok(()) };
+        let Ok(spent) = self.spent.clone() else { return Ok(()) };
         let Replayed { chain, settled } = match replayed {
             Ok(replayed) => replayed,
             Err(link) => {
@@ -107,7 +118,7 @@ impl Findings {
             }
         };
         for Settled { statement, .. } in &settled {
-            if let Err(fault) = spent.apply(statement)? {
+            if let Err(fault) = spent.write().apply(statement)? {
                 let (height, batch) = (chain.header().height, Some(statement.batch.number));
                 self.spent = Err(BadLink { height, batch, reason: fault.to_string() });
                 return Ok(());

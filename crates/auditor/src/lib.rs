@@ -14,6 +14,7 @@ use std::io;
 pub use auditor::Auditor;
 pub use report::{BadLink, Escrowed, LateBatch, Report};
 pub use source::{Progress, Until, audit_export, audit_ledger};
+pub use spent::FrozenSet;
 
 /// Why an audit could not be carried out. A chain that is invalid is a [`Report`], not an error.
 #[derive(Debug, thiserror::Error)]

@@ -16,7 +16,7 @@ use veil_protocol::Height;
 use veil_store::Location;
 
 use crate::auditor::{Replayed, Replayer};
-use crate::{Auditor, BadLink, Error, Report};
+use crate::{Auditor, BadLink, Error, FrozenSet, Report};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -34,6 +34,8 @@ pub enum Until {
 pub enum Progress {
     /// The report after one more block.
     Checked(Box<Report>),
+    /// The rollup that is being followed is frozen, so its owners need this to claim their notes.
+    Frozen(FrozenSet),
     /// The ledger that is being followed does not answer. The audit will try again.
     Waiting(LedgerError),
 }
@@ -103,6 +105,7 @@ pub async fn audit_ledger(
         match next {
             Some(Ok(block)) => {
                 findings = blocking(move || findings.take(block).map(|()| findings)).await?;
+                findings.frozen_set().into_iter().for_each(|set| progress(Progress::Frozen(set)));
                 progress(Progress::Checked(findings.report().into()));
             }
             Some(Err(error @ LedgerError::Unavailable(_))) if last.is_none() => {

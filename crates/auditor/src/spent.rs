@@ -1,6 +1,9 @@
 //! The second check on the proofs: every nullifier, kept and compared directly.
 
-use veil_protocol::{BadGenesis, Genesis, Nullifier, RollupState, Statement};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use veil_protocol::{AbsenceProof, BadGenesis, Genesis, Nullifier, RollupState, Statement};
 use veil_store::{Location, NullifierSet, aged};
 
 /// What the chain claims and the nullifiers themselves contradict.
@@ -20,6 +23,27 @@ pub enum Contradiction {
 type Checked<T> = Result<Result<T, Contradiction>, veil_store::Error>;
 
 pub struct Spent(pub NullifierSet);
+
+/// The nullifier set of a frozen rollup, which never changes again.
+#[derive(Clone)]
+pub struct FrozenSet(pub(crate) Arc<RwLock<Spent>>);
+
+impl FrozenSet {
+    /// What a claim needs, unless `nullifier` is spent. It may read the disk.
+    pub fn prove_absent(
+        &self,
+        nullifier: &Nullifier,
+    ) -> Result<Option<AbsenceProof>, veil_store::Error> {
+        let proof = self.0.read().0.open_leaf(nullifier)?;
+        Ok(proof.leaf.excludes(nullifier).then_some(proof))
+    }
+}
+
+impl std::fmt::Debug for FrozenSet {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("FrozenSet")
+    }
+}
 
 impl Spent {
     /// Expands the aged history, and checks that genesis holds nothing else.

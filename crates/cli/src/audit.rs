@@ -7,11 +7,16 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use axum::Router;
+use axum::extract::{self, State};
+use axum::http::StatusCode;
+use axum::routing::get;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
-use veil_auditor::{BadLink, Progress, Report, Until, audit_export, audit_ledger};
+use veil_auditor::{BadLink, FrozenSet, Progress, Report, Until, audit_export, audit_ledger};
 use veil_monitor::{Gauge, Monitor};
+use veil_protocol::Nullifier;
 use veil_store::Location;
 
 use crate::signal::on_interrupt;
@@ -41,7 +46,8 @@ pub struct Command {
     /// Go on checking new final blocks, until interrupted or until one is bad.
     #[arg(long)]
     follow: bool,
-    /// With --follow, serve /health, /ready and /metrics at this address.
+    /// With --follow, serve /health, /ready and /metrics at this address, and after a freeze the
+    /// proofs that `veil wallet exit --auditor` asks for.
     #[arg(long, value_name = "IP:PORT", requires = "follow")]
     monitor: Option<SocketAddr>,
     /// Where to keep the auditor's own nullifier set: 28 bytes a nullifier, and 40 more once it
@@ -85,7 +91,9 @@ impl Command {
 
     /// Serves what the result is told, for as long as that is kept.
     fn monitored(&self, stop: &CancellationToken) -> impl FnMut(&Progress) + use<> {
-        let monitor = Monitor::start(self.monitor.map(veil_monitor::Config::new), stop);
+        let (froze, frozen) = watch::channel(None);
+        let pages = Router::new().route("/unspent/{nullifier}", get(unspent).with_state(frozen));
+        let monitor = Monitor::start_with(self.monitor.map(veil_monitor::Config::new), stop, pages);
         let (height, (readiness, ready)) =
             (Gauge::<i64>::default(), watch::channel(Err("starting".into())));
         monitor.register("audit_height", "The last block that was found valid", &height);
@@ -98,9 +106,32 @@ impl Command {
                     height.set(report.height.into());
                     Ok(())
                 }
+                Progress::Frozen(set) => {
+                    froze.send_replace(Some(set.clone()));
+                    Ok(())
+                }
                 Progress::Waiting(error) => Err(error.to_string()),
             });
         }
+    }
+}
+
+/// The proof that a claim needs, in Borsh.
+async fn unspent(
+    State(frozen): State<watch::Receiver<Option<FrozenSet>>>,
+    extract::Path(nullifier): extract::Path<String>,
+) -> Result<Vec<u8>, (StatusCode, &'static str)> {
+    let nullifier = hex::FromHex::from_hex(nullifier).map(Nullifier);
+    let nullifier =
+        nullifier.map_err(|_| (StatusCode::BAD_REQUEST, "a nullifier is 56 hex digits\n"))?;
+    let set = frozen
+        .borrow()
+        .clone()
+        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "this audit has not reached a freeze\n"))?;
+    match tokio::task::spawn_blocking(move || set.prove_absent(&nullifier)).await {
+        Ok(Ok(Some(proof))) => Ok(veil_chain::encode(&proof)),
+        Ok(Ok(None)) => Err((StatusCode::NOT_FOUND, "that nullifier is spent\n")),
+        _ => Err((StatusCode::INTERNAL_SERVER_ERROR, "the nullifier set cannot be read\n")),
     }
 }
 
@@ -121,7 +152,7 @@ fn progress() -> impl FnMut(Progress) {
                 "valid up to block {height}: {batches} batches ({late_batches} late), {actions} actions"
             );
         }
-        Progress::Checked(_) => {}
+        Progress::Checked(_) | Progress::Frozen(_) => {}
         Progress::Waiting(error) => eprintln!("still trying: {error}"),
     }
 }

@@ -56,6 +56,10 @@ pub struct Exit {
     /// Go on until everything is in the ledger account, through a freeze if it comes to that.
     #[arg(long)]
     wait: bool,
+    /// After a freeze, take the proofs that notes are unspent from this `veil audit --follow --monitor`,
+    /// instead of rebuilding the nullifier set. It need not be trusted.
+    #[arg(long, value_name = "http://HOST:PORT")]
+    auditor: Option<String>,
     #[command(flatten)]
     naming: Naming,
 }
@@ -86,6 +90,9 @@ impl Withdraw {
 
 impl Exit {
     pub async fn run(self, session: &Session) -> Ended {
+        if let Some(url) = self.auditor {
+            session.auditor.get_or_init(|| url);
+        }
         let mut wallet = self.naming.open(session, "exit").await?;
         let command = self.naming.command(Request::Exit, self.wait);
         let advise = |effect: &Effect, text: &mut String| {

@@ -27,6 +27,8 @@ pub struct Session {
     pub dir: PathBuf,
     pub output: Output,
     pub target: Target,
+    /// The URL that claims take their proofs from.
+    pub auditor: OnceCell<String>,
     passphrase: OnceCell<Zeroizing<String>>,
     connection: OnceCell<Connection>,
 }
@@ -43,7 +45,14 @@ pub struct Funds {
 impl Session {
     pub fn new(dir: Option<PathBuf>, target: Target, output: Output) -> anyhow::Result<Self> {
         let dir = dir.context("give the wallet's directory with --wallet DIR")?;
-        Ok(Self { dir, output, target, passphrase: OnceCell::new(), connection: OnceCell::new() })
+        Ok(Self {
+            dir,
+            output,
+            target,
+            auditor: OnceCell::new(),
+            passphrase: OnceCell::new(),
+            connection: OnceCell::new(),
+        })
     }
 
     pub async fn open(&self) -> anyhow::Result<Wallet> {
@@ -73,6 +82,8 @@ impl Session {
         let (ledger, exchanges) = (ledger.with_patience(LEDGER_PATIENCE), self.exchanges()?);
         let connection = Connection::open(ledger, gateway, |notice| eprintln!("{notice}")).await?;
         let connection = exchanges.into_iter().fold(connection, Connection::with_exchange);
+        let connection =
+            self.auditor.get().cloned().into_iter().fold(connection, Connection::with_auditor);
         Ok(self.connection.get_or_init(|| connection).clone())
     }
 

@@ -1,8 +1,8 @@
 use std::io::{BufRead, BufReader};
 
-use veil_protocol::Receipt;
+use veil_protocol::{AbsenceProof, Digest, IndexedLeaf, MultiProof, Nullifier, Receipt};
 
-use crate::harness::{Cluster, await_deposits, block_on, eventually, stderr, success, tokens};
+use crate::harness::{Cluster, ask, await_deposits, block_on, eventually, stderr, success, tokens};
 
 #[test]
 fn an_exit_pays_every_note_once_and_undoes_no_receipt() {
@@ -56,6 +56,18 @@ fn a_waiting_exit_outlasts_a_ledger_outage() {
     assert_eq!((&report["finished"], tokens(&report)), (&true.into(), "100 USDC".into()));
 }
 
+/// Rules out every nullifier, under a root of its own.
+async fn lying_auditor() -> String {
+    let leaf = IndexedLeaf { key: Nullifier::MIN, next: Nullifier::MAX };
+    let proof =
+        AbsenceProof { index: 0, leaf, path: MultiProof { siblings: vec![Digest::ZERO; 10] } };
+    let pages = axum::Router::new().fallback(borsh::to_vec(&proof).unwrap());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, pages).into_future());
+    url
+}
+
 #[test]
 fn with_the_operator_gone_receipts_fall_overdue_and_the_phrase_gets_everything_out() {
     let cluster = Cluster::up("--block-time 600ms --exit-delay 60 --aged 1000");
@@ -85,14 +97,27 @@ fn with_the_operator_gone_receipts_fall_overdue_and_the_phrase_gets_everything_o
     let late_blocks = verdict["height"].as_u64().unwrap() - u64::from(deadline);
     assert_eq!(verdict["bond"], bond - late_blocks * bond.div_ceil(2 * 60));
 
-    let report = bob.json("exit --wait");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let output =
+        bob.run(&format!("exit --wait --json --auditor {}", runtime.block_on(lying_auditor())));
+    assert!(stderr(&output).contains("its proof is false"), "{}", stderr(&output));
+    let report = success(&output).unwrap();
     assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &true.into()));
     assert_eq!(tokens(&report), "10 USDC, 4 ETH, 2 BTC");
     assert_eq!(bob.history("trade")[1]["status"], "broken");
     assert_eq!(bob.json("challenge")["paid"]["amount"], "500");
 
     let (copy, _) = cluster.restore("copy", &phrase);
-    assert_eq!(tokens(&copy.json("exit")), "90 USDC, 1 ETH");
+    let address = veil_testkit::free_address();
+    let mut auditor = cluster.spawn(&format!("audit --follow --json --monitor {address}"));
+    let ask = |path: &str| ask(&serde_json::json!({ "monitor": address.to_string() }), path);
+    // The least nullifier is the sentinel's, which no leaf rules out.
+    eventually("the auditor", || ask(&format!("/unspent/{:056}", 0)).filter(|it| it.0 == 404));
+    assert_eq!(ask("/unspent/0").unwrap().0, 400);
+    let output = copy.run(&format!("exit --json --auditor http://{address}"));
+    auditor.kill().and_then(|()| auditor.wait()).unwrap();
+    assert!(!stderr(&output).contains("auditor"), "{}", stderr(&output));
+    assert_eq!(tokens(&success(&output).unwrap()), "90 USDC, 1 ETH");
     assert_eq!(tokens(&alice.json("exit")), "90 USDC, 1 ETH");
     assert_eq!(alice.holds(), "");
 }

@@ -31,6 +31,7 @@ pub struct Connection {
     pub(super) limits: Limits,
     pub(super) checkpoint_every: Duration,
     pub(super) read_whole_up_to: u64,
+    pub(super) auditor: Option<String>,
     /// The members of each exchange.
     pub(super) exchanges: Vec<Vec<NodeUrl>>,
     gateway: Option<GatewayClient>,
@@ -68,6 +69,8 @@ pub enum Notice {
     Broken,
     /// A wallet behind a desk cannot catch up, for this reason.
     Behind(String),
+    /// The auditor gave no true proof for a claim, for this reason.
+    AuditorFailed(String),
     /// The rollup has frozen.
     Frozen,
 }
@@ -82,6 +85,7 @@ impl Connection {
         let (rollup, limits) = (Arc::new(Rollup::fetch(&ledger).await?), Limits::default());
         let (checkpoint_every, listener) = (CHECKPOINT_EVERY, Arc::new(listener));
         Ok(Self {
+            auditor: None,
             read_whole_up_to: READ_WHOLE_UP_TO,
             ledger,
             rollup,
@@ -103,6 +107,12 @@ impl Connection {
     /// Sends its notices to `listener` instead.
     pub fn with_listener(self, listener: impl Fn(Notice) + Send + Sync + 'static) -> Self {
         Self { listener: Arc::new(listener), ..self }
+    }
+
+    /// Has claims after a freeze take their proofs from the HTTP port of an auditor, such as
+    /// `http://HOST:PORT`. It need not be trusted.
+    pub fn with_auditor(self, url: String) -> Self {
+        Self { auditor: Some(url), ..self }
     }
 
     /// Sets how often a long scan saves its place and reports. An interruption loses no more than
@@ -212,6 +222,7 @@ impl fmt::Display for Notice {
             }
             Self::Broken => write!(f, "a receipted action will never settle; {CHALLENGE}"),
             Self::Behind(cause) => write!(f, "the wallet cannot catch up: {cause}"),
+            Self::AuditorFailed(cause) => write!(f, "the auditor is of no help: {cause}"),
             Self::Frozen => {
                 f.write_str("the rollup is frozen; claim your funds with `veil wallet exit`")
             }

@@ -3,6 +3,7 @@
 //! Only two things are stored as facts: what the final ledger showed, and the receipts that have not
 //! settled yet. Every command works out the present from those, so nothing is ever rolled back.
 
+mod absence;
 mod awaiting;
 mod balance;
 mod connection;

@@ -200,3 +200,12 @@ and fails it too.
 No fault was found in the real exchange.
 
 Seeds 200 to 239, and 0 to 7, all passed at `492c0c7`, four at a time.
+
+## Real wallets under the harness
+
+The harness drove only the wallet library, through `veil load`. So it passed 240 schedules of 240 while a rerun `buy` traded twice and a refused deposit ran later: those
+faults were in what a command saves, prints and does when it is run again. The scenario `kill-wallets` runs real `veil wallet` processes, kills them at random moments and reruns
+them as the docs advise. Its checker does not ask the wallet what happened. It adds up what the commands printed, and compares that with the ledger.
+
+To see that it can fail, it was first run against release 0.2.0, with the request ids left out. Seed 300 made 617 commands, and the ledger accounts did not add up 15 times.
+The other breaches of that first run were mostly faults of the checker, which were then fixed.

@@ -41,6 +41,28 @@ At a load average of 50 those runs mostly measure the scheduler, and they gave n
 simplest. They should be repeated on an idle machine. Several processes can load one cluster, each with
 its own traders, and a burst of that size needs about 12 cores of wallet work in any case.
 
+## Whose wait it is
+
+Offered 50,000 trades a second, the tool reported waits of 20 s and could not say whether they were its own. It now records when each trade
+left, as `send_lag_ms`. That showed at once that they were: on a busy machine, a burst of 20,000 a second left 1.8 s late at p99 while the tool used under 4 cores.
+
+I blamed the purses' locks, as the section above does, since a thread that loses its core while it holds a maker's purse stops all the others. So each purse
+became a line of jobs, which whichever thread is there serves (4a9d830). Fixed shards of traders and parallel waves were considered and not built,
+because a trade needs two purses in one order.
+
+That guess was wrong, or at least not the limit. `SEED=5 benches/one-machine.sh receipts 50000 50000 3 --proof-cost 0s --block-time 3s`, alternately on an
+otherwise idle machine whose 32 cores the provers kept busy:
+
+| | Send lag p99, three runs |
+|---|---|
+| Locks (17d5cfa) | 12.2, 6.7 and 8.5 s |
+| Lines (4a9d830) | 11.1, 10.0 and 11.5 s |
+
+A profile then showed the tool using about one core, with the gate's queues near the top. The gate holds a trade until the trades that pay for it have receipts.
+It also kept each trader's payments in one token in order, so a held trade blocked its *other* trader too. That one is usually a maker, whose later trades then
+blocked their takers, and the whole run advanced by one round trip at a time. No real maker waits for a customer's proceeds. Now the side that can pay sets its
+payment aside and goes on, and only the side that is short waits (3f1dee6).
+
 ## Memory
 
 A trade is written out once it and all before it are final, so memory follows the settlement lag and not

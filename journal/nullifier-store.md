@@ -1,5 +1,7 @@
 # The nullifier store
 
+[Nullifiers beyond memory](nullifiers-beyond-memory.md) replaced the paged design that this entry chose.
+
 ## The problem
 
 The set starts at 200 million and grows by 864 million a day at peak. A replica must say exactly whether a nullifier is

@@ -1,0 +1,126 @@
+# Nullifiers beyond memory
+
+## The problem
+
+At peak the set grows by 864 million a day. The [earlier design](nullifier-store.md) kept only the keys and rebuilt the
+rest at every start: 10 to 14 s at 200 million, and by estimate 70 s at a billion on 8 cores. Once its files left the page
+cache it took 7,800 insertions a second, as each needed five reads, one after another.
+
+The aims were 60,000 insertions a second at a billion in 8 GiB, or 80% of what the disk's random reads allow; a restart
+within 15 s at any size; and no loss of speed at 200 million.
+
+## The roofline
+
+The tree's leaves are in the order spent, and an insertion changes the leaf of the key before it, which is anywhere. So it
+needs one read by key and at least one by position. Sorting a batch does not help: 4,000 keys in 8 million pages never
+share one.
+
+| Layout | Bytes a nullifier | Random reads, with the look-up | Built |
+|---|---|---|---|
+| Earlier: index, keys, leaf hashes | 68 | Index, two keys, hashes: 4, and the index again | Yes |
+| **Index, keys, next keys** | 69 | Index, keys, next keys: 3 | Chosen |
+| Index, keys, and leaves with both keys | 101 | Index, leaf: 2 | No |
+| The same with no key file | 73 | 2 | No |
+
+The third would give about 60% more insertions from one disk, for twice the sweep's writing. It would also take 22 GB at
+200 million, where our nodes have 24 GB free for everything. The fourth changes the file that replicas copy and that every
+rebuild starts from. We rejected both on this arithmetic and did not measure them.
+
+With 8 GiB at a billion, about half of the index stays cached, which leaves 2.6 reads. `fio` gave 97,000 to 251,000 random
+reads a second on our virtual disks, so the roofline is 37,000 to 97,000 insertions a second, depending on the machine.
+
+## The design
+
+- **Next keys instead of leaf hashes.** A page has 128 of them, and its other 512 bytes are just enough for the root of
+  every 8 leaves. Opening a leaf takes 30 hashes, as before, and memory holds only the levels above the pages: half a
+  byte a leaf, where it was two. The hashing also checks what was read.
+- **Overlapped reads through the page cache.** `preadv2` with `RWF_NOWAIT` takes what is cached, `fadvise` starts the
+  rest, and then the thread waits once. It needs no unsafe code and no cache of our own.
+- **Changes wait for a sweep.** Writing each through would be 60,000 random writes a second. A lap of the sweep is at most
+  33 million insertions, which bounds both the memory and what a start replays.
+- **Leaves are written in place, and the index is not.** A torn page of leaves differs only where the log overwrites it
+  again, and a stale one fails its hash. A stale page of the index would call a spent nullifier unspent, with nothing
+  to contradict it until the batch is built. So runs are immutable, and their checksums chain up to the checkpoint.
+- **The floor.** A replica starts from its last snapshot, which is behind the set. Nothing later than the checkpoint
+  before the last is written to the files, so going back is only a shorter replay, and there is no undo log.
+- **The keys stay the truth.** Any doubt about the rest means a rebuild, so the format of 0.2.0 opens unchanged.
+
+## Against libraries
+
+`9bf473b` has the program. It gives each library less than the whole job: find the key before, read its group of 8 leaves,
+and write both, with no hashing and no upper levels. Reads ran on 32 threads. All rows are one run on one 8-core node, with
+100 million entries in 620 MiB, a tenth of the target's scale. `fio` gave that node 160,000 to 173,000 reads a second.
+
+| Store | Insertions a second, in successive stretches | Read for each | Written for each | Slowest batch |
+|---|---|---|---|---|
+| RocksDB 11.8 | 35,400; 29,800; 27,800 | 16 to 22 KB | 0.8 to 1.4 KB | 187 ms |
+| fjall 3.1 | 28,600; 23,900; 9,300 | 31 to 130 KB | 0.3 to 1.2 KB | 4 s |
+| redb 5.0 | 7,400; 7,000; 6,900 | 12 to 13 KB | 24 KB | 745 ms |
+| Ours, with hashing and witnesses | 34,400; 27,100 | 16 to 19 KB | 1.0 to 1.6 KB | 203 ms |
+
+We expected to beat RocksDB easily, and at this scale we only tied. The scale is hard on our set, which took 560 MiB itself.
+That left it almost no page cache, so it probably read each index page twice. RocksDB was still slowing after 1.9 million insertions,
+because a search for the key before cannot use its filters and reads every level. Ours levels off at 12 KB at the full
+scale. RocksDB would also need the upper levels, the floor and the checks built on top, and a C++ build in every wallet.
+We did not tune it, nor run it at a billion.
+
+The earlier design, at the same size in about 800 MiB, took 11,500 a second on a node whose disk gave 97,000 reads. Ours took 22,700
+there.
+
+## At a billion
+
+One run, `--aged 1000000000 --memory-mib 2730 --batches 6000`, on 8 cores with 7.3 GiB for memory and page cache together.
+`fio` gave 130,000 reads a second before it and 133,000 after.
+
+| Insertions so far, millions | 4 | 8 | 12 | 16 | 20 | 24 |
+|---|---|---|---|---|---|---|
+| A second | 45,600 | 46,800 | 45,700 | 49,600 | 46,100 | 45,300 |
+| KB read for each | 10.1 | 11.7 | 12.0 | 12.1 | 12.2 | 12.3 |
+| Resident, MiB | 1,478 | 1,927 | 2,260 | 2,472 | 2,636 | 2,778 |
+
+The first stretch includes a pause of 12 s in which the memory was limited. By calculation the sweep and the check of the
+key file read 1.7 KB of the 12.3, which leaves 2.6 random pages, or 117,000 a second: **89% of the disk, and short of
+60,000.** At a fifth of the scale, a node whose disk gave 186,000 took 58,000 to 61,000. The restart took 3.3 s. The run was a
+little shorter than one lap of 30 million, so the last row had nearly but not quite levelled off.
+
+## At 200 million
+
+Whole batches of 2,000 swaps on 4 threads (`examples/batches.rs`), alternating with `7a88074`. Both gave the same witnesses.
+
+| | Before | After |
+|---|---|---|
+| Building a batch, ms | 32.7, 31.2, 26.0 | 37.6, 25.7, 30.1 |
+| CPU-ms | 103, 97, 80 | 110, 84, 98 |
+| Restart, s, on another node | 9.8, 9.4, 12.3 | 1.4, 1.4 |
+| First start, s | 16.9, 11.8, 11.9 | 25.6, 25.8 |
+| Resident, GiB | 8.7 | 4.4, and 14 in the page cache |
+| Disk, GB | 5.6 | 17 |
+
+Those runs of 40 batches end before the sweep has anything to write. In longer runs of the set alone, an insertion cost 13.5
+to 16.6 CPU-µs with the sweep, against 13.3 to 13.8 before, and each wrote 730 bytes where it wrote 28. So the price is three
+times the disk, a first start twice as long, and up to a fifth more CPU in the set.
+
+## What did not help
+
+These ran at 200 million in 1.9 GiB, on the node with 186,000 reads a second.
+
+**Reading the next batch ahead** (also in `9bf473b`). The keys are known early, and the disk seemed idle while a batch was
+hashed and written, so we expected a fifth more. It was slower: 27,100 insertions a second with one reading thread, 41,500
+and 44,000 with two, and 47,300 and 50,900 with four, against 57,800 without. Starting a read costs a thread
+about 18 µs, judging by the first figure, so a few threads cannot keep ahead, and the pages read for each insertion rose by a sixth.
+
+**More threads, or shorter queues.** One short run each, the last before the sweep had fully begun:
+
+| Threads × pages read together | 4 × 8 | 4 × 16 | **4 × 32** | 6 × 32 | 8 × 8 | 8 × 16 | 8 × 32 |
+|---|---|---|---|---|---|---|---|
+| Insertions a second | 47,900 | 52,300 | 61,300 | 59,900 | 51,500 | 54,700 | 58,700 |
+| Looking up 50, p99, ms | 2.8 | 3.0 | 3.2 | 4.3 | 3.4 | 4.2 | 5.3 |
+
+**`io_uring`** was not built. With `fio` it gave 145,000 reads a second through the page cache and 162,000 past it, and the
+set already makes about 160,000 there. It would save CPU, but it needs unsafe code, and containers often forbid it.
+
+## Mistakes
+
+- The first scan of a chunk's waiting changes branched on each, and was the largest item in the profile. It now tests 32 at
+  a time.
+- A model at a tenth of the scale misled us at first, because fixed overheads do not shrink with it.

@@ -59,3 +59,9 @@ fn no_fill_is_lost_or_doubled_when_the_exchange_and_the_leader_die() {
 fn no_order_or_cancel_is_undone_when_a_member_of_the_exchange_comes_back_with_an_old_disk() {
     play(203, &[KillExchange, OldDisk]);
 }
+
+#[test]
+fn what_killed_wallet_commands_report_is_what_settles() {
+    let dir = play(300, &[KillWallets, Reorgs]);
+    defects::plant(defects::IN_COMMANDS, &RunDir(dir.path().into()));
+}

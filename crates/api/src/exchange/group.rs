@@ -114,7 +114,7 @@ impl Group {
             calls.push(member.call(position, if waits { HEAD_START } else { Duration::ZERO }));
         }
         while let Ok(Some((position, greeting))) = timeout_at(deadline, calls.next()).await {
-            let known = self.members.len();
+            let (mut called, was_unknown) = (self.members.len(), self.exchange.is_none());
             match greeting.and_then(|greeting| self.learn(greeting)) {
                 Ok(Some(stream)) if Some(stream.term) > after => return Ok(stream),
                 heard => self.members[position].failure = heard.err(),
@@ -122,8 +122,14 @@ impl Group {
             if self.exchange.is_none() && self.members.iter().all(|it| it.failure.is_some()) {
                 break;
             }
+            // The head start has done its work, so the others need not sit it out.
+            if was_unknown && self.exchange.is_some() {
+                calls.clear();
+                called = 0;
+            }
             calls.push(self.members[position].call(position, REDIAL_PAUSE));
-            let named = self.members.iter().enumerate().skip(known);
+            let named =
+                self.members.iter().enumerate().skip(called).filter(|(at, _)| *at != position);
             calls.extend(named.map(|(position, member)| member.call(position, Duration::ZERO)));
         }
         let failures: Option<Vec<_>> = self.members.iter().map(|it| it.failure.clone()).collect();

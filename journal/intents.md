@@ -63,6 +63,10 @@ needs the room to say which of two equal offers on one note was taken.
   one. Quiet batches have since been kept open for up to 12 blocks, and the test in which a counterparty reads the ledger
   found both actions in one batch. Waiting that out would take 144 s with the usual blocks, and would hide nothing on a
   chain with no other traffic. The cap is now 20 s.
+- A second device at first credited any trade on an order's note to that order. The fault harness found an `orders ID` that
+  showed no fill although a taker had one. Notes are reused, and the device had given the fill to an earlier order that it
+  still believed open. A first link's salt is random and a later link's follows from the seed, so only a later link is now
+  credited without the exchange's word.
 
 ## The test
 

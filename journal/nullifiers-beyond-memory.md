@@ -124,3 +124,49 @@ set already makes about 160,000 there. It would save CPU, but it needs unsafe co
 - The first scan of a chunk's waiting changes branched on each, and was the largest item in the profile. It now tests 32 at
   a time.
 - A model at a tenth of the scale misled us at first, because fixed overheads do not shrink with it.
+
+## An hour's soak
+
+A short run of the earlier design had shown 70 to 115 bytes of a sequencer's memory for each nullifier, against 45
+documented. We ran a local cluster for an hour under `scripts/growth`, from 10 million nullifiers:
+
+```sh
+veil cluster up --dir soak --aged 10000000 --proof-cost 0s --provers 2 --prover-slots 6 --exchanges 0 --operator-funds 10000000000000
+veil load --cluster soak --out run --rate 1500 --traders 50000 --seconds 3780 &
+scripts/growth soak 60
+```
+
+**The machine was badly overloaded** (load 110 to 440 on 32 cores). The provers fell behind, so 70% of the trades were refused
+and about 450 a second were taken. Between minutes 10 and 60 the set grew by 2.59 million, for 1.29 million trades.
+
+| Disk | Growth, MB | Cause |
+|---|---|---|
+| Sequencer: keys and leaves | 72.2, 82.6 | 28 and 32 bytes a nullifier |
+| Index | 102.8 | 23.3 of entries. The rest is the older runs that the last checkpoint holds, and had levelled off by minute 30 |
+| Log of changes | 117.5 | It fills for one lap and two checkpoints. It was 204 MB at minute 54 and 186 at minute 60 |
+| Roots and checksums | 0.8 | |
+| Raft's log, snapshot and witnesses | -176.4 | They follow the backlog |
+| All of the sequencer | 199.4 | |
+| Ledger: archive | 439.5 | 340 bytes a trade |
+| Raft's log and snapshot | 449 | The log is first cut after the second snapshot, which had not come yet |
+
+We had not expected the index file to double. In a small set every run is rewritten between two checkpoints.
+
+| Memory, MB, at minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| A follower with `MIMALLOC_PURGE_DELAY=100` | 656 | 723 | 873 | 847 | 839 | 875 |
+| A follower with the default, an hour | 1,309 | 1,418 | 1,514 | 1,523 | 1,523 | 1,465 |
+| The leader | 2,276 | 2,782 | 2,872 | 2,905 | 2,923 | 2,700 |
+| A ledger replica | 685 | 696 | 689 | 704 | 806 | 761 |
+
+From minute 10 the first row grew by 85 bytes a nullifier, like the short run. From minute 30 it grew by 2 MB for 1.3 million
+nullifiers, where the set accounts for 19 MB and the samples wander by 40. So a short run measures buffers that are still filling,
+and with the default allocator setting it measures their high-water mark.
+
+The disk is accounted for in full, and the memory is not. Of the first row's 220 MB, the index and the tree are 25 by
+calculation, and the waiting changes 50 to 95. We did not trace the rest, nor why the leader holds 1.2 GB more than a follower. A
+run at full rate on an idle machine is needed to measure a slope as small as 15 bytes.
+
+One ledger replica moved 268 MB to a second directory meanwhile. At the end, a killed follower loaded its state from the
+checkpoint in 3.2 s, and was ready after 21 s, once it had applied the log since its snapshot. A follower on an empty disk was ready
+after 63 s, under load. Both were at a load average of over 400.

@@ -12,6 +12,7 @@
 //! again, and the sequencer answers each with the receipt that it gave before.
 
 mod config;
+mod credit;
 mod engine;
 mod leader;
 mod machine;

@@ -11,6 +11,8 @@ use veil_api::exchange::proto::{ExchangeMessage, Tagged};
 use veil_api::exchange::{Answer, Changed, Event, MESSAGE_BYTES_FULL, Rejection, Reply};
 use veil_protocol::{Encoded, PublicKey};
 
+use crate::credit::Credit;
+
 /// Unsent events and answers. A trader who falls further behind is cut off.
 const OUTBOX_ITEMS: usize = 1 << 16;
 
@@ -26,6 +28,7 @@ enum Outgoing {
 pub struct Outbox {
     /// Tells this stream from every other.
     pub stream: u64,
+    pub credit: Arc<Credit>,
     queue: mpsc::Sender<Outgoing>,
     overflowed: CancellationToken,
 }
@@ -54,7 +57,12 @@ impl Outbox {
     pub fn new(messages: &Messages) -> (Self, impl Future<Output = Result<(), Status>>) {
         let (queue, unsent) = mpsc::channel(OUTBOX_ITEMS);
         let overflowed = CancellationToken::new();
-        let outbox = Self { stream: rand::random(), queue, overflowed: overflowed.clone() };
+        let outbox = Self {
+            stream: rand::random(),
+            credit: Arc::default(),
+            queue,
+            overflowed: overflowed.clone(),
+        };
         let writing = async move {
             let written = overflowed.run_until_cancelled(write(unsent, messages)).await;
             written.ok_or_else(|| Status::resource_exhausted("too much lies unread; sign in again"))

@@ -112,6 +112,11 @@ fn after_a_thousand_fills_while_away_one_command_withdraws_everything() {
             let leg = (&client.fills(report.id, 0).await.unwrap()[0].leg).into();
             note = OwnedNote::successor(&seed, rollup.chain(), &note.balances, &leg).unwrap().0;
             filled += 1;
+            if filled == FILLS / 2 {
+                // By now its notes are not looked up. A false one costs the maker nothing.
+                let report = client.place(sign(&invented)).await.unwrap();
+                assert!(report.fills == 0 && report.ending.is_some());
+            }
         }
     });
     assert_eq!(alice.json("withdraw all T3")["funds"][0]["amount"], "7000");

@@ -63,8 +63,13 @@ impl Audience {
 
     pub fn tell(&mut self, events: &[(PublicKey, Event)], markets: Vec<Pair>) {
         for (trader, event) in events {
-            let streams = self.streams.get(trader).into_iter().flat_map(BTreeMap::values);
-            streams.for_each(|stream| stream.outbox.tell(event));
+            let Some(streams) = self.streams.get(trader) else { continue };
+            streams.values().for_each(|stream| stream.outbox.tell(event));
+            // To one stream, or more streams would multiply it.
+            if let Event::Filled(_) = event {
+                let earner = streams.values().nth(rand::random_range(0..streams.len()));
+                earner.into_iter().for_each(|stream| stream.outbox.credit.earn());
+            }
         }
         if !self.watchers.is_empty() {
             self.changed.extend(markets);

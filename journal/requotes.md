@@ -66,3 +66,34 @@ signatures to a pool.
 
 The trees were persistent only so that a snapshot could share them. Now a snapshot shares the orders alone, and a member
 rebuilds the indexes when it restores one. The random test compares rebuilt indexes with live ones after every step.
+
+On separate machines it then took 70 to 95 µs a fill in most samples, and up to 150 in a few.
+
+## The lookup of a new note
+
+With that engine, three exchanges carried 10,342 fills a second for ten minutes, at a median of 39 to 44 ms. The parts that have
+histograms explained less: two commits of 4 to 7 ms, and 15 ms at a gateway. Batches of repricings, which need one commit, took
+19 to 23 ms. They wait behind their stream's placements, and each of those waited for the operator to say that its note exists.
+
+| Option | Result |
+|---|---|
+| Look every note up first | The figures above |
+| Skip notes that this exchange's own fills made | Not built. Traders' first orders would still hold up their streams |
+| Never look up | Not built. A free order on a false note would hold a market up for the second that the sequencer parks its match |
+| **Each fill earns its stream two unchecked orders** | A median of 28 to 31 ms, on the same machines |
+
+The two runs differ in more than that: the second had fewer traders, empty books and 100 seconds. The first run's median also
+fell from about 50 ms to about 35 over its ten minutes. The first design is the parent of the commit "Let a trader who pays for
+fills place orders without a lookup".
+
+The cost is that one trade with oneself now buys four such stalls of a market, where a badly signed second link bought one.
+
+## What is left
+
+The p99 is 95 to 112 ms at best, against a target of 50. One of three loads had 639 ms, over half of it spent waiting in the load tool,
+with a median of 223 ms inside the cluster in its one busy second. Ordinary seconds have a p99 of 35 to 75 ms, and some have
+100 to 250. Snapshots, of the exchanges and of the sequencer, are the first suspect, and were not tested. The next things to try:
+
+- Tell traders of a receipt before it is logged, as 0.2.0 did. That saves one commit.
+- Check signatures in batches across streams, which should halve the leader's largest cost in a busy second.
+- Keep a snapshot from encoding and encrypting some 300 MB of ended orders in one piece.

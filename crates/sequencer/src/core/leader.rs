@@ -21,6 +21,9 @@ const ENTRY_ACTIONS_MAX: usize = 128;
 const IN_LOG_MAX: usize = 1 << 14;
 /// So that a gateway can tell a slow log from a leader that is gone.
 const SILENCE_MAX: Duration = Duration::from_millis(250);
+/// While the log is this far behind, no stream has credit. A new stream knows nothing of what the
+/// ones before it left there.
+const JAMMED_AFTER: Duration = Duration::from_secs(1);
 /// See [`Grant::beat`].
 const BEAT: Duration = Duration::from_millis(50);
 
@@ -32,6 +35,8 @@ pub struct Leader {
     traffic: Traffic,
     /// The groups of actions that are proposed and not yet applied, in order.
     in_log: VecDeque<Vec<Logged>>,
+    /// When each group that has no verdict yet was proposed.
+    proposed_at: VecDeque<Instant>,
     actions_in_log: usize,
     streams: BTreeMap<StreamId, Stream>,
 }
@@ -54,6 +59,7 @@ impl Leader {
             triage: Triage::new(now),
             traffic: Traffic::new(now),
             in_log: VecDeque::new(),
+            proposed_at: VecDeque::new(),
             actions_in_log: 0,
             streams: BTreeMap::new(),
         }
@@ -102,6 +108,7 @@ impl Leader {
 
     pub fn decided(&mut self, group: Vec<Logged>, verdicts: Vec<Verdict>) {
         self.actions_in_log -= group.len();
+        self.proposed_at.pop_front();
         self.for_each_woken(&group, Credit::done);
         group.into_iter().zip(verdicts).for_each(|(it, verdict)| self.triage.logged(it, verdict));
     }
@@ -132,7 +139,7 @@ impl Leader {
             Ok(())
         };
         self.triage.sort(book, &mut admit, now, unix_seconds)?;
-        self.propose(outputs);
+        self.propose(now, outputs);
         self.reply(book, now, outputs);
         Ok(())
     }
@@ -163,7 +170,7 @@ impl Leader {
         outputs.extend(read.map(|from| Output::ReadInbox { from }));
     }
 
-    fn propose(&mut self, outputs: &mut Vec<Output>) {
+    fn propose(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         loop {
             let count = self.triage.for_log.len().min(ENTRY_ACTIONS_MAX);
             let gathered = worth_sending(self.actions_in_log).min(ENTRY_ACTIONS_MAX);
@@ -174,6 +181,7 @@ impl Leader {
             outputs.push(Output::Propose { epoch: self.epoch, command: Command::Actions(entries) });
             self.for_each_woken(&group, Credit::wake);
             self.in_log.push_back(group);
+            self.proposed_at.push_back(now);
             self.actions_in_log += count;
         }
     }
@@ -191,14 +199,17 @@ impl Leader {
         let (state, wants_broadcast) = (book.state(), self.traffic.is_heavy(now));
         let beat = (now - self.since).div_duration_f64(BEAT) as u64 as u32;
         let terms = Some((state.charter.revision, *book.rules()));
+        let is_jammed = self.proposed_at.front().is_some_and(|at| now - *at > JAMMED_AFTER);
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
             if stream.has_news || has_new_terms || now >= stream.told_at + SILENCE_MAX {
                 (stream.has_news, stream.told_at) = (false, now);
                 let terms = || Terms { charter: state.charter.clone(), height: state.height };
+                let grant = stream.credit.grant(now);
+                let window = if is_jammed { 0 } else { grant.window };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
-                    grant: Grant { wants_broadcast, beat, ..stream.credit.grant(now) },
+                    grant: Grant { wants_broadcast, beat, window, ..grant },
                     terms: has_new_terms.then(terms),
                 };
                 outputs.push(Output::Reply { stream: id, reply });

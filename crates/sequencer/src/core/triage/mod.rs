@@ -23,6 +23,8 @@ use crate::parcel::{ActionId, ActionRef};
 pub const PARKING_TIME: Duration = Duration::from_secs(1);
 /// About 170 MB.
 const PARKED_MAX: usize = 1 << 16;
+/// Refusals on their way through the log. Parked resends take no credit, so thousands can fall due at once.
+const DECLINED_MAX: usize = 128;
 
 /// What is kept of a request until it is answered.
 pub struct Ticket {
@@ -61,6 +63,7 @@ pub struct Triage {
     /// The successors of admitted actions that the book has not applied, with their copies.
     expected: HashMap<Commitment, usize>,
     admitted: usize,
+    declined: usize,
     /// The successors of lately refused actions, in two generations. Nothing waits for these.
     /// A refusal that says when to retry is kept, for the actions built on them.
     doomed: [HashMap<Commitment, Option<Refusal>>; 2],
@@ -91,6 +94,7 @@ impl Triage {
             parked_max: PARKED_MAX,
             expected: HashMap::default(),
             admitted: 0,
+            declined: 0,
             doomed: Default::default(),
             doomed_since: now,
             for_log: VecDeque::new(),
@@ -109,6 +113,7 @@ impl Triage {
 
     /// Takes back an action with the verdict of the log.
     pub fn logged(&mut self, Logged { ticket, entry: (_, _, decline) }: Logged, verdict: Verdict) {
+        self.declined -= usize::from(decline.is_some());
         if decline.is_none() {
             self.admitted -= 1;
             for leg in ticket.action.legs() {
@@ -199,7 +204,8 @@ impl Triage {
         request.resend |= legs.iter().any(|leg| self.expected.contains_key(&leg.successor));
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
-        } else if book.has_room_for_tombstone() {
+        } else if book.has_room_for_tombstone() && self.declined < DECLINED_MAX {
+            self.declined += 1;
             self.log(request, Some(refusal));
         } else {
             self.decide(request.ticket, Verdict::Undecided);

@@ -35,5 +35,9 @@ Real proofs would take nearly all of the time, so they are an option.
 
 ## What it found
 
-No lost receipt or wrong answer in the first 1,800 schedules. Every failure was in a burst on a slow link, and [slow-links.md](slow-links.md) has the causes.
+No lost receipt or wrong answer in the first 1,800 schedules. In those, every failure was in a burst on a slow link, and [slow-links.md](slow-links.md) has the causes.
 One was in a check: a refusal counted as slow although the trade had waited through a whole fault.
+
+A later seed showed a flaw of the simulator. A task that syncs several times in one step is charged for all at once, so a slow disk can outlast
+its fault by seconds. Ending the fault only when that time has passed left another seed too little healthy trading, so the traffic must be
+extended too. That is not done.

@@ -57,3 +57,24 @@ for each, so bytes are counted instead, from when an answer is encoded until it 
 At first each client had 64 MiB until all held 512 MiB, and 256 KiB after that. Eight hoarders could then deny every page to everyone
 else. Now a client's share is an eighth of what is left, so something is always left. A hoarder was also cut off only when it was over
 its share, which one that asks for pages of 4 MiB never quite is. It is now cut off at half.
+
+With 1,200 unread pages of 4.3 MB on four connections, a replica's peak went from 310 to 802 MiB, and a reader at the same address was
+then given its page. That is far more than the 64 MiB that was held. I take the rest to be pages that were made and dropped, which the
+allocator kept, but did not confirm it. Requests that are sent slowly and never finished are not counted at all.
+
+## With real processes
+
+Through a proxy of 0.5 Mbit/s with an endless queue, `restore` read 4.6 MB in 96 s and `audit` 8.0 MB in 131 s, once each on a crowded
+machine. The link alone needs 74 and 128 s.
+
+Under the stricter harness, one run of `slow-log,drop-replies` collapsed with the link full: 12.7 MB of log for 2,867 receipts. My reading is
+that resends whose parents were missing were parked by the thousand, which takes no credit, and were then all refused through the log, again for
+each copy. So at most 128 refusals are now on their way through the log, and no stream has credit while the log is a second behind. Three
+further runs kept their service, but that build also counted woken actions against credit, so I cannot say which change did it.
+
+**Still wrong:** that scenario takes the leader to between 963 and 1,456 MiB, against a limit of 1,024. In the one run that I sampled, nearly all
+was huge pages, and it rose as 56 threads started. I guessed at too many workers, but confined to 16 cores it still reached 1,252 MiB. Look next at
+the retries that are looked up after a broken stream.
+
+Also, when broken connections leave every client on one gateway whose link carries 25 trades a second, it gives as few as 12 receipts a second.
+That is just under what `CapacityIsUsed` asks, and failed 1 of 12 seeds of `burst,reset-connections`.

@@ -9,6 +9,20 @@ use crate::{Refusal, ensure};
 /// A penalty is this fraction of the bond at genesis.
 const PENALTIES_IN_BOND: u64 = 1000;
 
+fn penalty(ledger: &LedgerParams) -> u64 {
+    ledger.bond.div_ceil(PENALTIES_IN_BOND)
+}
+
+/// Rule C3: what goes to a false leg's owner, of all that the leg has cost.
+pub(crate) fn owners_share(taken: u64) -> u64 {
+    taken / 2
+}
+
+/// What the owner of a false leg is paid, once the bond has covered its whole penalty.
+pub fn full_compensation(ledger: &LedgerParams) -> u64 {
+    owners_share(penalty(ledger))
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bond {
     left: u64,
@@ -36,7 +50,7 @@ impl Bond {
             left: ledger.bond,
             forfeited: 0,
             late_batches: 0,
-            penalty: ledger.bond.div_ceil(PENALTIES_IN_BOND),
+            penalty: penalty(ledger),
             per_late_block: ledger.bond.div_ceil(2 * u64::from(ledger.exit_delay.max(1))),
             charged_to: 0,
             challenged_to: 0,
@@ -112,7 +126,7 @@ impl Bond {
     ) -> Result<(), Refusal> {
         ensure(height > deadline, Refusal::ReceiptNotDue { deadline })?;
         let from = deadline.max(self.charged_to).max(self.challenged_to);
-        ensure(height > from, Refusal::AlreadyPunished)?;
+        ensure(height > from, Refusal::LatenessCharged)?;
         let taken = self.take_for(signer, self.cost_of_blocks(from, height))?;
         self.prepaid = self.prepaid.saturating_add(taken);
         self.challenged_to = height;

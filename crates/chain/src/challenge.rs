@@ -10,6 +10,7 @@ use veil_protocol::{
 };
 
 use crate::accounts::Payment;
+use crate::bond::owners_share;
 use crate::persistent::Map;
 use crate::rollup::Rollup;
 use crate::{Hash, Refusal, ensure, final_height};
@@ -44,8 +45,8 @@ pub(crate) struct Disputes {
     genesis_notes: u64,
     /// The position of the first note of the batches at each recent height.
     first_positions: Map<Height, u64>,
-    /// The nullifier and commitment of each leg that has cost a penalty.
-    punished: Map<Hash, ()>,
+    /// What each false leg has cost so far, by its nullifier and commitment.
+    punished: Map<Hash, u64>,
     /// What waits for the owners of those legs.
     owed: Map<Nullifier, u64>,
 }
@@ -147,13 +148,16 @@ impl Rollup {
 
     /// Rule C3. The owner's half is set aside now, so it does not matter who challenges first. The
     /// other half is burned, or the operator could take back its bond with receipts to itself.
+    ///
+    /// What the bond cannot pay stays due, or one base unit of it would settle any leg for good.
     fn punish(&mut self, signer: &PublicKey, leg: &ReceiptLeg) -> Result<(), Refusal> {
         let name = Hash::of("veil/ledger/false-leg", &(leg.nullifier, leg.commitment));
-        ensure(!self.disputes.punished.contains_key(&name), Refusal::AlreadyPunished)?;
-        let taken = self.bond.take_for(signer, self.bond.penalty())?;
-        self.disputes.punished.insert(name, ());
+        let before = self.disputes.punished.get(&name).copied().unwrap_or(0);
+        ensure(before < self.bond.penalty(), Refusal::AlreadyPunished)?;
+        let after = before + self.bond.take_for(signer, self.bond.penalty() - before)?;
+        self.disputes.punished.insert(name, after);
         let owed = self.disputes.owed.entry(leg.nullifier).or_default();
-        *owed = owed.saturating_add(taken / 2);
+        *owed = owed.saturating_add(owners_share(after) - owners_share(before));
         Ok(())
     }
 }

@@ -68,10 +68,13 @@ impl OpenBlock {
             ensure(transaction.nonce() == expected, Refusal::NonceAhead { expected })?;
             sender.nonce += 1;
         }
-        let mut gas = gas::of_call(transaction.call());
+        let (mut gas, funds) = (gas::of_call(transaction.call()), sender.holdings.get(Asset::FEE));
         sender.pay(gas::cost(gas))?;
         let operator = self.state.charter().operator;
         let payments = self.call(transaction, &mut sender, &mut gas, verifier)?;
+        if transaction.piece().is_some() {
+            self.state.rollup.allow_refill(funds - sender.holdings.get(Asset::FEE));
+        }
         self.state.accounts.put(transaction.sender(), sender);
         self.state.accounts.credit(payments);
         // Rule D5. It comes last, because the sender may be the old operator.

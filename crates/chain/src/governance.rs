@@ -7,7 +7,7 @@ use veil_protocol::{
 };
 
 use crate::accounts::Payment;
-use crate::{ChainState, Refusal, ensure};
+use crate::{ChainState, POSTING_FLOAT, Refusal, ensure};
 
 const DECREE_DOMAIN: &str = "veil/ledger/decree";
 const CONSENT_DOMAIN: &str = "veil/ledger/operator-consent";
@@ -122,6 +122,8 @@ impl ChainState {
             Decree::OperatorKey { key, .. } => {
                 charter.operator = *key;
                 rollup.drop_uploads();
+                // A thief may have left nothing to post with.
+                rollup.allow_refill(POSTING_FLOAT);
             }
             Decree::ReceiptKey(key) => {
                 let retired = std::mem::replace(&mut charter.receipt_key, *key);

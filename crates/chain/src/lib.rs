@@ -31,6 +31,7 @@ mod verifier;
 
 pub use accounts::{Account, Holdings};
 pub use block::{Block, FINALITY_DEPTH, Header, Limits, Place, final_height};
+pub use bond::full_compensation;
 pub use challenge::{Challenge, Evidence, HEIGHTS_REMEMBERED};
 pub use execute::{Effects, OpenBlock};
 pub use governance::{Decree, FEE_NOTICE_BLOCKS, SignedDecree};

@@ -74,7 +74,7 @@ pub enum Refusal {
     BadEvidence,
     #[error("the receipt's batch settled too long ago to be challenged under the first rules")]
     ChallengeTooLate,
-    #[error("the bond has paid for this already (rule C3, or C6 for lateness)")]
+    #[error("the bond has paid for this already (rule C3)")]
     AlreadyPunished,
     #[error("the operator has no bond left (rule C8); it can add more with `veil operator bond`")]
     NoBond,
@@ -124,4 +124,6 @@ pub enum Refusal {
         veil_protocol::GROUP_BATCHES_MAX
     )]
     MalformedGroup,
+    #[error("the bond has paid for the lateness so far (rule C6); the receipt may still break")]
+    LatenessCharged,
 }

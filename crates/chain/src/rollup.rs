@@ -75,6 +75,9 @@ pub(crate) struct Rollup {
     pub batch_records: BatchRecords,
     /// The fees that the governor can collect.
     pub fees_earned: u128,
+    /// The most that fees may still bring to the operator's account. Only posts raise it, or a thief
+    /// could empty that account in every block until the fees were gone.
+    pub refillable: u128,
     pub frozen: bool,
     /// The keys that were revoked before they could be spent, and whose notes are not claimed yet.
     pub parked: Map<Nullifier, ()>,
@@ -99,6 +102,7 @@ impl Rollup {
             disputes: Disputes::new(genesis.state.notes.leaves()),
             batch_records: BatchRecords::default(),
             fees_earned: 0,
+            refillable: POSTING_FLOAT,
             parked: Map::default(),
             frozen: false,
             claimed: Map::default(),
@@ -233,10 +237,16 @@ impl Rollup {
         refunds
     }
 
+    /// Rule D4: fees may make up for what a post has cost.
+    pub fn allow_refill(&mut self, cost: u128) {
+        self.refillable = POSTING_FLOAT.min(self.refillable + cost);
+    }
+
     /// Rule D4: the fees that go to the operator's account, which holds `funds`.
     pub fn refill(&mut self, funds: u128) -> Option<Payment> {
-        let amount = self.fees_earned.min(POSTING_FLOAT.saturating_sub(funds));
+        let amount = self.fees_earned.min(self.refillable).min(POSTING_FLOAT.saturating_sub(funds));
         self.fees_earned -= amount;
+        self.refillable -= amount;
         (amount > 0).then_some(Payment { to: self.charter.operator, asset: Asset::FEE, amount })
     }
 

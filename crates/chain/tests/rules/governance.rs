@@ -110,6 +110,39 @@ fn d4_fees_go_to_an_operator_that_is_short_of_funds_for_posts() {
 }
 
 #[test]
+fn d4_a_stolen_operator_key_cannot_draw_out_the_fees_by_emptying_its_account() {
+    let mut world = World::credulous(|_| ());
+    world.decree(Decree::SetFee(Fee::MAX)).unwrap();
+    world.fund("ann", &[(Asset::FEE, 1 << 40), (USDC, 2)]);
+    let balances = Balances::of(1 << 39, &[(USDC, 1)]).unwrap();
+    world.call("ann", Call::Deposit(vec![NewNote { lock: Lock(Digest::ZERO), balances }])).unwrap();
+    let notes: [Held; 12] = world.notes();
+    world.wait(FEE_NOTICE_BLOCKS);
+    let actions = notes.iter().map(|note| world.rollup.owner.withdraw(note).0).collect();
+    world.settle(actions);
+    let fees = world.state.fees_earned();
+    assert!(fees > 2 * POSTING_FLOAT);
+
+    for _ in 0..10 {
+        let loot = world.state.operator_funds().saturating_sub(1000);
+        world.call("operator", transfer("thief", Asset::FEE, loot)).unwrap();
+    }
+    let left = world.state.fees_earned();
+    assert!(fees - left <= POSTING_FLOAT, "{left} of {fees} are left");
+
+    // Fees still pay for posts.
+    world.call("ann", transfer("operator", Asset::FEE, 1_000_000)).unwrap();
+    world.call("ann", deposit(1, USDC, 1)).unwrap();
+    world.wait(FINALITY_DEPTH);
+    let funds = world.state.operator_funds();
+    world.settle(Vec::new());
+    assert_eq!(world.state.operator_funds(), funds);
+
+    world.decree(Decree::operator_key(&world.chain, &key("successor"))).unwrap();
+    assert_eq!(world.balance(&id("successor"), Asset::FEE), POSTING_FLOAT);
+}
+
+#[test]
 fn d5_a_replaced_operator_key_loses_its_funds_and_its_say_and_proofs_stay_good() {
     let mut world = World::new();
     let [note] = world.notes();

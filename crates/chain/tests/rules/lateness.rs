@@ -113,6 +113,18 @@ fn c6_anyone_can_charge_for_an_overdue_receipt_and_no_block_is_charged_twice() {
 }
 
 #[test]
+fn c6_a_second_challenge_in_a_block_is_told_that_the_receipt_may_still_break() {
+    let mut case = receipted();
+    case.world.fund("ann", &[]);
+    case.approach(1);
+    let receipt = case.promise.clone().sign(&case.world.chain, &key("receipts"));
+    let challenge = Challenge { receipt, signer: id("receipts"), leg: 0, evidence: None };
+    let call = Call::Challenge(challenge.into());
+    let both = ["operator", "ann"].map(|who| case.world.sign(who, call.clone()));
+    assert_eq!(case.world.block(&both), [Ok(()), Err(Refusal::LatenessCharged)]);
+}
+
+#[test]
 fn c6_the_operator_cannot_skip_old_blocks_by_challenging_a_recent_receipt_of_its_own() {
     let mut case = receipted();
     case.approach(80);

@@ -201,6 +201,22 @@ fn c3_c7_whoever_challenges_the_owner_alone_is_paid_and_once() {
 }
 
 #[test]
+fn c3_a_token_top_up_of_an_empty_bond_does_not_buy_off_a_false_leg() {
+    let mut case = Receipted::new(|_| ());
+    (0..1000).for_each(|number| case.challenge(&false_promise(number), None).unwrap());
+    let promise = Promise { deadline: Height::MAX, ..case.promise.clone() };
+    for top_up in [1, 1, 1, 2 * PENALTY] {
+        case.world.call("stranger", Call::Bond(top_up)).unwrap();
+        case.challenge(&promise, None).unwrap();
+    }
+    assert_eq!(case.challenge(&promise, None), Err(Refusal::AlreadyPunished));
+    assert_eq!(case.world.state.header().bond, PENALTY + 3);
+    case.compensate(&case.spent.keys.clone(), "ann").unwrap();
+    assert_eq!(case.world.balance(&id("ann"), Asset::FEE), u128::from(PENALTY / 2));
+    assert_eq!(full_compensation(&case.world.genesis.ledger), PENALTY / 2);
+}
+
+#[test]
 fn c8_an_empty_bond_stops_deposits_until_anyone_tops_it_up() {
     let mut case = Receipted::new(|genesis| genesis.ledger.bond = 1);
     case.challenge(&false_promise(0), None).unwrap();

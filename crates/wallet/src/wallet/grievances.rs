@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use veil_chain::Refusal;
+use veil_chain::{Refusal, full_compensation};
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::receipts::Receipted;
@@ -46,12 +46,8 @@ impl Wallet {
         let results = try_join_all(grievances.into_iter().map(|each| self.press(each))).await?;
 
         self.take_directory().await?;
-        let is_closed = |result: &&Challenged| {
-            result.paid > 0
-                || matches!(result.verdict, Err(Refusal::ReceiptKept | Refusal::AlreadyPunished))
-        };
-        let closed = Vec::from_iter(results.iter().filter(is_closed).map(|it| &it.receipt));
-        self.state.grievances.retain(|grievance| !closed.contains(&&grievance.receipt));
+        let full = full_compensation(&self.rollup().genesis().ledger);
+        self.state.grievances.retain(|it| !results.iter().any(|result| it.is_met(result, full)));
         self.save().map(|()| results)
     }
 
@@ -102,5 +98,13 @@ impl Wallet {
 impl Grievance {
     fn of(held: &Receipted) -> Self {
         Self { receipt: held.receipt.clone(), spent: held.spent.clone() }
+    }
+
+    /// Whether no later challenge could pay more. A bond that ran short pays the rest after a top-up.
+    fn is_met(&self, result: &Challenged, full_for_a_leg: u64) -> bool {
+        let is_paid = result.paid > 0 && result.paid >= full_for_a_leg * self.spent.len() as u64;
+        let is_over =
+            matches!(result.verdict, Err(Refusal::ReceiptKept | Refusal::AlreadyPunished));
+        result.receipt == self.receipt && (is_paid || is_over)
     }
 }

@@ -266,11 +266,13 @@ fn a_market_order_shows_what_it_paid_and_a_taker_is_renewed_until_it_is_filled()
 }
 
 #[test]
-fn another_chains_gateway_is_named_as_such() {
+fn another_chains_gateway_is_named_as_such_and_stops_no_exit() {
     let [ours, other] = [(); 2].map(|()| Cluster::up("--block-time 1s"));
     let (alice, _) = ours.trader("alice", "1 FEE");
     let gateway = &other.target().gateway_urls().unwrap()[0];
     for line in ["balance", "withdraw 0.5 FEE"] {
         alice.fails(&format!("{line} --gateway {gateway}"), "another chain");
     }
+    let report = alice.json(&format!("exit --wait --gateway {gateway}"));
+    assert_eq!((&report["finished"], alice.holds().as_str()), (&true.into(), ""));
 }

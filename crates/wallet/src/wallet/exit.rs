@@ -4,10 +4,9 @@
 //! revoked at the same time. So one exit delay later each note has been paid or is parked, or else the
 //! rollup has frozen, and a claim pays it at once.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::LINKS_MAX;
 use veil_chain::{BLOCK_REVOCATIONS_MAX, Call, Limits, REVOCATIONS_MAX, Refusal};
-use veil_protocol::{Asset, Height, NoteKeys, Revocation};
+use veil_protocol::{Asset, NoteKeys, Revocation};
 
 use super::awaiting::Goal;
 use super::exposure::Exposure;
@@ -19,13 +18,6 @@ use crate::{Mark, OwnedNote, Totals, totals};
 
 /// The keys that one round revokes ahead of the funds. The next round goes on with any others.
 const ROUND_REVOCATIONS: usize = 4 * BLOCK_REVOCATIONS_MAX as usize;
-
-/// An exit that has begun, and has not been seen to end.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Leaving {
-    began: Height,
-    last_demand: Height,
-}
 
 impl Wallet {
     /// Demands every note. Another round claims those that were parked or frozen.
@@ -79,18 +71,29 @@ impl Wallet {
     async fn sync_to_leave(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
         self.settled.doubt_all();
-        self.sync().await
+        match self.sync().await {
+            // No answer from a gateway or an exchange may end an exit. Any other fault comes again.
+            Err(error) if !error.is_ledger_outage() => {
+                let mut view = self.sync_with_ledger().await?;
+                self.apply_receipts(&mut view);
+                Ok(view)
+            }
+            synced => synced,
+        }
     }
 
     async fn demand_notes(&mut self, view: &View) -> Result<(), Error> {
         let (opened, revoked) = self.to_demand(view);
         let mut calls = self.open_notes(view, &opened).await?;
+        let mut is_demand = calls.iter().any(|call| matches!(call, Call::Exit(_)));
         if !view.ledger.finalized.frozen {
             let demanded = opened.iter().map(|(_, note)| note).chain(&revoked);
             let ahead =
                 self.keys_ahead(view, demanded.filter(|it| !view.is_parked(&it.nullifier())));
             let mut keys = Vec::from_iter(revoked.into_iter().map(|note| note.keys).chain(ahead));
-            if calls.is_empty() && keys.is_empty() && self.is_time_to_prod(view) {
+            is_demand |= !keys.is_empty();
+            // Whatever else is sent. A claim, a repeat or a refused exit makes no inbox entry.
+            if self.is_time_to_prod(view) {
                 keys.push(NoteKeys::from_material(rand::random()));
             }
             calls.extend(self.revocations(&keys, &view.ledger.settings.limits));
@@ -98,10 +101,14 @@ impl Wallet {
         if calls.is_empty() {
             return Ok(());
         }
-        let began = self.state.leaving.map_or(view.height(), |leaving| leaving.began);
-        self.state.leaving = Some(Leaving { began, last_demand: view.height() });
+        if is_demand {
+            let expiry = self.rollup().expiry(view.height(), SHORT_LIFETIME);
+            self.state.leaving.get_or_insert_default().prod_after(expiry);
+        }
         let sent = self.transact_with_gas(view, calls).await;
-        sent.inspect_err(|_| self.state.signatures.doubt_revocations())
+        sent.inspect_err(|_| self.state.signatures.doubt_revocations())?;
+        self.state.leaving.iter_mut().for_each(|leaving| leaving.prodded(view.height()));
+        Ok(())
     }
 
     async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
@@ -155,13 +162,10 @@ impl Wallet {
         self.state.signatures.take_successors(&self.seed, chain, ROUND_REVOCATIONS)
     }
 
-    /// The operator can keep using expired signatures until it must take in a later inbox entry. So
-    /// one entry is sent as soon as all the short-lived ones have expired.
+    /// A deposit that still waits counts as funds, because an order can be signed on it too.
     fn is_time_to_prod(&self, view: &View) -> bool {
-        self.state.leaving.is_some_and(|Leaving { began, last_demand }| {
-            let expiry = self.rollup().expiry(began, SHORT_LIFETIME);
-            last_demand <= expiry && expiry < view.height() && self.settled.notes().next().is_some()
-        })
+        let has_funds = self.settled.notes().next().is_some() || view.notes().next().is_some();
+        has_funds && self.state.leaving.as_ref().is_some_and(|it| it.owes_prod(view.height()))
     }
 
     fn revocations(&self, keys: &[NoteKeys], limits: &Limits) -> Vec<Call> {

@@ -17,6 +17,7 @@ mod funding;
 mod grievances;
 mod history;
 mod intent;
+mod leaving;
 mod notes;
 mod offers;
 mod openings;
@@ -40,7 +41,6 @@ pub use self::connection::{Connection, Notice};
 use self::desk::Board;
 pub use self::desk::{Desk, Lifeline, News, Quote, Quoted, Requote, Requoted, Standing};
 pub use self::error::Error;
-use self::exit::Leaving;
 use self::exposure::Exposures;
 use self::flight::Flight;
 pub use self::grievances::Challenged;
@@ -53,6 +53,7 @@ pub use self::intent::{
     WithdrawRequest, Withdrawn, may_have_run,
 };
 use self::intent::{Intent, Running};
+use self::leaving::Leaving;
 use self::offers::OpenOffer;
 use self::orders::Tracked;
 pub use self::orders::{Order, OrderFill, OrderName, OrderState, Orders};

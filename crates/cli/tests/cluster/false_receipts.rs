@@ -20,7 +20,7 @@ fn a_wallet_refuses_a_receipt_that_is_false_on_arrival_and_is_paid_for_it() {
     let (alice, phrase) = cluster.trader("alice", "100 USDC 1 FEE");
     await_deposits(&[&alice]);
     for (name, lie) in lies {
-        alice.await_final();
+        alice.await_all_rows(&["final", "late", "broken"]);
         let (gateway, before) =
             (runtime.block_on(serve_lies(&cluster, Lies { promise: lie, ..TRUTH })), bond());
         let output = alice.run(&format!("withdraw 1 USDC --gateway {gateway}"));

@@ -171,11 +171,15 @@ impl Trader<'_> {
     }
 
     pub fn await_final(&self) {
+        self.await_all_rows(&["final", "late"]);
+    }
+
+    /// Waits until each row of the history has one of these statuses.
+    pub fn await_all_rows(&self, statuses: &[&str]) {
         eventually("finality", || {
             let history = self.json("history");
             let mut rows = history["history"].as_array().unwrap().iter();
-            rows.all(|row| ["final", "late", "broken"].iter().any(|over| row["status"] == *over))
-                .then_some(())
+            rows.all(|row| statuses.iter().any(|status| row["status"] == *status)).then_some(())
         });
     }
 

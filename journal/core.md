@@ -73,6 +73,9 @@ the wrong trade on a slow link or at a low rate, so the leader asks for it only 
   gateways, so many actions are parked for a moment and then enter the log anyway. On the harness's slow log, about 2,000
   got in on 512 of credit. Gateways heard nothing for 3 s, and blamed the quorum. A woken action now takes credit again, and the
   leader speaks at least four times a second.
+- **The runtime's blocking pool is no pool of workers.** With at most 32 jobs at a time it still grew to about 140
+  threads in a storm of resends, and the leader to 1.4 GB, which failed the harness's bound. A sequencer now keeps one
+  thread for each core at most, and wakes the one that ran last.
 - **The quickest commit is a poor baseline.** In a model, a disk that became slow looked like a queue for 20 s, with every
   gateway held to 32. A wait that the narrowest window does not shorten now raises the baseline.
 - **A controller that suits 3 ms commits swings at 100 ms.** In the same model it used 88% of the log. Its gain now falls

@@ -1,38 +1,108 @@
-//! The cores that execute actions, check signatures and sign receipts.
+//! The threads that execute actions, check signatures and sign receipts.
+//!
+//! Each thread's allocator holds megabytes. So there is at most one for each core, and the one that
+//! finished last gets the next job.
 
+use std::collections::VecDeque;
 use std::num::NonZero;
-use std::sync::Arc;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::{Arc, Weak};
 
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
+/// The workers count as idle while fewer than one in this many is busy.
 const IDLE_SHARE: usize = 8;
 
-/// Runs one job on each core, in the order asked. Clones share the cores.
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs one job on each core, in the order asked. Clones share the threads, which end with the last.
 #[derive(Clone)]
 pub struct Workers {
     cores: usize,
-    idle: Arc<Semaphore>,
+    pool: Arc<Mutex<Pool>>,
+}
+
+#[derive(Default)]
+struct Pool {
+    threads: usize,
+    resting: Vec<oneshot::Sender<Job>>,
+    waiting: VecDeque<Job>,
 }
 
 impl Workers {
     pub fn new() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self { cores, idle: Arc::new(Semaphore::new(cores)) }
+        Self { cores, pool: Arc::default() }
     }
 
     /// Whether nearly all of the cores are free.
     pub fn are_idle(&self) -> bool {
-        (self.cores - self.idle.available_permits()) * IDLE_SHARE < self.cores
+        let pool = self.pool.lock();
+        (pool.threads - pool.resting.len()) * IDLE_SHARE < self.cores
     }
 
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let core = self.idle.clone().acquire_owned().await;
-        let done = veil_host::blocking(move || (job(), drop(core)).0).await;
-        match done.map_err(|error| error.try_into_panic()) {
-            Ok(output) => output,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        let (done, result) = oneshot::channel();
+        self.start(Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(job))))));
+        match result.await {
+            Ok(ended) => ended.unwrap_or_else(|panic| resume_unwind(panic)),
             // The runtime is stopping, and drops the caller next.
-            Err(Err(_)) => std::future::pending().await,
+            Err(_) => std::future::pending().await,
         }
+    }
+
+    fn start(&self, job: Job) {
+        let mut pool = self.pool.lock();
+        if let Some(thread) = pool.resting.pop() {
+            drop(pool);
+            let _ = thread.send(job);
+        } else if pool.threads < self.cores {
+            pool.threads += 1;
+            drop(pool);
+            let started = veil_host::thread("worker", work(Arc::downgrade(&self.pool), job));
+            started.expect("the system allows a thread for each core");
+        } else {
+            pool.waiting.push_back(job);
+        }
+    }
+}
+
+async fn work(pool: Weak<Mutex<Pool>>, mut job: Job) -> Option<()> {
+    loop {
+        job();
+        // A simulated host lets the time that the job took pass here.
+        tokio::task::yield_now().await;
+        let next = next_job(&*pool.upgrade()?);
+        job = next.await.ok()?;
+    }
+}
+
+/// It has no hold on the pool, whose end must end the wait.
+fn next_job(pool: &Mutex<Pool>) -> oneshot::Receiver<Job> {
+    let ((give, next), mut pool) = (oneshot::channel(), pool.lock());
+    match pool.waiting.pop_front() {
+        Some(job) => drop(give.send(job)),
+        None => pool.resting.push(give),
+    }
+    next
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_of_jobs_and_a_panic_use_no_more_threads_than_cores() {
+        let workers = Workers { cores: 3, ..Workers::new() };
+        let doomed = AssertUnwindSafe(workers.run(|| panic!("planted")));
+        assert!(doomed.catch_unwind().await.is_err());
+        let jobs = (0..2000).map(|_| workers.run(|| std::thread::current().id()));
+        let threads: HashSet<_> = futures::future::join_all(jobs).await.into_iter().collect();
+        assert!(threads.len() <= 3, "{}", threads.len());
     }
 }

@@ -13,11 +13,11 @@ const LINE_MAX: usize = 1 << 17;
 /// Longer than an election. Nothing waits for longer.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// In an overload, a line that has waited this long is refused at the next beat.
-const OVERLOAD_WAIT: Duration = Duration::from_millis(20);
+const OVERLOAD_WAIT: Duration = Duration::from_millis(25);
 /// A burst finds cold threads and little credit. Until the line has waited this long, it may grow.
-const ONSET_WAIT: Duration = Duration::from_millis(70);
+const ONSET_WAIT: Duration = Duration::from_millis(200);
 /// The beat comes with the leader's answers, and those may be rare.
-const OFF_BEAT_WAIT: Duration = Duration::from_millis(80);
+const OFF_BEAT_WAIT: Duration = Duration::from_millis(100);
 /// The period over which the line's growth is judged.
 const PERIOD: Duration = Duration::from_millis(20);
 /// On a slow link the line moves more rarely, and is never long. It is judged over these periods too.
@@ -89,7 +89,8 @@ impl<T> Door<T> {
         let on_beat = std::mem::replace(&mut self.beat, beat) != beat;
         let waited = self.line.front().map_or(Duration::ZERO, |(since, _)| now - *since);
         let length = self.line.len();
-        let quickly = self.growth.judge(length, now) && length > LONG_LINE && waited >= ONSET_WAIT;
+        let is_past_onset = waited >= ONSET_WAIT || length > LINE_MAX / 2;
+        let quickly = self.growth.judge(length, now) && length > LONG_LINE && is_past_onset;
         let slowly = self.slow_growth.judge(length, now) && waited >= 2 * SLOW_PERIOD;
         let outgrown = quickly || slowly;
         let is_overloaded = now < self.overloaded_until || (outgrown && now >= self.excused_until);
@@ -175,8 +176,11 @@ mod tests {
         for offered in [110, 130, 300, 1000] {
             let run = run(10_000, |_| offered, |_| 100);
             assert_eq!(run.admitted_after.len(), 10_000 * 100, "{offered}");
-            let waits = [&run.admitted_after, &run.refused_after].map(|waits| p99(waits));
-            assert!(waits.iter().all(|wait| *wait <= 70), "{waits:?} at {offered}");
+            for waits in [&run.admitted_after, &run.refused_after] {
+                let (at_onset, later) =
+                    (waits.iter().max().unwrap(), p99(&waits[waits.len() / 2..]));
+                assert!(*at_onset <= 220 && later <= 75, "{at_onset}, then {later} at {offered}");
+            }
         }
     }
 

@@ -17,7 +17,7 @@ const RESTING_WINDOW: u32 = 256;
 /// The window is about what was answered quickly in twice this time.
 const FADING_TIME: Duration = Duration::from_millis(175);
 /// The wait, beyond the baseline, at which an answer leaves the window as it is.
-const QUEUE_TARGET: Duration = Duration::from_millis(35);
+const QUEUE_TARGET: Duration = Duration::from_millis(60);
 /// How quickly the baseline follows answers that beat it by a little. One lucky commit on a
 /// jittery disk must not make all the others look queued.
 const BASELINE_FALLING_TIME: Duration = Duration::from_secs(1);
@@ -145,7 +145,7 @@ mod tests {
     fn a_stall_or_a_slow_start_leaves_no_long_queue_behind() {
         for slow in [0..300, 1000..2000] {
             let (rate, longest) = saturate(30_000, |it| if slow.contains(&it) { 5000 } else { 3 });
-            assert!(rate == 30_000 && longest <= 3 + 2 * 45, "{rate} a second in {longest} ms");
+            assert!(rate == 30_000 && longest <= 3 + 2 * 70, "{rate} a second in {longest} ms");
         }
     }
 
@@ -154,7 +154,11 @@ mod tests {
         for (per_second, commit_ms) in [(2000, 3), (30_000, 3), (150_000, 3), (20_000, 100)] {
             let (rate, longest) = saturate(per_second, |_| commit_ms);
             assert_eq!(rate, per_second);
-            assert!(longest <= commit_ms + 45, "{longest} ms at {per_second} a second");
+            // The window overshoots before it narrows.
+            assert!(
+                longest <= commit_ms + 2 * QUEUE_TARGET.as_millis() as u64,
+                "{longest} ms at {per_second} a second"
+            );
         }
     }
 

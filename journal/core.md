@@ -66,7 +66,7 @@ the wrong trade on a slow link or at a low rate, so the leader asks for it only 
   from 29 to 49 ms, and the share admitted to 79%. A sixth, with two runtime threads in place of eight, gave 31 ms and freed 0.6 of a core on each follower.
 - **Nearly all of those runs' refusals came in the first two seconds.** Credit had faded to 32 on the quiet stream, and took
   four or five round trips to grow. The line that built up meanwhile was taken for an overload. A quiet stream now keeps
-  256, credit triples in a round trip, and a line must have waited 70 ms to count.
+  256, credit triples in a round trip, and a line must have waited to count.
 - **Running the builder under `SCHED_IDLE`** gave a p50 of 27 ms against 29. We left it at a low niceness, because on a
   machine shared with provers it would then get almost nothing.
 - **Parking leaked credit.** A parked action returns its credit, so that orphans cannot stall a gateway. But chains cross
@@ -83,3 +83,29 @@ the wrong trade on a slow link or at a low rate, so the leader asks for it only 
 
 Gateways refuse on a common beat for a reason that we did not measure apart. Every refusal also dooms what its client signs
 in the next round trip, through any gateway, so three gateways that refuse in turn should waste three times as much.
+
+## How much of a queue to allow
+
+Single runs of 4 to 6 s with five load generators, on a new chain and fresh processes, with admission switched off.
+
+| Leader's queue; wait before an overload | Offered | Admitted | p50, p99 |
+|---|---|---|---|
+| 35 ms; 70 ms | 50,000 | 95% | 25, 64 ms |
+| The same | 90,000 | 81% | 52, 142 ms |
+| 60 ms; 70 ms, with smaller messages and three runtime threads | 90,000 | 92% | 61, 121 ms |
+| 70 ms; 200 ms, and 512 of credit at rest | 50,000 | All | 26, 164 ms |
+| The same | 90,000 | 88% | 51, 189 ms |
+| The same | 125,000 | 58% | 103, 211 to 301 ms |
+
+We kept 60 ms and 200 ms. It admits a burst that the path can carry, at the price of slower refusals when an overload
+begins. The runs in `docs/performance.md` had those values, but not the gateway's own limit on unused credit, which was
+added for slow links at the same time and may slow a burst's start again.
+
+- **The first second of a burst still waits about 170 ms**, even when nothing is refused. More credit at rest did not cure
+  it. On a cluster that had carried a burst before, the same rate gave a p99 of 89 ms over its first 3 s. We suspect fresh
+  memory, TCP's slow start and the first call to a follower, and measured none of them.
+- **At 90,000 no machine is full.** The leader uses about 6.5 of 8 cores, of which the builder has 1.5. Why waits grow
+  before the cores run out is not known. Timing each stage of a parcel is the next step.
+- **Past capacity the receipt rate falls a little**, to about 73,000, probably because doomed descendants use the path too.
+- **Failover at 5,000 a second:** by the replicas' logs, another led within 0.21 s of a kill and 0.83 s of a pause. The
+  clients' records of that run were not collected, so the pause in receipts and any refusals are not known.

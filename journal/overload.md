@@ -81,3 +81,36 @@ measured during the burst.
 Not tried: an entry repeats each leg's key, salt and half of its signature, and carries nullifiers that follow from the
 keys. Leaving those out would save a sixth, at the cost of a new log format. Compressing would save more, but an entry's
 length would then depend on private amounts.
+
+## The figures of release 0.2.0
+
+### A burst of 50,000 trades a second
+
+Three of `veil load --rate 1667 --burst 16667`, with one `--start-at`, through three gateways of 8 cores. So there were 60 makers.
+
+| | As the target asks | On the new chain | Target |
+|---|---|---|---|
+| Provers | 112 cores | 40 cores at 10.7 s a proof, which is the same rate | |
+| Traders; nullifiers | 400,002; 252 million | 150,000; 200 million | |
+| Admitted, of 1.5 million | **56%** | 70% | Two thirds |
+| Receipt p50, p99 | 76, **137 ms** | 72, **112 ms** | p99 100 ms |
+| Refusal p99 | 14 ms | 12 ms | 100 ms |
+| Slowest receipt to final | 164 s | 206 s | 600 s |
+| Traders recovered exactly | All | All | |
+
+**The burst misses its targets:** by 10 points of the share and 37 ms in the first column. The waits are one load's, and the
+others' were within 2%. Receipts were back to a median of 10 ms a second after the burst.
+
+![Rate, latency and lag in the burst](../docs/burst.png)
+
+### The next bottleneck
+
+It is the replication of the sequencer's log, at 28,000 to 35,000 trades a second. In the bursts the gateways refused for
+their queues, and never for the provers. In the second column's run the leader had three cores idle. In the first, a group
+of actions took about 36 ms to commit, while applying it or syncing it on any replica rarely took 20.
+
+An action is about 1,270 bytes of log, by the spacing of snapshots, so that rate is 35 to 45 MB/s to each follower. A plain TCP stream between these
+machines carried 44 to 116 MB/s, so the network explains part of the limit and not all.
+
+For a steady load the default ledger comes first: its blocks hold about 21,000 trades a second, by calculation.
+

@@ -108,3 +108,9 @@ separate clusters stalled in the very same seconds, after their faults had ended
 With vouchers, those three and six other seeds with bad provers passed at a load average of about 170. In seed 270 the
 slowest receipt then took 28.5 blocks. Its mock aggregator comes back at once under a new name and asks for work ten times as
 often as a real prover, so it can win the same group several times in a row. We think that is the cause, but did not confirm it.
+
+## One long job after an outage
+
+Fault seed 2 stops every prover for 15 blocks of 2 s, and once failed because trades were still refused 11 s after they came back. The logs showed why. The twelve waiting batches
+were proven within 3 s, and then became one group, which took one prover 7.1 s while three stood idle. Meanwhile the oldest receipt passed the age at which admission shuts.
+Now, once the oldest batch is 14 blocks old, a group may take one block to aggregate instead of three. With the default blocks a full group already does, so nothing changes there.

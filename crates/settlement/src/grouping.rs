@@ -11,12 +11,15 @@ use veil_proof::GROUP_ROWS_MAX;
 
 use crate::batches::{Batches, Built};
 use crate::jobs::Jobs;
+use crate::outlook::OPEN_BLOCKS_MAX;
 use crate::speed::{Pace, Work};
 
 /// Even the largest heads of this many fit the ledger's limit for a group's proof.
 const BATCHES_MAX: usize = 24;
 /// With very short blocks, groups are kept small enough to aggregate in this many.
 const AGGREGATING_BLOCKS_MAX: u32 = 3;
+/// A batch that is still in no block at this age has met an outage or a backlog.
+const BEHIND_BLOCKS: u32 = OPEN_BLOCKS_MAX + 2;
 /// For a finished group to be checked and sent to the ledger.
 const POSTING_MARGIN: Duration = Duration::from_secs(1);
 
@@ -32,13 +35,17 @@ pub struct Group {
 pub struct Rhythm {
     pub last_block: Instant,
     pub block_time: Duration,
+    /// The age of the oldest batch that is in no block.
+    pub oldest_age: Duration,
 }
 
 impl Rhythm {
-    /// The most rows that a group should have.
+    /// The most rows that a group should have. When settlement is behind, one long job would keep
+    /// the oldest receipts waiting and admission shut, so the work is cut up for several provers.
     pub fn rows_max(&self, pace: Pace) -> usize {
         let mut sizes = (0..4).map(|halvings| GROUP_ROWS_MAX >> halvings);
-        let limit = self.block_time * AGGREGATING_BLOCKS_MAX;
+        let is_behind = self.oldest_age > self.block_time * BEHIND_BLOCKS;
+        let limit = self.block_time * if is_behind { 1 } else { AGGREGATING_BLOCKS_MAX };
         sizes
             .find(|rows| pace.time_for(Work::of_group(*rows)) <= limit)
             .unwrap_or(GROUP_ROWS_MAX >> 4)
@@ -132,5 +139,22 @@ impl Groups {
             (number == first || rows <= rows_max).then_some(built)
         });
         members.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_an_outage_no_group_takes_longer_than_a_block() {
+        let pace = Pace::of(Work::FULL_GROUP, Duration::from_secs(5));
+        let rows_max = |block_s, age_blocks: u32| {
+            let block_time = Duration::from_secs(block_s);
+            let oldest_age = block_time * age_blocks;
+            Rhythm { last_block: Instant::now(), block_time, oldest_age }.rows_max(pace)
+        };
+        assert_eq!([rows_max(2, 12), rows_max(2, 21)], [GROUP_ROWS_MAX, GROUP_ROWS_MAX / 4]);
+        assert_eq!([rows_max(12, 12), rows_max(12, 21)], [GROUP_ROWS_MAX; 2]);
     }
 }

@@ -60,7 +60,7 @@ impl Tracker {
             groups: Groups::default(),
             out_of_order: 0,
             exit_delay,
-            rhythm: Rhythm { last_block: now, block_time },
+            rhythm: Rhythm { last_block: now, block_time, oldest_age: Duration::ZERO },
             ledger: None,
             last_inclusion: now,
         }
@@ -119,6 +119,7 @@ impl Tracker {
             return Instructions { deliver, ..Instructions::default() };
         }
         let included = self.ledger().included;
+        self.rhythm.oldest_age = self.oldest_age(now);
         let Dispatcher { batches, groups, .. } = &mut self.dispatcher;
         self.groups.close_ready(now, included, self.rhythm, &self.batches, (batches, groups));
 

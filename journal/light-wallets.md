@@ -6,7 +6,7 @@ read the chain a second time for its paths. That is 94 GB for each day of peak, 
 
 The byte counts below are from one chain of reference traffic: 63,264 trades and 50,000 traders' deposits in 51 batches, of which a
 whole scan is 26.0 MB. Deposits are about 12 MB of that, which is far more than their share on a long chain.
-[Performance](../docs/performance.md#catching-up) has the figures on a long one.
+[Performance](../docs/performance.md#catching-up) has the current figures.
 
 ## From the ledger alone
 

@@ -61,7 +61,8 @@ otherwise idle machine whose 32 cores the provers kept busy:
 A profile then showed the tool using about one core, with the gate's queues near the top. The gate holds a trade until the trades that pay for it have receipts.
 It also kept each trader's payments in one token in order, so a held trade blocked its *other* trader too. That one is usually a maker, whose later trades then
 blocked their takers, and the whole run advanced by one round trip at a time. No real maker waits for a customer's proceeds. Now the side that can pay sets its
-payment aside and goes on, and only the side that is short waits (3f1dee6).
+payment aside and goes on, and only the side that is short waits (3f1dee6). Five loads on 8-core machines have since offered 90,000 a second between them.
+Locks and lines have not been compared again with the new gate, so the lines are not shown to earn their place.
 
 ## Memory
 

@@ -86,3 +86,15 @@ Now such a look-up sends the wallet to the ledger, as only the ledger can say wh
 | `exit` from an up-to-date wallet | 25 KB |
 
 These are sums of what the process's sockets received, TLS and the genesis included.
+
+## Claims after a freeze
+
+A claim needs a path in the nullifier tree, and 0.2.0 rebuilt the whole set for it, in up to a third of the machine's memory. None of these options was timed.
+
+| Option | Why not, or why |
+|---|---|
+| Ask a sequencer | The operator is usually gone, and its tree may be ahead of the frozen one |
+| One streaming pass with no set | Each leaf holds the next larger member, so all the keys have to be sorted on disk anyway |
+| A gRPC service on the auditor | It would need a role, a certificate and limits of its own, for a proof that the wallet checks |
+| **A page on the auditor's HTTP port** | That port already limits its clients. It answers only after a freeze, when the set no longer changes |
+| **With no auditor, the store's set with a budget of 512 MiB** | No second implementation of the tree. It still takes a sequencer's disk, and its peak memory has not been measured |

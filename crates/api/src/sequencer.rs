@@ -52,14 +52,14 @@ pub fn worth_sending(in_flight: usize) -> usize {
 
 /// What the leader tells gateways to check actions under.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
+pub struct LeaderTerms {
     /// As the log has it.
     pub charter: Arc<Charter>,
     /// A height with the rules that a new action's batch would have.
     pub height: Height,
 }
 
-impl Encoded for Terms {
+impl Encoded for LeaderTerms {
     const FORMAT: Format = Format { name: "terms", version: 1, bytes_max: 4 << 20 };
 }
 

@@ -5,7 +5,7 @@ mod common;
 use serde_json::{Value, json};
 use veil_api::gateway::Spend;
 use veil_api::ledger::{LedgerStatus, Progress, Settings};
-use veil_chain::first_rules::{BatchChallenge, BatchEvidence};
+use veil_chain::legacy::{BatchChallenge, BatchEvidence};
 use veil_chain::{Call, Hash, Header, Limits, NewNote, Transaction};
 use veil_protocol::{
     AbsenceProof, Asset, Balances, Breach, Encoded, Exit, ExitError, IndexedLeaf, Lock, MultiProof,

@@ -9,11 +9,11 @@ mod bond;
 mod challenge;
 mod execute;
 pub mod export;
-pub mod first_rules;
 pub mod gas;
 mod governance;
 mod hash;
 mod inbox;
+pub mod legacy;
 mod lookahead;
 #[cfg(feature = "testing")]
 mod midway;

@@ -11,8 +11,8 @@ use veil_protocol::{
 use crate::accounts::Payment;
 use crate::bond::Bond;
 use crate::challenge::Disputes;
-use crate::first_rules::{BatchRecords, Uploads};
 use crate::inbox::Inbox;
+use crate::legacy::{BatchRecords, Uploads};
 use crate::persistent::Map;
 use crate::staged::Staged;
 use crate::{Holdings, Place, Refusal, ensure};

@@ -8,7 +8,7 @@ use veil_protocol::{
     Lock, PostedGroup, Revocation, Signature, SigningKey,
 };
 
-use crate::first_rules::{BatchChallenge, Upgrade};
+use crate::legacy::{BatchChallenge, Upgrade};
 use crate::{
     Challenge, Hash, Limits, Piece, REVOCATIONS_MAX, Refusal, SignedDecree, encoded_len, ensure,
 };

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use serde_json::json;
-use veil_api::ledger::{LedgerClient, ReceiptStatus, Standing};
+use veil_api::ledger::{LedgerClient, ReceiptStanding, ReceiptStatus};
 use veil_protocol::Promise;
 
 use crate::pasted::read_receipt;
@@ -30,7 +30,7 @@ impl Command {
         );
         let Promise { batch, index, deadline, .. } = receipt.promise;
         let standing = ledger.standing(&receipt.promise).await?;
-        let Standing { status, block } = standing;
+        let ReceiptStanding { status, block } = standing;
         output.print(
             &json!({ "status": status, "batch": batch, "index": index, "deadline": deadline, "block": block }),
             describe(&receipt.promise, standing),
@@ -40,7 +40,7 @@ impl Command {
 
 fn describe(
     Promise { batch, deadline, .. }: &Promise,
-    Standing { status, block }: Standing,
+    ReceiptStanding { status, block }: ReceiptStanding,
 ) -> String {
     let place = block.map_or("is not on the ledger".into(), |block| format!("is in block {block}"));
     let (name, more) = match status {

@@ -12,12 +12,12 @@
 //! again, and the sequencer answers each with the receipt that it gave before.
 
 mod config;
-mod credit;
 mod engine;
 mod leader;
+mod legacy;
+mod lookup_allowance;
 mod machine;
 mod metrics;
-mod old_book;
 mod operator;
 mod outbox;
 mod session;
@@ -31,8 +31,8 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use veil_api::exchange::proto::Group;
 use veil_api::gateways::Gateways;
-use veil_custody::Custody;
 use veil_monitor::Monitor;
+use veil_node::Custody;
 use veil_protocol::hash_of;
 use veil_replication::Replica;
 use veil_rpc::{Clients, keyfile};
@@ -40,8 +40,8 @@ use veil_rpc::{Clients, keyfile};
 pub use crate::config::{Config, Error};
 use crate::engine::Engine;
 use crate::leader::Member;
+use crate::legacy::OldBook;
 use crate::machine::{Machine, Shared};
-use crate::old_book::OldBook;
 use crate::operator::Operator;
 use crate::session::{Checker, Service};
 

@@ -11,7 +11,7 @@ use veil_api::exchange::proto::{ExchangeMessage, Tagged};
 use veil_api::exchange::{Answer, Changed, Event, MESSAGE_BYTES_FULL, Rejection, Reply};
 use veil_protocol::{Encoded, PublicKey};
 
-use crate::credit::Credit;
+use crate::lookup_allowance::LookupAllowance;
 
 /// Unsent events and answers. A trader who falls further behind is cut off.
 const OUTBOX_ITEMS: usize = 1 << 16;
@@ -28,7 +28,7 @@ enum Outgoing {
 pub struct Outbox {
     /// Tells this stream from every other.
     pub stream: u64,
-    pub credit: Arc<Credit>,
+    pub lookup_allowance: Arc<LookupAllowance>,
     queue: mpsc::Sender<Outgoing>,
     overflowed: CancellationToken,
 }
@@ -59,7 +59,7 @@ impl Outbox {
         let overflowed = CancellationToken::new();
         let outbox = Self {
             stream: rand::random(),
-            credit: Arc::default(),
+            lookup_allowance: Arc::default(),
             queue,
             overflowed: overflowed.clone(),
         };

@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use serde::Serialize;
-use veil_api::ledger::{ReceiptStatus, Standing};
+use veil_api::ledger::{ReceiptStanding, ReceiptStatus};
 use veil_api::overview::BatchStage;
 use veil_protocol::{Height, Receipt};
 
@@ -33,7 +33,7 @@ pub async fn look_up(explorer: &Explorer, text: &str) -> Result<Finding, Failure
         return Err(unusable("this chain's operator did not sign that receipt"));
     }
     let promise = &receipt.promise;
-    let Standing { status, block } =
+    let ReceiptStanding { status, block } =
         ledger.replica.standing(promise).await.map_err(|_| silent())?;
     let mut listed =
         snapshot.sequencer.iter().filter(|it| it.leads).flat_map(|it| &it.overview.batches);

@@ -4,7 +4,7 @@
 //! one part of a cluster that cannot be scaled out.
 
 use bytes::Bytes;
-use veil_api::sequencer::Terms;
+use veil_api::sequencer::LeaderTerms;
 use veil_api::sequencer::proto::{Contents, Request};
 use veil_protocol::{Breach, CheckedAction, Encoded, Refusal, Rules, Submission, UnsealingKey};
 
@@ -34,7 +34,7 @@ struct Passed {
 }
 
 impl Checker {
-    pub fn new(key: UnsealingKey, Terms { charter, height }: &Terms) -> Self {
+    pub fn new(key: UnsealingKey, LeaderTerms { charter, height }: &LeaderTerms) -> Self {
         let rules = charter.rules_at(*height);
         let other_rules = charter.all_rules().into_iter().filter(|it| *it != rules).collect();
         Self { key, rules, other_rules }
@@ -138,7 +138,7 @@ mod tests {
         let genesis = Genesis { fee: Fee::new(0).unwrap(), ..veil_testkit::chain::genesis() };
         let check = |since| {
             let charter = Charter { since: Some(since), ..Charter::at_genesis(&genesis) };
-            let terms = Terms { charter: charter.into(), height: 10 };
+            let terms = LeaderTerms { charter: charter.into(), height: 10 };
             let (stream, _) = tokio::sync::mpsc::unbounded_channel();
             let reply_to = ReplyTo::new(0, Instant::now(), stream);
             let arrival =

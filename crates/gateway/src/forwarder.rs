@@ -1,4 +1,4 @@
-//! The one task that takes every client's actions from the door, through the cores, to the leader.
+//! The one task that takes every client's actions from the waiting line, through the cores, to the leader.
 
 use std::convert::Infallible;
 use std::num::NonZero;
@@ -12,14 +12,14 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::MissedTickBehavior;
 use veil_api::sequencer::proto::Answers;
-use veil_api::sequencer::{PARCEL_ACTIONS_MAX, SequencerClient, Terms, worth_sending};
+use veil_api::sequencer::{LeaderTerms, PARCEL_ACTIONS_MAX, SequencerClient, worth_sending};
 use veil_protocol::{Encoded, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
-use crate::door::{Door, PATIENCE};
 use crate::link::{Link, stand_by};
 use crate::outstanding::{Outstanding, Parcel};
+use crate::waiting_line::{PATIENCE, WaitingLine};
 
 const TICK: Duration = Duration::from_millis(5);
 /// A leader that owes answers and says nothing for this long is dialled again.
@@ -32,9 +32,9 @@ pub type Arrivals = Vec<Arrival>;
 
 pub struct Forwarder {
     key: watch::Receiver<UnsealingKey>,
-    terms: Option<Terms>,
+    terms: Option<LeaderTerms>,
     cores: usize,
-    door: Door<Arrival>,
+    waiting_line: WaitingLine<Arrival>,
     /// `None` until a leader has named the terms, and while they name a key that this gateway lacks.
     checker: Option<Arc<Checker>>,
     /// Each job's number of actions, and its parcels.
@@ -54,7 +54,7 @@ impl Forwarder {
             key,
             terms: None,
             cores: std::thread::available_parallelism().map_or(1, NonZero::get),
-            door: Door::new(now),
+            waiting_line: WaitingLine::new(now),
             checker: None,
             checking: FuturesOrdered::new(),
             being_checked: 0,
@@ -103,7 +103,9 @@ impl Forwarder {
 
     fn line_up(&mut self, arrivals: Arrivals) {
         let now = Instant::now();
-        for arrival in arrivals.into_iter().filter_map(|arrival| self.door.join(arrival, now)) {
+        for arrival in
+            arrivals.into_iter().filter_map(|arrival| self.waiting_line.join(arrival, now))
+        {
             arrival.reply_to.turn_away(Unavailable::Overloaded, arrival.resend);
         }
     }
@@ -114,14 +116,14 @@ impl Forwarder {
         // More jobs than cores, because a finished one waits for those before it.
         while self.checking.len() < self.cores + self.cores.div_ceil(2) {
             let in_flight = link.in_flight() + self.being_checked;
-            let available = self.door.len().min(link.window().saturating_sub(in_flight));
+            let available = self.waiting_line.len().min(link.window().saturating_sub(in_flight));
             let gathered = worth_sending(in_flight).min(PARCEL_ACTIONS_MAX);
             if available < gathered {
                 return;
             }
             let share = available.div_ceil(self.cores).max(gathered).max(SPLIT_ACTIONS_MIN);
             let count = share.min(available).min(PARCEL_ACTIONS_MAX);
-            let (arrivals, checker) = (self.door.admit(count), checker.clone());
+            let (arrivals, checker) = (self.waiting_line.admit(count), checker.clone());
             let job = veil_host::blocking(move || checker.check(arrivals));
             self.checking.push_back(join(ready(count), job));
             self.being_checked += count;
@@ -136,7 +138,7 @@ impl Forwarder {
 
     fn deliver(&mut self, Answers { answers, terms, .. }: Answers) {
         if !terms.is_empty() {
-            let terms = Terms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
+            let terms = LeaderTerms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
             self.terms = terms.ok();
             self.renew_checker();
         }
@@ -161,12 +163,14 @@ impl Forwarder {
     /// for the fate of a later one.
     fn set_link(&mut self, link: Option<Link>) {
         (self.link, self.link_changed_at) = (link, Instant::now());
-        self.door.excuse(self.link_changed_at);
+        self.waiting_line.excuse(self.link_changed_at);
         self.outstanding.rewind();
     }
 
     fn turn_away(&mut self, cause: Unavailable, now: Instant) {
-        for arrival in self.door.turn_away(self.link.as_ref().map_or(0, |link| link.beat), now) {
+        for arrival in
+            self.waiting_line.turn_away(self.link.as_ref().map_or(0, |link| link.beat), now)
+        {
             arrival.reply_to.turn_away(cause, arrival.resend);
         }
     }
@@ -183,7 +187,7 @@ impl Forwarder {
         let outage = lacks_key || (self.link.is_none() && silent_for > PATIENCE);
         if outage {
             // It ends the streams, and what was left in line would come back as resends.
-            let line = self.door.admit(self.door.len());
+            let line = self.waiting_line.admit(self.waiting_line.len());
             line.into_iter().for_each(|it| it.reply_to.turn_away(cause, it.resend));
         }
         self.turn_away(cause, now);

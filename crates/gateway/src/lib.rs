@@ -1,7 +1,7 @@
-//! The stateless front door: unseals and checks actions, and passes them to the sequencer in order.
+//! The stateless front waiting line: unseals and checks actions, and passes them to the sequencer in order.
 //!
 //! ```text
-//! sessions ──► door ──► checker ──► outstanding ──► link to the leader
+//! sessions ──► waiting line ──► checker ──► outstanding ──► link to the leader
 //!     ▲                                  │
 //!     └────────────── answers ◄──────────┘
 //! ```
@@ -11,7 +11,6 @@
 mod broadcast;
 mod checker;
 mod config;
-mod door;
 mod forwarder;
 mod guide;
 mod link;
@@ -21,6 +20,7 @@ mod service;
 mod session;
 mod tally;
 mod unread;
+mod waiting_line;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -32,8 +32,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::SequencerClient;
-use veil_custody::Custody;
 use veil_monitor::Monitor;
+use veil_node::Custody;
 use veil_protocol::Genesis;
 use veil_rpc::Clients;
 

@@ -26,8 +26,8 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_chain::Verifier;
-use veil_custody::Custody;
 use veil_monitor::Monitor;
+use veil_node::Custody;
 use veil_replication::Replica;
 use veil_rpc::Identity;
 

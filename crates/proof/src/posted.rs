@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use veil_protocol::{PostedProof, Statement, Violation};
 
-use crate::{check_head, v1, verify_queries};
+use crate::{check_head, legacy, verify_queries};
 
 /// Checks the signatures and the proof of `statements`, which come from `RollupState::advance`. It
 /// uses every thread of the current rayon pool, and gives the same error whatever their number.
@@ -19,7 +19,7 @@ pub fn verify_posted(statements: &[Statement], proof: &PostedProof) -> Result<()
         }
         (PostedProof::Single(posted), [statement]) => {
             statement.check_signatures(&posted.signature)?;
-            v1::verify_proof(statement, &posted.proof)
+            legacy::verify_proof(statement, &posted.proof)
         }
         _ => Err(Violation::BadProof("it is of another number of batches".into())),
     }

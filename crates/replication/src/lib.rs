@@ -40,7 +40,7 @@ mod wire;
 pub use config::{Config, Tuning};
 pub use error::{Error, ProposeError, ReadError};
 pub use machine::{
-    GrowingFile, HashedFile, Saved, Shorthand, SnapshotJob, StateMachine, snapshot_job,
+    EntryShortener, GrowingFile, HashedFile, Saved, SnapshotJob, StateMachine, snapshot_job,
 };
 pub use proposal::Proposal;
 pub use replica::Replica;

@@ -20,7 +20,7 @@ use crate::proposal::{self, Proposer, Queued};
 use crate::roster::Roster;
 use crate::succession::Succession;
 use crate::survey::Condition;
-use crate::{Config, Error, Leadership, Shorthand, peers};
+use crate::{Config, EntryShortener, Error, Leadership, peers};
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,7 +29,7 @@ const ASK_AROUND_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Life {
     pub config: Config,
     pub identity: Identity,
-    pub shorthand: Option<Arc<dyn Shorthand>>,
+    pub shortener: Option<Arc<dyn EntryShortener>>,
     pub leaving: CancellationToken,
     pub dropped: CancellationToken,
 }
@@ -70,7 +70,7 @@ impl Life {
             disk,
             roster,
             peers,
-            shorthand: self.shorthand.clone(),
+            shortener: self.shortener.clone(),
             proposer,
             raft: Default::default(),
             standing: Mutex::new(Standing { condition, floor: None, waiting_for }),

@@ -45,14 +45,14 @@ pub trait StateMachine: Send + 'static {
     }
 
     /// A way to send commands in fewer bytes. Asked once, at the start.
-    fn shorthand(&self) -> Option<Arc<dyn Shorthand>> {
+    fn shortener(&self) -> Option<Arc<dyn EntryShortener>> {
         None
     }
 }
 
 /// Shortens commands on their way to members that already have most of their bytes. Every log
 /// still holds whole commands, so what an acknowledgement means does not change.
-pub trait Shorthand: Send + Sync {
+pub trait EntryShortener: Send + Sync {
     /// On the leader: the short form of `command`, or `None` to send it whole.
     fn shorten(&self, command: &Bytes) -> Option<Bytes>;
 

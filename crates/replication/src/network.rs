@@ -29,7 +29,7 @@ use crate::snapshot::{Snapshot, Snapshots, send::send};
 use crate::survey::ElectionClock;
 use crate::types::{Ballot, Types, Vote};
 use crate::wire::{self, Append, AppendReply, Frame, HandOver, VoteReply};
-use crate::{Shorthand, Tuning, append};
+use crate::{EntryShortener, Tuning, append};
 
 /// A transfer that fails on a working connection, as on a full disk, will not succeed at once.
 const FAILED_TRANSFER_PAUSE: Duration = Duration::from_millis(500);
@@ -40,7 +40,7 @@ type CallResult<T> = Result<T, RPCError<Types>>;
 pub(crate) struct Network {
     peers: Arc<[Arc<Peer>]>,
     snapshots: Arc<Snapshots>,
-    shorthand: Option<Arc<dyn Shorthand>>,
+    shortener: Option<Arc<dyn EntryShortener>>,
     tuning: Tuning,
     election: Arc<Mutex<ElectionClock>>,
 }
@@ -50,7 +50,7 @@ impl Network {
         Self {
             peers: node.peers.clone(),
             snapshots: node.disk.snapshots.clone(),
-            shorthand: node.shorthand.clone(),
+            shortener: node.shortener.clone(),
             tuning: node.config.tuning.clone(),
             election: Arc::default(),
         }
@@ -145,12 +145,12 @@ impl NetStreamAppend<Types> for Link {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let (peer, Network { shorthand, tuning, .. }) = (self.peer.clone(), &self.network);
+        let (peer, Network { shortener, tuning, .. }) = (self.peer.clone(), &self.network);
         let for_heartbeats = self.for_heartbeats;
         Box::pin(async move {
             let replies = match for_heartbeats {
                 true => Ok(requests.then(move |it| heartbeat(peer.clone(), it)).boxed()),
-                false => append::send::call(peer, requests, shorthand.clone(), tuning).await,
+                false => append::send::call(peer, requests, shortener.clone(), tuning).await,
             };
             replies.map(|replies| replies.map_err(unreachable).boxed()).map_err(unreachable)
         })

@@ -17,7 +17,7 @@ use crate::roster::Roster;
 use crate::survey::{Condition, Report};
 use crate::types::{Position, Raft, Types};
 use crate::wire::Frame;
-use crate::{Config, Leadership, ReadError, Shorthand, Status};
+use crate::{Config, EntryShortener, Leadership, ReadError, Status};
 
 const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,7 +32,7 @@ pub(crate) struct Node {
     pub disk: Disk,
     pub roster: Arc<Roster>,
     pub peers: Arc<[Arc<Peer>]>,
-    pub shorthand: Option<Arc<dyn Shorthand>>,
+    pub shortener: Option<Arc<dyn EntryShortener>>,
     pub proposer: Proposer,
     /// Set once the survey has ended. Until then the member neither votes nor acknowledges.
     pub raft: OnceLock<Raft>,

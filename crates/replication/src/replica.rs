@@ -54,14 +54,14 @@ impl<O: Send + Sync + 'static> Replica<O> {
         machine: impl StateMachine<Output = O>,
     ) -> Result<Self, Error> {
         config.check()?;
-        let (growing_dir, shorthand) = (machine.growing_dir(), machine.shorthand());
+        let (growing_dir, shortener) = (machine.growing_dir(), machine.shortener());
         let disk = Disk::lock(&config, MachineThread::spawn(machine)?, growing_dir)?;
         let (opened, node) = oneshot::channel();
         let (report_stop, stopped) = watch::channel(None);
         let (leaving, dropped) = (CancellationToken::new(), CancellationToken::new());
         let _stop_on_drop = dropped.clone().drop_guard();
         let identity = identity.clone();
-        let life = Life { config, identity, shorthand, leaving: leaving.clone(), dropped };
+        let life = Life { config, identity, shortener, leaving: leaving.clone(), dropped };
         veil_host::threads("consensus", CONSENSUS_THREADS, async move {
             report_stop.send_replace(Some(life.run(disk, opened).await));
         })?;

@@ -11,7 +11,7 @@ use veil_rpc::Member;
 
 use crate::survey::Report;
 use crate::types::{Ballot, Command, Payload, Position, Types, from_entry, to_entry};
-use crate::{COMMAND_BYTES_MAX, Shorthand};
+use crate::{COMMAND_BYTES_MAX, EntryShortener};
 
 pub(crate) mod proto {
     tonic::include_proto!("veil.v1.replication");
@@ -66,10 +66,13 @@ enum Sent {
 }
 
 impl Append {
-    pub fn new(request: AppendEntriesRequest<Types>, shorthand: Option<&dyn Shorthand>) -> Self {
+    pub fn new(
+        request: AppendEntriesRequest<Types>,
+        shortener: Option<&dyn EntryShortener>,
+    ) -> Self {
         let entries = request.entries.into_iter().map(from_entry).map(|(at, payload)| {
-            let short = match (&payload, shorthand) {
-                (Payload::Command(command), Some(shorthand)) => shorthand.shorten(&command.0),
+            let short = match (&payload, shortener) {
+                (Payload::Command(command), Some(shortener)) => shortener.shorten(&command.0),
                 _ => None,
             };
             (at, short.map_or(Sent::Whole(payload), Sent::Short))
@@ -85,13 +88,13 @@ impl Append {
     /// `None` if a short command cannot be expanded.
     pub async fn expand(
         self,
-        shorthand: Option<&dyn Shorthand>,
+        shortener: Option<&dyn EntryShortener>,
     ) -> Option<AppendEntriesRequest<Types>> {
         let mut entries = Vec::with_capacity(self.entries.len());
         for (at, sent) in self.entries {
             let payload = match sent {
                 Sent::Whole(payload) => payload,
-                Sent::Short(short) => Payload::Command(Command(shorthand?.expand(short).await?)),
+                Sent::Short(short) => Payload::Command(Command(shortener?.expand(short).await?)),
             };
             entries.push(to_entry((at, payload)));
         }

@@ -1,4 +1,4 @@
-//! Finds what spent a nullifier, however long ago: in the book, a built batch, or on the ledger.
+//! Finds what spent a nullifier, however long ago: in the ordering state, a built batch, or on the ledger.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use tonic::Status;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::{Batch, PostedAction};
 
-use crate::book::{Placement, Spender, SpentIn};
+use crate::ordering::{Placement, Spender, SpentIn};
 
 /// Retries come in runs from the same few batches. This many take 40 MB.
 const CACHED_BATCHES: usize = 64;

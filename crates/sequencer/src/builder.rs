@@ -18,9 +18,9 @@ use veil_protocol::{RollupState, Rules, Statement, Witness};
 use veil_replication::GrowingFile;
 use veil_store::{Checkpoint, NoteSnapshot, Trees};
 
-use crate::book::Draft;
 use crate::guide::LeafRequests;
 use crate::history::History;
+use crate::ordering::Draft;
 use crate::witnesses::Witnesses;
 
 /// The witnesses that may wait to be written, so that a slow write does not hold up the trees.

@@ -7,15 +7,15 @@ use std::time::Instant;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::book::{Book, Command, State};
 use crate::builder::{Job, SavedTrees};
 use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
+use crate::ordering::{Command, OrderingState, State};
 
 /// Each holds up to a few hundred actions.
 const INBOX_MESSAGES: usize = 256;
 
 /// What the core wants of the log or the ledger.
-pub enum Errand {
+pub enum IoRequest {
     Propose { epoch: u64, command: Command },
     ReadInbox { from: u64 },
 }
@@ -24,7 +24,7 @@ pub enum Errand {
 enum Message {
     Input(Input),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
-    Read(Box<dyn FnOnce(&Book) + Send>),
+    Read(Box<dyn FnOnce(&OrderingState) + Send>),
     Save(oneshot::Sender<State>, oneshot::Sender<SavedTrees>),
     Load(Option<Box<Loaded>>),
 }
@@ -50,7 +50,7 @@ pub struct Driver {
     /// A session reads no more from its gateway until it has written these.
     streams: HashMap<StreamId, mpsc::UnboundedSender<Reply>>,
     /// The core bounds what it has in the log's hands.
-    errands: mpsc::UnboundedSender<Errand>,
+    io_requests: mpsc::UnboundedSender<IoRequest>,
     summary: watch::Sender<Option<Summary>>,
     leading: watch::Sender<Option<u64>>,
 }
@@ -68,17 +68,17 @@ impl CoreHandle {
         received
     }
 
-    /// Looks at the book after all that was sent before. `None` if there is none.
+    /// Looks at the ordering state after all that was sent before. `None` if there is none.
     pub async fn read<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Book) -> T + Send + 'static,
+        look: impl FnOnce(&OrderingState) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, seen) = oneshot::channel();
-        self.post(Message::Read(Box::new(|book| drop(reply.send(look(book)))))).await;
+        self.post(Message::Read(Box::new(|ordering| drop(reply.send(look(ordering)))))).await;
         seen.await.ok()
     }
 
-    /// The book's state now, and the trees once the builder has come as far.
+    /// The ordering state's state now, and the trees once the builder has come as far.
     pub async fn save(&self) -> Option<(State, oneshot::Receiver<SavedTrees>)> {
         let ((state, saved_state), (trees, saved_trees)) = (oneshot::channel(), oneshot::channel());
         self.post(Message::Save(state, trees)).await;
@@ -103,9 +103,9 @@ impl CoreHandle {
 }
 
 impl Driver {
-    pub fn new() -> (Self, CoreHandle, mpsc::UnboundedReceiver<Errand>) {
+    pub fn new() -> (Self, CoreHandle, mpsc::UnboundedReceiver<IoRequest>) {
         let (to_inbox, inbox) = mpsc::channel(INBOX_MESSAGES);
-        let (errands, to_run) = mpsc::unbounded_channel();
+        let (io_requests, to_run) = mpsc::unbounded_channel();
         let (summary, leading) = (watch::Sender::new(None), watch::Sender::new(None));
         let handle = CoreHandle {
             inbox: to_inbox,
@@ -113,7 +113,7 @@ impl Driver {
             leading: leading.subscribe(),
         };
         let streams = HashMap::new();
-        (Self { inbox, loaded: None, streams, errands, summary, leading }, handle, to_run)
+        (Self { inbox, loaded: None, streams, io_requests, summary, leading }, handle, to_run)
     }
 
     /// Returns when the last handle is gone, or the core fails.
@@ -138,9 +138,9 @@ impl Driver {
                 self.streams.insert(stream, replies);
                 self.step(Input::Joined { stream, epoch })?;
             }
-            (Message::Read(look), Some(loaded)) => look(loaded.core.book()),
+            (Message::Read(look), Some(loaded)) => look(loaded.core.ordering()),
             (Message::Save(state, trees), Some(loaded)) => {
-                let _ = state.send(loaded.core.book().state().clone());
+                let _ = state.send(loaded.core.ordering().state().clone());
                 let _ = loaded.builder.send(Job::Save(trees));
             }
         }
@@ -168,9 +168,11 @@ impl Driver {
         let build = |job| drop(self.loaded.as_ref().map(|loaded| loaded.builder.send(job)));
         match output {
             Output::Propose { epoch, command } => {
-                let _ = self.errands.send(Errand::Propose { epoch, command });
+                let _ = self.io_requests.send(IoRequest::Propose { epoch, command });
             }
-            Output::ReadInbox { from } => drop(self.errands.send(Errand::ReadInbox { from })),
+            Output::ReadInbox { from } => {
+                drop(self.io_requests.send(IoRequest::ReadInbox { from }))
+            }
             Output::Reply { stream, reply } => {
                 let _ = self.streams.get(&stream).map(|replies| replies.send(reply));
             }

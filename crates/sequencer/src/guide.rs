@@ -11,8 +11,8 @@ use veil_api::guide::{Attestation, Leaves};
 use veil_protocol::Nullifier;
 use veil_store::Trees;
 
-use crate::book::{Book, NullifierStatus};
 use crate::node::Node;
+use crate::ordering::{NullifierStatus, OrderingState};
 
 /// Past this many waiting for the builder, a request is refused.
 const WAITING_MAX: usize = 64;
@@ -68,10 +68,10 @@ impl Node {
         let history = self.history.borrow().clone().ok_or_else(behind)?;
         let (probes, nullifiers) =
             self.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
-        let find = move |book: &Book| {
+        let find = move |ordering: &OrderingState| {
             let mut found = Vec::new();
             for (nullifier, probe) in nullifiers.iter().zip(probes) {
-                if let NullifierStatus::Spent(place) = book.status_of(nullifier, probe)? {
+                if let NullifierStatus::Spent(place) = ordering.status_of(nullifier, probe)? {
                     found.extend((place.batch < batches).then_some(place.batch));
                 }
             }

@@ -13,27 +13,27 @@
 //! the core and the builder, so any of them can take over or serve a witness.
 
 mod archive;
-mod book;
 mod builder;
 mod config;
 mod core;
 mod driver;
-mod errands;
 mod guide;
 mod history;
+mod io_requests;
 mod ledger_tip;
 mod log;
 mod machine;
 mod metrics;
 mod node;
-mod notary;
+mod ordering;
 mod parcel;
+mod parcel_cache;
+mod receipt_signer;
 mod resources;
 mod second_check;
 mod service;
 mod session;
-mod shelf;
-mod shorthand;
+mod shortener;
 mod start;
 #[cfg(test)]
 mod testing;
@@ -45,8 +45,8 @@ use std::io;
 use std::path::PathBuf;
 
 use tokio_util::sync::CancellationToken;
-use veil_custody::Custody;
 use veil_monitor::Monitor;
+use veil_node::Custody;
 use veil_settlement::ProofCheck;
 
 pub use crate::config::{Cache, Config, Reserves};

@@ -12,13 +12,13 @@ use veil_settlement::Pipeline;
 
 use crate::archive::Archive;
 use crate::driver::CoreHandle;
-use crate::errands::unix_time;
 use crate::guide::LeafRequests;
 use crate::history::History;
+use crate::io_requests::unix_time;
 use crate::ledger_tip::LedgerTip;
-use crate::notary::Notary;
+use crate::parcel_cache::ParcelCache;
+use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;
-use crate::shelf::Shelf;
 use crate::workers::Workers;
 
 const LOADING_WAIT: Duration = Duration::from_secs(1);
@@ -32,10 +32,10 @@ pub struct Node {
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
     pub leaf_requests: LeafRequests,
-    pub shelf: Arc<Shelf>,
+    pub parcel_cache: Arc<ParcelCache>,
     pub second_check: SecondCheck,
     pub workers: Workers,
-    pub notary: Notary,
+    pub receipt_signer: ReceiptSigner,
     pub archive: Archive,
     /// The parcels that failed the second check.
     pub bad_parcels: Counter,

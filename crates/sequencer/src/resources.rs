@@ -16,7 +16,7 @@ use crate::history::History;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Several times what can be accepted between two checks.
 const NULLIFIER_ROOM_MIN: u64 = 1 << 20;
-/// The memory of a full batch that is not built yet, with its nullifiers in the book.
+/// The memory of a full batch that is not built yet, with its nullifiers in the ordering state.
 const UNBUILT_BATCH_BYTES: u64 = 3_400_000;
 /// The disk that an action's part of a witness may take.
 const WITNESS_BYTES_PER_ACTION: u64 = 4096;

@@ -14,7 +14,7 @@ use veil_api::sequencer::proto::VouchRequest;
 use veil_protocol::Breach;
 
 use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
-use crate::shelf::{Shelf, Shelved};
+use crate::parcel_cache::{ParcelCache, Shelved};
 use crate::workers::Workers;
 
 /// How long the leader waits for a follower, before it checks the parcel itself.
@@ -26,7 +26,7 @@ const REST_MAX: Duration = Duration::from_secs(10);
 const SHARED_ACTIONS_MIN: usize = 4;
 
 pub struct SecondCheck {
-    shelf: Arc<Shelf>,
+    parcel_cache: Arc<ParcelCache>,
     workers: Workers,
     followers: Vec<Follower>,
     turn: AtomicUsize,
@@ -40,25 +40,25 @@ struct Follower {
 
 impl SecondCheck {
     /// `others` are the other replicas.
-    pub fn new(shelf: Arc<Shelf>, workers: Workers, others: Vec<Stub>) -> Self {
+    pub fn new(parcel_cache: Arc<ParcelCache>, workers: Workers, others: Vec<Stub>) -> Self {
         let follower = |client| Follower { client, rest: Mutex::new((Instant::now(), REST_MIN)) };
         Self {
             followers: others.into_iter().map(follower).collect(),
             turn: AtomicUsize::new(0),
-            shelf,
+            parcel_cache,
             workers,
         }
     }
 
     /// On the leader.
     pub async fn check(&self, contents: Contents) -> Result<Arc<Parcel>, BadParcel> {
-        let shelved = self.shelf.put(contents, Instant::now());
+        let shelved = self.parcel_cache.put(contents, Instant::now());
         let Contents { id, actions, broadcast, .. } = &*shelved.contents;
         let is_shared =
             *broadcast && actions.len() >= SHARED_ACTIONS_MIN && !self.workers.are_idle();
         if let Some(follower) = is_shared.then(|| self.next_follower()).flatten()
             && let (true, parcel) =
-                tokio::join!(follower.vouches_for(id), self.shelf.open(&shelved))
+                tokio::join!(follower.vouches_for(id), self.parcel_cache.open(&shelved))
         {
             return parcel;
         }
@@ -67,7 +67,7 @@ impl SecondCheck {
 
     /// On a follower: whether it has this parcel, and finds it sound.
     pub async fn vouch(&self, id: ParcelId) -> bool {
-        match self.shelf.wait_for(&[id], PATIENCE).await {
+        match self.parcel_cache.wait_for(&[id], PATIENCE).await {
             Some(found) => self.check_here(&found[0]).await.is_ok(),
             None => false,
         }
@@ -76,7 +76,7 @@ impl SecondCheck {
     async fn check_here(&self, shelved: &Arc<Shelved>) -> Result<Arc<Parcel>, BadParcel> {
         let if_signed =
             |it: Arc<Parcel>| it.is_signed().then_some(it).ok_or(Breach::Unsigned.into());
-        self.shelf.open_and(shelved, if_signed).await
+        self.parcel_cache.open_and(shelved, if_signed).await
     }
 
     fn next_follower(&self) -> Option<&Follower> {

@@ -26,9 +26,9 @@ use veil_protocol::{Encoded, Nullifier};
 use veil_rpc::{Role, require_role};
 
 use crate::archive::Found;
-use crate::book::{Book, NullifierStatus, Spender};
 use crate::history::Probe;
 use crate::node::Node;
+use crate::ordering::{NullifierStatus, OrderingState, Spender};
 use crate::session::Session;
 
 const CALLERS: &[Role] = &[Role::Gateway, Role::Admin];
@@ -81,9 +81,13 @@ impl Sequencer for Service {
         request: Request<Streaming<Contents>>,
     ) -> Result<Response<Self::ShelveStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
-        let shelf = self.node.shelf.clone();
+        let parcel_cache = self.node.parcel_cache.clone();
         let shelving = request.into_inner().try_for_each(move |contents| {
-            ready(contents.try_into().map(|contents| drop(shelf.put(contents, Instant::now()))))
+            ready(
+                contents
+                    .try_into()
+                    .map(|contents| drop(parcel_cache.put(contents, Instant::now()))),
+            )
         });
         let (ended, end) = mpsc::channel(1);
         tokio::spawn(async move {
@@ -111,7 +115,7 @@ impl Sequencer for Service {
         let history = node.history.borrow().clone().ok_or_else(loading)?;
         let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
         let spenders =
-            node.core.read(|book| spenders(book, probed)).await.ok_or_else(loading)??;
+            node.core.read(|ordering| spenders(ordering, probed)).await.ok_or_else(loading)??;
         let mut found = Vec::with_capacity(spenders.len());
         for spender in spenders {
             found.push(match spender {
@@ -121,7 +125,7 @@ impl Sequencer for Service {
         }
         let sign = move |found: Found| match found {
             Some((at, posted)) => {
-                Spend::Action { receipt: node.notary.receipt(at, &posted), posted }
+                Spend::Action { receipt: node.receipt_signer.receipt(at, &posted), posted }
             }
             None => Spend::Other,
         };
@@ -138,14 +142,15 @@ impl Sequencer for Service {
         let history = self.node.history.borrow().clone().ok_or_else(loading)?;
         let probe = move || history.probe_all(&nullifiers).into_iter().zip(nullifiers).zip(notes);
         let probed = self.node.workers.run(probe).await;
-        // A revocation names no note, so the book still lists the one that it has parked.
-        let look = move |book: &Book| {
+        // A revocation names no note, so the ordering state still lists the one that it has parked.
+        let look = move |ordering: &OrderingState| {
             let is_live = |((probe, nullifier), note)| {
                 let is_unspent = || {
-                    book.status_of(&nullifier, probe)
+                    ordering
+                        .status_of(&nullifier, probe)
                         .map(|it| matches!(it, NullifierStatus::Unspent))
                 };
-                Ok(book.is_live(&note) && is_unspent()?)
+                Ok(ordering.is_live(&note) && is_unspent()?)
             };
             probed.map(is_live).collect::<std::io::Result<_>>()
         };
@@ -190,14 +195,14 @@ impl Sequencer for Service {
 
 /// `None` for each nullifier that is not spent.
 fn spenders(
-    book: &Book,
+    ordering: &OrderingState,
     (probes, nullifiers): (Vec<Probe>, Vec<Nullifier>),
 ) -> std::io::Result<Vec<Option<Spender>>> {
     let spender = |(nullifier, probe)| {
-        Ok(match book.status_of(nullifier, probe)? {
+        Ok(match ordering.status_of(nullifier, probe)? {
             NullifierStatus::Unspent => None,
             NullifierStatus::SpentBeforeGenesis => Some(Spender::Other),
-            NullifierStatus::Spent(place) => Some(book.spender(place)),
+            NullifierStatus::Spent(place) => Some(ordering.spender(place)),
         })
     };
     nullifiers.iter().zip(probes).map(spender).collect()

@@ -16,9 +16,9 @@ use veil_api::gateway::proto::ActionAnswer;
 use veil_api::sequencer::proto::{self, Answers};
 use veil_protocol::{CheckedAction, Encoded, Refusal};
 
-use crate::book::{Placement, Spender};
 use crate::core::{Decision, Grant, Input, Reply, Request, StreamId, WINDOW_MAX};
 use crate::node::Node;
+use crate::ordering::{Placement, Spender};
 use crate::parcel::{ActionId, BadParcel, Contents, Parcel, action_id};
 use crate::transit::Transit;
 
@@ -172,7 +172,7 @@ struct Signed {
 
 fn receipts(node: &Node, placed: Vec<(u64, Placement, Arc<CheckedAction>)>) -> Vec<ActionAnswer> {
     let sign = |(id, placement, action): (_, _, Arc<CheckedAction>)| {
-        Outcome::Receipted(node.notary.receipt(placement, action.posted())).to_answer(id)
+        Outcome::Receipted(node.receipt_signer.receipt(placement, action.posted())).to_answer(id)
     };
     placed.into_iter().map(sign).collect()
 }
@@ -197,7 +197,7 @@ async fn retry(node: Arc<Node>, id: u64, action: ActionId, spender: Spender) -> 
         Ok(Some((placement, posted))) if action_id(&posted) == action => {
             let signer = node.clone();
             Outcome::Receipted(
-                node.workers.run(move || signer.notary.receipt(placement, &posted)).await,
+                node.workers.run(move || signer.receipt_signer.receipt(placement, &posted)).await,
             )
         }
         Ok(_) => Outcome::Refused(Refusal::Spent { leg: 0 }),

@@ -10,23 +10,23 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::Stub;
-use veil_custody::{Custody, KeyKind, SigningKeys};
 use veil_disk::durable;
+use veil_node::{Custody, KeyKind, SigningKeys};
 use veil_protocol::{Charter, PublicKey, SigningKey};
 use veil_replication::Replica;
 use veil_settlement::{Pipeline, ProofCheck, Setup};
 
 use crate::archive::Archive;
 use crate::driver::Driver;
-use crate::errands::{self, Senses, Settle};
 use crate::guide::LeafRequests;
+use crate::io_requests::{self, Senses, Settle};
 use crate::log::Codec;
 use crate::machine::Machine;
 use crate::node::Node;
-use crate::notary::Notary;
+use crate::parcel_cache::ParcelCache;
+use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unbuilt_batches_max};
 use crate::second_check::SecondCheck;
-use crate::shelf::Shelf;
 use crate::witnesses::Witnesses;
 use crate::workers::Workers;
 use crate::{Config, Error, ledger_tip};
@@ -74,8 +74,8 @@ pub async fn start(
     let (driver, core, to_run) = Driver::new();
     let driver = veil_host::thread("core", driver.run())?;
     let (workers, (loaded, history)) = (Workers::new(), watch::channel(None));
-    let shelf = Arc::new(Shelf::new(workers.clone(), history.clone()));
-    let notary = Notary {
+    let parcel_cache = Arc::new(ParcelCache::new(workers.clone(), history.clone()));
+    let receipt_signer = ReceiptSigner {
         keys: receipt_keys,
         first_key,
         first_charter: Charter::at_genesis(&genesis).into(),
@@ -88,7 +88,7 @@ pub async fn start(
         codec: codec.clone(),
         nullifiers: config.nullifier_location(),
         witnesses,
-        shelf: shelf.clone(),
+        parcel_cache: parcel_cache.clone(),
         core: core.clone(),
         audience: Arc::new(Settle { pipeline: pipeline.clone(), core: core.clone() }),
         unbuilt_batches_max: unbuilt_batches_max(),
@@ -104,7 +104,7 @@ pub async fn start(
         reserves: config.reserves,
         summary: core.summary.clone(),
         history: history.clone(),
-        has_keys: keys_check(notary.clone(), operator_keys),
+        has_keys: keys_check(receipt_signer.clone(), operator_keys),
     };
     let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
     let member = replica.clone();
@@ -114,8 +114,8 @@ pub async fn start(
         Senses { leadership, ledger: tip.clone(), outlook, short_of_room }
             .tick(core.clone(), leads),
     );
-    shells.spawn(errands::run(to_run, core.clone(), codec, replica.clone(), ledger.clone()));
-    shells.spawn(errands::purge_settled(core.clone(), replica.clone(), block_time));
+    shells.spawn(io_requests::run(to_run, core.clone(), codec, replica.clone(), ledger.clone()));
+    shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
 
     let other = |member: usize| {
         veil_rpc::channel(&config.replication.members[member], Some(&config.identity))
@@ -123,7 +123,7 @@ pub async fn start(
     };
     let others = replica.others().into_iter().map(other).collect::<Result<_, _>>()?;
     let node = Node {
-        second_check: SecondCheck::new(shelf.clone(), workers.clone(), others),
+        second_check: SecondCheck::new(parcel_cache.clone(), workers.clone(), others),
         chain: genesis_rules.chain,
         archive: Archive::new(ledger),
         bad_parcels: Default::default(),
@@ -134,9 +134,9 @@ pub async fn start(
         ledger: tip,
         history,
         leaf_requests,
-        shelf,
+        parcel_cache,
         workers,
-        notary,
+        receipt_signer,
     };
     tracing::info!(listen = %config.listen, "sequencer started");
     Ok(Started { node: Arc::new(node), driver, shells })
@@ -151,9 +151,16 @@ fn key_of_genesis(
     keys.get(named).ok_or_else(|| Error::WrongKey(path.into()))
 }
 
-fn keys_check(notary: Notary, operator_keys: SigningKeys) -> Arc<dyn Fn() -> bool + Send + Sync> {
+fn keys_check(
+    receipt_signer: ReceiptSigner,
+    operator_keys: SigningKeys,
+) -> Arc<dyn Fn() -> bool + Send + Sync> {
     Arc::new(move || {
-        let charter = notary.charter();
-        notary.keys.get(&charter.receipt_key).and(operator_keys.get(&charter.operator)).is_some()
+        let charter = receipt_signer.charter();
+        receipt_signer
+            .keys
+            .get(&charter.receipt_key)
+            .and(operator_keys.get(&charter.operator))
+            .is_some()
     })
 }

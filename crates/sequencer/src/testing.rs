@@ -1,4 +1,4 @@
-//! A book with real trees behind it, which a test drives one command at a time.
+//! A ordering state with real trees behind it, which a test drives one command at a time.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,14 +9,14 @@ use veil_protocol::{Action, Aged, Genesis, Height, InboxEntry, Refusal, Rules, S
 use veil_sample::{Held, Owner, genesis};
 use veil_store::{Location, Trees};
 
-use crate::book::{Book, Chore, Command, Entry, State, Verdict};
 use crate::history::History;
+use crate::ordering::{Chore, Command, Entry, OrderingState, State, Verdict};
 use crate::parcel::{ActionRef, Contents, Parcel};
 
 pub const AGED: Aged = Aged { seed: [7; 32], count: 100 };
 
 pub struct Bench {
-    pub book: Book,
+    pub ordering: OrderingState,
     pub genesis: Arc<Genesis>,
     pub owner: Owner,
     pub history: History,
@@ -42,20 +42,21 @@ impl Bench {
         let genesis = Arc::new(genesis(AGED, dir.path()).unwrap());
         let trees = Trees::at_genesis(&Location::new(dir.path().join("set")), &genesis).unwrap();
         let history = History::new(trees.nullifiers().reader(), AGED.count);
-        let book = Self::empty_book(&genesis, &history);
-        Self { book, owner: Owner::new(genesis.rules(), 1), genesis, history, trees, dir }
+        let ordering = Self::empty_book(&genesis, &history);
+        Self { ordering, owner: Owner::new(genesis.rules(), 1), genesis, history, trees, dir }
     }
 
-    pub fn empty_book(genesis: &Genesis, history: &History) -> Book {
-        Book::new(State::at_genesis(genesis), history.clone(), std::iter::empty(), &[]).unwrap()
+    pub fn empty_book(genesis: &Genesis, history: &History) -> OrderingState {
+        OrderingState::new(State::at_genesis(genesis), history.clone(), std::iter::empty(), &[])
+            .unwrap()
     }
 
     pub fn apply(&mut self, command: Command) -> Vec<Verdict> {
-        self.book.apply(command).unwrap()
+        self.ordering.apply(command).unwrap()
     }
 
     pub fn observe(&mut self, height: Height, entries: Vec<InboxEntry>) {
-        let from = self.book.state().inbox_logged;
+        let from = self.ordering.state().inbox_logged;
         self.apply(observe(height, 0));
         self.apply(Command::Chore(Chore::Inbox { from, entries }));
     }
@@ -105,28 +106,28 @@ impl Bench {
     }
 
     pub fn seal(&mut self) {
-        let batch = self.book.state().open.number;
+        let batch = self.ordering.state().open.number;
         self.apply(Command::Chore(Chore::Seal { batch }));
     }
 
-    /// Builds the batches sealed since the last call, and has the book let go of their nullifiers.
+    /// Builds the batches sealed since the last call, and has the ordering state let go of their nullifiers.
     /// It fails on a batch that cannot be proven.
     pub fn built(&mut self) -> Vec<Arc<Statement>> {
         let (now, mut built) = (Instant::now(), Vec::new());
-        for (draft, rules) in self.book.take_sealed() {
+        for (draft, rules) in self.ordering.take_sealed() {
             self.trees.set_rules(rules);
             let actions = draft.actions.iter().map(Arc::as_ref);
             let witness = self.trees.build(draft.height, draft.inbox.clone(), actions).unwrap();
             let statement = Arc::new(witness.statement);
             self.history.grow_to(statement.next.nullifiers);
-            self.book.mark_built(statement.clone(), now);
+            self.ordering.mark_built(statement.clone(), now);
             built.push(statement);
         }
-        self.book.tidy(now + Duration::from_secs(60));
+        self.ordering.tidy(now + Duration::from_secs(60));
         built
     }
 
     pub fn is_live(&self, held: &Held) -> bool {
-        self.book.is_live(&held.note.commitment())
+        self.ordering.is_live(&held.note.commitment())
     }
 }

@@ -17,13 +17,13 @@ mod jobs;
 mod outbox;
 mod outlook;
 mod overview;
+mod pending_proofs;
 mod pipeline;
 mod poster;
 mod posting_cost;
 mod provers;
 mod service;
 mod shared;
-mod shelf;
 #[cfg(test)]
 mod simulation;
 mod speed;

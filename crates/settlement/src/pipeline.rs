@@ -17,10 +17,10 @@ use veil_protocol::Statement;
 use crate::batches::Built;
 use crate::outlook::Outlook;
 use crate::overview::{Progress, overview};
+use crate::pending_proofs::PendingProofs;
 use crate::poster;
 use crate::service::Service;
 use crate::shared::{Setup, Shared, State};
-use crate::shelf::Shelf;
 use crate::speed::Work;
 use crate::tracker::{LedgerView, Tracker};
 use crate::workers::Workers;
@@ -40,7 +40,7 @@ impl Pipeline {
         let (now, genesis) = (Instant::now(), &setup.genesis);
         let mut tracker = Tracker::new(now, genesis.block_time(), genesis.ledger.exit_delay);
         let outlooks = watch::Sender::new(tracker.outlook(now));
-        let state = Mutex::new(State { tracker, shelf: Shelf::default() });
+        let state = Mutex::new(State { tracker, pending_proofs: PendingProofs::default() });
         let (reads, checks) = (Workers::start("job-reads")?, Workers::start("proof-checks")?);
         let shared = Arc::new(Shared { setup, state, news: Notify::new(), reads, checks });
         let pipeline = Self { shared, outlooks };
@@ -72,9 +72,9 @@ impl Pipeline {
             work: Work::of(batch.actions.len(), statement.inbox.len()),
             rows: (self.shared.setup.verifier.rows)(&statement),
         });
-        let State { tracker, shelf } = &mut *self.shared.state.lock();
+        let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
         if tracker.batch_built(Instant::now(), built) {
-            shelf.statements.insert(batch.number, statement);
+            pending_proofs.statements.insert(batch.number, statement);
         }
         // The caller is about to stop counting these actions as unbuilt.
         self.outlooks.send_replace(tracker.outlook(Instant::now()));
@@ -105,9 +105,9 @@ impl Pipeline {
             let Some(status) = statuses.borrow_and_update().clone() else { continue };
             let view = view_of(&status);
             let settled = {
-                let State { tracker, shelf } = &mut *self.shared.state.lock();
+                let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
                 tracker.observe(Instant::now(), view);
-                shelf.take_final(view.finalized)
+                pending_proofs.take_final(view.finalized)
             };
             self.shared.news.notify_one();
             if !settled.statements.is_empty() {

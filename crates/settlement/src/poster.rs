@@ -141,11 +141,12 @@ async fn cut(
 type Contents = (Vec<Arc<Statement>>, Option<Arc<GroupProof>>);
 
 fn contents(shared: &Shared, post: Post) -> Option<Contents> {
-    let shelf = &shared.state.lock().shelf;
+    let pending_proofs = &shared.state.lock().pending_proofs;
     match post {
-        Post::Data(number) => Some((vec![shelf.statements.get(&number)?.clone()], None)),
-        Post::Group(job) => {
-            Some((shelf.statements_of(&job)?, Some(shelf.groups.get(&job)?.clone())))
-        }
+        Post::Data(number) => Some((vec![pending_proofs.statements.get(&number)?.clone()], None)),
+        Post::Group(job) => Some((
+            pending_proofs.statements_of(&job)?,
+            Some(pending_proofs.groups.get(&job)?.clone()),
+        )),
     }
 }

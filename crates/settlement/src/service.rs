@@ -62,8 +62,11 @@ impl Service {
 
     /// Each member is encoded when its turn comes, so a slow reader holds only one.
     async fn members(&self, job: JobId) -> Result<Chunks, Status> {
-        let members = self.wait_for(|State { tracker, shelf }| {
-            shelf.statements_of(&job).zip(shelf.proofs_of(&job)).filter(|_| tracker.knows(&job))
+        let members = self.wait_for(|State { tracker, pending_proofs }| {
+            pending_proofs
+                .statements_of(&job)
+                .zip(pending_proofs.proofs_of(&job))
+                .filter(|_| tracker.knows(&job))
         });
         let ((statements, proofs), reads) = (members.await?, self.shared.reads.clone());
         let encoded = stream::iter(statements.into_iter().zip(proofs)).then(move |(of, proof)| {
@@ -112,8 +115,8 @@ impl Proving for Service {
         let proto::Delivery { worker, job, proof, took_ms, voucher } = request.into_inner();
         let job = JobId::try_from(job.unwrap_or_default())?;
         let statements = {
-            let State { tracker, shelf } = &*self.shared.state.lock();
-            shelf.statements_of(&job).filter(|_| tracker.takes(worker, &job))
+            let State { tracker, pending_proofs } = &*self.shared.state.lock();
+            pending_proofs.statements_of(&job).filter(|_| tracker.takes(worker, &job))
         };
         let Some(statements) = statements else { return Ok(Response::new(Default::default())) };
         let (verifier, operator) = (self.shared.setup.verifier, self.operator_key());
@@ -126,7 +129,7 @@ impl Proving for Service {
         let checked = self.shared.checks.clone().run(checking).await?;
 
         let (batch, batches, task) = (job.first, job.end - job.first, job.task);
-        let State { tracker, shelf } = &mut *self.shared.state.lock();
+        let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
         let checked = checked.map_err(|violation| {
             tracing::warn!(batch, ?task, worker, %violation, "a prover returned a wrong proof");
             tracker.dispatcher.bar(Instant::now(), worker);
@@ -140,11 +143,11 @@ impl Proving for Service {
             match checked {
                 Checked::Batch { proof, .. } => {
                     tracing::info!(batch, worker, took_ms, "proven");
-                    shelf.proofs.insert(batch, proof);
+                    pending_proofs.proofs.insert(batch, proof);
                 }
                 Checked::Group(proof) => {
                     tracing::info!(batch, batches, worker, took_ms, "aggregated");
-                    shelf.groups.insert(job, Arc::new(proof));
+                    pending_proofs.groups.insert(job, Arc::new(proof));
                 }
             }
             self.shared.news.notify_one();

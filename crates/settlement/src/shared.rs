@@ -6,11 +6,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use veil_api::ledger::{LedgerClient, LedgerStatus};
-use veil_custody::SigningKeys;
+use veil_node::SigningKeys;
 use veil_protocol::Genesis;
 
 use crate::checks::ProofCheck;
-use crate::shelf::Shelf;
+use crate::pending_proofs::PendingProofs;
 use crate::tracker::Tracker;
 use crate::workers::Workers;
 
@@ -35,7 +35,7 @@ pub struct Setup {
 
 pub(crate) struct State {
     pub tracker: Tracker,
-    pub shelf: Shelf,
+    pub pending_proofs: PendingProofs,
 }
 
 pub(crate) struct Shared {

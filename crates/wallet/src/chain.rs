@@ -1,6 +1,6 @@
 //! Signing a limit order as a chain of orders, each on the successor of the one before.
 
-use veil_api::exchange::{Chain, Flaw, LINKS_MAX, LimitOrder, Link};
+use veil_api::exchange::{Chain, Flaw, LINKS_MAX, LimitOrder, OrderLink};
 use veil_protocol::{Breach, Seed};
 
 use crate::{Mark, OwnedNote, Rollup, slot_for};
@@ -41,7 +41,7 @@ pub fn sign_chain(
         let pad = order.pad;
         chain.last = order.next;
         let signature = keys.sign(rollup.chain(), order, None).signature;
-        chain.links.push(Link { key: head.key, secret: head.secret, pad, salt, signature });
+        chain.links.push(OrderLink { key: head.key, secret: head.secret, pad, salt, signature });
         (keys, origin) = (next, head.nullifier());
     }
     chain.check(flat_fee).map(|()| chain)

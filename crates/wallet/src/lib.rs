@@ -2,7 +2,7 @@
 //!
 //! [`Purse`] is the core: it signs actions and keeps track of notes, in memory and with no I/O.
 //! [`Scanner`] rebuilds notes from the ledger. [`Wallet`] joins the two with an encrypted directory
-//! and the network, for one command at a time. [`Desk`] keeps a maker's quotes beside it.
+//! and the network, for one command at a time. [`Quoter`] keeps a maker's quotes beside it.
 //! `docs/trading.md` shows how to use each.
 
 mod amount;
@@ -35,9 +35,9 @@ pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, recover_
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
-    Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Desk, Effect, Entry,
-    Error, Exited, Lifeline, Limit, News, Notice, OfferRequest, Order, OrderFill, OrderName,
-    OrderRequest, OrderState, Orders, Outcome, Quote, Quoted, ReplaceRequest, Request, RequestId,
-    Requote, Requoted, RevokeRequest, Standing, Status, Unfinished, Untold, Verdict, Wallet,
+    Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
+    Exited, Lifeline, Limit, News, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest,
+    OrderState, Orders, Outcome, Quote, Quoted, Quoter, ReplaceRequest, Request, RequestId,
+    Requote, Requoted, RevokeRequest, StandingQuote, Status, Unfinished, Untold, Verdict, Wallet,
     WithdrawRequest, Withdrawn, may_have_run,
 };

@@ -21,7 +21,7 @@ pub fn weight_of(links: usize) -> usize {
 
 /// What differs from one signed order of a chain to the next. The terms are worked out, not sent.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Link {
+pub struct OrderLink {
     pub key: PublicKey,
     pub secret: Secret,
     pub pad: Pad,
@@ -40,7 +40,7 @@ pub struct Chain {
     pub balances: Balances,
     pub give_slot: SlotIndex,
     pub get_slot: SlotIndex,
-    pub links: Vec<Link>,
+    pub links: Vec<OrderLink>,
     /// The lock of the last link's successor.
     pub last: Lock,
 }
@@ -118,7 +118,7 @@ impl Chain {
 
     /// The note that link `index` spends, without its balances.
     pub fn head(&self, index: usize) -> Option<NoteHead> {
-        let Link { key, secret, .. } = *self.links.get(index)?;
+        let OrderLink { key, secret, .. } = *self.links.get(index)?;
         let parent = index.checked_sub(1).and_then(|parent| self.nullifier(parent));
         Some(NoteHead { key, secret, origin: parent.unwrap_or(self.origin) })
     }

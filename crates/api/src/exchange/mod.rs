@@ -8,7 +8,7 @@ mod messages;
 mod order;
 mod pump;
 
-pub use chain::{Chain, LINKS_MAX, Link, TRADER_WEIGHT_MAX, fee_share, weight_of};
+pub use chain::{Chain, LINKS_MAX, OrderLink, TRADER_WEIGHT_MAX, fee_share, weight_of};
 pub use client::ExchangeClient;
 pub use error::ExchangeError;
 pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN};

@@ -19,7 +19,7 @@ pub use history::FinalBatch;
 pub use index::{NOTE_PATHS_MAX, Summary};
 pub use retrieval::{Choice, Filter, Fingerprint, ReplicaPair, WINDOW_BATCHES, blend};
 pub use scan::{ScanAction, ScanBatch, ScanLeg};
-pub use standing::{ReceiptStatus, Standing};
+pub use standing::{ReceiptStanding, ReceiptStatus};
 pub use types::{AccountStatus, LedgerStatus, NoteFate, Progress, Settings};
 
 use std::io;

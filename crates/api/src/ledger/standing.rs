@@ -22,7 +22,7 @@ pub enum ReceiptStatus {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct Standing {
+pub struct ReceiptStanding {
     pub status: ReceiptStatus,
     /// The block that includes the receipt's batch, whether or not that block is final.
     pub block: Option<Height>,
@@ -30,7 +30,7 @@ pub struct Standing {
 
 impl LedgerClient {
     /// Reads the ledger and sends nothing, though the ledger learns which batch is of interest.
-    pub async fn standing(&self, promise: &Promise) -> Result<Standing, LedgerError> {
+    pub async fn standing(&self, promise: &Promise) -> Result<ReceiptStanding, LedgerError> {
         // In this order, a batch that becomes final in between is still found.
         let headers = self.latest_headers().await?;
         Ok(match self.batch(promise.batch).await? {
@@ -43,17 +43,17 @@ impl LedgerClient {
     }
 }
 
-fn settled(promise: &Promise, in_its_place: Option<Promise>, block: Height) -> Standing {
+fn settled(promise: &Promise, in_its_place: Option<Promise>, block: Height) -> ReceiptStanding {
     let status = match in_its_place {
         Some(kept) if kept == *promise && block <= promise.deadline => ReceiptStatus::Final,
         Some(kept) if kept == *promise => ReceiptStatus::Late,
         _ => ReceiptStatus::Broken,
     };
-    Standing { status, block: Some(block) }
+    ReceiptStanding { status, block: Some(block) }
 }
 
 /// `headers` ends at the head, and reaches back past the last final block.
-fn unsettled(promise: &Promise, headers: &[Header]) -> Standing {
+fn unsettled(promise: &Promise, headers: &[Header]) -> ReceiptStanding {
     let block = headers.iter().find(|it| it.rollup.batches > promise.batch).map(|it| it.height);
     let head = headers.last().map_or(0, |head| head.height);
     let finalized = headers.iter().rev().nth(FINALITY_DEPTH as usize);
@@ -67,7 +67,7 @@ fn unsettled(promise: &Promise, headers: &[Header]) -> Standing {
     } else {
         ReceiptStatus::Receipted
     };
-    Standing { status, block }
+    ReceiptStanding { status, block }
 }
 
 #[cfg(test)]
@@ -115,7 +115,7 @@ mod tests {
         ] {
             assert_eq!(
                 settled(&PROMISE, in_its_place, block),
-                Standing { status, block: Some(block) }
+                ReceiptStanding { status, block: Some(block) }
             );
         }
     }
@@ -128,7 +128,10 @@ mod tests {
             (62, 60, Receipted, Some(60)),
             (62, 61, Overdue, Some(61)),
         ] {
-            assert_eq!(unsettled(&PROMISE, &headers(head, included)), Standing { status, block });
+            assert_eq!(
+                unsettled(&PROMISE, &headers(head, included)),
+                ReceiptStanding { status, block }
+            );
         }
     }
 

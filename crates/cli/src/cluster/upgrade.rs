@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use toml::Table;
-use veil_chain::first_rules::Upgrade;
+use veil_chain::legacy::Upgrade;
 use veil_chain::{Call, Transaction, encode};
 use veil_disk::durable;
 use veil_protocol::SigningKey;

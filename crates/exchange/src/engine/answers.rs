@@ -19,7 +19,9 @@ impl Engine {
             self.flow(id.pair).in_flight.pop_front_if(|it| it.answer.is_some())
         {
             match made.answer.take().expect("it has an answer") {
-                Ok(receipted) => (0..2).for_each(|side| self.credit(&made, side, &receipted)),
+                Ok(receipted) => {
+                    (0..2).for_each(|side| self.lookup_allowance(&made, side, &receipted))
+                }
                 Err(refusal) => self.undo(id.pair, &made, refusal),
             }
             self.book[made.orders[TAKER]].taking -= 1;
@@ -31,7 +33,7 @@ impl Engine {
         self.match_waiting(id.pair);
     }
 
-    fn credit(&mut self, made: &Match, side: usize, receipted: &Receipted) {
+    fn lookup_allowance(&mut self, made: &Match, side: usize, receipted: &Receipted) {
         let (serial, sent) = (made.orders[side], &made.legs[side]);
         let (mut amounts, mut after) = (made.deal.fills[side], made.deal.after[side]);
         let (receipt, leg) = (receipted.receipt.clone(), receipted.legs[side ^ made.first]);

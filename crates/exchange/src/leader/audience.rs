@@ -68,7 +68,7 @@ impl Audience {
             // To one stream, or more streams would multiply it.
             if let Event::Filled(_) = event {
                 let earner = streams.values().nth(rand::random_range(0..streams.len()));
-                earner.into_iter().for_each(|stream| stream.outbox.credit.earn());
+                earner.into_iter().for_each(|stream| stream.outbox.lookup_allowance.earn());
             }
         }
         if !self.watchers.is_empty() {

@@ -16,8 +16,8 @@ use veil_replication::Replica;
 
 use self::proposer::Proposer;
 use crate::Error;
+use crate::legacy::OldBook;
 use crate::machine::{Applied, Entry, Shared};
-use crate::old_book::OldBook;
 use crate::operator::Operator;
 use crate::task::Lead;
 

@@ -41,7 +41,7 @@ impl Checker {
         drop(turn);
         let tasks = sound.into_iter().map(async |(reply_to, request, note)| {
             let checked = match note {
-                Ok(Some(_)) if reply_to.outbox.credit.spend() => Ok(()),
+                Ok(Some(_)) if reply_to.outbox.lookup_allowance.spend() => Ok(()),
                 Ok(Some(note)) => match self.operator.is_live(note).await {
                     Some(live) => live.then_some(()).ok_or(Rejection::NoSuchNote),
                     None => Err(Rejection::OperatorDown),

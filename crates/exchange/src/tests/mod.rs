@@ -2,9 +2,9 @@
 
 mod crashes;
 mod honesty;
+mod legacy;
 mod lifetimes;
 mod matching;
-mod old_book;
 mod refusals;
 mod replacing;
 mod repricing;

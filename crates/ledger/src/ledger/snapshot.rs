@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_chain::first_rules::StoredState;
+use veil_chain::legacy::StoredState;
 use veil_chain::{ChainState, Lookahead, Transaction, Verifier};
 use veil_disk::durable::at;
 use veil_protocol::Genesis;

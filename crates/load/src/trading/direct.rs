@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use veil_protocol::{Receipt, Refusal};
 
-use super::desk::{Desk, Flight, Move, Signed};
+use super::purses::{Flight, Move, Purses, Signed};
 use super::{ORDER_LIFETIME_BLOCKS, Operator, Pit, Venue};
 use crate::events::{Event, Reason, Turn};
 use crate::workload::{Trade, Trader};
@@ -23,7 +23,7 @@ const OWN_ANSWER_WAIT: Duration = Duration::from_millis(20);
 pub(super) struct Direct<O> {
     pit: Pit,
     operator: O,
-    desk: Desk,
+    purses: Purses,
     /// Keeps trades that wait to be signed out of the runtime's queue, so that answers overtake them.
     /// Otherwise a late sender builds all of them on an action that is refused already, signs them
     /// all again, and never catches up.
@@ -42,7 +42,7 @@ impl<O: Operator> Venue for Direct<O> {
         tokio::task::yield_now().await;
         let (swap, expiry) = (self.pit.swap(trade), self.pit.expiry(ORDER_LIFETIME_BLOCKS));
         let Signed { moves, flight, trade } =
-            self.desk.trade([maker.trader, taker.trader], swap, expiry).await;
+            self.purses.trade([maker.trader, taker.trader], swap, expiry).await;
         for Move { trader, flight, submission } in moves {
             let answer = self.operator.submit(turn, &submission);
             self.pit.tasks.spawn(self.clone().see_move_through(trader, flight, answer));
@@ -60,9 +60,9 @@ impl<O: Operator> Venue for Direct<O> {
 }
 
 impl<O: Operator> Direct<O> {
-    pub fn new(pit: Pit, operator: O, desk: Desk) -> Self {
+    pub fn new(pit: Pit, operator: O, purses: Purses) -> Self {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
-        Self { pit, operator, desk, signers: Semaphore::new(SIGNERS_PER_THREAD * threads) }
+        Self { pit, operator, purses, signers: Semaphore::new(SIGNERS_PER_THREAD * threads) }
     }
 
     /// A refused move undoes the trade that needed it, and that trade plans another.
@@ -108,7 +108,7 @@ impl<O: Operator> Direct<O> {
     async fn accept(&self, flight: &Flight, receipt: Receipt) -> Result<Receipt, Reason> {
         let confirmed = async {
             let genuine = self.pit.verify(receipt.clone()).await?;
-            self.desk.confirm(flight, genuine).await
+            self.purses.confirm(flight, genuine).await
         };
         match confirmed.await {
             Ok(()) => Ok(receipt),
@@ -134,7 +134,7 @@ impl<O: Operator> Direct<O> {
             }
             _ => {}
         }
-        if let Err(bad) = self.desk.undo(flight, unavailable).await {
+        if let Err(bad) = self.purses.undo(flight, unavailable).await {
             self.pit.events.send(Event::Broken(bad.to_string()));
         }
         reason

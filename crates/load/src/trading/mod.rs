@@ -1,10 +1,10 @@
 //! Sends each trade when it is due, whether or not earlier ones have been answered.
 
-mod desk;
 mod direct;
 mod gate;
 mod line;
 mod pit;
+mod purses;
 mod receipts;
 mod sender;
 
@@ -22,10 +22,10 @@ use veil_api::gateways::Gateways;
 use veil_protocol::{Receipt, Refusal, Submission};
 use veil_wallet::{Purse, Rollup};
 
-use self::desk::Desk;
 use self::direct::Direct;
 use self::gate::Gate;
 pub(crate) use self::pit::{ORDER_LIFETIME_BLOCKS, Pit};
+use self::purses::Purses;
 use self::receipts::Receipts;
 use self::sender::Sender;
 use crate::events::{Event, Events, Reason, Received, Turn};
@@ -103,8 +103,8 @@ impl<O: Operator> Floor<O> {
                 start(workload, pit, |pit| ThroughExchange::new(pit, operator, brokers, seats))
             }
             None => {
-                let desk = Desk::new(desk_rollup, purses);
-                start(workload, pit, |pit| Direct::new(pit, operator, desk))
+                let purses = Purses::new(desk_rollup, purses);
+                start(workload, pit, |pit| Direct::new(pit, operator, purses))
             }
         }
     }

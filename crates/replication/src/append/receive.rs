@@ -70,7 +70,7 @@ impl Receiver {
             sleep(UNAPPLIED_PAUSE).await;
         }
         let append: Append = self.assemble().await?.open().ok()?;
-        let Some(request) = append.expand(self.node.shorthand.as_deref()).await else {
+        let Some(request) = append.expand(self.node.shortener.as_deref()).await else {
             let _ = self.cannot_expand.send(());
             return None;
         };

@@ -18,7 +18,7 @@ use super::window::Window;
 use crate::peers::Peer;
 use crate::types::Types;
 use crate::wire::{Append, Frame, Piece, Progress, Verdict};
-use crate::{Shorthand, Tuning};
+use crate::{EntryShortener, Tuning};
 
 /// Larger pieces would save nothing, and would delay the news of their arrival.
 const PIECE_BYTES_MAX: usize = 128 << 10;
@@ -36,14 +36,14 @@ struct Flow {
 pub(crate) async fn call(
     peer: Arc<Peer>,
     requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
-    shorthand: Option<Arc<dyn Shorthand>>,
+    shortener: Option<Arc<dyn EntryShortener>>,
     tuning: &Tuning,
 ) -> Result<BoxStream<'static, Result<AppendResult<Types>, Status>>, Status> {
     let window = Window::new(tuning.queue_time(), Instant::now());
     let flow = watch::Sender::new(Flow { window, unanswered: 0 });
     // openraft needs `requests` to be dropped with the call. The transport would keep it.
     let (pieces, outgoing) = mpsc::channel(1);
-    let sender = Sender { peer: peer.clone(), shorthand, flow: flow.clone(), pieces };
+    let sender = Sender { peer: peer.clone(), shortener, flow: flow.clone(), pieces };
     let _sending = AbortOnDropHandle::new(tokio::spawn(sender.run(requests)));
 
     let (patience, mut client) = (tuning.hung_after(), peer.log.clone());
@@ -55,7 +55,7 @@ pub(crate) async fn call(
 
 struct Sender {
     peer: Arc<Peer>,
-    shorthand: Option<Arc<dyn Shorthand>>,
+    shortener: Option<Arc<dyn EntryShortener>>,
     flow: watch::Sender<Flow>,
     pieces: mpsc::Sender<Piece>,
 }
@@ -69,9 +69,9 @@ impl Sender {
             // What is proposed during this wait joins the next append.
             self.room().await?;
             let request = requests.next().await?;
-            let shorthand = self.shorthand.as_deref().filter(|_| self.peer.takes_shorthand());
+            let shortener = self.shortener.as_deref().filter(|_| self.peer.takes_shorthand());
             self.flow.send_modify(|flow| flow.unanswered += 1);
-            self.send(Frame::of(&Append::new(request, shorthand)).body).await?;
+            self.send(Frame::of(&Append::new(request, shortener)).body).await?;
         }
     }
 

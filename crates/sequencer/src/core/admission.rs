@@ -6,8 +6,8 @@ use veil_protocol::{Height, Refusal, Unavailable};
 use veil_settlement::{Gate, Outlook};
 
 use super::messages::Surroundings;
-use crate::book::Book;
 use crate::ledger_tip::LedgerTip;
+use crate::ordering::OrderingState;
 
 /// For causes that an operator must put right.
 const LONG_WAIT: Duration = Duration::from_secs(60);
@@ -51,8 +51,8 @@ impl Admission {
     }
 
     /// Which of the log and the ledger has gone back to an earlier copy of its data, if either has.
-    pub(super) fn mismatch(&self, book: &Book, now: Instant) -> Option<Unavailable> {
-        let (tip, logged) = (self.ledger()?, book.state());
+    pub(super) fn mismatch(&self, ordering: &OrderingState, now: Instant) -> Option<Unavailable> {
+        let (tip, logged) = (self.ledger()?, ordering.state());
         // Only what the log has sealed is ever posted. An old copy may have sealed as many batches,
         // but with fewer actions.
         let included = &tip.status.head.rollup;
@@ -65,15 +65,15 @@ impl Admission {
         (has_lost && tip.is_fresh(now, self.block_time)).then_some(Unavailable::LedgerRolledBack)
     }
 
-    /// How many more actions can be promised, at least one, after `in_flight` that `book` lacks.
+    /// How many more actions can be promised, at least one, after `in_flight` that `ordering` lacks.
     pub(super) fn room(
         &mut self,
-        book: &Book,
+        ordering: &OrderingState,
         in_flight: usize,
         now: Instant,
     ) -> Result<usize, Refusal> {
         let is_fresh = self.ledger().is_some_and(|tip| tip.is_fresh(now, self.block_time));
-        if let Some(cause) = self.mismatch(book, now).filter(|_| is_fresh) {
+        if let Some(cause) = self.mismatch(ordering, now).filter(|_| is_fresh) {
             return Err(cause.retry_after(self.block_time));
         }
         let is_ledger_full = self.ledger().is_some_and(|tip| tip.status.short_of_room);
@@ -81,7 +81,7 @@ impl Admission {
             None => Err(Unavailable::LedgerStalled.retry_after(self.block_time)),
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
             Some(it) if it.short_of_room => Err(Unavailable::NoRoom.retry_after(LONG_WAIT)),
-            Some(it) => self.gate.room(&it.outlook, book.unbuilt_actions() + in_flight),
+            Some(it) => self.gate.room(&it.outlook, ordering.unbuilt_actions() + in_flight),
         }
     }
 }

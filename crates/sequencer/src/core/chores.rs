@@ -7,7 +7,7 @@ use veil_api::ledger::LedgerStatus;
 use veil_protocol::{BATCH_INBOX_MAX, Height, InboxEntry};
 use veil_settlement::{OPEN_BLOCKS_MAX, Outlook};
 
-use crate::book::{Book, Chore};
+use crate::ordering::{Chore, OrderingState};
 
 /// Applying a deposit hashes it, and receipts wait meanwhile. So entries are logged a few at a time.
 const INBOX_CHUNK: usize = 256;
@@ -32,8 +32,8 @@ pub struct Chores {
 }
 
 impl Chores {
-    pub fn new(book: &Book, now: Instant) -> Self {
-        let state = book.state();
+    pub fn new(ordering: &OrderingState, now: Instant) -> Self {
+        let state = ordering.state();
         Self {
             height: state.height,
             final_batches: state.final_batches,
@@ -76,13 +76,13 @@ impl Chores {
     }
 
     /// The next few inbox entries, once those before them are applied.
-    pub fn log_inbox(&mut self, book: &Book, status: &LedgerStatus) -> Option<Chore> {
+    pub fn log_inbox(&mut self, ordering: &OrderingState, status: &LedgerStatus) -> Option<Chore> {
         let from = self.inbox_proposed;
         // Later entries may be final by now, but at a height that the log does not have yet.
         let vouched_for = status.finalized.inbox_entries.saturating_sub(from) as usize;
         let count = self.inbox.len().min(vouched_for).min(INBOX_CHUNK);
-        let is_due = count > 0 && book.state().inbox_logged >= from;
-        if !is_due || book.unbuilt_inbox_entries() >= UNBUILT_INBOX_MAX {
+        let is_due = count > 0 && ordering.state().inbox_logged >= from;
+        if !is_due || ordering.unbuilt_inbox_entries() >= UNBUILT_INBOX_MAX {
             return None;
         }
         self.inbox_proposed += count as u64;
@@ -93,12 +93,12 @@ impl Chores {
     /// sooner, so this adds no partial ones.
     pub fn seal(
         &mut self,
-        book: &Book,
+        ordering: &OrderingState,
         outlook: &Outlook,
         block_time: Duration,
         now: Instant,
     ) -> Option<Chore> {
-        let (state, open) = (book.state(), &book.state().open);
+        let (state, open) = (ordering.state(), &ordering.state().open);
         if open.is_empty() || self.sealing == Some(open.number) {
             return None;
         }

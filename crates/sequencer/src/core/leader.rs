@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
-use veil_api::sequencer::{Terms, worth_sending};
+use veil_api::sequencer::{LeaderTerms, worth_sending};
 use veil_protocol::{Rules, Unavailable};
 
 use super::admission::Admission;
@@ -13,7 +13,7 @@ use super::credit::Credit;
 use super::messages::{Decision, Grant, Output, Reply, Request, StreamId};
 use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
-use crate::book::{Book, Command, Verdict};
+use crate::ordering::{Command, OrderingState, Verdict};
 
 /// About 100 KB, so that encrypting, sending, syncing and applying overlap.
 const ENTRY_ACTIONS_MAX: usize = 128;
@@ -51,11 +51,11 @@ struct Stream {
 }
 
 impl Leader {
-    pub fn new(epoch: u64, book: &Book, now: Instant) -> Self {
+    pub fn new(epoch: u64, ordering: &OrderingState, now: Instant) -> Self {
         Self {
             epoch,
             since: now,
-            chores: Chores::new(book, now),
+            chores: Chores::new(ordering, now),
             triage: Triage::new(now),
             traffic: Traffic::new(now),
             in_log: VecDeque::new(),
@@ -124,35 +124,35 @@ impl Leader {
     /// Does all that has become possible.
     pub fn work(
         &mut self,
-        book: &Book,
+        ordering: &OrderingState,
         admission: &mut Admission,
         now: Instant,
         outputs: &mut Vec<Output>,
     ) -> io::Result<()> {
-        self.do_chores(book, admission, now, outputs);
+        self.do_chores(ordering, admission, now, outputs);
         let unix_seconds = admission.surroundings().map_or(0, |it| it.unix_time.as_secs());
         let mut limit = 0;
         let mut admit = |in_flight| {
             if in_flight >= limit {
-                limit = in_flight + admission.room(book, in_flight, now)?;
+                limit = in_flight + admission.room(ordering, in_flight, now)?;
             }
             Ok(())
         };
-        self.triage.sort(book, &mut admit, now, unix_seconds)?;
+        self.triage.sort(ordering, &mut admit, now, unix_seconds)?;
         self.propose(now, outputs);
-        self.reply(book, now, outputs);
+        self.reply(ordering, now, outputs);
         Ok(())
     }
 
     fn do_chores(
         &mut self,
-        book: &Book,
+        ordering: &OrderingState,
         admission: &Admission,
         now: Instant,
         outputs: &mut Vec<Output>,
     ) {
         // More batches would hide that this log has lost some, and could never settle.
-        let is_behind = admission.mismatch(book, now) == Some(Unavailable::BehindLedger);
+        let is_behind = admission.mismatch(ordering, now) == Some(Unavailable::BehindLedger);
         let usable = admission.surroundings().filter(|_| !is_behind);
         let Some((outlook, ledger)) =
             usable.and_then(|it| Some((&it.outlook, it.ledger.as_ref()?)))
@@ -161,8 +161,8 @@ impl Leader {
         };
         let chores = [
             self.chores.observe(&ledger.status),
-            self.chores.log_inbox(book, &ledger.status),
-            self.chores.seal(book, outlook, admission.block_time(), now),
+            self.chores.log_inbox(ordering, &ledger.status),
+            self.chores.seal(ordering, outlook, admission.block_time(), now),
         ];
         let commands = chores.into_iter().flatten().map(Command::Chore);
         outputs.extend(commands.map(|command| Output::Propose { epoch: self.epoch, command }));
@@ -186,7 +186,7 @@ impl Leader {
         }
     }
 
-    fn reply(&mut self, book: &Book, now: Instant, outputs: &mut Vec<Output>) {
+    fn reply(&mut self, ordering: &OrderingState, now: Instant, outputs: &mut Vec<Output>) {
         for stream in self.triage.newly_parked.drain(..) {
             let Some(stream) = self.streams.get_mut(&stream) else { continue };
             stream.credit.clear();
@@ -194,17 +194,17 @@ impl Leader {
         }
         for (ticket, verdict) in self.triage.decided.drain(..) {
             let Some(stream) = self.streams.get_mut(&ticket.stream) else { continue };
-            stream.answer(book, ticket, verdict, now);
+            stream.answer(ordering, ticket, verdict, now);
         }
-        let (state, wants_broadcast) = (book.state(), self.traffic.is_heavy(now));
+        let (state, wants_broadcast) = (ordering.state(), self.traffic.is_heavy(now));
         let beat = (now - self.since).div_duration_f64(BEAT) as u64 as u32;
-        let terms = Some((state.charter.revision, *book.rules()));
+        let terms = Some((state.charter.revision, *ordering.rules()));
         let is_jammed = self.proposed_at.front().is_some_and(|at| now - *at > JAMMED_AFTER);
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
             if stream.has_news || has_new_terms || now >= stream.told_at + SILENCE_MAX {
                 (stream.has_news, stream.told_at) = (false, now);
-                let terms = || Terms { charter: state.charter.clone(), height: state.height };
+                let terms = || LeaderTerms { charter: state.charter.clone(), height: state.height };
                 let grant = stream.credit.grant(now);
                 let window = if is_jammed { 0 } else { grant.window };
                 let reply = Reply {
@@ -219,7 +219,7 @@ impl Leader {
 }
 
 impl Stream {
-    fn answer(&mut self, book: &Book, ticket: Ticket, verdict: Verdict, now: Instant) {
+    fn answer(&mut self, ordering: &OrderingState, ticket: Ticket, verdict: Verdict, now: Instant) {
         if ticket.parked_at.is_none() {
             self.credit.clear();
         }
@@ -229,7 +229,9 @@ impl Stream {
                 Decision::Placed(placement, ticket.action.checked.clone())
             }
             Verdict::Refused(refusal) => Decision::Refused(refusal),
-            Verdict::SpentTogether(place) => Decision::Retry(ticket.action.id, book.spender(place)),
+            Verdict::SpentTogether(place) => {
+                Decision::Retry(ticket.action.id, ordering.spender(place))
+            }
             Verdict::Undecided => Decision::Unknown,
         };
         self.decisions.push((ticket.id, decision));

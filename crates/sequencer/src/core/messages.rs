@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use veil_api::sequencer::Terms;
+use veil_api::sequencer::LeaderTerms;
 use veil_protocol::{
     Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, Statement, Unavailable,
 };
 use veil_settlement::Outlook;
 
-use crate::book::{Command, Draft, Placement, Spender};
 use crate::ledger_tip::LedgerTip;
+use crate::ordering::{Command, Draft, Placement, Spender};
 use crate::parcel::{ActionId, ActionRef};
 
 /// Names one gateway's stream to this replica.
@@ -102,7 +102,7 @@ pub struct Reply {
     pub decisions: Vec<(u64, Decision)>,
     pub grant: Grant,
     /// Only when they are new to it.
-    pub terms: Option<Terms>,
+    pub terms: Option<LeaderTerms>,
 }
 
 pub enum Decision {

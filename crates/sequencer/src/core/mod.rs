@@ -25,24 +25,24 @@ use self::leader::Leader;
 pub use self::messages::{
     Decision, Grant, Input, Output, Reply, Request, StreamId, Summary, Surroundings,
 };
-use crate::book::{Book, Command};
+use crate::ordering::{Command, OrderingState};
 
 const ELECTION_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Core {
-    book: Book,
+    ordering: OrderingState,
     admission: Admission,
     leader: Option<Leader>,
 }
 
 impl Core {
-    pub fn new(book: Book, admission: Admission) -> Self {
-        Self { book, admission, leader: None }
+    pub fn new(ordering: OrderingState, admission: Admission) -> Self {
+        Self { ordering, admission, leader: None }
     }
 
     /// All of it is committed, so any answer from it may be given out.
-    pub fn book(&self) -> &Book {
-        &self.book
+    pub fn ordering(&self) -> &OrderingState {
+        &self.ordering
     }
 
     /// Fails only if the nullifier set cannot be read, which must stop the replica.
@@ -52,7 +52,7 @@ impl Core {
             (Input::Tick(surroundings), _) => self.tick(now, surroundings, &mut outputs),
             (Input::Committed(command), _) => self.apply(command, &mut outputs)?,
             (Input::Outlook(outlook), _) => self.admission.foresee(outlook),
-            (Input::Built(statement), _) => self.book.mark_built(statement, now),
+            (Input::Built(statement), _) => self.ordering.mark_built(statement, now),
             (Input::Joined { stream, epoch }, Some(leader)) if epoch == leader.epoch => {
                 leader.join(stream, now);
             }
@@ -68,52 +68,52 @@ impl Core {
             (_, None) => {}
         }
         if let Some(leader) = &mut self.leader {
-            leader.work(&self.book, &mut self.admission, now, &mut outputs)?;
+            leader.work(&self.ordering, &mut self.admission, now, &mut outputs)?;
         }
         Ok(outputs)
     }
 
     pub fn summary(&mut self, now: Instant) -> Summary {
-        let (book, state) = (&self.book, self.book.state());
+        let (ordering, state) = (&self.ordering, self.ordering.state());
         let ledger_height = self.admission.ledger().map_or(0, |tip| tip.status.finalized.height);
         Summary {
             leading: self.leader.as_ref().map(|leader| leader.epoch),
             refusing: match self.leader {
-                Some(_) => self.admission.room(book, 0, now).err(),
+                Some(_) => self.admission.room(ordering, 0, now).err(),
                 None => Some(Unavailable::NoQuorum.retry_after(ELECTION_WAIT)),
             },
-            mismatch: self.admission.mismatch(book, now),
+            mismatch: self.admission.mismatch(ordering, now),
             height: state.height.max(ledger_height),
             charter: state.charter.clone(),
             sealed_batches: state.open.number,
             final_batches: state.final_batches,
-            unbuilt_batches: book.unbuilt_batches(),
-            unbuilt_actions: book.unbuilt_actions(),
+            unbuilt_batches: ordering.unbuilt_batches(),
+            unbuilt_actions: ordering.unbuilt_actions(),
             nullifiers: state.nullifiers,
         }
     }
 
     fn tick(&mut self, now: Instant, surroundings: Surroundings, outputs: &mut Vec<Output>) {
         if surroundings.leading != self.leader.as_ref().map(|leader| leader.epoch) {
-            let next = surroundings.leading.map(|epoch| Leader::new(epoch, &self.book, now));
+            let next = surroundings.leading.map(|epoch| Leader::new(epoch, &self.ordering, now));
             if let Some(ended) = std::mem::replace(&mut self.leader, next) {
                 outputs.extend(ended.streams().map(|stream| Output::Close { stream }));
             }
         }
         self.admission.observe(surroundings);
-        self.book.tidy(now);
+        self.ordering.tidy(now);
     }
 
     fn apply(&mut self, command: Command, outputs: &mut Vec<Output>) -> io::Result<()> {
-        let was_final = self.book.state().final_batches;
+        let was_final = self.ordering.state().final_batches;
         let own = self.leader.as_mut().and_then(|leader| leader.take_proposed(&command));
-        let verdicts = self.book.apply(command)?;
+        let verdicts = self.ordering.apply(command)?;
         if let (Some(leader), Some(tickets)) = (&mut self.leader, own) {
             leader.decided(tickets, verdicts);
         }
-        let sealed = self.book.take_sealed().into_iter();
+        let sealed = self.ordering.take_sealed().into_iter();
         outputs.extend(sealed.map(|(draft, rules)| Output::Build(draft, rules)));
-        let now_final = self.book.state().final_batches;
+        let now_final = self.ordering.state().final_batches;
         outputs.extend((now_final > was_final).then_some(Output::Forget(now_final)));
         Ok(())
     }

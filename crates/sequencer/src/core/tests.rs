@@ -60,7 +60,7 @@ impl World {
             short_of_room: false,
             unix_time: Duration::ZERO,
         };
-        let core = Core::new(bench.book, Admission::new(block_time, 1 << 20));
+        let core = Core::new(bench.ordering, Admission::new(block_time, 1 << 20));
         let (log, decisions, grants, closed) = Default::default();
         let mut world = Self { core, now, surroundings, log, decisions, grants, closed };
         world.wait(TICK);

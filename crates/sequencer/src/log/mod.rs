@@ -1,10 +1,10 @@
 //! The bytes of a log entry. docs/formats.md describes them.
 //!
-//! A chore is encrypted whole. A group of actions is an [`Outline`], which holds nothing private,
+//! A chore is encrypted whole. A group of actions is an [`ActionRefs`], which holds nothing private,
 //! followed by the encrypted actions that it names.
 
-mod first_version;
-mod outline;
+mod action_refs;
+mod legacy;
 
 use std::io;
 use std::sync::Arc;
@@ -14,9 +14,9 @@ use bytes::Bytes;
 use veil_disk::DataKey;
 use veil_protocol::{Action, Encoded, Format, Rules};
 
-pub use self::outline::Outline;
-use crate::book::{Chore, Command};
+pub use self::action_refs::ActionRefs;
 use crate::history::History;
+use crate::ordering::{Chore, Command};
 use crate::parcel::{Contents, Parcel};
 
 const CHORE_CONTEXT: &[u8] = b"sequencer command";
@@ -39,19 +39,19 @@ impl Codec {
         match command {
             Command::Chore(chore) => self.key.seal(CHORE_CONTEXT, &chore.encode()).into(),
             Command::Actions(entries) => {
-                let (outline, parcels) = Outline::of(entries);
-                self.fill_in(&outline, &parcels).expect("an outline fits the parcels it is of")
+                let (action_refs, parcels) = ActionRefs::of(entries);
+                self.fill_in(&action_refs, &parcels).expect("an outline fits the parcels it is of")
             }
         }
     }
 
-    /// The whole entry for `outline`, given its parcels. `None` if it does not fit them.
-    pub fn fill_in(&self, outline: &Outline, parcels: &[Arc<Contents>]) -> Option<Bytes> {
+    /// The whole entry for `action_refs`, given its parcels. `None` if it does not fit them.
+    pub fn fill_in(&self, action_refs: &ActionRefs, parcels: &[Arc<Contents>]) -> Option<Bytes> {
         let rules = parcels.iter().map(|parcel| Some(&parcel.rules));
         let actions =
-            outline.picks().map(|(parcel, index)| parcels.get(parcel)?.actions.get(index));
+            action_refs.picks().map(|(parcel, index)| parcels.get(parcel)?.actions.get(index));
         let pieces = rules.chain(actions).collect::<Option<Vec<_>>>()?;
-        let (head, length) = (outline.head(), pieces.iter().map(|it| it.len()).sum::<usize>());
+        let (head, length) = (action_refs.head(), pieces.iter().map(|it| it.len()).sum::<usize>());
         let mut body = Vec::with_capacity(length + DataKey::OVERHEAD);
         self.key.seal_into(&mut body, &head, |plain| {
             pieces.iter().for_each(|piece| plain.extend_from_slice(piece));
@@ -61,19 +61,19 @@ impl Codec {
 
     /// Decrypts `entry`, and executes its actions again.
     pub fn decode(&self, entry: &[u8], history: &History) -> io::Result<Vec<Command>> {
-        let Some((head, body)) = Outline::split(entry) else {
+        let Some((head, body)) = ActionRefs::split(entry) else {
             let plain = self.decrypt(CHORE_CONTEXT, entry)?;
             if plain.first() == Some(&1) {
-                return first_version::decode(&plain, self.genesis_rules, history);
+                return legacy::decode(&plain, self.genesis_rules, history);
             }
             return Ok(vec![Command::Chore(Chore::decode(&plain).map_err(io::Error::other)?)]);
         };
-        let (outline, plain) = (Outline::of_head(head)?, self.decrypt(head, body)?);
+        let (action_refs, plain) = (ActionRefs::of_head(head)?, self.decrypt(head, body)?);
         let mut plain = &plain[..];
-        let rules = outline.parcels().iter().map(|_| Rules::deserialize(&mut plain));
+        let rules = action_refs.parcels().iter().map(|_| Rules::deserialize(&mut plain));
         let rules = rules.collect::<io::Result<Vec<_>>>()?;
         let rules_of = |(parcel, _)| rules.get(parcel).ok_or_else(malformed);
-        let rules = outline.picks().map(rules_of).collect::<io::Result<Vec<_>>>()?;
+        let rules = action_refs.picks().map(rules_of).collect::<io::Result<Vec<_>>>()?;
 
         let mut actions = Vec::with_capacity(rules.len());
         for run in rules.chunk_by(|a, b| a == b) {
@@ -82,7 +82,7 @@ impl Codec {
             let parcel = Arc::new(parcel.map_err(io::Error::other)?);
             actions.extend((0..run.len()).map(|index| parcel.action(index)));
         }
-        Ok(vec![outline.command(actions)])
+        Ok(vec![action_refs.command(actions)])
     }
 
     fn decrypt(&self, context: &[u8], encrypted: &[u8]) -> io::Result<Vec<u8>> {

@@ -12,19 +12,19 @@ use bytes::Bytes;
 use tokio::sync::watch;
 use veil_disk::background;
 use veil_protocol::{BATCH_ACTIONS_MAX, Genesis};
-use veil_replication::{Saved, Shorthand, SnapshotJob, StateMachine, snapshot_job};
+use veil_replication::{EntryShortener, Saved, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, Trees};
 
 use self::snapshot::SavedBook;
-use crate::book::{Book, Command, State};
 use crate::builder::{Audience, Builder};
 use crate::core::{Admission, Core, Input, Summary};
 use crate::driver::CoreHandle;
 use crate::guide::LeafRequests;
 use crate::history::History;
-use crate::log::{Codec, Outline};
-use crate::shelf::Shelf;
-use crate::shorthand::Outlines;
+use crate::log::{ActionRefs, Codec};
+use crate::ordering::{Command, OrderingState, State};
+use crate::parcel_cache::ParcelCache;
+use crate::shortener::Outlines;
 use crate::witnesses::Witnesses;
 
 /// The sequencer's replicated state machine.
@@ -33,7 +33,7 @@ pub struct Machine {
     pub codec: Codec,
     pub nullifiers: Location,
     pub witnesses: Arc<Witnesses>,
-    pub shelf: Arc<Shelf>,
+    pub parcel_cache: Arc<ParcelCache>,
     pub core: CoreHandle,
     pub audience: Arc<dyn Audience>,
     pub unbuilt_batches_max: usize,
@@ -45,8 +45,8 @@ pub struct Machine {
 
 impl Machine {
     async fn commands_in(&self, entry: &[u8]) -> io::Result<Vec<Command>> {
-        if let Some((head, _)) = Outline::split(entry)
-            && let Some(command) = self.shelf.take(Outline::of_head(head)?).await
+        if let Some((head, _)) = ActionRefs::split(entry)
+            && let Some(command) = self.parcel_cache.take(ActionRefs::of_head(head)?).await
         {
             return Ok(vec![command]);
         }
@@ -96,8 +96,8 @@ impl StateMachine for Machine {
             let trees = trees.await.map_err(|_| builder_failed())?;
             trees.checkpoint.save()?;
             let hashed = witnesses.save(state.final_batches..trees.state.batches, &dir)?;
-            let book = SavedBook { chain: *state.charter.chain(), sealed: trees.state, state };
-            let write = || snapshot::write(&dir, &key, &book, trees.notes);
+            let ordering = SavedBook { chain: *state.charter.chain(), sealed: trees.state, state };
+            let write = || snapshot::write(&dir, &key, &ordering, trees.notes);
             background::pool("snapshot", 1)?.install(write)?;
             Ok(Saved { growing: vec![trees.nullifiers], hashed })
         }))
@@ -122,9 +122,9 @@ impl StateMachine for Machine {
 
         let history = History::new(trees.nullifiers().reader(), state.sealed_nullifiers());
         let live = trees.notes().live().map(|(_, note)| *note);
-        let book = Book::new(state, history.clone(), live, &unsettled)?;
+        let ordering = OrderingState::new(state, history.clone(), live, &unsettled)?;
         let unbuilt_max = self.unbuilt_batches_max * BATCH_ACTIONS_MAX;
-        let core = Core::new(book, Admission::new(self.genesis.block_time(), unbuilt_max));
+        let core = Core::new(ordering, Admission::new(self.genesis.block_time(), unbuilt_max));
         self.history.send_replace(Some(history.clone()));
 
         let (witnesses, first_witness) = (self.witnesses.clone(), batches - unsettled.len() as u64);
@@ -141,8 +141,11 @@ impl StateMachine for Machine {
         Ok(())
     }
 
-    fn shorthand(&self) -> Option<Arc<dyn Shorthand>> {
-        Some(Arc::new(Outlines { shelf: self.shelf.clone(), codec: self.codec.clone() }))
+    fn shortener(&self) -> Option<Arc<dyn EntryShortener>> {
+        Some(Arc::new(Outlines {
+            parcel_cache: self.parcel_cache.clone(),
+            codec: self.codec.clone(),
+        }))
     }
 
     fn growing_dir(&self) -> PathBuf {

@@ -12,7 +12,7 @@ use veil_protocol::{
 };
 use veil_store::{NoteSnapshot, NoteTree};
 
-use crate::book::{Draft, State, Tombstone};
+use crate::ordering::{Draft, State, Tombstone};
 
 const BOOK_FILE: &str = "book";
 const NOTES_FILE: &str = "notes";
@@ -68,11 +68,16 @@ impl FirstSavedBook {
     }
 }
 
-pub fn write(dir: &Path, key: &DataKey, book: &SavedBook, notes: NoteSnapshot) -> io::Result<()> {
+pub fn write(
+    dir: &Path,
+    key: &DataKey,
+    ordering: &SavedBook,
+    notes: NoteSnapshot,
+) -> io::Result<()> {
     let write = |name: &str, plain: Vec<u8>| {
         uncached::write(&dir.join(name), &key.seal(name.as_bytes(), &plain))
     };
-    write(BOOK_FILE, book.encode())?;
+    write(BOOK_FILE, ordering.encode())?;
     write(NOTES_FILE, notes.encode())
 }
 
@@ -86,15 +91,15 @@ pub fn read(
     let read =
         |name: &str| key.read_file(&dir.join(name), name.as_bytes()).map_err(io::Error::other);
     let plain = read(BOOK_FILE)?;
-    let book = if plain.first() == Some(&FirstSavedBook::FORMAT.version) {
+    let ordering = if plain.first() == Some(&FirstSavedBook::FORMAT.version) {
         FirstSavedBook::decode(&plain).map(|first| first.migrate(genesis))
     } else {
         SavedBook::decode(&plain)
     };
-    let book = book.map_err(io::Error::other)?;
-    if book.chain != genesis.rules().chain {
+    let ordering = ordering.map_err(io::Error::other)?;
+    if ordering.chain != genesis.rules().chain {
         let advice = "the data directory belongs to another chain; check the genesis file";
         return Err(io::Error::other(advice));
     }
-    Ok((book, NoteTree::decode(&read(NOTES_FILE)?).map_err(io::Error::other)?))
+    Ok((ordering, NoteTree::decode(&read(NOTES_FILE)?).map_err(io::Error::other)?))
 }

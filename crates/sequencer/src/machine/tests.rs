@@ -10,8 +10,8 @@ use veil_sample::Held;
 use veil_settlement::WitnessSource;
 
 use super::*;
-use crate::book::{Chore, Draft, Entry};
 use crate::driver::Driver;
+use crate::ordering::{Chore, Draft, Entry};
 use crate::testing::{Bench, contents, observe};
 use crate::workers::Workers;
 
@@ -51,7 +51,7 @@ impl Replica {
             nullifiers: Location::new(bench.dir.path().join("nullifiers")),
             witnesses: Arc::new(Witnesses::new(bench.dir.path().join("witnesses"), key.clone())),
             codec: Codec { key, genesis_rules: bench.genesis.rules() },
-            shelf: Arc::new(Shelf::new(Workers::new(), loaded)),
+            parcel_cache: Arc::new(ParcelCache::new(Workers::new(), loaded)),
             audience: audience.clone(),
             unbuilt_batches_max: 64,
             leaf_requests: Default::default(),
@@ -91,9 +91,10 @@ impl Replica {
     /// All that later verdicts depend on, among `notes`.
     async fn state(&self, notes: &[Held]) -> (Vec<u8>, Vec<bool>) {
         let notes: Vec<_> = notes.iter().map(|held| held.note.commitment()).collect();
-        let look = move |book: &Book| {
-            let state = borsh::to_vec(&(book.state(), &book.state().open.positions)).unwrap();
-            (state, notes.iter().map(|note| book.is_live(note)).collect())
+        let look = move |ordering: &OrderingState| {
+            let state =
+                borsh::to_vec(&(ordering.state(), &ordering.state().open.positions)).unwrap();
+            (state, notes.iter().map(|note| ordering.is_live(note)).collect())
         };
         self.machine.core.read(look).await.unwrap()
     }
@@ -172,11 +173,17 @@ async fn actions_from_the_shelf_have_the_same_effect_as_those_read_from_the_log(
     let [notes, _] = [shelved.deposit_batch(0).await, bare.deposit_batch(0).await];
     let chain = shelved.bench.chain(notes, 4);
     let actions: Vec<_> = chain.iter().map(|it| it.checked.action().clone()).collect();
-    let (rules, shelf) = (shelved.bench.genesis.rules(), shelved.machine.shelf.clone());
+    let (rules, parcel_cache) =
+        (shelved.bench.genesis.rules(), shelved.machine.parcel_cache.clone());
     let mut parcels = Vec::new();
     for links in [[2, 0], [1, 3]] {
         let contents = contents(&rules, &links.map(|link| actions[link].clone()));
-        parcels.push(shelf.open(&shelf.put(contents, std::time::Instant::now())).await.unwrap());
+        parcels.push(
+            parcel_cache
+                .open(&parcel_cache.put(contents, std::time::Instant::now()))
+                .await
+                .unwrap(),
+        );
     }
     let entry = |(parcel, index): (usize, _)| Entry {
         action: parcels[parcel].action(index),
@@ -186,9 +193,9 @@ async fn actions_from_the_shelf_have_the_same_effect_as_those_read_from_the_log(
     let command = Command::Actions([(0, 1), (1, 0), (0, 0), (1, 1)].map(entry).to_vec());
     bare.apply(&[command.clone(), seal(1)]).await;
 
-    // Without its body the entry can be applied only from the shelf, and only once.
+    // Without its body the entry can be applied only from the parcel cache, and only once.
     let entry = shelved.machine.codec.encode(&command);
-    let head = Bytes::copy_from_slice(Outline::split(&entry).unwrap().0);
+    let head = Bytes::copy_from_slice(ActionRefs::split(&entry).unwrap().0);
     shelved.machine.apply(0, head.clone()).await.unwrap();
     assert!(shelved.machine.apply(0, head).await.is_err());
     shelved.apply(&[seal(1)]).await;

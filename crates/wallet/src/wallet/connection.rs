@@ -67,7 +67,7 @@ pub enum Notice {
     Overdue(Height),
     /// A receipted action will never settle.
     Broken,
-    /// A wallet behind a desk cannot catch up, for this reason.
+    /// A wallet behind a quoter cannot catch up, for this reason.
     Behind(String),
     /// The auditor gave no true proof for a claim, for this reason.
     AuditorFailed(String),

@@ -7,21 +7,21 @@ mod absence;
 mod awaiting;
 mod balance;
 mod connection;
-mod desk;
 mod error;
 mod exit;
 mod exposure;
-mod first_version;
 mod flight;
 mod funding;
 mod grievances;
 mod history;
 mod intent;
 mod leaving;
+mod legacy;
 mod notes;
 mod offers;
 mod openings;
 mod orders;
+mod quoter;
 mod receipts;
 mod revoke;
 mod scanning;
@@ -38,8 +38,6 @@ use veil_protocol::{AccountId, Seed};
 
 pub use self::balance::Balance;
 pub use self::connection::{Connection, Notice};
-use self::desk::Board;
-pub use self::desk::{Desk, Lifeline, News, Quote, Quoted, Requote, Requoted, Standing};
 pub use self::error::Error;
 use self::exposure::Exposures;
 use self::flight::Flight;
@@ -57,6 +55,8 @@ use self::leaving::Leaving;
 use self::offers::OpenOffer;
 use self::orders::Tracked;
 pub use self::orders::{Order, OrderFill, OrderName, OrderState, Orders};
+use self::quoter::Board;
+pub use self::quoter::{Lifeline, News, Quote, Quoted, Quoter, Requote, Requoted, StandingQuote};
 use self::receipts::Receipted;
 use self::scanning::Unconfirmed;
 use self::signed::Signatures;
@@ -74,8 +74,8 @@ pub struct Wallet {
     settled: Scanner,
     state: State,
     running: Option<Running>,
-    /// The quotes of the desk that it runs behind, if it does.
-    desk: Option<Arc<Mutex<Board>>>,
+    /// The quotes of the quoter that it runs behind, if it does.
+    quoter: Option<Arc<Mutex<Board>>>,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
 }
@@ -111,7 +111,16 @@ impl Wallet {
     pub async fn open(vault: Vault, connection: Connection) -> Result<Self, Error> {
         let seed = vault.phrase().parse::<Phrase>()?.seed();
         let (settled, state) = load(&vault, &connection, &seed).await?;
-        Ok(Self { connection, vault, seed, settled, state, running: None, desk: None, awaited: "" })
+        Ok(Self {
+            connection,
+            vault,
+            seed,
+            settled,
+            state,
+            running: None,
+            quoter: None,
+            awaited: "",
+        })
     }
 
     /// The chain that the wallet is on.
@@ -151,7 +160,7 @@ async fn load(
     let rollup = connection.rollup();
     let migrate = |((cursor, notes), first)| {
         let checkpoint = Checkpoint { cursor, notes, doubted: Default::default() };
-        Ok((checkpoint, first_version::migrate(first, vault, rollup)?))
+        Ok((checkpoint, legacy::migrate(first, vault, rollup)?))
     };
     let (checkpoint, state) = match vault.load_migrating(&state_file(rollup), migrate)? {
         Some(saved) => saved,

@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 use veil_api::exchange::Side;
 use veil_protocol::Address;
 use veil_wallet::{
-    Command, Desk, Offer, OfferRequest, OrderName, OrderRequest, Request, RequestId, RevokeRequest,
-    Rollup, Swap, Verdict, Wallet,
+    Command, Offer, OfferRequest, OrderName, OrderRequest, Quoter, Request, RequestId,
+    RevokeRequest, Rollup, Swap, Verdict, Wallet,
 };
 
 use super::answers::{Answer, Body, Problem, Problems};
@@ -145,9 +145,9 @@ pub struct CancelCall {
     post, path = "/faucet", request_body = FundsCall,
     responses((status = 200, description = "Done", body = Done<Funded>), Problems)
 )]
-pub async fn faucet(State(desk): State<Desk>, Body(call): Body<FundsCall>) -> Ended {
-    let request = funding::faucet(&desk.rollup(), &call.words()?)?;
-    run(&desk, &call.request_id, call.wait, async |_, _| Ok(request)).await
+pub async fn faucet(State(quoter): State<Quoter>, Body(call): Body<FundsCall>) -> Ended {
+    let request = funding::faucet(&quoter.rollup(), &call.words()?)?;
+    run(&quoter, &call.request_id, call.wait, async |_, _| Ok(request)).await
 }
 
 /// Move tokens from the ledger account into the rollup.
@@ -155,9 +155,9 @@ pub async fn faucet(State(desk): State<Desk>, Body(call): Body<FundsCall>) -> En
     post, path = "/deposit", request_body = FundsCall,
     responses((status = 200, description = "Done", body = Done<Funded>), Problems)
 )]
-pub async fn deposit(State(desk): State<Desk>, Body(call): Body<FundsCall>) -> Ended {
-    let request = funding::deposit(&desk.rollup(), &call.words()?)?;
-    run(&desk, &call.request_id, call.wait, async |_, _| Ok(request)).await
+pub async fn deposit(State(quoter): State<Quoter>, Body(call): Body<FundsCall>) -> Ended {
+    let request = funding::deposit(&quoter.rollup(), &call.words()?)?;
+    run(&quoter, &call.request_id, call.wait, async |_, _| Ok(request)).await
 }
 
 /// Pay a ledger account.
@@ -165,13 +165,13 @@ pub async fn deposit(State(desk): State<Desk>, Body(call): Body<FundsCall>) -> E
     post, path = "/withdraw", request_body = WithdrawCall,
     responses((status = 200, description = "Done", body = Done<Withdrew>), Problems)
 )]
-pub async fn withdraw(State(desk): State<Desk>, Body(call): Body<WithdrawCall>) -> Ended {
+pub async fn withdraw(State(quoter): State<Quoter>, Body(call): Body<WithdrawCall>) -> Ended {
     let WithdrawCall { request_id, amount, asset, to, wait } = call;
     let to = to.map(|to| to.parse::<Address>()).transpose().context("to")?;
     let request = async move |wallet: &mut Wallet, _: &_| {
         Ok(funding::withdrawal(wallet, &amount, &asset, to)?)
     };
-    run(&desk, &request_id, wait, request).await
+    run(&quoter, &request_id, wait, request).await
 }
 
 /// Make an offer that whoever gets its `file` can accept.
@@ -179,15 +179,15 @@ pub async fn withdraw(State(desk): State<Desk>, Body(call): Body<WithdrawCall>) 
     post, path = "/offer", request_body = OfferCall,
     responses((status = 200, description = "Done", body = Done<Offered>), Problems)
 )]
-pub async fn offer(State(desk): State<Desk>, Body(call): Body<OfferCall>) -> Ended {
-    let rollup = desk.rollup();
+pub async fn offer(State(quoter): State<Quoter>, Body(call): Body<OfferCall>) -> Ended {
+    let rollup = quoter.rollup();
     let funds = |it: &AmountOf| rollup.funds(&it.amount, &it.asset);
     let swap =
         Swap { give: funds(&call.give).context("give")?, get: funds(&call.get).context("get")? };
     let lifetime_ms =
         lifetime_ms(call.expires.as_deref().unwrap_or(swaps::USUAL_LIFETIME)).context("expires")?;
     let request = Request::Offer(OfferRequest { swap, lifetime_ms, label: String::new() });
-    run(&desk, &call.request_id, false, async |_, _| Ok(request)).await
+    run(&quoter, &call.request_id, false, async |_, _| Ok(request)).await
 }
 
 /// Take an offer.
@@ -195,9 +195,9 @@ pub async fn offer(State(desk): State<Desk>, Body(call): Body<OfferCall>) -> End
     post, path = "/accept", request_body = AcceptCall,
     responses((status = 200, description = "Done", body = Done<Accepted>), Problems)
 )]
-pub async fn accept(State(desk): State<Desk>, Body(call): Body<AcceptCall>) -> Ended {
-    let request = Request::Accept(read_offer(&desk.rollup(), &call.file)?);
-    run(&desk, &call.request_id, false, async |_, _| Ok(request)).await
+pub async fn accept(State(quoter): State<Quoter>, Body(call): Body<AcceptCall>) -> Ended {
+    let request = Request::Accept(read_offer(&quoter.rollup(), &call.file)?);
+    run(&quoter, &call.request_id, false, async |_, _| Ok(request)).await
 }
 
 /// Make offers unusable by spending their notes, or with `all` everything that was ever signed.
@@ -205,20 +205,20 @@ pub async fn accept(State(desk): State<Desk>, Body(call): Body<AcceptCall>) -> E
     post, path = "/revoke", request_body = RevokeCall,
     responses((status = 200, description = "Done", body = Done<Revoked>), Problems)
 )]
-pub async fn revoke(State(desk): State<Desk>, Body(call): Body<RevokeCall>) -> Ended {
+pub async fn revoke(State(quoter): State<Quoter>, Body(call): Body<RevokeCall>) -> Ended {
     let request = Request::Revoke(match (&call.file, call.all) {
         (Some(_), true) => return Err(anyhow::anyhow!("give `file` or `all`, and not both").into()),
-        (Some(file), _) => RevokeRequest::Offer(read_offer(&desk.rollup(), file)?),
+        (Some(file), _) => RevokeRequest::Offer(read_offer(&quoter.rollup(), file)?),
         (None, true) => RevokeRequest::Everything,
         (None, false) => RevokeRequest::Offers,
     });
-    let quotes = call.all.then(|| desk.clone());
+    let quotes = call.all.then(|| quoter.clone());
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
         // Their notes are spent whether or not the exchange answers.
         let _ = cancel_quotes_once(quotes, wallet, id).await;
         Ok(request)
     };
-    run(&desk, &call.request_id, false, request).await
+    run(&quoter, &call.request_id, false, request).await
 }
 
 /// Place an order, which may take. The answer comes once it has filled or rests.
@@ -226,7 +226,7 @@ pub async fn revoke(State(desk): State<Desk>, Body(call): Body<RevokeCall>) -> E
     post, path = "/orders", request_body = OrderCall,
     responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
 )]
-pub async fn place(State(desk): State<Desk>, Body(call): Body<OrderCall>) -> Ended {
+pub async fn place(State(quoter): State<Quoter>, Body(call): Body<OrderCall>) -> Ended {
     let OrderCall {
         request_id,
         market,
@@ -246,8 +246,8 @@ pub async fn place(State(desk): State<Desk>, Body(call): Body<OrderCall>) -> End
         .map_or(Ok(OrderRequest::USUAL_LIFETIME_MS), lifetime_ms)
         .context("expires")?;
     let terms = orders::Terms { amount, market, price, slippage, ioc, post_only, expires, fills };
-    let request = terms.request(&desk.rollup(), side.into())?;
-    run(&desk, &request_id, false, async |_, _| Ok(request)).await
+    let request = terms.request(&quoter.rollup(), side.into())?;
+    run(&quoter, &request_id, false, async |_, _| Ok(request)).await
 }
 
 /// Change an open order's price or amount. The new order has a new id.
@@ -255,14 +255,14 @@ pub async fn place(State(desk): State<Desk>, Body(call): Body<OrderCall>) -> End
     post, path = "/replace", request_body = ReplaceCall,
     responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
 )]
-pub async fn replace(State(desk): State<Desk>, Body(call): Body<ReplaceCall>) -> Ended {
+pub async fn replace(State(quoter): State<Quoter>, Body(call): Body<ReplaceCall>) -> Ended {
     let ReplaceCall { request_id, id, price, amount } = call;
     let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
         let order = wallet.identify(&name, Some(id)).await?;
         Ok(orders::replacement(wallet.rollup(), order, amount.as_deref(), price.as_deref())?)
     };
-    run(&desk, &request_id, false, request).await
+    run(&quoter, &request_id, false, request).await
 }
 
 /// Take one order off the book, or every order and quote.
@@ -270,13 +270,13 @@ pub async fn replace(State(desk): State<Desk>, Body(call): Body<ReplaceCall>) ->
     post, path = "/cancel", request_body = CancelCall,
     responses((status = 200, description = "Done", body = Done<Cancelled>), Problems)
 )]
-pub async fn cancel(State(desk): State<Desk>, Body(call): Body<CancelCall>) -> Ended {
+pub async fn cancel(State(quoter): State<Quoter>, Body(call): Body<CancelCall>) -> Ended {
     if call.id.is_some() == call.all {
         return Err(anyhow::anyhow!("give either `id` or `all`").into());
     }
     let name: Option<OrderName> =
         call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?;
-    let (quotes, hard) = (call.all.then(|| desk.clone()), call.hard);
+    let (quotes, hard) = (call.all.then(|| quoter.clone()), call.hard);
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
         cancel_quotes_once(quotes, wallet, id).await?;
         let order = match name {
@@ -285,44 +285,44 @@ pub async fn cancel(State(desk): State<Desk>, Body(call): Body<CancelCall>) -> E
         };
         Ok(Request::Cancel { order, hard })
     };
-    run(&desk, &call.request_id, false, request).await
+    run(&quoter, &call.request_id, false, request).await
 }
 
 /// A repeat must leave the quotes that have come since.
 async fn cancel_quotes_once(
-    desk: Option<Desk>,
+    quoter: Option<Quoter>,
     wallet: &Wallet,
     id: &RequestId,
 ) -> Result<(), Failure> {
-    if let Some(desk) = desk
+    if let Some(quoter) = quoter
         && !wallet.has_outcome(id)?
     {
-        desk.cancel_quotes().await?;
+        quoter.cancel_quotes().await?;
     }
     Ok(())
 }
 
 async fn run(
-    desk: &Desk,
+    quoter: &Quoter,
     id: &str,
     wait: bool,
     request: impl AsyncFnOnce(&mut Wallet, &RequestId) -> Result<Request, Failure> + Send + 'static,
 ) -> Ended {
     let id: RequestId = id.parse().context("request_id")?;
     let rerun = id.clone();
-    let ran = desk.with_wallet(async move |wallet| {
+    let ran = quoter.with_wallet(async move |wallet| {
         let command = Command { request: request(wallet, &id).await?, id: Some(id), wait };
         let outcome = wallet.run(command.clone()).await;
         judge(wallet.rollup(), &command, outcome, |_, _| Ok(())).map(|(shown, _)| shown.value)
     });
     let ran = ran.await.unwrap_or_else(|error| {
         let mut failure = Failure::from(error);
-        if desk.may_have_run(&rerun) {
+        if quoter.may_have_run(&rerun) {
             failure.verdict = Verdict::Unknown;
         }
         Err(failure)
     });
-    desk.look_again();
+    quoter.look_again();
     ran.map(Json).map_err(Problem::from)
 }
 

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 use veil_api::exchange::Market;
 use veil_protocol::Height;
-use veil_wallet::{Desk, Lifeline, News, Notice, Rollup};
+use veil_wallet::{Lifeline, News, Notice, Quoter, Rollup};
 
 use super::answers::{Problem, Problems, Query};
 use super::quotes::QuoteRow;
@@ -76,7 +76,7 @@ pub enum Message {
 pub struct Notices(broadcast::Sender<String>);
 
 struct Feed {
-    desk: Desk,
+    quoter: Quoter,
     news: broadcast::Receiver<News>,
     notices: broadcast::Receiver<String>,
     markets: BTreeSet<Market>,
@@ -90,21 +90,21 @@ struct Feed {
     responses((status = 101, description = "The feed is open"), Problems)
 )]
 pub async fn open(
-    State(desk): State<Desk>,
+    State(quoter): State<Quoter>,
     Extension(notices): Extension<Notices>,
     Query(wanted): Query<Subscription>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Problem> {
     let upgrade = upgrade.map_err(|it| Problem::new(it.status(), it.body_text()))?;
-    let (rollup, news, notices) = (desk.rollup(), desk.news(), notices.0.subscribe());
+    let (rollup, news, notices) = (quoter.rollup(), quoter.news(), notices.0.subscribe());
     let markets = wanted.markets.split(',').filter(|it| !it.trim().is_empty());
     let markets: Result<BTreeSet<_>, _> = markets.map(|it| rollup.market(it)).collect();
     let (markets, mut first) = (markets.context("markets")?, Vec::new());
     for &market in &markets {
-        first.push(Message::Prices(PricesRow::new(&rollup, market, desk.watch(market).await?)));
+        first.push(Message::Prices(PricesRow::new(&rollup, market, quoter.watch(market).await?)));
     }
-    let lifeline = if wanted.cancel_on_disconnect { Some(desk.lifeline().await?) } else { None };
-    let feed = Feed { desk, news, notices, markets, quiet: wanted.quiet, _lifeline: lifeline };
+    let lifeline = if wanted.cancel_on_disconnect { Some(quoter.lifeline().await?) } else { None };
+    let feed = Feed { quoter, news, notices, markets, quiet: wanted.quiet, _lifeline: lifeline };
     let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
     Ok(upgrade.on_upgrade(async move |mut socket| _ = feed.run(&mut socket, first).await))
 }
@@ -117,7 +117,7 @@ impl Feed {
         }
         loop {
             let next = tokio::select! {
-                news = self.news.recv() => news.map(|news| self.message(&self.desk.rollup(), news)),
+                news = self.news.recv() => news.map(|news| self.message(&self.quoter.rollup(), news)),
                 notice = self.notices.recv() => notice.map(|message| Some(Message::Notice { message })),
                 heard = socket.recv() => {
                     heard.context("it is closed")??;

@@ -19,7 +19,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use veil_wallet::Desk;
+use veil_wallet::Quoter;
 
 use self::access::Token;
 use super::Session;
@@ -60,19 +60,19 @@ impl Command {
         let vault = session.unlock()?;
         let notices = feed::Notices::default();
         let connection = session.connect().await?.with_listener(notices.listener());
-        let desk = Desk::open(vault, connection).await?;
+        let quoter = Quoter::open(vault, connection).await?;
 
         let (url, stopped) =
             (format!("http://{}", listener.local_addr()?), crate::signal::on_interrupt()?);
         let text = format!("Serving {url}\nToken: {}", token.as_str());
         session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
-        let routes = self.routes(desk.clone(), notices, token)?;
+        let routes = self.routes(quoter.clone(), notices, token)?;
         let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
         stopped
             .run_until_cancelled(axum::serve(listener, routes).into_future())
             .await
             .transpose()?;
-        let cancelled = desk.close().await;
+        let cancelled = quoter.close().await;
         ensure!(
             cancelled.is_ok(),
             "the exchange did not answer, so the quotes stay until they expire"
@@ -80,7 +80,12 @@ impl Command {
         Ok(())
     }
 
-    fn routes(&self, desk: Desk, notices: feed::Notices, token: Token) -> anyhow::Result<Router> {
+    fn routes(
+        &self,
+        quoter: Quoter,
+        notices: feed::Notices,
+        token: Token,
+    ) -> anyhow::Result<Router> {
         let mut beyond_trading = OpenApiRouter::new()
             .routes(routes!(commands::faucet))
             .routes(routes!(commands::deposit))
@@ -117,6 +122,6 @@ impl Command {
             .route("/openapi.json", get(async move || document))
             .layer(middleware::from_fn(access::refuse_other_origins))
             .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-            .with_state(desk))
+            .with_state(quoter))
     }
 }

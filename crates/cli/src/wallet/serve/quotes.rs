@@ -8,7 +8,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use veil_protocol::Asset;
-use veil_wallet::{Desk, OrderState, Quote, Requote, Requoted, Rollup, Standing, Verdict};
+use veil_wallet::{OrderState, Quote, Quoter, Requote, Requoted, Rollup, StandingQuote, Verdict};
 
 use super::answers::{Answer, Body, Problems};
 use super::commands::SideName;
@@ -112,8 +112,8 @@ pub struct Timer {
     post, path = "/quotes", request_body = QuotesCall,
     responses((status = 200, description = "Done", body = QuotesDone), Problems)
 )]
-pub async fn set(State(desk): State<Desk>, Body(call): Body<QuotesCall>) -> Answer<QuotesDone> {
-    let (rollup, id) = (desk.rollup(), call.request_id.parse().context("request_id")?);
+pub async fn set(State(quoter): State<Quoter>, Body(call): Body<QuotesCall>) -> Answer<QuotesDone> {
+    let (rollup, id) = (quoter.rollup(), call.request_id.parse().context("request_id")?);
     let mut changes: Vec<_> =
         call.cancel.into_iter().map(|name| Requote { name, quote: None }).collect();
     for (index, new) in call.set.into_iter().enumerate() {
@@ -121,7 +121,7 @@ pub async fn set(State(desk): State<Desk>, Body(call): Body<QuotesCall>) -> Answ
         changes.push(Requote { name: new.name, quote: Some(quote) });
     }
     let names: Vec<_> = changes.iter().map(|change| change.name.clone()).collect();
-    let quoted = desk.requote(id, changes).await?;
+    let quoted = quoter.requote(id, changes).await?;
     Ok(Json(QuotesDone {
         outcome: Verdict::Done,
         repeated: quoted.repeated,
@@ -135,10 +135,10 @@ pub async fn set(State(desk): State<Desk>, Body(call): Body<QuotesCall>) -> Answ
     get, path = "/quotes",
     responses((status = 200, description = "Done", body = QuotesReport))
 )]
-pub async fn list(State(desk): State<Desk>) -> Json<QuotesReport> {
-    let rollup = desk.rollup();
+pub async fn list(State(quoter): State<Quoter>) -> Json<QuotesReport> {
+    let rollup = quoter.rollup();
     Json(QuotesReport {
-        quotes: desk.quotes().iter().map(|it| QuoteRow::new(&rollup, it)).collect(),
+        quotes: quoter.quotes().iter().map(|it| QuoteRow::new(&rollup, it)).collect(),
     })
 }
 
@@ -147,8 +147,8 @@ pub async fn list(State(desk): State<Desk>) -> Json<QuotesReport> {
     delete, path = "/quotes",
     responses((status = 200, description = "Done", body = QuotesCancelled), Problems)
 )]
-pub async fn cancel_all(State(desk): State<Desk>) -> Answer<QuotesCancelled> {
-    let ended = desk.cancel_quotes().await?;
+pub async fn cancel_all(State(quoter): State<Quoter>) -> Answer<QuotesCancelled> {
+    let ended = quoter.cancel_quotes().await?;
     Ok(Json(QuotesCancelled { ended_orders: ended.iter().map(ToString::to_string).collect() }))
 }
 
@@ -157,9 +157,9 @@ pub async fn cancel_all(State(desk): State<Desk>) -> Answer<QuotesCancelled> {
     post, path = "/cancel-after", request_body = Timer,
     responses((status = 200, description = "Done", body = Timer), Problems)
 )]
-pub async fn cancel_after(State(desk): State<Desk>, Body(timer): Body<Timer>) -> Answer<Timer> {
+pub async fn cancel_after(State(quoter): State<Quoter>, Body(timer): Body<Timer>) -> Answer<Timer> {
     let after = timer.after.as_deref().map(lifetime_ms).transpose().context("after")?;
-    desk.cancel_after(after.map(Duration::from_millis)).await?;
+    quoter.cancel_after(after.map(Duration::from_millis)).await?;
     Ok(Json(timer))
 }
 
@@ -199,7 +199,7 @@ impl QuoteResult {
 }
 
 impl QuoteRow {
-    pub fn new(rollup: &Rollup, standing: &Standing) -> Self {
+    pub fn new(rollup: &Rollup, standing: &StandingQuote) -> Self {
         let Quote { market, side, size, price, limit, .. } = standing.quote;
         let (status, reason) =
             status(&standing.ending.clone().map_or(OrderState::Open, OrderState::Ended));

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use veil_wallet::{Desk, OrderName};
+use veil_wallet::{OrderName, Quoter};
 
 use super::answers::{Answer, Problems, Query};
 use crate::wallet::balance::BalanceReport;
@@ -44,8 +44,8 @@ pub struct InMarket {
     get, path = "/balance",
     responses((status = 200, description = "Done", body = BalanceReport), Problems)
 )]
-pub async fn balance(State(desk): State<Desk>) -> Answer<BalanceReport> {
-    let read = desk.with_wallet(async |wallet| {
+pub async fn balance(State(quoter): State<Quoter>) -> Answer<BalanceReport> {
+    let read = quoter.with_wallet(async |wallet| {
         wallet.balance().await.map(|balance| BalanceReport::new(wallet, &balance))
     });
     Ok(Json(read.await??))
@@ -57,13 +57,13 @@ pub async fn balance(State(desk): State<Desk>) -> Answer<BalanceReport> {
     responses((status = 200, description = "Done", body = HistoryReport), Problems)
 )]
 pub async fn history(
-    State(desk): State<Desk>,
+    State(quoter): State<Quoter>,
     Query(latest): Query<Latest>,
 ) -> Answer<HistoryReport> {
     let count = latest.last.map_or(USUAL_ENTRIES, usize::from);
     let entries =
-        desk.with_wallet(async move |wallet| wallet.latest_history(count).await).await??;
-    Ok(Json(HistoryReport::new(&desk.rollup(), &entries)))
+        quoter.with_wallet(async move |wallet| wallet.latest_history(count).await).await??;
+    Ok(Json(HistoryReport::new(&quoter.rollup(), &entries)))
 }
 
 /// The tokens, and the markets that have resting orders.
@@ -71,8 +71,8 @@ pub async fn history(
     get, path = "/markets",
     responses((status = 200, description = "Done", body = MarketsReport), Problems)
 )]
-pub async fn markets(State(desk): State<Desk>) -> Answer<MarketsReport> {
-    Ok(Json(MarketsReport::new(&desk.rollup(), desk.markets().await.ok())))
+pub async fn markets(State(quoter): State<Quoter>) -> Answer<MarketsReport> {
+    Ok(Json(MarketsReport::new(&quoter.rollup(), quoter.markets().await.ok())))
 }
 
 /// The best prices at which a market can be traded.
@@ -80,10 +80,13 @@ pub async fn markets(State(desk): State<Desk>) -> Answer<MarketsReport> {
     get, path = "/book", params(InMarket),
     responses((status = 200, description = "Done", body = PricesRow), Problems)
 )]
-pub async fn book(State(desk): State<Desk>, Query(asked): Query<InMarket>) -> Answer<PricesRow> {
-    let rollup = desk.rollup();
+pub async fn book(
+    State(quoter): State<Quoter>,
+    Query(asked): Query<InMarket>,
+) -> Answer<PricesRow> {
+    let rollup = quoter.rollup();
     let market = rollup.market(&asked.market).map_err(anyhow::Error::from)?;
-    Ok(Json(PricesRow::new(&rollup, market, desk.prices(market).await?)))
+    Ok(Json(PricesRow::new(&rollup, market, quoter.prices(market).await?)))
 }
 
 /// The open orders, other than quotes.
@@ -91,9 +94,12 @@ pub async fn book(State(desk): State<Desk>, Query(asked): Query<InMarket>) -> An
     get, path = "/orders", params(Which),
     responses((status = 200, description = "Done", body = OrdersReport), Problems)
 )]
-pub async fn orders(State(desk): State<Desk>, Query(which): Query<Which>) -> Answer<OrdersReport> {
-    let found = desk.with_wallet(async move |wallet| wallet.orders(which.all).await).await??;
-    Ok(Json(order_rows::found(&desk.rollup(), &found).value))
+pub async fn orders(
+    State(quoter): State<Quoter>,
+    Query(which): Query<Which>,
+) -> Answer<OrdersReport> {
+    let found = quoter.with_wallet(async move |wallet| wallet.orders(which.all).await).await??;
+    Ok(Json(order_rows::found(&quoter.rollup(), &found).value))
 }
 
 /// One order or quote, with its fills and their receipts.
@@ -101,8 +107,8 @@ pub async fn orders(State(desk): State<Desk>, Query(which): Query<Which>) -> Ans
     get, path = "/orders/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "Done", body = OrderDetails), Problems)
 )]
-pub async fn order(State(desk): State<Desk>, Path(id): Path<String>) -> Answer<OrderDetails> {
+pub async fn order(State(quoter): State<Quoter>, Path(id): Path<String>) -> Answer<OrderDetails> {
     let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
-    let order = desk.with_wallet(async move |wallet| wallet.order(&name).await).await??;
-    Ok(Json(order_rows::with_fills(&desk.rollup(), &order).value))
+    let order = quoter.with_wallet(async move |wallet| wallet.order(&name).await).await??;
+    Ok(Json(order_rows::with_fills(&quoter.rollup(), &order).value))
 }

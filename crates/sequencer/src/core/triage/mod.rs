@@ -1,7 +1,7 @@
 //! The leader's first look at each action: answer it now, park it, or pass it to the log.
 //!
 //! An action may spend the successor of one that is still on its way to the log, so triage runs
-//! ahead of the book. It only chooses the order: the book checks everything again when it applies.
+//! ahead of the ordering state. It only chooses the order: the ordering state checks everything again when it applies.
 
 mod parking;
 #[cfg(test)]
@@ -16,7 +16,7 @@ use veil_protocol::{Commitment, Refusal, Unavailable};
 
 use self::parking::{Deadline, Parking};
 use super::messages::{Request, StreamId};
-use crate::book::{Book, Entry, PREFETCHED_ACTIONS, Verdict};
+use crate::ordering::{Entry, OrderingState, PREFETCHED_ACTIONS, Verdict};
 use crate::parcel::{ActionId, ActionRef};
 
 /// How long an action waits for its input, which may be coming through a slower gateway.
@@ -52,7 +52,7 @@ struct Unsorted {
     deadline: Deadline,
 }
 
-/// Says whether one more action can be promised, after this many that the book does not have yet.
+/// Says whether one more action can be promised, after this many that the ordering state does not have yet.
 pub type Admit<'a> = &'a mut dyn FnMut(usize) -> Result<(), Refusal>;
 
 pub struct Triage {
@@ -60,7 +60,7 @@ pub struct Triage {
     to_sort: VecDeque<Unsorted>,
     parking: Parking<Unsorted>,
     parked_max: usize,
-    /// The successors of admitted actions that the book has not applied, with their copies.
+    /// The successors of admitted actions that the ordering state has not applied, with their copies.
     expected: HashMap<Commitment, usize>,
     admitted: usize,
     declined: usize,
@@ -129,7 +129,7 @@ impl Triage {
     /// Sorts all that has arrived, been woken or waited long enough.
     pub fn sort(
         &mut self,
-        book: &Book,
+        ordering: &OrderingState,
         admit: Admit,
         now: Instant,
         unix_seconds: u64,
@@ -140,7 +140,7 @@ impl Triage {
             self.doomed_since = now;
         }
         loop {
-            book.prefetch(self.to_sort.iter().map(|it| &*it.ticket.action));
+            ordering.prefetch(self.to_sort.iter().map(|it| &*it.ticket.action));
             for _ in 0..self.to_sort.len().clamp(1, PREFETCHED_ACTIONS) {
                 let next = self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now));
                 let Some(mut next) = next else { return Ok(()) };
@@ -148,35 +148,39 @@ impl Triage {
                 if next.until.is_some_and(|until| unix_seconds > until) {
                     next.decline = Some(Refusal::Lapsed);
                 }
-                self.sort_one(book, admit, next, now)?;
+                self.sort_one(ordering, admit, next, now)?;
             }
         }
     }
 
     fn sort_one(
         &mut self,
-        book: &Book,
+        ordering: &OrderingState,
         admit: Admit,
         mut request: Unsorted,
         now: Instant,
     ) -> io::Result<()> {
         // This comes before admission, so that a retry gets its receipt even while all else is refused.
-        if let Some(verdict) = book.lasting_verdict(&request.ticket.action)? {
+        if let Some(verdict) = ordering.lasting_verdict(&request.ticket.action)? {
             self.decide(request.ticket, verdict);
             return Ok(());
         }
         let is_expected = |note: &Commitment| self.expected.contains_key(note);
-        let missing = book.missing_input(&request.ticket.action, is_expected);
+        let missing = ordering.missing_input(&request.ticket.action, is_expected);
         match (request.decline.take().map_or_else(|| admit(self.admitted), Err), missing) {
-            (Err(refusal), _) => self.decline(book, request, refusal),
+            (Err(refusal), _) => self.decline(ordering, request, refusal),
             (Ok(()), None) => self.admit(request),
             (Ok(()), Some((leg, note))) => match (self.doom_of(&note), request.deadline.0 > now) {
-                (Some(Some(inherited)), _) => self.decline(book, request, inherited),
+                (Some(Some(inherited)), _) => self.decline(ordering, request, inherited),
                 (Some(None), _) | (_, false) => {
-                    self.decline(book, request, Refusal::UnknownNote { leg });
+                    self.decline(ordering, request, Refusal::UnknownNote { leg });
                 }
                 _ if self.parking.len() >= self.parked_max => {
-                    self.decline(book, request, Unavailable::Overloaded.retry_after(PARKING_TIME));
+                    self.decline(
+                        ordering,
+                        request,
+                        Unavailable::Overloaded.retry_after(PARKING_TIME),
+                    );
                 }
                 (None, true) => {
                     if request.ticket.parked_at.replace(now).is_none() {
@@ -199,12 +203,12 @@ impl Triage {
     }
 
     /// Refuses for a cause that may pass. Only the log can do that to an action with other copies.
-    fn decline(&mut self, book: &Book, mut request: Unsorted, refusal: Refusal) {
+    fn decline(&mut self, ordering: &OrderingState, mut request: Unsorted, refusal: Refusal) {
         let legs = request.ticket.action.legs();
         request.resend |= legs.iter().any(|leg| self.expected.contains_key(&leg.successor));
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
-        } else if book.has_room_for_tombstone() && self.declined < DECLINED_MAX {
+        } else if ordering.has_room_for_tombstone() && self.declined < DECLINED_MAX {
             self.declined += 1;
             self.log(request, Some(refusal));
         } else {

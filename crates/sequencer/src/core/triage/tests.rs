@@ -1,5 +1,5 @@
 use super::*;
-use crate::book::Command;
+use crate::ordering::Command;
 use crate::testing::Bench;
 
 const STREAM: StreamId = 7;
@@ -46,7 +46,7 @@ impl Leader {
     fn wait(&mut self, time: Duration) {
         self.now += time;
         let admit = &mut |_| self.admission.clone();
-        self.triage.sort(&self.bench.book, admit, self.now, UNIX_SECONDS).unwrap();
+        self.triage.sort(&self.bench.ordering, admit, self.now, UNIX_SECONDS).unwrap();
     }
 
     fn commit(&mut self) {
@@ -176,7 +176,7 @@ fn admission_counts_the_actions_that_the_log_has_not_applied() {
         leader.arrive(id, action, false, None);
     }
     let room_for_two = &mut |in_flight| if in_flight < 2 { Ok(()) } else { Err(busy()) };
-    leader.triage.sort(&leader.bench.book, room_for_two, leader.now, UNIX_SECONDS).unwrap();
+    leader.triage.sort(&leader.bench.ordering, room_for_two, leader.now, UNIX_SECONDS).unwrap();
     assert_eq!(leader.answers(), [(2, Verdict::Refused(busy()))]);
 }
 

@@ -45,7 +45,7 @@ pub(super) struct Intent {
     pub doomed: Vec<Nullifier>,
     /// A cancellation may be on its way to an exchange.
     pub cancelling: bool,
-    pub conclusion: Option<Result<Effect, Rebuff>>,
+    pub conclusion: Option<Result<Effect, SavedRefusal>>,
 }
 
 /// An order that an intent is about.
@@ -58,7 +58,7 @@ pub(super) struct Target {
 
 /// A refusal, as it is kept for a request id.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Rebuff {
+pub(super) struct SavedRefusal {
     pub cause: String,
     pub retry_after_ms: Option<u32>,
     pub ended_orders: Vec<OrderId>,

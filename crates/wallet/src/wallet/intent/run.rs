@@ -2,7 +2,7 @@
 
 use veil_protocol::Receipt;
 
-use super::{Command, Cost, Effect, Outcome, Rebuff, Request, Untold, Verdict, may_have_run};
+use super::{Command, Cost, Effect, Outcome, Request, SavedRefusal, Untold, Verdict, may_have_run};
 use crate::wallet::awaiting::Goal;
 use crate::wallet::{Error, OrderState, Wallet};
 
@@ -38,7 +38,7 @@ impl Wallet {
             self.intent_mut().conclusion = None;
         }
         let effect = match self.intent().conclusion.clone() {
-            Some(Err(Rebuff { cause, retry_after_ms, .. })) => {
+            Some(Err(SavedRefusal { cause, retry_after_ms, .. })) => {
                 return Err(Error::RefusedEarlier { cause, retry_after_ms });
             }
             Some(Ok(effect)) => {
@@ -146,7 +146,7 @@ impl Wallet {
             && !repeated
         {
             let (cause, retry_after_ms) = (error.to_string(), error.retry_after_ms());
-            let rebuff = Rebuff { cause, retry_after_ms, ended_orders: ended_orders.clone() };
+            let rebuff = SavedRefusal { cause, retry_after_ms, ended_orders: ended_orders.clone() };
             self.state.intents[index].conclusion = Some(Err(rebuff));
             // A refusal that is not saved does not bind a rerun.
             if self.save().is_err() {

@@ -1,0 +1,145 @@
+//! The shells between the core and the rest of the node: they tell it of its surroundings, and run
+//! its errands to the log and the ledger.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use veil_api::ledger::LedgerClient;
+use veil_protocol::Statement;
+use veil_replication::{Leadership, ProposeError, Replica};
+use veil_settlement::{Outlook, Pipeline};
+
+use crate::builder::Audience;
+use crate::core::{Input, Surroundings};
+use crate::driver::{CoreHandle, IoRequest};
+use crate::ledger_tip::LedgerTip;
+use crate::log::Codec;
+use crate::ordering::Draft;
+
+const TICK: Duration = Duration::from_millis(20);
+const BUSY_PAUSE: Duration = Duration::from_millis(1);
+const PURGE_BLOCKS: u32 = 10;
+
+/// Where each part of the core's [`Surroundings`] comes from.
+pub struct Senses {
+    pub leadership: watch::Receiver<Leadership>,
+    pub ledger: watch::Receiver<Option<LedgerTip>>,
+    pub outlook: watch::Receiver<Outlook>,
+    pub short_of_room: watch::Receiver<bool>,
+}
+
+impl Senses {
+    /// Also tells settlement whether this replica leads.
+    pub async fn tick(mut self, core: CoreHandle, leads: watch::Sender<bool>) -> Infallible {
+        loop {
+            let leading = self.leadership.borrow_and_update().leading;
+            if leads.send_if_modified(|it| std::mem::replace(it, leading.is_some()) != *it) {
+                tracing::info!(leading, "the lead has changed");
+            }
+            let surroundings = Surroundings {
+                leading,
+                ledger: self.ledger.borrow_and_update().clone(),
+                outlook: *self.outlook.borrow(),
+                short_of_room: *self.short_of_room.borrow(),
+                unix_time: unix_time(),
+            };
+            core.send(Input::Tick(surroundings)).await;
+            tokio::select! {
+                Ok(()) = self.leadership.changed() => {}
+                Ok(()) = self.ledger.changed() => {}
+                () = tokio::time::sleep(TICK) => {}
+            }
+        }
+    }
+}
+
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub async fn run(
+    mut io_requests: mpsc::UnboundedReceiver<IoRequest>,
+    core: CoreHandle,
+    codec: Codec,
+    replica: Replica<()>,
+    ledger: LedgerClient,
+) -> Infallible {
+    let mut reads = JoinSet::new();
+    while let Some(io_request) = io_requests.recv().await {
+        match io_request {
+            IoRequest::Propose { epoch, command } => {
+                let entry = codec.encode(&command);
+                // Any other failure ends the epoch, which the core hears of.
+                let propose = || replica.propose_in(epoch, entry.clone()).now_or_never();
+                while matches!(propose(), Some(Err(ProposeError::Busy))) {
+                    tokio::time::sleep(BUSY_PAUSE).await;
+                }
+            }
+            IoRequest::ReadInbox { from } => {
+                while reads.try_join_next().is_some() {}
+                reads.spawn(read_inbox(ledger.clone(), from, core.clone()));
+            }
+        }
+    }
+    std::future::pending().await
+}
+
+async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {
+    let read = ledger.inbox(from).await;
+    let read = read.inspect_err(|error| tracing::warn!("cannot read the inbox: {error}"));
+    let entries = read.into_iter().flatten().map(|arrival| arrival.entry).collect();
+    core.send(Input::InboxRead { from, entries }).await;
+}
+
+/// The log and the last snapshot still hold the private data of settled batches. Load replaces
+/// them soon, and this does so on a quiet replica. The log is cut one snapshot late, so it takes two.
+pub async fn purge_settled(
+    core: CoreHandle,
+    replica: Replica<()>,
+    block_time: Duration,
+) -> Infallible {
+    let (mut earlier, mut grown) = ([0, 0], 0.0);
+    loop {
+        tokio::time::sleep(block_time * PURGE_BLOCKS).await;
+        let Some(now) = core.summary.borrow().as_ref().map(|it| it.final_batches) else { continue };
+        let before = std::mem::replace(&mut grown, replica.log_growth());
+        // Load has just set one off. Another would come on every replica at the same moment.
+        if grown - before >= 1.0 {
+            continue;
+        }
+        if now > earlier[0] {
+            replica.request_snapshot();
+        }
+        earlier = [earlier[1], now];
+    }
+}
+
+/// Passes the builder's batches to settlement, and then to the core.
+pub struct Settle {
+    pub pipeline: Pipeline,
+    pub core: CoreHandle,
+}
+
+impl Audience for Settle {
+    fn sealed(&self, draft: &Draft) {
+        self.pipeline.batch_sealed(draft.number, draft.actions.len(), draft.inbox.len());
+    }
+
+    fn built(&self, statement: Arc<Statement>) -> BoxFuture<'_, ()> {
+        self.pipeline.batch_built(statement.clone());
+        let outlook = *self.pipeline.outlooks().borrow();
+        Box::pin(async move {
+            self.core.send(Input::Outlook(outlook)).await;
+            self.core.send(Input::Built(statement)).await;
+        })
+    }
+
+    fn restored(&self, statement: Arc<Statement>) {
+        self.pipeline.batch_built(statement);
+    }
+}

@@ -1,0 +1,170 @@
+//! How actions and inbox entries enter the open batch, and when it is sealed.
+
+use std::io;
+use std::sync::Arc;
+
+use veil_protocol::{
+    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Commitment, Height, InboxEntry, Nullifier, QueuedExit,
+};
+
+use super::{Chore, Draft, OrderingState, Placement, State};
+use crate::history::Probe;
+use crate::parcel::Prepared;
+
+impl OrderingState {
+    pub(super) fn accept(&mut self, action: &Prepared) -> io::Result<Placement> {
+        let State { open, height, notes, .. } = &mut self.state;
+        if open.actions.is_empty() {
+            (open.height, open.first_leg_position) = (*height, *notes);
+        }
+        open.positions.push(*notes);
+        open.actions.push(action.checked.clone());
+        let placement = open.placement(open.actions.len() - 1);
+        for leg in action.legs() {
+            self.spend(leg.nullifier, leg.input);
+            self.create(leg.successor);
+        }
+        if self.state.open.actions.len() == BATCH_ACTIONS_MAX {
+            self.next_batch()?;
+        }
+        Ok(placement)
+    }
+
+    pub(super) fn do_chore(&mut self, chore: Chore) -> io::Result<()> {
+        match chore {
+            Chore::Observe { height, final_batches, charter, open_blocks_max } => {
+                let state = &mut self.state;
+                state.final_batches = state.final_batches.max(final_batches);
+                if let Some(later) = charter.filter(|it| it.revision > state.charter.revision) {
+                    state.charter = later;
+                }
+                self.reach(height, open_blocks_max)
+            }
+            Chore::Inbox { from, entries } => self.log_inbox(from, entries),
+            Chore::Seal { batch } if batch == self.state.open.number => {
+                if self.state.open.is_empty() { Ok(()) } else { self.next_batch() }
+            }
+            Chore::Seal { .. } => Ok(()),
+        }
+    }
+
+    /// Repeats what a saved open batch did to the live notes and the nullifiers.
+    pub(super) fn reopen_batch(&mut self) -> io::Result<()> {
+        let (mut open, saved_notes) = (std::mem::take(&mut self.state.open), self.state.notes);
+        self.state.nullifiers = self.state.sealed_nullifiers();
+        for entry in &open.inbox {
+            match entry {
+                InboxEntry::Deposit(deposit) => self.create(deposit.commitment()),
+                InboxEntry::Exit(exit) => drop(self.pay(exit)?),
+            }
+        }
+        self.state.notes = open.first_leg_position;
+        open.positions.clear();
+        for action in &open.actions {
+            open.positions.push(self.state.notes);
+            for (spend, leg) in action.spends().iter().zip(action.posted().legs()) {
+                self.spend(spend.nullifier, spend.input);
+                self.create(leg.commitment);
+            }
+        }
+        (self.state.open, self.state.notes) = (open, saved_notes);
+        Ok(())
+    }
+
+    fn spend(&mut self, nullifier: Nullifier, note: Option<Commitment>) {
+        self.spent.insert(nullifier, self.state.nullifiers);
+        self.state.nullifiers += 1;
+        if let Some(note) = note {
+            self.live.remove(&note);
+        }
+    }
+
+    fn create(&mut self, note: Commitment) {
+        self.live.insert(note, ());
+        self.state.notes += 1;
+    }
+
+    /// Spends the exit's note, or returns the index of the nullifier that makes the exit void.
+    /// The note tree forgets the note either way.
+    fn pay(&mut self, exit: &QueuedExit) -> io::Result<Option<u64>> {
+        self.live.remove(&exit.commitment);
+        let earlier = self.spent.index_of(&exit.nullifier, Probe::default())?;
+        if earlier.is_none() {
+            self.spend(exit.nullifier, None);
+        }
+        Ok(earlier)
+    }
+
+    fn reach(&mut self, height: Height, open_blocks_max: Height) -> io::Result<()> {
+        let State { height: reached, tombstones, first_tombstones, open, charter, .. } =
+            &mut self.state;
+        *reached = height.max(*reached);
+        for tombstones in [tombstones, first_tombstones] {
+            while tombstones.get_min().is_some_and(|(expiry, _)| expiry < reached) {
+                tombstones.remove_min();
+            }
+        }
+        self.rules = charter.rules_at(*reached);
+        // A batch left open through an outage must not pass its old deadline on to new receipts.
+        let is_outdated =
+            height > open.height + open_blocks_max || charter.rules_at(open.height) != self.rules;
+        if is_outdated && !open.actions.is_empty() {
+            self.next_batch()?;
+        }
+        Ok(())
+    }
+
+    /// Two leaders may both log the same entries, so those already here are skipped.
+    fn log_inbox(&mut self, from: u64, entries: Vec<InboxEntry>) -> io::Result<()> {
+        let Some(known) = self.state.inbox_logged.checked_sub(from) else { return Ok(()) };
+        for entry in entries.into_iter().skip(known as usize) {
+            self.state.inbox.push_back(entry);
+            self.state.inbox_logged += 1;
+        }
+        if self.state.inbox.len() >= BATCH_INBOX_MAX && !self.state.open.actions.is_empty() {
+            self.seal();
+        }
+        self.take_inbox()
+    }
+
+    fn next_batch(&mut self) -> io::Result<()> {
+        self.seal();
+        self.take_inbox()
+    }
+
+    fn seal(&mut self) {
+        let State { open, height, nullifiers, nullifiers_before, charter, .. } = &mut self.state;
+        if open.actions.is_empty() {
+            open.height = *height;
+        }
+        self.queued_actions += open.actions.len();
+        let next = Draft { number: open.number + 1, ..Draft::default() };
+        let sealed = Arc::new(std::mem::replace(open, next));
+        nullifiers_before.push_back(*nullifiers);
+        self.unbuilt.push_back(sealed.clone());
+        let rules = charter.rules_at(sealed.height);
+        self.newly_sealed.push((sealed, rules));
+    }
+
+    /// Inbox entries come first in a batch (rule B3), so they wait while the open one has actions.
+    fn take_inbox(&mut self) -> io::Result<()> {
+        while self.state.open.actions.is_empty()
+            && let Some(entry) = self.state.inbox.pop_front()
+        {
+            if self.state.open.inbox.len() == BATCH_INBOX_MAX {
+                self.seal();
+            }
+            match &entry {
+                InboxEntry::Deposit(deposit) => self.create(deposit.commitment()),
+                InboxEntry::Exit(exit) => match self.pay(exit)? {
+                    None => self.state.open.paid_exits += 1,
+                    // A void exit is proven against the parent state, which must hold its nullifier.
+                    Some(index) if index >= self.state.sealed_nullifiers() => self.seal(),
+                    Some(_) => {}
+                },
+            }
+            self.state.open.inbox.push(entry);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+//! The steps that change a ordering state. Each carries all that the leader knew of clocks and the ledger.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_protocol::{Charter, Height, InboxEntry, Refusal};
+
+use crate::parcel::ActionRef;
+
+#[derive(Clone)]
+pub enum Command {
+    Actions(Vec<Entry>),
+    Chore(Chore),
+}
+
+/// An action, and what the leader wants done with it.
+#[derive(Clone)]
+pub struct Entry {
+    pub action: ActionRef,
+    /// Other copies may exist, so a refusal must rule them out too.
+    pub resend: bool,
+    /// Refuse it like this, unless an earlier copy has been accepted.
+    pub decline: Option<Refusal>,
+}
+
+/// What the ordering state cannot know by itself.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Chore {
+    /// The ledger's final block, with its charter if that has changed.
+    Observe {
+        height: Height,
+        final_batches: u64,
+        charter: Option<Arc<Charter>>,
+        /// An open batch that is more than this many blocks behind `height` is sealed.
+        open_blocks_max: Height,
+    },
+    /// Final inbox entries, the first of which has the number `from`.
+    Inbox { from: u64, entries: Vec<InboxEntry> },
+    /// Closes this batch, if it is still open and holds anything.
+    Seal { batch: u64 },
+}

@@ -1,0 +1,260 @@
+//! The state that every replica agrees on: which notes are live, and where each action goes.
+//!
+//! Its verdicts follow from the log alone. This file judges actions, and `batching` fills batches.
+
+mod batching;
+mod command;
+mod draft;
+mod spent;
+mod state;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use veil_protocol::{CheckedAction, Commitment, Nullifier, Refusal, Rules, Statement};
+
+pub use self::command::{Chore, Command, Entry};
+pub use self::draft::{Draft, Placement};
+use self::spent::Spent;
+pub use self::spent::{NullifierStatus, SpentIn};
+pub use self::state::{State, Tombstone};
+use self::table::Table;
+use crate::history::{History, Probe};
+use crate::parcel::Prepared;
+
+/// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
+const TOMBSTONES_MAX: usize = 1 << 20;
+
+/// What this many verdicts need fits well in a core's own cache.
+pub const PREFETCHED_ACTIONS: usize = 32;
+
+/// What the ordering state says of one action.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    Placed(Placement),
+    Refused(Refusal),
+    /// Its notes were spent together, by this very action or by another.
+    SpentTogether(SpentIn),
+    /// It was not accepted, and its other copies could not be ruled out.
+    Undecided,
+}
+
+/// What spent a nullifier, or where to look for it.
+pub enum Spender {
+    /// An exit, or the history that an aged chain starts with.
+    Other,
+    Unbuilt(Placement, Arc<CheckedAction>),
+    Built(SpentIn, Arc<Statement>),
+    /// Only the ledger still has its batch.
+    Final(SpentIn),
+}
+
+/// The ordering state of one replica.
+pub struct OrderingState {
+    state: State,
+    /// Those of the open batch.
+    rules: Rules,
+    /// The notes that exist and are not spent.
+    live: Table<Commitment>,
+    spent: Spent,
+    unbuilt: VecDeque<Arc<Draft>>,
+    /// The actions in `unbuilt`.
+    queued_actions: usize,
+    /// Sealed, and not yet taken for the builder.
+    newly_sealed: Vec<(Arc<Draft>, Rules)>,
+    /// The batches that are built and not yet final, by number.
+    unsettled: BTreeMap<u64, Arc<Statement>>,
+    tombstones_max: usize,
+}
+
+impl OrderingState {
+    /// `history` and `live` must be those after exactly the sealed batches of `state`.
+    pub fn new(
+        state: State,
+        history: History,
+        live: impl Iterator<Item = Commitment>,
+        unsettled: &[Arc<Statement>],
+    ) -> io::Result<Self> {
+        let mut ordering = Self {
+            rules: state.charter.rules_at(state.height),
+            live: Table::default(),
+            spent: Spent::new(history, state.sealed_nullifiers()),
+            unbuilt: VecDeque::new(),
+            queued_actions: 0,
+            newly_sealed: Vec::new(),
+            unsettled: unsettled.iter().map(|it| (it.batch.number, it.clone())).collect(),
+            tombstones_max: TOMBSTONES_MAX,
+            state,
+        };
+        live.for_each(|note| ordering.live.insert(note, ()));
+        ordering.reopen_batch()?;
+        Ok(ordering)
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub fn is_live(&self, note: &Commitment) -> bool {
+        self.live.contains(note)
+    }
+
+    /// The logged inbox entries that are in no built batch yet.
+    pub fn unbuilt_inbox_entries(&self) -> usize {
+        let drafts = self.unbuilt.iter().map(Arc::as_ref).chain([&self.state.open]);
+        self.state.inbox.len() + drafts.map(|draft| draft.inbox.len()).sum::<usize>()
+    }
+
+    /// The accepted actions that are in no built batch yet.
+    pub fn unbuilt_actions(&self) -> usize {
+        self.queued_actions + self.state.open.actions.len()
+    }
+
+    pub fn unbuilt_batches(&self) -> usize {
+        self.unbuilt.len()
+    }
+
+    /// Returns one verdict for each action in `command`.
+    pub fn apply(&mut self, command: Command) -> io::Result<Vec<Verdict>> {
+        let entries = match command {
+            Command::Actions(entries) => entries,
+            Command::Chore(chore) => return self.do_chore(chore).map(|()| Vec::new()),
+        };
+        let mut verdicts = Vec::with_capacity(entries.len());
+        for entries in entries.chunks(PREFETCHED_ACTIONS) {
+            self.prefetch(entries.iter().map(|entry| &*entry.action));
+            for entry in entries {
+                verdicts.push(self.decide(entry)?);
+            }
+        }
+        Ok(verdicts)
+    }
+
+    /// The batches sealed since the last call, each with its rules.
+    pub fn take_sealed(&mut self) -> Vec<(Arc<Draft>, Rules)> {
+        std::mem::take(&mut self.newly_sealed)
+    }
+
+    /// Lets go of the oldest unbuilt batch, whose nullifiers are now in the history.
+    pub fn mark_built(&mut self, statement: Arc<Statement>, now: Instant) {
+        self.queued_actions -= self.unbuilt.pop_front().map_or(0, |draft| draft.actions.len());
+        self.unsettled.insert(statement.batch.number, statement.clone());
+        self.spent.mark_built(statement, now);
+    }
+
+    /// Frees what is no longer needed. No verdict depends on when this is called.
+    pub fn tidy(&mut self, now: Instant) {
+        self.spent.trim(now);
+        self.unsettled = self.unsettled.split_off(&self.state.final_batches);
+    }
+
+    /// Brings what the next few verdicts need into the processor's cache. Here the misses overlap,
+    /// while each verdict would wait for its own.
+    pub fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a Prepared> + Clone) {
+        let legs = actions.take(PREFETCHED_ACTIONS).flat_map(Prepared::legs);
+        black_box(legs.clone().filter(|leg| self.spent.is_recent(&leg.nullifier)).count());
+        let notes = legs.flat_map(|leg| leg.input.iter().chain([&leg.successor]));
+        black_box(notes.filter(|note| self.live.contains(note)).count());
+    }
+
+    /// The verdict that `action` will get whatever is logged from now on, if there is one. It can be
+    /// given without the log, to a resend too.
+    pub fn lasting_verdict(&self, action: &Prepared) -> io::Result<Option<Verdict>> {
+        let mut spent = [None; 2];
+        let spent = &mut spent[..action.legs().len()];
+        for (index, leg) in spent.iter_mut().zip(action.legs()) {
+            *index = self.spent.index_of(&leg.nullifier, leg.probe)?;
+        }
+        if let Some(first) = spent[0]
+            && spent.iter().zip(first..).all(|(index, next)| *index == Some(next))
+            && let NullifierStatus::Spent(place) = self.status_at(first)
+        {
+            return Ok(Some(Verdict::SpentTogether(place)));
+        }
+        let State { height, tombstones, first_tombstones, .. } = &self.state;
+        let refusal = if let Some(leg) = spent.iter().position(Option::is_some) {
+            Refusal::Spent { leg: leg as u8 }
+        } else if action.expiry < *height {
+            Refusal::Expired { height: *height }
+        } else if tombstones.contains(&(action.expiry, action.id))
+            || (!first_tombstones.is_empty()
+                && first_tombstones.contains(&(action.expiry, action.checked.posted().id())))
+        {
+            Refusal::RefusedBefore
+        } else {
+            return Ok(None);
+        };
+        Ok(Some(Verdict::Refused(refusal)))
+    }
+
+    /// The first leg whose input is neither live nor `expected`, and that input.
+    pub fn missing_input(
+        &self,
+        action: &Prepared,
+        expected: impl Fn(&Commitment) -> bool,
+    ) -> Option<(u8, Commitment)> {
+        let mut inputs = (0..).zip(action.legs()).filter_map(|(at, leg)| Some((at, leg.input?)));
+        inputs.find(|(_, input)| !expected(input) && !self.live.contains(input))
+    }
+
+    pub fn has_room_for_tombstone(&self) -> bool {
+        self.state.tombstones.len() < self.tombstones_max
+    }
+
+    pub fn status_of(&self, nullifier: &Nullifier, probe: Probe) -> io::Result<NullifierStatus> {
+        let index = self.spent.index_of(nullifier, probe)?;
+        Ok(index.map_or(NullifierStatus::Unspent, |index| self.status_at(index)))
+    }
+
+    pub fn spender(&self, place: SpentIn) -> Spender {
+        let open = &self.state.open;
+        let first_unbuilt = self.unbuilt.front().map_or(open.number, |draft| draft.number);
+        let Some(position) = place.batch.checked_sub(first_unbuilt) else {
+            let built = self.unsettled.get(&place.batch).cloned();
+            return built.map_or(Spender::Final(place), |it| Spender::Built(place, it));
+        };
+        let draft = self.unbuilt.get(position as usize).map_or(open, Arc::as_ref);
+        let found = draft.spender(place.nullifier);
+        found.map_or(Spender::Other, |(at, action)| Spender::Unbuilt(at, action.clone()))
+    }
+
+    fn status_at(&self, index: u64) -> NullifierStatus {
+        let starts = &self.state.nullifiers_before;
+        let (Ok(next) | Err(next)) =
+            starts.binary_search_by(|start| start.cmp(&index).then(std::cmp::Ordering::Less));
+        let Some(batch) = next.checked_sub(1) else { return NullifierStatus::SpentBeforeGenesis };
+        NullifierStatus::Spent(SpentIn { batch: batch as u64, nullifier: index - starts[batch] })
+    }
+
+    fn decide(&mut self, Entry { action, resend, decline }: &Entry) -> io::Result<Verdict> {
+        if let Some(verdict) = self.lasting_verdict(action)? {
+            return Ok(verdict);
+        }
+        // The rules changed on its way here. Its next copy is checked under the new ones.
+        if decline.is_none() && action.parcel.rules != self.rules {
+            return Ok(Verdict::Undecided);
+        }
+        let missing = || self.missing_input(action, |_| false);
+        let unknown_note = || missing().map(|(leg, _)| Refusal::UnknownNote { leg });
+        let Some(refusal) = decline.clone().or_else(unknown_note) else {
+            return self.accept(action).map(Verdict::Placed);
+        };
+        if *resend {
+            if !self.has_room_for_tombstone() {
+                return Ok(Verdict::Undecided);
+            }
+            self.state.tombstones.insert((action.expiry, action.id));
+        }
+        Ok(Verdict::Refused(refusal))
+    }
+}

@@ -1,0 +1,40 @@
+//! Signs receipts.
+
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use veil_node::SigningKeys;
+use veil_protocol::{Charter, PostedAction, Receipt, SigningKey};
+
+use crate::core::Summary;
+use crate::ledger_tip::LedgerTip;
+use crate::ordering::Placement;
+
+/// The holder of the receipt keys.
+#[derive(Clone)]
+pub struct ReceiptSigner {
+    pub keys: SigningKeys,
+    /// The key of genesis. Every replica has it, and the bond answers for it like any other.
+    pub first_key: Arc<SigningKey>,
+    pub first_charter: Arc<Charter>,
+    pub ledger: watch::Receiver<Option<LedgerTip>>,
+    pub summary: watch::Receiver<Option<Summary>>,
+}
+
+impl ReceiptSigner {
+    /// A placement exists only once a majority has synced the action. Ed25519 is deterministic and
+    /// the batch's height chooses the key, so every replica gives the same bytes for it.
+    pub fn receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
+        let charter = self.charter();
+        let key = self.keys.get(&charter.receipt_key_at(placement.height));
+        placement.promise(action).sign(charter.chain(), key.as_ref().unwrap_or(&self.first_key))
+    }
+
+    /// The latest that the log or the ledger has shown.
+    pub fn charter(&self) -> Arc<Charter> {
+        let logged = self.summary.borrow().as_ref().map(|it| it.charter.clone());
+        let seen = self.ledger.borrow().as_ref().map(|tip| tip.status.charter.clone());
+        let latest = logged.into_iter().chain(seen).max_by_key(|charter| charter.revision);
+        latest.unwrap_or_else(|| self.first_charter.clone())
+    }
+}

@@ -1,0 +1,36 @@
+//! The statements and proofs of the batches that are not final.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use veil_api::proving::JobId;
+use veil_proof::GroupProof;
+use veil_protocol::Statement;
+
+/// All of it is kept until it is final, because a reorg can call for a new group of any batches.
+#[derive(Default)]
+pub struct PendingProofs {
+    pub statements: BTreeMap<u64, Arc<Statement>>,
+    pub proofs: BTreeMap<u64, Bytes>,
+    pub groups: BTreeMap<JobId, Arc<GroupProof>>,
+}
+
+impl PendingProofs {
+    pub fn statements_of(&self, job: &JobId) -> Option<Vec<Arc<Statement>>> {
+        job.batches().map(|number| self.statements.get(&number).cloned()).collect()
+    }
+
+    pub fn proofs_of(&self, job: &JobId) -> Option<Vec<Bytes>> {
+        job.batches().map(|number| self.proofs.get(&number).cloned()).collect()
+    }
+
+    /// Takes off the first `batches`, which are final. That can be 300 MB, so drop it under no lock.
+    pub fn take_final(&mut self, batches: u64) -> Self {
+        Self {
+            statements: self.statements.extract_if(..batches, |_, _| true).collect(),
+            proofs: self.proofs.extract_if(..batches, |_, _| true).collect(),
+            groups: self.groups.extract_if(.., |id, _| id.first < batches).collect(),
+        }
+    }
+}

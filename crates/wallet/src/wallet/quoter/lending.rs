@@ -1,0 +1,117 @@
+//! The wallet's side of a quoter: lending it notes, and taking over its fills.
+
+use std::collections::HashSet;
+
+use veil_api::exchange::{LINKS_MAX, LimitOrder, OrderId, fee_share};
+use veil_protocol::{Asset, Nullifier};
+
+use crate::purse::LINKS_FEW;
+use crate::wallet::flight::explain_own;
+use crate::wallet::notes::Notes;
+use crate::wallet::sync::View;
+use crate::{Error, Outgoing, OwnedNote, Purse, Rollup, Totals, Wallet, totals};
+
+/// A quote that needs a note.
+pub(super) struct Wanted {
+    pub name: String,
+    pub order: LimitOrder,
+    pub links: usize,
+    /// It has outgrown or used up a note before.
+    pub is_refill: bool,
+}
+
+impl Wallet {
+    /// Gives each name a note of its own. Returns what the moves cost, and why any could have none.
+    pub(super) async fn lend(
+        &mut self,
+        wanted: &[Wanted],
+    ) -> Result<(u64, Vec<Option<Error>>), Error> {
+        let mut view = self.sync_to_act().await?;
+        self.require_operator(&mut view)?;
+        let mut notes = self.spendable(&view).await?;
+        notes.set_aside.append(&mut notes.last_resort);
+        let roomy = with_room(self.rollup(), wanted, &totals(&notes.free));
+        let (mut moves, mut planned) = (Vec::new(), Vec::new());
+        for (wanted, roomy) in wanted.iter().zip(roomy) {
+            let mut set_aside = |order| self.set_aside(&view, &mut notes, order, &mut moves);
+            planned.push(set_aside(roomy).or_else(|_| set_aside((wanted.order, wanted.links))));
+        }
+        let receipts = self.state.receipted.len();
+        let sent = self.send(&mut view, moves).await.map_err(explain_own);
+        for (wanted, note) in wanted.iter().zip(&planned) {
+            if let Some(note) = note.as_ref().ok().and_then(|note| view.note(note)) {
+                self.state.exposures.show(note.nullifier());
+                self.quoter
+                    .iter()
+                    .for_each(|board| board.lock().assign(&wanted.name, note.clone()));
+            }
+        }
+        let paid =
+            self.state.receipted.iter().skip(receipts).map(|it| it.event.fee.unsigned_abs()).sum();
+        self.save().and(sent).map(|()| (paid, planned.into_iter().map(Result::err).collect()))
+    }
+
+    /// Plans a note for `order`, and leaves the free `notes` as they will be without it.
+    fn set_aside(
+        &self,
+        view: &View,
+        notes: &mut Notes,
+        (order, links): (LimitOrder, usize),
+        moves: &mut Vec<Outgoing>,
+    ) -> Result<Nullifier, Error> {
+        let is_marked = |note: &Nullifier| self.state.exposures.is_shown(note);
+        let hidden = notes.free.iter().map(OwnedNote::nullifier).filter(|note| !is_marked(note));
+        let (hidden, soon) = (Vec::from_iter(hidden), self.action_expiry(view));
+        let (found, mut left) = self.plan(notes, |purse: &mut Purse| {
+            let found = purse.note_for_order(self.rollup(), &order, Some(links), &hidden, soon)?;
+            Ok((found, purse.notes().to_vec()))
+        })?;
+        left.retain(|note| note.key() != found.then.0);
+        notes.free = left;
+        moves.extend(found.moves);
+        Ok(Nullifier::of_key(&found.then.0))
+    }
+
+    /// Saves the wallet one question to the operator for each fill.
+    pub(in crate::wallet) async fn take_desk_fills(&mut self, view: &mut View) {
+        let fills = self.quoter.as_ref().map(|board| board.lock().take_fills());
+        for (receipt, leg) in fills.into_iter().flatten() {
+            // A false receipt is noted where it is found.
+            let _ = self.record(view, receipt, vec![leg], None).await;
+        }
+    }
+
+    pub(in crate::wallet) fn is_quote(&self, order: OrderId) -> bool {
+        self.quoter.as_ref().is_some_and(|board| board.lock().is_quote(order))
+    }
+
+    pub(in crate::wallet) fn notes_in_quotes(&self) -> HashSet<Nullifier> {
+        self.quoter.as_ref().map(|board| board.lock().reserved()).unwrap_or_default()
+    }
+}
+
+/// A note that holds more than its quote lasts through more fills and changes of price, but keeps those
+/// funds from other quotes. So refills together take a quarter of what is spare, and first notes, most
+/// of which will never trade, far less.
+fn with_room(rollup: &Rollup, wanted: &[Wanted], free: &Totals) -> Vec<(LimitOrder, usize)> {
+    const TIMES_MAX: u128 = 64;
+    let mut needed = Totals::new();
+    for Wanted { order, .. } in wanted {
+        let (give, _) = order.side.give_and_get(order.size, order.total().unwrap_or(0));
+        *needed.entry(order.assets().0).or_default() += u128::from(give);
+    }
+    let held = |asset| free.get(&asset).map_or(0, |units| *units);
+    let fill_cost = u128::from(fee_share(rollup.flat_fee()).units().unsigned_abs().max(1));
+    let roomy = |&Wanted { order, links, is_refill, .. }: &Wanted| {
+        let (give, size, parts) =
+            (order.assets().0, u128::from(order.size), if is_refill { 4 } else { 256 });
+        let spare = held(give).saturating_sub(needed[&give]);
+        let share = size.saturating_mul(spare) / needed[&give].max(1);
+        let more = (share / parts).max(share.min(size) / 4).min((TIMES_MAX - 1) * size);
+        let affordable = held(Asset::FEE) / wanted.len() as u128 / fill_cost;
+        let more_links = (affordable / parts).max((affordable / 8).min(LINKS_FEW.into()));
+        let size = (size + more).try_into().unwrap_or(u64::MAX);
+        (LimitOrder { size, ..order }, links.max(more_links.min(LINKS_MAX as u128) as usize))
+    };
+    wanted.iter().map(roomy).collect()
+}

@@ -1,0 +1,121 @@
+//! What a maker asks of a quoter, and what it is told.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::{
+    BATCH_ITEMS_MAX, Ending, Kind, LINKS_MAX, LimitOrder, Market, OrderId, Rate, Report, Side,
+};
+use veil_protocol::Height;
+
+use crate::{Error, Rollup};
+
+const NAME_BYTES_MAX: usize = 64;
+
+/// A resting order that never takes.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize)]
+pub struct Quote {
+    /// The book.
+    pub market: Market,
+    /// Whether to buy or sell the base asset.
+    pub side: Side,
+    /// How much is to be open, whatever an earlier quote of the same name has traded.
+    pub size: u64,
+    /// Where it stands.
+    pub price: Rate,
+    /// The worst price to sign. Within it, a later price needs no signature.
+    pub limit: Rate,
+    /// It ends this long after it was last signed, and is signed anew if it is set after half of that.
+    pub lifetime_ms: u64,
+    /// The most times that it may fill before it is set again.
+    pub fills: u16,
+}
+
+/// Puts `quote` in the place of whatever stands under `name`. `None` only cancels.
+#[derive(Clone, BorshSerialize)]
+pub struct Requote {
+    /// The maker's own name for one place on a book.
+    pub name: String,
+    /// What is to stand there.
+    pub quote: Option<Quote>,
+}
+
+/// How one [`Requote`] ended. What stood under its name before is gone in every case.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Requoted {
+    /// It went on the book as this order.
+    Placed(OrderId),
+    /// Nothing was to stand there.
+    Cancelled,
+    /// It is not on the book, and never will be.
+    Refused { cause: Box<str>, retry_after_ms: Option<u32> },
+}
+
+/// How a call of [`Quoter::requote`](super::Desk::requote) ended.
+pub struct Quoted {
+    /// One for each change, in order.
+    pub results: Vec<Requoted>,
+    /// An earlier call with the same id did the work.
+    pub repeated: bool,
+    /// What the moves that made its notes cost, in base units of the fee token.
+    pub fee: u64,
+}
+
+/// A quote, and how far it has come.
+#[derive(Clone)]
+pub struct StandingQuote {
+    /// The maker's name for it.
+    pub name: String,
+    /// The exchange's.
+    pub id: OrderId,
+    /// With the limit that was signed, and the size that it was signed for.
+    pub quote: Quote,
+    /// The base units traded.
+    pub filled: u64,
+    /// `None` while it is open.
+    pub ending: Option<Ending>,
+}
+
+impl Quote {
+    /// Short, so that the quotes of a maker that has died soon go.
+    pub const USUAL_LIFETIME_MS: u64 = 60_000;
+    /// An exit cannot list a quoter's signatures, and has to wait for them to expire.
+    pub const LIFETIME_MS_MAX: u64 = 50 * 60_000;
+    /// Each costs a signature at every requote that needs signing.
+    pub const USUAL_FILLS: u16 = 4;
+
+    pub(super) fn order(&self, rollup: &Rollup, height: Height) -> LimitOrder {
+        let Self { market, side, size, limit: price, .. } = *self;
+        // The next block may come at once.
+        let expiry = rollup.expiry(height + 1, Duration::from_millis(self.lifetime_ms));
+        LimitOrder { market, side, size, price, kind: Kind::PostOnly, expiry }
+    }
+
+    /// Whether the order in `report` stands, or last stood, as this quote.
+    pub(super) fn is_in(&self, report: &Report) -> bool {
+        let LimitOrder { market, side, size, price, .. } = report.order;
+        (market, side, size, price) == (self.market, self.side, self.size, self.price)
+    }
+}
+
+pub(super) fn check(changes: &[Requote]) -> Result<(), Error> {
+    let names = BTreeSet::from_iter(changes.iter().map(|change| &change.name));
+    let any = |is_bad: fn(&Quote) -> bool| changes.iter().flat_map(|it| &it.quote).any(is_bad);
+    Err(Error::BadQuotes(if !(1..=BATCH_ITEMS_MAX).contains(&changes.len()) {
+        "a call has 1 to 64 changes"
+    } else if names.len() < changes.len() {
+        "a call can have each name only once"
+    } else if names.iter().any(|name| !(1..=NAME_BYTES_MAX).contains(&name.len())) {
+        "a quote's name is 1 to 64 bytes of text"
+    } else if any(|it| !(1..=Quote::LIFETIME_MS_MAX).contains(&it.lifetime_ms)) {
+        "a quote can last for up to 50 minutes; place an order for longer"
+    } else if any(|it| !(1..=LINKS_MAX).contains(&it.fills.into())) {
+        "a quote can fill 1 to 2,048 times"
+    } else if any(|it| if it.side == Side::Buy { it.limit < it.price } else { it.limit > it.price })
+    {
+        "a bid's limit cannot be below its price, nor an ask's above it"
+    } else {
+        return Ok(());
+    }))
+}

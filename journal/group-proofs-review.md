@@ -1,7 +1,7 @@
 # Review of the group proofs
 
 **This is a review by a language model that wrote none of the code. It is not an audit.** It took under an hour, and covers
-[the group proofs](../docs/group-proofs.md) and how the ledger binds a group to its batches.
+[the group proofs](../docs/spec/group-proofs.md) and how the ledger binds a group to its batches.
 
 It found no way to forge a group, no leak, and no honest group that cannot be proven. It found one wrong answer at admission, and
 that the tests would have missed several changes that break soundness. Both are fixed.

@@ -4,7 +4,7 @@ These checks were made by a language model that wrote none of the system.
 
 ## Test vectors
 
-The Python program was written from `docs/protocol.md`, a design summary and Plonky3's Poseidon2
+The Python program was written from `docs/spec/protocol.md`, a design summary and Plonky3's Poseidon2
 source, before its author had read any of this repository's Rust. The Grain LFSR gave Plonky3's round
 constants, so none are copied. Every vector matched the Rust code at the first run.
 

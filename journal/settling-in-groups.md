@@ -13,7 +13,7 @@ trades a second. These were the costs with a proof for each batch, and a fee of 
 | 1,000 | 200 million | 522 | 0.047 | 18,192 | 25,100 |
 | 3,000 | 200 million | 522 | 0.018 | 17,672 | 24,400 |
 
-[Group proofs](../docs/group-proofs.md) remove most of those bytes. This entry is about the system around them.
+[Group proofs](../docs/spec/group-proofs.md) remove most of those bytes. This entry is about the system around them.
 
 ## Who aggregates, and who remembers
 

@@ -31,7 +31,7 @@ would mint. Each is made once and spent once, so the totals still balance. Rule 
 | Medium | A receipt deters little. The penalty is once a batch whatever the harm, and the operator chooses the batch and the deadline that it signs. A receipt for a batch that is already punished, or over a day old, cannot be challenged. The wallet does not refuse such a receipt |
 | Low | The faucet is free and blocks have no gas limit, so a flood of valid exits can delay another. Both belong to the simulated ledger. Invalid exits could too, until [rule K4](ledger.md#a-full-pool-lets-in-the-exits-that-work) |
 | Low | The ceiling is checked before the fee. An order chain that buys the fee token drops below its ceiling again with each fee, so its remaining links can be filled for their fees. The floor and the greatest fee still bound the loss |
-| Low | Nodes and wallets take the two roots of an aged genesis on trust, and only the auditor rebuilds them. The rest of genesis is now [checked by all](../docs/protocol.md#genesis) |
+| Low | Nodes and wallets take the two roots of an aged genesis on trust, and only the auditor rebuilds them. The rest of genesis is now [checked by all](../docs/spec/protocol.md#genesis) |
 | Note | Security is 100 bits conjectured and about 60 proven. Every commitment rests on Poseidon2 in compression mode, which is young |
 
 We looked for a small fix to each of the first two, built none, and state the limits in [security.md](../docs/security.md).
@@ -53,7 +53,7 @@ We looked for a small fix to each of the first two, built none, and state the li
 | Sealed legs | Misuse of `hpke` | Base mode with a fresh key from the operating system; the library rejects a zero shared secret |
 | Leg table | Wrap-around, missing range or boolean checks, two readings of a packed element, padding and deposit rows | Each sum stays below 2^30. Only legs take nodes, and only swaps use their bus |
 | Hash table | Free counts, aliased levels and indexes | Takes are 0 or 1, and offers need a taken parent. Roots are 2^24 levels apart, and chains are too short for an index to wrap |
-| Nullifier circuit | Inserts that supply each other, unbounded counts, a growing tree, leaves opened as branches | We redid the argument of `docs/nullifier-circuit.md`, including gaps whose limbs are out of range |
+| Nullifier circuit | Inserts that supply each other, unbounded counts, a growing tree, leaves opened as branches | We redid the argument of `docs/spec/nullifier-circuit.md`, including gaps whose limbs are out of range |
 | Plonky3 0.8 | Unbound public data, free proof shapes, bus collisions | Public columns are hashed into the transcript's seed, and public values and lookup totals are observed. Heights are compared, and other lengths checked by the library. Each bus has its own offset above the widest message |
 | Hiding | Short tables, lookup totals, heights | The masks need 100 rows and have 128, which the library enforces. Each hash table's total is blinded |
 | Ledger | Escrow, double claims, refunds, the cache of verdicts, replayed pieces, reorgs | Only the anchors failed |

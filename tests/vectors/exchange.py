@@ -1,4 +1,4 @@
-"""Orders, requests and answers of an exchange, as docs/wire.md defines them."""
+"""Orders, requests and answers of an exchange, as docs/spec/wire.md defines them."""
 
 from dataclasses import dataclass
 

@@ -1,7 +1,7 @@
 """Prints vectors.json: a genesis, a trade, a split, a withdrawal and an exit, with every value.
 
-This program shares no code with the Rust implementation, and follows docs/protocol.md
-and docs/wire.md. tests/vectors.rs in crates/protocol and crates/api must reach the same results.
+This program shares no code with the Rust implementation, and follows docs/spec/protocol.md
+and docs/spec/wire.md. tests/vectors.rs in crates/protocol and crates/api must reach the same results.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""The permutation P and the compression C of docs/protocol.md."""
+"""The permutation P and the compression C of docs/spec/protocol.md."""
 
 from collections.abc import Iterator
 from functools import reduce

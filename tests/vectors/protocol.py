@@ -1,4 +1,4 @@
-"""Keys, notes, orders, signatures, receipts, states and genesis, as docs/protocol.md defines them."""
+"""Keys, notes, orders, signatures, receipts, states and genesis, as docs/spec/protocol.md defines them."""
 
 from dataclasses import dataclass
 from itertools import pairwise

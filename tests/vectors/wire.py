@@ -1,4 +1,4 @@
-"""Sealed legs, and the ledger's transactions and headers, as docs/wire.md defines them."""
+"""Sealed legs, and the ledger's transactions and headers, as docs/spec/wire.md defines them."""
 
 import hmac
 

@@ -1,4 +1,4 @@
-//! Holds the exchange's part of `docs/wire.md` true, against the vectors of `tests/vectors`.
+//! Holds the exchange's part of `docs/spec/wire.md` true, against the vectors of `tests/vectors`.
 
 mod common;
 

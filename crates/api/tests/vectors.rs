@@ -1,4 +1,4 @@
-//! Holds `docs/wire.md` true: its variant numbers, and the vectors of `tests/vectors`.
+//! Holds `docs/spec/wire.md` true: its variant numbers, and the vectors of `tests/vectors`.
 
 mod common;
 

@@ -1,4 +1,4 @@
-//! The base ledger's transactions, blocks and rules, as `docs/ledger.md` numbers them.
+//! The base ledger's transactions, blocks and rules, as `docs/spec/ledger.md` numbers them.
 //!
 //! The ledger's replicas and the auditor both run this code. It has no clock, disk or network, so
 //! the same blocks give the same [`ChainState`] everywhere.

@@ -2,7 +2,7 @@
 //!
 //! The replicated log holds transactions as they arrive, the leader's calls for a block, and the
 //! admin's orders. Every replica builds the same blocks from it with `veil_chain`, and so verifies
-//! every batch itself. `docs/ledger.md` has the rules.
+//! every batch itself. `docs/spec/ledger.md` has the rules.
 
 mod archive;
 mod clock;

@@ -1,4 +1,4 @@
-//! Notes, orders, actions, trees and encodings: everything in `docs/protocol.md` but the proofs.
+//! Notes, orders, actions, trees and encodings: everything in `docs/spec/protocol.md` but the proofs.
 //!
 //! The crate is synchronous and touches no disk, clock or network. Comments name the numbered rules.
 

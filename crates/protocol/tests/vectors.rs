@@ -1,4 +1,4 @@
-//! Reproduces `tests/vectors/vectors.json`, which a Python program computed from `docs/protocol.md`.
+//! Reproduces `tests/vectors/vectors.json`, which a Python program computed from `docs/spec/protocol.md`.
 
 use std::collections::HashMap;
 

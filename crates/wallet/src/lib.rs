@@ -3,7 +3,7 @@
 //! [`Purse`] is the core: it signs actions and keeps track of notes, in memory and with no I/O.
 //! [`Scanner`] rebuilds notes from the ledger. [`Wallet`] joins the two with an encrypted directory
 //! and the network, for one command at a time. [`Quoter`] keeps a maker's quotes beside it.
-//! `docs/trading.md` shows how to use each.
+//! `docs/wallet.md` shows how to use each.
 
 mod amount;
 mod chain;

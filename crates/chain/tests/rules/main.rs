@@ -1,4 +1,4 @@
-//! The rules of `docs/ledger.md`, one transaction at a time.
+//! The rules of `docs/spec/ledger.md`, one transaction at a time.
 
 mod accounts;
 mod batches;

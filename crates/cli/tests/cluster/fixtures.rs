@@ -1,4 +1,4 @@
-//! Files that earlier releases wrote, which every later release must open. See docs/formats.md.
+//! Files that earlier releases wrote, which every later release must open. See docs/spec/formats.md.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,7 +1,7 @@
 //! A STARK whose queries are answered elsewhere.
 //!
 //! Only its head is posted. Checking the head leaves an [`Obligation`], which the group's own STARK
-//! proves. `docs/group-proofs.md` has the argument and the rules.
+//! proves. `docs/spec/group-proofs.md` has the argument and the rules.
 
 mod constraints;
 mod equations;

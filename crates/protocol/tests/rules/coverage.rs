@@ -15,7 +15,7 @@ fn is_rule(word: &str) -> bool {
 
 /// The ids of lines such as `- **L4.** The giving slot`, in lower case.
 fn rules_in(document: &str) -> BTreeSet<String> {
-    let text = fs::read_to_string(repository().join("docs").join(document)).unwrap();
+    let text = fs::read_to_string(repository().join("docs/spec").join(document)).unwrap();
     let bold = text.lines().filter_map(|line| line.strip_prefix("- **")?.split_once(".**"));
     bold.filter(|(id, _)| is_rule(id)).map(|(id, _)| id.to_lowercase()).collect()
 }

@@ -1,4 +1,4 @@
-//! The rules of `docs/protocol.md`, as admission and the native verifier apply them.
+//! The rules of `docs/spec/protocol.md`, as admission and the native verifier apply them.
 
 mod actions;
 mod batches;

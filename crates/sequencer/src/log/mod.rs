@@ -1,4 +1,4 @@
-//! The bytes of a log entry. docs/formats.md describes them.
+//! The bytes of a log entry. docs/spec/formats.md describes them.
 //!
 //! A chore is encrypted whole. A group of actions is an [`ActionRefs`], which holds nothing private,
 //! followed by the encrypted actions that it names.

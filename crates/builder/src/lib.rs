@@ -1,0 +1,1 @@
+//! Builds the trees and witnesses of sealed batches, and settles them.

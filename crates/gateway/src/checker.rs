@@ -3,6 +3,8 @@
 //! Sequencers check them all again. Checking here too keeps the public's bad actions away from the
 //! one part of a cluster that cannot be scaled out.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use veil_api::sequencer::LeaderTerms;
 use veil_api::sequencer::proto::{Contents, Request};
@@ -93,13 +95,11 @@ fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parce
         let request = Request { index, resend: arrival.resend, until: action.until(), decline };
         requests.push(Some((request, arrival.reply_to)));
     }
-    Parcel { contents, requests }
+    Parcel { contents, requests, checked_at: Instant::now() }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use veil_protocol::{
         Action, Asset, Balances, Charter, Envelope, Fee, Fill, Genesis, Leg, NoteKeys, Nullifier,
         Price, RulesVersion, Salt, Seed, SlotIndex,
@@ -147,7 +147,8 @@ mod tests {
         };
         assert!(check(0).is_none());
 
-        let Parcel { contents, requests } = check(10).expect("the chain has had the first rules");
+        let Parcel { contents, requests, .. } =
+            check(10).expect("the chain has had the first rules");
         let rules: Rules = borsh::from_slice(&contents.rules).unwrap();
         assert_eq!(rules.version, RulesVersion::First);
         let (request, _) = requests[0].as_ref().unwrap();

@@ -1,18 +1,19 @@
 //! The one task that takes every client's actions from the waiting line, through the cores, to the leader.
 
 use std::convert::Infallible;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
-use futures::future::{Join, Ready, join, ready};
+use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use veil_api::sequencer::proto::Answers;
 use veil_api::sequencer::{LeaderTerms, PARCEL_ACTIONS_MAX, SequencerClient, worth_sending};
+use veil_host::Workers;
+use veil_monitor::Stage;
 use veil_protocol::{Encoded, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
@@ -33,12 +34,12 @@ pub type Arrivals = Vec<Arrival>;
 pub struct Forwarder {
     key: watch::Receiver<UnsealingKey>,
     terms: Option<LeaderTerms>,
-    cores: usize,
+    workers: Workers,
     waiting_line: WaitingLine<Arrival>,
     /// `None` until a leader has named the terms, and while they name a key that this gateway lacks.
     checker: Option<Arc<Checker>>,
-    /// Each job's number of actions, and its parcels.
-    checking: FuturesOrdered<Join<Ready<usize>, JoinHandle<Vec<Parcel>>>>,
+    /// Each job's number of actions, its start, and its parcels.
+    checking: FuturesOrdered<BoxFuture<'static, (usize, Instant, Vec<Parcel>)>>,
     being_checked: usize,
     outstanding: Outstanding,
     link: Option<Link>,
@@ -53,7 +54,7 @@ impl Forwarder {
         Self {
             key,
             terms: None,
-            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            workers: Workers::new(),
             waiting_line: WaitingLine::new(now),
             checker: None,
             checking: FuturesOrdered::new(),
@@ -80,9 +81,10 @@ impl Forwarder {
         loop {
             tokio::select! {
                 Some(arrivals) = arrivals.recv() => self.line_up(arrivals),
-                Some((actions, parcels)) = self.checking.next() => {
+                Some((actions, started, parcels)) = self.checking.next() => {
+                    Stage::FirstCheck.record_since(started, actions);
                     self.being_checked -= actions;
-                    parcels.into_iter().flatten().for_each(|parcel| self.outstanding.push(parcel));
+                    parcels.into_iter().for_each(|parcel| self.outstanding.push(parcel));
                 }
                 answers = receive(&mut self.link) => match answers {
                     Some(answers) => self.deliver(answers),
@@ -113,19 +115,22 @@ impl Forwarder {
     /// An action takes its credit before it is checked, so none is checked only to be refused.
     fn start_checks(&mut self) {
         let (Some(link), Some(checker)) = (&self.link, &self.checker) else { return };
+        let cores = self.workers.cores();
         // More jobs than cores, because a finished one waits for those before it.
-        while self.checking.len() < self.cores + self.cores.div_ceil(2) {
+        while self.checking.len() < cores + cores.div_ceil(2) {
             let in_flight = link.in_flight() + self.being_checked;
             let available = self.waiting_line.len().min(link.window().saturating_sub(in_flight));
             let gathered = worth_sending(in_flight).min(PARCEL_ACTIONS_MAX);
             if available < gathered {
                 return;
             }
-            let share = available.div_ceil(self.cores).max(gathered).max(SPLIT_ACTIONS_MIN);
+            let share = available.div_ceil(cores).max(gathered).max(SPLIT_ACTIONS_MIN);
             let count = share.min(available).min(PARCEL_ACTIONS_MAX);
             let (arrivals, checker) = (self.waiting_line.admit(count), checker.clone());
-            let job = veil_host::blocking(move || checker.check(arrivals));
-            self.checking.push_back(join(ready(count), job));
+            let now = Instant::now();
+            arrivals.iter().for_each(|it| Stage::Line.record(now - it.reply_to.arrived, 1));
+            let job = self.workers.run(move || (count, now, checker.check(arrivals)));
+            self.checking.push_back(job.boxed());
             self.being_checked += count;
         }
     }

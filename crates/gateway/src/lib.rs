@@ -1,4 +1,4 @@
-//! The stateless front waiting line: unseals and checks actions, and passes them to the sequencer in order.
+//! The stateless front door: unseals and checks actions, and passes them to the sequencer in order.
 //!
 //! ```text
 //! sessions ──► waiting line ──► checker ──► outstanding ──► link to the leader

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use veil_api::gateway::proto::ActionAnswer;
 use veil_api::sequencer::proto::{self, Contents, Request};
+use veil_monitor::Stage;
 use veil_protocol::Unavailable;
 
 use crate::reply::ReplyTo;
@@ -16,6 +17,7 @@ pub struct Parcel {
     pub contents: Contents,
     /// One for each action, until it is answered.
     pub requests: Vec<Option<(Request, ReplyTo)>>,
+    pub checked_at: Instant,
 }
 
 /// By the id of each parcel's first action, and so in order.
@@ -67,6 +69,7 @@ impl Outstanding {
         }
         // Answers mostly come in order, so this rarely looks far.
         if parcel.requests.iter().rev().all(Option::is_none) {
+            Stage::Leader.record_since(parcel.checked_at, parcel.requests.len());
             self.parcels.remove(&first_id);
         }
     }

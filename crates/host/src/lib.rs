@@ -4,8 +4,10 @@
 //! here, and waits for another thread only with `await`. Clocks, random numbers and files need no
 //! such care, because the simulator replaces them below the standard library.
 
+mod schedule;
 mod socket;
 mod thread;
+mod workers;
 
 use std::io;
 use std::net::SocketAddr;
@@ -13,8 +15,10 @@ use std::sync::OnceLock;
 
 use futures::future::BoxFuture;
 
+pub use schedule::run_promptly;
 pub use socket::{Accept, Listener, Socket, connect, listen};
 pub use thread::{Thread, blocking, give_way, thread, threads};
+pub use workers::Workers;
 
 /// What takes the place of the operating system's threads and sockets.
 pub trait Host: Sync {

@@ -10,7 +10,7 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
 
-use crate::HOST;
+use crate::{HOST, run_promptly};
 
 /// How long a finished thread waits for the [`blocking`] work that it started.
 const LINGER: Duration = Duration::from_secs(10);
@@ -49,12 +49,15 @@ where
     start(name, &mut Builder::new_current_thread(), work)
 }
 
-/// Like [`thread`], with `workers` more threads for the tasks that `work` spawns.
+/// Like [`thread`], with `workers` more threads for the tasks that `work` spawns. Those must only
+/// pass messages on, and so they [`run_promptly`].
 pub fn threads<F>(name: &str, workers: usize, work: F) -> io::Result<Thread<F::Output>>
 where
     F: Future<Output: Send> + Send + 'static,
 {
-    start(name, Builder::new_multi_thread().worker_threads(workers), work)
+    // Not at their start, which would take in the runtime's blocking pool.
+    let mut builder = Builder::new_multi_thread();
+    start(name, builder.worker_threads(workers).on_thread_unpark(run_promptly), work)
 }
 
 /// Gives the calling [`thread`] the lowest priority, for good.

@@ -7,6 +7,8 @@
 mod client;
 mod samples;
 mod server;
+mod stages;
+mod threads;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -32,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use crate::client::{Reply, fetch};
 use crate::samples::Sampler;
 pub use crate::samples::Samples;
+pub use crate::stages::Stage;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -80,7 +83,10 @@ impl Monitor {
 
     /// Like [`Self::start`], with further pages on the same port and under the same limits.
     pub fn start_with(config: Option<Config>, shutdown: &CancellationToken, pages: Router) -> Self {
-        let registry = Arc::new(RwLock::new(Registry::with_prefix("veil")));
+        let mut registry = Registry::with_prefix("veil");
+        registry.register_collector(Box::new(stages::Stages));
+        registry.register_collector(Box::new(threads::Threads));
+        let registry = Arc::new(RwLock::new(registry));
         let readiness =
             Arc::new(Readiness { shutdown: shutdown.clone(), checks: RwLock::default() });
         let routes = pages

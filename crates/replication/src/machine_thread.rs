@@ -61,6 +61,7 @@ impl MachineThread {
 }
 
 async fn obey(mut machine: impl StateMachine, mut orders: mpsc::UnboundedReceiver<Order>) {
+    veil_host::run_promptly();
     while let Some(order) = orders.recv().await {
         match order {
             Order::Apply(entries, done) => drop(done.send(apply(&mut machine, entries).await)),

@@ -6,6 +6,7 @@ use std::io;
 use std::time::Instant;
 
 use tokio::sync::{mpsc, oneshot, watch};
+use veil_monitor::Stage;
 
 use crate::builder::{Job, SavedTrees};
 use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
@@ -22,7 +23,7 @@ pub enum IoRequest {
 
 #[expect(clippy::large_enum_variant, reason = "nearly every message is an input")]
 enum Message {
-    Input(Input),
+    Input(Input, Instant),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
     Save(oneshot::Sender<State>, oneshot::Sender<SavedTrees>),
@@ -58,7 +59,7 @@ pub struct Driver {
 impl CoreHandle {
     /// Waits while the inbox is full. Without a state, the core ignores it.
     pub async fn send(&self, input: Input) {
-        self.post(Message::Input(input)).await;
+        self.post(Message::Input(input, Instant::now())).await;
     }
 
     /// The replies for a new stream. They end when `epoch` does.
@@ -118,6 +119,7 @@ impl Driver {
 
     /// Returns when the last handle is gone, or the core fails.
     pub async fn run(mut self) -> io::Result<()> {
+        veil_host::run_promptly();
         while let Some(message) = self.inbox.recv().await {
             self.take(message)?;
         }
@@ -132,7 +134,12 @@ impl Driver {
                 self.publish(Instant::now());
             }
             (_, None) => {}
-            (Message::Input(input), _) => self.step(input)?,
+            (Message::Input(input, sent), _) => {
+                if let Input::Requests { requests, .. } = &input {
+                    Stage::Inbox.record_since(sent, requests.len());
+                }
+                self.step(input)?;
+            }
             (Message::Join { stream, epoch, replies }, _) => {
                 self.streams.retain(|_, replies| !replies.is_closed());
                 self.streams.insert(stream, replies);

@@ -39,7 +39,6 @@ mod start;
 mod testing;
 mod transit;
 mod witnesses;
-mod workers;
 
 use std::io;
 use std::path::PathBuf;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
+use veil_host::Workers;
 use veil_monitor::Counter;
 use veil_protocol::{ChainId, Unavailable};
 use veil_replication::Replica;
@@ -19,7 +20,6 @@ use crate::ledger_tip::LedgerTip;
 use crate::parcel_cache::ParcelCache;
 use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;
-use crate::workers::Workers;
 
 const LOADING_WAIT: Duration = Duration::from_secs(1);
 

@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use veil_host::Workers;
 
 use crate::history::History;
 use crate::log::ActionRefs;
 use crate::ordering::Command;
 use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
-use crate::workers::Workers;
 
 /// Longer than an action is parked. A parcel leaves sooner once all of it is applied.
 const KEPT_FOR: Duration = Duration::from_secs(2);

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use veil_api::sequencer::Stub;
 use veil_api::sequencer::proto::VouchRequest;
+use veil_host::Workers;
 use veil_protocol::Breach;
 
 use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
 use crate::parcel_cache::{ParcelCache, Shelved};
-use crate::workers::Workers;
 
 /// How long the leader waits for a follower, before it checks the parcel itself.
 const PATIENCE: Duration = Duration::from_millis(40);

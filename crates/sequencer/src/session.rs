@@ -14,6 +14,7 @@ use tonic::{Status, Streaming};
 use veil_api::gateway::Outcome;
 use veil_api::gateway::proto::ActionAnswer;
 use veil_api::sequencer::proto::{self, Answers};
+use veil_monitor::Stage;
 use veil_protocol::{CheckedAction, Encoded, Refusal};
 
 use crate::core::{Decision, Grant, Input, Reply, Request, StreamId, WINDOW_MAX};
@@ -63,11 +64,13 @@ impl Session {
         let admitted = parcels.and_then(|parcel| self.admit(parcel)).boxed();
         let mut transit = Transit::default();
         let checked = admitted.map_ok(|(contents, parcel)| {
-            let arrived = transit.due(Duration::from_micros(parcel.sent_us), Instant::now());
-            self.check(contents, parcel, arrived).map(Ok)
+            let (started, actions) = (Instant::now(), parcel.requests.len());
+            let arrived = transit.due(Duration::from_micros(parcel.sent_us), started);
+            self.check(contents, parcel, arrived).map(move |input| Ok((input, started, actions)))
         });
         let mut checked = std::pin::pin!(checked.try_buffered(AT_ONCE));
-        while let Some(input) = checked.try_next().await? {
+        while let Some((input, started, actions)) = checked.try_next().await? {
+            Stage::SecondCheck.record_since(started, actions);
             self.node.core.send(input).await;
         }
         Err(Status::cancelled("it closed its stream"))
@@ -115,7 +118,8 @@ impl Session {
             let mut message = Answers::default();
             tokio::select! {
                 next = signed.next() => {
-                    let Signed { answers, to_look_up, grant, terms } = next?;
+                    let Signed { answers, to_look_up, grant, terms, made_at } = next?;
+                    Stage::Signing.record_since(made_at, answers.len());
                     self.room.add_permits((grant.cleared - last.cleared) as usize);
                     (message.answers, message.terms, last) = (answers, terms.into(), grant);
                     for (id, action, spender) in to_look_up {
@@ -137,9 +141,10 @@ impl Session {
         }
     }
 
-    async fn sign(&self, Reply { decisions, grant, terms }: Reply) -> Signed {
+    async fn sign(&self, Reply { decisions, grant, terms, made_at }: Reply) -> Signed {
         let terms = terms.map_or(Vec::new(), |terms| terms.encode());
-        let mut signed = Signed { answers: Vec::new(), to_look_up: Vec::new(), grant, terms };
+        let mut signed =
+            Signed { answers: Vec::new(), to_look_up: Vec::new(), grant, terms, made_at };
         let mut placed = Vec::new();
         for (id, decision) in decisions {
             match decision {
@@ -168,6 +173,7 @@ struct Signed {
     to_look_up: Vec<(u64, ActionId, Spender)>,
     grant: Grant,
     terms: Vec<u8>,
+    made_at: Instant,
 }
 
 fn receipts(node: &Node, placed: Vec<(u64, Placement, Arc<CheckedAction>)>) -> Vec<ActionAnswer> {

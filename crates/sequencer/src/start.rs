@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::Stub;
 use veil_disk::durable;
+use veil_host::Workers;
 use veil_node::{Custody, KeyKind, SigningKeys};
 use veil_protocol::{Charter, PublicKey, SigningKey};
 use veil_replication::Replica;
@@ -28,7 +29,6 @@ use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unbuilt_batches_max};
 use crate::second_check::SecondCheck;
 use crate::witnesses::Witnesses;
-use crate::workers::Workers;
 use crate::{Config, Error, ledger_tip};
 
 /// A replica whose state is loaded.

@@ -79,6 +79,7 @@ impl Writer {
         mut queued: UnboundedReceiver<Vec<Step>>,
         chores: UnboundedSender<Chore>,
     ) {
+        veil_host::run_promptly();
         let (mut group, mut outcome) = (Group::default(), Ok(()));
         while let Some(first) = queued.recv().await {
             let mut next = Some(first);

@@ -5,6 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use veil_api::sequencer::{LeaderTerms, worth_sending};
+use veil_monitor::Stage;
 use veil_protocol::{Rules, Unavailable};
 
 use super::admission::Admission;
@@ -106,9 +107,9 @@ impl Leader {
         self.in_log.pop_front_if(is_it)
     }
 
-    pub fn decided(&mut self, group: Vec<Logged>, verdicts: Vec<Verdict>) {
+    pub fn decided(&mut self, group: Vec<Logged>, verdicts: Vec<Verdict>, now: Instant) {
         self.actions_in_log -= group.len();
-        self.proposed_at.pop_front();
+        Stage::Log.record(now - self.proposed_at.pop_front().unwrap_or(now), group.len());
         self.for_each_woken(&group, Credit::done);
         group.into_iter().zip(verdicts).for_each(|(it, verdict)| self.triage.logged(it, verdict));
     }
@@ -211,6 +212,7 @@ impl Leader {
                     decisions: std::mem::take(&mut stream.decisions),
                     grant: Grant { wants_broadcast, beat, window, ..grant },
                     terms: has_new_terms.then(terms),
+                    made_at: now,
                 };
                 outputs.push(Output::Reply { stream: id, reply });
             }

@@ -103,6 +103,7 @@ pub struct Reply {
     pub grant: Grant,
     /// Only when they are new to it.
     pub terms: Option<LeaderTerms>,
+    pub made_at: Instant,
 }
 
 pub enum Decision {

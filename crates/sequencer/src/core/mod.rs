@@ -50,7 +50,7 @@ impl Core {
         let mut outputs = Vec::new();
         match (input, &mut self.leader) {
             (Input::Tick(surroundings), _) => self.tick(now, surroundings, &mut outputs),
-            (Input::Committed(command), _) => self.apply(command, &mut outputs)?,
+            (Input::Committed(command), _) => self.apply(command, now, &mut outputs)?,
             (Input::Outlook(outlook), _) => self.admission.foresee(outlook),
             (Input::Built(statement), _) => self.ordering.mark_built(statement, now),
             (Input::Joined { stream, epoch }, Some(leader)) if epoch == leader.epoch => {
@@ -104,12 +104,17 @@ impl Core {
         self.ordering.tidy(now);
     }
 
-    fn apply(&mut self, command: Command, outputs: &mut Vec<Output>) -> io::Result<()> {
+    fn apply(
+        &mut self,
+        command: Command,
+        now: Instant,
+        outputs: &mut Vec<Output>,
+    ) -> io::Result<()> {
         let was_final = self.ordering.state().final_batches;
         let own = self.leader.as_mut().and_then(|leader| leader.take_proposed(&command));
         let verdicts = self.ordering.apply(command)?;
         if let (Some(leader), Some(tickets)) = (&mut self.leader, own) {
-            leader.decided(tickets, verdicts);
+            leader.decided(tickets, verdicts, now);
         }
         let sealed = self.ordering.take_sealed().into_iter();
         outputs.extend(sealed.map(|(draft, rules)| Output::Build(draft, rules)));

@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_disk::DataKey;
+use veil_host::Workers;
 use veil_protocol::{Encoded, InboxEntry, Statement, Witness};
 use veil_sample::Held;
 use veil_settlement::WitnessSource;
@@ -13,7 +14,6 @@ use super::*;
 use crate::driver::Driver;
 use crate::ordering::{Chore, Draft, Entry};
 use crate::testing::{Bench, contents, observe};
-use crate::workers::Workers;
 
 /// A replica with no log and no network.
 struct Replica {

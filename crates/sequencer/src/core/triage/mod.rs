@@ -12,6 +12,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use veil_monitor::Stage;
 use veil_protocol::{Commitment, Refusal, Unavailable};
 
 use self::parking::{Deadline, Parking};
@@ -144,7 +145,10 @@ impl Triage {
             for _ in 0..self.to_sort.len().clamp(1, PREFETCHED_ACTIONS) {
                 let next = self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now));
                 let Some(mut next) = next else { return Ok(()) };
-                next.ticket.since += next.ticket.parked_at.map_or(Duration::ZERO, |at| now - at);
+                if let Some(parked_at) = next.ticket.parked_at {
+                    Stage::Parked.record(now - parked_at, 1);
+                    next.ticket.since += now - parked_at;
+                }
                 if next.until.is_some_and(|until| unix_seconds > until) {
                     next.decline = Some(Refusal::Lapsed);
                 }

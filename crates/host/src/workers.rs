@@ -1,4 +1,4 @@
-//! The threads that execute actions, check signatures and sign receipts.
+//! The threads for short jobs that compute, such as checking and making signatures.
 //!
 //! Each thread's allocator holds megabytes. So there is at most one for each core, and the one that
 //! finished last gets the next job.
@@ -30,7 +30,14 @@ struct Pool {
     waiting: VecDeque<Job>,
 }
 
+impl Default for Workers {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Workers {
+    /// Threads start as they are needed.
     pub fn new() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self { cores, pool: Arc::default() }
@@ -42,13 +49,25 @@ impl Workers {
         (pool.threads - pool.resting.len()) * IDLE_SHARE < self.cores
     }
 
-    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+    /// How many jobs can run at once.
+    pub fn cores(&self) -> usize {
+        self.cores
+    }
+
+    /// Queues `job` at once. Dropping the result does not withdraw it.
+    pub fn run<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
         let (done, result) = oneshot::channel();
         self.start(Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(job))))));
-        match result.await {
-            Ok(ended) => ended.unwrap_or_else(|panic| resume_unwind(panic)),
-            // The runtime is stopping, and drops the caller next.
-            Err(_) => std::future::pending().await,
+        async {
+            match result.await {
+                Ok(ended) => ended.unwrap_or_else(|panic| resume_unwind(panic)),
+                // The runtime is stopping, and drops the caller next.
+                Err(_) => std::future::pending().await,
+            }
         }
     }
 
@@ -60,7 +79,7 @@ impl Workers {
         } else if pool.threads < self.cores {
             pool.threads += 1;
             drop(pool);
-            let started = veil_host::thread("worker", work(Arc::downgrade(&self.pool), job));
+            let started = crate::thread("worker", work(Arc::downgrade(&self.pool), job));
             started.expect("the system allows a thread for each core");
         } else {
             pool.waiting.push_back(job);

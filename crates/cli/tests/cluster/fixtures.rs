@@ -1,6 +1,7 @@
 //! Files that earlier releases wrote, which every later release must open. See docs/spec/formats.md.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
@@ -9,6 +10,8 @@ use crate::harness::{Cluster, Trader, eventually, sentence, stderr, tokens};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures");
 const THEIR_HOST: &str = "127.77.77.1";
+/// Where they were made, which the links to the archive's moved parts still say.
+const THEIR_DIR: &str = "/tmp/veil-fixtures";
 
 /// A copy of a release's fixtures, on a loopback address of its own so that its ports are free.
 fn unpack(release: &str) -> Cluster {
@@ -19,7 +22,10 @@ fn unpack(release: &str) -> Cluster {
 }
 
 fn copy(from: &Path, to: &Path, host: &str) {
-    if from.is_dir() {
+    if let Ok(target) = fs::read_link(from) {
+        let root = to.ancestors().find(|dir| dir.ends_with("cluster")).unwrap().parent().unwrap();
+        symlink(root.join(target.strip_prefix(THEIR_DIR).unwrap()), to).unwrap();
+    } else if from.is_dir() {
         fs::create_dir_all(to).unwrap();
         for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
             copy(&entry.path(), &to.join(entry.file_name()), host);
@@ -33,7 +39,7 @@ fn copy(from: &Path, to: &Path, host: &str) {
 
 #[test]
 fn each_releases_export_audits_as_it_did() {
-    for (release, actions) in [("0.1.0", 5), ("0.2.0", 6)] {
+    for (release, actions) in [("0.1.0", 5), ("0.2.0", 6), ("0.3.0", 8)] {
         let files = unpack(release);
         let audit = files.json("audit --file ledger.export");
         let expected: Value =
@@ -82,6 +88,29 @@ fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stop
         alice.holds().ends_with("620 USDC, 2.5 ETH, 1 BTC").then_some(())
     });
     alice.await_final();
+    assert_eq!(cluster.json("audit")["valid"], true);
+}
+
+#[test]
+fn the_third_releases_quotes_replaced_keys_and_moved_archive_carry_on_where_they_stopped() {
+    let cluster = unpack("0.3.0");
+    let archive = cluster.path("cluster/ledger-0/data/archive/transactions-v1.data");
+    assert!(
+        std::process::Command::new("fallocate").arg("-d").arg(archive).status().unwrap().success()
+    );
+    cluster.json("cluster up --dir cluster --detach");
+    let [alice, carol, dave] =
+        ["alice", "carol", "dave"].map(|name| Trader { cluster: &cluster, name });
+    assert_eq!(alice.json("prices ETH/USDC")["bid"], "100");
+    crate::exchange_group::kill(&cluster, "exchange-0");
+    trade_on(&cluster, "0.988 FEE");
+
+    eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
+    assert_eq!(tokens(&carol.json("balance")), "2 BTC");
+
+    alice.json("buy 1 BTC/USDC --price 50");
+    eventually("the quote's fill", || dave.holds().ends_with("550 USDC, 2 BTC").then_some(()));
+    dave.await_final();
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 

@@ -10,8 +10,8 @@ use veil_protocol::{
     Aged, Balances, Commitment, Frontier, Note, NoteKeys, Nullifier, RollupState, hash_of,
 };
 
-use crate::nullifiers::{self, KEY_BYTES, Key, KeySource};
-use crate::{NoteTree, digest_bytes};
+use crate::key::{KEY_BYTES, Key, KeySource};
+use crate::{NoteTree, digest_bytes, nullifiers};
 
 /// How many of the aged notes [`spent_note`] can open.
 pub const OPENABLE: u64 = 16;

@@ -13,7 +13,7 @@ const REJOIN: &str = "empty this node's data directory so that it copies a peer'
 pub enum Error {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("{path} is damaged: it does not lead to the nullifier root; {REJOIN}")]
+    #[error("{path} is damaged: its nullifiers are not those that were stored; {REJOIN}")]
     DamagedKeyFile { path: PathBuf },
     #[error("{path} is damaged; the next start makes it again")]
     DamagedCache { path: PathBuf },

@@ -5,11 +5,18 @@
 pub mod aged;
 mod digest_bytes;
 mod error;
+mod file;
+mod key;
 mod notes;
 mod nullifiers;
+mod room;
+mod spent;
+mod sweep;
 mod trees;
 
 pub use error::Error;
 pub use notes::{NoteSnapshot, NoteTree};
-pub use nullifiers::{Checkpoint, Location, NullifierReader, NullifierSet};
+pub use nullifiers::NullifierSet;
+pub use room::Location;
+pub use spent::{Checkpoint, NullifierReader, Seal, SpentSet};
 pub use trees::Trees;

@@ -3,10 +3,10 @@
 use rayon::prelude::*;
 use veil_protocol::{AbsenceProof, IndexedLeaf, Nullifier, NullifierWitness};
 
-use super::index::SHARDS;
+use super::NullifierSet;
 use super::tree::{Opening, Placed};
-use super::{Key, NullifierSet};
 use crate::Error;
+use crate::key::Key;
 
 /// A thread looks up this many keys at a time.
 const KEYS_PER_TASK: usize = 128;
@@ -44,7 +44,7 @@ impl NullifierSet {
 
     /// The leaf that holds `nullifier`, or else the one that rules it out, with its path.
     pub fn open_leaf(&self, nullifier: &Nullifier) -> Result<AbsenceProof, Error> {
-        let (leaves, opening) = self.shared.guard(|| self.open_at(&[*nullifier], None))?;
+        let (leaves, opening) = self.spent.shared.guard(|| self.open_at(&[*nullifier], None))?;
         let (index, leaf) = leaves[0];
         Ok(AbsenceProof { index, leaf, path: opening.paths })
     }
@@ -57,7 +57,7 @@ impl NullifierSet {
     ) -> Result<Insertion, Error> {
         // The last leaf's path holds all that appending needs.
         let open = || self.open_at(&[nullifiers, void].concat(), Some(self.count()));
-        let (leaves, opening) = self.shared.guard(open)?;
+        let (leaves, opening) = self.spent.shared.guard(open)?;
         let (low_leaves, void_leaves) = leaves.split_at(nullifiers.len());
         for (nullifier, (_, leaf)) in nullifiers.iter().zip(low_leaves) {
             check_excluded(nullifier, leaf)?;
@@ -76,28 +76,22 @@ impl NullifierSet {
     pub(crate) fn apply(&mut self, insertion: Insertion) -> Result<NullifierWitness, Error> {
         let Insertion { keys, opening, changed } = insertion;
         if !keys.is_empty() {
-            self.shared.clone().guard(|| self.write(&keys, &opening, &changed))?;
+            self.spent.shared.clone().guard(|| self.write(&keys, &opening, &changed))?;
         }
         Ok(NullifierWitness { opened: opening.leaves, paths: opening.paths })
     }
 
     fn write(&mut self, keys: &[Key], opening: &Opening, changed: &[Placed]) -> Result<(), Error> {
-        let (index, len) = (&self.shared.index, self.tree.len() + keys.len() as u64);
-        let floor = self.shared.checkpoints.as_ref().map_or(len, |saved| saved.floor());
-        let budget = self.shared.budget(len);
+        let len = self.tree.len() + keys.len() as u64;
+        let (floor, budget) = (self.spent.floor(len), self.spent.shared.budget(len));
         let change_tree = || {
             self.tree.update(opening, changed)?;
             self.tree.write_back(changed, keys.len(), budget.leaf_lap, floor)
         };
-        let file_keys = || {
-            index.append(keys)?;
-            let due = self.index_sweep.due(keys.len(), budget.index_lap, SHARDS).into_par_iter();
-            due.try_for_each(|shard| index.merge(shard, floor, budget.index_is_resident))
-        };
-        let (updated, filed) = rayon::join(change_tree, file_keys);
+        let (updated, filed) = rayon::join(change_tree, || self.spent.file(keys));
         updated.and(filed)?;
-        self.root = self.tree.root(&*index.keys.file)?;
-        self.after_insertion(keys.len())
+        self.root = self.tree.root(&*self.spent.shared.index.keys.file)?;
+        self.after_insertion()
     }
 
     /// Opens the leaf that holds or excludes each of `nullifiers`, and the one at `also`.
@@ -106,7 +100,7 @@ impl NullifierSet {
         nullifiers: &[Nullifier],
         also: Option<u64>,
     ) -> Result<(Vec<Placed>, Opening), Error> {
-        let index = &self.shared.index;
+        let index = &self.spent.shared.index;
         let tasks = nullifiers.par_chunks(KEYS_PER_TASK);
         let found = tasks.map(|task| index.leaves_at(task.iter().map(|nullifier| &nullifier.0)));
         let found = found.collect::<Result<Vec<_>, _>>()?.concat();

@@ -15,6 +15,8 @@ use veil_protocol::{Aged, Frontier, IndexedLeaf, RollupState};
 use super::tree::Placed;
 use super::*;
 use crate::aged;
+use crate::key::{Key, KeySource};
+use crate::spent::{Checkpoints, index};
 
 /// A set beside the plainest model of it: every key, by position.
 struct Fixture {
@@ -91,7 +93,7 @@ impl Fixture {
     /// Writes the index's entries to its file.
     fn settle(&mut self) {
         (0..2).for_each(|_| self.set.checkpoint().save().unwrap());
-        let (index, floor) = (&self.set.shared.index, self.set.tree.len());
+        let (index, floor) = (&self.set.spent.shared.index, self.set.tree.len());
         (0..index::SHARDS).for_each(|shard| index.merge(shard, floor, false).unwrap());
     }
 
@@ -105,7 +107,7 @@ impl Fixture {
 
     /// As if the process had ended: the set no longer saves or deletes a checkpoint.
     fn close(&self) {
-        self.set.shared.checkpoints.iter().for_each(Checkpoints::close);
+        self.set.spent.shared.checkpoints.iter().for_each(Checkpoints::close);
     }
 
     /// The fixture's own set must be replaced before it is used again.

@@ -195,7 +195,7 @@ fn the_log_and_the_index_file_do_not_grow_with_the_number_of_checkpoints() {
     // Each insertion has logged about 70 bytes, and there have been 28,000.
     assert!(logged < 500_000, "{logged}");
     let index = files[&fixture.path("index")].len();
-    assert!(index < 6 * 14_000 * index::ENTRY_BYTES, "{index}");
+    assert!(index < 6 * 14_000 * 9, "{index}");
 }
 
 #[test]

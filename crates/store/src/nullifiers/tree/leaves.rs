@@ -6,15 +6,20 @@
 
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 
 use rayon::prelude::*;
+use veil_disk::durable;
 use veil_protocol::Digest;
 
 use super::page::{self, GROUP_LEAVES, PAGE_LEAVES, PAGE_LEVELS, Page, Subtrees};
 use super::upper::push_sparingly;
 use crate::digest_bytes::{from_bytes, to_bytes};
-use crate::nullifiers::Key;
-use crate::nullifiers::file::{DataFile, PAGE_BYTES, Read, read_together};
+use crate::file::{DataFile, PAGE_BYTES, Place, Read, read_together};
+use crate::key::Key;
+
+const PAGES: &str = "leaves";
+const ROOTS: &str = "roots";
 
 /// Changes are kept, and written, by chunks of 32 pages.
 const CHUNK_LEVELS: u32 = PAGE_LEVELS + 5;
@@ -64,6 +69,21 @@ pub fn chunk_of(position: u64) -> usize {
 }
 
 impl LeafFiles {
+    pub fn create(place: &Place) -> io::Result<Self> {
+        Ok(Self { pages: place.create(PAGES)?, roots: place.create(ROOTS)? })
+    }
+
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        Ok(Self {
+            pages: DataFile::open(dir.join(PAGES))?,
+            roots: DataFile::open(dir.join(ROOTS))?,
+        })
+    }
+
+    pub fn delete(dir: &Path) -> io::Result<()> {
+        [PAGES, ROOTS].iter().try_for_each(|name| durable::remove(&dir.join(name)))
+    }
+
     pub fn to_read<'a>(&'a self, number: u64, pages: &'a mut [Page]) -> Read<'a> {
         let offset = number * PAGE_BYTES as u64;
         Read { file: &self.pages, offset, into: pages.as_flattened_mut() }

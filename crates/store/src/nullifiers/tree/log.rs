@@ -17,8 +17,8 @@ use veil_protocol::Digest;
 use super::leaves::Change;
 use crate::Error;
 use crate::digest_bytes::{from_bytes, to_bytes};
-use crate::nullifiers::file::{DataFile, Place};
-use crate::nullifiers::{KEY_BYTES, POSITION_BYTES, position_from};
+use crate::file::{DataFile, Place};
+use crate::key::{KEY_BYTES, POSITION_BYTES, position_from};
 
 const PREFIX: &str = "changes-";
 /// A file ends once it holds this many bytes for each leaf of the tree, or the most.

@@ -6,6 +6,7 @@ mod opening;
 pub mod page;
 mod upper;
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,10 +21,11 @@ use self::log::{Log, Logged};
 pub use self::opening::Opening;
 use self::page::{PAGE_LEAVES, PAGE_LEVELS, Subtrees};
 use self::upper::Upper;
-use super::file::{PAGE_BYTES, read_together};
-use super::sweep::Sweep;
-use super::{Key, KeySource};
 use crate::Error;
+use crate::file::{PAGE_BYTES, read_together};
+use crate::key::{Key, KeySource};
+use crate::spent::Addition;
+use crate::sweep::Sweep;
 
 /// A leaf of the tree and its position.
 pub type Placed = (u64, IndexedLeaf);
@@ -43,16 +45,38 @@ pub struct Tree {
 
 /// What a start needs beside the files.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct SavedTree {
+struct SavedTree {
     /// For each chunk, the length of the tree up to which its changes are in the file.
     written_to: Vec<u64>,
     sweep: u64,
 }
 
+/// A tree at one moment.
+struct TreeCheckpoint {
+    files: Arc<LeafFiles>,
+    saved: SavedTree,
+}
+
 impl SavedTree {
     /// A start needs the changes that were made after the tree had this length.
-    pub fn log_from(&self) -> u64 {
+    fn log_from(&self) -> u64 {
         self.written_to.iter().copied().min().unwrap_or(0)
+    }
+}
+
+impl Addition for TreeCheckpoint {
+    fn sync(&self, dir: &Path, saved_len: u64) -> io::Result<()> {
+        self.files.pages.sync()?;
+        self.files.roots.sync()?;
+        log::sync_after(dir, saved_len)
+    }
+
+    fn record(&self) -> Vec<u8> {
+        borsh::to_vec(&self.saved).expect("a vector takes any bytes")
+    }
+
+    fn tidy(&self, dir: &Path) -> io::Result<()> {
+        log::delete_up_to(dir, self.saved.log_from())
     }
 }
 
@@ -72,14 +96,15 @@ impl Tree {
         }
     }
 
-    /// The tree as it was with `len` leaves, from its files and the log in `dir`. Only its root can
-    /// show that they were sound.
-    pub fn resume(
-        files: LeafFiles,
-        saved: &SavedTree,
-        len: u64,
-        dir: &Path,
-    ) -> Result<Self, Error> {
+    pub fn delete(dir: &Path) -> io::Result<()> {
+        log::delete_up_to(dir, u64::MAX)?;
+        LeafFiles::delete(dir)
+    }
+
+    /// The tree as it was with `len` leaves, from a checkpoint's `record` and the files in `dir`.
+    /// Only its root can show that they were sound.
+    pub fn resume(dir: &Path, record: &[u8], len: u64) -> Result<Self, Error> {
+        let (saved, files) = (SavedTree::try_from_slice(record)?, LeafFiles::open(dir)?);
         let mut roots = files.read_roots(len)?;
         let mut waiting: Vec<_> = (0..=chunk_of(len - 1)).map(|_| Waiting::default()).collect();
         let share = waiting.len().div_ceil(rayon::current_num_threads());
@@ -105,9 +130,10 @@ impl Tree {
         Ok(Self { waiting, sweep: Sweep::starting_at(saved.sweep), ..Self::new(files, len, roots) })
     }
 
-    pub fn save(&self) -> SavedTree {
+    pub fn checkpoint(&self) -> impl Addition + use<> {
         let written_to = self.waiting.iter().map(|chunk| chunk.written_to().unwrap_or(self.len));
-        SavedTree { written_to: written_to.collect(), sweep: self.sweep.next }
+        let saved = SavedTree { written_to: written_to.collect(), sweep: self.sweep.next };
+        TreeCheckpoint { files: self.files.clone(), saved }
     }
 
     pub fn len(&self) -> u64 {

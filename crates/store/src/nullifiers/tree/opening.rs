@@ -11,9 +11,9 @@ use super::page::{self, GROUP_LEAVES, GROUP_LEVELS, PAGE_GROUPS, PAGE_LEVELS, Su
 use super::{Placed, Tree};
 use crate::Error;
 use crate::digest_bytes::to_bytes;
-use crate::nullifiers::Key;
-use crate::nullifiers::checked_keys::CheckedKeys;
-use crate::nullifiers::file::{PAGE_BYTES, read_together};
+use crate::file::{PAGE_BYTES, read_together};
+use crate::key::Key;
+use crate::spent::CheckedKeys;
 
 /// A thread reads this many pages together. Each takes two reads, and a look-up for a receipt waits
 /// behind all that the threads have asked for.

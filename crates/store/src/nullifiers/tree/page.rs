@@ -10,8 +10,8 @@ use veil_protocol::tree::empty_root;
 use veil_protocol::{Digest, IndexedLeaf};
 
 use crate::digest_bytes::{from_bytes, to_bytes};
-use crate::nullifiers::file::PAGE_BYTES;
-use crate::nullifiers::{KEY_BYTES, Key};
+use crate::file::PAGE_BYTES;
+use crate::key::{KEY_BYTES, Key};
 
 pub const GROUP_LEVELS: u32 = 3;
 pub const PAGE_LEVELS: u32 = 7;

@@ -10,12 +10,12 @@ use std::time::Duration;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::time::{Instant, sleep_until};
 
-use super::Shared;
 use super::index::SHARDS;
+use super::shared::Shared;
 use crate::Error;
 
 /// Dirty pages are written back after this many insertions.
-const INSERTIONS_PER_WRITE_BACK: usize = 2048;
+const INSERTIONS_PER_WRITE_BACK: usize = 4000;
 /// A step checks this many keys, which is 18 MB a second,
 const KEYS_PER_STEP: u64 = 1 << 16;
 /// and loads this many shards.

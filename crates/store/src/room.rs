@@ -6,14 +6,11 @@ use std::{fs, io};
 
 use veil_disk::{Memory, durable, free_disk_bytes};
 
-use super::file::Place;
-use super::{KEY_BYTES, index};
 use crate::Error;
+use crate::file::Place;
+use crate::key::KEY_BYTES;
 
-/// The leaves take 32 bytes an entry and the index 9, with a little more for tables and free slots.
-const DERIVED_BYTES: u64 = 42;
-/// An insertion takes this much of the log for a lap.
-const LOGGED_BYTES: u64 = 98;
+const INDEX_ENTRY_BYTES: u64 = 9;
 /// The tree's upper levels and the index's tables and recent entries are never paged.
 const RESIDENT_BYTES: u64 = 1;
 /// A change waits for half a lap on average, and takes 78 bytes meanwhile. So this keeps the
@@ -33,15 +30,24 @@ const FALLBACK_MEMORY_BYTES: u64 = 2 << 30;
 pub struct Location {
     /// Holds the key file: 28 bytes a nullifier, and the only part that cannot be made again.
     pub dir: PathBuf,
-    /// Holds what is derived from the keys: 42 bytes a nullifier, and a log of up to 3.3 GB.
+    /// Holds what is derived from the keys: 10 bytes a nullifier, or with a tree 42 and a log.
     pub cache_dir: PathBuf,
     /// What the set may use beside the page cache and one byte a nullifier. With less, it reads and
     /// writes more.
     pub memory_bytes: u64,
 }
 
+/// What a set takes of the cache's disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Footprint {
+    /// For each nullifier.
+    pub derived_bytes: u64,
+    /// For each insertion, until a lap has passed.
+    pub logged_bytes: u64,
+}
+
 /// How a set of some size spends its memory.
-pub(super) struct Budget {
+pub(crate) struct Budget {
     /// The insertions in which every change to a leaf is written to the file.
     pub leaf_lap: u64,
     /// The same for the entries of the index.
@@ -63,51 +69,52 @@ impl Location {
         self.dir.join("nullifiers")
     }
 
-    pub(super) fn budget(&self, len: u64) -> Budget {
+    pub(crate) fn budget(&self, len: u64) -> Budget {
         let affordable = self.memory_bytes / BUDGET_BYTES_PER_LAP_INSERTION;
         Budget {
             leaf_lap: (len / 8).min(affordable).clamp(LAP_MIN, LEAF_LAP_MAX),
-            index_lap: (len / 32).clamp(LAP_MIN, INDEX_LAP_MAX),
-            index_is_resident: len.saturating_mul(index::ENTRY_BYTES as u64)
-                <= self.memory_bytes / 2,
+            index_lap: (len / 16).clamp(LAP_MIN, INDEX_LAP_MAX),
+            index_is_resident: len.saturating_mul(INDEX_ENTRY_BYTES) <= self.memory_bytes / 2,
         }
     }
 
     /// A place for `bytes` that are needed only for a moment.
-    pub(super) fn scratch(&self, bytes: u64) -> Place {
+    pub(crate) fn scratch(&self, bytes: u64) -> Place {
         self.memory_for(bytes).unwrap_or_else(|| Place::Nameless(self.cache_dir.clone()))
     }
 
     /// Where to derive a set of `count` keys, of which `unwritten` have yet to take their room. That
     /// is `on_disk`, unless the disk is too small and the memory is not.
-    pub(super) fn choose(
+    pub(crate) fn choose(
         &self,
         on_disk: Place,
+        footprint: Footprint,
         count: u64,
         unwritten: u64,
     ) -> Result<Place, Error> {
         let free = self.free()?;
         let key_bytes = unwritten.saturating_mul(KEY_BYTES as u64);
         let left = free.cache_disk.saturating_sub(if free.same_disk { key_bytes } else { 0 });
-        let derived_bytes = count.saturating_mul(DERIVED_BYTES);
+        let derived_bytes = count.saturating_mul(footprint.derived_bytes);
         let is_roomy = left.saturating_sub(derived_bytes) >= derived_bytes.min(SPARE_DISK_BYTES);
         match self.memory_for(derived_bytes).filter(|_| !is_roomy) {
             Some(memory) if key_bytes <= free.key_disk => Ok(memory),
             _ if key_bytes <= free.key_disk && derived_bytes <= left => Ok(on_disk),
             _ => {
-                let room = free.entries(DERIVED_BYTES, RESIDENT_BYTES);
+                let room = free.entries(footprint.derived_bytes, RESIDENT_BYTES);
                 Err(Error::NoRoom { dir: self.cache_dir.clone(), wanted: count, room })
             }
         }
     }
 
     /// How many more nullifiers fit in a set whose derived files are in `place`.
-    pub(super) fn room(&self, place: &Place) -> io::Result<u64> {
+    pub(crate) fn room(&self, place: &Place, footprint: Footprint) -> io::Result<u64> {
+        let Footprint { derived_bytes, logged_bytes } = footprint;
         Ok(match place {
-            Place::Kept(_) => self.free()?.entries(DERIVED_BYTES + LOGGED_BYTES, RESIDENT_BYTES),
-            Place::Nameless(_) => self.free()?.entries(DERIVED_BYTES, RESIDENT_BYTES),
+            Place::Kept(_) => self.free()?.entries(derived_bytes + logged_bytes, RESIDENT_BYTES),
+            Place::Nameless(_) => self.free()?.entries(derived_bytes, RESIDENT_BYTES),
             #[cfg(target_os = "linux")]
-            Place::Memory => self.free()?.entries(0, DERIVED_BYTES + RESIDENT_BYTES),
+            Place::Memory => self.free()?.entries(0, derived_bytes + RESIDENT_BYTES),
         })
     }
 

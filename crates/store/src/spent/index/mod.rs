@@ -13,14 +13,14 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-pub use self::run::{ENTRY_BYTES, Run, RunPlace, Space};
+pub use self::run::{Run, RunPlace, Space};
 pub use self::search::Entry;
 use self::search::Probe;
 pub use self::shard::Shard;
 use super::checked_keys::CheckedKeys;
-use super::file::{DataFile, read_together};
-use super::{Key, key_ranges};
 use crate::Error;
+use crate::file::{DataFile, read_together};
+use crate::key::{Key, key_ranges};
 
 pub const SHARD_BITS: u32 = 12;
 pub const SHARDS: usize = 1 << SHARD_BITS;

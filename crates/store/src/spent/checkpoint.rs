@@ -13,11 +13,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use veil_disk::durable::{self, at};
-use veil_protocol::{Digest, Encoded, Format};
+use veil_protocol::{Encoded, Format};
 
-use super::index::{Run, RunPlace, SHARDS};
-use super::tree::{SavedTree, log};
-use super::{NullifierSet, Shared};
+use super::checked_keys::ChecksumsHash;
+use super::index::{Index, Run, RunPlace, SHARDS};
 use crate::Error;
 
 const FILE: &str = "checkpoint";
@@ -25,21 +24,52 @@ const FILE: &str = "checkpoint";
 /// The record. On disk it follows its BLAKE3 hash.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
-    pub len: u64,
-    pub root: Digest,
+    pub checksums: ChecksumsHash,
     /// The files cannot go back to an earlier length.
     pub floor: u64,
-    pub tree: SavedTree,
     pub index_sweep: u64,
     pub runs: Vec<RunPlace>,
+    /// The [`Addition::record`], or nothing.
+    pub addition: Vec<u8>,
+}
+
+/// A set as it was at one moment.
+pub struct Moment {
+    checksums: ChecksumsHash,
+    index_sweep: u64,
+    runs: Vec<Arc<Run>>,
+    pub addition: Option<Box<dyn Addition>>,
+}
+
+/// More that is derived from the keys, and saved at the same moment.
+pub trait Addition: Send {
+    /// Makes it durable. That was last done when the set had `saved_len` keys.
+    fn sync(&self, dir: &Path, saved_len: u64) -> io::Result<()>;
+
+    fn record(&self) -> Vec<u8>;
+
+    /// Deletes what only earlier checkpoints needed.
+    fn tidy(&self, dir: &Path) -> io::Result<()>;
+}
+
+impl Moment {
+    pub fn of(index: &Index, index_sweep: u64) -> Self {
+        let runs = (0..SHARDS).map(|shard| index.run(shard)).collect();
+        Self { checksums: index.keys.checksums_hash(), index_sweep, runs, addition: None }
+    }
 }
 
 impl Encoded for Manifest {
     const FORMAT: Format =
-        Format { name: "nullifier checkpoint", version: 1, bytes_max: usize::MAX };
+        Format { name: "nullifier checkpoint", version: 2, bytes_max: usize::MAX };
 }
 
 impl Manifest {
+    /// The keys, with the sentinel.
+    pub fn len(&self) -> u64 {
+        self.checksums.len
+    }
+
     /// `None` if there is none.
     pub fn read(dir: &Path) -> Result<Option<Self>, Error> {
         let path = dir.join(FILE);
@@ -61,7 +91,7 @@ impl Manifest {
 
 /// The checkpoints of an open set.
 pub struct Checkpoints {
-    pub dir: PathBuf,
+    dir: PathBuf,
     floor: AtomicU64,
     /// `None` once the directory is no longer this set's to change.
     last: Mutex<Option<Last>>,
@@ -74,14 +104,40 @@ struct Last {
 }
 
 impl Checkpoints {
-    /// For a set that is saved with `len` leaves, or soon will be.
-    pub fn new(dir: &Path, len: u64, runs: Vec<Arc<Run>>) -> Self {
+    /// For a set that is saved with this `index`, or soon will be.
+    pub fn new(dir: &Path, index: &Index) -> Self {
+        let Moment { checksums: ChecksumsHash { len, .. }, runs, .. } = Moment::of(index, 0);
         let last = Mutex::new(Some(Last { len, _runs: runs }));
         Self { dir: dir.to_owned(), floor: len.into(), last }
     }
 
     pub fn floor(&self) -> u64 {
         self.floor.load(Relaxed)
+    }
+
+    /// The files have been written back as they grew, so these syncs have little left to do.
+    pub fn save(&self, index: &Index, moment: Moment) -> io::Result<()> {
+        let Moment { checksums, index_sweep, runs, addition } = moment;
+        let mut last = self.last.lock();
+        let Some(last) = last.as_mut().filter(|last| last.len <= checksums.len) else {
+            return Ok(());
+        };
+        index.keys.sync()?;
+        index.space.file.sync()?;
+        addition.iter().try_for_each(|addition| addition.sync(&self.dir, last.len))?;
+        let manifest = Manifest {
+            checksums,
+            floor: last.len,
+            index_sweep,
+            runs: runs.iter().map(|run| run.place.clone()).collect(),
+            addition: addition.as_ref().map(|addition| addition.record()).unwrap_or_default(),
+        };
+        let body = manifest.encode();
+        durable::write(&self.dir.join(FILE), &[blake3::hash(&body).as_slice(), &body].concat())?;
+
+        self.floor.store(manifest.floor, Relaxed);
+        *last = Last { len: manifest.len(), _runs: runs };
+        addition.iter().try_for_each(|addition| addition.tidy(&self.dir))
     }
 
     /// Waits for a checkpoint that is being saved, and allows no more.
@@ -97,59 +153,5 @@ impl Checkpoints {
         {
             tracing::warn!(%error, "could not delete the checkpoint of a damaged nullifier set");
         }
-    }
-}
-
-/// The set as it was at one moment, ready to be saved on another thread.
-#[must_use]
-pub struct Checkpoint {
-    shared: Arc<Shared>,
-    manifest: Manifest,
-    runs: Vec<Arc<Run>>,
-}
-
-impl NullifierSet {
-    /// Once this is saved, [`Self::open`] is quick for this state, for any state since the checkpoint
-    /// before it, and for a later one that is near. So save one before each snapshot.
-    pub fn checkpoint(&mut self) -> Checkpoint {
-        self.checkpointed_len = self.tree.len();
-        let runs: Vec<_> = (0..SHARDS).map(|shard| self.shared.index.run(shard)).collect();
-        let manifest = Manifest {
-            len: self.tree.len(),
-            root: self.root,
-            floor: 0,
-            tree: self.tree.save(),
-            index_sweep: self.index_sweep.next,
-            runs: Vec::new(),
-        };
-        Checkpoint { shared: self.shared.clone(), manifest, runs }
-    }
-}
-
-impl Checkpoint {
-    /// It waits for the disk, but insertions do not wait for it.
-    pub fn save(self) -> io::Result<()> {
-        let Self { shared, mut manifest, runs } = self;
-        let Some(checkpoints @ Checkpoints { dir, .. }) = &shared.checkpoints else {
-            return Ok(());
-        };
-        let mut last = checkpoints.last.lock();
-        let Some(last) = last.as_mut().filter(|last| last.len <= manifest.len) else {
-            return Ok(());
-        };
-
-        let Shared { index, leaves, .. } = &*shared;
-        for file in [&leaves.pages, &leaves.roots, &index.space.file, &index.keys.checksums] {
-            file.sync()?;
-        }
-        log::sync_after(dir, last.len)?;
-        manifest.floor = last.len;
-        manifest.runs = runs.iter().map(|run| run.place.clone()).collect();
-        let body = manifest.encode();
-        durable::write(&dir.join(FILE), &[blake3::hash(&body).as_slice(), &body].concat())?;
-
-        checkpoints.floor.store(manifest.floor, Relaxed);
-        *last = Last { len: manifest.len, _runs: runs };
-        log::delete_up_to(dir, manifest.tree.log_from())
     }
 }

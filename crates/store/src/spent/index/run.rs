@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 
 use super::search::{Entry, Probe, TAGS, count_below, touch};
 use crate::Error;
-use crate::nullifiers::POSITION_BYTES;
-use crate::nullifiers::file::{DataFile, PAGE_BYTES, Read, read_together};
+use crate::file::{DataFile, PAGE_BYTES, Read, read_together};
+use crate::key::{POSITION_BYTES, position_from};
 
-pub const ENTRY_BYTES: usize = TAG_BYTES + POSITION_BYTES;
+const ENTRY_BYTES: usize = TAG_BYTES + POSITION_BYTES;
 const TAG_BYTES: usize = 4;
 const PAGE_ENTRIES: usize = PAGE_BYTES / ENTRY_BYTES;
 const TABLE_BYTES_PER_PAGE: usize = 8;
@@ -257,5 +257,5 @@ fn tag_at(page: &[u8], at: usize) -> u32 {
 }
 
 fn position_at(page: &[u8], at: usize) -> u64 {
-    crate::nullifiers::position_from(&page[PAGE_ENTRIES * TAG_BYTES..].as_chunks().0[at])
+    position_from(&page[PAGE_ENTRIES * TAG_BYTES..].as_chunks().0[at])
 }

@@ -1,7 +1,7 @@
 //! The keys, in leaf order, in one append-only file. All else is derived from it.
 //!
 //! The file is a magic string, a version, and 28 bytes a key. It needs no checksum of its own,
-//! because a copy is only ever opened against a root that commits to every key and its position.
+//! because a copy is only ever opened against a seal or a root, which covers every key and its position.
 
 use std::io;
 use std::path::Path;
@@ -9,9 +9,9 @@ use std::path::Path;
 use rayon::prelude::*;
 use veil_disk::durable;
 
-use super::file::{DataFile, Place, Read};
-use super::{KEY_BYTES, Key, KeySource, key_ranges};
 use crate::Error;
+use crate::file::{DataFile, Place, Read};
+use crate::key::{KEY_BYTES, Key, KeySource, key_ranges};
 
 const MAGIC: &[u8; 8] = b"veilnull";
 const VERSION: u32 = 1;
@@ -94,6 +94,10 @@ impl KeyFile {
 
     pub fn write(&self, start: u64, keys: &[Key]) -> io::Result<()> {
         self.0.write(Self::bytes_for(start), keys.as_flattened())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync()
     }
 
     /// Drops everything after the first `count` keys, a torn last write included.

@@ -19,7 +19,6 @@ mod reply;
 mod service;
 mod session;
 mod tally;
-mod unread;
 mod waiting_line;
 
 use std::convert::Infallible;
@@ -42,7 +41,6 @@ use crate::forwarder::Forwarder;
 use crate::guide::Guide;
 use crate::service::Service;
 use crate::tally::Tally;
-use crate::unread::Unread;
 
 const LEADER_POLL: Duration = Duration::from_millis(100);
 /// The forwarder never waits for anything, so these are only what arrives while it works.
@@ -80,7 +78,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let service = Service {
         clients: Clients::new(config.limits),
         tally: Arc::new(Tally::new()),
-        unread: Unread::default(),
         guide: Guide::new(LedgerClient::new(&config.ledgers, Some(&config.identity))?),
         shutdown: shutdown.clone(),
         sequencer,

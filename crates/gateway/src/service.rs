@@ -16,13 +16,12 @@ use veil_api::gateway::proto::{
 };
 use veil_api::sequencer::SequencerClient;
 use veil_protocol::Note;
-use veil_rpc::Clients;
+use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::Arrivals;
 use crate::guide::{BATCH_COST, Guide, LEAF_COST};
 use crate::session::Session;
 use crate::tally::Tally;
-use crate::unread::Unread;
 
 /// Holds a full message of the largest actions.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
@@ -34,7 +33,6 @@ const PARTING_TIME: Duration = Duration::from_millis(200);
 pub struct Service {
     pub clients: Clients,
     pub tally: Arc<Tally>,
-    pub unread: Unread,
     pub guide: Guide,
     pub sequencer: SequencerClient,
     pub forwarder: mpsc::Sender<Arrivals>,
@@ -68,7 +66,7 @@ impl Gateway for Service {
         }
         let parting = parting(outage, self.shutdown.clone());
         let session = Session {
-            outbox: self.unread.outbox(&client, Instant::now()),
+            unsent: Unsent::of(&request)?,
             forwarder: self.forwarder.clone(),
             tally: self.tally.clone(),
             client,

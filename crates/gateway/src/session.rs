@@ -1,29 +1,29 @@
 //! One client's submit stream: its rate, the decoding of its actions, and its answers.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateway::proto::{SubmitReply, SubmitRequest, SubmittedAction};
 use veil_protocol::{Encoded, Submission, Unavailable};
-use veil_rpc::Client;
+use veil_rpc::{Client, Unsent};
 
 use crate::checker::Arrival;
 use crate::forwarder::Arrivals;
 use crate::reply::{Reply, ReplyTo};
 use crate::tally::Tally;
-use crate::unread::Outbox;
 
-/// How often a stream that takes no answers is looked at.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The most memory that one answer takes.
+const ANSWER_BYTES: usize = 400;
 
 pub struct Session {
     pub client: Arc<Client>,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub tally: Arc<Tally>,
-    pub outbox: Outbox,
+    pub unsent: Unsent,
 }
 
 impl Session {
@@ -35,23 +35,24 @@ impl Session {
     ) -> Result<(), Status> {
         let (to_self, mut answered) = mpsc::unbounded_channel();
         let (mut open, mut unanswered, mut answers) = (true, 0, Vec::new());
-        let mut checks = tokio::time::interval(CHECK_INTERVAL);
-        while open || unanswered > 0 || !self.outbox.is_empty() {
+        let mut outbox = VecDeque::new();
+        while open || unanswered > 0 || !outbox.is_empty() {
             // In this order, so that answers can pile up only in the outbox, where they are counted.
             tokio::select! {
                 biased;
-                room = replies.reserve(), if !self.outbox.is_empty() => match room {
-                    Ok(room) => room.send(Ok(self.outbox.take(Instant::now()))),
-                    Err(_) => break,
-                },
-                count = answered.recv_many(&mut answers, MESSAGE_ITEMS_MAX) => {
-                    let now = Instant::now();
-                    unanswered -= count;
-                    self.outbox.check(now)?;
-                    self.tally.count(&answers, now);
-                    self.outbox.extend(answers.drain(..).map(|(answer, _)| answer), now);
+                room = replies.reserve(), if !outbox.is_empty() => {
+                    let Ok(room) = room else { break };
+                    let count = outbox.len().min(MESSAGE_ITEMS_MAX);
+                    self.unsent.remove(count * ANSWER_BYTES);
+                    room.send(Ok(SubmitReply { answers: outbox.drain(..count).collect() }));
+                    outbox.shrink_to(2 * outbox.len() + MESSAGE_ITEMS_MAX);
                 }
-                _ = checks.tick(), if !self.outbox.is_empty() => self.outbox.check(Instant::now())?,
+                count = answered.recv_many(&mut answers, MESSAGE_ITEMS_MAX) => {
+                    unanswered -= count;
+                    self.unsent.add(count * ANSWER_BYTES)?;
+                    self.tally.count(&answers, Instant::now());
+                    outbox.extend(answers.drain(..).map(|(answer, _)| answer));
+                }
                 request = requests.message(), if open => match request? {
                     Some(SubmitRequest { actions }) => {
                         unanswered += actions.len();

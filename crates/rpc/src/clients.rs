@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::num::{NonZeroU16, NonZeroU32};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::{Request, Status};
+
+use crate::memory::Held;
 
 /// The most clients remembered at once.
 const CLIENTS_MAX: usize = 1 << 20;
@@ -49,8 +50,8 @@ pub struct Client {
     /// When everything used so far will have been earned back.
     paid_up_at: Mutex<Instant>,
     streams: Arc<Semaphore>,
-    /// The memory that the node holds for answers that this client has not read yet.
-    pub(crate) unread_bytes: AtomicUsize,
+    /// The memory that the node holds for this client.
+    pub(crate) held: Arc<Held>,
 }
 
 impl Client {
@@ -132,7 +133,7 @@ impl Clients {
                 cost_of_one: (BURST / self.per_second.get()).max(Duration::from_nanos(1)),
                 paid_up_at: Mutex::new(now),
                 streams: Arc::new(Semaphore::new(self.streams)),
-                unread_bytes: AtomicUsize::new(0),
+                held: Arc::default(),
             })
         });
         Ok(client.clone())

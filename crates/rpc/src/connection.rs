@@ -20,10 +20,10 @@ use veil_host::Socket;
 use crate::Identity;
 use crate::accept::Caller;
 use crate::liveness::{Patience, TICK, Watched};
+use crate::memory::{Account, Direction, Held, hoards, meter_answer, meter_request};
 use crate::role::Certified;
 use crate::traffic::Counted;
 use crate::trust::Peer;
-use crate::unread::{Account, Unread};
 
 /// Calls in progress on one connection. Further calls wait at the client.
 const STREAMS_MAX: u32 = 1024;
@@ -36,7 +36,7 @@ const PING_TIMEOUT: Duration = Duration::from_hours(24 * 365);
 pub(crate) struct Server {
     pub own: Arc<Identity>,
     pub routes: Routes,
-    pub unread: Arc<Unread>,
+    pub held: Arc<Held>,
     pub shutdown: CancellationToken,
 }
 
@@ -59,33 +59,36 @@ impl Server {
         let peer = certificates.map(|chain| Peer::admit(&self.own, chain)).transpose()?;
         let certified = peer.as_ref().map(|peer| Certified(peer.role()));
         let public = certified.is_none();
-        let account = public.then(|| Account::new(self.unread, caller.client.clone()));
+        let [requests, answers] = [Direction::Requests, Direction::Answers].map(|direction| {
+            Account::new(direction, self.held.clone(), caller.client.held.clone())
+        });
 
         let calls = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(caller.addresses.clone());
             request.extensions_mut().insert(certified);
-            let call = self.routes.clone().oneshot(request.map(Body::new));
-            let account = account.clone();
+            request.extensions_mut().insert(answers.clone());
+            let (routes, requests, answers) =
+                (self.routes.clone(), requests.clone(), answers.clone());
             async move {
-                match account {
-                    Some(account) => account.meter(call).await,
-                    None => call.await,
+                let (head, body) = request.map(Body::new).into_parts();
+                let call = |body| routes.oneshot(Request::from_parts(head, body));
+                if !public {
+                    return call(body).await;
+                }
+                match meter_request(&requests, body) {
+                    Ok(body) => meter_answer(answers, call(body)).await,
+                    Err(no_room) => Ok(no_room.into_http()),
                 }
             }
         });
         let patience = if public { Patience::PUBLIC } else { Patience::NODE };
         let stream = TokioIo::new(Watched::new(stream, traffic.clone(), patience).with_peer(peer));
         let mut connection = pin!(settings(public).serve_connection(stream, calls));
-        let hoarding = async {
-            match &account {
-                Some(account) => account.hoards(&traffic, PUBLIC_WINDOW_BYTES as usize).await,
-                None => std::future::pending().await,
-            }
-        };
+        let hoarding = hoards(&answers, &traffic, PUBLIC_WINDOW_BYTES as usize);
         tokio::select! {
             biased;
             ended = connection.as_mut() => return Ok(ended?),
-            () = hoarding => return Err("the client does not read its answers".into()),
+            () = hoarding, if public => return Err("the client does not read its answers".into()),
             () = self.shutdown.cancelled() => connection.as_mut().graceful_shutdown(),
         }
         Ok(connection.await?)

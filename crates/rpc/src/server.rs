@@ -23,8 +23,8 @@ pub async fn bind(address: SocketAddr) -> Result<Listener, Error> {
 /// Callers need no certificate, but one that is presented must come from the node's own authority. Methods that
 /// are not public check it with [`require_role`](crate::require_role).
 ///
-/// The answers that callers without a certificate have not read take a bounded amount of memory, provided that a
-/// stream of answers makes each one only when it is polled.
+/// The requests and unread answers of callers without a certificate take a bounded amount of memory. A service
+/// that queues answers, and does not make each when it is polled, must count them in [`Unsent`](crate::Unsent).
 pub async fn serve(
     address: SocketAddr,
     identity: &Identity,
@@ -41,10 +41,8 @@ pub async fn serve_on(
     routes: Routes,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
-    let (mut tls, routes, unread) =
-        (tls::Acceptor::new(identity)?, routes.prepare(), Arc::default());
-    let server =
-        Server { own: identity.clone().into(), routes, unread, shutdown: shutdown.clone() };
+    let (mut tls, routes, held) = (tls::Acceptor::new(identity)?, routes.prepare(), Arc::default());
+    let server = Server { own: identity.clone().into(), routes, held, shutdown: shutdown.clone() };
     let (mut door, mut connections) = (Door::new(port.into()), JoinSet::new());
     while let Some((socket, caller)) = shutdown.run_until_cancelled(door.next()).await {
         while connections.try_join_next().is_some() {}

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use http_body::Body as _;
 use tempfile::TempDir;
@@ -73,7 +74,9 @@ impl Service<http::Request<Body>> for Source {
             Ok::<_, Infallible>(Bytes::from_owner(Held(vec![0; bytes], held.clone())))
         });
         Box::pin(async move {
-            let _ = read(request.into_body()).await;
+            if let Err(refusal) = read(request.into_body()).await {
+                return Ok(refusal.into_http());
+            }
             Ok(http::Response::new(AxumBody::from_stream(pieces)))
         })
     }
@@ -92,10 +95,19 @@ async fn read(mut body: Body) -> Result<usize, Status> {
 
 /// Sends `sent` bytes, and asks for `count` pieces of `bytes`.
 async fn ask(channel: &Channel, sent: usize, count: usize, bytes: usize) -> Result<Body, Status> {
+    call(channel, AxumBody::from(vec![0; sent]), count, bytes).await
+}
+
+async fn call(
+    channel: &Channel,
+    sent: AxumBody,
+    count: usize,
+    bytes: usize,
+) -> Result<Body, Status> {
     let (mut channel, broken) = (channel.clone(), |error| Status::from_error(Box::new(error)));
     poll_fn(|context| channel.poll_ready(context)).await.map_err(broken)?;
     let request = http::Request::post(format!("/test/{count}/{bytes}"));
-    let request = request.body(Body::new(AxumBody::from(vec![0; sent]))).unwrap();
+    let request = request.body(Body::new(sent)).unwrap();
     let response = channel.call(request).await.map_err(broken)?;
     Status::from_header_map(response.headers()).map_or(Ok(response.into_body()), Err)
 }
@@ -208,5 +220,31 @@ async fn a_client_that_does_not_read_holds_only_its_share_and_is_then_cut_off() 
         }
         let reader = node.channel(node.address, None);
         assert_eq!(read(ask(&reader, 1, 100, MIB).await.unwrap()).await.unwrap(), 100 * MIB);
+    }
+}
+
+#[tokio::test]
+async fn half_sent_requests_hold_only_their_clients_share_until_they_end() {
+    let node = Node::start().await;
+    let start_of_message =
+        || Bytes::from([&[0], &(2 * MIB as u32).to_be_bytes()[..], &[7; 100]].concat());
+    let half_sent = || {
+        let start = stream::iter([Ok::<_, Infallible>(start_of_message())]);
+        AxumBody::from_stream(start.chain(stream::pending()))
+    };
+    let hoarders = [(); 3].map(|()| node.channel(node.address, None));
+    let calls = hoarders.iter().cycle().take(990).map(|hoarder| call(hoarder, half_sent(), 1, 1));
+    let mut calls = FuturesUnordered::from_iter(calls);
+    while calls.len() * 2 * MIB > 64 * MIB {
+        assert_eq!(calls.next().await.unwrap().unwrap_err().code(), Code::ResourceExhausted);
+    }
+
+    let trusted = node.channel(node.address, Some(Role::Sequencer));
+    assert!(call(&trusted, start_of_message().into(), 1, 1).await.is_ok());
+    drop(calls);
+    drop(hoarders);
+    let sender = node.channel(node.address, None);
+    while call(&sender, start_of_message().into(), 1, 1).await.is_err() {
+        sleep(Duration::from_millis(50)).await;
     }
 }

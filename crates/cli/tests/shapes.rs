@@ -30,7 +30,7 @@ impl Run {
                 (Seed::from_entropy(&[name, owner as u8]), holding(owner));
             let account = seed.account_key().public();
             let balances = Balances::of(1_000_000, &[(asset, amount)]).unwrap();
-            let note = OwnedNote::to_deposit(&seed, rollup.chain(), (&account, 0, 0), balances);
+            let note = OwnedNote::to_deposit(&seed, &rollup, (&account, 0, 0), balances);
             let deposit =
                 Deposit { account, origin: note.origin, lock: note.keys.lock(), balances };
             (Purse::new(seed, [note]), InboxEntry::Deposit(deposit))

@@ -125,8 +125,13 @@ mod tests {
         };
         let legs = [1, 2].map(|owner| {
             let (seed, keys) = (Seed::from_entropy(&[owner]), NoteKeys::from_material([owner; 32]));
-            let (order, _) =
-                seed.order(&rules.chain, keys.head(Nullifier::MIN), terms, Salt([owner; 8]));
+            let (order, _) = seed.order(
+                &rules.chain,
+                rules.key_kind(),
+                keys.head(Nullifier::MIN),
+                terms,
+                Salt([owner; 8]),
+            );
             let signed = keys.sign(&rules.chain, order, None);
             Envelope::Open(Leg { signed, balances: Balances::EMPTY }.into())
         });

@@ -142,7 +142,7 @@ async fn fund(
     let funding: Vec<_> = (0..traders as u32).flat_map(both).collect();
     let (block_time, patience) = (rollup.genesis().block_time(), DEFAULT_PATIENCE);
     let funder = Funder { ledger: &ledger, gateway: &gateway, block_time, patience, progress };
-    let purses = funder.fund(Deposits::sign(rollup.chain(), &tokens, &phrases, &funding)).await?;
+    let purses = funder.fund(Deposits::sign(&rollup, &tokens, &phrases, &funding)).await?;
 
     let lifetime = Duration::from_secs(options.seconds.into()) + 4 * PATIENCE;
     let bench = Bench {

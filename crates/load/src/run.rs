@@ -126,12 +126,12 @@ impl<'a> Run<'a> {
     }
 
     async fn fund(&self, workload: &Workload) -> Result<Vec<Purse>, Error> {
-        let (chain, tokens, out) = (*self.rollup.chain(), self.tokens.clone(), self.out.clone());
+        let (rollup, tokens, out) = (self.rollup.clone(), self.tokens.clone(), self.out.clone());
         let (traders, funding) = (workload.traders.clone(), workload.funding.clone());
         let deposits = off_runtime(move || {
             let phrases: Vec<_> = traders.par_iter().map(|_| Phrase::generate()).collect();
             out.write_phrases(&traders, &phrases)?;
-            Ok(Deposits::sign(&chain, &tokens, &phrases, &funding))
+            Ok(Deposits::sign(&rollup, &tokens, &phrases, &funding))
         });
         let funder = Funder {
             ledger: &self.ledger,

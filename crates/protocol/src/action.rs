@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::leg::ensure;
-use crate::signature::all_signed;
 use crate::{
     Breach, Commitment, Encoded, Fee, Fill, FilledLeg, Format, Height, Leg, Nullifier,
     PostedAction, Rules, Signature, SignedItem, Withdrawal, hidden_debug,
@@ -74,7 +73,7 @@ impl<L> Action<L> {
 
 impl Action {
     /// Fills each leg. With [`Self::expiry`] and rule L1, this is exactly what the private
-    /// statement proves under the second rules.
+    /// statement proves under the second and third rules.
     pub fn execute(&self, flat_fee: Fee) -> Result<Vec<FilledLeg>, Breach> {
         self.execute_with(flat_fee, Leg::fill)
     }
@@ -124,7 +123,7 @@ impl Action {
         let filled =
             self.execute_with(rules.fee, |leg, fill| leg.fill_under(rules.version, fill))?;
         let inputs = self.legs().iter().map(Leg::input).collect();
-        self.check_keys(&filled, inputs)?.confirm_signed(rules)
+        CheckedAction::confirm_all(vec![self.check_keys(&filled, inputs)], rules).remove(0)
     }
 
     /// [`Self::check`] for each action, at about half the cost when all signatures are good.
@@ -138,7 +137,9 @@ impl Action {
         filled: &[FilledLeg],
         inputs: Vec<Option<Commitment>>,
     ) -> Result<CheckedAction, Breach> {
-        ensure(filled.iter().all(|leg| leg.posted.key.is_strong()), Breach::WeakKey)?;
+        let is_key =
+            |leg: &FilledLeg| leg.posted.key.name().is_some() || leg.posted.key.is_strong();
+        ensure(filled.iter().all(is_key), Breach::WeakKey)?;
         let posted = match &self {
             Self::Swap { .. } => {
                 ensure(filled[0].nullifier != filled[1].nullifier, Breach::SameNoteTwice)?;
@@ -200,29 +201,12 @@ impl CheckedAction {
         self.action
     }
 
-    pub(crate) fn signatures(
+    /// Each Ed25519 signature, with what it must be on.
+    pub(crate) fn ed25519_signatures(
         &self,
         rules: &Rules,
     ) -> impl Iterator<Item = (SignedItem, Signature)> {
-        let signatures = self.action.legs().iter().map(|leg| leg.signed.signature);
-        self.posted.signed_items(&rules.chain).zip(signatures)
-    }
-
-    /// Refuses the actions that are not signed, with one batch check if there are none.
-    pub(crate) fn confirm_all(
-        checked: Vec<Result<Self, Breach>>,
-        rules: &Rules,
-    ) -> Vec<Result<Self, Breach>> {
-        let signatures = checked.iter().flatten().flat_map(|action| action.signatures(rules));
-        if all_signed(signatures.map(|(item, signature)| (item.key, item.message, signature))) {
-            return checked;
-        }
-        checked.into_iter().map(|action| action?.confirm_signed(rules)).collect()
-    }
-
-    fn confirm_signed(self, rules: &Rules) -> Result<Self, Breach> {
-        let signed = (self.signatures(rules))
-            .all(|(item, signature)| item.key.has_signed_bytes(&item.message, &signature));
-        signed.then_some(self).ok_or(Breach::Unsigned)
+        let signatures = self.action.legs().iter().filter_map(|leg| leg.signed.signature.ed25519());
+        self.posted.signed_items(&rules.chain).zip(signatures.copied())
     }
 }

@@ -1,7 +1,11 @@
 //! A batch as it is posted to the base ledger.
 
+use std::io::{Read, Result, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::invalid;
+use crate::packing::{pack, unpack};
 use crate::{
     CheckedAction, Digest, Encoded, Format, Height, PostedAction, PostedLeg, Rules, Signature,
     SignatureSum, StateRoot,
@@ -11,8 +15,11 @@ pub const BATCH_ACTIONS_MAX: usize = 2000;
 pub const BATCH_INBOX_MAX: usize = 4096;
 pub const GROUP_BATCHES_MAX: usize = 64;
 
+/// Set in a batch's count of actions if they are packed, as they are if any leg is short.
+const PACKED: u32 = 1 << 31;
+
 /// One step of the rollup. Its inbox entries take effect first, then its actions.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Batch {
     /// The number of batches before this one.
     pub number: u64,
@@ -23,6 +30,7 @@ pub struct Batch {
     /// For each exit among the inbox entries: paid, or void because its note was already spent.
     pub exits_paid: Vec<bool>,
     pub actions: Vec<PostedAction>,
+    /// Covers the legs with Ed25519 keys.
     pub signature_sum: SignatureSum,
     /// The nullifier tree's root after this batch.
     pub nullifier_root: Digest,
@@ -30,7 +38,15 @@ pub struct Batch {
 
 /// Version 1 of a posted batch is a [`PostedBatch`].
 impl Encoded for Batch {
-    const FORMAT: Format = Format { name: "batch", version: 2, bytes_max: 2 << 20 };
+    const FORMAT: Format = Format { name: "batch", version: 3, bytes_max: 2 << 20 };
+
+    fn own_version(&self) -> Option<u8> {
+        Some(if self.has_short_leg() { 3 } else { 2 })
+    }
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 2).then(|| body.to_vec())
+    }
 }
 
 /// The proof of consecutive batches, whose data is posted apart.
@@ -80,6 +96,49 @@ impl Batch {
     pub fn legs(&self) -> impl Iterator<Item = &PostedLeg> {
         self.actions.iter().flat_map(PostedAction::legs)
     }
+
+    pub fn has_short_leg(&self) -> bool {
+        self.legs().any(PostedLeg::is_short)
+    }
+}
+
+impl BorshSerialize for Batch {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        let Self { number, parent, height, inbox_entries, exits_paid, actions, .. } = self;
+        (number, parent, height, inbox_entries, exits_paid).serialize(writer)?;
+        match self.has_short_leg() {
+            true => (actions.len() as u32 | PACKED, pack(actions)?).serialize(writer)?,
+            false => actions.serialize(writer)?,
+        }
+        (self.signature_sum, self.nullifier_root).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let (number, parent, height, inbox_entries, exits_paid) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let count = u32::deserialize_reader(reader)?;
+        let actions = match count & PACKED {
+            0 => (0..count).map(|_| PostedAction::deserialize_reader(reader)).collect(),
+            _ => unpack(&Vec::deserialize_reader(reader)?, count & !PACKED),
+        }?;
+        let (signature_sum, nullifier_root) = BorshDeserialize::deserialize_reader(reader)?;
+        let batch = Self {
+            number,
+            parent,
+            height,
+            inbox_entries,
+            exits_paid,
+            actions,
+            signature_sum,
+            nullifier_root,
+        };
+        match batch.has_short_leg() == (count & PACKED != 0) {
+            true => Ok(batch),
+            false => Err(invalid("actions are packed if, and only if, a leg is short")),
+        }
+    }
 }
 
 impl SignatureSum {
@@ -89,7 +148,7 @@ impl SignatureSum {
         actions: impl IntoIterator<Item = &'a CheckedAction>,
     ) -> Self {
         let (items, scalars): (Vec<_>, Vec<_>) = (actions.into_iter())
-            .flat_map(|action| action.signatures(rules))
+            .flat_map(|action| action.ed25519_signatures(rules))
             .map(|(item, signature)| (item, signature.scalar))
             .unzip();
         Self::of(&items, scalars)

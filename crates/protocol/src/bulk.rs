@@ -1,13 +1,13 @@
 //! Checking many actions at once. Most of a fill's time is Poseidon2, so that is left until all are
 //! filled, and then done for one leg in each vector lane.
 
-use std::array::from_fn;
-
 use crate::field::compress_lanes;
 use crate::lanes::{Lanes, pack, unpack};
+use crate::schnorr;
 use crate::signature::all_signed;
 use crate::{
-    Action, Breach, CheckedAction, Commitment, Digest, Elements, FilledLeg, Leg, OrderDigest, Rules,
+    Action, Breach, ChainId, CheckedAction, Commitment, Digest, FilledLeg, Leg, Order, OrderDigest,
+    Rules, SignedOrder, Withdrawal,
 };
 use p3_field::PackedValue;
 
@@ -33,11 +33,79 @@ impl Action {
 }
 
 impl CheckedAction {
-    /// Rule S2, for all of `actions` in one batch check.
+    /// Rules S2 and V7, for all of `actions` at once.
     pub fn are_signed<'a>(actions: impl Iterator<Item = &'a Self>, rules: &Rules) -> bool {
-        let signatures = actions.flat_map(|action| action.signatures(rules));
-        all_signed(signatures.map(|(item, signature)| (item.key, item.message, signature)))
+        let actions = Vec::from_iter(actions);
+        long_legs_are_signed(&actions, rules)
+            && !short_legs_signed(&actions, rules).contains(&false)
     }
+
+    /// Refuses the actions that are not signed.
+    pub(crate) fn confirm_all(
+        checked: Vec<Result<Self, Breach>>,
+        rules: &Rules,
+    ) -> Vec<Result<Self, Breach>> {
+        let actions = Vec::from_iter(checked.iter().flatten());
+        let all_long = long_legs_are_signed(&actions, rules);
+        let mut short = short_legs_signed(&actions, rules).into_iter();
+        let mut confirm = |action: Self| {
+            let is_signed =
+                short.next() == Some(true) && (all_long || long_legs_are_signed(&[&action], rules));
+            is_signed.then_some(action).ok_or(Breach::Unsigned)
+        };
+        checked.into_iter().map(|action| action.and_then(&mut confirm)).collect()
+    }
+}
+
+impl SignedOrder {
+    /// [`Self::is_signed`] for each, at a fraction of the cost for Schnorr keys.
+    pub fn each_is_signed(orders: &[&Self], chain: &ChainId) -> Vec<bool> {
+        let short = orders.iter().filter(|it| it.signature.schnorr().is_some());
+        let mut verdicts = schnorr_verdicts(short.map(|it| (*it, None)), chain).into_iter();
+        let verdict = |it: &&Self| match it.signature.schnorr() {
+            Some(_) => verdicts.next() == Some(true),
+            None => it.is_signed(chain),
+        };
+        orders.iter().map(verdict).collect()
+    }
+}
+
+fn long_legs_are_signed(actions: &[&CheckedAction], rules: &Rules) -> bool {
+    let signatures = actions.iter().flat_map(|action| action.ed25519_signatures(rules));
+    all_signed(signatures.map(|(item, signature)| (item.key, item.message, signature)))
+}
+
+/// For each action, whether all its short legs are signed.
+fn short_legs_signed(actions: &[&CheckedAction], rules: &Rules) -> Vec<bool> {
+    fn short(action: &CheckedAction) -> impl Iterator<Item = (&SignedOrder, Option<&Withdrawal>)> {
+        let legs = action.action().legs().iter().zip(action.posted().legs());
+        let legs = legs.filter(|(_, posted)| posted.is_short());
+        legs.map(|(leg, _)| (&leg.signed, action.posted().withdrawal()))
+    }
+    let orders = actions.iter().flat_map(|action| short(action));
+    let mut verdicts = schnorr_verdicts(orders, &rules.chain).into_iter();
+    let refused = |action| short(action).filter(|_| verdicts.next() != Some(true)).count();
+    actions.iter().copied().map(refused).map(|count| count == 0).collect()
+}
+
+/// For each order, whether a Schnorr key signed it, for a swap or for its withdrawal.
+fn schnorr_verdicts<'a>(
+    orders: impl Iterator<Item = (&'a SignedOrder, Option<&'a Withdrawal>)>,
+    chain: &ChainId,
+) -> Vec<bool> {
+    let mut claims = Vec::new();
+    for part in Vec::from_iter(orders).chunks(Lanes::WIDTH) {
+        let orders = || part.iter().map(|(signed, _)| &signed.order);
+        let nullifiers = pack(orders().map(|order| order.head.nullifier().block()));
+        let digests = fold(ids(nullifiers, orders()), orders().map(Order::blocks));
+        claims.extend(part.iter().enumerate().map(|(lane, (signed, withdrawal))| {
+            let rest = signed.order.salt.rest_of_message(chain, *withdrawal);
+            signed.claim([unpack(&digests, lane), rest])
+        }));
+    }
+    let mut verdicts =
+        schnorr::verdicts(&Vec::from_iter(claims.iter().flatten().copied())).into_iter();
+    claims.iter().map(|claim| claim.is_some() && verdicts.next() == Some(true)).collect()
 }
 
 impl Unhashed {
@@ -58,7 +126,10 @@ impl Unhashed {
         let Self { action, mut filled, until } = self;
         let legs = action.legs().iter().zip(&mut filled).zip(hashes);
         let inputs = legs.map(|((leg, filled), LegHashes { input, order, successor })| {
-            (filled.posted.order, filled.posted.commitment) = (order, successor);
+            filled.posted.commitment = successor;
+            if !filled.posted.is_short() {
+                filled.posted.order = order;
+            }
             (!leg.terms().from_empty).then_some(input)
         });
         let inputs = inputs.collect();
@@ -70,18 +141,23 @@ impl Unhashed {
 fn hash(legs: &[(&Leg, &FilledLeg)]) -> Vec<LegHashes> {
     let orders = || legs.iter().map(|(leg, _)| &leg.signed.order);
     let nullifiers = pack(legs.iter().map(|(_, filled)| filled.nullifier.block()));
-    let heads = orders().map(|order| [order.head.secret.block(), order.head.origin.block()]);
-    let ids = fold(nullifiers, heads);
+    let ids = ids(nullifiers, orders());
     let inputs = fold(ids, legs.iter().map(|(leg, _)| leg.balances.blocks()));
-    let digests = fold(ids, orders().map(|order| order.blocks()));
+    let all_short = legs.iter().all(|(_, filled)| filled.posted.is_short());
+    let digests = (!all_short).then(|| fold(ids, orders().map(Order::blocks)));
     let next_ids = compress_lanes(&pack(orders().map(|order| order.next.0)), &nullifiers);
     let successors = fold(next_ids, legs.iter().map(|(_, filled)| filled.successor.blocks()));
     let of_lane = |lane| LegHashes {
         input: unpack(&inputs, lane),
-        order: Elements(from_fn(|i| digests[i].as_slice()[lane])),
+        order: digests.as_ref().map_or(OrderDigest::ZERO, |it| unpack(it, lane).start()),
         successor: unpack(&successors, lane),
     };
     (0..legs.len()).map(of_lane).collect()
+}
+
+/// The id of each order's note.
+fn ids<'a>(nullifiers: [Lanes; 8], orders: impl Iterator<Item = &'a Order>) -> [Lanes; 8] {
+    fold(nullifiers, orders.map(|order| [order.head.secret.block(), order.head.origin.block()]))
 }
 
 /// [`compress_chain`](crate::field::compress_chain) in every lane.

@@ -6,7 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
 
 use crate::encoding::invalid;
-use crate::{Asset, Balances, Breach, Element, Elements, SlotIndex, amount_elements, hidden_debug};
+use crate::{
+    Asset, Balances, Breach, Element, Elements, KeyKind, SlotIndex, amount_elements, hidden_debug,
+};
+
+/// The widths of a change's words, at which a short leg's ciphertext wraps: 176 bits in all.
+pub const CIPHERTEXT_BITS: [u32; 7] = [26, 26, 18, 26, 26, 28, 26];
 
 /// Fee tokens that a leg pays, from -2^25 to 2^25 - 1. A negative fee is paid to the leg.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
@@ -94,16 +99,23 @@ impl Change {
         [give_0, give_1, give_2, get_0, get_1, get_2, self.fee.element()]
     }
 
-    /// Rule L12.
-    pub fn encrypt(&self, pad: &Pad) -> Ciphertext {
+    /// Rule L12, for a note with a key of this `kind`.
+    pub fn encrypt(&self, kind: KeyKind, pad: &Pad) -> Ciphertext {
         let plain = self.elements();
-        Elements(std::array::from_fn(|i| plain[i] + pad.0.0[i]))
+        let sum = Elements(std::array::from_fn(|i| plain[i] + pad.0.0[i]));
+        if kind == KeyKind::Schnorr { wrapped(sum.words()) } else { sum }
     }
 
-    /// `None` if the result is not a change at all, as under almost every wrong pad. Only the
-    /// successor's commitment can confirm a result.
-    pub fn decrypt(ciphertext: &Ciphertext, pad: &Pad) -> Option<Self> {
-        let plain = Elements(std::array::from_fn(|i| ciphertext.0[i] - pad.0.0[i]));
+    /// `None` if the result is not a change at all. A short leg gives a change under any pad, so
+    /// only the successor's commitment can show whose leg it is.
+    pub fn decrypt(kind: KeyKind, ciphertext: &Ciphertext, pad: &Pad) -> Option<Self> {
+        let plain = match kind {
+            KeyKind::Ed25519 => Elements(std::array::from_fn(|i| ciphertext.0[i] - pad.0.0[i])),
+            KeyKind::Schnorr => {
+                let (words, pad) = (ciphertext.words(), pad.0.words());
+                wrapped(std::array::from_fn(|i| words[i].wrapping_sub(pad[i])))
+            }
+        };
         let [give_0, give_1, give_2, get_0, get_1, get_2, fee] = plain.words().map(u64::from);
         let change = Self {
             give_slot: SlotIndex::new((give_2 >> 12 & 7) as usize)?,
@@ -115,6 +127,16 @@ impl Change {
         };
         (change.elements() == plain.0).then_some(change)
     }
+}
+
+/// Cuts each word to its width in a short leg's ciphertext.
+pub(crate) fn wrapped(words: [u32; 7]) -> Elements<7> {
+    Elements(std::array::from_fn(|i| Element::new(words[i] & ((1 << CIPHERTEXT_BITS[i]) - 1))))
+}
+
+/// Whether no word is wider than in a short leg's ciphertext.
+pub(crate) fn is_narrow(words: &Elements<7>) -> bool {
+    words.words().into_iter().zip(CIPHERTEXT_BITS).all(|(word, bits)| word >> bits == 0)
 }
 
 /// Both slot indexes in six bits.

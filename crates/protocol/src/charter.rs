@@ -1,7 +1,10 @@
 //! What can change while a chain runs: its rules, fee, tokens and keys.
 
+use std::io::{Read, Result, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::invalid;
 use crate::{
     ChainId, DEADLINE_BLOCKS, Fee, Genesis, Governor, Height, PublicKey, Receipt, Rules,
     RulesVersion, SealingKey, Token,
@@ -14,7 +17,7 @@ pub const UPGRADE_GRACE_BLOCKS: Height = 7200;
 pub const RECEIPT_KEY_NOTICE_BLOCKS: Height = 2;
 
 /// The ledger's record of a chain's terms. Only its governor can change it.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Charter {
     /// Grows with every change. It is also the number of the next decree.
     pub revision: u64,
@@ -22,6 +25,8 @@ pub struct Charter {
     pub genesis_rules: Rules,
     /// The block where the second rules begin. `None` until a chain of 0.2.0 is upgraded.
     pub since: Option<Height>,
+    /// `None` until a chain that began with 0.3.0 or earlier is upgraded to the third rules.
+    pub third: Option<ThirdRules>,
     /// `None` for as long as `since` is.
     pub governor: Option<Governor>,
     /// Each later flat fee, after the least height of a batch that charges it. The oldest is first.
@@ -43,12 +48,20 @@ pub struct Charter {
     pub revoked_certificates: Vec<[u8; 32]>,
 }
 
+/// What a charter holds only under the third rules.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ThirdRules {
+    /// The least height of a batch that has them.
+    pub since: Height,
+}
+
 impl Charter {
     pub fn at_genesis(genesis: &Genesis) -> Self {
         Self {
             revision: 0,
             genesis_rules: genesis.rules(),
             since: genesis.governor.map(|_| 0),
+            third: genesis.third_rules.then(ThirdRules::default),
             governor: genesis.governor,
             fee_changes: Vec::new(),
             listed: Vec::new(),
@@ -69,16 +82,21 @@ impl Charter {
     /// What a batch of this height is checked against. A receipt fixes its batch's height, so no
     /// later change can make a receipted action invalid.
     pub fn rules_at(&self, height: Height) -> Rules {
-        let is_second = self.since.is_some_and(|since| height >= since);
-        let version = if is_second { RulesVersion::Second } else { RulesVersion::First };
+        let version = match (self.since, &self.third) {
+            (_, Some(third)) if height >= third.since => RulesVersion::Third,
+            (Some(since), _) if height >= since => RulesVersion::Second,
+            _ => RulesVersion::First,
+        };
         Rules { fee: self.fee_at(height), version, ..self.genesis_rules }
     }
 
     /// All the rules that batches have had or are announced to have, the newest first.
     pub fn all_rules(&self) -> Vec<Rules> {
         let changes = self.fee_changes.iter().rev().map(|(from, _)| *from);
-        let heights = changes.chain(self.since).chain([0]);
-        let mut rules: Vec<_> = heights.map(|height| self.rules_at(height)).collect();
+        let upgrades = self.third.iter().map(|third| third.since).chain(self.since);
+        let mut heights = Vec::from_iter(changes.chain(upgrades).chain([0]));
+        heights.sort_unstable_by_key(|height| std::cmp::Reverse(*height));
+        let mut rules: Vec<_> = heights.into_iter().map(|height| self.rules_at(height)).collect();
         rules.dedup();
         rules
     }
@@ -130,5 +148,48 @@ impl Charter {
             retired.any(|&(key, replaced)| key == signer && height > replaced + DEADLINE_BLOCKS)
         };
         self.signer_of(receipt).is_some_and(|signer| !is_stale(signer))
+    }
+}
+
+/// The byte before `since` counts the upgrades, so a charter of earlier rules keeps its encoding.
+impl BorshSerialize for Charter {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        (self.revision, self.genesis_rules).serialize(writer)?;
+        match (self.since, &self.third) {
+            (since, None) => since.serialize(writer)?,
+            (Some(since), Some(third)) => (2_u8, since, third).serialize(writer)?,
+            (None, Some(_)) => return Err(invalid("the third rules follow the second")),
+        }
+        (self.governor, &self.fee_changes, &self.listed, self.operator).serialize(writer)?;
+        (self.receipt_key, &self.retired_receipt_keys, self.sealing_key).serialize(writer)?;
+        (&self.authorities, &self.kept_certificates, &self.revoked_certificates).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Charter {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        fn next<T: BorshDeserialize>(reader: &mut impl Read) -> Result<T> {
+            T::deserialize_reader(reader)
+        }
+        let (revision, genesis_rules, upgrades): (_, _, u8) = next(reader)?;
+        if upgrades > 2 {
+            return Err(invalid("the charter has later rules than this release knows"));
+        }
+        Ok(Self {
+            revision,
+            genesis_rules,
+            since: (upgrades >= 1).then(|| next(reader)).transpose()?,
+            third: (upgrades >= 2).then(|| next(reader)).transpose()?,
+            governor: next(reader)?,
+            fee_changes: next(reader)?,
+            listed: next(reader)?,
+            operator: next(reader)?,
+            receipt_key: next(reader)?,
+            retired_receipt_keys: next(reader)?,
+            sealing_key: next(reader)?,
+            authorities: next(reader)?,
+            kept_certificates: next(reader)?,
+            revoked_certificates: next(reader)?,
+        })
     }
 }

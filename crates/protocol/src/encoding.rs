@@ -32,8 +32,13 @@ pub trait Encoded: BorshSerialize + BorshDeserialize {
 
     /// Appends the encoding to `bytes`.
     fn encode_onto(&self, bytes: &mut Vec<u8>) {
-        bytes.push(Self::FORMAT.version);
+        bytes.push(self.own_version().unwrap_or(Self::FORMAT.version));
         self.serialize(bytes).expect("writing to memory cannot fail");
+    }
+
+    /// For an object that keeps the earliest version that can hold it, because its bytes are hashed.
+    fn own_version(&self) -> Option<u8> {
+        None
     }
 
     /// Turns the body of an earlier `version` into today's. `None` if this release cannot read it.
@@ -48,13 +53,17 @@ pub trait Encoded: BorshSerialize + BorshDeserialize {
         }
         let malformed = |cause| DecodeError::Malformed { name, cause };
         let (&found, body) = bytes.split_first().ok_or_else(|| malformed("it is empty".into()))?;
-        let decoded = if found == version {
+        let decoded: std::io::Result<Self> = if found == version {
             borsh::from_slice(body)
         } else {
             let unknown = DecodeError::UnknownVersion { name, found, known: version };
             borsh::from_slice(&Self::migrate(found, body).ok_or(unknown)?)
         };
-        decoded.map_err(|error| malformed(error.to_string()))
+        let decoded = decoded.map_err(|error| malformed(error.to_string()))?;
+        match decoded.own_version().is_none_or(|own| own == found) {
+            true => Ok(decoded),
+            false => Err(malformed("it is not of the version that it names".into())),
+        }
     }
 }
 
@@ -66,6 +75,15 @@ pub fn hash_of(domain: &str, value: &impl BorshSerialize) -> [u8; 32] {
 /// The bytes that are hashed or signed for `value` in `domain`.
 pub(crate) fn tagged(domain: &str, value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(&(domain, value)).expect("writing to memory cannot fail")
+}
+
+/// The output stream of BLAKE3 over `value` in `domain`, under a secret `key`.
+pub(crate) fn keyed_stream(
+    key: &[u8; 32],
+    domain: &str,
+    value: &impl BorshSerialize,
+) -> blake3::OutputReader {
+    blake3::Hasher::new_keyed(key).update(&tagged(domain, value)).finalize_xof()
 }
 
 /// A decoding error. `cause` is fixed text, because the offending value may be private.

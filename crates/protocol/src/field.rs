@@ -61,6 +61,11 @@ impl<const N: usize> Elements<N> {
         Self(words.map(|word| Element::from_u64(u64::from_le_bytes(word))))
     }
 
+    /// The first `M` elements.
+    pub fn start<const M: usize>(&self) -> Elements<M> {
+        Elements(std::array::from_fn(|i| self.0[i]))
+    }
+
     pub fn words(&self) -> [u32; N] {
         self.0.map(|element| element.as_canonical_u32())
     }

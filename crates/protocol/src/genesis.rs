@@ -9,7 +9,8 @@ use crate::encoding::tagged;
 use crate::leg::ensure;
 use crate::tree::LEAVES_MAX;
 use crate::{
-    Asset, Encoded, Fee, Format, Governor, Height, PublicKey, RollupState, SealingKey, hex_display,
+    Asset, Encoded, Fee, Format, Governor, Height, KeyKind, PublicKey, RollupState, SealingKey,
+    hex_display,
 };
 
 const BLOCK_TIME_MIN: Duration = Duration::from_millis(10);
@@ -26,11 +27,14 @@ pub struct ChainId(pub [u8; 32]);
 hex_display!(ChainId);
 
 /// Which of the protocol's rules a batch must keep.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum RulesVersion {
     /// Those of 0.1.0 and 0.2.0, for batches that opened before their chain was upgraded.
     First,
+    /// Those of 0.3.0.
     Second,
+    /// Notes may also have Schnorr keys, whose signatures the proof checks.
+    Third,
 }
 
 /// What actions and batches are checked against. [`Charter::rules_at`](crate::Charter::rules_at)
@@ -45,6 +49,11 @@ pub struct Rules {
 }
 
 impl Rules {
+    /// The kind of key to give a new note.
+    pub fn key_kind(&self) -> KeyKind {
+        if self.version == RulesVersion::Third { KeyKind::Schnorr } else { KeyKind::Ed25519 }
+    }
+
     /// Releases before 0.3.0 stored rules with no version. Returns `stored` with one added to the
     /// rules that start at byte `start`.
     pub fn add_version(stored: &[u8], start: usize) -> Vec<u8> {
@@ -112,6 +121,8 @@ pub struct Genesis {
     pub ledger: LedgerParams,
     /// `None` for a chain that began under the first rules.
     pub governor: Option<Governor>,
+    /// Whether the chain begins under the third rules, which need a governor.
+    pub third_rules: bool,
 }
 
 /// Why no chain can start from a genesis.
@@ -138,20 +149,27 @@ pub enum BadGenesis {
         "its state does not follow from its aged seed, so it could hide notes that nobody paid for"
     )]
     State,
+    #[error("it begins under the third rules, and has no governor")]
+    NoGovernor,
 }
 
 impl Encoded for Genesis {
-    const FORMAT: Format = Format { name: "genesis", version: 2, bytes_max: 1 << 20 };
+    const FORMAT: Format = Format { name: "genesis", version: 3, bytes_max: 1 << 20 };
 
-    /// A genesis with no governor keeps version 1, which ends before that field.
+    /// Version 1 ends before the governor, and version 2 after it.
+    fn own_version(&self) -> Option<u8> {
+        Some(if self.third_rules { 3 } else { 1 + u8::from(self.governor.is_some()) })
+    }
+
     fn encode_onto(&self, bytes: &mut Vec<u8>) {
-        bytes.push(if self.governor.is_some() { Self::FORMAT.version } else { 1 });
+        let version = self.own_version().expect("a genesis has one");
+        bytes.push(version);
         self.serialize(bytes).expect("writing to memory cannot fail");
-        bytes.truncate(bytes.len() - usize::from(self.governor.is_none()));
+        bytes.truncate(bytes.len() - usize::from(Self::FORMAT.version - version));
     }
 
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| [body, &[0]].concat())
+        (1..=2).contains(&version).then(|| [body, &[0; 2][usize::from(version) - 1..]].concat())
     }
 }
 
@@ -163,13 +181,18 @@ impl Genesis {
             chain: ChainId(blake3::hash(&message).into()),
             fee: self.fee,
             operator: self.operator,
-            version: self.governor.map_or(RulesVersion::First, |_| RulesVersion::Second),
+            version: match self.governor {
+                None => RulesVersion::First,
+                Some(_) if self.third_rules => RulesVersion::Third,
+                Some(_) => RulesVersion::Second,
+            },
         }
     }
 
     /// Checks all but the roots of an aged history, which take minutes. The auditor rebuilds those.
     pub fn check(&self) -> Result<(), BadGenesis> {
         ensure(self.fee.units() >= 0, BadGenesis::NegativeFee)?;
+        ensure(self.governor.is_some() || !self.third_rules, BadGenesis::NoGovernor)?;
         self.check_keys()?;
         self.check_tokens()?;
         ensure(self.block_time() >= BLOCK_TIME_MIN, BadGenesis::BlockTime)?;
@@ -248,6 +271,7 @@ mod tests {
                 exit_delay: 10,
             },
             governor: None,
+            third_rules: false,
         }
     }
 
@@ -255,13 +279,14 @@ mod tests {
     fn each_fault_in_a_genesis_is_named() {
         use BadGenesis::*;
         type Change = fn(&mut Genesis);
-        let cases: [(Change, BadGenesis); 18] = [
+        let cases: [(Change, BadGenesis); 19] = [
             (|it| it.fee = Fee::new(-1).unwrap(), NegativeFee),
             (|it| it.operator = PublicKey([0; 32]), WeakKey("operator")),
             (|it| it.receipt_key = PublicKey([2; 32]), WeakKey("receipt")),
             (|it| it.ledger.admin = PublicKey([0xff; 32]), WeakKey("admin")),
             (|it| it.sealing_key = SealingKey([0; 32]), WeakKey("sealing")),
             (|it| it.governor = Some(Governor([it.operator; 3])), WeakKey("governor")),
+            (|it| it.third_rules = true, NoGovernor),
             (|it| it.tokens.clear(), TokenCount),
             (|it| it.tokens = vec![it.tokens[0].clone(); 65_537], TokenCount),
             (|it| it.tokens[1].symbol = "fee".into(), Token(1)),

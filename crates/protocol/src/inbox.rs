@@ -2,12 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::tagged;
 use crate::leg::ensure;
-use crate::signature::all_signed;
 use crate::{
     AccountId, Balances, ChainId, Commitment, Frontier, Lock, MultiProof, Note, NoteKeys,
-    Nullifier, Origin, PublicKey, Signature,
+    NoteSignature, Nullifier, Origin, PublicKey,
 };
 
 const EXIT_DOMAIN: &str = "veil/exit";
@@ -27,7 +25,7 @@ pub struct Deposit {
 pub struct Exit {
     pub note: Note,
     pub payee: AccountId,
-    pub signature: Signature,
+    pub signature: NoteSignature,
     /// The number of batches in the state whose note tree `path` is in.
     pub anchor: u64,
     pub position: u64,
@@ -39,7 +37,7 @@ pub struct Exit {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Revocation {
     pub key: PublicKey,
-    pub signature: Signature,
+    pub signature: NoteSignature,
 }
 
 /// An exit or a revocation that the ledger has checked.
@@ -73,21 +71,21 @@ impl Deposit {
 
 impl NoteKeys {
     /// The signature in an [`Exit`] of `note`. The operator knows every opening, but not this key.
-    pub fn sign_exit(&self, chain: &ChainId, note: &Note, payee: &AccountId) -> Signature {
-        self.signing_key().sign(EXIT_DOMAIN, &(chain, note.commitment(), payee))
+    pub fn sign_exit(&self, chain: &ChainId, note: &Note, payee: &AccountId) -> NoteSignature {
+        self.sign_in(EXIT_DOMAIN, &(chain, note.commitment(), payee))
     }
 
     /// Anyone who holds the result can put this key's note out of use in the rollup.
     pub fn revoke(&self, chain: &ChainId) -> Revocation {
-        Revocation { key: self.key(), signature: self.signing_key().sign(REVOCATION_DOMAIN, chain) }
+        Revocation { key: self.key(), signature: self.sign_in(REVOCATION_DOMAIN, chain) }
     }
 }
 
 impl Revocation {
     /// Whether each key signed its own revocation.
     pub fn are_signed(revocations: &[Self], chain: &ChainId) -> bool {
-        let message = tagged(REVOCATION_DOMAIN, chain);
-        all_signed(revocations.iter().map(|each| (each.key, message.clone(), each.signature)))
+        let signed = revocations.iter().map(|each| (&each.key, &each.signature));
+        NoteSignature::are_on(signed, REVOCATION_DOMAIN, chain)
     }
 
     /// To a batch, a revocation is the exit of a note that holds nothing.
@@ -115,8 +113,7 @@ impl Exit {
         let commitment = note.commitment();
         let root = self.path.root(notes.depth(), &[(self.position, commitment)]);
         ensure(root == Some(notes.root()), ExitError::NotInTree)?;
-        let signed =
-            note.head.key.has_signed(EXIT_DOMAIN, &(chain, commitment, payee), &self.signature);
+        let signed = self.signature.is_on(&note.head.key, EXIT_DOMAIN, &(chain, commitment, payee));
         ensure(signed, ExitError::Unsigned)?;
         Ok(QueuedExit {
             nullifier: note.head.nullifier(),

@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::change::is_narrow;
 use crate::{
-    Balances, Breach, Change, Commitment, Elements, Fee, HEIGHT_LIMIT, Note, Nullifier, PostedLeg,
-    RulesVersion, SignedOrder, Terms, hidden_debug,
+    Balances, Breach, Change, Commitment, Elements, Fee, HEIGHT_LIMIT, KeyKind, Note,
+    NoteSignature, Nullifier, PostedLeg, RulesVersion, SignedOrder, Terms, hidden_debug,
 };
 
 /// A signed order with the balances of the note that it spends.
@@ -37,7 +38,7 @@ impl Terms {
     /// Checks `fill` against these terms and the note's `balances` (rules L3 to L8, L14 and L15).
     /// Returns the change and the successor's balances.
     pub fn fill(&self, balances: &Balances, fill: Fill) -> Result<(Change, Balances), Breach> {
-        self.fill_under(RulesVersion::Second, balances, fill)
+        self.fill_under(RulesVersion::Third, balances, fill)
     }
 
     fn fill_under(
@@ -85,7 +86,7 @@ impl Leg {
 
     /// Applies `fill`, and works out what is posted (rules L11 to L13).
     pub fn fill(&self, fill: Fill) -> Result<FilledLeg, Breach> {
-        self.fill_under(RulesVersion::Second, fill)
+        self.fill_under(RulesVersion::Third, fill)
     }
 
     pub(crate) fn fill_under(
@@ -94,7 +95,9 @@ impl Leg {
         fill: Fill,
     ) -> Result<FilledLeg, Breach> {
         let (order, mut filled) = (&self.signed.order, self.fill_unhashed(version, fill)?);
-        filled.posted.order = order.digest();
+        if !filled.posted.is_short() {
+            filled.posted.order = order.digest();
+        }
         filled.posted.commitment = order.next.commit(&filled.nullifier, &filled.successor);
         Ok(filled)
     }
@@ -107,14 +110,23 @@ impl Leg {
     ) -> Result<FilledLeg, Breach> {
         let order = &self.signed.order;
         let (change, successor) = order.terms.fill_under(version, &self.balances, fill)?;
-        let nullifier = order.head.nullifier();
+        let (nullifier, kind) = (order.head.nullifier(), order.head.key.kind());
+        if kind == KeyKind::Schnorr {
+            ensure(version == RulesVersion::Third, Breach::KeyTooNew)?;
+            ensure(is_narrow(&order.pad.0), Breach::WidePad)?;
+        }
+        let signature_point = match (kind, &self.signed.signature) {
+            (KeyKind::Ed25519, NoteSignature::Ed25519(signature)) => signature.point,
+            (KeyKind::Schnorr, NoteSignature::Schnorr(_)) => [0; 32],
+            _ => return Err(Breach::Unsigned),
+        };
         let posted = PostedLeg {
             key: order.head.key,
             salt: order.salt,
             order: Elements::ZERO,
             commitment: Elements::ZERO,
-            ciphertext: change.encrypt(&order.pad),
-            signature_point: self.signed.signature.point,
+            ciphertext: change.encrypt(kind, &order.pad),
+            signature_point,
         };
         Ok(FilledLeg { nullifier, change, successor, posted })
     }

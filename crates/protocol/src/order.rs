@@ -6,12 +6,16 @@ use p3_field::PrimeCharacteristicRing;
 use crate::change::slot_bits;
 use crate::encoding::tagged;
 use crate::field::{compress_chain, three_blocks};
+use crate::note_signature::block_of;
+use crate::schnorr::{Claim, Message};
 use crate::{
-    Asset, ChainId, Digest, Element, Elements, Fee, Height, Lock, NoteHead, Nullifier, Pad,
-    Signature, SlotIndex, Withdrawal, amount_elements, hidden_debug,
+    Asset, ChainId, Digest, Element, Elements, Fee, Height, Lock, NoteHead, NoteSignature,
+    Nullifier, Pad, SlotIndex, Withdrawal, amount_elements, hidden_debug,
 };
 
-/// 155 bits are enough: only a second preimage would let the operator change an order.
+const ORDER_DOMAIN: &str = "veil/order";
+
+/// What an Ed25519 key signs of an order. 155 bits are enough: only a second preimage would let the operator change an order.
 pub type OrderDigest = Elements<5>;
 
 /// Gives each order under one key its own successor keys and pad. It is posted.
@@ -62,28 +66,53 @@ pub struct Order {
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedOrder {
     pub order: Order,
-    pub signature: Signature,
+    pub signature: NoteSignature,
 }
 
 hidden_debug!(Price, Terms, Order, SignedOrder);
 
 impl Salt {
-    /// The bytes that a note's key signs. A verifier rebuilds them from posted data.
+    /// The bytes that an Ed25519 key signs. A verifier rebuilds them from posted data.
     pub(crate) fn message(
         &self,
         chain: &ChainId,
         digest: &OrderDigest,
         withdrawal: Option<&Withdrawal>,
     ) -> Vec<u8> {
-        tagged("veil/order", &(chain, self, digest, withdrawal))
+        tagged(ORDER_DOMAIN, &(chain, self, digest, withdrawal))
+    }
+
+    /// What a Schnorr key signs beside the order's whole digest (rule V4).
+    pub(crate) fn rest_of_message(
+        &self,
+        chain: &ChainId,
+        withdrawal: Option<&Withdrawal>,
+    ) -> Digest {
+        block_of(ORDER_DOMAIN, &(chain, self, withdrawal))
     }
 }
 
 impl SignedOrder {
     /// Whether the note's key signed this order for a swap on `chain`.
     pub fn is_signed(&self, chain: &ChainId) -> bool {
-        let message = self.order.salt.message(chain, &self.order.digest(), None);
-        self.order.head.key.has_signed_bytes(&message, &self.signature)
+        match &self.signature {
+            NoteSignature::Ed25519(signature) => {
+                let message = self.order.salt.message(chain, &self.order.digest(), None);
+                self.order.head.key.has_signed_bytes(&message, signature)
+            }
+            NoteSignature::Schnorr(_) => {
+                self.claim(self.order.message(chain, None)).is_some_and(|claim| claim.holds())
+            }
+        }
+    }
+
+    /// `None` unless both the key and the signature are of the Schnorr kind.
+    pub(crate) fn claim(&self, message: Message) -> Option<Claim<'_>> {
+        Some(Claim {
+            name: self.order.head.key.name()?,
+            message,
+            signature: self.signature.schnorr()?,
+        })
     }
 }
 
@@ -124,8 +153,16 @@ impl Order {
         [self.next.0, counterparty, first, second, third]
     }
 
+    pub fn whole_digest(&self) -> Digest {
+        compress_chain(self.head.id(), &self.blocks())
+    }
+
     pub fn digest(&self) -> OrderDigest {
-        let full = compress_chain(self.head.id(), &self.blocks());
-        Elements(std::array::from_fn(|i| full.0[i]))
+        self.whole_digest().start()
+    }
+
+    /// What a Schnorr key signs, for a swap or for exactly this withdrawal.
+    pub fn message(&self, chain: &ChainId, withdrawal: Option<&Withdrawal>) -> Message {
+        [self.whole_digest(), self.salt.rest_of_message(chain, withdrawal)]
     }
 }

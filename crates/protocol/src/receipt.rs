@@ -8,7 +8,7 @@ use crate::encoding::tagged;
 use crate::signature::all_signed;
 use crate::{
     AccountId, Batch, ChainId, Commitment, DecodeError, Encoded, Format, Height, NoteKeys,
-    Nullifier, PostedAction, PublicKey, RollupState, Signature, SigningKey,
+    NoteSignature, Nullifier, PostedAction, PublicKey, RollupState, Signature, SigningKey,
 };
 
 const RECEIPT_DOMAIN: &str = "veil/receipt";
@@ -48,19 +48,19 @@ pub struct Receipt {
 pub struct CompensationClaim {
     pub key: PublicKey,
     pub payee: AccountId,
-    pub signature: Signature,
+    pub signature: NoteSignature,
 }
 
 impl NoteKeys {
     pub fn claim_compensation(&self, chain: &ChainId, payee: AccountId) -> CompensationClaim {
-        let signature = self.signing_key().sign(COMPENSATION_DOMAIN, &(chain, payee));
+        let signature = self.sign_in(COMPENSATION_DOMAIN, &(chain, payee));
         CompensationClaim { key: self.key(), payee, signature }
     }
 }
 
 impl CompensationClaim {
     pub fn is_signed(&self, chain: &ChainId) -> bool {
-        self.key.has_signed(COMPENSATION_DOMAIN, &(chain, self.payee), &self.signature)
+        self.signature.is_on(&self.key, COMPENSATION_DOMAIN, &(chain, self.payee))
     }
 }
 

@@ -37,7 +37,7 @@ pub enum Breach {
     SameNoteTwice,
     #[error("a note's key is weak or has a second encoding (rule S1)")]
     WeakKey,
-    #[error("an order is not signed by its note's key for this chain (rule S2)")]
+    #[error("an order is not signed by its note's key for this chain (rules S2 and V7)")]
     Unsigned,
     #[error("a sealed leg does not open under the operator's key")]
     BadSeal,
@@ -47,6 +47,10 @@ pub enum Breach {
     GivesNothing,
     #[error("the flat fee has changed since the action was signed; sign it again")]
     FeeChanged,
+    #[error("a note has a Schnorr key, and the chain's third rules are not yet in force (rule V9)")]
+    KeyTooNew,
+    #[error("a word of a short leg's pad is wider than its ciphertext's (rule L12)")]
+    WidePad,
 }
 
 /// Why the operator cannot now promise that an action will be final in time.

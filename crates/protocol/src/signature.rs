@@ -12,6 +12,10 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use crate::encoding::tagged;
 use crate::{hex_display, hidden_debug};
 
+/// Rule V3. Bytes that end with this are the name of a Schnorr key, and never an Ed25519 key.
+pub(crate) const NAME_MARK: [u8; 12] = *b"veil/schnorr";
+
+/// An Ed25519 key. As the key of a note, it may be [the name of a Schnorr key](Self::name) instead.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
 
@@ -81,7 +85,7 @@ impl PublicKey {
             LazyLock::new(|| EIGHT_TORSION.map(|point| y_coordinate(point.compress().0)));
         let y = y_coordinate(self.0);
         let reduced = y[0] < 0xed || y[1..31] != [0xff; 30] || y[31] != 0x7f;
-        reduced && !SMALL_ORDER.contains(&y)
+        reduced && !SMALL_ORDER.contains(&y) && !self.0.ends_with(&NAME_MARK)
     }
 
     /// Whether it is strong, and a key at all.
@@ -97,6 +101,10 @@ impl PublicKey {
 /// Whether each key has signed its message. ZIP 215 makes this agree with checking one at a time,
 /// which costs two or three times as much.
 pub(crate) fn all_signed(items: impl IntoIterator<Item = (PublicKey, Vec<u8>, Signature)>) -> bool {
+    let mut items = items.into_iter().peekable();
+    if items.peek().is_none() {
+        return true;
+    }
     let mut verifier = ed25519_zebra::batch::Verifier::new();
     for (key, message, signature) in items {
         if !key.is_strong() {

@@ -9,8 +9,8 @@ use crate::leg::ensure;
 use crate::tree::LEAVES_MAX;
 use crate::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, Commitment, Deposit, Digest, Frontier, HEIGHT_LIMIT,
-    Height, InboxEntry, IndexedLeaf, Nullifier, PostedLeg, QueuedExit, Rules, Signature,
-    SigningKey, hash_of, hex_display,
+    Height, InboxEntry, IndexedLeaf, Nullifier, PostedLeg, QueuedExit, Rules, RulesVersion,
+    Signature, SigningKey, hash_of, hex_display,
 };
 
 const BATCH_DOMAIN: &str = "veil/batch";
@@ -64,7 +64,7 @@ pub enum Violation {
     WrongSize,
     #[error("a nullifier repeats within the batch (rule N1)")]
     RepeatedNullifier,
-    #[error("a leg is not signed by a strong key (rules S1 and S2)")]
+    #[error("a leg is not signed by a strong key (rules S1, S2 and V9)")]
     UnsignedLeg,
     #[error("the operator did not sign the batch (rule S3)")]
     UnsignedBatch,
@@ -99,6 +99,12 @@ impl RollupState {
         batch: Batch,
     ) -> Result<Statement, Violation> {
         self.check_header(&inbox, &batch)?;
+        // Nothing else would check such a leg's signature.
+        ensure(
+            rules.version == RulesVersion::Third || !batch.has_short_leg(),
+            Violation::UnsignedLeg,
+        )?;
+        ensure(batch.legs().all(PostedLeg::is_well_formed), Violation::UnsignedLeg)?;
         let exits_where = |wanted| exits(&inbox, &batch).filter(move |(_, paid)| *paid == wanted);
         let void: Vec<_> = exits_where(false).map(|(exit, _)| exit.nullifier).collect();
         let paid = exits_where(true).map(|(exit, _)| exit.nullifier);
@@ -182,7 +188,7 @@ impl Statement {
         self.check_leg_signatures()
     }
 
-    /// Rules S1 and S2.
+    /// Rules S1 and S2, for the legs with Ed25519 keys. The proof covers the others.
     pub fn check_leg_signatures(&self) -> Result<(), Violation> {
         let actions = self.batch.actions.iter();
         let items: Vec<_> =

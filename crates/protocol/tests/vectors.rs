@@ -101,7 +101,7 @@ impl Replay {
         assert_eq!(encoded(&account), vector["account"]);
         let origin =
             Nullifier::of_deposit(&account, number(&vector["nonce"]), number(&vector["index"]));
-        let keys = seed.deposit_keys(&self.rules.chain, &origin);
+        let keys = seed.deposit_keys(&self.rules.chain, self.rules.key_kind(), &origin);
         let slots = std::array::from_fn(|index| {
             let slot = &vector["note"]["slots"][index];
             Slot { asset: Asset(number(&slot["asset"])), amount: number(&slot["amount"]) }
@@ -145,7 +145,8 @@ impl Replay {
         } else {
             self.notes[&decoded(&vector["key"])].clone()
         };
-        let (order, next) = seed.order(&chain, note.head, terms, decoded(&vector["salt"]));
+        let (order, next) =
+            seed.order(&chain, self.rules.key_kind(), note.head, terms, decoded(&vector["salt"]));
         assert_eq!(encoded(&order.pad), vector["pad"]);
         assert_eq!(encoded(&order.digest()), vector["digest"]);
         let leg = Leg { signed: keys.sign(&chain, order, out), balances: note.balances };
@@ -238,6 +239,7 @@ fn genesis_its_state_root_and_the_chain_id_match_the_vectors() {
             exit_delay: number(&vector["exit_delay"]),
         },
         governor: None,
+        third_rules: false,
     };
     assert_eq!(genesis.check(), Ok(()));
     assert_eq!(genesis.encode(), bytes(&vector["file"]));

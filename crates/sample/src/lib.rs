@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{
     Action, Aged, ChainId, CheckedAction, Fee, Genesis, Governor, InboxEntry, LedgerParams,
-    RollupState, Rules, SigningKey, Token, UnsealingKey, Witness, hash_of,
+    RollupState, Rules, RulesVersion, SigningKey, Token, UnsealingKey, Witness, hash_of,
 };
 
 pub use self::owner::{Held, Owner};
@@ -40,6 +40,7 @@ pub fn genesis(aged: Aged, scratch_dir: &Path) -> std::io::Result<Genesis> {
             exit_delay: 10_000,
         },
         governor: Some(Governor([2, 3, 4].map(|n| SigningKey::from_bytes(&[n; 32]).public()))),
+        third_rules: false,
     })
 }
 
@@ -101,11 +102,22 @@ impl Sample {
 
     /// As [`Self::new`], with its files, 28 bytes a nullifier, under `dir` until it is dropped.
     pub fn new_in(dir: &Path, seed: u64, aged: u64, notes: usize) -> Result<Self, Error> {
+        Self::under(RulesVersion::Second, dir, seed, aged, notes)
+    }
+
+    /// As [`Self::new_in`], under this version of the rules and with its kind of key.
+    pub fn under(
+        version: RulesVersion,
+        dir: &Path,
+        seed: u64,
+        aged: u64,
+        notes: usize,
+    ) -> Result<Self, Error> {
         let mut rng = StdRng::seed_from_u64(seed);
         let operator = SigningKey::from_bytes(&rng.random());
         let fee = Fee::new(FLAT_FEE).expect("a small fee");
         let rules = Rules {
-            version: veil_protocol::RulesVersion::Second,
+            version,
             chain: ChainId(hash_of("veil/sample", &seed)),
             fee,
             operator: operator.public(),
@@ -137,6 +149,13 @@ impl Sample {
             rng,
             settled,
         })
+    }
+
+    /// Goes on under another version of the rules. Its notes keep their keys until they are spent.
+    pub fn upgrade(&mut self, version: RulesVersion) {
+        let rules = Rules { version, ..*self.trees.rules() };
+        self.trees.set_rules(rules);
+        self.owner.set_rules(rules);
     }
 
     /// Builds the next batch, one ledger block after the last.

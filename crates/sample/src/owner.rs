@@ -60,6 +60,11 @@ impl Owner {
         Self { assets, ..self }
     }
 
+    /// From now on it pays the fee of `rules`, and gives new notes their kind of key.
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.rules = rules;
+    }
+
     /// The key of the ledger account that makes the deposits, the `n`th of them with nonce `n`.
     pub fn account_key(&self) -> SigningKey {
         self.seed.account_key()
@@ -75,7 +80,7 @@ impl Owner {
 
         self.deposits += 1;
         let origin = Nullifier::of_deposit(&self.account, self.deposits, 0);
-        let keys = self.seed.deposit_keys(&self.rules.chain, &origin);
+        let keys = self.seed.deposit_keys(&self.rules.chain, self.rules.key_kind(), &origin);
         let deposit = Deposit { account: self.account, origin, lock: keys.lock(), balances };
         (deposit, Held { note: Note { head: keys.head(origin), balances }, keys })
     }
@@ -101,7 +106,7 @@ impl Owner {
 
     /// Moves a little of one asset, and some fee tokens, to a new note.
     pub fn split(&mut self, held: &Held) -> (Action, [Held; 2]) {
-        let keys = NoteKeys::from_material(self.rng.random());
+        let keys = NoteKeys::new(self.rules.key_kind(), self.rng.random());
         let empty = Held {
             note: Note { head: keys.head(Nullifier::MIN), balances: Balances::EMPTY },
             keys,
@@ -144,8 +149,13 @@ impl Owner {
         let terms = side.terms(&balances, self.expiry);
         let (_, next_balances) =
             terms.fill(&balances, side.fill()).expect("the terms fit the fill");
-        let (order, keys) =
-            self.seed.order(&self.rules.chain, head, terms, Salt(self.rng.random()));
+        let (order, keys) = self.seed.order(
+            &self.rules.chain,
+            self.rules.key_kind(),
+            head,
+            terms,
+            Salt(self.rng.random()),
+        );
         let leg = Leg { signed: held.keys.sign(&self.rules.chain, order, withdrawal), balances };
         (
             leg,

@@ -90,10 +90,14 @@ fn time_scan(rollup: &Rollup) {
 fn time_alternatives(rollup: &Rollup) {
     let (seed, leg, mut frontier) = (seed(0), leg(), Frontier::default());
     repeat("not chosen: expand a stored key for each leg", 2000, || {
-        NoteKeys::from_material([7; 32])
+        NoteKeys::new(rollup.key_kind(), [7; 32])
     });
     repeat("not chosen: trial-decrypt a leg, per seed", 100_000, || {
-        Change::decrypt(&leg.ciphertext, &seed.pad(rollup.chain(), &leg.key, &leg.salt))
+        Change::decrypt(
+            leg.key.kind(),
+            &leg.ciphertext,
+            &seed.pad(rollup.chain(), &leg.key, &leg.salt),
+        )
     });
     repeat("not chosen: hash each leg into the tree", 100_000, || frontier.push(leg.commitment));
 }
@@ -121,7 +125,7 @@ fn seed(owner: u32) -> Seed {
 fn deposit(rollup: &Rollup, seed: &Seed) -> (OwnedNote, Deposit) {
     let balances = Balances::of(1 << 40, &[(Asset(1), 1 << 40), (Asset(2), 1 << 40)]).unwrap();
     let account = seed.account_key().public();
-    let note = OwnedNote::to_deposit(seed, rollup.chain(), (&account, 0, 0), balances);
+    let note = OwnedNote::to_deposit(seed, rollup, (&account, 0, 0), balances);
     let deposit = Deposit { account, origin: note.origin, lock: note.keys.lock(), balances };
     (note, deposit)
 }

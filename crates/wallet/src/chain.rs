@@ -31,13 +31,14 @@ pub fn sign_chain(
         return Err(Flaw::Links);
     }
     let (mut keys, mut origin, mark) = (note.keys.clone(), note.origin, Mark::ordering(&order));
+    let kind = rollup.key_kind();
     for index in 0..links {
         let (head, terms) = (keys.head(origin), chain.terms(index, flat_fee)?);
         let salt = match index {
             0 => mark.salt(seed, &head.key),
             _ => mark.link_salt(seed, &head.key),
         };
-        let (order, next) = seed.order(rollup.chain(), head, terms, salt);
+        let (order, next) = seed.order(rollup.chain(), kind, head, terms, salt);
         let pad = order.pad;
         chain.last = order.next;
         let signature = keys.sign(rollup.chain(), order, None).signature;

@@ -1,20 +1,21 @@
 //! A note together with the keys that spend it.
 
 use std::collections::BTreeMap;
-use std::io::{Read, Result as IoResult, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{
-    AccountId, Asset, Balances, ChainId, Change, Deposit, Note, NoteKeys, Nullifier, Origin,
-    PublicKey, Seed,
+    AccountId, Asset, Balances, ChainId, Change, Deposit, KeyKind, Note, NoteKeys, Nullifier,
+    Origin, PublicKey, Seed,
 };
+
+use crate::Rollup;
 
 /// Base units by asset. Several notes can hold more than 2^64 between them.
 pub type Totals = BTreeMap<Asset, u128>;
 
 /// A note that its holder can spend. The keys are kept expanded, which halves the cost of a leg.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct OwnedNote {
     /// Signs for the note.
     pub keys: NoteKeys,
@@ -28,19 +29,24 @@ impl OwnedNote {
     /// The `index`th note of the deposit that the owner's `account` makes with `nonce`.
     pub fn to_deposit(
         seed: &Seed,
-        chain: &ChainId,
+        rollup: &Rollup,
         (account, nonce, index): (&AccountId, u64, u32),
         balances: Balances,
     ) -> Self {
         let origin = Nullifier::of_deposit(account, nonce, index);
-        Self { keys: seed.deposit_keys(chain, &origin), origin, balances }
+        Self {
+            keys: seed.deposit_keys(rollup.chain(), rollup.key_kind(), &origin),
+            origin,
+            balances,
+        }
     }
 
     /// The note that `deposit` made, if its keys come from `seed`.
     pub fn deposited(seed: &Seed, chain: &ChainId, deposit: &Deposit) -> Option<Self> {
         let Deposit { origin, balances, lock, .. } = *deposit;
-        let keys = seed.deposit_keys(chain, &origin);
-        (keys.lock() == lock).then_some(Self { keys, origin, balances })
+        let kinds = [KeyKind::Schnorr, KeyKind::Ed25519].into_iter();
+        let mut keys = kinds.map(|kind| seed.deposit_keys(chain, kind, &origin));
+        keys.find(|keys| keys.lock() == lock).map(|keys| Self { keys, origin, balances })
     }
 
     /// The note that `leg` made out of one that held `before`, if its keys come from `seed`.
@@ -50,11 +56,11 @@ impl OwnedNote {
         before: &Balances,
         leg: &ScanLeg,
     ) -> Option<(Self, Change)> {
-        let change = Change::decrypt(&leg.ciphertext, &seed.pad(chain, &leg.key, &leg.salt))?;
-        let balances = change.apply(before).ok()?;
-        let keys = seed.successor_keys(chain, &leg.key, &leg.salt);
-        let note = Self { keys, origin: Nullifier::of_key(&leg.key), balances };
-        (note.note().commitment() == leg.commitment).then_some((note, change))
+        let change = decrypt(seed, chain, leg)?;
+        let (origin, balances) = (Nullifier::of_key(&leg.key), change.apply(before).ok()?);
+        let mut keys = seed.possible_successors(chain, &leg.key, &leg.salt);
+        let keys = keys.find(|keys| keys.lock().commit(&origin, &balances) == leg.commitment)?;
+        Some((Self { keys, origin, balances }, change))
     }
 
     /// The one-time key, which is posted when the note is spent.
@@ -78,6 +84,18 @@ impl OwnedNote {
     }
 }
 
+/// Whether both `legs` of an action are `seed`'s, as in a split or a merge. A short leg decrypts to
+/// some change under any pad, but two changes mirror each other only under the right ones.
+pub(crate) fn are_both_own(seed: &Seed, chain: &ChainId, legs: &[ScanLeg]) -> bool {
+    let [first, second] = legs else { return false };
+    let changes = decrypt(seed, chain, first).zip(decrypt(seed, chain, second));
+    changes.is_some_and(|(first, second)| (first.give, first.get) == (second.get, second.give))
+}
+
+fn decrypt(seed: &Seed, chain: &ChainId, leg: &ScanLeg) -> Option<Change> {
+    Change::decrypt(leg.key.kind(), &leg.ciphertext, &seed.pad(chain, &leg.key, &leg.salt))
+}
+
 /// Adds up what `notes` hold.
 pub fn totals<'a>(notes: impl IntoIterator<Item = &'a OwnedNote>) -> Totals {
     let mut totals = Totals::new();
@@ -85,17 +103,4 @@ pub fn totals<'a>(notes: impl IntoIterator<Item = &'a OwnedNote>) -> Totals {
         *totals.entry(slot.asset).or_default() += u128::from(slot.amount);
     }
     totals
-}
-
-impl BorshSerialize for OwnedNote {
-    fn serialize<W: Write>(&self, writer: &mut W) -> IoResult<()> {
-        (self.keys.material(), self.origin, self.balances).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for OwnedNote {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> IoResult<Self> {
-        let (material, origin, balances) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { keys: NoteKeys::from_material(material), origin, balances })
-    }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use veil_api::ledger::{LedgerClient, LedgerError, LedgerStatus};
 use veil_protocol::{
-    Asset, ChainId, Charter, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, Nullifier, Receipt,
-    SealingKey, Slot, Token,
+    Asset, ChainId, Charter, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, KeyKind, Nullifier,
+    Receipt, SealingKey, Slot, Token,
 };
 
 use crate::amount::{AmountError, format_amount, parse_amount};
@@ -27,6 +27,7 @@ pub struct Rollup {
 struct Terms {
     charter: Arc<Charter>,
     fee: Fee,
+    key_kind: KeyKind,
 }
 
 /// A receipt that the operator signed. Both sides of a trade can share one check.
@@ -80,7 +81,11 @@ impl Rollup {
     pub fn new(genesis: Genesis) -> Self {
         let charter = Arc::new(Charter::at_genesis(&genesis));
         let (chain, tokens) = (*charter.chain(), genesis.tokens[..].into());
-        let terms = Arc::new(ArcSwap::from_pointee(Terms { charter, fee: genesis.fee }));
+        let terms = Arc::new(ArcSwap::from_pointee(Terms {
+            fee: genesis.fee,
+            key_kind: charter.genesis_rules.key_kind(),
+            charter,
+        }));
         Self { genesis: genesis.into(), chain, tokens, terms }
     }
 
@@ -123,6 +128,11 @@ impl Rollup {
     /// The flat fee of an action.
     pub fn flat_fee(&self) -> Fee {
         self.terms.load().fee
+    }
+
+    /// The kind of key that a new note gets.
+    pub fn key_kind(&self) -> KeyKind {
+        self.terms.load().key_kind
     }
 
     /// The flat fee that the action behind `receipt` paid.
@@ -215,7 +225,8 @@ impl Rollup {
 
 impl Terms {
     fn of(status: &LedgerStatus) -> Self {
-        Self { charter: status.charter.clone(), fee: status.rules().fee }
+        let rules = status.rules();
+        Self { charter: status.charter.clone(), fee: rules.fee, key_kind: rules.key_kind() }
     }
 }
 

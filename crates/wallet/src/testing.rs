@@ -53,6 +53,7 @@ impl Operator {
                 exit_delay: 100,
             },
             governor: None,
+            third_rules: false,
         };
         let (batches, leaves, live, spent) = Default::default();
         Self { rollup: Rollup::new(genesis), batches, leaves, key, unsealing, live, spent }
@@ -63,7 +64,7 @@ impl Operator {
         let balances = Balances::of(fee_tokens, &others).unwrap();
         let account = seed.account_key().public();
         let name = (&account, self.batches.len() as u64, 0);
-        let note = OwnedNote::to_deposit(seed, self.rollup.chain(), name, balances);
+        let note = OwnedNote::to_deposit(seed, &self.rollup, name, balances);
         let deposit = Deposit { account, origin: note.origin, lock: note.keys.lock(), balances };
         self.next_batch().deposits.push(deposit);
         self.append(deposit.commitment());

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    Asset, Balances, Breach, Fee, Lock, NoteHead, Nullifier, Order, Origin, Pad, Price, PublicKey,
-    Salt, Secret, Signature, SignedOrder, SlotIndex, Terms,
+    Asset, Balances, Breach, Fee, Lock, NoteHead, NoteSignature, Nullifier, Order, Origin, Pad,
+    Price, PublicKey, Salt, Secret, SignedOrder, SlotIndex, Terms,
 };
 
 use super::{Flaw, LimitOrder, Side};
@@ -14,7 +14,7 @@ pub const LINKS_MAX: usize = 2048;
 /// The most that one trader's open orders may weigh together.
 pub const TRADER_WEIGHT_MAX: usize = 1 << 17;
 
-/// An order's share of an exchange's memory, in links of 152 bytes. Its other fields take about six.
+/// An order's share of an exchange's memory, in links. Its other fields take about six.
 pub fn weight_of(links: usize) -> usize {
     6 + links
 }
@@ -26,7 +26,7 @@ pub struct OrderLink {
     pub secret: Secret,
     pub pad: Pad,
     pub salt: Salt,
-    pub signature: Signature,
+    pub signature: NoteSignature,
 }
 
 /// A limit order on one note. The first link spends that note, and each other link spends the

@@ -78,7 +78,7 @@ fn after_a_thousand_fills_while_away_one_command_withdraws_everything() {
         let balances = Balances::of(100_000, &[(market.quote, 7000)]).unwrap();
         // The account's first transaction was the faucet's.
         let deposit = (&seed.account_key().public(), 1, 0);
-        let mut note = OwnedNote::to_deposit(&seed, rollup.chain(), deposit, balances);
+        let mut note = OwnedNote::to_deposit(&seed, &rollup, deposit, balances);
         let (price, kind) = (rollup.price("7", market).unwrap(), Kind::ImmediateOrCancel);
         let order = LimitOrder { market, side: Side::Buy, size: 1, price, kind, expiry: 1 << 20 };
         let sign = |note: &OwnedNote| {

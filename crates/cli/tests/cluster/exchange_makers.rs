@@ -39,7 +39,7 @@ impl<'a> Maker<'a> {
         let balances = Balances::of(100_000, &[(market.base, 1000)]).unwrap();
         // The account's first transaction was the faucet's.
         let deposit = (&seed.account_key().public(), 1, 0);
-        let note = OwnedNote::to_deposit(&seed, rollup.chain(), deposit, balances);
+        let note = OwnedNote::to_deposit(&seed, &rollup, deposit, balances);
         Self { cluster, runtime, rollup, seed, note, market }
     }
 

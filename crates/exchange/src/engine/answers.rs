@@ -38,7 +38,8 @@ impl Engine {
         let (mut amounts, mut after) = (made.deal.fills[side], made.deal.after[side]);
         let (receipt, leg) = (receipted.receipt.clone(), receipted.legs[side ^ made.first]);
         // The second leg pays the rest of whatever the flat fee is when the match arrives.
-        if let Some(change) = Change::decrypt(&leg.ciphertext, &sent.signed.order.pad)
+        if let Some(change) =
+            Change::decrypt(leg.key.kind(), &leg.ciphertext, &sent.signed.order.pad)
             && change.fee != amounts.fee
             && let Ok(balances) = change.apply(&sent.balances)
         {
@@ -86,7 +87,7 @@ impl Engine {
         // One order's many bad links are not each worth a check.
         if made.orders.iter().all(|serial| self.book[*serial].ending.is_none()) {
             let makers = &made.legs[MAKER].signed;
-            let is_good = makers.order.head.key.is_strong() && makers.is_signed(&self.chain);
+            let is_good = makers.is_signed(&self.chain);
             self.end(made.orders[if is_good { TAKER } else { MAKER }], Ending::Refused(refusal));
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Ending, Fill, Report};
 use veil_chain::persistent::Map;
-use veil_protocol::{PublicKey, Signature};
+use veil_protocol::{NoteSignature, PublicKey};
 
 use super::by_key::ByKey;
 use super::command::OrderKey;
@@ -22,7 +22,7 @@ pub struct EndedOrder {
     pub report: Report,
     pub fills: Vec<Fill>,
     /// That of its last chain's first link, which tells a repeated renewal.
-    pub signature: Option<Signature>,
+    pub signature: Option<NoteSignature>,
     /// Its deadline, for as long as a renewal may reopen it.
     pub renewable_until: Option<u64>,
     /// These two carry over to a renewal.

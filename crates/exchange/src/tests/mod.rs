@@ -80,7 +80,7 @@ impl World {
         let (seed, id) = (seed(trader), self.notes.len() as u64);
         let balances = Balances::of(FUNDS, &[1, 2, 3].map(|asset| (Asset(asset), FUNDS))).unwrap();
         let name = (&PublicKey([trader; 32]), id, 0);
-        let note = OwnedNote::to_deposit(&seed, self.rollup.chain(), name, balances);
+        let note = OwnedNote::to_deposit(&seed, &self.rollup, name, balances);
         self.live.insert(note.note().commitment());
         let chain = sign_chain(&seed, &self.rollup, &note, order, links).unwrap();
         self.notes.push(note);

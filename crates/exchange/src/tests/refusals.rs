@@ -80,7 +80,7 @@ fn a_badly_signed_later_link_ends_only_its_own_order() {
     let mut world = World::new();
     world.has_forgeries = true;
     let mut placement = world.sign(1, sell(10, 9), 4);
-    placement.chain.links[1].signature.scalar[0] ^= 1;
+    placement.chain.links[1].salt.0[0] ^= 1;
     let forged = world.hand_in(1, placement).unwrap();
     world.trade(2, sell(10, 10));
     let takers = [3, 4].map(|trader| world.trade(trader, buy(2, 10)));

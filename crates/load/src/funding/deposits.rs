@@ -2,9 +2,9 @@
 
 use rayon::prelude::*;
 use veil_chain::{Call, NewNote, Transaction};
-use veil_protocol::{Asset, Balances, ChainId, Note, SLOTS, Seed};
+use veil_protocol::{Asset, Balances, Note, SLOTS, Seed};
 use veil_wallet::planner::deposit_layout;
-use veil_wallet::{OwnedNote, Phrase, Purse};
+use veil_wallet::{OwnedNote, Phrase, Purse, Rollup};
 
 use crate::tokens::Tokens;
 use crate::workload::Funding;
@@ -30,13 +30,13 @@ pub(crate) struct Deposits {
 
 impl Deposits {
     /// The phrases are new, so their accounts start at nonce 0.
-    pub fn sign(chain: &ChainId, tokens: &Tokens, phrases: &[Phrase], funding: &[Funding]) -> Self {
+    pub fn sign(rollup: &Rollup, tokens: &Tokens, phrases: &[Phrase], funding: &[Funding]) -> Self {
         let mut funds = vec![vec![(Asset::FEE, FEE_TOKENS)]; phrases.len()];
         for row in funding {
             funds[row.trader as usize].push((tokens.asset(row.token), row.amount));
         }
         let (transactions, purses): (Vec<_>, Vec<_>) = (phrases.par_iter().zip(funds))
-            .map(|(phrase, funds)| sign_one(chain, phrase.seed(), funds))
+            .map(|(phrase, funds)| sign_one(rollup, phrase.seed(), funds))
             .unzip();
         let notes = purses.par_iter().flat_map_iter(Purse::notes);
         let notes = notes.map(|owned| owned.note()).collect();
@@ -44,7 +44,7 @@ impl Deposits {
     }
 }
 
-fn sign_one(chain: &ChainId, seed: Seed, funds: Funds) -> (Vec<Transaction>, Purse) {
+fn sign_one(rollup: &Rollup, seed: Seed, funds: Funds) -> (Vec<Transaction>, Purse) {
     let key = seed.account_key();
     let layout: Vec<_> =
         rounds(funds).iter().flat_map(|round| deposit_layout(round, SLOTS)).collect();
@@ -55,7 +55,7 @@ fn sign_one(chain: &ChainId, seed: Seed, funds: Funds) -> (Vec<Transaction>, Pur
         let deposited = chunk.iter().zip(0..).map(|(funds, index)| {
             let note = OwnedNote::to_deposit(
                 &seed,
-                chain,
+                rollup,
                 (&key.public(), nonce + 1, index),
                 balances(funds),
             );
@@ -63,10 +63,10 @@ fn sign_one(chain: &ChainId, seed: Seed, funds: Funds) -> (Vec<Transaction>, Pur
             notes.push(note);
             deposited
         });
-        transactions.push(Transaction::sign(&key, chain, nonce, Call::Faucet(minted)));
+        transactions.push(Transaction::sign(&key, rollup.chain(), nonce, Call::Faucet(minted)));
         transactions.push(Transaction::sign(
             &key,
-            chain,
+            rollup.chain(),
             nonce + 1,
             Call::Deposit(deposited.collect()),
         ));
@@ -109,7 +109,8 @@ mod tests {
     fn a_wide_trader_deposits_everything_in_the_smallest_posts() {
         let mut funds: Funds = (0..=1000).map(|asset| (Asset(asset), 5)).collect();
         funds.extend([(Asset(1), 5), (Asset(2), u64::MAX), (Asset(2), u64::MAX)]);
-        let (transactions, purse) = sign_one(&ChainId([0; 32]), Seed::from_entropy(&[1]), funds);
+        let (transactions, purse) =
+            sign_one(&Rollup::new(veil_testkit::chain::genesis()), Seed::from_entropy(&[1]), funds);
         assert!(transactions.iter().all(|sent| sent.size() <= Limits::POST_BYTES.0.into()));
         let totals = purse.totals();
         assert_eq!(totals.len(), 1001);

@@ -83,6 +83,7 @@ impl FakeOperator {
                 exit_delay: 100,
             },
             governor: None,
+            third_rules: false,
         };
         let (settled, finals) = mpsc::channel();
         let state = State {

@@ -64,7 +64,10 @@ impl Operator {
         let items =
             Vec::from_iter(actions.iter().flat_map(|action| action.signed_items(&rules.chain)));
         let legs = self.witness.actions.iter().flat_map(Action::legs);
-        let signature_sum = SignatureSum::of(&items, legs.map(|leg| leg.signed.signature.scalar));
+        let signature_sum = SignatureSum::of(
+            &items,
+            legs.map(|leg| leg.signed.signature.ed25519().unwrap().scalar),
+        );
         let batch = Batch { parent: parent.root(), actions, signature_sum, ..batch };
         self.witness.statement = parent.advance(&rules, inbox, batch).unwrap();
         self.witness.nullifiers = set.witness();

@@ -132,7 +132,8 @@ fn s1_rejects_a_key_that_anyone_can_sign_for() {
     let operator = with_edited_action(true, |action, keys, chain| {
         let Action::Swap { legs: [giver, empty], .. } = action else { panic!("a split is a swap") };
         empty.signed.order.head.key = PublicKey(identity);
-        empty.signed.signature = Signature { point: identity, scalar: [0; 32] };
+        empty.signed.signature =
+            veil_protocol::NoteSignature::Ed25519(Signature { point: identity, scalar: [0; 32] });
         giver.signed.order.terms.counterparty = None;
         giver.signed = keys.sign(chain, giver.signed.order.clone(), None);
     });

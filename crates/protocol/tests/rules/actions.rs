@@ -11,15 +11,25 @@ fn legs_of(action: &mut Action) -> &mut [Leg; 2] {
 fn l11_l12_an_owner_rebuilds_the_successor_from_the_seed_and_the_post() {
     let (swap, chain) = (Swap::between(1, 2), rules().chain);
     let posted = swap.action().check(&rules()).unwrap().posted().legs()[0];
-    let change =
-        Change::decrypt(&posted.ciphertext, &swap.a.seed.pad(&chain, &posted.key, &posted.salt));
+    let change = Change::decrypt(
+        posted.key.kind(),
+        &posted.ciphertext,
+        &swap.a.seed.pad(&chain, &posted.key, &posted.salt),
+    );
     let balances = change.unwrap().apply(&swap.a.balances).unwrap();
     assert_eq!(balances, Balances::of(38, &[(GOLD, 70), (SILVER, 70)]).unwrap());
-    let head =
-        swap.a.seed.successor_keys(&chain, &posted.key, &posted.salt).head(posted.nullifier());
+    let head = swap
+        .a
+        .seed
+        .successor_keys(&chain, posted.key.kind(), &posted.key, &posted.salt)
+        .head(posted.nullifier());
     assert_eq!(Note { head, balances }.commitment(), posted.commitment);
     assert_eq!(
-        Change::decrypt(&posted.ciphertext, &swap.b.seed.pad(&chain, &posted.key, &posted.salt)),
+        Change::decrypt(
+            posted.key.kind(),
+            &posted.ciphertext,
+            &swap.b.seed.pad(&chain, &posted.key, &posted.salt)
+        ),
         None
     );
 }
@@ -203,7 +213,7 @@ fn s2_an_order_is_good_on_one_chain_and_one_note_only() {
 fn s2_one_bad_signature_does_not_spoil_the_actions_checked_with_it() {
     let mut actions: Vec<_> =
         (1..4).map(|owner| Swap::between(owner, owner + 10).action()).collect();
-    legs_of(&mut actions[1])[1].signed.signature.scalar[0] ^= 1;
+    legs_of(&mut actions[1])[1].signed.order.salt.0[0] ^= 1;
     let breaches: Vec<_> =
         Action::check_all(actions, &rules()).into_iter().map(Result::err).collect();
     assert_eq!(breaches, [None, Some(Breach::Unsigned), None]);

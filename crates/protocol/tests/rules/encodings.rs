@@ -39,7 +39,10 @@ fn a_change_survives_encryption_at_its_limits() {
             get: !amount,
             fee,
         };
-        assert_eq!(Change::decrypt(&change.encrypt(&pad), &pad), Some(change));
+        assert_eq!(
+            Change::decrypt(KeyKind::Ed25519, &change.encrypt(KeyKind::Ed25519, &pad), &pad),
+            Some(change)
+        );
     }
 }
 

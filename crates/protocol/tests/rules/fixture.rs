@@ -62,7 +62,7 @@ impl Side {
     pub fn leg(&self, withdrawal: Option<&Withdrawal>) -> Leg {
         let chain = rules().chain;
         let head = self.keys.head(Nullifier([7; 28]));
-        let (order, _) = self.seed.order(&chain, head, self.terms, Salt([3; 8]));
+        let (order, _) = self.seed.order(&chain, head.key.kind(), head, self.terms, Salt([3; 8]));
         Leg { signed: self.keys.sign(&chain, order, withdrawal), balances: self.balances }
     }
 }

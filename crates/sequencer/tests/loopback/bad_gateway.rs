@@ -29,7 +29,7 @@ fn bad_parcels(cluster: &mut Cluster, notes: &[Held; 2]) -> Vec<Parcel> {
         borsh::to_vec(&action).unwrap()
     };
     let spoilt = [
-        swap(|legs, _| legs[1].signed.signature.scalar[0] ^= 1),
+        swap(|legs, _| legs[1].signed.order.salt.0[0] ^= 1),
         swap(|_, fill| fill.give = u64::MAX),
         swap(|legs, _| legs[1] = legs[0].clone()),
         swap(|_, _| ())[..100].to_vec(),
@@ -89,7 +89,7 @@ fn broadcast_parcel(cluster: &mut Cluster, notes: &mut [Held; 2], is_signed: boo
         let mut action;
         (action, *notes) = cluster.owner.swap(&notes[0], &notes[1]);
         let Action::Swap { legs, .. } = &mut action else { unreachable!() };
-        legs[0].signed.signature.scalar[0] ^= u8::from(!is_signed && index == 2);
+        legs[0].signed.order.salt.0[0] ^= u8::from(!is_signed && index == 2);
         (Bytes::from(borsh::to_vec(&action).unwrap()), Request { index, ..Request::default() })
     };
     let (actions, requests) = (0..4).map(swap).unzip();

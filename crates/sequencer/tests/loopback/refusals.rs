@@ -52,7 +52,7 @@ async fn bad_actions_are_refused_one_by_one_and_leave_their_notes_spendable() {
         change(legs, first);
         Submission::from(action).encode()
     };
-    let unsigned = spoil(|legs, _| legs[1].signed.signature.scalar[0] ^= 1);
+    let unsigned = spoil(|legs, _| legs[1].signed.order.salt.0[0] ^= 1);
     let overdrawn = spoil(|_, fill| fill.give = u64::MAX);
     let truncated = unsigned[..100].to_vec();
     cluster.owner.expiry = 0;

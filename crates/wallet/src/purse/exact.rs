@@ -1,12 +1,12 @@
 //! Orders that leave the operator no choice of amounts.
 
 use veil_protocol::{
-    Asset, Balances, Breach, ChainId, Fee, Fill, Height, Nullifier, Price, Salt, Seed, Slot,
-    SlotIndex, Terms, Withdrawal,
+    Asset, Balances, Breach, Fee, Fill, Height, Nullifier, Price, Salt, Seed, Slot, SlotIndex,
+    Terms, Withdrawal,
 };
 
 use super::Draft;
-use crate::{Mark, OwnedNote};
+use crate::{Mark, OwnedNote, Rollup};
 
 /// Exactly what one leg is to do.
 #[derive(Clone, Copy)]
@@ -35,14 +35,15 @@ pub fn slot_for(balances: &Balances, asset: Asset) -> Option<SlotIndex> {
 
 impl Exact {
     /// Drafts a leg on `note`. An empty one is taken to be in no tree.
-    pub fn draft(&self, seed: &Seed, chain: &ChainId, note: &OwnedNote) -> Result<Drafted, Breach> {
+    pub fn draft(&self, seed: &Seed, rollup: &Rollup, note: &OwnedNote) -> Result<Drafted, Breach> {
         let amount = |funds: Option<Slot>| funds.map_or(0, |funds| funds.amount);
         let fill = Fill { give: amount(self.give), get: amount(self.get), fee: self.fee };
         let terms = self.terms(note, fill)?;
         let (_, balances) = terms.fill(&note.balances, fill)?;
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
         let salt = self.mark.map_or_else(|| Salt(rand::random()), |it| it.salt(seed, &note.key()));
-        let (order, keys) = seed.order(chain, note.keys.head(note.origin), terms, salt);
+        let (order, keys) =
+            seed.order(rollup.chain(), rollup.key_kind(), note.keys.head(note.origin), terms, salt);
         let draft = Draft {
             keys: note.keys.clone(),
             order,

@@ -253,8 +253,7 @@ impl Purse {
     ) -> Result<Prepared<(Ticket, Draft, Fill)>, PurseError> {
         self.prepare(rollup, need_of(&exact), expiry, |purse, index| {
             let note = &purse.notes()[index];
-            let Drafted { draft, fill, successor } =
-                exact.draft(&purse.seed, rollup.chain(), note)?;
+            let Drafted { draft, fill, successor } = exact.draft(&purse.seed, rollup, note)?;
             Ok((purse.ahead.spend([(note.key(), successor)]), draft, fill))
         })
     }
@@ -294,7 +293,7 @@ impl Purse {
         expiry: Height,
     ) -> Result<(Outgoing, [PublicKey; 2]), PurseError> {
         let from = &self.notes()[step.from];
-        let to = &step.to.map_or_else(empty_note, |index| self.notes()[index].clone());
+        let to = &step.to.map_or_else(|| empty_note(rollup), |index| self.notes()[index].clone());
         let from_pays = Fee::new(step.from_pays).ok_or(Breach::FeeTooHigh)?;
         let to_pays = from_pays.rest_of(rollup.flat_fee()).ok_or(Breach::FeeTooHigh)?;
         let send = step.send.map(|(asset, amount)| Slot { asset, amount });
@@ -302,7 +301,7 @@ impl Purse {
         let draft = |note, give, get, fee, other: &OwnedNote, mark| {
             let counterparty = Some(other.nullifier());
             let exact = Exact { give, get, fee, expiry, counterparty, withdrawal: None, mark };
-            exact.draft(&self.seed, rollup.chain(), note)
+            exact.draft(&self.seed, rollup, note)
         };
         let first = draft(from, send, None, from_pays, to, marks[0])?;
         let second = draft(to, None, send, to_pays, from, marks[1])?;
@@ -333,8 +332,8 @@ impl Prepared<Outgoing> {
 }
 
 /// The note that a split spends. Recovery needs only its posted key, so its secrets are random.
-fn empty_note() -> OwnedNote {
-    let keys = NoteKeys::from_material(rand::random());
+fn empty_note(rollup: &Rollup) -> OwnedNote {
+    let keys = NoteKeys::new(rollup.key_kind(), rand::random());
     OwnedNote { keys, origin: Nullifier(rand::random()), balances: Balances::EMPTY }
 }
 

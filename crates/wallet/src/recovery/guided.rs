@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use veil_api::guide::{Attestation, GUIDED_NULLIFIERS_MAX, Leaves};
-use veil_api::ledger::{BatchHead, Excerpt, Item, ProvenExcerpt, ScanLeg, Summary};
-use veil_protocol::{ChainId, Change, Nullifier, Seed};
+use veil_api::ledger::{BatchHead, Excerpt, Item, ProvenExcerpt, Summary};
+use veil_protocol::{ChainId, Nullifier, Seed};
 
+use crate::note::are_both_own;
 use crate::{BadAnswer, OwnedNote};
 
 /// An owner with more items than this, and [`ITEMS_A_BATCH`] more for each batch that they span, is
@@ -59,7 +60,8 @@ impl<G: Guide> Inquiry<'_, G> {
         let (mut to_ask, mut news) = (notes, deposits);
         loop {
             for excerpt in news {
-                to_ask.extend(excerpt.items.iter().flat_map(|(_, item)| self.notes_made_by(item)));
+                let made = |(_, item): &(_, Item)| self.notes_made_by(item, &asked);
+                to_ask.extend(excerpt.items.iter().flat_map(made));
                 items += excerpt.items.len();
                 findings.add(excerpt);
             }
@@ -96,7 +98,7 @@ impl<G: Guide> Inquiry<'_, G> {
     }
 
     /// Keys do not depend on balances, so items can be followed in any order.
-    fn notes_made_by(&self, item: &Item) -> Vec<Nullifier> {
+    fn notes_made_by(&self, item: &Item, own: &HashSet<Nullifier>) -> Vec<Nullifier> {
         let Self { seed, chain, .. } = *self;
         match item {
             Item::Deposit { deposit, .. } => OwnedNote::deposited(seed, chain, deposit)
@@ -104,22 +106,22 @@ impl<G: Guide> Inquiry<'_, G> {
                 .map(OwnedNote::nullifier)
                 .collect(),
             Item::Exit { .. } => Vec::new(),
-            Item::Action { action, .. } => (action.legs().iter().filter(|leg| self.is_own(leg)))
-                .map(|leg| {
-                    Nullifier::of_key(&seed.successor_keys(chain, &leg.key, &leg.salt).key())
-                })
-                .collect(),
+            Item::Action { action, .. } => {
+                let both = are_both_own(seed, chain, action.legs());
+                (action.legs().iter())
+                    .filter(|leg| both || own.contains(&Nullifier::of_key(&leg.key)))
+                    .flat_map(|leg| seed.possible_successors(chain, &leg.key, &leg.salt))
+                    .map(|keys| Nullifier::of_key(&keys.key()))
+                    .collect()
+            }
         }
     }
 
-    /// The number of legs in `excerpts` that a scan must follow.
+    /// The number of legs in `excerpts` that a scan must follow. Each action has one or two.
     pub fn own_legs(&self, excerpts: &[Excerpt]) -> usize {
         let items = excerpts.iter().flat_map(|excerpt| &excerpt.items);
-        items.flat_map(|(_, item)| item.legs()).filter(|leg| self.is_own(leg)).count()
-    }
-
-    fn is_own(&self, leg: &ScanLeg) -> bool {
-        Change::decrypt(&leg.ciphertext, &self.seed.pad(self.chain, &leg.key, &leg.salt)).is_some()
+        let actions = items.map(|(_, item)| item.legs()).filter(|legs| !legs.is_empty());
+        actions.map(|legs| 1 + usize::from(are_both_own(self.seed, self.chain, legs))).sum()
     }
 }
 

@@ -113,7 +113,7 @@ fn a_chain_of_orders_is_followed_through_partial_fills_of_any_size() {
     };
     for give in [7, 31, 2] {
         let salt = Salt([give as u8; 8]);
-        let (order, keys) = seed(1).order(&chain, note.note().head, terms, salt);
+        let (order, keys) = seed(1).order(&chain, note.key().kind(), note.note().head, terms, salt);
         let leg = Leg { signed: note.keys.sign(&chain, order, None), balances: note.balances };
         let first = Fill { give, get: 2 * give, fee: Fee::new(12).unwrap() };
         let balances = leg.fill(first).unwrap().successor;
@@ -150,11 +150,10 @@ fn a_paid_exit_takes_a_note_away_and_a_waiting_or_void_one_does_not() {
 #[test]
 fn a_deposit_is_found_by_what_became_final_and_only_under_the_owners_keys() {
     let mut operator = Operator::new();
-    let chain = *operator.rollup.chain();
     // A reorg dropped this one, and its nonce then paid for another.
     let account = seed(1).account_key().public();
     let dropped = Balances::of(999, &[]).unwrap();
-    let dropped = OwnedNote::to_deposit(&seed(1), &chain, (&account, 0, 0), dropped);
+    let dropped = OwnedNote::to_deposit(&seed(1), &operator.rollup, (&account, 0, 0), dropped);
     let kept = operator.deposit(&seed(1), 5, &[]);
     assert_eq!(dropped.origin, kept.origin);
     operator.deposit(&seed(2), 7, &[]);

@@ -94,7 +94,7 @@ impl Wallet {
             is_demand |= !keys.is_empty();
             // Whatever else is sent. A claim, a repeat or a refused exit makes no inbox entry.
             if self.is_time_to_prod(view) {
-                keys.push(NoteKeys::from_material(rand::random()));
+                keys.push(NoteKeys::new(self.rollup().key_kind(), rand::random()));
             }
             calls.extend(self.revocations(&keys, &view.ledger.settings.limits));
         }
@@ -158,8 +158,11 @@ impl Wallet {
             let salt = Mark::Order.link_salt(&self.seed, &key);
             self.state.signatures.add_chain(key, salt, (LINKS_MAX, Mark::Order), view.height());
         }
-        let chain = self.connection.rollup.chain();
-        self.state.signatures.take_successors(&self.seed, chain, ROUND_REVOCATIONS)
+        self.state.signatures.take_successors(
+            &self.seed,
+            &self.connection.rollup,
+            ROUND_REVOCATIONS,
+        )
     }
 
     /// A deposit that still waits counts as funds, because an order can be signed on it too.

@@ -6,15 +6,14 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::timeout;
 use veil_api::gateway::Spend;
-use veil_api::ledger::{Excerpt, Item, ScanLeg};
+use veil_api::ledger::{Excerpt, Item, ScanAction, ScanLeg};
 use veil_chain::Header;
-use veil_protocol::{
-    Change, Height, Nullifier, PostedAction, PostedLeg, Receipt, ReceiptLeg, Withdrawal,
-};
+use veil_protocol::{Height, Nullifier, PostedAction, Receipt, ReceiptLeg, Withdrawal};
 
 use super::connection::ask;
 use super::sync::View;
 use super::{Error, Notice, Status, Wallet};
+use crate::note::are_both_own;
 use crate::{BadAnswer, Event, OwnedNote};
 
 /// Another device may trade faster than one lookup a step can follow.
@@ -213,13 +212,13 @@ impl Wallet {
         });
         // An own leg on an unknown note is a split, or a merge with a note that is yet to be found.
         // Only in the earliest action can it not be the second.
-        let is_unfound = |leg: &PostedLeg| {
-            let pad = self.seed.pad(self.rollup().chain(), &leg.key, &leg.salt);
-            !view.holds(&leg.nullifier()) && Change::decrypt(&leg.ciphertext, &pad).is_some()
+        let has_unfound = |posted: &PostedAction| {
+            posted.legs().iter().any(|leg| !view.holds(&leg.nullifier()))
+                && are_both_own(&self.seed, self.rollup().chain(), ScanAction::from(posted).legs())
         };
         let mut actions = BTreeMap::from_iter(by_place).into_values();
         let earliest = actions.next();
-        let clear = actions.filter(|(_, posted)| !posted.legs().iter().any(is_unfound));
+        let clear = actions.filter(|(_, posted)| !has_unfound(posted));
         Ok(earliest.into_iter().chain(clear).collect())
     }
 }

@@ -195,8 +195,8 @@ impl Wallet {
         // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(excerpt.head.number, Some(excerpt));
         let trail = self.settled.take_trail();
-        let (chain, signatures) = (self.connection.rollup.chain(), &mut self.state.signatures);
-        trail.iter().for_each(|step| signatures.follow(&self.seed, chain, &step.leg));
+        let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);
+        trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));
         let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
         exits.for_each(|exit| signatures.forget(&exit.id));
         self.witness(trail, &events, None);

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::ScanLeg;
-use veil_protocol::{ChainId, Height, NoteKeys, Nullifier, PublicKey, Salt, Seed};
+use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, PublicKey, Salt, Seed};
 
 use super::Wallet;
 use super::sync::View;
-use crate::{Activity, Mark};
+use crate::{Activity, Mark, Rollup};
 
 /// An exit from the phrase alone waits this long for unknown signatures to expire.
 pub(super) const SHORT_LIFETIME: Duration = Duration::from_hours(1);
@@ -34,6 +34,17 @@ struct Signed {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Signatures(BTreeMap<Nullifier, Vec<Signed>>);
 
+impl Signed {
+    /// The keys that its first link may lead to. Only a chain's very first link can change the kind
+    /// of key, and only once the chain takes the new kind.
+    fn first_successors(&self, seed: &Seed, rollup: &Rollup) -> impl Iterator<Item = NoteKeys> {
+        let Self { key, salt, mark, .. } = self;
+        let may_change =
+            rollup.key_kind() == KeyKind::Schnorr && *salt != mark.link_salt(seed, key);
+        seed.possible_successors(rollup.chain(), key, salt).take(1 + usize::from(may_change))
+    }
+}
+
 impl Signatures {
     pub fn add_leg(&mut self, key: PublicKey, salt: Salt, expiry: Height) {
         self.add_chain(key, salt, (1, Mark::Order), expiry);
@@ -51,17 +62,14 @@ impl Signatures {
     }
 
     /// `leg` has settled. All else on its note is void, and its own chain is one link shorter.
-    pub fn follow(&mut self, seed: &Seed, chain: &ChainId, leg: &ScanLeg) {
+    pub fn follow(&mut self, seed: &Seed, rollup: &Rollup, leg: &ScanLeg) {
         let on_note = self.0.remove(&Nullifier::of_key(&leg.key)).unwrap_or_default();
         for rest in on_note.iter().filter(|signed| signed.salt == leg.salt && signed.links > 1) {
-            let key = seed.successor_keys(chain, &leg.key, &leg.salt).key();
-            let (salt, links) = (rest.mark.link_salt(seed, &key), rest.links - 1);
-            self.0.entry(Nullifier::of_key(&key)).or_default().push(Signed {
-                key,
-                salt,
-                links,
-                ..*rest
-            });
+            for key in rest.first_successors(seed, rollup).map(|keys| keys.key()) {
+                let (salt, links) = (rest.mark.link_salt(seed, &key), rest.links - 1);
+                let rest = Signed { key, salt, links, ..*rest };
+                self.0.entry(Nullifier::of_key(&key)).or_default().push(rest);
+            }
         }
     }
 
@@ -82,7 +90,7 @@ impl Signatures {
     pub fn take_successors(
         &mut self,
         seed: &Seed,
-        chain: &ChainId,
+        rollup: &Rollup,
         enough: usize,
     ) -> Vec<NoteKeys> {
         let mut successors = Vec::new();
@@ -90,12 +98,14 @@ impl Signatures {
             if successors.len() >= enough {
                 break;
             }
-            let first = seed.successor_keys(chain, &signed.key, &signed.salt);
             let next = |keys: &NoteKeys| {
-                let key = keys.key();
-                Some(seed.successor_keys(chain, &key, &signed.mark.link_salt(seed, &key)))
+                let (key, salt) = (keys.key(), signed.mark.link_salt(seed, &keys.key()));
+                Some(seed.successor_keys(rollup.chain(), key.kind(), &key, &salt))
             };
-            successors.extend(std::iter::successors(Some(first), next).take(signed.links as usize));
+            for first in signed.first_successors(seed, rollup) {
+                successors
+                    .extend(std::iter::successors(Some(first), next).take(signed.links as usize));
+            }
             signed.is_revoked = true;
         }
         successors
@@ -131,8 +141,9 @@ impl Wallet {
                 false => self.state.signatures.expiry_of(leg).is_none_or(|until| until > soon),
             };
             if is_unforeseen {
-                let successor = seed.successor_keys(self.rollup().chain(), &leg.key, &leg.salt);
-                unfit.insert(Nullifier::of_key(&successor.key()));
+                let successors =
+                    seed.possible_successors(self.rollup().chain(), &leg.key, &leg.salt);
+                unfit.extend(successors.map(|keys| Nullifier::of_key(&keys.key())));
             }
         }
         unfit

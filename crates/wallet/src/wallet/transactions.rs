@@ -258,9 +258,14 @@ impl Wallet {
     }
 
     fn deposit_notes(&self, nonce: u64, call: &Call) -> Vec<OwnedNote> {
-        let (account, chain) = (self.account(), self.rollup().chain());
+        let account = self.account();
         let note = |(note, index): (&NewNote, _)| {
-            OwnedNote::to_deposit(&self.seed, chain, (&account, nonce, index), note.balances)
+            OwnedNote::to_deposit(
+                &self.seed,
+                self.rollup(),
+                (&account, nonce, index),
+                note.balances,
+            )
         };
         deposited(call).unwrap_or_default().iter().zip(0..).map(note).collect()
     }

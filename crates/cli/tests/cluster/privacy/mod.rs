@@ -100,7 +100,7 @@ async fn refusals(cluster: &Cluster, phrase: &str) -> String {
     let seed = phrase.parse::<Phrase>().unwrap().seed();
     let (payee, asset) = (seed.account_key().public(), ASSETS[0].0);
     let balances = Balances::of(100, &[(asset, REFUSED)]).unwrap();
-    let note = OwnedNote::to_deposit(&seed, rollup.chain(), (&payee, 1_000, 0), balances);
+    let note = OwnedNote::to_deposit(&seed, &rollup, (&payee, 1_000, 0), balances);
     let withdrawal = Withdrawal { asset, amount: REFUSED, payee };
     let prepared = Purse::new(seed, [note]).withdraw(&rollup, withdrawal, 1_000_000).unwrap();
     let unknown = prepared.then.submission;

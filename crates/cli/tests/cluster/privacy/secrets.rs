@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use futures::TryStreamExt;
 use veil_api::ledger::ScanBatch;
-use veil_protocol::{Balances, ChainId, NoteKeys, Nullifier, Seed, SigningKey, hash_of};
+use veil_protocol::{Balances, ChainId, KeyKind, NoteKeys, Nullifier, Seed, SigningKey, hash_of};
 use veil_wallet::{Activity, Checkpoint, Phrase, Rollup, Scanner};
 
 use super::needles::Needles;
@@ -59,7 +59,7 @@ impl Secrets {
         let opened: HashSet<_> = exits.map(|(exit, _)| exit.nullifier).collect();
         let mut add = |keys: NoteKeys, origin, deposited| {
             let head = keys.head(origin);
-            self.private.key("a note's key material", keys.material());
+            self.private.key("a note's key material", &*keys.material());
             self.private.elements("a note's id", &head.id());
             let locks = if deposited { &mut self.bridged } else { &mut self.private };
             locks.elements("a note's lock", &keys.lock().0);
@@ -68,12 +68,15 @@ impl Secrets {
             secrets.elements("a note's secret", &head.secret.0);
         };
         for deposit in batches.iter().flat_map(|batch| &batch.deposits) {
-            add(seed.deposit_keys(chain, &deposit.origin), deposit.origin, true);
+            for kind in [KeyKind::Ed25519, KeyKind::Schnorr] {
+                add(seed.deposit_keys(chain, kind, &deposit.origin), deposit.origin, true);
+            }
         }
         let legs = || batches.iter().flat_map(ScanBatch::legs);
         for leg in legs() {
             let origin = Nullifier::of_key(&leg.key);
-            add(seed.successor_keys(chain, &leg.key, &leg.salt), origin, false);
+            seed.possible_successors(chain, &leg.key, &leg.salt)
+                .for_each(|keys| add(keys, origin, false));
         }
         legs().for_each(|leg| {
             self.private.elements("a pad", &seed.pad(chain, &leg.key, &leg.salt).0)

@@ -134,8 +134,9 @@ pub fn signed_by_another_key() -> Forgery {
     let (scene, other) = (Scene::swap(), keys(66));
     let signature = other.sign(&rules().chain, scene.a.leg(None).signed.order, None).signature;
     let mut forgery = scene.forge();
-    (forgery.posted(0).key, forgery.posted(0).signature_point) = (other.key(), signature.point);
-    forgery.scalars[0] = signature.scalar;
+    (forgery.posted(0).key, forgery.posted(0).signature_point) =
+        (other.key(), signature.ed25519().unwrap().point);
+    forgery.scalars[0] = signature.ed25519().unwrap().scalar;
     forgery
 }
 

@@ -228,7 +228,12 @@ impl Scene {
     pub fn try_forge(&self) -> Option<Forgery> {
         let witness = self.witness();
         let assignment = Assignment::new(&Circuit::new(&witness.statement), &witness)?;
-        let scalars = self.action().legs().iter().map(|leg| leg.signed.signature.scalar).collect();
+        let scalars = self
+            .action()
+            .legs()
+            .iter()
+            .map(|leg| leg.signed.signature.ed25519().unwrap().scalar)
+            .collect();
         let mut forgery = Forgery { statement: witness.statement, assignment, scalars };
         (0..witness.inputs.len()).for_each(|leg| forgery.post(leg));
         Some(forgery)
@@ -246,7 +251,7 @@ fn blank(action: &Action) -> PostedAction {
         order: leg.signed.order.digest(),
         commitment: Digest::ZERO,
         ciphertext: Elements::ZERO,
-        signature_point: leg.signed.signature.point,
+        signature_point: leg.signed.signature.ed25519().unwrap().point,
     };
     match action {
         Action::Swap { legs, .. } => PostedAction::Swap(legs.each_ref().map(blank)),

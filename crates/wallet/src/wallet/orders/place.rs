@@ -227,7 +227,11 @@ impl Wallet {
         let chain =
             sign_chain(&self.seed, self.rollup(), &backed.note, backed.order, backed.links)?;
         let last = chain.links.last().expect("a chain has links");
-        let last = self.seed.successor_keys(self.rollup().chain(), &last.key, &last.salt).key();
+        let mut successors =
+            self.seed.possible_successors(self.rollup().chain(), &last.key, &last.salt);
+        let last =
+            successors.find(|keys| keys.lock() == chain.last).expect("the seed made it").key();
+        drop(successors);
         let keys = chain.links.iter().map(|link| link.key).chain([last]);
         let notes = keys.map(|key| Nullifier::of_key(&key)).collect();
         let (key, salt) = (backed.note.key(), chain.links[0].salt);

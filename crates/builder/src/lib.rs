@@ -1,1 +1,3 @@
 //! Builds the trees and witnesses of sealed batches, and settles them.
+
+pub mod recovery;

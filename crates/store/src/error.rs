@@ -29,6 +29,8 @@ pub enum Error {
     NoRoom { dir: PathBuf, wanted: u64, room: u64 },
     #[error("the nullifier root in genesis does not follow from its aged seed")]
     WrongAgedRoot,
+    #[error("the stored notes do not lead to the note root")]
+    WrongNotes,
     #[error("nullifier {0} is already spent")]
     AlreadySpent(Nullifier),
     #[error("nullifier {0} is not spent")]

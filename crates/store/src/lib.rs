@@ -6,11 +6,13 @@ pub mod aged;
 mod digest_bytes;
 mod error;
 mod file;
+pub mod full;
 mod key;
 mod notes;
 mod nullifiers;
 mod room;
 mod spent;
+mod subtrees;
 mod sweep;
 mod trees;
 

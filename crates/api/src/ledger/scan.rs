@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::Settlement;
 use veil_protocol::{
-    Batch, Ciphertext, Commitment, Deposit, Height, InboxEntry, PostedAction, PostedLeg, PublicKey,
-    QueuedExit, Salt, Withdrawal,
+    Batch, Ciphertext, Commitment, Deposit, Height, InboxEntry, Nullifier, PostedAction, PostedLeg,
+    PublicKey, QueuedExit, Salt, Withdrawal,
 };
 
 /// A final batch, as a recovery scan sees it.
@@ -69,6 +69,12 @@ impl ScanBatch {
     pub fn new_notes(&self) -> Vec<Commitment> {
         let deposits = self.deposits.iter().map(Deposit::commitment);
         deposits.chain(self.legs().map(|leg| leg.commitment)).collect()
+    }
+
+    /// The leaves that it adds to the nullifier tree.
+    pub fn new_nullifiers(&self) -> Vec<Nullifier> {
+        let paid = self.exits.iter().filter(|(_, paid)| *paid).map(|(exit, _)| exit.nullifier);
+        paid.chain(self.legs().map(|leg| Nullifier::of_key(&leg.key))).collect()
     }
 
     pub fn legs(&self) -> impl Iterator<Item = &ScanLeg> {

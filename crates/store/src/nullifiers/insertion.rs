@@ -91,7 +91,7 @@ impl NullifierSet {
         let (updated, filed) = rayon::join(change_tree, || self.spent.file(keys));
         updated.and(filed)?;
         self.root = self.tree.root(&*self.spent.shared.index.keys.file)?;
-        self.after_insertion()
+        Ok(())
     }
 
     /// Opens the leaf that holds or excludes each of `nullifiers`, and the one at `also`.

@@ -28,15 +28,11 @@ use crate::spent::open::{self, CHECKED_AT_START, Derived, Site};
 use crate::spent::{KeyFile, Manifest};
 use crate::{Checkpoint, Error, Location, NullifierReader, Seal, SpentSet};
 
-/// Changes wait in memory for two checkpoints, so a set whose owner takes none takes its own.
-const UNSAVED_MAX: u64 = 1 << 22;
-
 /// The writer's side of the set.
 pub struct NullifierSet {
     spent: SpentSet,
     tree: Tree,
     root: Digest,
-    checkpointed_len: u64,
 }
 
 impl NullifierSet {
@@ -69,17 +65,19 @@ impl NullifierSet {
         self.spent.key_file()
     }
 
-    /// See [`SpentSet::checkpoint`].
-    pub fn checkpoint(&mut self) -> Checkpoint {
-        self.checkpointed_len = self.tree.len();
+    /// See [`SpentSet::checkpoint`]. Changes to leaves wait in memory until two have been saved.
+    pub fn checkpoint(&self) -> Checkpoint {
         self.spent.checkpoint().with(self.tree.checkpoint())
     }
 
-    fn after_insertion(&mut self) -> Result<(), Error> {
-        if self.tree.len() - self.checkpointed_len >= UNSAVED_MAX {
-            self.checkpoint().save()?;
-        }
-        Ok(())
+    /// Has the set's own thread do `work` on its files.
+    pub(crate) fn in_background(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
+        self.spent.in_background(Box::new(work));
+    }
+
+    /// Starts the key file afresh, if there is room for the whole set.
+    pub(crate) fn write_aged_keys(location: &Location, aged: &Aged) -> Result<KeyFile, Error> {
+        open::write_aged_keys::<Self>(location, aged).map(|(keys, _)| keys)
     }
 
     fn new(spent: SpentSet, mut tree: Tree) -> Result<Self, Error> {
@@ -87,7 +85,7 @@ impl NullifierSet {
             tree.log = Some(Log::continue_from(dir, tree.len())?);
         }
         let root = tree.root(&*spent.shared.index.keys.file)?;
-        Ok(Self { checkpointed_len: tree.len(), spent, tree, root })
+        Ok(Self { spent, tree, root })
     }
 
     fn check_leaves(&self, positions: Range<u64>) -> Result<(), Error> {

@@ -38,6 +38,7 @@ pub struct Moment {
     checksums: ChecksumsHash,
     index_sweep: u64,
     runs: Vec<Arc<Run>>,
+    pub floor_max: u64,
     pub addition: Option<Box<dyn Addition>>,
 }
 
@@ -55,7 +56,13 @@ pub trait Addition: Send {
 impl Moment {
     pub fn of(index: &Index, index_sweep: u64) -> Self {
         let runs = (0..SHARDS).map(|shard| index.run(shard)).collect();
-        Self { checksums: index.keys.checksums_hash(), index_sweep, runs, addition: None }
+        Self {
+            checksums: index.keys.checksums_hash(),
+            index_sweep,
+            runs,
+            floor_max: u64::MAX,
+            addition: None,
+        }
     }
 }
 
@@ -117,7 +124,7 @@ impl Checkpoints {
 
     /// The files have been written back as they grew, so these syncs have little left to do.
     pub fn save(&self, index: &Index, moment: Moment) -> io::Result<()> {
-        let Moment { checksums, index_sweep, runs, addition } = moment;
+        let Moment { checksums, index_sweep, runs, floor_max, addition } = moment;
         let mut last = self.last.lock();
         let Some(last) = last.as_mut().filter(|last| last.len <= checksums.len) else {
             return Ok(());
@@ -127,7 +134,7 @@ impl Checkpoints {
         addition.iter().try_for_each(|addition| addition.sync(&self.dir, last.len))?;
         let manifest = Manifest {
             checksums,
-            floor: last.len,
+            floor: last.len.min(floor_max).max(self.floor()),
             index_sweep,
             runs: runs.iter().map(|run| run.place.clone()).collect(),
             addition: addition.as_ref().map(|addition| addition.record()).unwrap_or_default(),

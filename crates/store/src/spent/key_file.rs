@@ -80,6 +80,11 @@ impl KeyFile {
         HEADER_BYTES + count * KEY_BYTES as u64
     }
 
+    /// How many whole keys it holds.
+    pub fn count(&self) -> io::Result<u64> {
+        Ok((self.0.len()? - HEADER_BYTES) / KEY_BYTES as u64)
+    }
+
     pub fn path(&self) -> &Path {
         self.0.path()
     }

@@ -165,6 +165,13 @@ impl SpentSet {
         Ok(())
     }
 
+    /// A set that is not in service has nothing to save, and drops the `work`.
+    pub(crate) fn in_background(&self, work: upkeep::Work) {
+        if let Some(upkeep) = &self.upkeep {
+            upkeep.give(work);
+        }
+    }
+
     fn new(site: open::Site, index: Index, index_sweep: u64) -> Self {
         let shared = Shared::new(index, site.location.clone(), site.place, site.footprint);
         Self { shared: shared.into(), index_sweep: Sweep::starting_at(index_sweep), upkeep: None }

@@ -60,16 +60,25 @@ pub fn open<Set: Derived>(
     durable::create_dir(&location.cache_dir)?;
     let mut set = match load(location, count + 1, &is_right) {
         Err(Error::DamagedKeyFile { .. } | Error::ShortKeyFile { .. }) if count == aged.count => {
-            durable::remove(&location.key_file())?;
-            let place = clear_cache::<Set>(location, count, count)?;
-            let keys = Arc::new(KeyFile::create(&location.key_file(), aged, count + 1)?);
-            let site = Site { location, place, footprint: Set::FOOTPRINT, keys };
+            let (keys, place) = write_aged_keys::<Set>(location, aged)?;
+            let site = Site { location, place, footprint: Set::FOOTPRINT, keys: keys.into() };
             Some(Set::derive(site, count + 1)?).filter(is_right).ok_or(Error::WrongAgedRoot)?
         }
         loaded => loaded?,
     };
     set.enter_service()?;
     Ok(set)
+}
+
+/// Replaces all of a set's files by a key file. Also says where the rest would go.
+pub fn write_aged_keys<Set: Derived>(
+    location: &Location,
+    aged: &Aged,
+) -> Result<(KeyFile, Place), Error> {
+    durable::create_dir(&location.cache_dir)?;
+    durable::remove(&location.key_file())?;
+    let place = clear_cache::<Set>(location, aged.count, aged.count)?;
+    Ok((KeyFile::create(&location.key_file(), aged, aged.count + 1)?, place))
 }
 
 /// A set of the `aged` nullifiers that leaves no file behind, however the process ends.

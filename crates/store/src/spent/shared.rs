@@ -100,6 +100,12 @@ impl Checkpoint {
         self
     }
 
+    /// Keeps a start quick for a set of only `count` nullifiers too, however many checkpoints ago that was.
+    pub(crate) fn reaching_back_to(mut self, count: u64) -> Self {
+        self.moment.floor_max = count + 1;
+        self
+    }
+
     /// It waits for the disk, but insertions do not wait for it.
     pub fn save(self) -> io::Result<()> {
         let Shared { checkpoints, index, .. } = &*self.shared;

@@ -1,5 +1,5 @@
 //! A thread for the work that no insertion should wait for: writing dirty pages back before they
-//! pile up in front of the log's syncs, loading the index, and checking the key file.
+//! pile up in front of the log's syncs, saving checkpoints, loading the index, and checking the keys.
 
 use std::fs::File;
 use std::io;
@@ -24,8 +24,11 @@ const STEP_EVERY: Duration = Duration::from_millis(100);
 /// Other replicas copy the key file, so it is checked even where nothing reads it.
 const CHECK_EVERY: Duration = Duration::from_hours(24);
 
+pub type Work = Box<dyn FnOnce() -> io::Result<()> + Send>;
+
 /// Dropping it ends the thread.
 pub struct Upkeep {
+    work: Sender<Work>,
     write_back: Sender<()>,
     unwritten: usize,
 }
@@ -39,9 +42,14 @@ struct Progress {
 
 impl Upkeep {
     pub fn start(shared: &Arc<Shared>, files: Vec<PathBuf>) -> io::Result<Self> {
-        let (write_back, requests) = mpsc::channel(1);
-        veil_host::thread("nullifiers", run(Arc::downgrade(shared), files, requests))?;
-        Ok(Self { write_back, unwritten: 0 })
+        let ((write_back, requests), (work, given)) = (mpsc::channel(1), mpsc::channel(1));
+        veil_host::thread("nullifiers", run(Arc::downgrade(shared), files, requests, given))?;
+        Ok(Self { work, write_back, unwritten: 0 })
+    }
+
+    /// It is dropped if earlier work is still waiting.
+    pub fn give(&self, work: Work) {
+        let _ = self.work.try_send(work);
     }
 
     pub fn note_insertions(&mut self, count: usize) {
@@ -53,7 +61,12 @@ impl Upkeep {
     }
 }
 
-async fn run(shared: Weak<Shared>, files: Vec<PathBuf>, mut requests: Receiver<()>) -> Option<()> {
+async fn run(
+    shared: Weak<Shared>,
+    files: Vec<PathBuf>,
+    mut requests: Receiver<()>,
+    mut given: Receiver<Work>,
+) -> Option<()> {
     let (mut progress, mut step_at) = (Progress::default(), Instant::now() + STEP_EVERY);
     loop {
         tokio::select! {
@@ -61,6 +74,12 @@ async fn run(shared: Weak<Shared>, files: Vec<PathBuf>, mut requests: Receiver<(
             () = sleep_until(step_at) => {
                 let shared = shared.upgrade()?;
                 step_at = shared.guard(|| progress.step(&shared)).map(|it| Instant::now() + it).ok()?;
+            }
+            work = given.recv() => {
+                let work = work?;
+                if let Err(error) = shared.upgrade()?.guard(|| Ok(work()?)) {
+                    tracing::warn!(%error, "could not save a checkpoint of the nullifier set");
+                }
             }
             request = requests.recv() => {
                 request?;

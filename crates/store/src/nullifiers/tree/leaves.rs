@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use veil_disk::durable;
 use veil_protocol::Digest;
 
-use super::page::{self, GROUP_LEAVES, PAGE_LEAVES, PAGE_LEVELS, Page, Subtrees};
+use super::page::{self, GROUP_LEAVES, PAGE_LEAVES, PAGE_LEVELS, Page};
 use super::upper::push_sparingly;
 use crate::digest_bytes::{from_bytes, to_bytes};
 use crate::file::{DataFile, PAGE_BYTES, Place, Read, read_together};
@@ -185,7 +185,7 @@ impl Waiting {
             }
             let each = pages.iter().zip(numbers.clone());
             let groups = each.flat_map(|(page, number)| page::group_roots(page, number, floor));
-            files.write(numbers.start, &pages, Subtrees::of_pages(groups.collect()).roots())?;
+            files.write(numbers.start, &pages, page::hash_pages(groups.collect()).roots())?;
         }
         if settled > 0 {
             let (places, values) = (self.places[settled..].into(), self.values[settled..].into());

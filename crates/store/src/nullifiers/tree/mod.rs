@@ -19,12 +19,13 @@ pub use self::leaves::LeafFiles;
 use self::leaves::{Waiting, chunk_of};
 use self::log::{Log, Logged};
 pub use self::opening::Opening;
-use self::page::{PAGE_LEAVES, PAGE_LEVELS, Subtrees};
+use self::page::{PAGE_LEAVES, PAGE_LEVELS};
 use self::upper::Upper;
 use crate::Error;
 use crate::file::{PAGE_BYTES, read_together};
 use crate::key::{Key, KeySource};
 use crate::spent::Addition;
+use crate::subtrees::Subtrees;
 use crate::sweep::Sweep;
 
 /// A leaf of the tree and its position.

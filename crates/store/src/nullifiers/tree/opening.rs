@@ -7,13 +7,14 @@ use veil_protocol::tree::{depth_for, empty_root};
 use veil_protocol::{Digest, IndexedLeaf, MultiProof};
 
 use super::leaves::{Change, chunk_of};
-use super::page::{self, GROUP_LEAVES, GROUP_LEVELS, PAGE_GROUPS, PAGE_LEVELS, Subtrees};
+use super::page::{self, GROUP_LEAVES, GROUP_LEVELS, PAGE_GROUPS, PAGE_LEVELS};
 use super::{Placed, Tree};
 use crate::Error;
 use crate::digest_bytes::to_bytes;
 use crate::file::{PAGE_BYTES, read_together};
 use crate::key::Key;
 use crate::spent::CheckedKeys;
+use crate::subtrees::{above, same};
 
 /// A thread reads this many pages together. Each takes two reads, and a look-up for a receipt waits
 /// behind all that the threads have asked for.
@@ -93,12 +94,12 @@ impl Tree {
         let mut hashes = page::hash_leaves(leaves.iter().copied());
         let unused = GROUP_LEAVES - span(groups[groups.len() - 1]).count();
         hashes[leaves.len() - unused..].fill(Digest::ZERO);
-        let lower = Subtrees::of_groups(hashes);
+        let lower = page::hash_groups(hashes);
         let mut stored = Vec::with_capacity(pages.len() * PAGE_GROUPS);
         for (number, page) in numbers.iter().zip(&*pages) {
             stored.extend(page::group_roots(page, *number, self.len));
         }
-        let higher = Subtrees::of_pages(stored);
+        let higher = page::hash_pages(stored);
 
         let node = |level: u32, index: u64| match level.checked_sub(GROUP_LEVELS) {
             None => lower.node(nth(&groups, index >> (GROUP_LEVELS - level)), level, index),
@@ -181,14 +182,4 @@ impl Part {
 
 pub fn digest_at(nodes: &[(u64, Digest)], index: u64) -> Digest {
     nodes[nodes.partition_point(|(other, _)| *other < index)].1
-}
-
-/// Whether two leaves are under one node of `level`.
-fn same(level: u32, a: &u64, b: &u64) -> bool {
-    a >> level == b >> level
-}
-
-/// The nodes of `level` that are above increasing `positions`.
-fn above(level: u32, positions: &[u64]) -> Vec<u64> {
-    positions.chunk_by(|a, b| same(level, a, b)).map(|positions| positions[0] >> level).collect()
 }

@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use veil_protocol::lanes::{compress_each, parents};
+use veil_protocol::lanes::compress_each;
 use veil_protocol::tree::empty_root;
 use veil_protocol::{Digest, IndexedLeaf};
 
 use crate::digest_bytes::{from_bytes, to_bytes};
 use crate::file::PAGE_BYTES;
 use crate::key::{KEY_BYTES, Key};
+use crate::subtrees::Subtrees;
 
 pub const GROUP_LEVELS: u32 = 3;
 pub const PAGE_LEVELS: u32 = 7;
@@ -50,35 +51,12 @@ pub fn hash_leaves(leaves: impl Iterator<Item = IndexedLeaf>) -> Vec<Digest> {
     compress_each(blocks.len(), |i| blocks[i].each_ref())
 }
 
-/// Every node of some full subtrees of one height, which lie side by side.
-pub struct Subtrees(Vec<Vec<Digest>>);
+pub fn hash_groups(leaves: Vec<Digest>) -> Subtrees {
+    Subtrees::new(leaves, GROUP_LEVELS)
+}
 
-impl Subtrees {
-    pub fn new(lowest: Vec<Digest>, height: u32) -> Self {
-        let mut levels = vec![lowest];
-        for below in 0..height as usize {
-            levels.push(parents(&levels[below]));
-        }
-        Self(levels)
-    }
-
-    pub fn of_groups(leaves: Vec<Digest>) -> Self {
-        Self::new(leaves, GROUP_LEVELS)
-    }
-
-    pub fn of_pages(group_roots: Vec<Digest>) -> Self {
-        Self::new(group_roots, PAGE_LEVELS - GROUP_LEVELS)
-    }
-
-    pub fn roots(&self) -> &[Digest] {
-        &self.0[self.0.len() - 1]
-    }
-
-    /// The node of the `nth` subtree that is `above` its lowest level, at `index` of the whole tree.
-    pub fn node(&self, nth: usize, above: u32, index: u64) -> Digest {
-        let width = 1 << (self.0.len() - 1 - above as usize);
-        self.0[above as usize][nth * width + index as usize % width]
-    }
+pub fn hash_pages(group_roots: Vec<Digest>) -> Subtrees {
+    Subtrees::new(group_roots, PAGE_LEVELS - GROUP_LEVELS)
 }
 
 /// Fills in the group roots of `pages`, which have their `next` keys. Returns the pages' roots.
@@ -87,11 +65,11 @@ pub fn complete(pages: &mut [Page], keys: &[Key]) -> Vec<Digest> {
     let leaf = |(at, key): (usize, &Key)| leaf_of(key, &next(&pages[at / PAGE_LEAVES], at as u64));
     let mut hashes = hash_leaves(keys.iter().enumerate().map(leaf));
     hashes.resize(pages.len() * PAGE_LEAVES, Digest::ZERO);
-    let groups = Subtrees::of_groups(hashes);
+    let groups = hash_groups(hashes);
     for (root, start) in groups.roots().iter().zip((0..).step_by(GROUP_LEAVES)) {
         set_group_root(&mut pages[start / PAGE_LEAVES], start as u64, &to_bytes(root));
     }
-    Subtrees::of_pages(groups.roots().to_vec()).roots().to_vec()
+    hash_pages(groups.roots().to_vec()).roots().to_vec()
 }
 
 pub fn leaf_of(key: &Key, next: &Key) -> IndexedLeaf {

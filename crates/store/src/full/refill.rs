@@ -1,0 +1,91 @@
+//! Brings the trees' files to a wanted state, whatever they hold, from the leaves of its batches.
+
+use std::sync::Arc;
+
+use veil_disk::durable;
+use veil_protocol::{Commitment, Genesis, Nullifier, RollupState};
+
+use super::{NoteTree, Trees};
+use crate::spent::KeyFile;
+use crate::{Error, Location, NullifierSet};
+
+/// The files, while they are being added to.
+pub struct Refill {
+    location: Location,
+    genesis: Arc<Genesis>,
+    keys: KeyFile,
+    nullifiers: u64,
+    notes: NoteTree,
+}
+
+impl Refill {
+    /// Tells whether the files have as many leaves as a state. They are checked only later.
+    pub fn holds(
+        location: &Location,
+        genesis: &Genesis,
+    ) -> Result<impl Fn(&RollupState) -> bool + use<>, Error> {
+        durable::create_dir(&location.dir)?;
+        let notes = NoteTree::leaves_held(&location.dir, &genesis.state.notes)?;
+        let nullifiers = Self::key_file(location, genesis)?.count()? - 1;
+        Ok(move |state: &RollupState| {
+            state.nullifiers <= nullifiers && state.notes.leaves() <= notes
+        })
+    }
+
+    /// Goes on from a `state` that the files [hold](Self::holds), and drops what came after it.
+    pub fn after(
+        location: &Location,
+        genesis: &Arc<Genesis>,
+        state: &RollupState,
+    ) -> Result<Self, Error> {
+        durable::create_dir(&location.dir)?;
+        let notes =
+            NoteTree::open(&location.dir, genesis.state.notes.clone(), state.notes.leaves())?;
+        if notes.frontier() != &state.notes {
+            return Err(Error::WrongNotes);
+        }
+        let (keys, nullifiers) = (Self::key_file(location, genesis)?, state.nullifiers);
+        Ok(Self { location: location.clone(), genesis: genesis.clone(), keys, nullifiers, notes })
+    }
+
+    /// Leaves the files holding nothing.
+    pub fn discard(location: &Location) -> Result<(), Error> {
+        durable::remove(&location.key_file())?;
+        Ok(NoteTree::delete(&location.dir)?)
+    }
+
+    /// Takes in the leaves of the next batches.
+    pub fn add(&mut self, nullifiers: &[Nullifier], notes: &[Commitment]) -> Result<(), Error> {
+        let keys: Vec<_> = nullifiers.iter().map(|nullifier| nullifier.0).collect();
+        self.keys.write(self.nullifiers + 1, &keys)?;
+        self.nullifiers += keys.len() as u64;
+        Ok(self.notes.extend(notes)?)
+    }
+
+    /// Checks both trees against the `state` after the last batch that was added.
+    pub fn finish(self, state: RollupState) -> Result<Trees, Error> {
+        if self.notes.frontier() != &state.notes {
+            return Err(Error::WrongNotes);
+        }
+        let nullifiers = NullifierSet::open(&self.location, &self.genesis.aged, &state)?;
+        Ok(Trees::new(self.genesis.rules(), state, self.notes, nullifiers))
+    }
+
+    /// It has at least the aged nullifiers.
+    fn key_file(location: &Location, genesis: &Genesis) -> Result<KeyFile, Error> {
+        match KeyFile::open(&location.key_file(), genesis.aged.count + 1) {
+            Err(Error::DamagedKeyFile { .. } | Error::ShortKeyFile { .. }) => {
+                Ok(NullifierSet::write_aged_keys(location, &genesis.aged)?)
+            }
+            opened => opened,
+        }
+    }
+}
+
+impl Trees {
+    /// The trees before the first batch.
+    pub fn at_genesis(location: &Location, genesis: &Genesis) -> Result<Self, Error> {
+        let state = &genesis.state;
+        Refill::after(location, &Arc::new(genesis.clone()), state)?.finish(state.clone())
+    }
+}

@@ -31,9 +31,9 @@ pub fn of_call(call: &Call) -> u64 {
     }
 }
 
-/// The gas for checking a batch: its proof, and a signature for each leg.
-pub fn of_batch(legs: u64) -> u64 {
-    PROOF + SIGNATURE * legs
+/// The gas for checking a batch: its proof, and a signature for each leg that the proof leaves out.
+pub fn of_batch(long_legs: u64) -> u64 {
+    PROOF + SIGNATURE * long_legs
 }
 
 /// What `gas` costs, in base units of the fee token.

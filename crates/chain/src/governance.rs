@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
     AccountId, Approval, Asset, ChainId, Charter, Fee, Governor, Height, PublicKey, SealingKey,
-    Signature, SigningKey, Token,
+    Signature, SigningKey, ThirdRules, Token,
 };
 
 use crate::accounts::Payment;
@@ -41,6 +41,8 @@ pub enum Decree {
     /// Names a certificate by its fingerprint.
     RevokeCertificate([u8; 32]),
     Governor(Governor),
+    /// Starts the third rules, for batches whose height is at least this decree's block.
+    ThirdRules,
 }
 
 /// A decree with the signatures of two of the governor's keys. Any account may send it.
@@ -68,7 +70,7 @@ impl Decree {
 }
 
 impl ChainState {
-    /// Rules D1 to D8. An error changes nothing.
+    /// Rules D1 to D8, and U4. An error changes nothing.
     pub(crate) fn govern(&mut self, signed: &SignedDecree) -> Result<Vec<Payment>, Refusal> {
         let SignedDecree { revision, decree, approval } = signed;
         let charter = self.charter();
@@ -88,6 +90,7 @@ impl ChainState {
             Decree::Collect { amount, .. } => {
                 return ensure(*amount <= self.rollup.fees_earned, Refusal::NotEarned);
             }
+            Decree::ThirdRules => return ensure(charter.third.is_none(), Refusal::OtherRules),
             Decree::RevokeCertificate(_) => true,
             Decree::OperatorKey { key, consent } => {
                 key.has_signed(CONSENT_DOMAIN, charter.chain(), consent)
@@ -138,6 +141,7 @@ impl ChainState {
                 charter.revoked_certificates.push(*fingerprint);
             }
             Decree::Governor(governor) => charter.governor = Some(*governor),
+            Decree::ThirdRules => charter.third = Some(ThirdRules { since: height }),
         }
         None
     }

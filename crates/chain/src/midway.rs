@@ -1,6 +1,8 @@
 //! A chain that starts in the middle, so that tests can judge one batch with no history before it.
 
-use veil_protocol::{Asset, Genesis, Height, InboxEntry, RollupState, Rules, RulesVersion};
+use veil_protocol::{
+    Asset, Genesis, Height, InboxEntry, RollupState, Rules, RulesVersion, ThirdRules,
+};
 
 use crate::{Arrival, ChainState, FINALITY_DEPTH};
 
@@ -19,6 +21,7 @@ impl ChainState {
         state.header.height = height + FINALITY_DEPTH;
         let charter = state.rollup.amend_charter();
         charter.genesis_rules = *rules;
+        charter.third = (rules.version == RulesVersion::Third).then(ThirdRules::default);
         if rules.version == RulesVersion::First {
             // The batch opened just before the upgrade.
             charter.since = Some(height + 1);

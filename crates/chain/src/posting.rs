@@ -37,7 +37,7 @@ impl Candidate {
 
     /// What checking it costs (rule G1).
     pub fn gas(&self) -> u64 {
-        let of_batch = |it: &Statement| gas::of_batch(it.batch.legs().count() as u64);
+        let of_batch = |it: &Statement| gas::of_batch(it.batch.long_legs() as u64);
         let operators_signature =
             matches!(self.proof, PostedProof::Single(_)).then_some(gas::SIGNATURE);
         self.statements.iter().map(of_batch).chain(operators_signature).sum()

@@ -131,8 +131,7 @@ impl ChainState {
     pub fn screen(&self, transaction: &Transaction, limits: &Limits) -> Result<(), Refusal> {
         let (bytes, limit) = (transaction.size(), limits.max_post_bytes);
         ensure(bytes <= limit.into(), Refusal::TooLarge { bytes, limit })?;
-        let is_known = transaction.call().is_known(self.rollup.is_under_first_rules());
-        ensure(is_known, Refusal::OtherRules)?;
+        ensure(transaction.call().is_known(self.charter()), Refusal::OtherRules)?;
         let Some(piece) = transaction.piece() else {
             let expected = self.nonce(&transaction.sender());
             return ensure(transaction.nonce() >= expected, Refusal::NonceUsed { expected });

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    AbsenceProof, AccountId, Asset, Balances, Batch, ChainId, CompensationClaim, Encoded, Exit,
-    Lock, PostedGroup, Revocation, Signature, SigningKey,
+    AbsenceProof, AccountId, Asset, Balances, Batch, ChainId, Charter, CompensationClaim, Encoded,
+    Exit, KeyKind, Lock, PostedGroup, PublicKey, Revocation, Signature, SigningKey,
 };
 
 use crate::legacy::{BatchChallenge, Upgrade};
@@ -54,13 +54,19 @@ pub enum Call {
 }
 
 impl Call {
-    /// Whether a block under the first rules, or else the second, may hold it (rule U2).
-    pub(crate) fn is_known(&self, under_first_rules: bool) -> bool {
+    /// Whether a block under `charter` may hold it (rule U2).
+    pub(crate) fn is_known(&self, charter: &Charter) -> bool {
+        let under_first_rules = charter.since.is_none();
+        let knows = |key: &PublicKey| key.kind() == KeyKind::Ed25519 || charter.third.is_some();
         match self {
             Self::Faucet(_) | Self::Transfer { .. } | Self::Deposit(_) => true,
-            Self::Exit(_) | Self::Claim(..) => true,
+            Self::Exit(exit) | Self::Claim(exit, _) => knows(&exit.note.head.key),
             Self::BatchChallenge(_) | Self::Piece(_) | Self::Upgrade(_) => under_first_rules,
-            _ => !under_first_rules,
+            _ if under_first_rules => false,
+            Self::Revoke(keys) => keys.iter().all(|revocation| knows(&revocation.key)),
+            Self::ClaimParked(exit) => knows(&exit.note.head.key),
+            Self::Compensate(claim) => knows(&claim.key),
+            _ => true,
         }
     }
 }

@@ -77,7 +77,7 @@ fn digest(
         at,
         promises: promises.map(|promise| fingerprint(&promise)).collect(),
         posted_bytes,
-        gas: gas::BYTE * posted_bytes + gas::of_batch(posted.batch.legs().count() as u64),
+        gas: gas::BYTE * posted_bytes + gas::of_batch(posted.batch.long_legs() as u64),
         ..FinalBatch::default()
     }
 }

@@ -97,6 +97,11 @@ impl Batch {
         self.actions.iter().flat_map(PostedAction::legs)
     }
 
+    /// The legs whose signatures the ledger checks itself.
+    pub fn long_legs(&self) -> usize {
+        self.legs().filter(|leg| !leg.is_short()).count()
+    }
+
     pub fn has_short_leg(&self) -> bool {
         self.legs().any(PostedLeg::is_short)
     }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::invalid;
 use crate::{
-    ChainId, DEADLINE_BLOCKS, Fee, Genesis, Governor, Height, PublicKey, Receipt, Rules,
+    ChainId, DEADLINE_BLOCKS, Fee, Genesis, Governor, Height, KeyKind, PublicKey, Receipt, Rules,
     RulesVersion, SealingKey, Token,
 };
 
@@ -15,6 +15,9 @@ pub const UPGRADE_GRACE_BLOCKS: Height = 7200;
 
 /// A new receipt key signs from this many blocks after its decree, so that clients hear of it first.
 pub const RECEIPT_KEY_NOTICE_BLOCKS: Height = 2;
+
+/// Notes get Schnorr keys this many blocks into the third rules, so that sequencers hear of them first.
+const KEY_KIND_NOTICE_BLOCKS: Height = 2;
 
 /// The ledger's record of a chain's terms. Only its governor can change it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -88,6 +91,11 @@ impl Charter {
             _ => RulesVersion::First,
         };
         Rules { fee: self.fee_at(height), version, ..self.genesis_rules }
+    }
+
+    /// The kind of key that an owner gives new notes once this height is final.
+    pub fn key_kind_at(&self, height: Height) -> KeyKind {
+        self.rules_at(height.saturating_sub(KEY_KIND_NOTICE_BLOCKS)).key_kind()
     }
 
     /// All the rules that batches have had or are announced to have, the newest first.

@@ -83,7 +83,7 @@ impl Rollup {
         let (chain, tokens) = (*charter.chain(), genesis.tokens[..].into());
         let terms = Arc::new(ArcSwap::from_pointee(Terms {
             fee: genesis.fee,
-            key_kind: charter.genesis_rules.key_kind(),
+            key_kind: charter.key_kind_at(0),
             charter,
         }));
         Self { genesis: genesis.into(), chain, tokens, terms }
@@ -225,8 +225,8 @@ impl Rollup {
 
 impl Terms {
     fn of(status: &LedgerStatus) -> Self {
-        let rules = status.rules();
-        Self { charter: status.charter.clone(), fee: rules.fee, key_kind: rules.key_kind() }
+        let key_kind = status.charter.key_kind_at(status.finalized.height);
+        Self { charter: status.charter.clone(), fee: status.rules().fee, key_kind }
     }
 }
 

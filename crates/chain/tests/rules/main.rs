@@ -12,6 +12,7 @@ mod legacy;
 mod postage;
 mod receipts;
 mod revocations;
+mod third_rules;
 
 use tempfile::TempDir;
 use veil_protocol::{

@@ -5,7 +5,8 @@ use std::collections::HashSet;
 use veil_protocol::{
     Action, Asset, Balances, Batch, Deposit, InboxEntry, PostedAction, Seed, Slot, UnsealingKey,
 };
-use veil_store::{Location, Trees};
+use veil_sample::LiveTrees;
+use veil_store::Location;
 use veil_testkit::chain as testing;
 use veil_wallet::{Outgoing, OwnedNote, Purse, Rollup, Swap};
 
@@ -53,7 +54,7 @@ impl Run {
     /// The batch of the first [`ACTIONS`] actions, which follows that of the deposits.
     fn post(self) -> testing::Group {
         let (dir, genesis) = (tempfile::tempdir().unwrap(), self.rollup.genesis());
-        let mut trees = Trees::at_genesis(&Location::new(dir.path()), genesis).unwrap();
+        let mut trees = LiveTrees::at_genesis(&Location::new(dir.path()), genesis).unwrap();
         trees.build(1, self.deposits, &[]).unwrap();
         let unsealing = UnsealingKey::from_bytes(&[7; 32]);
         let open = |sent: &Outgoing| unsealing.open(sent.submission.clone()).unwrap();

@@ -1,5 +1,6 @@
 //! Valid batches from a seed, for tests and benchmarks.
 
+mod live_trees;
 mod owner;
 #[cfg(test)]
 mod tests;
@@ -13,8 +14,10 @@ use veil_protocol::{
     RollupState, Rules, RulesVersion, SigningKey, Token, UnsealingKey, Witness, hash_of,
 };
 
+pub use self::live_trees::LiveTrees;
 pub use self::owner::{Held, Owner};
-use veil_store::{Error, Location, NullifierSet, Trees, aged};
+use veil_store::full::Trees;
+use veil_store::{Error, Location, NullifierSet, aged};
 
 const FLAT_FEE: i64 = 24;
 
@@ -81,7 +84,7 @@ impl Mix {
 
 /// A rollup with no ledger, whose notes all belong to one [`Owner`].
 pub struct Sample {
-    pub trees: Trees,
+    pub trees: LiveTrees,
     pub owner: Owner,
     /// Signs batches under [`Trees::rules`].
     pub operator: SigningKey,
@@ -130,9 +133,10 @@ impl Sample {
         let positions = rand::seq::index::sample(&mut rng, leaves.count as usize, notes);
         let live =
             positions.iter().zip(&settled).map(|(at, held)| (at as u64, held.note.commitment()));
-        let notes = aged::note_tree(&leaves, &live.collect::<Vec<_>>());
+        let (live, location): (Vec<_>, _) = (live.collect(), Location::new(dir));
+        let notes = aged::note_tree(&location, &leaves, &live)?;
 
-        let nullifiers = NullifierSet::temporary(&Location::new(dir), &aged)?;
+        let nullifiers = NullifierSet::temporary(&location, &aged)?;
         let state = RollupState {
             notes: notes.frontier().clone(),
             nullifiers: nullifiers.count(),
@@ -141,7 +145,10 @@ impl Sample {
         };
         let spent = (0..).map_while(|position| aged::spent_note(&aged, position));
         Ok(Self {
-            trees: Trees::new(rules, state, notes, nullifiers),
+            trees: LiveTrees {
+                trees: Trees::new(rules, state, notes, nullifiers),
+                live: live.into_iter().map(|(position, note)| (note, position)).collect(),
+            },
             spent: spent.map(|(note, keys)| Held { note, keys }).collect(),
             fresh: Vec::new(),
             owner,
@@ -174,7 +181,7 @@ impl Sample {
         notes.swap_remove(self.rng.random_range(0..notes.len()))
     }
 
-    /// What [`Self::batch`] would pass to [`Trees::build`].
+    /// What [`Self::batch`] would pass to [`LiveTrees::build`].
     pub fn draw(&mut self, mix: Mix) -> (Vec<InboxEntry>, Vec<CheckedAction>) {
         let mut inbox = Vec::new();
         for _ in 0..mix.void_exits {

@@ -48,7 +48,7 @@ fn batches_of_every_kind_follow_one_another() {
         assert_eq!(witness.statement.batch.exits_paid, [[false; 4], [true; 4]].concat());
         assert!(witness.inputs.contains(&InputSource::Empty));
         assert!(witness.inputs.iter().any(|input| matches!(input, InputSource::Batch(_))));
-        assert_eq!(sample.trees.notes().live().len(), sample.settled.len());
+        assert_eq!(sample.trees.live.len(), sample.settled.len());
     }
 }
 
@@ -81,7 +81,7 @@ fn a_batch_that_could_not_be_proven_is_refused_and_changes_nothing() {
     let note = veil_protocol::Note { head: spent.keys.head(deposit.origin), balances };
     let (reused, _) = sample.owner.withdraw(&Held { note, ..spent });
 
-    let before = (sample.trees.state().clone(), sample.trees.notes().clone());
+    let before = (sample.trees.state().clone(), sample.trees.notes().frontier().clone());
     let mut build = |height, inbox: &[InboxEntry], actions: &[&Action]| {
         let actions = actions.iter().map(|action| (*action).clone().check(&rules).unwrap());
         sample.trees.build(height, inbox.to_vec(), &Vec::from_iter(actions))
@@ -97,7 +97,7 @@ fn a_batch_that_could_not_be_proven_is_refused_and_changes_nothing() {
     ));
     assert!(matches!(build(veil_protocol::HEIGHT_LIMIT, &[], &[&first]), Err(Error::Expired)));
     assert!(matches!(build(1, &[], &[]), Err(Error::InvalidBatch(Violation::WrongSize))));
-    assert_eq!((sample.trees.state(), sample.trees.notes()), (&before.0, &before.1));
+    assert_eq!((sample.trees.state(), sample.trees.notes().frontier()), (&before.0, &before.1));
 
     let actions = [first, second].map(|action| action.check(&rules).unwrap());
     let witness = sample.trees.build(1, Vec::new(), &actions).unwrap();

@@ -9,8 +9,9 @@ use veil_protocol::{
     Governor, Height, InboxEntry, LedgerParams, PostedGroup, RollupState, SigningKey, UnsealingKey,
     Witness, hash_of,
 };
+use veil_sample::LiveTrees;
 use veil_sample::{Held, Owner};
-use veil_store::{Location, Trees};
+use veil_store::Location;
 
 use veil_chain::{
     Block, Call, ChainState, Hash, Limits, NewNote, OpenBlock, Transaction, Verifier,
@@ -81,7 +82,7 @@ impl TestChain {
 
 /// The operator's trees, and one owner who trades with itself.
 pub struct TestRollup {
-    pub trees: Trees,
+    pub trees: LiveTrees,
     pub owner: Owner,
     deposited: bool,
 }
@@ -91,7 +92,8 @@ impl TestRollup {
     pub fn new(dir: &Path, genesis: &Genesis) -> Self {
         let assets = std::array::from_fn(|index| Asset(index as u16 + 1));
         Self {
-            trees: Trees::at_genesis(&Location::new(dir), genesis).expect("the folder is writable"),
+            trees: LiveTrees::at_genesis(&Location::new(dir), genesis)
+                .expect("the folder is writable"),
             owner: Owner::new(genesis.rules(), 1).with_assets(assets),
             deposited: false,
         }
@@ -131,15 +133,14 @@ impl TestRollup {
 
     /// A forced exit of a live note, under the latest batch.
     pub fn exit(&self, held: &Held, payee: AccountId) -> Box<Exit> {
-        let notes = self.trees.notes();
-        let position = notes.position(&held.note.commitment()).expect("the note is live");
+        let position = self.trees.position(&held.note.commitment()).expect("the note is live");
         Box::new(Exit {
             note: held.note,
             payee,
             signature: held.keys.sign_exit(&self.chain(), &held.note, &payee),
             anchor: self.trees.state().batches,
             position,
-            path: notes.paths([position]).expect("the note is live"),
+            path: self.trees.notes().open_leaves(&[position]).expect("the note is live").1,
         })
     }
 

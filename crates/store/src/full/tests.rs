@@ -2,10 +2,10 @@ use std::fs;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use veil_protocol::{Commitment, Elements, Frontier};
+use veil_protocol::{Aged, Commitment, Elements, Frontier};
 
 use super::*;
-use crate::{Error, Location};
+use crate::{Error, Location, aged};
 
 fn random_notes(rng: &mut StdRng, count: usize) -> Vec<Commitment> {
     (0..count).map(|_| Elements(rng.random())).collect()
@@ -76,5 +76,14 @@ fn a_damaged_note_gives_no_path_and_is_not_held_afterwards() {
         fs::write(dir.path().join(name), bytes).unwrap();
         assert!(matches!(tree.open_leaves(&[3]), Err(Error::DamagedCache { .. })), "{name}");
         assert_eq!(NoteTree::leaves_held(dir.path(), &base).unwrap(), 0);
+    }
+}
+
+#[test]
+fn the_aged_frontier_is_that_of_its_leaves_one_after_another() {
+    for count in [0, 1, 20, 1 << 14, 3 << 14, 100_001] {
+        let (aged, location) = (Aged { seed: [5; 32], count }, Location::new(std::env::temp_dir()));
+        let tree = aged::note_tree(&location, &aged, &[]).unwrap();
+        assert_eq!(tree.frontier(), &aged::note_frontier(&aged));
     }
 }

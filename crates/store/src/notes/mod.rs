@@ -126,7 +126,7 @@ impl NoteTree {
     }
 
     /// Hashes `count` leaves on every core, as [`Saved::from_leaves`] describes.
-    pub(crate) fn from_leaves(
+    pub fn from_leaves(
         count: u64,
         live: &[(u64, Commitment)],
         leaves: impl Fn(u64, usize) -> Vec<Digest> + Sync,

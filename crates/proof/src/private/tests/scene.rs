@@ -8,7 +8,8 @@ use veil_protocol::{
     NullifierWitness, Order, Pad, PostedAction, PostedLeg, Price, RollupState, Rules, Salt,
     SignatureSum, SigningKey, SlotIndex, Statement, Terms, Violation, Withdrawal, Witness,
 };
-use veil_store::{Location, NoteTree, NullifierSet};
+use veil_store::full::NoteTree;
+use veil_store::{Location, NullifierSet};
 
 use crate::deferred::Hiding;
 use crate::nullifiers;
@@ -184,12 +185,13 @@ impl Scene {
     fn witness(&self) -> Witness {
         let mut rng = StdRng::seed_from_u64(self.history);
         let peaks = (0..self.history.count_ones()).map(|_| Elements(rng.random())).collect();
-        let mut tree = NoteTree::new(Frontier::new(self.history, peaks).unwrap());
+        let base = Frontier::new(self.history, peaks).unwrap();
+        let mut tree = NoteTree::temporary(&Location::new(std::env::temp_dir()), base, 2).unwrap();
         let mut deposited = Party::new(4, GOLD, SILK).note();
         let action = self.action();
         let place = |party: &Party| match party.home {
             Home::Tree => {
-                tree.push(party.note().commitment(), true);
+                tree.extend(&[party.note().commitment()]).unwrap();
                 InputSource::Parent(tree.frontier().leaves() - 1)
             }
             Home::Deposit => {
@@ -218,7 +220,10 @@ impl Scene {
             statement: parent.advance(&rules(), vec![InboxEntry::Deposit(deposit)], batch).unwrap(),
             actions: vec![action],
             inputs,
-            note_paths: tree.paths(tree.live().map(|(position, _)| position)).unwrap(),
+            note_paths: tree
+                .open_leaves(&Vec::from_iter(self.history..tree.frontier().leaves()))
+                .unwrap()
+                .1,
             nullifiers: NullifierWitness::default(),
         }
     }

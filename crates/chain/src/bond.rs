@@ -1,13 +1,17 @@
 //! The operator's bond, and what lateness costs it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Height, LedgerParams, PublicKey};
+use veil_protocol::{Charter, Height, LedgerParams, PublicKey};
 
 use crate::persistent::Map;
 use crate::{Refusal, ensure};
 
 /// A penalty is this fraction of the bond at genesis.
 const PENALTIES_IN_BOND: u64 = 1000;
+/// Rule D9. What one receipt key can cost, so that its thief cannot empty the bond.
+const PENALTIES_FOR_A_KEY: u64 = PENALTIES_IN_BOND / 4;
+/// Rule D10. A replaced key is liable for an exit delay and this long, a day of 12-second blocks.
+const BLOCKS_TO_CHALLENGE: Height = 7200;
 
 fn penalty(ledger: &LedgerParams) -> u64 {
     ledger.bond.div_ceil(PENALTIES_IN_BOND)
@@ -21,6 +25,15 @@ pub(crate) fn owners_share(taken: u64) -> u64 {
 /// What the owner of a false leg is paid, once the bond has covered its whole penalty.
 pub fn full_compensation(ledger: &LedgerParams) -> u64 {
     owners_share(penalty(ledger))
+}
+
+/// What a challenge can take from the bond.
+#[derive(Clone, Copy)]
+pub(crate) struct Liability {
+    /// The key that it is counted under.
+    key: PublicKey,
+    /// `None` for no limit.
+    left: Option<u64>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -40,7 +53,7 @@ pub(crate) struct Bond {
     /// What challenges have taken for lateness that no batch has been charged for yet. They do not
     /// move `charged_to`, or the operator could skip old blocks by challenging a recent receipt.
     prepaid: u64,
-    /// What each replaced receipt key can still cost.
+    /// What each receipt key can still cost. Under the third rules, the last to be replaced stands for them all.
     liabilities: Map<PublicKey, u64>,
 }
 
@@ -81,18 +94,47 @@ impl Bond {
         taken
     }
 
-    /// Rule D6. The key answers for today's bond and no more, so its thief cannot drain a top-up.
-    pub fn retire(&mut self, receipt_key: PublicKey) {
-        self.liabilities.insert(receipt_key, self.left);
+    /// Rules D6 and D10, for the receipt key that `charter` has just replaced.
+    pub fn retire(&mut self, charter: &Charter) {
+        let mut retired = charter.retired_receipt_keys.iter().rev().map(|(key, _)| key).peekable();
+        let key = **retired.peek().expect("a key was replaced");
+        let shared = retired.take(2).map(|key| self.left_for(key)).max();
+        self.liabilities.insert(key, charter.third.as_ref().and(shared).unwrap_or(self.left));
     }
 
-    /// As [`Self::take`], for a receipt by `signer`. Refused if there is nothing to take.
-    pub fn take_for(&mut self, signer: &PublicKey, amount: u64) -> Result<u64, Refusal> {
-        let liability = self.liabilities.get(signer).copied();
-        let taken = self.take(amount.min(liability.unwrap_or(u64::MAX)));
+    /// Rule D9.
+    pub fn left_for(&self, key: &PublicKey) -> u64 {
+        let most = self.penalty * PENALTIES_FOR_A_KEY;
+        self.liabilities.get(key).map_or(most, |left| most.min(*left))
+    }
+
+    /// Rules D6, D9 and D10, for a receipt by `signer` that is challenged in block `height`.
+    pub fn liability(
+        &self,
+        charter: &Charter,
+        signer: &PublicKey,
+        height: Height,
+        exit_delay: Height,
+    ) -> Liability {
+        let Some(third) = &charter.third else {
+            return Liability { key: *signer, left: self.liabilities.get(signer).copied() };
+        };
+        let Some((replaced, (key, _))) =
+            charter.replaced_at(signer).zip(charter.retired_receipt_keys.last())
+        else {
+            return Liability { key: *signer, left: Some(self.left_for(signer)) };
+        };
+        let blocks = height.saturating_sub(replaced.max(third.since));
+        let has_lapsed = blocks > exit_delay.saturating_add(BLOCKS_TO_CHALLENGE);
+        Liability { key: *key, left: Some(if has_lapsed { 0 } else { self.left_for(key) }) }
+    }
+
+    /// As [`Self::take`], within `liability`. Refused if there is nothing to take.
+    pub fn take_for(&mut self, liability: Liability, amount: u64) -> Result<u64, Refusal> {
+        let taken = self.take(amount.min(liability.left.unwrap_or(u64::MAX)));
         ensure(taken > 0, Refusal::NoBond)?;
-        if let Some(liability) = liability {
-            self.liabilities.insert(*signer, liability - taken);
+        if let Some(left) = liability.left {
+            self.liabilities.insert(liability.key, left - taken);
         }
         Ok(taken)
     }
@@ -117,17 +159,17 @@ impl Bond {
         ensure(paid_in_full || included - deadline <= exit_delay, Refusal::LatenessUnpaid { due })
     }
 
-    /// Rule C6, in block `height`, for a receipt by `signer` that is still unsettled.
+    /// Rule C6, in block `height`, for a receipt that is still unsettled.
     pub fn charge_overdue(
         &mut self,
-        signer: &PublicKey,
+        liability: Liability,
         deadline: Height,
         height: Height,
     ) -> Result<(), Refusal> {
         ensure(height > deadline, Refusal::ReceiptNotDue { deadline })?;
         let from = deadline.max(self.charged_to).max(self.challenged_to);
         ensure(height > from, Refusal::LatenessCharged)?;
-        let taken = self.take_for(signer, self.cost_of_blocks(from, height))?;
+        let taken = self.take_for(liability, self.cost_of_blocks(from, height))?;
         self.prepaid = self.prepaid.saturating_add(taken);
         self.challenged_to = height;
         Ok(())

@@ -10,7 +10,7 @@ use veil_protocol::{
 };
 
 use crate::accounts::Payment;
-use crate::bond::owners_share;
+use crate::bond::{Liability, owners_share};
 use crate::persistent::Map;
 use crate::rollup::Rollup;
 use crate::{Hash, Refusal, ensure, final_height};
@@ -88,22 +88,33 @@ enum Finding {
 }
 
 impl Rollup {
-    /// Rules C1 to C3 and C6, in block `height`. An error changes nothing.
+    /// Rules C1 to C3, C6 and D9, in block `height`. An error changes nothing.
     pub fn challenge(&mut self, challenge: &Challenge, height: Height) -> Result<(), Refusal> {
         let Challenge { receipt, signer, .. } = challenge;
         let charter = &self.charter;
-        let is_liable = *signer == charter.receipt_key
-            || charter.retired_receipt_keys.iter().any(|(key, _)| key == signer);
-        ensure(is_liable && receipt.is_signed(charter.chain(), signer), Refusal::ForgedReceipt)?;
+        let is_known = *signer == charter.receipt_key || charter.replaced_at(signer).is_some();
+        ensure(is_known && receipt.is_signed(charter.chain(), signer), Refusal::ForgedReceipt)?;
         let leg = receipt.promise.legs.get(usize::from(challenge.leg));
         let leg = leg.ok_or(Refusal::BadEvidence)?;
+        let liability = self.bond.liability(charter, signer, height, self.exit_delay);
+        let deadline = charter.deadline(receipt.promise.height());
         match self.judge(challenge, leg, height)? {
-            Finding::False => self.punish(signer, leg),
-            Finding::Unsettled => self.bond.charge_overdue(
-                signer,
-                self.charter.deadline(receipt.promise.height()),
-                height,
-            ),
+            Finding::False => self.punish(liability, leg)?,
+            Finding::Unsettled => self.bond.charge_overdue(liability, deadline, height)?,
+        }
+        self.note_spent_key(height);
+        Ok(())
+    }
+
+    /// Rule D9. The charter changes only once for a key, or its thief could void every decree that replaces it.
+    fn note_spent_key(&mut self, height: Height) {
+        let charter = &self.charter;
+        let is_spent = self.bond.left_for(&charter.receipt_key) < self.bond.penalty();
+        if is_spent
+            && charter.receipt_key_spent().is_none()
+            && let Some(third) = &mut self.amend_charter().third
+        {
+            third.receipt_key_spent = Some(height);
         }
     }
 
@@ -150,11 +161,11 @@ impl Rollup {
     /// other half is burned, or the operator could take back its bond with receipts to itself.
     ///
     /// What the bond cannot pay stays due, or one base unit of it would settle any leg for good.
-    fn punish(&mut self, signer: &PublicKey, leg: &ReceiptLeg) -> Result<(), Refusal> {
+    fn punish(&mut self, liability: Liability, leg: &ReceiptLeg) -> Result<(), Refusal> {
         let name = Hash::of("veil/ledger/false-leg", &(leg.nullifier, leg.commitment));
         let before = self.disputes.punished.get(&name).copied().unwrap_or(0);
         ensure(before < self.bond.penalty(), Refusal::AlreadyPunished)?;
-        let after = before + self.bond.take_for(signer, self.bond.penalty() - before)?;
+        let after = before + self.bond.take_for(liability, self.bond.penalty() - before)?;
         self.disputes.punished.insert(name, after);
         let owed = self.disputes.owed.entry(leg.nullifier).or_default();
         *owed = owed.saturating_add(owners_share(after) - owners_share(before));

@@ -97,8 +97,7 @@ impl ChainState {
             }
             // A key that came back would have two liabilities.
             Decree::ReceiptKey(key) => {
-                let was_used = charter.retired_receipt_keys.iter().any(|(used, _)| used == key);
-                key.can_sign() && *key != charter.receipt_key && !was_used
+                key.can_sign() && *key != charter.receipt_key && charter.replaced_at(key).is_none()
             }
             Decree::SealingKey(key) => key.is_strong(),
             Decree::Authority { keys, .. } => {
@@ -131,7 +130,8 @@ impl ChainState {
             Decree::ReceiptKey(key) => {
                 let retired = std::mem::replace(&mut charter.receipt_key, *key);
                 charter.retired_receipt_keys.push((retired, height));
-                rollup.bond.retire(retired);
+                charter.third.iter_mut().for_each(|third| third.receipt_key_spent = None);
+                rollup.bond.retire(&rollup.charter);
             }
             Decree::SealingKey(key) => charter.sealing_key = *key,
             Decree::Authority { keys, kept } => {
@@ -141,7 +141,9 @@ impl ChainState {
                 charter.revoked_certificates.push(*fingerprint);
             }
             Decree::Governor(governor) => charter.governor = Some(*governor),
-            Decree::ThirdRules => charter.third = Some(ThirdRules { since: height }),
+            Decree::ThirdRules => {
+                charter.third = Some(ThirdRules { since: height, receipt_key_spent: None })
+            }
         }
         None
     }

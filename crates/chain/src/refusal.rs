@@ -76,7 +76,7 @@ pub enum Refusal {
     ChallengeTooLate,
     #[error("the bond has paid for this already (rule C3)")]
     AlreadyPunished,
-    #[error("the operator has no bond left (rule C8); it can add more with `veil operator bond`")]
+    #[error("the operator has no bond left, in all or for that receipt key (rules C8, D9 and D10)")]
     NoBond,
 
     #[error("the rollup is frozen (rule F1); its funds can only be claimed")]

@@ -56,6 +56,8 @@ pub struct Charter {
 pub struct ThirdRules {
     /// The least height of a batch that has them.
     pub since: Height,
+    /// The block in which the receipt key in force used up its part of the bond (rule D9).
+    pub receipt_key_spent: Option<Height>,
 }
 
 impl Charter {
@@ -147,15 +149,26 @@ impl Charter {
         keys.find(|key| receipt.is_signed(self.chain(), key))
     }
 
-    /// Whether an owner should take `receipt` as the operator's. A replaced key may have been
-    /// stolen, so it counts only for batches that opened before sequencers could have dropped it.
+    /// Whether an owner should take `receipt` as the operator's.
     pub fn has_signed(&self, receipt: &Receipt) -> bool {
-        let height = receipt.promise.height();
-        let is_stale = |signer| {
-            let mut retired = self.retired_receipt_keys.iter();
-            retired.any(|&(key, replaced)| key == signer && height > replaced + DEADLINE_BLOCKS)
-        };
-        self.signer_of(receipt).is_some_and(|signer| !is_stale(signer))
+        self.signer_of(receipt).is_some_and(|key| self.trusts(&key, receipt.promise.height()))
+    }
+
+    /// A receipt key that is replaced or spent may have been stolen, so it counts only for batches
+    /// that opened before sequencers could have dropped it.
+    pub fn trusts(&self, signer: &PublicKey, height: Height) -> bool {
+        let ended = self.replaced_at(signer).or(self.receipt_key_spent());
+        ended.is_none_or(|ended| height <= ended + DEADLINE_BLOCKS)
+    }
+
+    /// The block that replaced a receipt key.
+    pub fn replaced_at(&self, key: &PublicKey) -> Option<Height> {
+        self.retired_receipt_keys.iter().find(|(retired, _)| retired == key).map(|(_, at)| *at)
+    }
+
+    /// Since when the bond has not answered for the receipt key in force, which must then sign no more.
+    pub fn receipt_key_spent(&self) -> Option<Height> {
+        self.third.as_ref()?.receipt_key_spent
     }
 }
 

@@ -174,8 +174,10 @@ impl Rollup {
 
     /// [`Self::verify`] for each receipt, at about a third of the cost when all are good.
     pub fn verify_all(&self, receipts: Vec<Receipt>) -> Vec<Result<GenuineReceipt, BadAnswer>> {
+        let charter = &self.terms.load().charter;
         let all_good = receipts.len() > 1
-            && Receipt::are_signed(&receipts, &self.chain, &self.terms.load().charter.receipt_key);
+            && charter.receipt_key_spent().is_none()
+            && Receipt::are_signed(&receipts, &self.chain, &charter.receipt_key);
         let verify =
             |receipt| if all_good { Ok(GenuineReceipt(receipt)) } else { self.verify(receipt) };
         receipts.into_iter().map(verify).collect()

@@ -10,7 +10,7 @@ impl World {
         Call::Decree(decree.sign(self.state.charter(), signers.map(key).each_ref()).into())
     }
 
-    fn decree(&mut self, decree: Decree) -> Outcome {
+    pub fn decree(&mut self, decree: Decree) -> Outcome {
         self.fund("clerk", &[]);
         self.call("clerk", self.signed_decree(decree, ["governor 1", "governor 3"]))
     }

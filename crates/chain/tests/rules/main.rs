@@ -12,6 +12,7 @@ mod legacy;
 mod postage;
 mod receipts;
 mod revocations;
+mod stolen_keys;
 mod third_rules;
 
 use tempfile::TempDir;

@@ -1,0 +1,108 @@
+//! Thieves of the operator's keys, under the third rules.
+
+use veil_protocol::{DEADLINE_BLOCKS, Promise};
+
+use super::receipts::{BOND, PENALTY, Receipted, false_promise};
+use super::*;
+
+const EXIT_DELAY: Height = 21_600;
+
+struct Theft {
+    case: Receipted,
+    forged: u32,
+}
+
+impl Theft {
+    fn new(third_rules: bool) -> Self {
+        let change =
+            |it: &mut Genesis| (it.third_rules, it.ledger.exit_delay) = (third_rules, EXIT_DELAY);
+        Self { case: Receipted::new(change), forged: 0 }
+    }
+
+    fn replace_key(&mut self, by: &str) {
+        self.case.world.decree(Decree::ReceiptKey(id(by))).unwrap();
+    }
+
+    fn forge(&mut self, signer: &str) -> Outcome {
+        self.forged += 1;
+        self.case.challenge_by(signer, &false_promise(self.forged), None)
+    }
+
+    /// Challenges false receipts by `signer` until the ledger refuses, and returns what the bond lost.
+    fn drain(&mut self, signer: &str) -> u64 {
+        let before = self.case.world.state.header().bond;
+        let refusal = std::iter::repeat_with(|| self.forge(signer)).find_map(Result::err);
+        assert_eq!(refusal, Some(Refusal::NoBond));
+        before - self.case.world.state.header().bond
+    }
+
+    /// Whether a wallet would take a receipt by `signer` for a batch that opens now.
+    fn is_believed(&self, signer: &str) -> bool {
+        let (world, promise) = (&self.case.world, self.case.promise.clone());
+        let promise = Promise { deadline: world.height() + DEADLINE_BLOCKS, ..promise };
+        world.state.charter().has_signed(&promise.sign(&world.chain, &key(signer)))
+    }
+}
+
+#[test]
+fn d9_a_stolen_receipt_key_takes_a_quarter_of_the_bond_and_is_then_no_longer_believed() {
+    let mut theft = Theft::new(true);
+    let revision = theft.case.world.state.charter().revision;
+    assert_eq!(theft.drain("receipts"), BOND / 4);
+    assert_eq!(theft.case.world.state.charter().revision, revision + 1);
+
+    theft.case.world.fund("clerk", &[(Asset::FEE, BOND)]);
+    theft.case.world.call("clerk", Call::Bond(BOND)).unwrap();
+    theft.case.world.wait(DEADLINE_BLOCKS);
+    assert_eq!(theft.drain("receipts"), 0);
+    assert!(!theft.is_believed("receipts"));
+    theft.case.post();
+
+    theft.replace_key("second");
+    assert_eq!(theft.case.world.state.charter().receipt_key_spent(), None);
+    assert!(theft.is_believed("second"));
+    assert_eq!([theft.drain("receipts"), theft.drain("second")], [0, BOND / 4]);
+}
+
+#[test]
+fn d9_challenges_change_no_charter_before_the_third_rules() {
+    let mut theft = Theft::new(false);
+    let charter = theft.case.world.state.charter().clone();
+    assert_eq!(theft.drain("receipts"), BOND);
+    assert_eq!(*theft.case.world.state.charter(), charter);
+}
+
+/// A sequencer's key file holds every key that the chain has had.
+#[test]
+fn d10_all_replaced_keys_together_take_no_more_than_one() {
+    for from_genesis in [true, false] {
+        let mut theft = Theft::new(from_genesis);
+        ["second", "third", "after the theft"].into_iter().for_each(|key| theft.replace_key(key));
+        if !from_genesis {
+            theft.case.world.decree(Decree::ThirdRules).unwrap();
+        }
+        let lost = ["second", "receipts", "third"].map(|key| theft.drain(key));
+        assert_eq!(lost, [BOND / 4, 0, 0]);
+        assert_eq!(theft.case.world.state.charter().receipt_key_spent(), None);
+    }
+}
+
+#[test]
+fn d10_replacing_a_spent_key_takes_nothing_from_the_receipts_of_the_one_before() {
+    let mut theft = Theft::new(true);
+    theft.replace_key("second");
+    theft.drain("second");
+    theft.replace_key("third");
+    assert_eq!(theft.drain("receipts"), BOND / 4);
+}
+
+#[test]
+fn d10_a_replaced_keys_liability_ends_an_exit_delay_and_a_day_later() {
+    let mut theft = Theft::new(true);
+    theft.replace_key("second");
+    theft.case.world.wait(EXIT_DELAY + 7200 - 1);
+    assert_eq!([theft.forge("receipts"), theft.forge("receipts")], [Ok(()), Err(Refusal::NoBond)]);
+    assert_eq!(theft.case.world.state.header().bond, BOND - PENALTY);
+    theft.replace_key("third");
+    assert_eq!([theft.forge("receipts"), theft.forge("second")], [Err(Refusal::NoBond), Ok(())]);
+}

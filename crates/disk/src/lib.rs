@@ -4,6 +4,7 @@ pub mod background;
 mod data_key;
 pub mod durable;
 mod machine;
+pub mod owner;
 pub mod tiered;
 pub mod uncached;
 

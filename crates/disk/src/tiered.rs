@@ -41,7 +41,8 @@ pub fn read(file: &File, path: &Path, offset: u64, mut into: &mut [u8]) -> io::R
     Ok(())
 }
 
-/// Overwrites damaged bytes wherever they now are, and syncs them. A lost copy is begun again.
+/// Overwrites damaged bytes wherever they now are, and syncs them. A lost copy is not begun again,
+/// as it would then look whole.
 pub fn mend(file: &File, path: &Path, offset: u64, mut bytes: &[u8]) -> io::Result<()> {
     let write = |file: &File, offset, bytes: &[u8]| {
         file.write_all_at(bytes, offset).and_then(|()| file.sync_data())
@@ -49,7 +50,7 @@ pub fn mend(file: &File, path: &Path, offset: u64, mut bytes: &[u8]) -> io::Resu
     for (part, wanted) in parts(path, offset..offset + bytes.len() as u64) {
         let own = bytes.split_off(..wanted.clone().count()).expect("the parts add up");
         if part.is_moved()? {
-            let copy = File::options().write(true).create(true).truncate(false).open(&part.link);
+            let copy = File::options().write(true).open(&part.link);
             let written = copy.and_then(|copy| write(&copy, wanted.start - part.bytes.start, own));
             written.map_err(at(&part.link))?;
         } else {
@@ -62,6 +63,25 @@ pub fn mend(file: &File, path: &Path, offset: u64, mut bytes: &[u8]) -> io::Resu
 /// The parts of the file at `path` that end by `offset`.
 pub fn parts_before(path: &Path, offset: u64) -> impl Iterator<Item = Part> {
     parts(path, 0..offset).map(|(part, _)| part).filter(move |part| part.bytes.end <= offset)
+}
+
+/// The parts of the files in `dir` that have been moved, each with its file's name.
+pub fn moved_parts(dir: &Path) -> io::Result<Vec<(String, Part)>> {
+    let links = dir.join(LINKS);
+    let entries = match fs::read_dir(&links) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.map_err(at(&links))?,
+    };
+    let mut parts = Vec::new();
+    for entry in entries {
+        let link = entry?.file_name();
+        if let Some((name, start)) = link.to_string_lossy().rsplit_once('.')
+            && let Ok(start) = start.parse()
+        {
+            parts.push((name.to_owned(), Part::at(&dir.join(name), start)));
+        }
+    }
+    Ok(parts)
 }
 
 /// Each part that `bytes` touch, and which of them it holds.
@@ -100,42 +120,76 @@ impl Part {
         Ok(holes::next_data(file, self.bytes.start)?.is_some_and(|at| at < self.bytes.end))
     }
 
-    /// Moves it to `dir`, an absolute path, from `file` or from where it was moved before. A crash at
-    /// any point leaves it whole in one place or the other.
+    /// Whether its link leads to a file of its length.
+    pub fn has_copy(&self) -> bool {
+        self.fits(&self.link)
+    }
+
+    fn fits(&self, copy: &Path) -> bool {
+        fs::metadata(copy).is_ok_and(|file| file.len() == self.bytes.end - self.bytes.start)
+    }
+
+    fn name_in(&self, dir: &Path) -> PathBuf {
+        dir.join(self.link.file_name().expect("a link has a name"))
+    }
+
+    /// Links it to its copy in `dir`, an absolute path, if there is one.
+    pub fn find_in(&self, dir: &Path) -> io::Result<bool> {
+        let copy = self.name_in(dir);
+        if self.fits(&copy) { self.link_to(&copy).map(|()| true) } else { Ok(false) }
+    }
+
+    /// Moves it to `dir`, an absolute path, from where it was moved before or else from `file`. A
+    /// crash at any point leaves it whole in one place or the other.
+    ///
+    /// `file` may have zeros for what was moved, if it has been copied without its holes.
     pub fn move_to(&self, dir: &Path, file: &File) -> io::Result<()> {
         let (earlier, mut bytes) = (self.copy()?, vec![0; self.bytes.clone().count()]);
-        let is_whole = holes::next_hole(file, self.bytes.start)? >= self.bytes.end;
-        match &earlier {
-            Some(copy) if !is_whole => {
-                File::open(copy)
-                    .and_then(|it| it.read_exact_at(&mut bytes, 0))
-                    .map_err(at(copy))?;
-            }
-            // Zeros must not take the place of a copy that only lacks its link.
-            None if !self.is_in(file)? => {
+        if let Some(copy) = &earlier {
+            File::open(copy).and_then(|it| it.read_exact_at(&mut bytes, 0)).map_err(at(copy))?;
+        } else {
+            file.read_exact_at(&mut bytes, self.bytes.start)?;
+            if bytes.iter().all(|byte| *byte == 0) {
                 return Err(at(&self.link)(io::ErrorKind::NotFound.into()));
             }
-            _ => file.read_exact_at(&mut bytes, self.bytes.start)?,
         }
-        let name = self.link.file_name().expect("a link has a name");
-        let (draft, copy) = (dir.join("part.tmp"), dir.join(name));
-        uncached::write(&draft, &bytes)?;
-        if fs::read(&draft).map_err(at(&draft))? != bytes {
-            return Err(at(&draft)(io::Error::other("it does not hold what was written")));
-        }
-        uncached::release(&draft);
-        durable::rename(&draft, &copy)?;
+        self.store(dir, &bytes)?;
+        self.free(file)?;
+        // Two paths may lead to one file.
+        let copy = fs::canonicalize(self.name_in(dir))?;
+        let is_other = |earlier: &PathBuf| fs::canonicalize(earlier).is_ok_and(|it| it != copy);
+        earlier.filter(is_other).map_or(Ok(()), |earlier| durable::remove(&earlier))
+    }
 
+    /// Makes `bytes` its copy in `dir`, an absolute path. Never replaces a whole copy that differs.
+    pub fn store(&self, dir: &Path, bytes: &[u8]) -> io::Result<()> {
+        let (draft, copy) = (dir.join("part.tmp"), self.name_in(dir));
+        let holds = |path: &Path| uncached::read(path).map(|it| it == bytes).map_err(at(path));
+        if !self.fits(&copy) {
+            uncached::write(&draft, bytes)?;
+            if !holds(&draft)? {
+                return Err(at(&draft)(io::Error::other("it does not hold what was written")));
+            }
+            durable::rename(&draft, &copy)?;
+        } else if !holds(&copy)? {
+            let why = "it differs from this part, so it is damaged or another node's; delete it if \
+                       nothing else uses it";
+            return Err(at(&copy)(io::Error::new(io::ErrorKind::AlreadyExists, why)));
+        }
+        self.link_to(&copy)
+    }
+
+    /// Gives back the room that it takes in `file`. It must have its copy.
+    pub fn free(&self, file: &File) -> io::Result<()> {
+        holes::punch(file, &self.bytes)
+    }
+
+    fn link_to(&self, copy: &Path) -> io::Result<()> {
         let new_link = self.link.with_file_name("link.tmp");
         durable::create_dir(new_link.parent().expect("a link is in a directory"))?;
         durable::remove(&new_link)?;
-        std::os::unix::fs::symlink(&copy, &new_link).map_err(at(&new_link))?;
-        durable::rename(&new_link, &self.link)?;
-        holes::punch(file, &self.bytes)?;
-        // Two paths may lead to one file.
-        let is_other =
-            |earlier: &PathBuf| fs::canonicalize(earlier).ok() != fs::canonicalize(&copy).ok();
-        earlier.filter(is_other).map_or(Ok(()), |earlier| durable::remove(&earlier))
+        std::os::unix::fs::symlink(copy, &new_link).map_err(at(&new_link))?;
+        durable::rename(&new_link, &self.link)
     }
 }
 
@@ -149,10 +203,6 @@ mod holes {
             Err(rustix::io::Errno::NXIO) => Ok(None),
             found => Ok(Some(found?)),
         }
-    }
-
-    pub fn next_hole(file: &File, from: u64) -> io::Result<u64> {
-        Ok(seek(file, SeekFrom::Hole(from))?)
     }
 
     #[cfg(target_os = "linux")]
@@ -242,13 +292,38 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_copy_is_an_error_until_it_is_mended_and_a_lost_link_destroys_nothing() {
+    fn a_file_that_was_copied_without_its_holes_does_not_spoil_the_moved_parts() {
+        let fixture = Fixture::new();
+        fixture.move_all(0).unwrap();
+        fs::write(&fixture.path, fs::read(&fixture.path).unwrap()).unwrap();
+        for to in [0, 1] {
+            fixture.move_all(to).unwrap();
+            assert!(fixture.is_whole());
+        }
+    }
+
+    #[test]
+    fn another_file_s_part_of_the_same_name_is_never_replaced() {
+        let (first, mut second) = (Fixture::new(), Fixture::new());
+        first.move_all(0).unwrap();
+        second.others[0] = first.others[0].clone();
+        second.bytes[9] = 0;
+        second.file.write_all_at(&[0], 9).unwrap();
+        assert_eq!(second.move_all(0).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+        assert!(first.is_whole() && second.is_whole());
+    }
+
+    #[test]
+    fn a_lost_copy_is_an_error_until_it_is_stored_again_and_a_lost_link_destroys_nothing() {
         let fixture = Fixture::new();
         fixture.move_all(0).unwrap();
         let copy = fixture.others[0].join("file.65536");
         fs::remove_file(&copy).unwrap();
         assert!(read(&fixture.file, &fixture.path, 70_000, &mut [0]).is_err());
-        mend(&fixture.file, &fixture.path, 60_000, &fixture.bytes[60_000..140_000]).unwrap();
+        assert!(mend(&fixture.file, &fixture.path, 70_000, &[0]).is_err());
+        let part = Part::at(&fixture.path, 65_536);
+        assert!(!part.has_copy());
+        part.store(&fixture.others[0], &fixture.bytes[65_536..131_072]).unwrap();
         assert!(fixture.is_whole());
 
         fs::remove_file(Part::at(&fixture.path, 65_536).link).unwrap();

@@ -4,7 +4,7 @@
 //! back to its host, which pauses every thread, and pays again to get it back.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -23,6 +23,16 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
         release_range(&file, 0, 0);
     }
     Ok(())
+}
+
+/// Reads a file from the disk itself: syncs it, drops its pages, and only then reads.
+pub fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    file.sync_data()?;
+    release_range(&file, 0, 0);
+    file.read_to_end(&mut bytes)?;
+    release_range(&file, 0, 0);
+    Ok(bytes)
 }
 
 /// Drops a file's clean pages, and starts to write its dirty ones back, which a later call can then

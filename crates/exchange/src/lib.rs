@@ -63,7 +63,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let shared = Shared::new(Engine::new(&genesis), chain, key);
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
-    let replica = Replica::start(replication, &config.identity, machine).await?;
+    let name = format!("exchange {} on chain {chain}", hex::encode(&group.exchange));
+    let replica = Replica::start(replication, &config.identity, &name, machine).await?;
     replica.report_to(&monitor);
     metrics::report_to(&monitor, shared.clone());
     tracing::info!(listen = %config.listen, %chain, "exchange started");

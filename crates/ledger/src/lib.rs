@@ -77,7 +77,7 @@ pub enum Error {
     UpgradeFile(PathBuf, std::io::Error),
     #[error("the ledger refused its upgrade: {0}")]
     UpgradeRefused(veil_chain::Refusal),
-    #[error("cannot use a directory in `cold.dirs`: {0}")]
+    #[error("cannot use `archive_dir` or a directory in `cold.dirs`: {0}")]
     ColdStorage(std::io::Error),
     #[error("cannot start the verifier's threads: {0}")]
     Threads(#[from] rayon::ThreadPoolBuildError),
@@ -109,14 +109,16 @@ pub async fn run_with(
     let dirs = [config.archive_dir.clone(), config.replication.data_dir.clone()];
     monitor.watch_disks(dirs.iter().chain(&config.cold.dirs).cloned());
     let member = config.replication.member;
-    let mover = archive::Mover::new(&config.archive_dir, &config.cold, member);
+    let group = format!("chain {}", genesis.rules().chain);
+    let mover = archive::Mover::open(&config.archive_dir, &config.cold, member, &group);
     let mover = mover.map_err(Error::ColdStorage)?;
     let index_dir = config.archive_dir.join("index");
     let machine = Machine::new(genesis.clone(), verifier, config.archive_dir);
     let shared = machine.shared();
     let custody = Custody::new(&config.identity, &config.replication.members)?;
-    let replica = Replica::start(config.replication, &config.identity, machine).await?;
+    let replica = Replica::start(config.replication, &config.identity, &group, machine).await?;
     replica.report_to(&monitor);
+    monitor.ready_when(mover.health());
     let peers =
         peers::Peers::new(replica.members(), member, &config.identity, replica.leadership())?;
     let room = room::Room::new();
@@ -141,6 +143,7 @@ pub async fn run_with(
         stop_serving.cancel();
         served
     };
+    let archive_files = || shared.view().iter().flat_map(|view| view.archive.files()).collect();
     let replicating = async {
         let result = tokio::select! {
             () = shutdown.cancelled() => Ok(()),
@@ -149,7 +152,7 @@ pub async fn run_with(
                 Err(Error::UpgradeRefused(refusal))
             }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
-            never = mover.run(&shared) => match never {},
+            never = mover.run(&replica, archive_files) => match never {},
             never = indexing::keep_up(index_dir, &genesis.state, &shared, report_flaw) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers) => match never {},
             error = replica.failed() => Err(error.into()),

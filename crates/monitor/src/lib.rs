@@ -5,6 +5,7 @@
 //! in between.
 
 mod client;
+mod disks;
 mod samples;
 mod server;
 mod stages;
@@ -32,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::client::{Reply, fetch};
+use crate::disks::Disks;
 use crate::samples::Sampler;
 pub use crate::samples::Samples;
 pub use crate::stages::Stage;
@@ -63,7 +65,7 @@ impl Config {
 pub struct Monitor {
     registry: Arc<RwLock<Registry>>,
     readiness: Arc<Readiness>,
-    disks: Arc<RwLock<Vec<PathBuf>>>,
+    disks: Arc<Disks>,
     _serving: Option<AbortOnDropHandle<()>>,
 }
 
@@ -89,12 +91,13 @@ impl Monitor {
         let registry = Arc::new(RwLock::new(registry));
         let readiness =
             Arc::new(Readiness { shutdown: shutdown.clone(), checks: RwLock::default() });
+        let disks = Arc::<Disks>::default();
+        disks.dirs.lock().push(".".into());
         let routes = pages
             .route("/health", get("alive\n"))
             .route("/ready", get(ready).with_state(readiness.clone()))
-            .route("/metrics", get(metrics).with_state(registry.clone()));
+            .route("/metrics", get(metrics).with_state((registry.clone(), disks.clone())));
         let serve = |config| AbortOnDropHandle::new(tokio::spawn(server::serve(config, routes)));
-        let disks = Arc::new(RwLock::new(vec![PathBuf::from(".")]));
         let monitor = Self {
             registry,
             readiness: readiness.clone(),
@@ -106,8 +109,7 @@ impl Monitor {
         monitor.sample(move |samples| {
             samples.flag("ready", "Whether /ready answers 200", readiness.get().is_ok());
             samples.seconds("start_time_seconds", "When the node started, in Unix time", started);
-            let free = disks.read().iter().flat_map(|dir| veil_disk::free_disk_bytes(dir)).min();
-            if let Some(free) = free {
+            if let Some(free) = *disks.free_bytes.lock() {
                 samples.gauge("disk_free_bytes", "On the fullest disk that the node uses", free);
             }
         });
@@ -121,7 +123,7 @@ impl Monitor {
 
     /// Counts the disks of `dirs` in `veil_disk_free_bytes`, beside that of the working directory.
     pub fn watch_disks(&self, dirs: impl IntoIterator<Item = PathBuf>) {
-        self.disks.write().extend(dirs);
+        self.disks.dirs.lock().extend(dirs);
     }
 
     /// Adds a metric that the node updates as it works. Every name gets the prefix `veil_`.
@@ -152,7 +154,10 @@ async fn ready(State(readiness): State<Arc<Readiness>>) -> (StatusCode, String) 
     }
 }
 
-async fn metrics(State(registry): State<Arc<RwLock<Registry>>>) -> impl IntoResponse {
+async fn metrics(
+    State((registry, disks)): State<(Arc<RwLock<Registry>>, Arc<Disks>)>,
+) -> impl IntoResponse {
+    disks.measure(|dir| veil_disk::free_disk_bytes(dir).ok()).await;
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry.read())
         .map(|()| ([(CONTENT_TYPE, OPEN_METRICS)], text))

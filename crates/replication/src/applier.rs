@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use futures::{Stream, TryStreamExt};
@@ -12,19 +13,22 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::SnapshotJob;
 use crate::compaction::Growth;
+use crate::log::{Log, READ_BYTES};
 use crate::machine_thread::MachineThread;
 use crate::node::Node;
 use crate::snapshot::{Snapshot, Snapshots, blocking};
 use crate::timing::Timers;
-use crate::types::{LogId, Position, Types, membership};
+use crate::types::{LogId, Position, Types, membership, to_entry};
 
 pub(crate) type RaftSnapshot = SnapshotOf<Types, Arc<Snapshot>>;
 
 pub(crate) struct Applier {
     machine: MachineThread,
+    log: Log,
     snapshots: Arc<Snapshots>,
     size: usize,
     applied: Option<Position>,
+    applied_index: Arc<AtomicU64>,
     growth: Arc<Growth>,
     timers: Arc<Timers>,
     snapshotting: Arc<Mutex<()>>,
@@ -32,8 +36,11 @@ pub(crate) struct Applier {
 
 impl Applier {
     /// The node's machine must have been restored from the current snapshot.
-    pub fn new(node: &Node) -> Self {
+    pub fn new(node: &Node, log: Log) -> Self {
+        node.applied_index.store(node.disk.snapshots.last().map_or(0, |it| it.index), Relaxed);
         Self {
+            log,
+            applied_index: node.applied_index.clone(),
             machine: node.disk.machine.clone(),
             snapshots: node.disk.snapshots.clone(),
             size: node.size(),
@@ -42,6 +49,11 @@ impl Applier {
             timers: node.disk.timers.clone(),
             snapshotting: node.disk.snapshotting.clone(),
         }
+    }
+
+    fn set_applied(&mut self, last: Position) {
+        self.applied = Some(last);
+        self.applied_index.store(last.index, Relaxed);
     }
 }
 
@@ -69,14 +81,26 @@ impl RaftStateMachine<Types> for Applier {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let entries: Vec<_> = entries.try_collect().await?;
-        let last = entries.last().map(|(entry, _)| entry.log_id.into());
-        let started = Instant::now();
-        let bytes = self.machine.apply(entries).await?;
-        self.timers.apply.record_since(started);
-        self.growth.add(bytes);
-        self.applied = last.or(self.applied);
-        Ok(())
+        let stubs: Vec<_> = entries.try_collect().await?;
+        let (Some((first, _)), Some((last, _))) = (stubs.first(), stubs.last()) else {
+            return Ok(());
+        };
+        let (first, end) = (first.log_id.index, last.log_id.index + 1);
+        let mut proposers = stubs.into_iter().map(|(_, proposer)| proposer);
+        let mut run = self.log.read(first..end, READ_BYTES).await?;
+        while let Some(&(last, _)) = run.last() {
+            let entries = run.into_iter().map(to_entry).zip(&mut proposers).collect();
+            let (started, next) = (Instant::now(), self.log.read(last.index + 1..end, READ_BYTES));
+            let bytes;
+            (bytes, run) = tokio::try_join!(self.machine.apply(entries), next)?;
+            self.timers.apply.record_since(started);
+            self.growth.add(bytes);
+            self.set_applied(last);
+        }
+        match self.applied.is_some_and(|applied| applied.index + 1 == end) {
+            true => Ok(()),
+            false => Err(io::Error::other("committed entries are missing from the log")),
+        }
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
@@ -98,12 +122,12 @@ impl RaftStateMachine<Types> for Applier {
         _meta: &SnapshotMetaOf<Types>,
         staged: Arc<Snapshot>,
     ) -> io::Result<()> {
-        let _snapshotting = self.snapshotting.lock().await;
+        let _snapshotting = self.snapshotting.clone().lock_owned().await;
         let (snapshots, last) = (self.snapshots.clone(), staged.manifest.last);
         self.machine.close().await?;
         let adopted = blocking(move || snapshots.adopt(&staged)).await?;
         self.machine.restore(Some(adopted.dir.clone())).await?;
-        self.applied = Some(last);
+        self.set_applied(last);
         self.growth.reset();
         tracing::info!(index = last.index, "installed a snapshot from the leader");
         Ok(())

@@ -10,6 +10,8 @@ use crate::node::{Metrics, Node, metrics};
 use crate::types::Raft;
 
 const TICK: Duration = Duration::from_millis(10);
+/// No log is kept for others below this, which is twice what a node reserves by default.
+const FREE_BYTES_MIN: u64 = 4 << 30;
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How much log has been applied, against the interval between this member's snapshots.
@@ -70,6 +72,7 @@ async fn take_snapshots(node: &Node, raft: &Raft) -> Result<(), Error> {
 /// can still catch up from it if the leader changes.
 async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
     let (mut previous, mut latest) = (None, None);
+    let mut given_up = vec![false; node.size()];
     loop {
         sleep(PURGE_INTERVAL).await;
         let metrics = metrics(raft);
@@ -79,7 +82,7 @@ async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
         }
         let purged = metrics.purged.map(|id| id.index);
         if previous > purged
-            && let Some(through) = previous.min(needless_to_all(node, &metrics).await?)
+            && let Some(through) = previous.min(needless(node, &metrics, &mut given_up).await?)
             && Some(through) > purged
         {
             raft.trigger().purge_log(through).await.map_err(Error::halted)?;
@@ -90,15 +93,31 @@ async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
 /// The last entry that is kept for no other member. Only a leader keeps any.
 ///
 /// A member that is sent a snapshot then needs all the log that grew meanwhile, or it would start
-/// over for ever. So for one that makes progress, only the disk sets a limit.
-async fn needless_to_all(node: &Node, metrics: &Metrics) -> Result<Option<u64>, Error> {
+/// over for ever. So for one that makes progress, only the disk sets a limit. Once the log has been
+/// cut for one that is away, no more is kept for it until it is back.
+async fn needless(
+    node: &Node,
+    metrics: &Metrics,
+    given_up: &mut [bool],
+) -> Result<Option<u64>, Error> {
     let bytes = node.disk.extent().bytes;
-    let keep_for_all = bytes < node.config.tuning.log_bytes_max;
-    let keep_for_fed = keep_for_all || bytes < node.disk.free_bytes().await? / 2;
-    let members = metrics.replication.iter().flatten();
-    let kept_for = members
-        .filter(|(member, _)| keep_for_all || keep_for_fed && node.peers[**member].is_being_fed());
-    Ok(kept_for.map(|(_, matched)| matched.map(|id| id.index)).min().unwrap_or(Some(u64::MAX)))
+    let has_room = has_room(bytes, node.disk.free_bytes().await?);
+    let mut needless = Some(u64::MAX);
+    for (&member, matched) in metrics.replication.iter().flatten() {
+        let peer = &node.peers[member];
+        let is_awaited = !given_up[member] && bytes < node.config.tuning.log_bytes_max;
+        given_up[member] = !(has_room && (peer.is_being_fed() || is_awaited));
+        if !given_up[member] && member != node.config.member {
+            let held = matched.map_or(0, |id| id.index).max(peer.needs_log_after.load(Relaxed));
+            needless = needless.min(Some(held));
+        }
+    }
+    Ok(needless)
+}
+
+/// On a small disk, the log may take a third of the room that it could have.
+fn has_room(log_bytes: u64, free_bytes: u64) -> bool {
+    free_bytes > FREE_BYTES_MIN.min(2 * log_bytes)
 }
 
 #[cfg(test)]

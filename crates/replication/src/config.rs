@@ -43,7 +43,7 @@ pub struct Tuning {
     /// A snapshot is taken whenever the log has grown by between half this and all of it.
     pub snapshot_every_bytes: u64,
     /// The leader keeps up to this much log for members that are away. For one that is catching up
-    /// it keeps more, while there is room.
+    /// it keeps more. It keeps none that would fill its disk.
     pub log_bytes_max: u64,
     /// The pace of a snapshot transfer, which shares disks and links with the log.
     pub transfer_bytes_per_s: u64,
@@ -55,7 +55,7 @@ impl Default for Tuning {
             lease: Duration::from_millis(400),
             snapshot_every_bytes: 512 << 20,
             log_bytes_max: 4 << 30,
-            transfer_bytes_per_s: 64_000_000,
+            transfer_bytes_per_s: 128_000_000,
         }
     }
 }

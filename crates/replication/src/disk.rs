@@ -1,14 +1,13 @@
 //! The data directory: what is in it, and how far it can be believed.
 
-use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use veil_disk::durable::{self, at};
+use veil_disk::durable;
 
+use crate::claim::{Claim, LOG, SEAT, Seat};
 use crate::error::{damage, is_damage};
 use crate::log::{Extent, Log};
 use crate::machine_thread::MachineThread;
@@ -16,19 +15,7 @@ use crate::snapshot::{Snapshots, blocking, remove_tree};
 use crate::survey::Condition;
 use crate::timing::Timers;
 use crate::types::{Ballot, Payload, Position};
-use crate::{Config, Error, record};
-
-/// Written once the member has first caught up, and removed before anything is discarded.
-const OWNER: &str = "owner";
-const LOG: &str = "log";
-
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
-struct Owner {
-    authority: [u8; 32],
-    role: String,
-    member: usize,
-    size: usize,
-}
+use crate::{Config, Error, StateMachine, record};
 
 /// What is wrong with a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +27,7 @@ pub(crate) enum Damage {
 
 pub(crate) struct Disk {
     dir: PathBuf,
-    owner: Owner,
+    claim: Claim,
     log_file_bytes: u64,
     pub machine: MachineThread,
     pub snapshots: Arc<Snapshots>,
@@ -49,49 +36,46 @@ pub(crate) struct Disk {
     pub timers: Arc<Timers>,
     /// `None` while the directory is damaged.
     log: Mutex<Option<Log>>,
-    lock: File,
 }
 
 impl Disk {
     /// Takes the directory for this process, without reading it yet.
-    pub fn lock(config: &Config, machine: MachineThread, growing: PathBuf) -> Result<Self, Error> {
-        let dir = config.data_dir.clone();
-        durable::create_dir(&dir)?;
-        let lock = File::open(&dir).map_err(at(&dir))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::Locked(dir.clone()),
-            TryLockError::Error(error) => at(&dir)(error).into(),
-        })?;
-        let owner = Owner {
-            authority: config.own_url().authority().to_bytes(),
-            role: config.own_url().role().to_string(),
-            member: config.member,
-            size: config.members.len(),
-        };
-        let snapshots = Arc::new(Snapshots::new(dir.join("snapshots"), growing));
-        let (snapshotting, timers) = (Arc::default(), Arc::new(Timers::new()));
-        let (log_file_bytes, log) = (config.tuning.log_file_bytes(), Mutex::default());
-        Ok(Self { dir, owner, log_file_bytes, machine, snapshots, snapshotting, timers, log, lock })
+    pub fn lock(config: &Config, group: &str, machine: impl StateMachine) -> Result<Self, Error> {
+        let (dir, growing_dir) = (config.data_dir.clone(), machine.growing_dir());
+        let claim = Claim::new(config, group, &growing_dir)?;
+        let snapshots =
+            Snapshots::new(dir.join("snapshots"), growing_dir, machine.self_checked_prefix());
+        Ok(Self {
+            dir,
+            claim,
+            log_file_bytes: config.tuning.log_file_bytes(),
+            machine: MachineThread::spawn(machine)?,
+            snapshots: snapshots.into(),
+            snapshotting: Arc::default(),
+            timers: Timers::new().into(),
+            log: Mutex::default(),
+        })
     }
 
     /// Opens the log and restores the machine. A damaged directory is left as it is, because it
     /// may yet turn out to be the best copy.
     pub async fn open(&self) -> Result<Result<Condition, Damage>, Error> {
-        let owner = record::read::<Owner>(&self.dir.join(OWNER));
-        if matches!(&owner, Ok(Some(owner)) if *owner != self.owner) {
-            return Err(Error::ForeignData(self.dir.clone()));
-        }
-        let owned = match owner {
-            Ok(owner) => owner.is_some(),
+        let seated = match record::read::<Seat>(&self.dir.join(SEAT)) {
+            Ok(seat) => seat.is_some(),
             Err(error) => return self.damaged(Damage::State, error),
         };
-        if let Err(error) = self.restore().await {
+        let (restored, log) = tokio::join!(self.restore(), self.read_log(seated));
+        if let Err(error) = restored {
+            if let Ok(log) = log {
+                log.close().await;
+            }
             return self.damaged(Damage::State, error);
         }
-        if let Err(error) = self.open_log(owned).await {
+        self.claim.mark()?;
+        if let Err(error) = async { self.use_log(log?).await }.await {
             return self.damaged(Damage::Log, error);
         }
-        Ok(Ok(match (owned, self.last() == Position::default()) {
+        Ok(Ok(match (seated, self.last() == Position::default()) {
             (true, _) => Condition::Restarted,
             (false, true) => Condition::Blank,
             (false, false) => Condition::Lost,
@@ -102,7 +86,7 @@ impl Disk {
         if !is_damage(&error) {
             return Err(error.into());
         }
-        if self.owner.size == 1 {
+        if self.claim.seat.size == 1 {
             return Err(Error::Damaged(error.to_string()));
         }
         tracing::warn!(%error, "the data is damaged, and will be copied from the other members");
@@ -115,19 +99,23 @@ impl Disk {
         self.machine.restore(self.snapshots.current().map(|snapshot| snapshot.dir.clone())).await
     }
 
-    async fn open_log(&self, expected: bool) -> io::Result<()> {
+    async fn read_log(&self, expected: bool) -> io::Result<Log> {
         let dir = self.dir.join(LOG);
         if expected && !dir.exists() {
             return Err(damage("the log is missing"));
         }
         let (file_bytes, timer) = (self.log_file_bytes, self.timers.log_sync.clone());
-        let log = blocking(move || Log::open(&dir, file_bytes, timer)).await?;
+        blocking(move || Log::open(&dir, file_bytes, timer)).await
+    }
+
+    /// The snapshot must have been loaded.
+    async fn use_log(&self, log: Log) -> io::Result<()> {
         let extent = log.extent();
         if extent.purged > self.snapshots.last() {
             return Err(damage("the snapshot that the log starts from is missing"));
         }
         if extent.last.is_none() {
-            let members = (Position::default(), Payload::Members(self.owner.size as u8));
+            let members = (Position::default(), Payload::Members(self.claim.seat.size as u8));
             log.append_synced(vec![members]).await?;
         }
         *self.log.lock() = Some(log);
@@ -137,13 +125,14 @@ impl Disk {
     /// Deletes what `damage` made useless, and opens what is left.
     pub async fn discard(&self, damage: Damage) -> io::Result<()> {
         let (dir, snapshots) = (self.dir.clone(), self.snapshots.clone());
+        self.claim.mark()?;
         blocking(move || discard_log(&dir)).await?;
         if damage == Damage::State {
             self.machine.close().await?;
             blocking(move || snapshots.discard()).await?;
             self.machine.restore(None).await?;
         }
-        self.open_log(false).await
+        self.use_log(self.read_log(false).await?).await
     }
 
     /// Makes this member refuse every ballot below `floor`, as it may once have promised.
@@ -157,8 +146,8 @@ impl Disk {
     /// Records that the directory holds all that it should.
     pub async fn mark_whole(&self) -> io::Result<()> {
         self.log()?.sync().await?;
-        let (path, owner) = (self.dir.join(OWNER), record::encode(&self.owner)?);
-        blocking(move || durable::write(&path, &owner)).await
+        let (path, seat) = (self.dir.join(SEAT), record::encode(&self.claim.seat)?);
+        blocking(move || durable::write(&path, &seat)).await
     }
 
     pub fn log(&self) -> io::Result<Log> {
@@ -185,12 +174,11 @@ impl Disk {
         if let Ok(log) = self.log() {
             log.close().await;
         }
-        // Should this fail, the lock goes with the last handle.
-        let _ = self.lock.unlock();
+        self.claim.release();
     }
 }
 
 fn discard_log(dir: &Path) -> io::Result<()> {
-    durable::remove(&dir.join(OWNER))?;
+    durable::remove(&dir.join(SEAT))?;
     remove_tree(&dir.join(LOG))
 }

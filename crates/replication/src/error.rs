@@ -9,17 +9,20 @@ pub enum Error {
     Config(&'static str),
     #[error("{} is in use by another process; stop that one first", .0.display())]
     Locked(PathBuf),
-    #[error(
-        "{} belongs to another member or cluster; use this member's own directory, or an empty one",
-        .0.display()
-    )]
-    ForeignData(PathBuf),
+    #[error("{0}")]
+    ForeignData(String),
     #[error(
         "the data is damaged ({0}) and there is no other member to copy it from; restore a backup"
     )]
     Damaged(String),
-    #[error("this member has moved to {0}, so this machine is no longer part of its group")]
+    #[error(
+        "this member has moved to {0}, so this machine is no longer part of its group; to undo that, \
+         run `veil cluster replace` with this machine's address, and start it on the new node.toml"
+    )]
     Replaced(String),
+    /// Another machine may have voted in its place meanwhile, so it must rejoin as at any start.
+    #[error("this member has moved away and back, so it must rejoin its group")]
+    MovedBack,
     #[error("storage failed: {0}; free or repair the disk, then start the node again")]
     Storage(Arc<io::Error>),
     #[error("replication stopped: {0}; fix that, then start the node again")]

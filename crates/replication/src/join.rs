@@ -46,7 +46,7 @@ impl<'a> Join<'a> {
         // Before the first vote, or a power cut just after founding would look like lost disks.
         self.reach(floor.last).await?;
 
-        let applier = Applier::new(self.node);
+        let applier = Applier::new(self.node, disk.log()?);
         let network = Network::new(self.node);
         let settings = Arc::new(config.for_raft().validate().map_err(Error::halted)?);
         let raft = Raft::new(config.member, settings, network, disk.log()?, applier).await;

@@ -10,6 +10,7 @@
 
 mod append;
 mod applier;
+mod claim;
 mod compaction;
 mod config;
 mod disk;

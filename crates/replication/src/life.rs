@@ -41,7 +41,7 @@ impl Life {
         let outcome = tokio::select! {
             biased;
             () = self.dropped.cancelled() => Ok(()),
-            replaced = node.roster.replaced() => Err(replaced),
+            replaced = node.roster.replaced(self.config.own_url().address()) => Err(replaced),
             outcome = self.work(&node, damage, queued) => outcome,
             never = ask_around_while_leaderless(&node) => match never {},
         };
@@ -75,6 +75,7 @@ impl Life {
             raft: Default::default(),
             standing: Mutex::new(Standing { condition, floor: None, waiting_for }),
             leadership: Default::default(),
+            applied_index: Default::default(),
             growth: Arc::new(Growth::new(self.config.snapshot_interval())),
             fitness: Default::default(),
             append_call_ended: Default::default(),

@@ -35,8 +35,15 @@ pub trait StateMachine: Send + 'static {
     /// and fetched from another member.
     fn restore(&mut self, snapshot: Option<&Path>) -> impl Future<Output = io::Result<()>> + Send;
 
-    /// The directory that holds the [growing files](GrowingFile) and no other files.
+    /// The directory that holds the [growing files](GrowingFile), and no other files but the mark
+    /// of [its owner](veil_disk::owner).
     fn growing_dir(&self) -> PathBuf;
+
+    /// How the names start of the snapshot's files that the machine checks whenever it reads them.
+    /// A start checks only their lengths.
+    fn self_checked_prefix(&self) -> Option<&'static str> {
+        None
+    }
 
     /// Stops anything that writes to the growing files in the background, because they are about
     /// to be changed from outside. [`restore`](Self::restore) follows.
@@ -78,7 +85,7 @@ where
 pub struct Saved {
     /// The growing files that belong to it.
     pub growing: Vec<GrowingFile>,
-    /// Files in its directory that are on disk already, and need not be read for their hashes.
+    /// Files in its directory that are synced already, and need not be read for their hashes.
     pub hashed: Vec<HashedFile>,
 }
 

@@ -116,8 +116,8 @@ impl<'a> Monitor<'a> {
 
     fn judge_fitness(&mut self, metrics: &Metrics) -> Result<(), Error> {
         let (now, limit) = (Instant::now(), self.node.config.tuning.hung_after());
-        let [applied, committed] =
-            [metrics.last_applied, metrics.local_committed].map(|id| id.map_or(0, |id| id.index));
+        let applied = self.node.applied_index.load(Relaxed);
+        let committed = metrics.local_committed.map_or(0, |id| id.index);
         let hangs = self.applying.measure(applied, committed, now) > limit;
         self.node.fitness.machine_hangs.store(hangs, Relaxed);
 

@@ -3,6 +3,7 @@
 //! They have no deadlines, which a slow link would miss. The transport ends all the calls to a
 //! silent member together.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{error::Error, sync::Arc};
 
@@ -168,11 +169,12 @@ impl NetSnapshot<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let Network { snapshots, tuning, .. } = &self.network;
-        let sent = send(&self.peer, snapshots, &snapshot.snapshot, vote.into(), tuning);
+        let sent = send(&self.peer, snapshots, snapshot.snapshot, vote.into(), tuning);
         let outcome = tokio::select! {
             closed = cancelled => Err(closed),
             outcome = sent => Ok(outcome),
         };
+        self.peer.needs_log_after.store(0, Relaxed);
         match outcome {
             Ok(Ok(_)) => self.peer.feed_for(tuning.hung_after()),
             _ => self.peer.stop_feeding(),
@@ -182,6 +184,8 @@ impl NetSnapshot<Types> for Link {
             tracing::warn!(member = self.member, "cannot send a snapshot: {}", status.message());
             tokio::time::sleep(FAILED_TRANSFER_PAUSE).await;
         }
+        // openraft then starts again, with the latest snapshot.
+        let outcome = outcome.and_then(|it| it.ok_or_else(|| Status::aborted("one round is over")));
         outcome.map(|ballot| SnapshotResponse::new(ballot.into())).map_err(unreachable)
     }
 }

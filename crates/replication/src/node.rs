@@ -1,5 +1,6 @@
 //! What the tasks of one replica share.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub(crate) struct Node {
     pub raft: OnceLock<Raft>,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,
+    /// Raft learns it only at the end of each run of entries, which may be long.
+    pub applied_index: Arc<AtomicU64>,
     pub growth: Arc<Growth>,
     pub fitness: Fitness,
     pub append_call_ended: Notify,
@@ -70,9 +73,8 @@ impl Node {
     /// The log that is committed here and not yet applied.
     pub fn unapplied_bytes(&self) -> u64 {
         let (Some(raft), Ok(log)) = (self.raft.get(), self.disk.log()) else { return 0 };
-        let metrics = raft.metrics();
-        let Metrics { last_applied, local_committed, .. } = &*metrics.borrow_watched();
-        log.bytes_of(last_applied.next_index()..local_committed.next_index())
+        let committed = raft.metrics().borrow_watched().local_committed.next_index();
+        log.bytes_of(self.applied_index.load(Relaxed) + 1..committed)
     }
 
     /// Shows `reason` in the status, and logs it if it is new.
@@ -88,13 +90,12 @@ impl Node {
         let leadership = *self.leadership.borrow();
         let leaderless = || "a leader, which needs a majority of the members".to_owned();
         let waiting_for = self.standing.lock().waiting_for.clone();
-        let applied = self.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_applied);
         let snapshot_index = self.disk.snapshots.last().map_or(0, |last| last.index);
         Status {
             leadership,
             waiting_for: waiting_for.or_else(|| leadership.leader.is_none().then(leaderless)),
             last_index: self.disk.last().index,
-            applied_index: applied.map_or(snapshot_index, |applied| applied.index),
+            applied_index: self.applied_index.load(Relaxed).max(snapshot_index),
             snapshot_index,
         }
     }

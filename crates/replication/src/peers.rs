@@ -26,6 +26,11 @@ pub(crate) struct Peer {
     pub snapshot: Client,
     /// What may be on its way to the member, as of its last reply.
     pub window_bytes: AtomicU64,
+    /// What it lacked of the growing files when it was last offered a snapshot. `u64::MAX` before
+    /// the first offer of a transfer.
+    pub lacked_bytes: AtomicU64,
+    /// The last entry of the snapshot that it is being sent, or zero.
+    pub needs_log_after: AtomicU64,
     member: usize,
     roster: Arc<Roster>,
     hedge_after: Duration,
@@ -47,6 +52,8 @@ pub(crate) fn connect(
             log: client()?,
             snapshot: client()?,
             window_bytes: AtomicU64::new(0),
+            lacked_bytes: AtomicU64::new(u64::MAX),
+            needs_log_after: AtomicU64::new(0),
             member,
             roster: roster.clone(),
             hedge_after: config.tuning.lease / 4,

@@ -11,7 +11,6 @@ use veil_rpc::{Identity, Route};
 
 use crate::disk::Disk;
 use crate::life::Life;
-use crate::machine_thread::MachineThread;
 use crate::node::Node;
 use crate::service::Service;
 use crate::snapshot::excerpt;
@@ -47,15 +46,17 @@ impl<O> Clone for Replica<O> {
 impl<O: Send + Sync + 'static> Replica<O> {
     /// Opens the data directory and restores `machine`. Returns before the group has been reached.
     ///
-    /// A new group starts when all of its members are up with empty directories.
+    /// A new group starts when all of its members are up with empty directories. `group` tells it
+    /// from every other of its role, such as `chain 5f1c…`. The directories are marked with it.
     pub async fn start(
         config: Config,
         identity: &Identity,
+        group: &str,
         machine: impl StateMachine<Output = O>,
     ) -> Result<Self, Error> {
         config.check()?;
-        let (growing_dir, shortener) = (machine.growing_dir(), machine.shortener());
-        let disk = Disk::lock(&config, MachineThread::spawn(machine)?, growing_dir)?;
+        let shortener = machine.shortener();
+        let disk = Disk::lock(&config, group, machine)?;
         let (opened, node) = oneshot::channel();
         let (report_stop, stopped) = watch::channel(None);
         let (leaving, dropped) = (CancellationToken::new(), CancellationToken::new());

@@ -49,7 +49,7 @@ impl Roster {
             Err(error) if is_damage(&error) => None,
             stored => stored?,
         };
-        let roster = Self {
+        let mut roster = Self {
             path,
             own: Caller { member: config.member, moves: members[config.member].former.len() },
             routes: config.members.iter().map(Route::new).collect(),
@@ -58,6 +58,10 @@ impl Roster {
             changed_at: Mutex::default(),
         };
         if let Some(members) = roster.merged(stored.unwrap_or_default()) {
+            let Member { address, former } = &members[config.member];
+            if address == config.own_url().address() {
+                roster.own.moves = former.len();
+            }
             roster.adopt(members)?;
         }
         Ok(roster)
@@ -100,11 +104,14 @@ impl Roster {
         self.members.borrow().get(member).is_some_and(|known| known.former.len() <= moves)
     }
 
-    /// Returns once another machine has taken this one's place.
-    pub async fn replaced(&self) -> Error {
+    /// Returns once the member is known to have moved since this machine, at `address`, started.
+    pub async fn replaced(&self, address: &str) -> Error {
         let (Caller { member, moves }, mut members) = (self.own, self.members.subscribe());
         let moved = members.wait_for(|members| members[member].former.len() > moves).await;
-        Error::Replaced(moved.expect("the roster outlives this call")[member].address.clone())
+        match &moved.expect("the roster outlives this call")[member].address {
+            now if now == address => Error::MovedBack,
+            now => Error::Replaced(now.clone()),
+        }
     }
 }
 

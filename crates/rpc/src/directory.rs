@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::WatchStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::service::Routes;
@@ -24,6 +24,8 @@ mod proto {
 
 /// The least time between turning to one member and turning to the next.
 const TURN: Duration = Duration::from_millis(500);
+/// A public client that is done within this time asks for no news, unless a member is out of reach.
+const SHORT_LIFE: Duration = Duration::from_secs(1);
 
 /// The routes to the members of a group, kept up to date until every clone is dropped.
 #[derive(Clone, Debug)]
@@ -33,10 +35,10 @@ pub struct Directory {
 }
 
 struct Follower {
-    /// Each with the number of its member's moves that are known.
-    routes: Vec<(Route, usize)>,
-    /// A client with no certificate may trust one member less than another. So it asks only after it
-    /// has failed to reach one, and takes their word only about that one.
+    /// Each with the latest that has been heard of its member.
+    routes: Vec<(Route, Member)>,
+    /// A client with no certificate may trust one member less than another. So it leaves an address
+    /// only once that has failed to answer.
     is_wary: bool,
 }
 
@@ -51,8 +53,7 @@ impl Directory {
         }
         let sources =
             routes.iter().map(|route| route.channel(identity)).collect::<Result<_, _>>()?;
-        let known = routes.iter().map(|route| (route.clone(), 0)).collect();
-        let follower = Follower { routes: known, is_wary: identity.is_none() };
+        let follower = Follower::new(&routes, identity.is_none());
         let following = AbortOnDropHandle::new(tokio::spawn(follower.run(sources, alarm)));
         Ok(Self { routes, _following: Some(following.into()) })
     }
@@ -69,13 +70,21 @@ impl Directory {
 }
 
 impl Follower {
+    fn new(routes: &[Route], is_wary: bool) -> Self {
+        let known = |route: &Route| {
+            (route.clone(), Member { address: route.url().address().into(), former: Vec::new() })
+        };
+        Self { routes: routes.iter().map(known).collect(), is_wary }
+    }
+
     /// Listens to one member, but turns to the next while any is out of reach: this one may be cut off
     /// from the news.
     async fn run(mut self, sources: Vec<Channel>, alarm: Arc<Notify>) {
         if self.is_wary {
-            alarm.notified().await;
+            let _ = timeout(SHORT_LIFE, alarm.notified()).await;
         }
         for (position, source) in sources.iter().enumerate().cycle() {
+            self.follow();
             if self.routes[position].0.is_broken() && self.routes.iter().any(|it| !it.0.is_broken())
             {
                 continue;
@@ -101,16 +110,23 @@ impl Follower {
     }
 
     fn learn(&mut self, members: &[Member]) {
-        for (route, moves) in self.routes.iter_mut().filter(|it| !self.is_wary || it.0.is_broken())
-        {
+        for (route, known) in &mut self.routes {
             let url = route.url();
             let is_it = |member: &&Member| member.addresses().any(|it| it == url.address());
             // A member that has been replaced tells of the time before that.
-            if let Some(member) = members.iter().find(is_it).filter(|it| it.former.len() > *moves)
-                && route.move_to(&member.address).is_ok()
+            if let Some(member) = members.iter().find(is_it)
+                && member.former.len() > known.former.len()
+                && NodeUrl::new(url.role(), &member.address, url.authority()).is_ok()
             {
-                *moves = member.former.len();
+                known.clone_from(member);
             }
+        }
+        self.follow();
+    }
+
+    fn follow(&self) {
+        for (route, known) in self.routes.iter().filter(|it| !self.is_wary || it.0.is_broken()) {
+            route.move_to(&known.address).expect("the address has been checked");
         }
     }
 }
@@ -141,7 +157,7 @@ mod tests {
 
     fn follower(is_wary: bool) -> Follower {
         let url = |at| NodeUrl::new(Role::Ledger, at, AuthorityKey([9; 32])).unwrap();
-        Follower { routes: ["b:1", "a:1"].map(|at| (Route::new(&url(at)), 0)).into(), is_wary }
+        Follower::new(&["b:1", "a:1"].map(|at| Route::new(&url(at))), is_wary)
     }
 
     /// Tells of members with these histories, and returns where the routes then lead.
@@ -171,5 +187,8 @@ mod tests {
         let wallet = &mut follower(true);
         wallet.routes[0].0.note_attempt(true);
         assert_eq!(tell(wallet, [&["a:1", "c:1"], &["b:1", "d:1"]]), ["d:1", "a:1"]);
+        wallet.routes[1].0.note_attempt(true);
+        wallet.follow();
+        assert_eq!(wallet.routes[1].0.url().address(), "c:1");
     }
 }

@@ -10,7 +10,7 @@ use tonic::{Code, Status, transport::Channel};
 use crate::client::counted_channel;
 use crate::liveness::BULK_BYTES;
 use crate::traffic::Traffic;
-use crate::{Directory, Error, Identity, NodeUrl};
+use crate::{Directory, Error, Identity, NodeUrl, Route};
 
 /// A node whose disk hangs keeps its connection alive, so a call ends after this long with no data.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
@@ -66,6 +66,11 @@ impl<C: Clone> Failover<C> {
     /// Every node, in the order given and under the URL given, though it may have moved since.
     pub fn nodes(&self) -> &[(NodeUrl, C)] {
         &self.nodes
+    }
+
+    /// Where each node is now, as far as this client has had reason to follow it.
+    pub fn urls(&self) -> Vec<NodeUrl> {
+        self.directory.routes().iter().map(Route::url).collect()
     }
 
     /// The position and client of the node in use, for callers that manage a stream themselves.

@@ -97,7 +97,9 @@ pub async fn start(
         builder: None,
     };
     durable::create_dir(&machine.nullifiers.dir)?;
-    let replica = Replica::start(config.replication.clone(), &config.identity, machine).await?;
+    let group = format!("chain {}", genesis_rules.chain);
+    let replica =
+        Replica::start(config.replication.clone(), &config.identity, &group, machine).await?;
 
     let resources = Resources {
         dirs: vec![config.data_dir.clone(), config.replication.data_dir.clone()],

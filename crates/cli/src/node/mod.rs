@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
 use crate::allocator::{
@@ -79,7 +80,26 @@ impl Command {
         {
             tracing::warn!("{warning}");
         }
-        match config {
+        let mut outcome = config.run(shutdown.clone()).await;
+        while outcome.as_ref().is_err_and(has_moved_back) && !shutdown.is_cancelled() {
+            let config: NodeConfig = crate::settings::from_text(&text)?;
+            outcome = config.run(shutdown.clone()).await;
+        }
+        outcome.inspect(|()| tracing::info!("stopped"))
+    }
+}
+
+/// A replica that learns that a move of its own was undone must rejoin its group as at any start.
+fn has_moved_back(error: &anyhow::Error) -> bool {
+    use veil_replication::Error::MovedBack;
+    matches!(error.downcast_ref(), Some(veil_ledger::Error::Replication(MovedBack)))
+        || matches!(error.downcast_ref(), Some(veil_sequencer::Error::Replication(MovedBack)))
+        || matches!(error.downcast_ref(), Some(veil_exchange::Error::Replication(MovedBack)))
+}
+
+impl NodeConfig {
+    async fn run(self, shutdown: CancellationToken) -> anyhow::Result<()> {
+        match self {
             NodeConfig::Ledger(config) => veil_ledger::run(config, shutdown).await?,
             NodeConfig::Sequencer(config) => {
                 on_few_threads(veil_sequencer::run(config, shutdown))?.await??
@@ -90,7 +110,6 @@ impl Command {
             NodeConfig::Prover(config) => veil_prover::run(config, shutdown).await?,
             NodeConfig::Exchange(config) => veil_exchange::run(config, shutdown).await?,
         }
-        tracing::info!("stopped");
         Ok(())
     }
 }

@@ -94,10 +94,6 @@ fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stop
 #[test]
 fn the_third_releases_quotes_replaced_keys_and_moved_archive_carry_on_where_they_stopped() {
     let cluster = unpack("0.3.0");
-    let archive = cluster.path("cluster/ledger-0/data/archive/transactions-v1.data");
-    assert!(
-        std::process::Command::new("fallocate").arg("-d").arg(archive).status().unwrap().success()
-    );
     cluster.json("cluster up --dir cluster --detach");
     let [alice, carol, dave] =
         ["alice", "carol", "dave"].map(|name| Trader { cluster: &cluster, name });

@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -50,9 +51,9 @@ async fn history_stays_whole_while_it_moves_from_disk_to_disk_and_to_an_empty_re
     until(|| (0..3).all(|replica| cluster.has_moved(replica))).await;
 
     let second = cluster.add_disk("second").await;
-    let is_empty =
-        |replica| fs::read_dir(first.join(format!("ledger-{replica}"))).unwrap().count() == 0;
-    until(|| (0..3).all(is_empty)).await;
+    let has_only_its_mark =
+        |replica| fs::read_dir(first.join(format!("ledger-{replica}"))).unwrap().count() == 1;
+    until(|| (0..3).all(has_only_its_mark)).await;
 
     cluster.ledger.stop_replica(0).await;
     let config = &cluster.ledger.configs[0];
@@ -66,21 +67,97 @@ async fn history_stays_whole_while_it_moves_from_disk_to_disk_and_to_an_empty_re
     cluster.audit().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_moved_part_that_is_lost_is_read_past_and_then_mended() {
+/// A cluster whose history has left every replica's own disk, the disk that it is on, and its blocks.
+async fn cooled() -> (Cluster, PathBuf, Vec<Block>) {
     let mut cluster = Cluster::start();
     let disk = cluster.add_disk("cold").await;
     cluster.commit(&cluster.payments("ann", 4000)).await;
-    until(|| cluster.has_moved(0)).await;
+    until(|| (0..3).all(|replica| cluster.has_moved(replica))).await;
+    let height = cluster.client.status().await.unwrap().head.height;
+    cluster.wait_for(|status| status.finalized.height > height).await;
     let blocks = cluster.audit().await;
+    (cluster, disk, blocks)
+}
+
+async fn assert_reads(cluster: &Cluster, replica: usize, blocks: &[Block]) {
+    assert!(cluster.replica(replica).blocks(1).try_collect::<Vec<_>>().await.unwrap() == blocks);
+}
+
+/// Waits until `/ready` gives an answer with `text` in it.
+async fn until_ready_says(monitor: SocketAddr, text: &str) {
+    let ask = async || veil_monitor::fetch(&monitor.to_string(), "/ready", None).await;
+    let poll = async {
+        while !ask().await.is_ok_and(|reply| reply.text.starts_with(text)) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), poll).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_part_is_mended_and_a_disk_that_is_replaced_by_an_empty_one_is_filled_again() {
+    let (cluster, disk, blocks) = cooled().await;
     let part = disk.join("ledger-0/transactions-v1.data.65536");
     let sound = fs::read(&part).unwrap();
-    fs::remove_file(&part).unwrap();
-
+    fs::write(&part, [&sound[..999], &[!sound[999]], &sound[1000..]].concat()).unwrap();
     let damaged = cluster.replica(0).with_patience(Duration::ZERO);
     assert!(damaged.blocks(1).try_collect::<Vec<_>>().await.is_err());
-    for client in [cluster.ledger.client(), cluster.replica(0)] {
-        assert!(client.blocks(1).try_collect::<Vec<_>>().await.unwrap() == blocks);
-    }
+    assert_reads(&cluster, 0, &blocks).await;
+    assert!(fs::read(&part).unwrap() == sound);
+
+    fs::remove_dir_all(disk.join("ledger-0")).unwrap();
+    assert!(cluster.client.blocks(1).try_collect::<Vec<_>>().await.unwrap() == blocks);
+    until(|| part.exists()).await;
+    assert_reads(&cluster, 0, &blocks).await;
     assert!(fs::read(part).unwrap() == sound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_whose_disk_is_not_mounted_are_not_ready_and_write_nothing_in_its_place() {
+    let (mut cluster, disk, blocks) = cooled().await;
+    let monitor = veil_testkit::free_address();
+    cluster.ledger.stop_replica(0).await;
+    cluster.ledger.configs[0].monitor = Some(veil_monitor::Config::new(monitor));
+    cluster.ledger.start_replica(0);
+    until_ready_says(monitor, "ready").await;
+
+    let unmounted = disk.with_extension("away");
+    fs::rename(&disk, &unmounted).and_then(|()| fs::create_dir(&disk)).unwrap();
+    until_ready_says(monitor, "part of the archive cannot be read").await;
+    fs::remove_dir(&disk).and_then(|()| fs::rename(unmounted, &disk)).unwrap();
+    until_ready_says(monitor, "ready").await;
+    assert_reads(&cluster, 0, &blocks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_of_0_3_0_opens_with_its_disk_at_a_new_path_and_no_other_chain_can_use_that() {
+    let (mut cluster, disk, blocks) = cooled().await;
+    let moved = disk.with_extension("new");
+    for replica in 0..3 {
+        cluster.ledger.stop_replica(replica).await;
+        let config = &mut cluster.ledger.configs[replica];
+        config.cold.dirs = vec![moved.clone()];
+        let cold = disk.join(format!("ledger-{replica}"));
+        for dir in [&config.archive_dir, &config.replication.data_dir, &cold] {
+            fs::remove_file(dir.join(".owner")).unwrap();
+        }
+    }
+    fs::rename(&disk, &moved).unwrap();
+
+    let (dir, mut genesis) = (tempfile::tempdir().unwrap(), testing::genesis());
+    genesis.ledger.bond += 1;
+    let mut other = TestLedger::stopped(dir.path(), &TestAuthority::new(dir.path()), &genesis, 1);
+    other.configs[0].cold.dirs = vec![moved];
+    let refusal = async || {
+        veil_ledger::run(other.configs[0].clone(), Default::default())
+            .await
+            .unwrap_err()
+            .to_string()
+    };
+    assert!(refusal().await.contains("parts of another archive"));
+    (0..3).for_each(|replica| cluster.ledger.start_replica(replica));
+    for replica in 0..3 {
+        assert_reads(&cluster, replica, &blocks).await;
+    }
+    assert!(refusal().await.contains(&format!("ledger 0 of chain {}", cluster.chain)));
 }

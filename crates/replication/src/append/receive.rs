@@ -16,8 +16,8 @@ use crate::roster::Caller;
 use crate::types::{Raft, Types};
 use crate::wire::{Append, FRAME_BYTES_MAX, Frame, Piece, Progress, Verdict};
 
-/// openraft reads all that is committed and not yet applied into memory at once. So a member that
-/// applies more slowly than it is fed stops taking appends at this much.
+/// A member that applies more slowly than it is fed stops taking appends at this much, or it would
+/// be of no use after a failover.
 const UNAPPLIED_BYTES_MAX: u64 = 256 << 20;
 const UNAPPLIED_PAUSE: Duration = Duration::from_millis(5);
 
@@ -66,7 +66,7 @@ struct Receiver {
 
 impl Receiver {
     async fn next(mut self) -> Option<(AppendEntriesRequest<Types>, Self)> {
-        while self.node.unapplied_bytes() > UNAPPLIED_BYTES_MAX {
+        while self.node.unapplied_bytes() > self.unapplied_bytes_max() {
             sleep(UNAPPLIED_PAUSE).await;
         }
         let append: Append = self.assemble().await?.open().ok()?;
@@ -75,6 +75,14 @@ impl Receiver {
             return None;
         };
         self.node.roster.counts(self.caller).then_some((request, self))
+    }
+
+    /// One that is catching up takes more, so that it counts for a majority while it replays.
+    fn unapplied_bytes_max(&self) -> u64 {
+        match self.node.leadership.borrow().ready {
+            true => UNAPPLIED_BYTES_MAX,
+            false => UNAPPLIED_BYTES_MAX.max(self.node.config.tuning.log_bytes_max),
+        }
     }
 
     async fn assemble(&mut self) -> Option<Frame> {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
+use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, AppendResult};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -24,6 +25,8 @@ use crate::{EntryShortener, Tuning};
 const PIECE_BYTES_MAX: usize = 128 << 10;
 /// For how long a member that could not expand a command is sent whole ones.
 const WHOLE_COMMANDS_FOR: Duration = Duration::from_secs(1);
+
+const NEWS_ENTRIES: u64 = 1024;
 
 /// What both halves of the call keep count of.
 struct Flow {
@@ -69,7 +72,8 @@ impl Sender {
             // What is proposed during this wait joins the next append.
             self.room().await?;
             let request = requests.next().await?;
-            let shortener = self.shortener.as_deref().filter(|_| self.peer.takes_shorthand());
+            let shortener = self.shortener.as_deref();
+            let shortener = shortener.filter(|_| self.peer.takes_shorthand() && is_news(&request));
             self.flow.send_modify(|flow| flow.unanswered += 1);
             self.send(Frame::of(&Append::new(request, shortener)).body).await?;
         }
@@ -137,6 +141,11 @@ impl Replies {
             () = stalled => Err(overdue()),
         }
     }
+}
+
+/// A member that is far behind was away when the bytes of these commands went round.
+fn is_news(request: &AppendEntriesRequest<Types>) -> bool {
+    request.leader_commit.next_index() < request.prev_log_id.next_index() + NEWS_ENTRIES
 }
 
 fn overdue() -> Status {

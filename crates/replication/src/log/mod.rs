@@ -39,6 +39,8 @@ use crate::wire::APPEND_BYTES;
 
 /// The files' worth of latest entries that stay in memory.
 const CACHED_FILES: u64 = 2;
+/// What is read at once for the state machine.
+pub(crate) const READ_BYTES: u64 = 2 << 20;
 const APPEND_BYTES_MIN: u64 = 4 << 10;
 
 /// A handle on the log. Clones share it.
@@ -153,7 +155,7 @@ impl Log {
     }
 
     /// The first of `indexes`, up to the entry that reaches `bytes_max`. Empty only if none is kept.
-    async fn read(
+    pub async fn read(
         &self,
         indexes: Range<u64>,
         bytes_max: u64,

@@ -98,9 +98,10 @@ fn reopen(dir: &Path, start: u64, end: u64) -> io::Result<(PathBuf, File)> {
     Ok((path, file))
 }
 
+/// What the disk holds. After a failed sync, the page cache goes on showing bytes that it does not.
 fn read(dir: &Path, start: u64) -> io::Result<Vec<u8>> {
     let path = file_path(dir, start);
-    fs::read(&path).map_err(at(&path)).inspect(|_| uncached::release(&path))
+    uncached::read(&path).map_err(at(&path))
 }
 
 /// Where each file starts, in order.

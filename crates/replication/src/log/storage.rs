@@ -5,14 +5,12 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::{Stream, stream};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 
 use super::format::Record;
-use super::{Extent, Log};
-use crate::types::{Entry, LogId, Types, Vote, from_entry, to_entry};
-
-/// What is read at once for the state machine.
-const READ_BYTES: u64 = 2 << 20;
+use super::{Extent, Log, READ_BYTES};
+use crate::types::{Entry, LogId, Payload, Position, Types, Vote, from_entry, to_entry};
 
 fn half_open(range: impl RangeBounds<u64>) -> Range<u64> {
     let start = match range.start_bound() {
@@ -41,6 +39,16 @@ impl RaftLogReader<Types> for Log {
             entries.extend(run.into_iter().map(to_entry));
         }
         Ok(entries)
+    }
+
+    /// openraft holds all of these in memory until they are applied, which after a restart would be
+    /// gigabytes. So they carry only their indexes, and the applier reads the log in steps.
+    async fn entries_stream<R>(&mut self, range: R) -> impl Stream<Item = io::Result<Entry>> + Send
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let stub = |index| to_entry((Position { index, ..Position::default() }, Payload::Blank));
+        stream::iter(half_open(range).map(stub).map(Ok))
     }
 
     /// openraft itself limits only the count.

@@ -1,5 +1,3 @@
-mod library;
-
 use std::fs::{self, OpenOptions};
 
 use openraft::storage::{RaftLogReader, RaftLogStorage};

@@ -24,7 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use veil_disk::durable::{self, at};
-use veil_disk::tiered;
+use veil_disk::{owner, tiered};
 
 use self::pace::Pace;
 use crate::compaction::Growth;
@@ -66,14 +66,25 @@ impl Manifest {
         root.join(format!("{:016x}", self.id))
     }
 
+    fn growing_bytes(&self) -> u64 {
+        self.growing.iter().map(|file| file.length).sum()
+    }
+
     fn check_names(&self) -> io::Result<()> {
         self.fixed.iter().try_for_each(|file| check_name(&file.name))?;
         self.growing.iter().try_for_each(|file| check_name(&file.name))
     }
 
-    fn check_fixed(&self, dir: &Path) -> io::Result<()> {
+    /// Of the files whose names start with `unhashed`, checks only the lengths.
+    fn check_fixed(&self, dir: &Path, unhashed: Option<&str>) -> io::Result<()> {
         for file in &self.fixed {
-            if !dir.join(&file.name).exists() || HashedFile::measure(dir, &file.name)? != *file {
+            let (path, name) = (dir.join(&file.name), &file.name);
+            let is_sound = path.exists()
+                && match unhashed.is_some_and(|prefix| name.starts_with(prefix)) {
+                    true => length_of(&path)? == file.length,
+                    false => HashedFile::measure(dir, name)? == *file,
+                };
+            if !is_sound {
                 return Err(damage(format!("snapshot file {} is missing or changed", file.name)));
             }
         }
@@ -137,12 +148,17 @@ fn delete_gently(dir: &Path) {
 pub(crate) struct Snapshots {
     root: PathBuf,
     growing_dir: PathBuf,
+    self_checked_prefix: Option<&'static str>,
     current: Mutex<Option<Arc<Snapshot>>>,
 }
 
 impl Snapshots {
-    pub fn new(root: PathBuf, growing_dir: PathBuf) -> Self {
-        Self { root, growing_dir, current: Mutex::default() }
+    pub fn new(
+        root: PathBuf,
+        growing_dir: PathBuf,
+        self_checked_prefix: Option<&'static str>,
+    ) -> Self {
+        Self { root, growing_dir, self_checked_prefix, current: Mutex::default() }
     }
 
     pub fn current(&self) -> Option<Arc<Snapshot>> {
@@ -160,7 +176,7 @@ impl Snapshots {
         let manifest = record::read::<Manifest>(&self.root.join(CURRENT))?;
         let current = manifest.map(|manifest| Snapshot::new(manifest, &self.root));
         if let Some(snapshot) = &current {
-            snapshot.manifest.check_fixed(&snapshot.dir)?;
+            snapshot.manifest.check_fixed(&snapshot.dir, self.self_checked_prefix)?;
             snapshot.manifest.check_growing(&self.growing_dir)?;
         }
         for path in list(&self.root)? {
@@ -192,8 +208,8 @@ impl Snapshots {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             let linked = || previous.as_ref()?.entry_for(&name, &path);
             let file = match hashed.remove(&*name).or_else(linked) {
-                // Only its count of links is new.
-                Some(known) => pace.sync(&path, known.length).map(|()| known)?,
+                // Only its link is new, which the directory's sync covers.
+                Some(known) => known,
                 None => HashedFile::new(&name, &pace.hash_and_sync(&path)?),
             };
             manifest.fixed.push(file);
@@ -229,8 +245,10 @@ impl Snapshots {
     pub fn discard(&self) -> io::Result<()> {
         *self.current.lock() = None;
         self.clear_incoming()?;
-        for path in list(&self.growing_dir)?.iter().filter(|path| path.is_file()) {
-            durable::remove(path)?;
+        for path in list(&self.growing_dir)? {
+            if path.is_file() && !path.ends_with(owner::FILE) {
+                durable::remove(&path)?;
+            }
         }
         remove_tree(&self.root)?;
         self.load()

@@ -92,7 +92,7 @@ impl Transfer {
             }
         }
         let staged = Snapshot::new(self.manifest, &snapshots.root.join(INCOMING));
-        if let Err(error) = staged.manifest.check_fixed(&staged.dir) {
+        if let Err(error) = staged.manifest.check_fixed(&staged.dir, None) {
             remove_tree(&staged.dir)?;
             return Err(error);
         }

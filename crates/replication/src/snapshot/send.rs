@@ -1,8 +1,15 @@
-//! The sending end of a snapshot transfer. It keeps no state, so it may be dropped at any point.
+//! The sending end of a snapshot transfer. It may be dropped at any point.
+//!
+//! Whoever installs a snapshot then needs all the log that has grown since. So a member that lacks
+//! much of the growing files is first sent only those, with no log kept for it, and then the snapshot
+//! that is the latest by then.
 
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 use veil_disk::durable::at;
 use veil_disk::uncached;
@@ -14,41 +21,99 @@ use crate::peers::Peer;
 use crate::types::Ballot;
 use crate::wire::{Chunk, Frame, Install};
 
-/// Sends what the receiver lacks of `snapshot`, has it installed, and returns the receiver's ballot.
+/// Sends what the receiver lacks of `snapshot`. Then has it installed and returns the receiver's
+/// ballot, or returns `None` if the latest snapshot should be offered next.
 pub(crate) async fn send(
     peer: &Peer,
     snapshots: &Snapshots,
-    snapshot: &Snapshot,
+    snapshot: Arc<Snapshot>,
     ballot: Ballot,
     tuning: &Tuning,
-) -> Result<Ballot, Status> {
-    let (manifest, mut client) = (&snapshot.manifest, peer.snapshot.clone());
-    let offsets: Vec<u64> = client.offer_snapshot(Frame::of(manifest)).await?.get_ref().open()?;
+) -> Result<Option<Ballot>, Status> {
+    let (manifest, mut client) = (snapshot.manifest.clone(), peer.snapshot.clone());
+    let offsets: Vec<u64> = client.offer_snapshot(Frame::of(&manifest)).await?.get_ref().open()?;
     let fixed = manifest.fixed.iter().map(|file| (snapshot.dir.join(&file.name), file.length));
     let growing = manifest.growing.iter();
     let growing = growing.map(|file| (snapshots.growing_dir.join(&file.name), file.length));
-    let files: Vec<_> = fixed.chain(growing).zip(offsets).collect();
+    let parts = fixed.chain(growing).zip(offsets).enumerate();
+    let parts = parts.map(|(file, ((path, end), start))| Part { file, path, start, end });
+    let (fixed, growing): (Vec<_>, Vec<_>) = parts.partition(|it| it.file < manifest.fixed.len());
 
-    let mut size = ChunkSize::new(tuning.queue_time());
-    for (file, ((path, end), mut offset)) in files.into_iter().enumerate() {
-        while offset < end {
-            peer.feed_for(tuning.hung_after());
-            let (length, started) = (size.bytes().min(end - offset), Instant::now());
-            let path = path.clone();
-            let data =
-                blocking(move || read_part(&path, offset, length).map_err(at(&path))).await?;
-            let chunk = Chunk { snapshot: manifest.id, file, offset, data };
-            client.send_chunk(Frame::of(&chunk)).await?;
-            size.note(length, started.elapsed());
-            offset += length;
-            let paced = Duration::from_secs(length).div_f64(tuning.transfer_bytes_per_s as f64);
-            sleep_until(started + paced).await;
-        }
-        if file < manifest.fixed.len() {
-            veil_host::blocking(move || uncached::release(&path));
-        }
+    let lacked: u64 = growing.iter().map(|part| part.end.saturating_sub(part.start)).sum();
+    // Unless each round halves what is lacking, the rounds would never end.
+    let is_gaining = lacked < peer.lacked_bytes.swap(lacked, Relaxed) / 2;
+    let size = ChunkSize::new(tuning.queue_time());
+    let mut sender = Sender { peer, tuning, snapshot: manifest.id, size };
+    if is_gaining && lacked > tuning.snapshot_every_bytes {
+        peer.needs_log_after.store(u64::MAX, Relaxed);
+        drop(snapshot);
+        let outrun = async {
+            let limit = manifest.growing_bytes() + lacked / 2;
+            while snapshots.current().is_none_or(|it| it.manifest.growing_bytes() < limit) {
+                sleep(tuning.queue_time()).await;
+            }
+        };
+        return tokio::select! {
+            sent = sender.send_all(&growing) => sent.map(|()| None),
+            () = outrun => Ok(None),
+        };
     }
+    peer.needs_log_after.store(manifest.last.index, Relaxed);
+    sender.send_all(&growing).await?;
+    sender.send_all(&fixed).await?;
+    veil_host::blocking(move || fixed.iter().for_each(|part| uncached::release(&part.path)));
+    // The install may take minutes, and the files take room.
+    drop(snapshot);
     peer.feed_for(INSTALL_TIME_MAX);
     let install = Install { ballot, snapshot: manifest.id };
-    client.install_snapshot(Frame::of(&install)).await?.get_ref().open()
+    let reply = client.install_snapshot(Frame::of(&install)).await?;
+    peer.lacked_bytes.store(u64::MAX, Relaxed);
+    reply.get_ref().open().map(Some)
+}
+
+/// What the receiver lacks of one file.
+struct Part {
+    file: usize,
+    path: PathBuf,
+    start: u64,
+    end: u64,
+}
+
+struct Sender<'a> {
+    peer: &'a Peer,
+    tuning: &'a Tuning,
+    snapshot: u64,
+    size: ChunkSize,
+}
+
+impl Sender<'_> {
+    async fn send_all(&mut self, parts: &[Part]) -> Result<(), Status> {
+        for Part { file, path, start, end } in parts {
+            let mut offset = *start;
+            while offset < *end {
+                let length = self.size.bytes().min(end - offset);
+                self.send_chunk(*file, path, offset, length).await?;
+                offset += length;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_chunk(
+        &mut self,
+        file: usize,
+        path: &Path,
+        offset: u64,
+        length: u64,
+    ) -> Result<(), Status> {
+        self.peer.feed_for(self.tuning.hung_after());
+        let (path, started) = (path.to_owned(), Instant::now());
+        let data = blocking(move || read_part(&path, offset, length).map_err(at(&path))).await?;
+        let chunk = Chunk { snapshot: self.snapshot, file, offset, data };
+        self.peer.snapshot.clone().send_chunk(Frame::of(&chunk)).await?;
+        self.size.note(length, started.elapsed());
+        let paced = Duration::from_secs(length).div_f64(self.tuning.transfer_bytes_per_s as f64);
+        sleep_until(started + paced).await;
+        Ok(())
+    }
 }

@@ -11,7 +11,8 @@ impl Fixture {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join("kept"), vec![7; (2 << 20) + 1]).unwrap();
-        let snapshots = Snapshots::new(dir.path().join("snapshots"), dir.path().join("growing"));
+        let snapshots =
+            Snapshots::new(dir.path().join("snapshots"), dir.path().join("growing"), None);
         snapshots.load().unwrap();
         Self { dir, snapshots }
     }
@@ -50,8 +51,19 @@ fn a_replaced_snapshot_is_deleted_only_when_its_last_user_lets_go() {
     let fixture = Fixture::new();
     let first = fixture.build("one");
     let (second, dir) = (fixture.build("two"), first.dir.clone());
-    first.manifest.check_fixed(&dir).unwrap();
+    first.manifest.check_fixed(&dir, None).unwrap();
     drop(first);
     assert!(!dir.exists());
-    second.manifest.check_fixed(&second.dir).unwrap();
+    second.manifest.check_fixed(&second.dir, None).unwrap();
+}
+
+#[test]
+fn a_start_checks_only_the_length_of_a_file_that_the_machine_checks_itself() {
+    let mut fixture = Fixture::new();
+    fixture.snapshots.self_checked_prefix = Some("ke");
+    fixture.build("one");
+    fs::write(fixture.dir.path().join("kept"), vec![8; (2 << 20) + 1]).unwrap();
+    fixture.snapshots.load().unwrap();
+    fs::write(fixture.dir.path().join("kept"), [8]).unwrap();
+    assert!(is_damage(&fixture.snapshots.load().unwrap_err()));
 }

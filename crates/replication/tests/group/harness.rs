@@ -54,6 +54,7 @@ pub struct Group {
     pub configs: Vec<Config>,
     pub addresses: Vec<SocketAddr>,
     pub authority: TestAuthority,
+    pub name: &'static str,
     /// What restoring a snapshot takes, in members that start from now on.
     pub restore_time: Duration,
     _root: TempDir,
@@ -75,7 +76,7 @@ impl Group {
         };
         let configs = (0..size).map(config).collect();
         let (members, restore_time) = ((0..size).map(|_| None).collect(), Duration::ZERO);
-        Self { members, configs, addresses, authority, restore_time, _root: root }
+        Self { members, configs, addresses, authority, name: "chain A", restore_time, _root: root }
     }
 
     pub fn running(size: usize, tuning: Tuning) -> Self {
@@ -104,7 +105,8 @@ impl Group {
         let identity = self.authority.identity(Role::Sequencer);
         let machine =
             Recorder::new(self.disk(member).join("growing"), numbers.clone(), self.restore_time);
-        let replica = block_on(Replica::start(self.configs[member].clone(), &identity, machine))?;
+        let replica =
+            block_on(Replica::start(self.configs[member].clone(), &identity, self.name, machine))?;
         let bind = || runtime.block_on(veil_rpc::bind(self.addresses[member])).ok();
         let (listener, routes) =
             (eventually("a port", bind), replica.add_routes(Routes::default()));

@@ -1,7 +1,7 @@
 //! Members that move to another machine, while the others keep their old settings.
 
 use veil_replication::{Error, Tuning};
-use veil_rpc::{Directory, Role};
+use veil_rpc::{Channel, Directory, Failover, Role};
 use veil_testkit::free_address;
 
 use crate::client::Client;
@@ -56,4 +56,41 @@ fn a_leader_whose_place_is_taken_while_it_runs_stops_and_never_starts_again() {
     group.wipe(leader);
     group.start(leader).unwrap();
     assert!(matches!(block_on(group.replica(leader).failed()), Error::Replaced(_)));
+}
+
+#[test]
+fn a_member_that_was_moved_by_mistake_and_moved_back_rejoins_on_its_old_settings() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
+    client.write(&group, 20);
+    let home = group.configs[0].members[1].clone();
+    group.configs[0].move_member(1, group.authority.url(Role::Sequencer, free_address()));
+    group.configs[0].move_member(1, home);
+    group.kill(0);
+    group.start(0).unwrap();
+    assert!(matches!(block_on(group.replica(1).failed()), Error::MovedBack));
+
+    group.kill(1);
+    group.start_all();
+    group.kill(2);
+    client.write(&group, 20);
+    client.check(&group);
+}
+
+#[test]
+fn an_idle_public_client_finds_its_group_after_every_member_has_moved_twice() {
+    let mut group = Group::running(3, Tuning::default());
+    let first = group.configs[0].members.clone();
+    let client = block_on(async { Failover::new(&first, None, |channel| channel).unwrap() });
+    let mut now = first;
+    for member in (0..3).cycle().take(6) {
+        group.configs[member].members = now;
+        group.kill(member);
+        move_member(&mut group, member);
+        now = group.configs[member].members.clone();
+    }
+    eventually("the client to follow", || {
+        let reached = |(_, channel): &(_, Channel)| block_on(veil_rpc::answers(channel.clone()));
+        let reached = client.nodes().iter().filter(|node| reached(node)).count();
+        (reached == 3 && client.urls() == now).then_some(())
+    });
 }

@@ -158,3 +158,46 @@ fn an_empty_member_catches_up_although_the_log_is_cut_many_times_during_its_tran
     });
     client.check(&group);
 }
+
+#[test]
+fn no_log_is_kept_for_an_empty_member_while_it_copies_the_bulk_of_the_growing_files() {
+    let tuning = Tuning { transfer_bytes_per_s: 100_000, ..forgetful() };
+    let (mut group, mut client) = (Group::running(3, tuning), Client::new(100_000));
+    client.write(&group, 200);
+    outrun_the_log(&group, &mut client);
+    let empty = group.roles().1[0];
+    group.kill(empty);
+    group.wipe(empty);
+    group.start(empty).unwrap();
+    let staged = group.disk(empty).join("growing/.incoming");
+    eventually("the transfer to start", || (bytes_under(&staged) > 0).then_some(()));
+
+    client.write(&group, 50);
+    let mut trickle = Client::new(8);
+    eventually("the leader's log to shrink", || {
+        trickle.write(&group, 1);
+        let leader = group.roles().0;
+        group.replica(leader).request_snapshot();
+        (bytes_under(&group.configs[leader].data_dir.join("log")) < MIB).then_some(())
+    });
+    assert!(!group.replica(empty).status().leadership.ready);
+}
+
+#[test]
+fn a_restarted_member_counts_for_a_majority_while_its_machine_is_far_behind() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(MIB as usize));
+    let (leader, followers) = group.roles();
+    group.kill(followers[0]);
+    (0..30).for_each(|_| client.write(&group, 10));
+    group.start(followers[0]).unwrap();
+    let numbers = group.members[followers[0]].as_ref().unwrap().numbers.clone();
+    let stuck = numbers.lock();
+    let end = group.replica(leader).status().last_index;
+    eventually("the log", || {
+        (group.replica(followers[0]).status().last_index >= end).then_some(())
+    });
+    group.kill(followers[1]);
+    client.write(&group, 1);
+    drop(stuck);
+    client.check(&group);
+}

@@ -4,7 +4,7 @@ use veil_rpc::Role;
 use crate::client::{Client, assert_waits};
 use crate::disks::flip_a_bit_in_the_log;
 use crate::harness::{Group, block_on, eventually};
-use crate::machine::{POISON, command};
+use crate::machine::{GROWING_FILE, POISON, command};
 
 #[test]
 fn groups_of_one_three_and_five_keep_their_commands_when_all_members_stop_at_once() {
@@ -48,6 +48,33 @@ fn a_directory_serves_one_process_and_one_member() {
     group.kill(0);
     group.configs[0].member = 1;
     assert!(matches!(group.start(0), Err(Error::ForeignData(_))));
+}
+
+#[test]
+fn no_member_touches_the_files_of_another_chain_or_files_whose_owner_is_unknown() {
+    let (mut group, mut client) = (Group::running(1, Tuning::default()), Client::new(100));
+    client.write(&group, 10);
+    group.kill(0);
+    let (own_dir, growing) = (group.configs[0].data_dir.clone(), group.disk(0).join("growing"));
+    let before = std::fs::read(growing.join(GROWING_FILE)).unwrap();
+    let assert_refused = |group: &mut Group, why: &str| {
+        assert!(matches!(group.start(0), Err(Error::ForeignData(text)) if text.contains(why)));
+        assert!(std::fs::read(growing.join(GROWING_FILE)).unwrap() == before);
+    };
+    group.name = "chain B";
+    assert_refused(&mut group, "sequencer 0 of chain A");
+    group.configs[0].data_dir = own_dir.with_extension("new");
+    assert_refused(&mut group, "sequencer 0 of chain A");
+
+    // As 0.3.0 left them.
+    for dir in [&own_dir, &growing] {
+        std::fs::remove_file(dir.join(".owner")).unwrap();
+    }
+    assert_refused(&mut group, "another member or cluster");
+    (group.name, group.configs[0].data_dir) = ("chain A", own_dir);
+    group.start_all();
+    client.check(&group);
+    assert!(growing.join(".owner").exists());
 }
 
 #[test]

@@ -8,7 +8,6 @@ use veil_host::blocking;
 use veil_replication::Replica;
 
 use super::{ENTRY_BYTES, Records, checksum, parse_entries};
-use crate::machine::Output;
 
 /// No record is larger than a block. The other replica's index may be damaged and say otherwise.
 const RECORD_BYTES_MAX: u64 = veil_chain::Limits::BLOCK_BYTES_MAX as u64;
@@ -31,7 +30,10 @@ impl fmt::Debug for Flaw {
 
 /// Mends each flaw that readers report. One that cannot be mended yet is reported again by the
 /// next reader that meets it.
-pub async fn mend_flaws(replica: &Replica<Output>, mut flaws: mpsc::Receiver<Flaw>) {
+pub async fn mend_flaws<O: Send + Sync + 'static>(
+    replica: &Replica<O>,
+    mut flaws: mpsc::Receiver<Flaw>,
+) {
     while let Some(flaw) = flaws.recv().await {
         let file = flaw.records.data.name.clone();
         match mend(replica, flaw).await {
@@ -42,7 +44,10 @@ pub async fn mend_flaws(replica: &Replica<Output>, mut flaws: mpsc::Receiver<Fla
     }
 }
 
-async fn mend(replica: &Replica<Output>, Flaw { records, numbers, .. }: Flaw) -> io::Result<usize> {
+async fn mend<O: Send + Sync + 'static>(
+    replica: &Replica<O>,
+    Flaw { records, numbers, .. }: Flaw,
+) -> io::Result<usize> {
     let reader = records.clone();
     let find = move || numbers.filter(|number| reader.get(*number).is_err()).collect();
     let damaged: Vec<u64> = blocking(find).await?;
@@ -68,8 +73,8 @@ struct SoundCopy {
 }
 
 impl SoundCopy {
-    async fn fetch(
-        replica: &Replica<Output>,
+    async fn fetch<O: Send + Sync + 'static>(
+        replica: &Replica<O>,
         member: usize,
         records: &Records,
         number: u64,

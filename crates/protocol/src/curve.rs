@@ -2,14 +2,14 @@
 
 use std::array::from_fn;
 
-use p3_field::{Algebra, PackedValue, PrimeCharacteristicRing};
+use p3_field::{PackedValue, PrimeCharacteristicRing};
 
 use crate::encoding::tagged;
 use crate::septic::Septic;
 use crate::{Element, Elements};
 
 /// The coefficient of `x`.
-const LINEAR: u8 = 45;
+pub(crate) const LINEAR: u8 = 45;
 /// The coefficient of `z^3`.
 const CONSTANT: u8 = 41;
 
@@ -18,15 +18,6 @@ const CONSTANT: u8 = 41;
 pub struct Point<R = Element> {
     pub x: Septic<R>,
     pub y: Septic<R>,
-}
-
-/// A point as `(x z^2, y z^3, z)`. Adding two points that share their `x` makes `z` zero for good,
-/// so a sum that meets such a case gives no point at all, and never a wrong one.
-#[derive(Clone, Copy)]
-pub(crate) struct Jacobian<R = Element> {
-    x: Septic<R>,
-    y: Septic<R>,
-    z: Septic<R>,
 }
 
 impl<R: PrimeCharacteristicRing> Septic<R> {
@@ -94,83 +85,21 @@ impl Point {
         self.along(&other.y.minus(&self.y).times(&run.inverse()), &other.x)
     }
 
-    /// This point times `2^count`.
+    /// This point times `2^count`. For building tables.
     pub fn doubled(&self, count: usize) -> Self {
-        (0..count).fold(Jacobian::of(self), |point, _| point.doubled()).affine()
+        (0..count).fold(*self, |point, _| {
+            let mut rise = point.x.squared().scaled(&Element::from_u8(3));
+            rise.cells[0] += Element::from_u8(LINEAR);
+            point.along(&rise.times(&point.y.twice().inverse()), &point.x)
+        })
     }
 
-    /// `count` points that start at this one, and go up by `step`.
-    pub(crate) fn run(&self, step: &Self, count: usize) -> Vec<Self> {
-        let points = std::iter::successors(Some(Jacobian::of(self)), |it| Some(it.plus(step)));
-        Jacobian::all_affine(&Vec::from_iter(points.take(count)))
+    pub(crate) fn from_cells(Elements(cells): Elements<14>) -> Self {
+        Self { x: Septic::new(|i| cells[i]), y: Septic::new(|i| cells[7 + i]) }
     }
 
+    /// Those of `x`, and then those of `y`.
     pub(crate) fn cells(&self) -> Elements<14> {
         Elements(from_fn(|i| if i < 7 { self.x.cells[i] } else { self.y.cells[i - 7] }))
-    }
-}
-
-impl<R> Point<R> {
-    /// `x` is cells 0 to 6, and `y` the rest.
-    pub(crate) fn from_cells(cell: impl Fn(usize) -> R) -> Self {
-        Self { x: Septic::new(&cell), y: Septic::new(|i| cell(7 + i)) }
-    }
-}
-
-impl<R: Algebra<Element> + Copy> Jacobian<R> {
-    pub fn of(point: &Point<R>) -> Self {
-        Self { x: point.x, y: point.y, z: Septic::one() }
-    }
-
-    pub fn map(&self, cell: impl Fn(R) -> R) -> Self {
-        let [x, y, z] = [self.x, self.y, self.z].map(|it| Septic { cells: it.cells.map(&cell) });
-        Self { x, y, z }
-    }
-
-    pub fn doubled(&self) -> Self {
-        let (xx, yy) = (self.x.squared(), self.y.squared().twice());
-        let linear = self.z.squared().squared().scaled(&R::from_u8(LINEAR));
-        let rise = xx.twice().plus(&xx).plus(&linear);
-        let old_x = self.x.times(&yy).twice();
-        let x = rise.squared().minus(&old_x.twice());
-        let y = rise.times(&old_x.minus(&x)).minus(&yy.squared().twice());
-        Self { x, y, z: self.y.times(&self.z).twice() }
-    }
-
-    pub fn plus(&self, other: &Point<R>) -> Self {
-        let zz = self.z.squared();
-        self.plus_alike(other.x.times(&zz), other.y.times(&zz.times(&self.z)))
-    }
-
-    pub fn plus_jacobian(&self, other: &Self) -> Self {
-        let (Point { x, y }, theirs) = (self.scaled(&other.z), other.scaled(&self.z));
-        Self { x, y, z: self.z.times(&other.z) }.plus_alike(theirs.x, theirs.y)
-    }
-
-    /// Adds a point with the same `z`.
-    fn plus_alike(&self, x: Septic<R>, y: Septic<R>) -> Self {
-        let (run, rise) = (x.minus(&self.x), y.minus(&self.y));
-        let square = run.squared();
-        let (cube, old_x) = (square.times(&run), square.times(&self.x));
-        let x = rise.squared().minus(&cube).minus(&old_x.twice());
-        let y = rise.times(&old_x.minus(&x)).minus(&self.y.times(&cube));
-        Self { x, y, z: self.z.times(&run) }
-    }
-
-    /// All zero if `z` is, and that is not on the curve.
-    pub fn affine(&self) -> Point<R> {
-        self.scaled(&self.z.inverse())
-    }
-
-    /// [`Self::affine`] for each. In a lane where any is zero, all are.
-    pub fn all_affine(points: &[Self]) -> Vec<Point<R>> {
-        let mut inverses = Vec::from_iter(points.iter().map(|point| point.z));
-        Septic::invert_all(&mut inverses, &mut Vec::new());
-        points.iter().zip(&inverses).map(|(point, inverse)| point.scaled(inverse)).collect()
-    }
-
-    fn scaled(&self, by: &Septic<R>) -> Point<R> {
-        let square = by.squared();
-        Point { x: self.x.times(&square), y: self.y.times(&square.times(by)) }
     }
 }

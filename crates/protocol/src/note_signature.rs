@@ -115,8 +115,8 @@ impl BorshDeserialize for NoteSignature {
         let Some(key) = start.strip_suffix(&SCHNORR_MARK) else {
             return borsh::from_slice(&start).map(Self::Ed25519);
         };
-        let Elements::<14>(cells) = borsh::from_slice(key)?;
+        let key = Point::from_cells(borsh::from_slice(key)?);
         let (challenge, s) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self::Schnorr(schnorr::Signature { key: Point::from_cells(|i| cells[i]), challenge, s }))
+        Ok(Self::Schnorr(schnorr::Signature { key, challenge, s }))
     }
 }

@@ -1,4 +1,4 @@
-//! Posted actions as a string of bits (rule E2). A swap of two short legs takes 161 bytes.
+//! Posted actions as a string of bits (rule V11). A swap of two short legs takes 161 bytes.
 
 use std::array::from_fn;
 use std::io::Result;

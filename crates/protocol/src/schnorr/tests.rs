@@ -2,7 +2,7 @@ use p3_field::PrimeCharacteristicRing;
 
 use super::scheme::{generator, weight};
 use super::*;
-use crate::curve::{Jacobian, Point};
+use crate::curve::Point;
 use crate::septic::Septic;
 use crate::{Element, Elements};
 
@@ -15,14 +15,10 @@ fn signer(seed: u8) -> (SecretKey, Message) {
     (SecretKey::new(Scalar::from_stream(stream)), [(); 2].map(|()| Elements::from_stream(stream)))
 }
 
-/// Double and add, with no table and no offset.
+/// Double and add, with no table, no offset and no Jacobian coordinates.
 fn times(point: &Point, scalar: Scalar) -> Point {
-    let mut bits = scalar.digits::<217>(1).into_iter().rev().skip_while(|bit| *bit == 0).skip(1);
-    let sum = bits.by_ref().fold(Jacobian::of(point), |sum, bit| match bit {
-        1 => sum.doubled().plus(point),
-        _ => sum.doubled(),
-    });
-    sum.affine()
+    let bits = scalar.digits::<217>(1).into_iter().rev().skip_while(|bit| *bit == 0).skip(1);
+    bits.fold(*point, |sum, bit| if bit == 1 { sum.doubled(1).plus(point) } else { sum.doubled(1) })
 }
 
 /// The verdict on a claim, which must be the same alone and at every place among good ones.
@@ -30,7 +26,9 @@ fn verdict(claim: Claim) -> bool {
     let (key, message) = signer(255);
     let signature = key.sign(&message);
     let good = Claim { name: key.name(), message, signature: &signature };
-    for (count, place) in [(1, 0), (2, 0), (2, 1), (7, 3), (17, 15), (17, 16), (35, 33)] {
+    for (count, place) in
+        [(1, 0), (2, 0), (2, 1), (3, 2), (7, 3), (9, 4), (17, 15), (17, 16), (35, 33)]
+    {
         let mut claims = vec![good; count];
         claims[place] = claim;
         let expected = Vec::from_iter((0..count).map(|i| i != place || claim.holds()));

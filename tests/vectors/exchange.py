@@ -4,19 +4,9 @@ from dataclasses import dataclass
 
 from nacl.signing import SigningKey
 
+from encoding import byte_list, item_list, packed, tagged, uint
 from poseidon2 import compress
-from protocol import (
-    VERSION,
-    Note,
-    Owner,
-    Terms,
-    byte_list,
-    item_list,
-    order_message,
-    packed,
-    tagged,
-    uint,
-)
+from protocol import VERSION, Note, Owner, Terms, order_message
 
 NONE = b"\x00"
 BUY, SELL = 0, 1
@@ -81,7 +71,7 @@ def chain(owner: Owner, note: Note, order: LimitOrder, slots: tuple[int, int], f
         following, pad = owner.successor_keys(keys.key, salt), owner.pad(keys.key, salt)
         terms = order.terms(note, slots, index, fee).elements(from_empty=False)
         digest = compress(spent.id() + following.lock + [0] * 8 + terms + pad)[:5]
-        signature = keys.signer.sign(order_message(owner.chain, salt, digest, None)).signature
+        signature = keys.sign(order_message(owner.chain, salt, digest, None))
         links.append(keys.key + packed(keys.secret + pad) + salt + signature)
         spent = Note(following, keys.nullifier, [])
     start = order.encoded() + note.origin + note.balances() + bytes(slots)

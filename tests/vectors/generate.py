@@ -1,7 +1,7 @@
 """Prints vectors.json: a genesis, a trade, a split, a withdrawal and an exit, with every value.
 
-This program shares no code with the Rust implementation, and follows docs/spec/protocol.md
-and docs/spec/wire.md. tests/vectors.rs in crates/protocol and crates/api must reach the same results.
+This program shares no code with the Rust implementation, and follows protocol.md, signatures.md
+and wire.md in docs/spec. tests/vectors.rs in crates/protocol and crates/api must reach the same results.
 """
 
 import json
@@ -12,7 +12,9 @@ from nacl.signing import SigningKey
 
 import exchange
 import protocol
+import schnorr
 import wire
+from encoding import byte_list, hashed, item_list, packed, tagged, uint
 from poseidon2 import P, compress
 from protocol import (
     Fill,
@@ -23,10 +25,7 @@ from protocol import (
     Slot,
     State,
     Terms,
-    item_list,
     limbs,
-    packed,
-    uint,
 )
 from wire import numbers
 
@@ -83,12 +82,15 @@ class Batch:
         self.deposited: list[Note] = []
         self.encoded_legs: list[bytes] = []
         self.posted_legs: list[bytes] = []
+        self.posted_actions: list[tuple[list[bytes], bytes | None]] = []
         self.receipts: list[bytes] = []
         self.nullifiers: list[bytes] = []
         self.signed: list[tuple[bytes, bytes, bytes]] = []
 
-    def deposit(self, entropy: bytes, nonce: int, index: int, slots: list[Slot]) -> Note:
-        owner = Owner(entropy, CHAIN)
+    def deposit(
+        self, entropy: bytes, nonce: int, index: int, slots: list[Slot], is_schnorr: bool
+    ) -> Note:
+        owner = Owner(entropy, CHAIN, is_schnorr)
         origin = protocol.deposit_origin(owner.account, nonce, index)
         note = Note(owner.deposit_keys(origin), origin, slots)
         self.leaves.append(note.commitment())
@@ -96,6 +98,8 @@ class Batch:
         self.deposits.append(
             {"entropy": entropy, "nonce": nonce, "index": index, "account": owner.account}
             | {"note": describe(note), "exit_signature": exit_signature(note)}
+            | {"revocation": note.keys.sign(tagged("veil/revoke", CHAIN))}
+            | {"compensation": note.keys.sign(tagged("veil/compensation", CHAIN, PAYEE))}
         )
         return note
 
@@ -103,17 +107,22 @@ class Batch:
         keys, successor = leg.note.keys, leg.successor()
         pad = leg.owner.pad(keys.key, leg.salt)
         named = leg.note.id() + successor.keys.lock + limbs(leg.counterparty)
-        digest = compress(named + leg.terms.elements(leg.from_empty) + pad)[:5]
-        message = protocol.order_message(CHAIN, leg.salt, digest, withdrawal)
-        signature = keys.signer.sign(message).signature
+        digest = compress(named + leg.terms.elements(leg.from_empty) + pad)
+        signature = keys.sign_order(CHAIN, leg.salt, digest, withdrawal)
         ciphertext = leg.fill.encrypted(leg.terms, pad)
-        posted = packed(digest + successor.commitment() + ciphertext)
+        if protocol.is_name(keys.key):
+            ciphertext = protocol.narrowed(ciphertext)
+            posted = packed(successor.commitment() + ciphertext)
+        else:
+            digest = digest[:5]
+            posted = packed(digest + successor.commitment() + ciphertext) + signature[:32]
+            message = protocol.order_message(CHAIN, leg.salt, digest, withdrawal)
+            self.signed.append((keys.key, signature, message))
         order = leg.note.head() + leg.terms.encoded(leg.from_empty, leg.counterparty)
         order += packed(successor.keys.lock + pad) + leg.salt
         self.encoded_legs.append(order + signature + leg.note.balances())
-        self.posted_legs.append(keys.key + leg.salt + posted + signature[:32])
+        self.posted_legs.append(keys.key + leg.salt + posted)
         self.nullifiers.append(keys.nullifier)
-        self.signed.append((keys.key, signature, message))
         self.leaves.append(successor.commitment())
         return {
             "key": keys.key,
@@ -139,6 +148,7 @@ class Batch:
         promise = place + item_list(promised)
         self.receipts.append(protocol.receipt(SigningKey(RECEIPT_KEY), CHAIN, promise))
         described = [self.leg(leg, withdrawal) for leg in legs]
+        self.posted_actions.append((self.posted_legs[-len(legs) :], withdrawal))
         envelopes = b"".join(b"\x00" + leg for leg in self.encoded_legs[-len(legs) :])
         variant, rest = (b"\x01", withdrawal) if withdrawal else (b"\x00", legs[0].fill.encoded())
         self.actions.append(
@@ -152,8 +162,7 @@ class Batch:
 
 
 def exit_signature(note: Note) -> bytes:
-    message = protocol.tagged("veil/exit", CHAIN, packed(note.commitment()), PAYEE)
-    return note.keys.signer.sign(message).signature
+    return note.keys.sign(tagged("veil/exit", CHAIN, packed(note.commitment()), PAYEE))
 
 
 def describe(note: Note) -> Json:
@@ -169,14 +178,14 @@ def describe(note: Note) -> Json:
     }
 
 
-def story() -> Batch:
-    """The amounts fill every limb, and reach 1 and 2^64 - 1."""
+def story(third_rules: bool) -> Batch:
+    """The amounts fill every limb, and reach 1 and 2^64 - 1. Bob's deposit is of the old kind."""
     batch = Batch()
     ann_entropy, bob_entropy = bytes(range(32, 64)), bytes(range(64, 80))
-    ann, bob = Owner(ann_entropy, CHAIN), Owner(bob_entropy, CHAIN)
+    ann, bob = Owner(ann_entropy, CHAIN, third_rules), Owner(bob_entropy, CHAIN, third_rules)
     full = [(0, 5_000), *((asset, 3**asset) for asset in range(35, 41)), (65_535, MOST)]
-    anns = batch.deposit(ann_entropy, 0, 0, full)
-    bobs = batch.deposit(bob_entropy, 2**40 + 3, 255, [(0, 12), (40, 1), *[EMPTY] * 6])
+    anns = batch.deposit(ann_entropy, 0, 0, full, third_rules)
+    bobs = batch.deposit(bob_entropy, 2**40 + 3, 255, [(0, 12), (40, 1), *[EMPTY] * 6], False)
 
     sold = 0xFEDC_BA98_7654_3210
     sell = Terms(7, 65_535, 6, 40, MOST, 1, 1, 2**53 + 1, MOST, 2**25 - 1, 2**26 - 1)
@@ -186,7 +195,7 @@ def story() -> Batch:
     batch.action([maker, taker])
 
     parent, salt = maker.successor(), b"to-split"
-    fresh = Note(NoteKeys(SPLIT_MATERIAL), bytes(28), [EMPTY] * 8)
+    fresh = Note(NoteKeys.of(SPLIT_MATERIAL, third_rules), bytes(28), [EMPTY] * 8)
     give = Terms(2, 36, 0, 0, 777, 0, 0, 3**36 - 777, MOST, 124, HEIGHT + 1)
     take = Terms(0, 0, 3, 36, 0, 777, 777, 0, 777, -100, HEIGHT + 1)
     source = Leg(ann, parent, give, Fill(777, 0, 124), salt, fresh.keys.nullifier)
@@ -212,8 +221,8 @@ def transactions(batch: Batch) -> list[dict[str, bytes]]:
         leaving + uint(6, 64) + bytes(28) + b"\xff" * 28 + path,
         receipt + b"\x01" + receipt[:-64] + item_list([bytes([9] * 32)]),
     ]
-    signer, whole = SigningKey(bytes([1] * 32)), protocol.byte_list(b"a batch")
-    piece = uint(8, 64) + protocol.hashed("veil/ledger/batch", whole) + uint(7, 32) + uint(0, 32)
+    signer, whole = SigningKey(bytes([1] * 32)), byte_list(b"a batch")
+    piece = uint(8, 64) + hashed("veil/ledger/batch", whole) + uint(7, 32) + uint(0, 32)
     signed = [wire.transaction(signer, CHAIN, 7, uint(n, 8) + call) for n, call in enumerate(calls)]
     return [*signed, wire.transaction(signer, CHAIN, 0, b"\x06" + piece + whole)]
 
@@ -229,7 +238,7 @@ def wire_vectors(batch: Batch) -> Json:
         "refusal": protocol.VERSION + b"\x07\x02" + uint(12_000, 32),
         "transactions": transactions(batch),
         "status": uint(20, 64) + head + final + settings + numbers(24, 64, 64, 128),
-        "head_hash": protocol.hashed("veil/ledger/header", head),
+        "head_hash": hashed("veil/ledger/header", head),
     }
 
 
@@ -238,8 +247,31 @@ def exchange_vectors(batch: Batch) -> Json:
     return exchange.vectors(owner, batch.deposited[0], FLAT_FEE, fill)
 
 
+def note_roots(batch: Batch) -> list[bytes]:
+    counts = range(1, len(batch.leaves) + 1)
+    return [packed(protocol.tree_root(batch.leaves[:count])) for count in counts]
+
+
+def third_rules_vectors() -> Json:
+    batch, governor = story(True), [bytes(SigningKey(bytes([n] * 32)).verify_key) for n in range(3)]
+    signature_sum = protocol.signature_sum(batch.signed)
+    header = uint(BATCH, 64) + EMPTY_STATE.root() + uint(HEIGHT, 32) + uint(2, 32) + item_list([])
+    end = signature_sum + packed(protocol.nullifier_root(batch.nullifiers))
+    genesis = GENESIS.encoded(EMPTY_STATE) + b"\x01" + b"".join(governor) + b"\x01"
+    return {
+        "offset": schnorr.encoded(schnorr.named("offset")),
+        "generator": schnorr.encoded(schnorr.GENERATOR),
+        "deposits": batch.deposits,
+        "actions": batch.actions,
+        "signature_sum": signature_sum,
+        "note_roots": note_roots(batch),
+        "posted_batch": b"\x03" + header + protocol.packed_actions(batch.posted_actions) + end,
+        "genesis": {"file": b"\x03" + genesis, "chain": hashed("veil/genesis", genesis)},
+    }
+
+
 def vectors() -> Json:
-    batch = story()
+    batch = story(False)
     genesis = GENESIS.encoded(EMPTY_STATE)
     counts = (BATCH + 1, len(batch.actions), HEIGHT, len(batch.deposits))
     states = [EMPTY_STATE, State(*counts, batch.leaves, batch.nullifiers)]
@@ -256,15 +288,13 @@ def vectors() -> Json:
         "deposits": batch.deposits,
         "actions": batch.actions,
         "signature_sum": protocol.signature_sum(batch.signed),
-        "note_roots": [
-            packed(protocol.tree_root(batch.leaves[: last + 1]))
-            for last in range(len(batch.leaves))
-        ],
+        "note_roots": note_roots(batch),
         "exchange": exchange_vectors(batch),
         "wire": wire_vectors(batch),
         "states": [{"encoding": state.encoded(), "root": state.root()} for state in states],
         "genesis": asdict(GENESIS)
-        | {"file": protocol.VERSION + genesis, "chain": protocol.hashed("veil/genesis", genesis)},
+        | {"file": protocol.VERSION + genesis, "chain": hashed("veil/genesis", genesis)},
+        "third_rules": third_rules_vectors(),
     }
 
 

@@ -6,52 +6,26 @@ from itertools import pairwise
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from poseidon2 import Elements, P, add, compress
+import schnorr
+from encoding import (
+    byte_list,
+    elements_from,
+    hashed,
+    item_list,
+    number,
+    packed,
+    stream,
+    tagged,
+    uint,
+)
+from poseidon2 import Elements, add, compress
 
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
+WIDTHS = [26, 26, 18, 26, 26, 28, 26]
 VERSION = b"\x01"
 
 Slot = tuple[int, int]
 """An asset and an amount."""
-
-
-def uint(value: int, bits: int) -> bytes:
-    return value.to_bytes(bits // 8, "little")
-
-
-def number(data: bytes) -> int:
-    return int.from_bytes(data, "little")
-
-
-def byte_list(data: bytes) -> bytes:
-    return uint(len(data), 32) + data
-
-
-def item_list(items: list[bytes]) -> bytes:
-    return uint(len(items), 32) + b"".join(items)
-
-
-def packed(elements: Elements) -> bytes:
-    return b"".join(uint(element, 32) for element in elements)
-
-
-def tagged(domain: str, *parts: bytes) -> bytes:
-    """T"""
-    return byte_list(domain.encode()) + b"".join(parts)
-
-
-def hashed(domain: str, *parts: bytes) -> bytes:
-    """H"""
-    return blake3(tagged(domain, *parts)).digest()
-
-
-def stream(length: int, key: bytes, domain: str, *parts: bytes) -> bytes:
-    """The first `length` bytes of K."""
-    return blake3(tagged(domain, *parts), key=key).digest(length)
-
-
-def elements_from(data: bytes) -> Elements:
-    return [number(data[start : start + 8]) % P for start in range(0, len(data), 8)]
 
 
 def amount(x: int, extra: int) -> Elements:
@@ -67,30 +41,77 @@ def deposit_origin(account: bytes, nonce: int, index: int) -> bytes:
     return hashed("veil/deposit", account, uint(nonce, 64), uint(index, 32))[:28]
 
 
+def is_name(key: bytes) -> bool:
+    return key.endswith(b"veil/schnorr")
+
+
+def narrowed(words: Elements) -> Elements:
+    return [word % 2**width for word, width in zip(words, WIDTHS, strict=True)]
+
+
 class NoteKeys:
-    def __init__(self, material: bytes) -> None:
-        data = stream(32 + 5 * 8, material, "veil/note-keys")
-        self.signer = SigningKey(data[:32])
-        self.key = bytes(self.signer.verify_key)
-        self.secret = elements_from(data[32:])
+    def __init__(self, signer: SigningKey | int, secret: bytes) -> None:
+        """A number is a Schnorr key."""
+        self.signer = signer
+        if isinstance(signer, SigningKey):
+            self.key = bytes(signer.verify_key)
+        else:
+            self.key = schnorr.name_of(schnorr.times(signer, schnorr.GENERATOR))
+        self.secret = elements_from(secret)
         self.nullifier = hashed("veil/nullifier", self.key)[:28]
         self.lock = compress(limbs(self.nullifier) + self.secret + [1, 0, 0])
 
+    @staticmethod
+    def of(material: bytes, is_schnorr: bool) -> "NoteKeys":
+        if is_schnorr:
+            data = stream(48 + 5 * 8, material, "veil/schnorr-keys")
+            return NoteKeys(number(data[:48]) % schnorr.ORDER, data[48:])
+        data = stream(32 + 5 * 8, material, "veil/note-keys")
+        return NoteKeys(SigningKey(data[:32]), data[32:])
+
+    def sign(self, value: bytes) -> bytes:
+        """Anything but an order."""
+        if isinstance(self.signer, SigningKey):
+            return self.signer.sign(value).signature
+        return schnorr.sign(self.signer, schnorr.message(value))
+
+    def sign_order(
+        self, chain: bytes, salt: bytes, digest: Elements, withdrawal: bytes | None
+    ) -> bytes:
+        if isinstance(self.signer, SigningKey):
+            return self.sign(order_message(chain, salt, digest[:5], withdrawal))
+        return schnorr.sign(
+            self.signer, schnorr.message(order_message(chain, salt, [], withdrawal), digest)
+        )
+
 
 class Owner:
-    def __init__(self, entropy: bytes, chain: bytes) -> None:
+    def __init__(self, entropy: bytes, chain: bytes, is_schnorr: bool = False) -> None:
+        """`is_schnorr` is for the notes that it makes."""
         self.seed = hashed("veil/seed", byte_list(entropy))
         self.chain = chain
+        self.is_schnorr = is_schnorr
         self.account = bytes(SigningKey(stream(32, self.seed, "veil/account")).verify_key)
+        self.view_key = stream(32, self.seed, "veil/view-key", chain)
+
+    def keys(self, domain: str, *parts: bytes) -> NoteKeys:
+        if not self.is_schnorr:
+            return NoteKeys.of(stream(32, self.seed, domain, self.chain, *parts), False)
+        spending = number(stream(48, self.seed, "veil/spending-key", self.chain))
+        data = stream(48 + 5 * 8, self.view_key, domain, self.chain, *parts)
+        return NoteKeys((spending + number(data[:48])) % schnorr.ORDER, data[48:])
 
     def deposit_keys(self, origin: bytes) -> NoteKeys:
-        return NoteKeys(stream(32, self.seed, "veil/deposit-keys", self.chain, origin))
+        return self.keys("veil/deposit-keys", origin)
 
     def successor_keys(self, key: bytes, salt: bytes) -> NoteKeys:
-        return NoteKeys(stream(32, self.seed, "veil/successor-keys", self.chain, key, salt))
+        return self.keys("veil/successor-keys", key, salt)
 
     def pad(self, key: bytes, salt: bytes) -> Elements:
-        return elements_from(stream(7 * 8, self.seed, "veil/pad", self.chain, key, salt))
+        if not is_name(key):
+            return elements_from(stream(7 * 8, self.seed, "veil/pad", self.chain, key, salt))
+        data = stream(7 * 4, self.view_key, "veil/pad", self.chain, key, salt)
+        return narrowed([number(data[start : start + 4]) for start in range(0, 28, 4)])
 
 
 @dataclass
@@ -193,6 +214,27 @@ def signature_sum(signed: list[tuple[bytes, bytes, bytes]]) -> bytes:
         for i, (_, signature, _) in enumerate(signed)
     )
     return uint(total % GROUP_ORDER, 256)
+
+
+def packed_actions(actions: list[tuple[list[bytes], bytes | None]]) -> bytes:
+    """Rule V11, from each action's posted legs in Borsh and its withdrawal."""
+    fields: list[tuple[int, int]] = []
+    for legs, withdrawal in actions:
+        any_long = not all(is_name(leg[:32]) for leg in legs)
+        fields += [(withdrawal is not None, 1), (any_long, 1)]
+        for leg in legs:
+            fields += [(not is_name(leg[:32]), 1)] * any_long
+            if is_name(leg[:32]):
+                words = [number(leg[start : start + 4]) for start in range(0, len(leg), 4)]
+                fields += [(word, 31) for word in words[:5]] + [(number(leg[32:40]), 64)]
+                fields += zip(words[10:], [31] * 8 + WIDTHS, strict=True)
+            else:
+                fields.append((number(leg), 8 * 152))
+        fields += [(number(withdrawal), 8 * 42)] if withdrawal else []
+    value = length = 0
+    for field, bits in fields:
+        value, length = value | field << length, length + bits
+    return uint(len(actions) + 2**31, 32) + byte_list(uint(value, length + 7))
 
 
 def tree_root(leaves: list[Elements]) -> Elements:

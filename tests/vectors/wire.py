@@ -5,7 +5,7 @@ import hmac
 from nacl import bindings
 from nacl.signing import SigningKey
 
-from protocol import byte_list, hashed, tagged, uint
+from encoding import byte_list, hashed, tagged, uint
 
 KEM = b"KEM\x00\x20"
 SUITE = b"HPKE\x00\x20\x00\x01\x00\x03"

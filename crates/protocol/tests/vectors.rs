@@ -1,15 +1,16 @@
-//! Reproduces `tests/vectors/vectors.json`, which a Python program computed from `docs/spec/protocol.md`.
+//! Reproduces `tests/vectors/vectors.json`, which a Python program computed from `docs/spec`.
 
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::{Value, json};
 use veil_protocol::field::compress;
+use veil_protocol::schnorr::{OFFSET, Scalar, SecretKey};
 use veil_protocol::{
-    Action, Aged, Asset, Balances, ChainId, CheckedAction, Digest, Encoded, Envelope, Fee, Fill,
-    Frontier, Genesis, IndexedLeaf, LedgerParams, Leg, Note, NoteKeys, Nullifier, Price, Promise,
-    PublicKey, RollupState, Rules, SealingKey, Seed, SignatureSum, SigningKey, Slot, SlotIndex,
-    Submission, Terms, Token, UnsealingKey, Withdrawal,
+    Action, Aged, Asset, Balances, Batch, ChainId, CheckedAction, Digest, Elements, Encoded,
+    Envelope, Fee, Fill, Frontier, Genesis, IndexedLeaf, LedgerParams, Leg, Note, NoteKeys,
+    Nullifier, Price, Promise, PublicKey, RollupState, Rules, RulesVersion, SealingKey, Seed,
+    SignatureSum, SigningKey, Slot, SlotIndex, Submission, Terms, Token, UnsealingKey, Withdrawal,
 };
 
 fn vectors() -> Value {
@@ -101,14 +102,20 @@ impl Replay {
         assert_eq!(encoded(&account), vector["account"]);
         let origin =
             Nullifier::of_deposit(&account, number(&vector["nonce"]), number(&vector["index"]));
-        let keys = seed.deposit_keys(&self.rules.chain, self.rules.key_kind(), &origin);
+        let (chain, payee) = (&self.rules.chain, decoded(&self.vectors["payee"]));
+        let kind = decoded::<PublicKey>(&vector["note"]["key"]).kind();
+        let keys = seed.deposit_keys(chain, kind, &origin);
         let slots = std::array::from_fn(|index| {
             let slot = &vector["note"]["slots"][index];
             Slot { asset: Asset(number(&slot["asset"])), amount: number(&slot["amount"]) }
         });
         let note = Note { head: keys.head(origin), balances: Balances::new(slots).unwrap() };
-        let exit = keys.sign_exit(&self.rules.chain, &note, &decoded(&self.vectors["payee"]));
-        assert_eq!(encoded(&exit), vector["exit_signature"]);
+        assert_eq!(encoded(&keys.sign_exit(chain, &note, &payee)), vector["exit_signature"]);
+        assert_eq!(encoded(&keys.revoke(chain).signature), vector["revocation"]);
+        assert_eq!(
+            encoded(&keys.claim_compensation(chain, payee).signature),
+            vector["compensation"]
+        );
         self.append(note, keys, seed, &vector["note"]);
     }
 
@@ -139,7 +146,8 @@ impl Replay {
     fn leg(&mut self, vector: &Value, first: &Value, out: Option<&Withdrawal>) -> (Leg, Fill) {
         let (terms, chain) = (terms(vector), self.rules.chain);
         let (note, keys, seed) = if terms.from_empty {
-            let keys = NoteKeys::from_material(decoded(&self.vectors["split_material"]));
+            let keys =
+                NoteKeys::new(self.rules.key_kind(), decoded(&self.vectors["split_material"]));
             let note = Note { head: keys.head(Nullifier::MIN), balances: Balances::EMPTY };
             (note, keys, self.notes[&decoded(&first["key"])].2.clone())
         } else {
@@ -148,7 +156,10 @@ impl Replay {
         let (order, next) =
             seed.order(&chain, self.rules.key_kind(), note.head, terms, decoded(&vector["salt"]));
         assert_eq!(encoded(&order.pad), vector["pad"]);
-        assert_eq!(encoded(&order.digest()), vector["digest"]);
+        let is_short = note.head.key.name().is_some();
+        let digest =
+            if is_short { encoded(&order.whole_digest()) } else { encoded(&order.digest()) };
+        assert_eq!(digest, vector["digest"]);
         let leg = Leg { signed: keys.sign(&chain, order, out), balances: note.balances };
         assert_eq!(encoded(&leg.signed.signature), vector["signature"]);
 
@@ -179,14 +190,13 @@ fn the_compression_function_matches_the_vectors() {
     }
 }
 
-#[test]
-fn keys_notes_orders_ciphertexts_signatures_and_receipts_match_the_vectors() {
-    let vectors = vectors();
+/// Returns the checked actions, and the note tree after them.
+fn replay(vectors: &Value, version: RulesVersion) -> (Vec<CheckedAction>, Frontier) {
     let rules = Rules {
         chain: ChainId(decoded(&vectors["chain"])),
         fee: fee(&vectors["flat_fee"]),
         operator: PublicKey([0; 32]),
-        version: veil_protocol::RulesVersion::Second,
+        version,
     };
     let mut replay = Replay {
         vectors: vectors.clone(),
@@ -200,7 +210,31 @@ fn keys_notes_orders_ciphertexts_signatures_and_receipts_match_the_vectors() {
         .collect();
     assert_eq!(encoded(&SignatureSum::of_actions(&rules, &actions)), vectors["signature_sum"]);
     assert_eq!(replay.tree.leaves() as usize, list(&vectors["note_roots"]).len());
+    (actions, replay.tree)
+}
 
+#[test]
+fn v2_v4_v8_v10_v11_schnorr_keys_short_legs_and_a_packed_batch_match_the_vectors() {
+    let mut vectors = vectors();
+    let third = vectors["third_rules"].as_object().unwrap().clone();
+    vectors.as_object_mut().unwrap().extend(third);
+    let generator = *SecretKey::new(Scalar::from(1)).point();
+    for (point, name) in [(*OFFSET, "offset"), (generator, "generator")] {
+        assert_eq!(encoded(&[point.x, point.y].map(|it| Elements(it.cells))), vectors[name]);
+    }
+    let (actions, _) = replay(&vectors, RulesVersion::Third);
+    let batch = Batch::decode(&bytes(&vectors["posted_batch"])).unwrap();
+    assert!(batch.actions.iter().eq(actions.iter().map(CheckedAction::posted)));
+    assert_eq!(batch.encode(), bytes(&vectors["posted_batch"]));
+    let rules = Genesis::decode(&bytes(&vectors["genesis"]["file"])).unwrap().rules();
+    assert_eq!(rules.version, RulesVersion::Third);
+    assert_eq!(encoded(&rules.chain), vectors["genesis"]["chain"]);
+}
+
+#[test]
+fn keys_notes_orders_ciphertexts_signatures_and_receipts_match_the_vectors() {
+    let vectors = vectors();
+    let (actions, notes) = replay(&vectors, RulesVersion::Second);
     let legs = actions.iter().flat_map(|action| action.posted().legs());
     let spent: Vec<_> = legs.map(|leg| leg.nullifier()).collect();
     let state = RollupState {
@@ -208,7 +242,7 @@ fn keys_notes_orders_ciphertexts_signatures_and_receipts_match_the_vectors() {
         actions: actions.len() as u64,
         height: number(&vectors["height"]),
         inbox_cursor: list(&vectors["deposits"]).len() as u64,
-        notes: replay.tree,
+        notes,
         nullifiers: spent.len() as u64,
         nullifier_root: nullifier_root(&spent),
     };

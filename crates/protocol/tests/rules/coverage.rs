@@ -50,7 +50,7 @@ fn rules_tested(path: &Path) -> BTreeSet<String> {
 #[track_caller]
 fn assert_tested(document: &str, folders: &[&str]) {
     let rules = rules_in(document);
-    assert!(rules.len() > 20, "{document} numbers its rules in another way now");
+    assert!(rules.len() > 10, "{document} numbers its rules in another way now");
     let tested = folders.iter().flat_map(|folder| rules_tested(&repository().join(folder)));
     assert_eq!(&rules - &tested.collect(), BTreeSet::new(), "these have no test in {folders:?}");
 }
@@ -59,6 +59,11 @@ fn assert_tested(document: &str, folders: &[&str]) {
 #[test]
 fn every_rule_of_the_protocol_is_tested_against_a_dishonest_operator() {
     assert_tested("protocol.md", &["crates/proof", "crates/auditor"]);
+}
+
+#[test]
+fn every_rule_of_the_signatures_is_tested() {
+    assert_tested("signatures.md", &["crates/protocol"]);
 }
 
 #[test]

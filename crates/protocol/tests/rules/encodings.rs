@@ -28,21 +28,16 @@ fn e1_names_why_an_action_does_not_decode() {
 
 #[test]
 fn a_change_survives_encryption_at_its_limits() {
-    let pad = Seed::from_entropy(&[1]).pad(&rules().chain, &operator().public(), &Salt([0; 8]));
-    for (amount, fee) in [(0, Fee::MIN), (1, Fee::ZERO), (1 << 52, fee(12)), (u64::MAX, Fee::MAX)] {
-        let get_asset = Asset(amount as u16);
-        let change = Change {
-            give_slot: slot(7),
-            give: amount,
-            get_slot: slot(6),
-            get_asset,
-            get: !amount,
-            fee,
-        };
-        assert_eq!(
-            Change::decrypt(KeyKind::Ed25519, &change.encrypt(KeyKind::Ed25519, &pad), &pad),
-            Some(change)
-        );
+    let limits = [(0, Fee::MIN), (1, Fee::ZERO), (1 << 52, fee(12)), (u64::MAX, Fee::MAX)];
+    for kind in [KeyKind::Ed25519, KeyKind::Schnorr] {
+        let key = NoteKeys::new(kind, [1; 32]).key();
+        let pad = Seed::from_entropy(&[1]).pad(&rules().chain, &key, &Salt([0; 8]));
+        for (amount, fee) in limits {
+            let (get_asset, get) = (Asset(!amount as u16), !amount);
+            let change =
+                Change { give_slot: slot(7), give: amount, get_slot: slot(6), get_asset, get, fee };
+            assert_eq!(Change::decrypt(kind, &change.encrypt(kind, &pad), &pad), Some(change));
+        }
     }
 }
 

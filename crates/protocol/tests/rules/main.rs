@@ -5,4 +5,5 @@ mod batches;
 mod coverage;
 mod encodings;
 mod fixture;
+mod short_legs;
 mod trees;

@@ -16,7 +16,7 @@ use veil_protocol::tree::DEPTH_MAX;
 use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, CheckedAction, Digest, Elements, Encoded, Frontier,
     InboxEntry, IndexedLeaf, InputSource, MultiProof, Nullifier, NullifierWitness, RollupState,
-    Rules, SignatureSum, Witness,
+    Rules, RulesVersion, SignatureSum, Witness,
 };
 use veil_sample::{Mix, Sample};
 
@@ -32,7 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         Some("void-exits") => (Mix { exits: BATCH_INBOX_MAX, ..swaps }, false),
         _ => return Err("say what fills the inbox: deposits, exits or void-exits".into()),
     };
-    let mut sample = Sample::new(1, 0, 2 * mix.swaps + mix.exits)?;
+    let notes = 2 * mix.swaps + mix.exits;
+    let mut sample = Sample::under(RulesVersion::Third, &std::env::temp_dir(), 1, 0, notes)?;
     let (inbox, actions) = sample.draw(mix);
     let witness = witness(sample.trees.rules(), inbox, actions, paid)?.encode();
     println!("witness: {} bytes of {}", witness.len(), Witness::FORMAT.bytes_max);

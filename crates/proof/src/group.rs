@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{GROUP_BATCHES_MAX, Statement, Violation};
 
-use crate::batch::{CheckedHead, Cut, check_head, group_rows, starks};
+use crate::batch::{CheckedHead, Cut, check_head, group_rows, shapes};
 use crate::deferred::Obligation;
 use crate::parts::rejected;
 use crate::queries;
-use crate::stark::{ProverFault, Security};
+use crate::stark::{ProverFault, Security, Strength};
 
 /// The most that [`group_rows`] may add up to in one group.
 pub const GROUP_ROWS_MAX: usize = queries::ROWS_MAX;
@@ -68,7 +68,7 @@ pub fn aggregate(
     if batches.is_empty() {
         return Err(AggregateError::Size);
     }
-    let queries = queries::prove(&context(&checked), &obligations(&checked), inputs)?;
+    let queries = queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs)?;
     Ok(GroupProof { heads, queries })
 }
 
@@ -90,14 +90,16 @@ pub fn verify_queries(heads: &[CheckedHead], queries: &[u8]) -> Result<(), Viola
     if queries.len() > QUERIES_BYTES_MAX {
         return Err(Violation::BadProof(format!("queries: over {QUERIES_BYTES_MAX} bytes")));
     }
-    queries::verify(&context(heads), &obligations, queries).map_err(rejected("queries"))
+    queries::verify(strength(heads), &context(heads), &obligations, queries).map_err(rejected("queries"))
 }
 
 /// How hard it is to forge a proof of a group of `statements`.
 pub fn security(statements: &[&Statement]) -> Security {
     let rows = statements.iter().map(|statement| group_rows(statement)).sum();
-    let starks = statements.iter().flat_map(|statement| starks(statement)).flatten();
-    starks.map(|stark| stark.security()).fold(queries::security(rows), Security::and)
+    let starks = statements.iter().flat_map(|statement| shapes(statement));
+    let versions = statements.iter().map(|statement| statement.rules.version);
+    let strength = versions.map(Strength::of).max().unwrap_or_default();
+    starks.map(|stark| stark.security()).fold(queries::security(strength, rows), Security::and)
 }
 
 fn fits(batches: usize, rows: usize) -> bool {
@@ -107,6 +109,11 @@ fn fits(batches: usize, rows: usize) -> bool {
 fn check_size(batches: usize, rows: usize) -> Result<(), Violation> {
     let too_large = || Violation::BadProof(AggregateError::Size.to_string());
     fits(batches, rows).then_some(()).ok_or_else(too_large)
+}
+
+/// A group that spans an upgrade is as strong as its strongest batch.
+pub(crate) fn strength(heads: &[CheckedHead]) -> Strength {
+    heads.iter().map(|head| head.strength).max().unwrap_or_default()
 }
 
 /// Rule G8: the group's transcript starts from every statement and head, in order.

@@ -9,8 +9,9 @@ use veil_protocol::{Encoded, Format, Statement, Violation};
 use crate::nullifiers::{self, Claim};
 use crate::parts::{self, check_if_claimed, rejected};
 use crate::private::Circuit;
+use crate::stark::parameters::{Grinding, LowDegreeTest};
 use crate::stark::scheme::{
-    ByteTree, Heights, HidingPcs, LowDegreeTest, PlainPcs, SaltedByteTree, byte_tree, hiding_pcs,
+    ByteTree, Heights, HidingPcs, PlainPcs, SaltedByteTree, byte_tree, hiding_pcs,
     plain_pcs, salted_byte_tree,
 };
 use crate::stark::{self, Scheme, byte_hash, log_height_for};
@@ -37,7 +38,7 @@ pub fn verify_proof(statement: &Statement, proof: &[u8]) -> Result<(), Violation
     })
     .map_err(rejected("nullifiers"))?;
 
-    let circuit = (!statement.batch.actions.is_empty()).then(|| Circuit::new(statement));
+    let circuit = (!statement.batch.actions.is_empty()).then(|| Circuit::new(statement, None));
     check_if_claimed(circuit, &proof.private, |circuit, proof| {
         stark::verify(&Hiding, &context, &circuit.tables(), proof)
     })
@@ -65,7 +66,8 @@ fn low_degree_test(heights: Heights, hiding: bool) -> LowDegreeTest {
         _ => (2, 40, 22),
     };
     let log_final_len = (heights.shortest + usize::from(hiding) - 1).min(8);
-    LowDegreeTest { log_blowup, queries, query_grinding_bits, max_log_arity: 3, log_final_len }
+    let grinding = Grinding::conjectured(query_grinding_bits);
+    LowDegreeTest { log_blowup, queries, grinding, max_log_arity: 3, log_final_len }
 }
 
 struct Plain;
@@ -75,7 +77,7 @@ impl Scheme for Plain {
     type Root = byte_hash::Digest;
     type Pcs = PlainPcs<ByteTree>;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest {
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
         low_degree_test(heights, false)
     }
 
@@ -91,7 +93,7 @@ impl Scheme for Hiding {
     type Root = byte_hash::Digest;
     type Pcs = HidingPcs<SaltedByteTree>;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest {
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
         low_degree_test(heights, true)
     }
 

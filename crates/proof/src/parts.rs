@@ -1,8 +1,11 @@
 //! A batch has two STARKs, and so its proof and its head each have two parts.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Encoded, Format, Statement, Violation, hash_of};
+use std::io::{Read, Write};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_protocol::{Digest, Encoded, Format, Statement, Violation, hash_of};
+
+use crate::link::Link;
 use crate::stark::{self, InvalidProof};
 
 /// No batch's proof is longer than this.
@@ -11,15 +14,51 @@ pub const BATCH_PROOF_BYTES_MAX: usize = 2 * stark::MAX_PROOF_BYTES;
 pub const HEAD_BYTES_MAX: usize = 64 << 10;
 
 /// What the parts are called in errors.
-pub const NAMES: [&str; 2] = ["legs", "nullifiers"];
+pub const NAMES: [&str; 2] = ["legs", "nullifiers and signatures"];
 
-/// The whole proof of each STARK. It is empty if the batch claims nothing there.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Proof(pub [Vec<u8>; 2]);
+#[derive(Clone)]
+pub struct Parts {
+    /// Something of each STARK. It is empty if the batch claims nothing there.
+    pub starks: [Vec<u8>; 2],
+    /// The root of the link. Only a batch with a short leg has one, so it is encoded with no flag.
+    pub link: Option<Digest>,
+}
 
-/// The head of each STARK, or nothing likewise.
+/// The whole proof of each STARK.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Heads(pub [Vec<u8>; 2]);
+pub struct Proof(pub Parts);
+
+/// The head of each STARK.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Heads(pub Parts);
+
+impl Parts {
+    pub fn new(starks: [Vec<u8>; 2], link: Option<Link>) -> Self {
+        Self { starks, link: link.map(|link| link.root) }
+    }
+
+    /// The link that these parts claim for `statement`.
+    pub fn link(&self, statement: &Statement) -> Result<Option<Link>, Violation> {
+        let link = Link::new(statement, self.link.unwrap_or_default());
+        let error = || Violation::BadProof("it must have a link exactly if a leg is short".into());
+        (link.is_some() == self.link.is_some()).then_some(link).ok_or_else(error)
+    }
+}
+
+impl BorshSerialize for Parts {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.starks.serialize(writer)?;
+        self.link.iter().try_for_each(|root| root.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Parts {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (starks, mut rest) = (BorshDeserialize::deserialize_reader(reader)?, Vec::new());
+        reader.read_to_end(&mut rest)?;
+        Ok(Self { starks, link: (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()? })
+    }
+}
 
 impl Encoded for Proof {
     const FORMAT: Format = Format { name: "proof", version: 2, bytes_max: BATCH_PROOF_BYTES_MAX };

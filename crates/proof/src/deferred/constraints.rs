@@ -14,7 +14,7 @@ use p3_uni_stark::StarkOpeningLayout;
 use super::head::{Cap, Head};
 use super::schemes::Deferrable;
 use crate::stark::chunks::join_claims;
-use crate::stark::scheme::with_transcript;
+use crate::stark::scheme::{Heights, with_transcript};
 use crate::stark::system::{degree_bits, seed, verify_with};
 use crate::stark::transcript::Transcript;
 use crate::stark::{Challenge, Domain, F, InvalidProof, Table, Trace};
@@ -31,12 +31,14 @@ pub struct Unopened {
 }
 
 pub fn check<S: Deferrable, T: Table>(
+    scheme: &S,
     context: &[u8],
     tables: &[T],
     head: &Head,
 ) -> Result<Unopened, InvalidProof> {
     let noting = Noting::<S>(Rc::default(), PhantomData);
-    let config = with_transcript(noting, seed::<S, _>(context, tables));
+    let grinding = scheme.low_degree_test(Heights::of(tables)).grinding;
+    let config = with_transcript(noting, seed::<S, _>(context, tables), grinding);
     verify_with::<S, _, _>(&config, tables, &head.as_proof(degree_bits::<S, _>(tables)))?;
     config.pcs().0.take().ok_or_else(|| InvalidProof::Rejected("it opens nothing".into()))
 }

@@ -5,9 +5,8 @@ use p3_fri::{FriShape, PcsShape};
 
 use super::obligation::path_rows;
 use super::schemes::Deferrable;
-use crate::stark::scheme::{
-    CHALLENGE_GRINDING_BITS, Heights, LowDegreeTest, MASK_COLUMNS, SALT_CELLS,
-};
+use crate::stark::parameters::LowDegreeTest;
+use crate::stark::scheme::{Heights, MASK_COLUMNS, SALT_CELLS};
 use crate::stark::shape::{Shape, shapes};
 use crate::stark::{CHALLENGE_DEGREE, Challenge, F, Table};
 
@@ -47,10 +46,11 @@ pub struct Layout {
 impl Layout {
     /// `sizes` has each matrix's height before the blow-up, its width without masks, and its points.
     pub fn new<S: Deferrable>(
+        scheme: &S,
         heights: Heights,
         sizes: impl Iterator<Item = impl Iterator<Item = (usize, usize, usize)>>,
     ) -> Self {
-        let test = S::low_degree_test(heights);
+        let test = scheme.low_degree_test(heights);
         let matrix = |(log_height, width, points)| Matrix {
             log_height: log_height + test.log_blowup,
             width: width + if S::HIDING { MASK_COLUMNS } else { 0 },
@@ -61,8 +61,8 @@ impl Layout {
     }
 
     /// Predicts the layout of any proof of `tables`.
-    pub fn of<S: Deferrable, T: Table>(tables: &[T]) -> Self {
-        let shapes = shapes(&S::default(), tables);
+    pub fn of<S: Deferrable, T: Table>(scheme: &S, tables: &[T]) -> Self {
+        let shapes = shapes(scheme, tables);
         let tree = |&kind| {
             let matrix = |(table, shape): (&T, &Shape)| {
                 let (width, points) = match kind {
@@ -81,7 +81,7 @@ impl Layout {
             });
             matrices.into_iter()
         };
-        Self::new::<S>(Heights::of(tables), Kind::all(S::HIDING).iter().map(tree))
+        Self::new(scheme, Heights::of(tables), Kind::all(S::HIDING).iter().map(tree))
     }
 
     /// The cells that follow each matrix's row in a leaf.
@@ -106,7 +106,7 @@ impl Layout {
         let widths = |tree: &Vec<Matrix>| tree.iter().map(|it| vec![it.width; it.points]).collect();
         let shape = PcsShape {
             claimed_evaluation_counts: self.trees.iter().map(widths).collect(),
-            batch_pow_bits: CHALLENGE_GRINDING_BITS,
+            batch_pow_bits: self.test.grinding.batching,
         };
         let mut count = Count(0);
         shape.domain_separator::<F, Challenge>().seed(&mut count);

@@ -47,13 +47,14 @@ pub struct Reading {
     pub record: Record,
 }
 
-/// A [`Stark`] whose proofs come from [`stark::prove`] with this context and these tables. Each
+/// A [`Stark`] whose proofs come from [`stark::prove`] with this scheme, this context and these tables. Each
 /// table must use a bus, and must not read its next row.
 pub fn stark<S: Deferrable + 'static, T: Table + 'static>(
+    scheme: S,
     context: [u8; 32],
     tables: Vec<T>,
 ) -> Box<dyn Stark> {
-    Box::new(Tables { scheme: S::default(), context, tables })
+    Box::new(Tables { scheme, context, tables })
 }
 
 struct Tables<S, T> {
@@ -66,7 +67,7 @@ impl<S: Deferrable, T: Table> Stark for Tables<S, T> {
     fn read(&self, proof: &[u8]) -> Result<Reading, InvalidProof> {
         let hash = FieldHash::recording();
         let verdict =
-            stark::verify(&S::with_hash(hash.clone()), &self.context, &self.tables, proof);
+            stark::verify(&self.scheme.with_hash(hash.clone()), &self.context, &self.tables, proof);
         let (proof, record) =
             (encoding::decode::<BatchProof<Config<S>>>(proof)?, hash.take_record());
         let head = Head::of::<S>(&proof, record.seal).and_then(|head| encoding::encode(&head).ok());
@@ -75,12 +76,12 @@ impl<S: Deferrable, T: Table> Stark for Tables<S, T> {
 
     fn check_head(&self, head: &[u8]) -> Result<Obligation, InvalidProof> {
         let head: Head = encoding::decode(head)?;
-        let unopened = constraints::check::<S, _>(&self.context, &self.tables, &head)?;
-        obligation::<S>(Heights::of(&self.tables), unopened, &head.folding)
+        let unopened = constraints::check(&self.scheme, &self.context, &self.tables, &head)?;
+        obligation(&self.scheme, Heights::of(&self.tables), unopened, &head.folding)
     }
 
     fn rows(&self) -> usize {
-        Layout::of::<S, _>(&self.tables).rows()
+        Layout::of(&self.scheme, &self.tables).rows()
     }
 
     fn security(&self) -> Security {
@@ -89,7 +90,8 @@ impl<S: Deferrable, T: Table> Stark for Tables<S, T> {
 }
 
 /// Rules G3 to G5: what would make the claims true.
-fn obligation<S: Deferrable>(
+fn obligation(
+    scheme: &impl Deferrable,
     heights: Heights,
     Unopened { claims, mut transcript }: Unopened,
     folding: &Folding,
@@ -99,7 +101,7 @@ fn obligation<S: Deferrable>(
         (claim.matrices.iter())
             .map(|it| (it.domain.log_size(), it.points[0].values.len(), it.points.len()))
     });
-    let layout = &Layout::new::<S>(heights, sizes);
+    let layout = &Layout::new(scheme, heights, sizes);
     let draws = &replay::replay(layout, folding, &mut transcript)?;
     Equations { layout, claims: &claims, folding, draws }.combine(transcript)
 }

@@ -5,7 +5,6 @@ use p3_fri::VerifierTranscript;
 
 use super::head::{Folding, cap};
 use super::layout::Layout;
-use crate::stark::scheme::CHALLENGE_GRINDING_BITS;
 use crate::stark::transcript::Transcript;
 use crate::stark::{Challenge, F, InvalidProof};
 
@@ -25,7 +24,7 @@ pub fn replay(
     transcript: &mut Transcript,
 ) -> Result<Draws, InvalidProof> {
     transcript.observe_slice(&folding.seal);
-    if !transcript.check_witness(CHALLENGE_GRINDING_BITS, folding.batching_work) {
+    if !transcript.check_witness(layout.test.grinding.batching, folding.batching_work) {
         return Err(InvalidProof::Rejected("too little work before batching".into()));
     }
     let batching = transcript.sample_algebra_element();

@@ -9,8 +9,9 @@ use p3_symmetric::MerkleCap;
 use rand::rngs::StdRng;
 
 use crate::stark::field_hash::{Digest, FieldHash, RATE};
+use crate::stark::parameters::{Grinding, LowDegreeTest, Strength};
 use crate::stark::scheme::{
-    Config, Heights, HidingPcs, LowDegreeTest, PlainPcs, SALT_CELLS, hiding_pcs, plain_pcs,
+    Config, Heights, HidingPcs, PlainPcs, SALT_CELLS, hiding_pcs, plain_pcs,
 };
 use crate::stark::{Challenge, F, Scheme};
 
@@ -21,36 +22,64 @@ pub type Fri<T> =
     FriProof<Challenge, ExtensionMmcs<F, Challenge, T>, F, Vec<BatchMultiOpening<F, T>>>;
 
 /// A scheme whose proofs can be cut down to their heads.
-pub trait Deferrable: Scheme<Root = Digest> + Default {
+pub trait Deferrable: Scheme<Root = Digest> + Clone {
     type Tree: Mmcs<F, Commitment = MerkleCap<F, Digest>>;
 
-    fn with_hash(hash: FieldHash) -> Self;
+    /// The same scheme, whose trees are hashed by `hash`.
+    fn with_hash(&self, hash: FieldHash) -> Self;
 
     /// The part of a proof of openings that is the low-degree test.
     fn fri(proof: &PcsProof<Config<Self>>) -> &Fri<Self::Tree>;
 }
 
 /// Zero-knowledge.
-#[derive(Default)]
-pub struct Hiding(FieldHash);
+#[derive(Clone, Default)]
+pub struct Hiding {
+    strength: Strength,
+    hash: FieldHash,
+}
 
 /// For traces that are public anyway.
-#[derive(Default)]
-pub struct Plain(FieldHash);
+#[derive(Clone, Default)]
+pub struct Plain {
+    strength: Strength,
+    hash: FieldHash,
+}
+
+impl Hiding {
+    pub fn new(strength: Strength) -> Self {
+        Self { strength, ..Self::default() }
+    }
+}
+
+impl Plain {
+    pub fn new(strength: Strength) -> Self {
+        Self { strength, ..Self::default() }
+    }
+}
 
 /// A query costs rows of the group's table, and no bytes. Twice the blow-up needs fewer queries
-/// and doubles the hashing, so the blow-up falls as tables grow. Two more bits of grinding stand in
-/// for a query, at a fixed cost that is worth paying where the work is large.
-fn low_degree_test(heights: Heights, hiding: bool) -> LowDegreeTest {
-    let (log_blowup, queries, query_grinding_bits) = match (hiding, heights.tallest) {
-        (true, ..=11) | (false, ..=14) => (3, 28, 18),
-        (true, ..=14) => (2, 42, 18),
+/// and doubles the hashing, so the blow-up falls as tables grow. More grinding stands in for
+/// queries, at a fixed cost that is worth paying where the work is large.
+fn low_degree_test(strength: Strength, heights: Heights, hiding: bool) -> LowDegreeTest {
+    let (log_blowup, queries, work) = match (strength, hiding, heights.tallest) {
+        (Strength::Conjectured, true, ..=11) | (Strength::Conjectured, false, ..=14) => (3, 28, 18),
+        (Strength::Conjectured, true, ..=14) => (2, 42, 18),
         // A hiding proof's quotient is computed on the domain of blow-up 4.
-        (true, _) | (false, ..=17) => (2, 41, 20),
-        (false, _) => (1, 83, 20),
+        (Strength::Conjectured, true, _) | (Strength::Conjectured, false, ..=17) => (2, 41, 20),
+        (Strength::Conjectured, false, _) => (1, 83, 20),
+        (Strength::Proven, true, ..=9) | (Strength::Proven, false, ..=12) => (4, 44, 17),
+        (Strength::Proven, true, ..=13) | (Strength::Proven, false, ..=15) => (3, 58, 18),
+        (Strength::Proven, ..) => (2, 88, 20),
+    };
+    let grinding = match strength {
+        Strength::Conjectured => Grinding::conjectured(work),
+        Strength::Proven => {
+            Grinding::proven(work, heights.tallest + usize::from(hiding) + log_blowup)
+        }
     };
     // A root in the head takes as many bytes as two coefficients.
-    LowDegreeTest { log_blowup, queries, query_grinding_bits, max_log_arity: 3, log_final_len: 4 }
+    LowDegreeTest { log_blowup, queries, grinding, max_log_arity: 3, log_final_len: 4 }
 }
 
 impl Scheme for Hiding {
@@ -58,24 +87,24 @@ impl Scheme for Hiding {
     type Root = Digest;
     type Pcs = HidingPcs<SaltedTree>;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest {
-        low_degree_test(heights, true)
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
+        low_degree_test(self.strength, heights, true)
     }
 
     fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs {
-        hiding_pcs(test, rng, |salts| SaltedTree::new(self.0.clone(), self.0.clone(), 0, salts))
+        hiding_pcs(test, rng, |salts| SaltedTree::new(self.hash.clone(), self.hash.clone(), 0, salts))
     }
 
     fn sealing(&self) -> Option<FieldHash> {
-        Some(self.0.clone())
+        Some(self.hash.clone())
     }
 }
 
 impl Deferrable for Hiding {
     type Tree = SaltedTree;
 
-    fn with_hash(hash: FieldHash) -> Self {
-        Self(hash)
+    fn with_hash(&self, hash: FieldHash) -> Self {
+        Self { hash, ..*self }
     }
 
     fn fri((_masks, fri): &PcsProof<Config<Self>>) -> &Fri<SaltedTree> {
@@ -88,24 +117,24 @@ impl Scheme for Plain {
     type Root = Digest;
     type Pcs = PlainPcs<Tree>;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest {
-        low_degree_test(heights, false)
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
+        low_degree_test(self.strength, heights, false)
     }
 
     fn pcs(&self, test: LowDegreeTest, _: StdRng) -> Self::Pcs {
-        plain_pcs(test, Tree::new(self.0.clone(), self.0.clone(), 0))
+        plain_pcs(test, Tree::new(self.hash.clone(), self.hash.clone(), 0))
     }
 
     fn sealing(&self) -> Option<FieldHash> {
-        Some(self.0.clone())
+        Some(self.hash.clone())
     }
 }
 
 impl Deferrable for Plain {
     type Tree = Tree;
 
-    fn with_hash(hash: FieldHash) -> Self {
-        Self(hash)
+    fn with_hash(&self, hash: FieldHash) -> Self {
+        Self { hash, ..*self }
     }
 
     fn fri(proof: &PcsProof<Config<Self>>) -> &Fri<Tree> {

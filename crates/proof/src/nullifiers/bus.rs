@@ -9,18 +9,23 @@ use p3_lookup::Count;
 use crate::stark::{Builder, F};
 
 /// The constraint group of every bus message.
-pub(super) const BALANCE: &str = "buses";
+pub(crate) const BALANCE: &str = "buses";
 
 const NODES: &str = "nullifier nodes";
 const LEAVES: &str = "nullifier leaves";
 
-/// Each proof follows two copies of the parent tree.
+/// Each proof follows two copies of the parent tree. The signature statement opens trees of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Tree {
+pub(crate) enum Tree {
     /// Takes the inserts and becomes the new tree.
     Real = 0,
     /// Has the leaf of each void exit changed, to show that it was there, and is then thrown away.
     Scratch = 1,
+    Link = 2,
+    /// Has the hash of each signer's key side by side.
+    Key = 3,
+    /// Has each signer's challenge side by side.
+    Challenge = 4,
 }
 
 /// Where a node is. Leaves are at level 0.
@@ -28,29 +33,29 @@ pub(super) enum Tree {
 /// An index can outgrow a field element, so `path` holds its even bits and its odd bits apart.
 /// Going down a level then swaps the two and appends a bit, which needs no selector.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Place<T> {
+pub(crate) struct Place<T> {
     pub tree: T,
     pub level: T,
     pub path: [T; 2],
 }
 
 impl Place<F> {
-    pub(super) fn new(tree: Tree, level: u32, index: u64) -> Self {
+    pub(crate) fn new(tree: Tree, level: u32, index: u64) -> Self {
         Self { tree: F::from_u8(tree as u8), level: F::from_u32(level), path: path(index) }
     }
 }
 
 impl<T> Place<T> {
-    pub(super) fn from_cells([tree, level, even, odd]: [T; 4]) -> Self {
+    pub(crate) fn from_cells([tree, level, even, odd]: [T; 4]) -> Self {
         Self { tree, level, path: [even, odd] }
     }
 
-    pub(super) fn cells(self) -> [T; 4] {
+    pub(crate) fn cells(self) -> [T; 4] {
         let [even, odd] = self.path;
         [self.tree, self.level, even, odd]
     }
 
-    pub(super) fn lift<E>(self) -> Place<E>
+    pub(crate) fn lift<E>(self) -> Place<E>
     where
         T: Into<E>,
     {
@@ -59,7 +64,7 @@ impl<T> Place<T> {
 }
 
 impl<E: PrimeCharacteristicRing> Place<E> {
-    pub(super) fn child(&self, is_right: bool) -> Self {
+    pub(crate) fn child(&self, is_right: bool) -> Self {
         let [even, odd] = &self.path;
         Self {
             tree: self.tree.clone(),
@@ -70,13 +75,13 @@ impl<E: PrimeCharacteristicRing> Place<E> {
 }
 
 /// The even bits and the odd bits of an index.
-pub(super) fn path(index: u64) -> [F; 2] {
+pub(crate) fn path(index: u64) -> [F; 2] {
     let every_other_bit = |bits: u64| (0..32).map(|i| (bits >> (2 * i) & 1) << i).sum();
     [index, index >> 1].map(|bits| F::from_u64(every_other_bit(bits)))
 }
 
 /// Puts a node on its bus `count` times, or takes it off if `count` is negative.
-pub(super) fn node<B: Builder>(
+pub(crate) fn node<B: Builder>(
     builder: &mut B,
     place: Place<B::Expr>,
     digest: [impl Into<B::Expr>; 8],
@@ -87,7 +92,7 @@ pub(super) fn node<B: Builder>(
 }
 
 /// As [`node`], for what a leaf holds. Its two keys travel together, so neither can be swapped.
-pub(super) fn leaf<B: Builder>(
+pub(crate) fn leaf<B: Builder>(
     builder: &mut B,
     tree: B::Var,
     path: [B::Var; 2],

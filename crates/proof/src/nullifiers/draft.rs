@@ -25,7 +25,7 @@ pub(super) struct Opened {
 
 /// All that the prover adds to a claim's steps.
 #[derive(Clone)]
-pub(super) struct Draft {
+pub(crate) struct Draft {
     pub hashes: Vec<Hash>,
     pub gaps: Vec<Gap>,
     /// The roots that the two trees end with.

@@ -27,7 +27,7 @@ pub(super) enum Step {
 
 /// The leaf that a step rewrites, as the prover gives it.
 #[derive(Clone, Copy)]
-pub(super) struct Gap {
+pub(crate) struct Gap {
     pub index: u64,
     pub low: Digest,
     pub high: Digest,

@@ -9,7 +9,7 @@ use std::array::from_fn;
 
 use p3_field::{Algebra, Field, PrimeCharacteristicRing};
 
-use super::columns::{Expression, columns};
+use crate::stark::columns::{Expression, columns};
 use crate::stark::{Builder, F};
 
 pub const LIMB_BITS: u32 = 13;

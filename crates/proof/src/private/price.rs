@@ -6,7 +6,7 @@ use std::ops::{Mul, Sub};
 use p3_field::PrimeCharacteristicRing;
 use veil_protocol::Price;
 
-use super::columns::{array_of, columns};
+use crate::stark::columns::{array_of, columns};
 use super::numbers::{Amount, LIMB_BITS, Short, Word, check_limb, limbs_of, shifted, split};
 use crate::stark::{Builder, F};
 

@@ -3,7 +3,7 @@
 use p3_field::PrimeCharacteristicRing;
 use veil_protocol::{PostedAction, Statement, amount_elements};
 
-use super::columns::columns;
+use crate::stark::columns::columns;
 use crate::stark::F;
 
 columns! {

@@ -8,7 +8,7 @@ use std::array::from_fn;
 use p3_field::PrimeCharacteristicRing;
 use veil_protocol::{Asset, Balances, Fee, Fill, SLOTS, SlotIndex, Terms};
 
-use super::columns::{Expression, columns};
+use crate::stark::columns::{Expression, columns};
 use super::numbers::{
     Amount, Nonzero, Short, Sum, TOP_BITS, Word, check_top, shifted, with_extra, words_of,
 };

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use super::{InvalidProof, ProverFault};
 
 /// The longest encoding of one STARK. Decoding allocates at most a small multiple of it.
-pub const MAX_PROOF_BYTES: usize = 512 * 1024;
+pub const MAX_PROOF_BYTES: usize = 1 << 20;
 
 pub fn encode<P: Serialize>(proof: &P) -> Result<Vec<u8>, ProverFault> {
     postcard::to_allocvec(proof).map_err(ProverFault::library)

@@ -1,7 +1,7 @@
 //! How a STARK commits to its traces. Changing any of this changes every proof format.
 
 use p3_commit::{ExtensionMmcs, UnivariateStarkPcs};
-use p3_fri::{FriParameters, HidingFriPcs, TwoAdicFriPcs};
+use p3_fri::{HidingFriPcs, TwoAdicFriPcs};
 use p3_merkle_tree::{MerkleTreeHidingMmcs, MerkleTreeMmcs};
 use p3_symmetric::{CompressionFunctionFromHasher, MerkleCap, SerializingHasher};
 use p3_uni_stark::{StarkConfig, StarkOpeningLayout};
@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use super::byte_hash::{ByteHash, DIGEST_BYTES};
 use super::dft::Dft;
 use super::field_hash::FieldHash;
+use super::parameters::{Grinding, LowDegreeTest};
 use super::pcs::{ForHead, Wrapped};
 use super::transcript::{Root, Transcript};
 use super::{CHALLENGE_DEGREE, Challenge, Domain, F, MIN_LOG_HEIGHT, Table};
@@ -19,10 +20,6 @@ use super::{CHALLENGE_DEGREE, Challenge, Domain, F, MIN_LOG_HEIGHT, Table};
 pub const MASK_COLUMNS: usize = CHALLENGE_DEGREE;
 /// Random cells after each hidden matrix's row in a Merkle leaf: 124 bits.
 pub const SALT_CELLS: usize = 4;
-
-/// Work before the lookup, out-of-domain, batching and folding challenges. Each of those steps
-/// loses about 25 of the challenge field's 124 bits on a large table, and this buys some back.
-pub const CHALLENGE_GRINDING_BITS: usize = 10;
 
 /// A commitment scheme, with its parameters for tables of any height.
 pub trait Scheme {
@@ -42,7 +39,7 @@ pub trait Scheme {
         > + Clone
         + Sync;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest;
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest;
 
     /// All masks and salts come from `rng`.
     fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs;
@@ -65,33 +62,6 @@ impl Heights {
         let heights = || tables.iter().map(Table::log_height);
         let shortest = heights().min().unwrap_or(MIN_LOG_HEIGHT);
         Self { shortest, tallest: heights().max().unwrap_or(shortest) }
-    }
-}
-
-/// The parameters of FRI that differ from one scheme to another.
-#[derive(Clone, Copy, Debug)]
-pub struct LowDegreeTest {
-    pub log_blowup: usize,
-    pub queries: usize,
-    pub query_grinding_bits: usize,
-    pub max_log_arity: usize,
-    /// Folding stops at a polynomial this long, and cannot stop before every table has joined.
-    pub log_final_len: usize,
-}
-
-impl LowDegreeTest {
-    /// As Plonky3 wants them, with the trees that folded columns are committed in.
-    pub fn with<M>(self, mmcs: M) -> FriParameters<M> {
-        FriParameters {
-            log_blowup: self.log_blowup,
-            log_final_poly_len: self.log_final_len,
-            max_log_arity: self.max_log_arity,
-            num_queries: self.queries,
-            batch_proof_of_work_bits: CHALLENGE_GRINDING_BITS,
-            commit_proof_of_work_bits: CHALLENGE_GRINDING_BITS,
-            query_proof_of_work_bits: self.query_grinding_bits,
-            mmcs,
-        }
     }
 }
 
@@ -143,12 +113,12 @@ pub fn config<S: Scheme, T: Table>(
         quotient: StarkOpeningLayout::new(S::HIDING).quotient,
         quotient_matrices: tables.chunk_by(|a, b| a.log_height() == b.log_height()).count(),
     });
-    let inner = scheme.pcs(S::low_degree_test(Heights::of(tables)), rng);
-    with_transcript(Wrapped { inner, for_head }, seed)
+    let test = scheme.low_degree_test(Heights::of(tables));
+    with_transcript(Wrapped { inner: scheme.pcs(test, rng), for_head }, seed, test.grinding)
 }
 
-pub fn with_transcript<P: Clone>(pcs: P, seed: [u8; 32]) -> StarkConfig<P, Challenge, Transcript> {
+pub fn with_transcript<P: Clone>(pcs: P, seed: [u8; 32], grinding: Grinding) -> StarkConfig<P, Challenge, Transcript> {
     StarkConfig::new(pcs, Transcript::new(seed))
-        .with_lookup_proof_of_work_bits(CHALLENGE_GRINDING_BITS)
-        .with_ood_proof_of_work_bits(CHALLENGE_GRINDING_BITS)
+        .with_lookup_proof_of_work_bits(grinding.tables)
+        .with_ood_proof_of_work_bits(grinding.tables)
 }

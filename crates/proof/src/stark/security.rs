@@ -6,7 +6,7 @@ use p3_security::stark::{conjectured_security_report, proven_security_report};
 use p3_security::{GrindingSites, InstanceShape, StarkAirParams};
 use p3_uni_stark::OpeningShape;
 
-use super::scheme::{CHALLENGE_GRINDING_BITS, Heights, MASK_COLUMNS};
+use super::scheme::{Heights, MASK_COLUMNS};
 use super::shape::{Shape, shapes};
 use super::transcript::Root;
 use super::{CHALLENGE_DEGREE, Scheme, Table};
@@ -53,10 +53,11 @@ pub fn security<S: Scheme, T: Table>(scheme: &S, tables: &[T]) -> Security {
         collision_resistance: S::Root::COLLISION_BITS,
         num_batched_functions: tables.iter().zip(&shapes).map(openings::<S, T>).sum(),
     };
-    let fri = S::low_degree_test(heights).with(());
+    let test = scheme.low_degree_test(heights);
+    let fri = test.with(());
     let grinding = GrindingSites {
-        out_of_domain: CHALLENGE_GRINDING_BITS,
-        lookup_challenge: CHALLENGE_GRINDING_BITS,
+        out_of_domain: test.grinding.tables,
+        lookup_challenge: test.grinding.tables,
         ..fri.grinding_sites()
     };
     let lookups = shapes.iter().flat_map(|shape| shape.lookups.iter());

@@ -22,6 +22,14 @@ macro_rules! for_each_scheme {
 }
 pub(crate) use for_each_scheme;
 
+pub(crate) const STRENGTHS: [Strength; 2] = [Strength::Conjectured, Strength::Proven];
+
+#[track_caller]
+pub(crate) fn assert_reaches(strength: Strength, level: Security) {
+    let proven = if strength == Strength::Proven { 100.0 } else { 50.0 };
+    assert!(level.conjectured_bits >= 100.0 && level.proven_bits >= proven, "{level:?}");
+}
+
 pub(crate) enum Toy {
     Hashes { log_height: usize },
     Claims(Vec<Vec<F>>),
@@ -144,12 +152,10 @@ fn a_trace_of_the_wrong_size_is_refused() {
 }
 
 #[test]
-fn the_parameters_give_100_conjectured_bits_up_to_a_million_rows() {
-    for_each_scheme!(|scheme| {
-        for log_height in MIN_LOG_HEIGHT..=20 {
-            let level = security(scheme, &[Toy::Hashes { log_height }]);
-            assert!(level.conjectured_bits >= 100.0, "{level:?}");
-            assert!(level.proven_bits > 50.0 && level.proven_bits < level.conjectured_bits);
-        }
-    });
+fn the_parameters_give_100_bits_up_to_a_million_rows() {
+    for (strength, log_height) in STRENGTHS.into_iter().flat_map(|it| (MIN_LOG_HEIGHT..=20).map(move |log| (it, log))) {
+        let tables = [Toy::Hashes { log_height }];
+        assert_reaches(strength, security(&crate::deferred::Plain::new(strength), &tables));
+        assert_reaches(strength, security(&crate::deferred::Hiding::new(strength), &tables));
+    }
 }

@@ -3,18 +3,19 @@
 use veil_protocol::{Encoded, Statement};
 
 use crate::batch::starks;
-use crate::group::{context, obligations};
+use crate::group::{context, obligations, strength};
 use crate::parts::{Heads, Proof};
 use crate::{GroupProof, check_head, queries};
 
 /// A group of one, whatever Plonky3's verifier thinks of `proof`. Bytes that do not decode stand
 /// in for their own head. Where no valid proof of the queries exists, there is none.
 pub(crate) fn group_of_one(statement: &Statement, proof: &[u8]) -> GroupProof {
-    let Ok(Proof(mut heads)) = Proof::decode(proof) else {
+    let decoded = Proof::decode(proof).ok();
+    let Some((Ok(link), mut heads)) = decoded.map(|Proof(it)| (it.link(statement), it)) else {
         return GroupProof { heads: vec![proof.to_vec()], queries: Vec::new() };
     };
     let mut records = Vec::new();
-    for (stark, part) in starks(statement).iter().zip(&mut heads) {
+    for (stark, part) in starks(statement, link).iter().zip(&mut heads.starks) {
         if let Some(Ok(reading)) = stark.as_ref().map(|stark| stark.read(part)) {
             *part = reading.head;
             records.push(reading.record);
@@ -25,7 +26,7 @@ pub(crate) fn group_of_one(statement: &Statement, proof: &[u8]) -> GroupProof {
         let answers =
             checked.obligations.iter().zip(&records).map(|(it, record)| it.answer(record));
         let (inputs, checked) = (answers.collect::<Option<Vec<_>>>()?.concat(), [checked]);
-        Some(queries::prove(&context(&checked), &obligations(&checked), inputs).unwrap())
+        Some(queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs).unwrap())
     });
     GroupProof { heads: vec![head], queries: queries.unwrap_or_default() }
 }

@@ -12,12 +12,12 @@ use veil_protocol::{
 
 use super::*;
 use crate::batch::Cut;
-use crate::group::{context, obligations};
+use crate::group::{context, obligations, strength};
 use crate::parts::Heads;
 
 /// A chain of batches, one of which has nothing to prove, with their proofs.
 static BATCHES: LazyLock<Vec<(Statement, Vec<u8>)>> = LazyLock::new(|| {
-    let mut sample = Sample::new(3, 100, 20).unwrap();
+    let mut sample = newest_sample(3, 100, 20);
     let deposits = Mix { deposits: 2, ..Mix::default() };
     let exit = Mix { exits: 1, ..Mix::default() };
     let proven = |mix| {
@@ -60,7 +60,7 @@ fn a_group_verifies_whole_or_head_by_head() {
 
 #[test]
 fn a_batch_takes_the_rows_that_its_statement_predicts() {
-    let mut sample = Sample::new(4, 5_000, 600).unwrap();
+    let mut sample = newest_sample(4, 5_000, 600);
     for mix in
         [Mix::each(1), Mix::swaps(60), Mix::swaps(200), Mix { void_exits: 1, ..Mix::default() }]
     {
@@ -108,7 +108,7 @@ fn g6_rejects_a_head_with_the_answers_of_another_proof_of_its_batch() {
         [proof, &operator.prove()].map(|it| Cut::of(operator.statement(), it).unwrap());
     let verdict = |inputs| {
         let checked = [ours.checked.clone()];
-        let queries = queries::prove(&context(&checked), &obligations(&checked), inputs).unwrap();
+        let queries = queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs).unwrap();
         verify_group(
             &[operator.statement()],
             &GroupProof { heads: vec![ours.head.clone()], queries },
@@ -181,7 +181,7 @@ fn aggregating_can_be_cancelled_after_each_batch() {
 fn the_heads_of_two_proofs_of_the_same_legs_share_no_run_of_8_bytes() {
     let (operator, proof) = &*HONEST;
     let [first, second] = [proof, &operator.prove()].map(|proof| {
-        let Heads([legs, _]) =
+        let Heads(Parts { starks: [legs, _], .. }) =
             Heads::decode(&Cut::of(operator.statement(), proof).unwrap().head).unwrap();
         legs
     });

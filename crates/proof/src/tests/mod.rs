@@ -7,6 +7,7 @@ mod judges;
 mod old_proofs;
 mod proving;
 mod rules;
+mod samples;
 
 use std::sync::LazyLock;
 
@@ -17,9 +18,11 @@ use veil_protocol::{
 use veil_sample::{Mix, Sample};
 
 pub(crate) use self::judges::Judges;
+pub(crate) use self::samples::{newest_sample, sample_under};
 use super::*;
 use crate::nullifiers::tests::Model;
-use crate::parts::Proof;
+use crate::link::Link;
+use crate::parts::{Parts, Proof};
 
 /// An operator who signs and posts whatever its witness has been edited to say.
 #[derive(Clone)]
@@ -36,7 +39,7 @@ static HONEST: LazyLock<(Operator, Vec<u8>)> = LazyLock::new(|| {
 });
 
 fn sample() -> Sample {
-    Sample::new(1, 100, 12).unwrap()
+    newest_sample(1, 100, 12)
 }
 
 impl Operator {
@@ -64,10 +67,7 @@ impl Operator {
         let items =
             Vec::from_iter(actions.iter().flat_map(|action| action.signed_items(&rules.chain)));
         let legs = self.witness.actions.iter().flat_map(Action::legs);
-        let signature_sum = SignatureSum::of(
-            &items,
-            legs.map(|leg| leg.signed.signature.ed25519().unwrap().scalar),
-        );
+        let signature_sum = SignatureSum::of(&items, legs.filter_map(|leg| Some(leg.signed.signature.ed25519()?.scalar)));
         let batch = Batch { parent: parent.root(), actions, signature_sum, ..batch };
         self.witness.statement = parent.advance(&rules, inbox, batch).unwrap();
         self.witness.nullifiers = set.witness();
@@ -78,13 +78,14 @@ impl Operator {
         (statement.batch.nullifier_root, statement.next.nullifier_root) = (root, root);
     }
 
-    /// Joins a nullifier proof to a proof of the legs that verifies.
-    pub(crate) fn with_legs_proven(&self, nullifiers: Vec<u8>) -> Vec<u8> {
-        let legs = private::prove(&self.witness).unwrap();
-        if let Some(stark) = private::stark(self.statement()) {
+    /// Joins a proof of the public STARK to a proof of the legs that verifies.
+    pub(crate) fn with_legs_proven(&self, public: Vec<u8>) -> Vec<u8> {
+        let link = Link::of(&self.witness);
+        let legs = private::prove(&self.witness, link).unwrap();
+        if let Some(stark) = private::stark(self.statement(), link) {
             assert_eq!(stark.read(&legs).unwrap().verdict, Ok(()));
         }
-        Proof([legs, nullifiers]).encode()
+        Proof(Parts::new([legs, public], link)).encode()
     }
 
     pub(crate) fn prove(&self) -> Vec<u8> {

@@ -6,7 +6,7 @@ use super::*;
 
 #[test]
 fn a_chain_of_batches_of_every_kind_verifies() {
-    let mut sample = Sample::new(2, 0, 0).unwrap();
+    let mut sample = newest_sample(2, 0, 0);
     let only_deposits = Mix { deposits: 12, ..Mix::default() };
     let only_a_void_exit = Mix { void_exits: 1, ..Mix::default() };
     let mut state = RollupState::empty();

@@ -23,9 +23,9 @@ const DEPOSITS: Mix = Mix {
 /// Proves the statement as it stands, without asking whether it follows from its batch.
 #[track_caller]
 fn assert_proven_but_rejected(operator: &Operator, violation: Violation) {
-    let Witness { statement, nullifiers, .. } = &operator.witness;
-    let proof = operator.with_legs_proven(nullifiers::prove(statement, nullifiers).unwrap());
-    assert_eq!(verify_batch(statement, &proof), Ok(()));
+    let witness = &operator.witness;
+    let proof = operator.with_legs_proven(public::prove(witness, Link::of(witness)).unwrap());
+    assert_eq!(verify_batch(&witness.statement, &proof), Ok(()));
     assert_eq!(operator.post(proof), Err(violation));
 }
 

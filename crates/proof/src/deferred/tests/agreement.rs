@@ -5,11 +5,11 @@ use rand::RngExt;
 use super::liar::{HidingLiar, Lie, PlainLiar};
 use super::*;
 
-fn assert_honest_proof_accepted<S: Deferrable + 'static>(seed: u64) {
+fn assert_honest_proof_accepted<S: Deferrable + Default + 'static>(seed: u64) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let tables = Cubes::some(rng);
     let proof = stark::prove(&S::default(), &[0; 32], &tables, &Cubes::traces(&tables, rng));
-    let stark = stark::<S, _>([0; 32], tables);
+    let stark = stark(S::default(), [0; 32], tables);
     let Reading { verdict, head, record } = stark.read(&proof.unwrap()).unwrap();
     assert_eq!(verdict, Ok(()));
     let obligation = stark.check_head(&head).unwrap();
@@ -37,7 +37,7 @@ struct Outcome {
 }
 
 /// `None` if the prover made too few commitments to tell the lie.
-fn outcome<S: Deferrable + 'static, P: stark::Scheme>(
+fn outcome<S: Deferrable + Default + 'static, P: stark::Scheme>(
     liar: fn(FieldHash, Lie) -> P,
     seed: u64,
 ) -> Option<Outcome> {

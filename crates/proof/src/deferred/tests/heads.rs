@@ -47,9 +47,9 @@ fn g1_every_byte_of_a_head_is_checked() {
 
 #[test]
 fn g2_rejects_the_head_of_a_trace_that_breaks_a_constraint() {
-    fn check<S: Deferrable + 'static>(tables: Vec<Cubes>, traces: &[Trace]) {
+    fn check<S: Deferrable + Default + 'static>(tables: Vec<Cubes>, traces: &[Trace]) {
         let proof = stark::prove(&S::default(), &[0; 32], &tables, traces).unwrap();
-        let stark = stark::<S, _>([0; 32], tables);
+        let stark = stark(S::default(), [0; 32], tables);
         let error = stark.check_head(&stark.read(&proof).unwrap().head).err().unwrap();
         assert!(error.to_string().contains("OodEvaluationMismatch"), "{error}");
     }
@@ -175,9 +175,9 @@ fn g5_rejects_a_value_in_the_head_that_is_not_the_sealed_one() {
 /// Changes each value after the constraints have had it, as if a forger had found some that pass.
 #[test]
 fn g5_ties_every_value_that_a_head_can_set_to_the_seal() {
-    fn check<S: Deferrable + 'static>() {
+    fn check<S: Deferrable + Default + 'static>() {
         let (tables, proven) = (Cubes::two(), Proven::honest::<S>(Cubes::two(), 1));
-        let unopened = constraints::check::<S, _>(&[0; 32], &tables, &proven.head).unwrap();
+        let unopened = constraints::check(&S::default(), &[0; 32], &tables, &proven.head).unwrap();
         let mut tied = 0;
         for (tree, kind) in Kind::all(S::HIDING).iter().enumerate() {
             for (matrix, claimed) in unopened.claims[tree].matrices.iter().enumerate() {
@@ -191,7 +191,7 @@ fn g5_ties_every_value_that_a_head_can_set_to_the_seal() {
                     let was_zero = *value == Challenge::ZERO;
                     *value += Challenge::ONE;
                     let obligation =
-                        obligation::<S>(Heights::of(&tables), changed, &proven.head.folding);
+                        obligation(&S::default(), Heights::of(&tables), changed, &proven.head.folding);
                     let is_tied = obligation.unwrap().answer(&proven.trees).is_none();
                     let is_left_out =
                         *kind == Kind::Masks || (point == 1 && index >= CHALLENGE_DEGREE);
@@ -230,9 +230,9 @@ fn g5_every_weight_changes_with_any_value_of_the_head() {
 /// A cell with no weight is bound by nothing but its hash.
 #[test]
 fn g4_only_salts_and_the_seals_prefix_have_no_weight() {
-    fn check<S: Deferrable + 'static>() {
+    fn check<S: Deferrable + Default + 'static>() {
         let (layout, proven) =
-            (Layout::of::<S, _>(&Cubes::two()), Proven::honest::<S>(Cubes::two(), 1));
+            (Layout::of(&S::default(), &Cubes::two()), Proven::honest::<S>(Cubes::two(), 1));
         let paths = proven.obligation(&proven.head).unwrap().paths;
         let cells = paths.iter().flat_map(|path| path.leaves.values()).flatten();
         let matrices = layout.trees.iter().flatten().count() + layout.fri_shape().log_arities.len();

@@ -13,7 +13,8 @@ use super::toy::{Weak, error};
 use crate::deferred::schemes::{SaltedTree, Tree};
 use crate::deferred::{Hiding, Plain};
 use crate::stark::field_hash::{Digest, FieldHash};
-use crate::stark::scheme::{Heights, HidingPcs, LowDegreeTest, PlainPcs, hiding_pcs, plain_pcs};
+use crate::stark::parameters::LowDegreeTest;
+use crate::stark::scheme::{Heights, HidingPcs, PlainPcs, hiding_pcs, plain_pcs};
 use crate::stark::{F, Scheme, Trace};
 
 /// Changes one column of one matrix, in the `tree`th commitment that the prover makes.
@@ -104,8 +105,8 @@ impl Scheme for PlainLiar {
     type Root = Digest;
     type Pcs = PlainPcs<Lying<Tree>>;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest {
-        Weak::<Plain>::low_degree_test(heights)
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
+        Weak::<Plain>::default().low_degree_test(heights)
     }
 
     fn pcs(&self, test: LowDegreeTest, _: StdRng) -> Self::Pcs {
@@ -125,8 +126,8 @@ impl Scheme for HidingLiar {
     type Root = Digest;
     type Pcs = HidingPcs<Lying<SaltedTree>>;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest {
-        Weak::<Hiding>::low_degree_test(heights)
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
+        Weak::<Hiding>::default().low_degree_test(heights)
     }
 
     fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs {

@@ -23,7 +23,7 @@ struct Proven {
 
 impl Proven {
     /// Proves `tables` with the prover that `prover` makes, for a verifier of `S`.
-    fn by<S: Deferrable + 'static, P: stark::Scheme>(
+    fn by<S: Deferrable + Default + 'static, P: stark::Scheme>(
         prover: impl FnOnce(FieldHash) -> P,
         tables: Vec<Cubes>,
         rng: &mut StdRng,
@@ -32,11 +32,11 @@ impl Proven {
         let proof = stark::prove(&prover(hash.clone()), &[0; 32], &tables, &traces).unwrap();
         let trees = hash.take_record();
         let head = Head::of::<S>(&encoding::decode(&proof).unwrap(), trees.seal).unwrap();
-        Self { stark: stark::<S, _>([0; 32], tables), proof, head, trees }
+        Self { stark: stark(S::default(), [0; 32], tables), proof, head, trees }
     }
 
-    fn honest<S: Deferrable + 'static>(tables: Vec<Cubes>, seed: u64) -> Self {
-        Self::by::<S, S>(S::with_hash, tables, &mut StdRng::seed_from_u64(seed))
+    fn honest<S: Deferrable + Default + 'static>(tables: Vec<Cubes>, seed: u64) -> Self {
+        Self::by::<S, S>(|hash| S::default().with_hash(hash), tables, &mut StdRng::seed_from_u64(seed))
     }
 
     fn obligation(&self, head: &Head) -> Result<Obligation, InvalidProof> {

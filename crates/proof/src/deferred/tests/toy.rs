@@ -9,7 +9,8 @@ use rand::rngs::StdRng;
 
 use crate::deferred::schemes::{Deferrable, Fri};
 use crate::stark::field_hash::{Digest, FieldHash};
-use crate::stark::scheme::{Config, Heights, LowDegreeTest};
+use crate::stark::parameters::{Grinding, LowDegreeTest};
+use crate::stark::scheme::{Config, Heights};
 use crate::stark::{Builder, F, MIN_LOG_HEIGHT, Scheme, Table, Trace};
 
 /// Says that its second column is the cube of its first, and passes both round a bus. No constraint
@@ -65,7 +66,7 @@ impl Cubes {
 
 /// `S` with three queries and little grinding, so that some cheats get past them. The other
 /// parameters vary with the tables' heights.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Weak<S>(S);
 
 impl<S: Deferrable> Scheme for Weak<S> {
@@ -73,11 +74,11 @@ impl<S: Deferrable> Scheme for Weak<S> {
     type Root = Digest;
     type Pcs = S::Pcs;
 
-    fn low_degree_test(heights: Heights) -> LowDegreeTest {
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
         LowDegreeTest {
             log_blowup: 2,
             queries: 3,
-            query_grinding_bits: 1,
+            grinding: Grinding::conjectured(1),
             max_log_arity: 1 + (heights.tallest + heights.shortest) % 4,
             log_final_len: heights.tallest % 3 * 2,
         }
@@ -95,8 +96,8 @@ impl<S: Deferrable> Scheme for Weak<S> {
 impl<S: Deferrable> Deferrable for Weak<S> {
     type Tree = S::Tree;
 
-    fn with_hash(hash: FieldHash) -> Self {
-        Self(S::with_hash(hash))
+    fn with_hash(&self, hash: FieldHash) -> Self {
+        Self(self.0.with_hash(hash))
     }
 
     fn fri(proof: &PcsProof<Config<Self>>) -> &Fri<S::Tree> {

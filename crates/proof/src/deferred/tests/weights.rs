@@ -17,9 +17,9 @@ fn g5_rejects_two_false_values_whose_errors_cancel() {
 }
 
 /// Each equation by itself: the obligation when its weight is one, and all others are zero.
-fn each_equation<S: Deferrable>(proven: &Proven, layout: &Layout) -> Vec<Obligation> {
+fn each_equation<S: Deferrable + Default>(proven: &Proven, layout: &Layout) -> Vec<Obligation> {
     let Unopened { claims, mut transcript } =
-        constraints::check::<S, _>(&[0; 32], &Cubes::two(), &proven.head).unwrap();
+        constraints::check(&S::default(), &[0; 32], &Cubes::two(), &proven.head).unwrap();
     let folding = &proven.head.folding;
     let draws = &replay::replay(layout, folding, &mut transcript).unwrap();
     let equations = Equations { layout, claims: &claims, folding, draws };
@@ -40,9 +40,9 @@ fn weighted_cells(path: &obligation::Path) -> usize {
 
 #[test]
 fn g4_each_round_of_each_query_and_each_value_of_the_head_has_a_weight_of_its_own() {
-    fn check<S: Deferrable + 'static>() {
+    fn check<S: Deferrable + Default + 'static>() {
         let (layout, proven) =
-            (Layout::of::<S, _>(&Cubes::two()), Proven::honest::<S>(Cubes::two(), 1));
+            (Layout::of(&S::default(), &Cubes::two()), Proven::honest::<S>(Cubes::two(), 1));
         let equations = each_equation::<S>(&proven, &layout);
         assert!(equations.iter().all(|equation| equation.answer(&proven.trees).is_some()));
 

@@ -1,11 +1,14 @@
 //! Forged nullifier proofs in batches that are otherwise valid: signed, and with their legs proven.
 
-use veil_protocol::{IndexedLeaf, Violation};
+use veil_protocol::{IndexedLeaf, Statement, Violation};
 use veil_sample::Mix;
 
 use super::cheats::forge_in;
 use super::*;
+use crate::link::Link;
 use crate::nullifiers::steps::Gap;
+use crate::public::Circuit;
+use crate::signatures::Assignment;
 use crate::tests::Operator;
 
 /// Posts the operator's batch on `set` with these gaps, claiming `root` or else what they lead to.
@@ -19,8 +22,10 @@ fn post(
     let Statement { inserted, void, .. } = operator.statement();
     let (_, draft) = forge_in(set, inserted, void, &[gap]);
     operator.claim_root(root.unwrap_or(draft.root));
-    let (claim, digest) = (Claim::of(operator.statement()), context(operator.statement()));
-    let proof = stark::prove(&Plain::default(), &digest, &tables(&claim), &traces(&claim, &draft));
+    let link = Link::of(&operator.witness);
+    let signed = link.map(|link| Assignment::checked(&operator.witness, link).unwrap());
+    let circuit = Circuit::new(operator.statement(), link).unwrap();
+    let proof = circuit.prove(operator.statement(), &circuit.traces(draft, signed));
     operator.post(operator.with_legs_proven(proof.unwrap())).map(drop)
 }
 

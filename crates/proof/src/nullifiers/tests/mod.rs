@@ -13,7 +13,16 @@ use veil_protocol::{BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Digest, Nullifier, Rollu
 pub(crate) use self::model::Model;
 use self::model::{key, random_keys};
 use super::*;
-use crate::stark::audit;
+use crate::deferred::Plain;
+use crate::stark::{self, audit};
+
+fn tables(claim: &Claim) -> Vec<NullifierTable> {
+    tables_with(claim, &[log_height_for(claim.hashes_max())])
+}
+
+fn traces(claim: &Claim, draft: &Draft) -> Vec<Trace> {
+    traces_with(claim, draft, &[log_height_for(claim.hashes_max())])
+}
 
 fn honest_traces(model: &Model, claim: &Claim) -> Vec<Trace> {
     traces(claim, &honest_draft(claim, &model.witness()).unwrap())
@@ -118,6 +127,6 @@ fn batches_of_every_size_have_100_bits_of_security() {
         let claim = Model::of(&[]).bare_claim(&keys[0], &keys[1]);
         let claim = Claim { leaves: LEAVES_MAX - inserted as u64, ..claim };
         let level = stark::security(&Plain::default(), &tables(&claim));
-        assert!(level.conjectured_bits >= 100.0, "{level:?}");
+        assert!(level.proven_bits >= 100.0, "{level:?}");
     }
 }

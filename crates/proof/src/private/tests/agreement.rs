@@ -6,9 +6,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::tree::LEAVES_MAX;
-use veil_protocol::{Asset, Balances, Fee, Fill, HEIGHT_LIMIT, InputSource, Price, SLOTS};
+use veil_protocol::{Asset, CIPHERTEXT_BITS, RulesVersion, Balances, Fee, Fill, HEIGHT_LIMIT, InputSource, Price, SLOTS};
 
 use super::scene::{Home, Party, Scene, fee, rules, slot};
+use crate::stark::F;
 
 const SCENES_PER_SEED: usize = 400;
 
@@ -100,6 +101,16 @@ impl Edges {
         terms.expiry = self.pick(&expiries[wrong]);
     }
 
+    /// The pad's words always carry, never do, or do as the change has it.
+    fn maybe_shorten(&mut self, party: &mut Party) {
+        if self.0.random_ratio(2, 3) {
+            party.shorten();
+            for (word, bits) in party.pad.0.0.iter_mut().zip(CIPHERTEXT_BITS) {
+                *word = self.pick(&[F::new(0), F::new(1), F::new((1 << bits) - 1), *word]);
+            }
+        }
+    }
+
     fn scene(&mut self) -> Scene {
         let mut scene = if self.0.random_ratio(1, 4) { Scene::withdrawal() } else { Scene::swap() };
         scene.height = self.pick(&[0, 1, (1 << 13) - 1, 1 << 13, HEIGHT_LIMIT - 1]);
@@ -117,6 +128,11 @@ impl Edges {
         let rest = fill.fee.rest_of(rules().fee).unwrap_or(Fee::MAX);
         let mirrored = Fill { give: fill.get, get: fill.give, fee: rest };
         self.fit(&mut scene.b, mirrored, [assets[1], assets[0]], scene.height);
+        if self.0.random_ratio(2, 3) {
+            scene.version = RulesVersion::Third;
+            self.maybe_shorten(&mut scene.a);
+            self.maybe_shorten(&mut scene.b);
+        }
         let names = [scene.b.nullifier(), scene.a.nullifier(), veil_protocol::Nullifier::MIN];
         scene.a.terms.counterparty = self.0.random_ratio(1, 5).then(|| self.pick(&names));
         scene

@@ -8,7 +8,6 @@ use veil_protocol::{Asset, HEIGHT_LIMIT, InputSource, Price, RulesVersion, Viola
 
 use super::forgeries::*;
 use super::scene::*;
-use crate::private::circuit::Circuit;
 use crate::private::leg::LegRow;
 use crate::private::numbers::Word;
 use crate::stark::F;
@@ -37,15 +36,17 @@ fn assert_rejected(expected: &[&'static str], (groups, verdict): (Groups, Result
 fn the_same_prover_is_accepted_when_it_breaks_no_rule() {
     let deposited = Scene::swap().with(|s| s.a.home = Home::Deposit);
     for scene in [Scene::swap(), Scene::split(), Scene::withdrawal(), deposited] {
-        assert_eq!(scene.forge().submit(|_| ()), (Groups::new(), Ok(())));
+        for scene in [scene.mixed(), scene.short(), scene] {
+            assert_eq!(scene.forge().submit(|_| ()), (Groups::new(), Ok(())));
+        }
     }
 }
 
 /// Without any one group, the forgery that only it rejects would be accepted.
 #[test]
 fn every_group_is_all_that_stops_some_cheat() {
-    let forgery = Scene::swap().forge();
-    let circuit = Circuit::new(&forgery.statement);
+    let forgery = Scene::swap().mixed().forge();
+    let circuit = forgery.circuit();
     let stated = audit::evaluate(&circuit.tables(), &forgery.traces(&circuit).traces).groups;
     let alone = EXPECTED.iter().filter(|groups| groups.len() == 1).map(|groups| groups[0]);
     assert_eq!(stated, alone.collect());
@@ -67,7 +68,7 @@ fn cancel_price_limbs(row: &mut LegRow<F>) {
 
 /// A receipt from before the upgrade must be kept, whatever it was for.
 #[test]
-fn l15_binds_only_under_the_second_rules() {
+fn l15_does_not_bind_under_the_first_rules() {
     let mut witness = sold_out().forge();
     witness.statement.rules.version = RulesVersion::First;
     assert_eq!(witness.submit(|_| ()), (Groups::new(), Ok(())));
@@ -157,11 +158,15 @@ cheats! {
         posting(|leg| leg.commitment.0[7] += F::ONE);
     l12_rejects_a_ciphertext_that_does_not_open: ["L12 ciphertext"] =>
         posting(|leg| leg.ciphertext.0[6] += F::ONE);
+    l12_rejects_it_for_a_short_leg: ["L12 ciphertext"] => miscoding(0, 2);
+    l12_rejects_it_beside_a_short_leg: ["L12 ciphertext"] => miscoding(1, 5);
+    l12_rejects_a_dropped_carry_beside_a_short_leg: ["L12 ciphertext"] => wrapping_a_long_leg();
 
     l13_rejects_terms_that_were_not_signed: ["L13 order"] =>
         reading(5..10, |s| s.a.terms.least_get = 1);
     l13_rejects_the_operators_lock_as_the_next: ["L13 posted order"] =>
-        swap(|_| ()).edit(0, |row| row.next_lock = keys(66).lock().0.0);
+        stolen(Scene::swap(), 0);
+    l13_rejects_it_beside_a_short_leg: ["L13 posted order"] => stolen(Scene::swap().mixed(), 1);
     l13_rejects_reading_flags_as_part_of_an_amount: ["L13 one reading"] => flags_into_least_get();
     l14_rejects_an_empty_note_with_balances: ["L14 empty note"] =>
         Scene::split().with(|s| s.b.hold(2, GOLD, HELD)).forge();
@@ -188,4 +193,18 @@ cheats! {
     b6_rejects_a_withdrawal_in_a_padding_row: ["B6 roles"] => withdrawal_as_padding();
     b6_rejects_a_deposit_that_was_not_made: ["L11 posted commitment"] => invented_deposit();
     b6_rejects_a_miscounted_range_table: ["range table"] => swap(|_| ()), overcount_a_value;
+
+    w7_rejects_an_order_that_is_not_in_the_link: ["W7 linked order"] => stolen(Scene::swap().short(), 1);
+    w7_rejects_a_short_leg_that_skips_the_link: ["W7 kind of leg"] =>
+        stolen(Scene::swap().mixed(), 0), call_it_long;
+}
+
+/// The legs are then proven, but no key signed what the link holds.
+#[test]
+fn w7_rejects_a_link_of_orders_that_were_not_signed() {
+    let mut forgery = stolen(Scene::swap().short(), 0);
+    forgery.claim_orders();
+    let (groups, verdict) = forgery.submit(|_| ());
+    assert_eq!(groups, Groups::new());
+    assert!(verdict.unwrap_err().to_string().contains("signatures"));
 }

@@ -2,13 +2,14 @@
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use veil_protocol::field::compress;
-use veil_protocol::{Asset, Elements, Fill, InputSource};
+use veil_protocol::{Asset, CIPHERTEXT_BITS, Elements, Fill, InputSource};
 
 use super::scene::*;
 use crate::private::forest::INPUT_LEVEL;
 use crate::private::leg::{HASHES_PER_LEG, LegRow};
 use crate::private::leg_table::ROW_WIDTH;
 use crate::private::numbers::{AtLeast, Nonzero, Word, words_of};
+use crate::private::short;
 use crate::stark::{F, Trace, poseidon};
 
 pub fn swap(change: impl FnOnce(&mut Scene)) -> Forgery {
@@ -131,12 +132,35 @@ pub fn input_from_a_spare_root() -> Forgery {
 
 /// The owner signs the same order under a second key, and that key is posted.
 pub fn signed_by_another_key() -> Forgery {
-    let (scene, other) = (Scene::swap(), keys(66));
-    let signature = other.sign(&rules().chain, scene.a.leg(None).signed.order, None).signature;
-    let mut forgery = scene.forge();
-    (forgery.posted(0).key, forgery.posted(0).signature_point) =
-        (other.key(), signature.ed25519().unwrap().point);
-    forgery.scalars[0] = signature.ed25519().unwrap().scalar;
+    let (mut forgery, other) = (swap(|_| ()), keys(66));
+    forgery.signed[0] = other.sign(&rules().chain, forgery.signed[0].order.clone(), None);
+    let point = forgery.signed[0].signature.ed25519().unwrap().point;
+    (forgery.posted(0).key, forgery.posted(0).signature_point) = (other.key(), point);
+    forgery
+}
+
+/// The successor of `leg` goes to the operator.
+pub fn stolen(scene: Scene, leg: usize) -> Forgery {
+    scene.forge().edit(leg, |row| row.next_lock = keys(66).lock().0.0)
+}
+
+/// The first leg's row says that it is not short, and so looks nothing up in the link.
+pub fn call_it_long(traces: &mut [Trace]) {
+    let is_short = traces[0].width - short::WIDTH;
+    traces[0].row_mut(FIRST_LEG)[is_short] = F::ZERO;
+}
+
+/// Posts a ciphertext whose word `word` is off by one, for a short leg or the other.
+pub fn miscoding(leg: usize, word: usize) -> Forgery {
+    let mut forgery = Scene::swap().mixed().forge();
+    forgery.posted(leg).ciphertext.0[word] += F::ONE;
+    forgery
+}
+
+/// The leg that is not short drops a carry, as the one beside it may.
+pub fn wrapping_a_long_leg() -> Forgery {
+    let mut forgery = Scene::swap().mixed().forge();
+    forgery.posted(1).ciphertext.0[0] -= F::new(1 << CIPHERTEXT_BITS[0]);
     forgery
 }
 

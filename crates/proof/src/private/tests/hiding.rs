@@ -6,18 +6,20 @@ use p3_field::extension::BinomialExtensionField;
 use p3_field::{Field, PrimeCharacteristicRing};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use veil_sample::{Mix, Sample};
+use veil_sample::Mix;
 
 use crate::private::assignment::Assignment;
 use crate::private::circuit::Circuit;
-use crate::private::prove;
+use super::prove;
+use crate::link::Link;
+use crate::tests::newest_sample;
 use crate::stark::{F, audit, fresh_rng};
 
 type Challenge = BinomialExtensionField<F, 4>;
 
 #[test]
 fn two_proofs_of_one_witness_share_no_run_of_12_bytes() {
-    let witness = Sample::new(1, 100, 10).unwrap().batch(Mix::each(1)).unwrap();
+    let witness = newest_sample(1, 100, 10).batch(Mix::each(1)).unwrap();
     let [first, second] = [(); 2].map(|()| prove(&witness).unwrap());
     // The longest run that is not random is the list of table heights and the lengths around it.
     let runs: HashSet<_> = first.windows(12).collect();
@@ -28,8 +30,8 @@ fn two_proofs_of_one_witness_share_no_run_of_12_bytes() {
 /// who guesses the witness would compute the totals for the proof's own challenges, as here.
 #[test]
 fn a_right_guess_at_the_witness_does_not_predict_any_tables_lookup_total() {
-    let witness = Sample::new(2, 100, 10).unwrap().batch(Mix::each(1)).unwrap();
-    let circuit = Circuit { hash_log_heights: vec![7, 7], ..Circuit::new(&witness.statement) };
+    let witness = newest_sample(2, 100, 10).batch(Mix::each(1)).unwrap();
+    let circuit = Circuit { hash_log_heights: vec![7, 7], ..Circuit::new(&witness.statement, Link::of(&witness)) };
     let [alpha, beta]: [Challenge; 2] = StdRng::seed_from_u64(1).random();
     let fraction = |message: &audit::Message| {
         let digest = message.fields.iter().fold(Challenge::ZERO, |sum, field| sum * beta + *field);
@@ -54,8 +56,8 @@ fn a_right_guess_at_the_witness_does_not_predict_any_tables_lookup_total() {
 #[test]
 fn table_heights_do_not_show_where_the_inputs_were() {
     let heights = |mix| {
-        let witness = Sample::new(3, 100_000, 20).unwrap().batch(mix).unwrap();
-        let circuit = Circuit::new(&witness.statement);
+        let witness = newest_sample(3, 100_000, 20).batch(mix).unwrap();
+        let circuit = Circuit::new(&witness.statement, Link::of(&witness));
         let used = Assignment::new(&circuit, &witness).unwrap().openings.len();
         (circuit.hash_log_heights, used.next_power_of_two())
     };

@@ -1,9 +1,10 @@
 //! One action in a batch of its own, which need not obey any rule, and a prover with no checks.
 
+use p3_field::PrimeField32;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{
-    Action, Aged, Asset, Balances, Batch, ChainId, Deposit, Digest, Elements, Encoded, Fee, Fill,
+    CIPHERTEXT_BITS, KeyKind, RulesVersion, SignedOrder, Action, Aged, Asset, Balances, Batch, ChainId, Deposit, Digest, Elements, Encoded, Fee, Fill,
     Frontier, HEIGHT_LIMIT, Height, InboxEntry, InputSource, Leg, Lock, Note, NoteKeys, Nullifier,
     NullifierWitness, Order, Pad, PostedAction, PostedLeg, Price, RollupState, Rules, Salt,
     SignatureSum, SigningKey, SlotIndex, Statement, Terms, Violation, Withdrawal, Witness,
@@ -11,15 +12,16 @@ use veil_protocol::{
 use veil_store::full::NoteTree;
 use veil_store::{Location, NullifierSet};
 
-use crate::deferred::Hiding;
-use crate::nullifiers;
-use crate::parts::{Proof, context};
+use crate::link::Link;
+use crate::parts::{Parts, Proof, context};
 use crate::private::assignment::{Assignment, Traces};
 use crate::private::circuit::Circuit;
 use crate::private::leg::{HASHES_PER_LEG, LegRow};
 use crate::stark::audit::{self, Groups};
 use crate::stark::{self, F, Trace};
 use crate::tests::Judges;
+use crate::private::{scheme, short};
+use crate::{nullifiers, public, signatures};
 
 pub const GOLD: Asset = Asset(8);
 pub const SILK: Asset = Asset(40_009);
@@ -52,8 +54,13 @@ pub fn rules() -> Rules {
         chain: ChainId([7; 32]),
         fee: fee(24),
         operator: operator().public(),
-        version: veil_protocol::RulesVersion::Second,
+        version: RulesVersion::Second,
     }
+}
+
+/// Cuts each word to its width in a short leg's ciphertext.
+pub fn wrapped(words: [F; 7]) -> Elements<7> {
+    Elements(std::array::from_fn(|i| F::new(words[i].as_canonical_u32() % (1 << CIPHERTEXT_BITS[i]))))
 }
 
 /// Where a party's note is.
@@ -72,6 +79,7 @@ pub struct Party {
     pub balances: Balances,
     pub terms: Terms,
     pub next: Lock,
+    pub pad: Pad,
     pub home: Home,
 }
 
@@ -98,8 +106,15 @@ impl Party {
             balances: Balances::of(1_000, &[(give_asset, HELD)]).unwrap(),
             terms,
             next: keys(name + 100).lock(),
+            pad: Pad(Elements(StdRng::seed_from_u64(name.into()).random())),
             home: Home::Tree,
         }
+    }
+
+    /// Gives it a Schnorr key, and a pad that suits one.
+    pub fn shorten(&mut self) {
+        self.keys = NoteKeys::new(KeyKind::Schnorr, self.keys.key().0);
+        self.pad = Pad(wrapped(self.pad.0.0));
     }
 
     pub fn note(&self) -> Note {
@@ -118,8 +133,7 @@ impl Party {
     }
 
     pub fn leg(&self, withdrawal: Option<&Withdrawal>) -> Leg {
-        let pad = Pad(Elements(StdRng::from_seed(*self.keys.material()).random()));
-        let Self { terms, next, balances, .. } = *self;
+        let Self { terms, next, pad, balances, .. } = *self;
         let order = Order { head: self.note().head, terms, next, pad, salt: Salt([0; 8]) };
         Leg { signed: self.keys.sign(&rules().chain, order, withdrawal), balances }
     }
@@ -136,6 +150,7 @@ pub struct Scene {
     pub height: Height,
     /// The leaves of the note tree before the parties'.
     pub history: u64,
+    pub version: RulesVersion,
 }
 
 impl Scene {
@@ -147,6 +162,7 @@ impl Scene {
             withdrawal: None,
             height: HEIGHT,
             history: (1 << 33) + 5,
+            version: rules().version,
         }
     }
 
@@ -163,6 +179,23 @@ impl Scene {
         scene.b.home = Home::Claimed(InputSource::Empty);
         scene.a.terms.counterparty = Some(scene.b.nullifier());
         scene
+    }
+
+    /// The same under the third rules, where the first leg is short.
+    pub fn mixed(&self) -> Self {
+        self.with(|s| {
+            s.version = RulesVersion::Third;
+            s.a.shorten();
+            s.b.terms.counterparty = s.b.terms.counterparty.map(|_| s.a.nullifier());
+        })
+    }
+
+    /// The same with both legs short.
+    pub fn short(&self) -> Self {
+        self.mixed().with(|s| {
+            s.b.shorten();
+            s.a.terms.counterparty = s.a.terms.counterparty.map(|_| s.b.nullifier());
+        })
     }
 
     /// A copy with `change` made to it.
@@ -217,7 +250,7 @@ impl Scene {
             nullifier_root: Digest::ZERO,
         };
         Witness {
-            statement: parent.advance(&rules(), vec![InboxEntry::Deposit(deposit)], batch).unwrap(),
+            statement: parent.advance(&Rules { version: self.version, ..rules() }, vec![InboxEntry::Deposit(deposit)], batch).unwrap(),
             actions: vec![action],
             inputs,
             note_paths: tree
@@ -232,14 +265,10 @@ impl Scene {
     /// leg's fee has no encoding.
     pub fn try_forge(&self) -> Option<Forgery> {
         let witness = self.witness();
-        let assignment = Assignment::new(&Circuit::new(&witness.statement), &witness)?;
-        let scalars = self
-            .action()
-            .legs()
-            .iter()
-            .map(|leg| leg.signed.signature.ed25519().unwrap().scalar)
-            .collect();
-        let mut forgery = Forgery { statement: witness.statement, assignment, scalars };
+        let link = Link::of(&witness);
+        let assignment = Assignment::new(&Circuit::new(&witness.statement, link), &witness)?;
+        let signed = witness.actions[0].legs().iter().map(|leg| leg.signed.clone()).collect();
+        let mut forgery = Forgery { statement: witness.statement, link, assignment, signed };
         (0..witness.inputs.len()).for_each(|leg| forgery.post(leg));
         Some(forgery)
     }
@@ -250,13 +279,14 @@ impl Scene {
 }
 
 fn blank(action: &Action) -> PostedAction {
-    let blank = |leg: &Leg| PostedLeg {
-        key: leg.signed.order.head.key,
-        salt: leg.signed.order.salt,
-        order: leg.signed.order.digest(),
-        commitment: Digest::ZERO,
-        ciphertext: Elements::ZERO,
-        signature_point: leg.signed.signature.ed25519().unwrap().point,
+    let blank = |Leg { signed: SignedOrder { order, signature }, .. }: &Leg| {
+        let short = PostedLeg::short(order.head.key, order.salt, Digest::ZERO, Elements::ZERO);
+        let whole = |it: &veil_protocol::Signature| PostedLeg {
+            order: order.digest(),
+            signature_point: it.point,
+            ..short
+        };
+        signature.ed25519().map_or(short, whole)
     };
     match action {
         Action::Swap { legs, .. } => PostedAction::Swap(legs.each_ref().map(blank)),
@@ -269,8 +299,9 @@ fn blank(action: &Action) -> PostedAction {
 pub struct Forgery {
     pub statement: Statement,
     pub assignment: Assignment,
-    /// The second half of each leg's signature.
-    pub scalars: Vec<[u8; 32]>,
+    pub link: Option<Link>,
+    /// What each leg's owner signed.
+    pub signed: Vec<SignedOrder>,
 }
 
 impl Forgery {
@@ -289,7 +320,9 @@ impl Forgery {
     fn post(&mut self, leg: usize) {
         let row = *self.row(leg);
         let change = row.trade.change::<F>();
-        self.posted(leg).ciphertext = Elements(std::array::from_fn(|i| change[i] + row.pad[i]));
+        let sum = std::array::from_fn(|i| change[i] + row.pad[i]);
+        let posted = self.posted(leg);
+        posted.ciphertext = if posted.is_short() { wrapped(sum) } else { Elements(sum) };
         self.posted(leg).commitment = Elements(row.commitment);
         self.statement.new_notes[FIRST_LEG + leg] = Elements(row.commitment);
     }
@@ -306,16 +339,38 @@ impl Forgery {
         self
     }
 
+    /// Claims the orders that the rows now hold, in the posted legs or in the link.
+    pub fn claim_orders(&mut self) {
+        let mut linked = Vec::new();
+        for leg in 0..self.signed.len() {
+            let order = Elements(self.row(leg).order);
+            match self.posted(leg) {
+                posted if posted.is_short() => linked.push(order),
+                posted => posted.order = order.start(),
+            }
+        }
+        self.link = self.link.map(|link| link.over(linked));
+        if let Some(link) = self.link {
+            let openings = short::openings(link, &self.circuit().legs.kinds, &self.assignment.rows);
+            self.assignment.openings[self.signed.len() * HASHES_PER_LEG..][..openings.len()]
+                .copy_from_slice(&openings);
+        }
+    }
+
+    pub fn circuit(&self) -> Circuit {
+        Circuit::new(&self.statement, self.link)
+    }
+
     pub fn traces(&self, circuit: &Circuit) -> Traces {
         self.assignment.clone().traces(circuit, &mut StdRng::seed_from_u64(0))
     }
 
     pub fn satisfied(&self) -> bool {
-        self.traces(&Circuit::new(&self.statement)).satisfied
+        self.traces(&self.circuit()).satisfied
     }
 
-    /// Proves the tables after `tamper` has had them, with an honest nullifier proof and good
-    /// signatures. Returns the groups that they break, and what the ledger and the auditor say.
+    /// Proves the tables after `tamper` has had them, with an honest proof of the nullifiers and of
+    /// the signatures. Returns the groups that they break, and what the ledger and the auditor say.
     pub fn submit(&self, tamper: impl FnOnce(&mut [Trace])) -> (Groups, Result<(), Violation>) {
         let Statement { rules, parent, inbox, mut batch, .. } = self.statement.clone();
         let location = Location::new(std::env::temp_dir());
@@ -324,16 +379,22 @@ impl Forgery {
         let opened = spent.insert_with_witness(&inserted, &[]).unwrap();
         batch.nullifier_root = spent.root();
         let signed: Vec<_> = batch.actions[0].signed_items(&rules.chain).collect();
-        batch.signature_sum = SignatureSum::of(&signed, self.scalars.clone());
+        batch.signature_sum = SignatureSum::of(&signed, self.signed.iter().filter_map(|it| Some(it.signature.ed25519()?.scalar)));
         let statement = parent.advance(&rules, inbox, batch.clone()).unwrap();
 
-        let circuit = Circuit::new(&statement);
+        let circuit = Circuit::new(&statement, self.link);
         let (tables, mut traces) = (circuit.tables(), self.traces(&circuit).traces);
         tamper(&mut traces);
-        let proof = Proof([
-            stark::prove(&Hiding::default(), &context(&statement), &tables, &traces).unwrap(),
-            nullifiers::prove(&statement, &opened).unwrap(),
-        ]);
+        let legs = stark::prove(&scheme(&statement), &context(&statement), &tables, &traces);
+
+        let public = public::Circuit::new(&statement, self.link).unwrap();
+        let draft = nullifiers::honest_draft(&public.claim, &opened).unwrap();
+        let short = |it: &SignedOrder| Some((*it.signature.schnorr()?, it.order.whole_digest()));
+        let (signatures, orders): (Vec<_>, Vec<_>) = self.signed.iter().filter_map(short).unzip();
+        let signed = (self.link)
+            .map(|link| signatures::Assignment::new(&statement, link, &signatures, &orders).unwrap());
+        let public = public.prove(&statement, &public.traces(draft, signed));
+        let proof = Proof(Parts::new([legs.unwrap(), public.unwrap()], self.link));
         let verdict =
             Judges::of(&statement, &operator()).verdict(&batch, &proof.encode()).map(drop);
         (audit::violations(&tables, &traces), verdict)

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use p3_field::PrimeCharacteristicRing;
-use veil_protocol::{Asset, Elements, Price};
+use veil_protocol::{Asset, Price};
 
 use super::scene::*;
-use crate::private::circuit::Circuit;
-use crate::private::columns::Columns;
+use crate::stark::columns::Columns;
 use crate::private::forest::Routing;
 use crate::private::leg::LegRow;
 use crate::private::numbers::RANGE_BUS;
@@ -55,7 +54,8 @@ fn steps() -> [F; 3] {
     [F::ONE, -F::ONE, F::new(0x1234_5678)]
 }
 
-/// Between them: every source of an input, tight and slack limits, and slot 0 on either side.
+/// Between them: each kind of leg and source of an input, tight and slack limits, and slot 0 on
+/// either side.
 fn scenes() -> [Scene; 4] {
     let limited = Scene::swap().with(|s| {
         s.a.home = Home::Deposit;
@@ -75,7 +75,7 @@ fn scenes() -> [Scene; 4] {
     });
     let withdrawal = Scene::withdrawal().with(|s| s.a.terms.get_asset = Asset::FEE);
     let split = Scene::split().with(|s| s.b.terms.give_asset = Asset::FEE);
-    [limited, buying_fee_tokens, withdrawal, split]
+    [limited.mixed(), buying_fee_tokens, withdrawal.short(), split]
 }
 
 fn names<C: Columns<F>>() -> Vec<String> {
@@ -99,7 +99,7 @@ fn no_single_cell_of_a_leg_can_change_but_the_listed_ones() {
     let (names, mut found) = (names::<LegRow<F>>(), BTreeSet::new());
     for scene in scenes() {
         let forgery = scene.forge();
-        let circuit = Circuit::new(&forgery.statement);
+        let circuit = forgery.circuit();
         let mut trace = forgery.traces(&circuit).traces.remove(0);
         for row in FIRST_LEG..forgery.statement.new_notes.len() {
             for (column, step) in (0..trace.width).flat_map(|c| steps().map(|step| (c, step))) {
@@ -117,7 +117,7 @@ fn no_single_cell_of_a_leg_can_change_but_the_listed_ones() {
 #[test]
 fn no_cell_of_the_hash_table_can_change_but_the_place_of_an_idle_row() {
     let forgery = Scene::swap().with(|s| s.history = 9).forge();
-    let circuit = Circuit::new(&forgery.statement);
+    let circuit = forgery.circuit();
     let (table, mut trace) = (&circuit.tables()[1], forgery.traces(&circuit).traces.remove(1));
     let routing = names::<Routing<F>>();
     // The blinding row follows the openings, and idle rows follow that.
@@ -137,7 +137,7 @@ fn no_cell_of_the_hash_table_can_change_but_the_place_of_an_idle_row() {
 #[test]
 fn no_cell_of_a_deposit_or_padding_row_reaches_another_row() {
     let forgery = Scene::swap().with(|s| s.a.home = Home::Deposit).forge();
-    let circuit = Circuit::new(&forgery.statement);
+    let circuit = forgery.circuit();
     let mut trace = forgery.traces(&circuit).traces.remove(0);
     let names = names::<LegRow<F>>();
     let effects = |trace: &Trace, row| {
@@ -158,13 +158,13 @@ fn no_cell_of_a_deposit_or_padding_row_reaches_another_row() {
 }
 
 /// The cells that can change if every dependent hash and count is recomputed, and the resulting
-/// commitment and ciphertext are posted. With `resign`, the order's digest is posted too.
+/// commitment and ciphertext are posted. With `resign`, the order's digest is claimed too.
 fn free_with_rehashing(resign: bool) -> BTreeSet<String> {
     let (names, mut found) = (names::<LegRow<F>>(), BTreeSet::new());
     for scene in scenes() {
         let mut honest = scene.forge();
         assert!(honest.satisfied());
-        for leg in 0..honest.scalars.len() {
+        for leg in 0..honest.signed.len() {
             let cells = Columns::<F>::into_row(*honest.row(leg));
             for (column, step) in (0..cells.len()).flat_map(|c| steps().map(|step| (c, step))) {
                 let mut changed = cells.clone();
@@ -173,7 +173,7 @@ fn free_with_rehashing(resign: bool) -> BTreeSet<String> {
                     honest.clone().edit(leg, |row| *row = Columns::<F>::from_row(&changed));
                 let row = *forgery.row(leg);
                 if resign {
-                    forgery.posted(leg).order = Elements(std::array::from_fn(|i| row.order[i]));
+                    forgery.claim_orders();
                 }
                 // Digests and counts are put right again.
                 let undone =
@@ -189,7 +189,7 @@ fn free_with_rehashing(resign: bool) -> BTreeSet<String> {
 
 /// A quick first filter: the row's own constraints.
 fn row_holds(forgery: &Forgery, leg: usize) -> bool {
-    let table = Circuit::new(&forgery.statement).legs;
+    let table = forgery.circuit().legs;
     let mut trace = Trace::new(F::zero_vec(4 * table.width()), table.width());
     let cells = Columns::<F>::into_row(forgery.assignment.rows[FIRST_LEG + leg]);
     trace.row_mut(FIRST_LEG + leg)[..cells.len()].copy_from_slice(&cells);

@@ -29,8 +29,8 @@ fn assert_rejected(forgeries: Vec<Forgery>) {
         let obligations = Vec::from_iter(&obligations);
         let (tables, traces) = ([Steps::new(&obligations)], [trace]);
         assert_eq!(audit::violations(&tables, &traces), [stopped_by].into());
-        let proof = stark::prove(&Posted, b"", &tables, &traces).unwrap();
-        assert!(verify(b"", &obligations, &proof).is_err(), "{stopped_by}");
+        let proof = stark::prove(&Posted(STRENGTH), b"", &tables, &traces).unwrap();
+        assert!(verify(STRENGTH, b"", &obligations, &proof).is_err(), "{stopped_by}");
     }
 }
 
@@ -198,7 +198,7 @@ fn errors_that_cancel() -> Vec<Forgery> {
 #[test]
 fn the_same_aggregator_is_accepted_when_it_changes_nothing() {
     let (obligation, inputs, _) = honest();
-    assert_eq!(verify(b"", &[&obligation], &prove(b"", &[&obligation], inputs).unwrap()), Ok(()));
+    assert_eq!(verify(STRENGTH, b"", &[&obligation], &prove(STRENGTH, b"", &[&obligation], inputs).unwrap()), Ok(()));
 }
 
 #[test]

@@ -9,7 +9,10 @@ use super::*;
 use crate::deferred::Link;
 use crate::deferred::tests::met_obligation;
 use crate::stark::tests::shapes::{for_each_reshaped, whole};
+use crate::stark::tests::{STRENGTHS, assert_reaches};
 use crate::stark::{F, MIN_LOG_HEIGHT, Trace, audit};
+
+const STRENGTH: Strength = Strength::Proven;
 
 /// The link of each step.
 fn links(obligation: &Obligation) -> Vec<Link> {
@@ -19,14 +22,14 @@ fn links(obligation: &Obligation) -> Vec<Link> {
 #[test]
 fn g8_a_proof_holds_only_for_its_context_and_its_obligations_in_their_order() {
     let [(a, of_a), (b, of_b)] = [1, 2].map(met_obligation);
-    let proof = prove(b"one", &[&a, &b], [of_a, of_b].concat()).unwrap();
-    assert_eq!(verify(b"one", &[&a, &b], &proof), Ok(()));
-    assert!(verify(b"two", &[&a, &b], &proof).is_err());
+    let proof = prove(STRENGTH, b"one", &[&a, &b], [of_a, of_b].concat()).unwrap();
+    assert_eq!(verify(STRENGTH, b"one", &[&a, &b], &proof), Ok(()));
+    assert!(verify(STRENGTH, b"two", &[&a, &b], &proof).is_err());
     for others in [&[&b, &a][..], &[&a, &a], &[&a], &[&b], &[&a, &b, &b], &[]] {
-        assert!(verify(b"one", others, &proof).is_err());
+        assert!(verify(STRENGTH, b"one", others, &proof).is_err());
     }
-    assert!(verify(b"one", &[&a, &b], &[]).is_err());
-    assert_eq!(verify(b"one", &[], &[]), Ok(()));
+    assert!(verify(STRENGTH, b"one", &[&a, &b], &[]).is_err());
+    assert_eq!(verify(STRENGTH, b"one", &[], &[]), Ok(()));
 }
 
 /// The last row is then followed by the first, with no padding between.
@@ -50,20 +53,20 @@ fn g7_a_table_that_is_exactly_full_holds_its_last_sum_to_zero() {
     cheats::balance(&mut obligation, &inputs);
 
     assert_eq!(
-        verify(b"", &[&obligation], &prove(b"", &[&obligation], inputs.clone()).unwrap()),
+        verify(STRENGTH, b"", &[&obligation], &prove(STRENGTH, b"", &[&obligation], inputs.clone()).unwrap()),
         Ok(())
     );
     obligation.constant += F::ONE;
-    assert!(verify(b"", &[&obligation], &prove(b"", &[&obligation], inputs).unwrap()).is_err());
+    assert!(verify(STRENGTH, b"", &[&obligation], &prove(STRENGTH, b"", &[&obligation], inputs).unwrap()).is_err());
 }
 
 #[test]
 fn g1_no_change_to_a_proofs_structure_is_accepted_panics_or_takes_much_memory() {
     let (obligation, inputs) = met_obligation(1);
-    let (proof, mut tried) = (prove(b"", &[&obligation], inputs).unwrap(), 0);
-    for_each_reshaped(&whole(&Posted, &proof), |path, bytes| {
+    let (proof, mut tried) = (prove(STRENGTH, b"", &[&obligation], inputs).unwrap(), 0);
+    for_each_reshaped(&whole(&Posted(STRENGTH), &proof), |path, bytes| {
         let used = allocation_counter::measure(|| {
-            let error = verify(b"", &[&obligation], bytes).expect_err(path);
+            let error = verify(STRENGTH, b"", &[&obligation], bytes).expect_err(path);
             assert!(!error.to_string().contains("broke the verifier"), "{path}");
         });
         assert!(used.bytes_max < 16 << 20, "{path}: {used:?}");
@@ -73,9 +76,10 @@ fn g1_no_change_to_a_proofs_structure_is_accepted_panics_or_takes_much_memory() 
 }
 
 #[test]
-fn a_table_of_any_height_has_100_conjectured_bits() {
+fn a_table_of_any_height_has_100_bits() {
     for log_height in MIN_LOG_HEIGHT..=ROWS_MAX.ilog2() as usize {
-        let level = security(1 << log_height);
-        assert!(level.conjectured_bits >= 100.0 && level.proven_bits > 50.0, "{level:?}");
+        for strength in STRENGTHS {
+            assert_reaches(strength, security(strength, 1 << log_height));
+        }
     }
 }

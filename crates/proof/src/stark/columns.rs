@@ -3,7 +3,7 @@
 
 use p3_field::Algebra;
 
-use crate::stark::F;
+use super::{F, Trace};
 
 /// What cells of type `V` combine into: a constraint's expression, or just a field element.
 pub trait Expression<V>: Algebra<F> + Algebra<V> {}
@@ -54,22 +54,22 @@ impl<T> Columns<T> for T {
 /// Lets arrays of `$item` be columns. One blanket impl would overlap the one for single cells.
 macro_rules! array_of {
     ($item:ty) => {
-        impl<T, const N: usize> $crate::private::columns::Columns<T> for [$item; N] {
-            const WIDTH: usize = N * <$item as $crate::private::columns::Columns<T>>::WIDTH;
+        impl<T, const N: usize> $crate::stark::columns::Columns<T> for [$item; N] {
+            const WIDTH: usize = N * <$item as $crate::stark::columns::Columns<T>>::WIDTH;
 
             fn read(cells: &mut impl Iterator<Item = T>) -> Self {
-                std::array::from_fn(|_| $crate::private::columns::Columns::read(cells))
+                std::array::from_fn(|_| $crate::stark::columns::Columns::read(cells))
             }
 
             fn write(self, cells: &mut Vec<T>) {
                 for item in self {
-                    $crate::private::columns::Columns::write(item, cells);
+                    $crate::stark::columns::Columns::write(item, cells);
                 }
             }
 
             #[cfg(test)]
             fn names(path: String) -> Vec<String> {
-                let item = <$item as $crate::private::columns::Columns<T>>::names;
+                let item = <$item as $crate::stark::columns::Columns<T>>::names;
                 (0..N).flat_map(|i| item(format!("{path}[{i}]"))).collect()
             }
         }
@@ -87,20 +87,27 @@ macro_rules! columns {
             $($(#[$field_doc])* pub $field: $kind,)+
         }
 
-        impl<T> $crate::private::columns::Columns<T> for $name<T> {
-            const WIDTH: usize = 0 $(+ <$kind as $crate::private::columns::Columns<T>>::WIDTH)+;
+        $crate::stark::columns::impl_columns!($name { $($field: $kind,)+ });
+    };
+}
+
+/// Lays out the fields of such a struct, in the order given.
+macro_rules! impl_columns {
+    ($name:ident { $($field:ident: $kind:ty,)+ }) => {
+        impl<T> $crate::stark::columns::Columns<T> for $name<T> {
+            const WIDTH: usize = 0 $(+ <$kind as $crate::stark::columns::Columns<T>>::WIDTH)+;
 
             fn read(cells: &mut impl Iterator<Item = T>) -> Self {
-                Self { $($field: $crate::private::columns::Columns::read(cells),)+ }
+                Self { $($field: $crate::stark::columns::Columns::read(cells),)+ }
             }
 
             fn write(self, cells: &mut Vec<T>) {
-                $($crate::private::columns::Columns::write(self.$field, cells);)+
+                $($crate::stark::columns::Columns::write(self.$field, cells);)+
             }
 
             #[cfg(test)]
             fn names(path: String) -> Vec<String> {
-                [$(<$kind as $crate::private::columns::Columns<T>>::names(
+                [$(<$kind as $crate::stark::columns::Columns<T>>::names(
                     format!("{path}.{}", stringify!($field))
                 ),)+]
                 .concat()
@@ -109,4 +116,16 @@ macro_rules! columns {
     };
 }
 
-pub(super) use {array_of, columns};
+pub(crate) use {array_of, columns, impl_columns};
+
+/// Public columns with these `rows`.
+pub fn by_column<R: Columns<F> + Copy>(rows: &[R]) -> Vec<Vec<F>> {
+    let Trace { values, width, .. } = trace_of(rows);
+    (0..width).map(|column| values[column..].iter().step_by(width).copied().collect()).collect()
+}
+
+pub fn trace_of<R: Columns<F> + Copy>(rows: &[R]) -> Trace {
+    let mut cells = Vec::with_capacity(rows.len() * R::WIDTH);
+    rows.iter().for_each(|row| R::write(*row, &mut cells));
+    Trace::new(cells, R::WIDTH)
+}

@@ -1,0 +1,96 @@
+//! The prover's side: from signatures to traces.
+
+use p3_field::PrimeCharacteristicRing;
+use veil_protocol::field::compress;
+use veil_protocol::schnorr::Signature;
+use veil_protocol::{Digest, Elements, NoteSignature, Statement, Witness};
+
+use super::signers::{self, Chain, Signer};
+use super::{ladder, ladder_log_height, terms};
+use crate::ProveError;
+use crate::link::{Link, short_legs};
+use crate::nullifiers::Hash;
+use crate::nullifiers::bus::{Place, Tree};
+use crate::stark::columns::trace_of;
+use crate::stark::{F, Trace};
+
+/// Everything that the prover chooses.
+#[derive(Clone)]
+pub struct Assignment {
+    pub signers: Vec<Signer<F>>,
+    pub ladder: Trace,
+    pub terms: Trace,
+    /// Each signer's hashes, and then the link's.
+    pub hashes: Vec<Hash>,
+}
+
+impl Assignment {
+    /// One that satisfies the tables, or an error.
+    pub fn checked(witness: &Witness, link: Link) -> Result<Self, ProveError> {
+        let signed = short_legs(witness).filter_map(|leg| match leg.signed.signature {
+            NoteSignature::Schnorr(signature) => Some((signature, leg.signed.order.whole_digest())),
+            NoteSignature::Ed25519(_) => None,
+        });
+        let (signatures, orders): (Vec<_>, Vec<_>) = signed.unzip();
+        let is_signed = |(row, (signature, posted)): (&Signer<F>, (&Signature, signers::Posted<F>))| {
+            row.key.is_on_curve()
+                && row.key_hash.starts_with(&posted.name)
+                && row.challenge.starts_with(&signature.challenge.0)
+        };
+        let claimed = signatures.iter().zip(signers::posted_rows(&witness.statement, link));
+        (signatures.len() == link.legs)
+            .then(|| Self::new(&witness.statement, link, &signatures, &orders))
+            .flatten()
+            .filter(|it| it.signers.iter().zip(claimed).all(is_signed))
+            .ok_or(ProveError::BadWitness("a short leg is not signed by the key that it names"))
+    }
+
+    /// Fills the tables, whether or not the signatures are good. `None` if a ladder has no slope.
+    pub fn new(
+        statement: &Statement,
+        link: Link,
+        signatures: &[Signature],
+        orders: &[Digest],
+    ) -> Option<Self> {
+        let ladder = ladder::trace(signatures, ladder_log_height(link))?;
+        let posted = signers::posted_rows(statement, link).into_iter();
+        let mut signers = Vec::from_iter(posted.map(|it| Signer { known: it.known, ..Signer::default() }));
+        for (index, (row, order)) in signers.iter_mut().zip(orders).enumerate() {
+            let end = ladder::end(&ladder, index);
+            (row.key, row.nonce, row.order) = (end.key, end.sum, order.0);
+        }
+        let terms = terms::trace(signatures.iter().map(Signature::digits));
+        let mut assignment = Self { signers, ladder, terms, hashes: Vec::new() };
+        assignment.hash(link);
+        Some(assignment)
+    }
+
+    /// Computes each signer's two digests, and all rows of the hash table, from the other cells.
+    pub fn hash(&mut self, link: Link) {
+        let hashes = &mut self.hashes;
+        hashes.clear();
+        for row in &mut self.signers[..link.legs] {
+            row.key_hash = fold(&row.key_chain(), hashes);
+            row.challenge = fold(&row.challenge_chain(), hashes);
+        }
+        let nodes = link.nodes(self.signers.iter().map(|row| Elements(row.order)));
+        hashes.extend(nodes.iter().map(|node| {
+            Hash::new(Place::new(Tree::Link, node.level, node.index), node.children, F::ONE)
+        }));
+    }
+
+    /// In the order of [`super::tables`].
+    pub fn into_traces(self) -> [Trace; 3] {
+        [trace_of(&self.signers), self.ladder, self.terms]
+    }
+}
+
+/// The digest of `chain`. The rows that open it are added to `hashes`.
+fn fold(chain: &Chain<F>, hashes: &mut Vec<Hash>) -> [F; 8] {
+    let places = Vec::from_iter(chain.places().take(chain.blocks.len()));
+    let step = |state, (&block, place): (&[F; 8], Place<F>)| {
+        hashes.push(Hash::new(place, [state, Elements(block)], F::ONE));
+        compress(&state, &Elements(block))
+    };
+    chain.blocks.iter().zip(places.into_iter().rev()).fold(Elements(chain.first), step).0
+}

@@ -68,7 +68,8 @@ pub fn aggregate(
     if batches.is_empty() {
         return Err(AggregateError::Size);
     }
-    let queries = queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs)?;
+    let queries =
+        queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs)?;
     Ok(GroupProof { heads, queries })
 }
 
@@ -90,7 +91,8 @@ pub fn verify_queries(heads: &[CheckedHead], queries: &[u8]) -> Result<(), Viola
     if queries.len() > QUERIES_BYTES_MAX {
         return Err(Violation::BadProof(format!("queries: over {QUERIES_BYTES_MAX} bytes")));
     }
-    queries::verify(strength(heads), &context(heads), &obligations, queries).map_err(rejected("queries"))
+    queries::verify(strength(heads), &context(heads), &obligations, queries)
+        .map_err(rejected("queries"))
 }
 
 /// How hard it is to forge a proof of a group of `statements`.

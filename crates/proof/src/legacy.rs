@@ -11,8 +11,8 @@ use crate::parts::{self, check_if_claimed, rejected};
 use crate::private::Circuit;
 use crate::stark::parameters::{Grinding, LowDegreeTest};
 use crate::stark::scheme::{
-    ByteTree, Heights, HidingPcs, PlainPcs, SaltedByteTree, byte_tree, hiding_pcs,
-    plain_pcs, salted_byte_tree,
+    ByteTree, Heights, HidingPcs, PlainPcs, SaltedByteTree, byte_tree, hiding_pcs, plain_pcs,
+    salted_byte_tree,
 };
 use crate::stark::{self, Scheme, byte_hash, log_height_for};
 

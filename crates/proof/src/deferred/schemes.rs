@@ -68,7 +68,7 @@ fn low_degree_test(strength: Strength, heights: Heights, hiding: bool) -> LowDeg
         // A hiding proof's quotient is computed on the domain of blow-up 4.
         (Strength::Conjectured, true, _) | (Strength::Conjectured, false, ..=17) => (2, 41, 20),
         (Strength::Conjectured, false, _) => (1, 83, 20),
-        (Strength::Proven, true, ..=9) | (Strength::Proven, false, ..=12) => (4, 44, 17),
+        (Strength::Proven, true, ..=9) | (Strength::Proven, false, ..=12) => (4, 45, 17),
         (Strength::Proven, true, ..=13) | (Strength::Proven, false, ..=15) => (3, 58, 18),
         (Strength::Proven, ..) => (2, 88, 20),
     };
@@ -92,7 +92,9 @@ impl Scheme for Hiding {
     }
 
     fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs {
-        hiding_pcs(test, rng, |salts| SaltedTree::new(self.hash.clone(), self.hash.clone(), 0, salts))
+        hiding_pcs(test, rng, |salts| {
+            SaltedTree::new(self.hash.clone(), self.hash.clone(), 0, salts)
+        })
     }
 
     fn sealing(&self) -> Option<FieldHash> {

@@ -6,10 +6,10 @@
 use p3_field::PrimeCharacteristicRing;
 use veil_protocol::{Balances, Fill, Height, Terms, amount_elements};
 
-use crate::stark::columns::{Expression, columns};
 use super::numbers::{AtLeast, Word, check_top, shifted, with_extra};
 use super::price::PriceCheck;
 use super::trade::{Side, Trade, amounts_after};
+use crate::stark::columns::{Expression, columns};
 use crate::stark::{Builder, F};
 
 columns! {

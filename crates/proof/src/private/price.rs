@@ -6,8 +6,8 @@ use std::ops::{Mul, Sub};
 use p3_field::PrimeCharacteristicRing;
 use veil_protocol::Price;
 
-use crate::stark::columns::{array_of, columns};
 use super::numbers::{Amount, LIMB_BITS, Short, Word, check_limb, limbs_of, shifted, split};
+use crate::stark::columns::{array_of, columns};
 use crate::stark::{Builder, F};
 
 /// A place of either product is below 4 * 2^26, so a carry lies within 2^15 of zero, and both

@@ -3,8 +3,8 @@
 use p3_field::PrimeCharacteristicRing;
 use veil_protocol::{PostedAction, Statement, amount_elements};
 
-use crate::stark::columns::columns;
 use crate::stark::F;
+use crate::stark::columns::columns;
 
 columns! {
     /// The same for every row.

@@ -8,10 +8,10 @@ use std::array::from_fn;
 use p3_field::PrimeCharacteristicRing;
 use veil_protocol::{Asset, Balances, Fee, Fill, SLOTS, SlotIndex, Terms};
 
-use crate::stark::columns::{Expression, columns};
 use super::numbers::{
     Amount, Nonzero, Short, Sum, TOP_BITS, Word, check_top, shifted, with_extra, words_of,
 };
+use crate::stark::columns::{Expression, columns};
 use crate::stark::{Builder, F};
 
 /// Whether a side's amount leaves its slot or enters it.

@@ -1,11 +1,10 @@
 //! The prover's side: from signatures to traces.
 
 use p3_field::PrimeCharacteristicRing;
-use veil_protocol::field::compress;
 use veil_protocol::schnorr::Signature;
 use veil_protocol::{Digest, Elements, NoteSignature, Statement, Witness};
 
-use super::signers::{self, Chain, Signer};
+use super::signers::{self, Signer};
 use super::{ladder, ladder_log_height, terms};
 use crate::ProveError;
 use crate::link::{Link, short_legs};
@@ -32,11 +31,12 @@ impl Assignment {
             NoteSignature::Ed25519(_) => None,
         });
         let (signatures, orders): (Vec<_>, Vec<_>) = signed.unzip();
-        let is_signed = |(row, (signature, posted)): (&Signer<F>, (&Signature, signers::Posted<F>))| {
-            row.key.is_on_curve()
-                && row.key_hash.starts_with(&posted.name)
-                && row.challenge.starts_with(&signature.challenge.0)
-        };
+        let is_signed =
+            |(row, (signature, posted)): (&Signer<F>, (&Signature, signers::Posted<F>))| {
+                row.key.is_on_curve()
+                    && row.key_hash.starts_with(&posted.name)
+                    && row.challenge.starts_with(&signature.challenge.0)
+            };
         let claimed = signatures.iter().zip(signers::posted_rows(&witness.statement, link));
         (signatures.len() == link.legs)
             .then(|| Self::new(&witness.statement, link, &signatures, &orders))
@@ -54,7 +54,8 @@ impl Assignment {
     ) -> Option<Self> {
         let ladder = ladder::trace(signatures, ladder_log_height(link))?;
         let posted = signers::posted_rows(statement, link).into_iter();
-        let mut signers = Vec::from_iter(posted.map(|it| Signer { known: it.known, ..Signer::default() }));
+        let mut signers =
+            Vec::from_iter(posted.map(|it| Signer { known: it.known, ..Signer::default() }));
         for (index, (row, order)) in signers.iter_mut().zip(orders).enumerate() {
             let end = ladder::end(&ladder, index);
             (row.key, row.nonce, row.order) = (end.key, end.sum, order.0);
@@ -70,8 +71,8 @@ impl Assignment {
         let hashes = &mut self.hashes;
         hashes.clear();
         for row in &mut self.signers[..link.legs] {
-            row.key_hash = fold(&row.key_chain(), hashes);
-            row.challenge = fold(&row.challenge_chain(), hashes);
+            row.key_hash = row.key_chain().fold(hashes);
+            row.challenge = row.challenge_chain().fold(hashes);
         }
         let nodes = link.nodes(self.signers.iter().map(|row| Elements(row.order)));
         hashes.extend(nodes.iter().map(|node| {
@@ -83,14 +84,4 @@ impl Assignment {
     pub fn into_traces(self) -> [Trace; 3] {
         [trace_of(&self.signers), self.ladder, self.terms]
     }
-}
-
-/// The digest of `chain`. The rows that open it are added to `hashes`.
-fn fold(chain: &Chain<F>, hashes: &mut Vec<Hash>) -> [F; 8] {
-    let places = Vec::from_iter(chain.places().take(chain.blocks.len()));
-    let step = |state, (&block, place): (&[F; 8], Place<F>)| {
-        hashes.push(Hash::new(place, [state, Elements(block)], F::ONE));
-        compress(&state, &Elements(block))
-    };
-    chain.blocks.iter().zip(places.into_iter().rev()).fold(Elements(chain.first), step).0
 }

@@ -130,7 +130,10 @@ pub fn eval<B: Builder>(builder: &mut B) {
 pub fn trace(signatures: &[Signature], log_height: usize) -> Option<Trace> {
     let mut trace = Trace::new(F::zero_vec(WIDTH << log_height), WIDTH);
     let parts = trace.values.chunks_mut(AT_ONCE * RUNGS * WIDTH);
-    signatures.chunks(AT_ONCE).zip(parts).try_for_each(|(signatures, cells)| climb(signatures, cells))?;
+    signatures
+        .chunks(AT_ONCE)
+        .zip(parts)
+        .try_for_each(|(signatures, cells)| climb(signatures, cells))?;
     Some(trace)
 }
 
@@ -144,9 +147,11 @@ pub fn end(trace: &Trace, index: usize) -> State<F> {
 fn climb(signatures: &[Signature], cells: &mut [F]) -> Option<()> {
     let digits = Vec::from_iter(signatures.iter().map(Signature::digits));
     // Lanes past the last signature repeat it.
-    let packs = Vec::from_iter((0..signatures.len()).step_by(LANES).map(|first| {
-        from_fn::<_, LANES, _>(|lane| (first + lane).min(signatures.len() - 1))
-    }));
+    let packs = Vec::from_iter(
+        (0..signatures.len())
+            .step_by(LANES)
+            .map(|first| from_fn::<_, LANES, _>(|lane| (first + lane).min(signatures.len() - 1))),
+    );
     let mut states = Vec::from_iter(packs.iter().map(|pack| State {
         key: Point::from_lanes(|lane| &signatures[pack[lane]].key),
         sum: Point::from_lanes(|_| &*OFFSET),
@@ -157,7 +162,13 @@ fn climb(signatures: &[Signature], cells: &mut [F]) -> Option<()> {
             let bits = pack.map(|index| bits(&signatures[index].challenge, rung));
             let term = |lane: usize| &TERMS[rung][usize::from(digits[pack[lane]][rung])];
             let bits = from_fn(|i| Lanes::from_fn(|lane| F::from_u32(bits[lane][i])));
-            Rung { active: Lanes::ONE, from, bits, term: Point::from_lanes(term), ..Rung::default() }
+            Rung {
+                active: Lanes::ONE,
+                from,
+                bits,
+                term: Point::from_lanes(term),
+                ..Rung::default()
+            }
         }));
         solve(&mut rows)?;
         states = rows.iter().map(Rung::next).collect();
@@ -173,7 +184,7 @@ fn climb(signatures: &[Signature], cells: &mut [F]) -> Option<()> {
 }
 
 /// Works out the slopes and the result of each row from its state, bits and term.
-pub fn solve(rows: &mut [Rung<Lanes>]) -> Option<()> {
+fn solve(rows: &mut [Rung<Lanes>]) -> Option<()> {
     // `to` holds the sum so far.
     rows.iter_mut().for_each(|row| row.to = row.from.sum);
     for bit in 0..4 {

@@ -5,12 +5,14 @@ use std::array::from_fn;
 use p3_air::WindowAccess;
 use p3_field::{Algebra, Field, PrimeCharacteristicRing};
 use veil_protocol::curve::Point;
+use veil_protocol::field::compress;
 use veil_protocol::schnorr::{KEY_MARK, NAME_CELLS, NONCE_MARK, OFFSET, RUNGS, blocks};
 use veil_protocol::septic::Septic;
-use veil_protocol::{PostedAction, Statement};
+use veil_protocol::{Elements, PostedAction, Statement};
 
 use super::ladder::State;
 use crate::link::Link;
+use crate::nullifiers::Hash;
 use crate::nullifiers::bus::{self, Place, Tree};
 use crate::stark::columns::{Columns, columns};
 use crate::stark::{Builder, F};
@@ -83,7 +85,7 @@ impl<E: Algebra<F>> Signer<E> {
 
 impl<E: Algebra<F>> Chain<E> {
     /// The place of the digest after each block, the last block's first.
-    pub fn places(&self) -> impl Iterator<Item = Place<E>> + use<E> {
+    fn places(&self) -> impl Iterator<Item = Place<E>> + use<E> {
         std::iter::successors(Some(self.root.clone()), |place| Some(place.child(false)))
     }
 
@@ -98,15 +100,31 @@ impl<E: Algebra<F>> Chain<E> {
     }
 }
 
+impl Chain<F> {
+    /// Returns the true digest, and adds the rows that open it to `hashes`.
+    pub fn fold(&self, hashes: &mut Vec<Hash>) -> [F; 8] {
+        let places = Vec::from_iter(self.places().take(self.blocks.len()));
+        let step = |state, (&block, place): (&[F; 8], Place<F>)| {
+            hashes.push(Hash::new(place, [state, Elements(block)], F::ONE));
+            compress(&state, &Elements(block))
+        };
+        self.blocks.iter().zip(places.into_iter().rev()).fold(Elements(self.first), step).0
+    }
+}
+
 pub fn posted_rows(statement: &Statement, link: Link) -> Vec<Posted<F>> {
     let mut rows = vec![Posted::default(); 1 << link.depth()];
     rows.iter_mut().zip(0..).for_each(|(row, index)| row.known.path = bus::path(index));
     let short_legs = |action: &'_ PostedAction| {
         let (chain, withdrawal) = (&statement.rules.chain, action.withdrawal());
         let legs = action.legs().iter();
-        Vec::from_iter(legs.filter_map(|leg| Some((leg.key.name()?, leg.rest_of_message(chain, withdrawal)))))
+        Vec::from_iter(
+            legs.filter_map(|leg| Some((leg.key.name()?, leg.rest_of_message(chain, withdrawal)))),
+        )
     };
-    for (row, (name, rest)) in rows.iter_mut().zip(statement.batch.actions.iter().flat_map(short_legs)) {
+    for (row, (name, rest)) in
+        rows.iter_mut().zip(statement.batch.actions.iter().flat_map(short_legs))
+    {
         (row.known.active, row.known.rest_of_message, row.name) = (F::ONE, rest.0, name.0);
     }
     rows

@@ -87,13 +87,13 @@ macro_rules! columns {
             $($(#[$field_doc])* pub $field: $kind,)+
         }
 
-        $crate::stark::columns::impl_columns!($name { $($field: $kind,)+ });
+        $crate::stark::columns::impl_columns!($name { $($field: $kind),+ });
     };
 }
 
 /// Lays out the fields of such a struct, in the order given.
 macro_rules! impl_columns {
-    ($name:ident { $($field:ident: $kind:ty,)+ }) => {
+    ($name:ident { $($field:ident: $kind:ty),+ }) => {
         impl<T> $crate::stark::columns::Columns<T> for $name<T> {
             const WIDTH: usize = 0 $(+ <$kind as $crate::stark::columns::Columns<T>>::WIDTH)+;
 

@@ -117,7 +117,11 @@ pub fn config<S: Scheme, T: Table>(
     with_transcript(Wrapped { inner: scheme.pcs(test, rng), for_head }, seed, test.grinding)
 }
 
-pub fn with_transcript<P: Clone>(pcs: P, seed: [u8; 32], grinding: Grinding) -> StarkConfig<P, Challenge, Transcript> {
+pub fn with_transcript<P: Clone>(
+    pcs: P,
+    seed: [u8; 32],
+    grinding: Grinding,
+) -> StarkConfig<P, Challenge, Transcript> {
     StarkConfig::new(pcs, Transcript::new(seed))
         .with_lookup_proof_of_work_bits(grinding.tables)
         .with_ood_proof_of_work_bits(grinding.tables)

@@ -153,7 +153,9 @@ fn a_trace_of_the_wrong_size_is_refused() {
 
 #[test]
 fn the_parameters_give_100_bits_up_to_a_million_rows() {
-    for (strength, log_height) in STRENGTHS.into_iter().flat_map(|it| (MIN_LOG_HEIGHT..=20).map(move |log| (it, log))) {
+    for (strength, log_height) in
+        STRENGTHS.into_iter().flat_map(|it| (MIN_LOG_HEIGHT..=20).map(move |log| (it, log)))
+    {
         let tables = [Toy::Hashes { log_height }];
         assert_reaches(strength, security(&crate::deferred::Plain::new(strength), &tables));
         assert_reaches(strength, security(&crate::deferred::Hiding::new(strength), &tables));

@@ -35,7 +35,8 @@ fn b6_rejects_either_stark_once_any_byte_of_the_statement_changes() {
             batch.parent = parent.root();
         }
         let Ok(statement) = parent.advance(&rules, inbox, batch) else { continue };
-        for (part, stark) in starks(&statement, Link::new(&statement, link.root)).iter().enumerate() {
+        for (part, stark) in starks(&statement, Link::new(&statement, link.root)).iter().enumerate()
+        {
             let stark = stark.as_ref().unwrap();
             assert!(stark.read(&proofs.starks[part]).unwrap().verdict.is_err(), "byte {at}");
             assert!(stark.check_head(&heads.starks[part]).is_err(), "byte {at}");
@@ -78,8 +79,10 @@ fn w7_a_proof_has_a_link_exactly_if_its_batch_has_a_short_leg() {
     let deposits = Operator::new(Mix { deposits: 1, ..Mix::default() });
     for (operator, link) in [(&HONEST.0, None), (&deposits, Some(Default::default()))] {
         let Proof(honest) = Proof::decode(&operator.prove()).unwrap();
-        let Heads(heads) =
-            Heads::decode(&Cut::of(operator.statement(), &Proof(honest.clone()).encode()).unwrap().head).unwrap();
+        let Heads(heads) = Heads::decode(
+            &Cut::of(operator.statement(), &Proof(honest.clone()).encode()).unwrap().head,
+        )
+        .unwrap();
         let whole = verify_batch(operator.statement(), &Proof(Parts { link, ..honest }).encode());
         let cut = check_head(operator.statement(), &Heads(Parts { link, ..heads }).encode());
         for error in [whole.unwrap_err(), cut.map(drop).unwrap_err()] {

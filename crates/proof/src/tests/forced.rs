@@ -26,7 +26,10 @@ pub(crate) fn group_of_one(statement: &Statement, proof: &[u8]) -> GroupProof {
         let answers =
             checked.obligations.iter().zip(&records).map(|(it, record)| it.answer(record));
         let (inputs, checked) = (answers.collect::<Option<Vec<_>>>()?.concat(), [checked]);
-        Some(queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs).unwrap())
+        Some(
+            queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs)
+                .unwrap(),
+        )
     });
     GroupProof { heads: vec![head], queries: queries.unwrap_or_default() }
 }

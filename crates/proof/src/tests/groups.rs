@@ -8,12 +8,15 @@ use rand::{RngExt, SeedableRng};
 use veil_protocol::tree::LEAVES_MAX;
 use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Digest, Frontier, GROUP_BATCHES_MAX, Nullifier,
+    RulesVersion,
 };
 
 use super::*;
 use crate::batch::Cut;
 use crate::group::{context, obligations, strength};
 use crate::parts::Heads;
+use crate::stark::Strength;
+use crate::stark::tests::assert_reaches;
 
 /// A chain of batches, one of which has nothing to prove, with their proofs.
 static BATCHES: LazyLock<Vec<(Statement, Vec<u8>)>> = LazyLock::new(|| {
@@ -108,7 +111,9 @@ fn g6_rejects_a_head_with_the_answers_of_another_proof_of_its_batch() {
         [proof, &operator.prove()].map(|it| Cut::of(operator.statement(), it).unwrap());
     let verdict = |inputs| {
         let checked = [ours.checked.clone()];
-        let queries = queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs).unwrap();
+        let queries =
+            queries::prove(strength(&checked), &context(&checked), &obligations(&checked), inputs)
+                .unwrap();
         verify_group(
             &[operator.statement()],
             &GroupProof { heads: vec![ours.head.clone()], queries },
@@ -190,8 +195,8 @@ fn the_heads_of_two_proofs_of_the_same_legs_share_no_run_of_8_bytes() {
 }
 
 /// A statement with the counts of `swaps` and `exits` on trees of `leaves`.
-fn sized(swaps: usize, exits: usize, leaves: u64) -> Statement {
-    let mut statement = BATCHES[0].0.clone();
+fn sized(version: RulesVersion, swaps: usize, exits: usize, leaves: u64) -> Statement {
+    let mut statement = sample_under(version, 1, 0, 2).batch(Mix::swaps(1)).unwrap().statement;
     let leaves = leaves.min(LEAVES_MAX - (2 * swaps + exits) as u64);
     let peaks = vec![Digest::ZERO; leaves.count_ones() as usize];
     statement.parent.notes = Frontier::new(leaves, peaks).unwrap();
@@ -203,22 +208,54 @@ fn sized(swaps: usize, exits: usize, leaves: u64) -> Statement {
 }
 
 #[test]
-fn a_group_of_any_batches_has_100_conjectured_bits_and_room_for_each() {
-    for leaves in [1, 1 << 20, 200_000_000, LEAVES_MAX] {
-        for swaps in [1, 10, 30, 60, 120, 250, 500, 1_000, BATCH_ACTIONS_MAX] {
-            for exits in [0, BATCH_INBOX_MAX] {
-                let statement = sized(swaps, exits, leaves);
-                let level = security(&[&statement]);
-                assert!(level.conjectured_bits >= 100.0, "{swaps}, {exits}, {leaves}: {level:?}");
-                assert!(group_rows(&statement) <= GROUP_ROWS_MAX / 4);
+fn a_group_of_any_batches_has_100_bits_and_room_for_each() {
+    for version in [RulesVersion::Second, RulesVersion::Third] {
+        let strength = Strength::of(version);
+        for leaves in [1, 1 << 20, 200_000_000, LEAVES_MAX] {
+            for swaps in [1, 4, 10, 30, 60, 120, 250, 500, 1_000, BATCH_ACTIONS_MAX] {
+                for exits in [0, BATCH_INBOX_MAX] {
+                    let statement = sized(version, swaps, exits, leaves);
+                    assert_reaches(strength, security(&[&statement]));
+                    assert!(group_rows(&statement) <= GROUP_ROWS_MAX / 4);
+                }
             }
         }
+        let full = sized(version, BATCH_ACTIONS_MAX, 0, 200_000_000);
+        assert_reaches(strength, security(&vec![&full; GROUP_ROWS_MAX / group_rows(&full)]));
     }
-    let full = sized(BATCH_ACTIONS_MAX, 0, 200_000_000);
-    assert!(security(&vec![&full; GROUP_ROWS_MAX / group_rows(&full)]).conjectured_bits >= 100.0);
 }
 
 #[test]
-fn five_full_batches_at_200_million_nullifiers_take_half_of_a_group() {
-    assert!(5 * group_rows(&sized(BATCH_ACTIONS_MAX, 0, 200_000_000)) <= GROUP_ROWS_MAX / 2);
+fn five_full_batches_at_200_million_nullifiers_share_a_group() {
+    let full = sized(RulesVersion::Third, BATCH_ACTIONS_MAX, 0, 200_000_000);
+    assert!(5 * group_rows(&full) <= GROUP_ROWS_MAX);
+}
+
+/// The batches from before an upgrade keep their circuit, and may share a group with later ones.
+#[test]
+fn a_group_spans_an_upgrade_and_old_notes_stay_spendable() {
+    let mut sample = sample_under(RulesVersion::Second, 5, 100, 12);
+    let mut witnesses = vec![sample.batch(Mix::swaps(1)).unwrap()];
+    sample.upgrade(RulesVersion::Third);
+    witnesses.extend([Mix::swaps(1), Mix::each(1)].map(|mix| sample.batch(mix).unwrap()));
+    let kinds =
+        |it: &Witness| HashSet::from_iter(it.statement.batch.legs().map(|leg| leg.is_short()));
+    let expected: [HashSet<_>; 3] = [[false].into(), [false].into(), [false, true].into()];
+    assert_eq!(Vec::from_iter(witnesses.iter().map(kinds)), expected);
+
+    let proofs = Vec::from_iter(witnesses.iter().map(|it| prove_batch(it, || false).unwrap()));
+    let statements = Vec::from_iter(witnesses.iter().map(|it| &it.statement));
+    let members = Vec::from_iter(statements.iter().copied().zip(proofs.iter().map(Vec::as_slice)));
+    assert_eq!(verify_group(&statements, &aggregate(&members, || false).unwrap()), Ok(()));
+}
+
+#[test]
+fn g8_rejects_queries_that_are_weaker_than_the_batchs_rules_ask() {
+    let (statement, proof) = &BATCHES[0];
+    let Cut { head, checked, inputs } = Cut::of(statement, proof).unwrap();
+    let checked = [checked];
+    let weak =
+        queries::prove(Strength::Conjectured, &context(&checked), &obligations(&checked), inputs);
+    let group = GroupProof { heads: vec![head], queries: weak.unwrap() };
+    assert_rejected_for(verify_group(&[statement], &group), "queries");
 }

@@ -15,13 +15,13 @@ use veil_protocol::{
     Action, Batch, Encoded, InboxEntry, PostedAction, RollupState, Rules, SignatureSum, SigningKey,
     Statement, Violation, Witness,
 };
-use veil_sample::{Mix, Sample};
+use veil_sample::Mix;
 
 pub(crate) use self::judges::Judges;
 pub(crate) use self::samples::{newest_sample, sample_under};
 use super::*;
-use crate::nullifiers::tests::Model;
 use crate::link::Link;
+use crate::nullifiers::tests::Model;
 use crate::parts::{Parts, Proof};
 
 /// An operator who signs and posts whatever its witness has been edited to say.
@@ -38,13 +38,9 @@ static HONEST: LazyLock<(Operator, Vec<u8>)> = LazyLock::new(|| {
     (operator, proof)
 });
 
-fn sample() -> Sample {
-    newest_sample(1, 100, 12)
-}
-
 impl Operator {
     pub(crate) fn new(mix: Mix) -> Self {
-        let mut sample = sample();
+        let mut sample = newest_sample(1, 100, 12);
         Self { witness: sample.batch(mix).unwrap(), key: sample.operator }
     }
 
@@ -67,7 +63,10 @@ impl Operator {
         let items =
             Vec::from_iter(actions.iter().flat_map(|action| action.signed_items(&rules.chain)));
         let legs = self.witness.actions.iter().flat_map(Action::legs);
-        let signature_sum = SignatureSum::of(&items, legs.filter_map(|leg| Some(leg.signed.signature.ed25519()?.scalar)));
+        let signature_sum = SignatureSum::of(
+            &items,
+            legs.filter_map(|leg| Some(leg.signed.signature.ed25519()?.scalar)),
+        );
         let batch = Batch { parent: parent.root(), actions, signature_sum, ..batch };
         self.witness.statement = parent.advance(&rules, inbox, batch).unwrap();
         self.witness.nullifiers = set.witness();

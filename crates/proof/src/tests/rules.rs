@@ -3,8 +3,8 @@
 use p3_field::PrimeField32;
 use veil_chain::Refusal;
 use veil_protocol::{
-    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, ChainId, HEIGHT_LIMIT, Leg, NoteKeys, PublicKey, Signature,
-    StateRoot, Withdrawal,
+    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, ChainId, HEIGHT_LIMIT, Leg, NoteKeys, PublicKey,
+    RulesVersion, Signature, StateRoot, Withdrawal,
 };
 
 use super::*;
@@ -36,12 +36,12 @@ fn assert_edit_rejected(mix: Mix, violation: Violation, edit: impl FnOnce(&mut S
     assert_proven_but_rejected(&operator, violation);
 }
 
-/// Builds a batch with one split or withdrawal, and lets `edit` change the action afterwards.
+/// Builds a batch with one split or withdrawal on Ed25519 keys, and lets `edit` change the action afterwards.
 fn with_edited_action(
     split: bool,
     edit: impl FnOnce(&mut Action, &NoteKeys, &ChainId),
 ) -> Operator {
-    let mut sample = sample();
+    let mut sample = sample_under(RulesVersion::Second, 1, 100, 12);
     let (rules, held) = (*sample.trees.rules(), sample.take_note());
     let action = if split { sample.owner.split(&held).0 } else { sample.owner.withdraw(&held).0 };
     let witness = sample.trees.build(1, Vec::new(), &[action.check(&rules).unwrap()]).unwrap();

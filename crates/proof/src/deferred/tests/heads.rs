@@ -190,8 +190,12 @@ fn g5_ties_every_value_that_a_head_can_set_to_the_seal() {
                         &mut changed.claims[tree].matrices[matrix].points[point].values[index];
                     let was_zero = *value == Challenge::ZERO;
                     *value += Challenge::ONE;
-                    let obligation =
-                        obligation(&S::default(), Heights::of(&tables), changed, &proven.head.folding);
+                    let obligation = obligation(
+                        &S::default(),
+                        Heights::of(&tables),
+                        changed,
+                        &proven.head.folding,
+                    );
                     let is_tied = obligation.unwrap().answer(&proven.trees).is_none();
                     let is_left_out =
                         *kind == Kind::Masks || (point == 1 && index >= CHALLENGE_DEGREE);

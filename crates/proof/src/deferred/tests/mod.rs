@@ -36,7 +36,11 @@ impl Proven {
     }
 
     fn honest<S: Deferrable + Default + 'static>(tables: Vec<Cubes>, seed: u64) -> Self {
-        Self::by::<S, S>(|hash| S::default().with_hash(hash), tables, &mut StdRng::seed_from_u64(seed))
+        Self::by::<S, S>(
+            |hash| S::default().with_hash(hash),
+            tables,
+            &mut StdRng::seed_from_u64(seed),
+        )
     }
 
     fn obligation(&self, head: &Head) -> Result<Obligation, InvalidProof> {

@@ -6,7 +6,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::tree::LEAVES_MAX;
-use veil_protocol::{Asset, CIPHERTEXT_BITS, RulesVersion, Balances, Fee, Fill, HEIGHT_LIMIT, InputSource, Price, SLOTS};
+use veil_protocol::{
+    Asset, Balances, CIPHERTEXT_BITS, Fee, Fill, HEIGHT_LIMIT, InputSource, Price, RulesVersion,
+    SLOTS,
+};
 
 use super::scene::{Home, Party, Scene, fee, rules, slot};
 use crate::stark::F;

@@ -8,12 +8,12 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_sample::Mix;
 
-use crate::private::assignment::Assignment;
-use crate::private::circuit::Circuit;
 use super::prove;
 use crate::link::Link;
-use crate::tests::newest_sample;
+use crate::private::assignment::Assignment;
+use crate::private::circuit::Circuit;
 use crate::stark::{F, audit, fresh_rng};
+use crate::tests::newest_sample;
 
 type Challenge = BinomialExtensionField<F, 4>;
 
@@ -31,7 +31,10 @@ fn two_proofs_of_one_witness_share_no_run_of_12_bytes() {
 #[test]
 fn a_right_guess_at_the_witness_does_not_predict_any_tables_lookup_total() {
     let witness = newest_sample(2, 100, 10).batch(Mix::each(1)).unwrap();
-    let circuit = Circuit { hash_log_heights: vec![7, 7], ..Circuit::new(&witness.statement, Link::of(&witness)) };
+    let circuit = Circuit {
+        hash_log_heights: vec![7, 7],
+        ..Circuit::new(&witness.statement, Link::of(&witness))
+    };
     let [alpha, beta]: [Challenge; 2] = StdRng::seed_from_u64(1).random();
     let fraction = |message: &audit::Message| {
         let digest = message.fields.iter().fold(Challenge::ZERO, |sum, field| sum * beta + *field);

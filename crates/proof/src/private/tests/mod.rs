@@ -16,8 +16,8 @@ use veil_sample::Mix;
 
 use self::scene::Scene;
 use super::*;
-use crate::stark::tests::assert_reaches;
 use crate::parts::check_if_claimed;
+use crate::stark::tests::assert_reaches;
 use crate::stark::{F, InvalidProof, Table};
 use crate::tests::{newest_sample, sample_under};
 
@@ -26,7 +26,10 @@ fn prove(witness: &Witness) -> Result<Vec<u8>, ProveError> {
 }
 
 fn verify(witness: &Witness, proof: &[u8]) -> Result<(), InvalidProof> {
-    check_if_claimed(stark(&witness.statement, Link::of(witness)), proof, |stark, proof| stark.read(proof)?.verdict).map(drop)
+    check_if_claimed(stark(&witness.statement, Link::of(witness)), proof, |stark, proof| {
+        stark.read(proof)?.verdict
+    })
+    .map(drop)
 }
 
 #[test]
@@ -104,7 +107,10 @@ fn a_damaged_witness_is_refused() {
 #[test]
 fn hashes_that_overflow_one_table_go_into_a_second() {
     let witness = newest_sample(6, 1_000, 20).batch(Mix::each(2)).unwrap();
-    let circuit = Circuit { hash_log_heights: vec![8, 8], ..Circuit::new(&witness.statement, Link::of(&witness)) };
+    let circuit = Circuit {
+        hash_log_heights: vec![8, 8],
+        ..Circuit::new(&witness.statement, Link::of(&witness))
+    };
     let assignment = Assignment::new(&circuit, &witness).unwrap();
     assert!(assignment.openings.len() > 1 << 8);
     let filled = assignment.traces(&circuit, &mut stark::fresh_rng().unwrap());

@@ -4,10 +4,11 @@ use p3_field::PrimeField32;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::{
-    CIPHERTEXT_BITS, KeyKind, RulesVersion, SignedOrder, Action, Aged, Asset, Balances, Batch, ChainId, Deposit, Digest, Elements, Encoded, Fee, Fill,
-    Frontier, HEIGHT_LIMIT, Height, InboxEntry, InputSource, Leg, Lock, Note, NoteKeys, Nullifier,
-    NullifierWitness, Order, Pad, PostedAction, PostedLeg, Price, RollupState, Rules, Salt,
-    SignatureSum, SigningKey, SlotIndex, Statement, Terms, Violation, Withdrawal, Witness,
+    Action, Aged, Asset, Balances, Batch, CIPHERTEXT_BITS, ChainId, Deposit, Digest, Elements,
+    Encoded, Fee, Fill, Frontier, HEIGHT_LIMIT, Height, InboxEntry, InputSource, KeyKind, Leg,
+    Lock, Note, NoteKeys, Nullifier, NullifierWitness, Order, Pad, PostedAction, PostedLeg, Price,
+    RollupState, Rules, RulesVersion, Salt, SignatureSum, SignedOrder, SigningKey, SlotIndex,
+    Statement, Terms, Violation, Withdrawal, Witness,
 };
 use veil_store::full::NoteTree;
 use veil_store::{Location, NullifierSet};
@@ -17,10 +18,10 @@ use crate::parts::{Parts, Proof, context};
 use crate::private::assignment::{Assignment, Traces};
 use crate::private::circuit::Circuit;
 use crate::private::leg::{HASHES_PER_LEG, LegRow};
+use crate::private::{scheme, short};
 use crate::stark::audit::{self, Groups};
 use crate::stark::{self, F, Trace};
 use crate::tests::Judges;
-use crate::private::{scheme, short};
 use crate::{nullifiers, public, signatures};
 
 pub const GOLD: Asset = Asset(8);
@@ -60,7 +61,9 @@ pub fn rules() -> Rules {
 
 /// Cuts each word to its width in a short leg's ciphertext.
 pub fn wrapped(words: [F; 7]) -> Elements<7> {
-    Elements(std::array::from_fn(|i| F::new(words[i].as_canonical_u32() % (1 << CIPHERTEXT_BITS[i]))))
+    Elements(std::array::from_fn(|i| {
+        F::new(words[i].as_canonical_u32() % (1 << CIPHERTEXT_BITS[i]))
+    }))
 }
 
 /// Where a party's note is.
@@ -250,7 +253,13 @@ impl Scene {
             nullifier_root: Digest::ZERO,
         };
         Witness {
-            statement: parent.advance(&Rules { version: self.version, ..rules() }, vec![InboxEntry::Deposit(deposit)], batch).unwrap(),
+            statement: parent
+                .advance(
+                    &Rules { version: self.version, ..rules() },
+                    vec![InboxEntry::Deposit(deposit)],
+                    batch,
+                )
+                .unwrap(),
             actions: vec![action],
             inputs,
             note_paths: tree
@@ -379,7 +388,10 @@ impl Forgery {
         let opened = spent.insert_with_witness(&inserted, &[]).unwrap();
         batch.nullifier_root = spent.root();
         let signed: Vec<_> = batch.actions[0].signed_items(&rules.chain).collect();
-        batch.signature_sum = SignatureSum::of(&signed, self.signed.iter().filter_map(|it| Some(it.signature.ed25519()?.scalar)));
+        batch.signature_sum = SignatureSum::of(
+            &signed,
+            self.signed.iter().filter_map(|it| Some(it.signature.ed25519()?.scalar)),
+        );
         let statement = parent.advance(&rules, inbox, batch.clone()).unwrap();
 
         let circuit = Circuit::new(&statement, self.link);
@@ -391,8 +403,9 @@ impl Forgery {
         let draft = nullifiers::honest_draft(&public.claim, &opened).unwrap();
         let short = |it: &SignedOrder| Some((*it.signature.schnorr()?, it.order.whole_digest()));
         let (signatures, orders): (Vec<_>, Vec<_>) = self.signed.iter().filter_map(short).unzip();
-        let signed = (self.link)
-            .map(|link| signatures::Assignment::new(&statement, link, &signatures, &orders).unwrap());
+        let signed = (self.link).map(|link| {
+            signatures::Assignment::new(&statement, link, &signatures, &orders).unwrap()
+        });
         let public = public.prove(&statement, &public.traces(draft, signed));
         let proof = Proof(Parts::new([legs.unwrap(), public.unwrap()], self.link));
         let verdict =

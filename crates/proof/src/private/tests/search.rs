@@ -6,11 +6,11 @@ use p3_field::PrimeCharacteristicRing;
 use veil_protocol::{Asset, Price};
 
 use super::scene::*;
-use crate::stark::columns::Columns;
 use crate::private::forest::Routing;
 use crate::private::leg::LegRow;
 use crate::private::numbers::RANGE_BUS;
 use crate::stark::audit::{self, Outcome};
+use crate::stark::columns::Columns;
 use crate::stark::{F, Table, Trace, poseidon};
 
 /// Cells of a leg that a prover may choose. None reaches a hash, the posted data or a bus.

@@ -198,7 +198,15 @@ fn errors_that_cancel() -> Vec<Forgery> {
 #[test]
 fn the_same_aggregator_is_accepted_when_it_changes_nothing() {
     let (obligation, inputs, _) = honest();
-    assert_eq!(verify(STRENGTH, b"", &[&obligation], &prove(STRENGTH, b"", &[&obligation], inputs).unwrap()), Ok(()));
+    assert_eq!(
+        verify(
+            STRENGTH,
+            b"",
+            &[&obligation],
+            &prove(STRENGTH, b"", &[&obligation], inputs).unwrap()
+        ),
+        Ok(())
+    );
 }
 
 #[test]

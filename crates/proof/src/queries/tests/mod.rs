@@ -53,11 +53,24 @@ fn g7_a_table_that_is_exactly_full_holds_its_last_sum_to_zero() {
     cheats::balance(&mut obligation, &inputs);
 
     assert_eq!(
-        verify(STRENGTH, b"", &[&obligation], &prove(STRENGTH, b"", &[&obligation], inputs.clone()).unwrap()),
+        verify(
+            STRENGTH,
+            b"",
+            &[&obligation],
+            &prove(STRENGTH, b"", &[&obligation], inputs.clone()).unwrap()
+        ),
         Ok(())
     );
     obligation.constant += F::ONE;
-    assert!(verify(STRENGTH, b"", &[&obligation], &prove(STRENGTH, b"", &[&obligation], inputs).unwrap()).is_err());
+    assert!(
+        verify(
+            STRENGTH,
+            b"",
+            &[&obligation],
+            &prove(STRENGTH, b"", &[&obligation], inputs).unwrap()
+        )
+        .is_err()
+    );
 }
 
 #[test]

@@ -68,9 +68,9 @@ fn low_degree_test(strength: Strength, heights: Heights, hiding: bool) -> LowDeg
         // A hiding proof's quotient is computed on the domain of blow-up 4.
         (Strength::Conjectured, true, _) | (Strength::Conjectured, false, ..=17) => (2, 41, 20),
         (Strength::Conjectured, false, _) => (1, 83, 20),
-        (Strength::Proven, true, ..=9) | (Strength::Proven, false, ..=12) => (4, 45, 17),
-        (Strength::Proven, true, ..=13) | (Strength::Proven, false, ..=15) => (3, 58, 18),
-        (Strength::Proven, ..) => (2, 88, 20),
+        (Strength::Proven, true, ..=9) | (Strength::Proven, false, ..=12) => (4, 46, 16),
+        (Strength::Proven, true, ..=13) | (Strength::Proven, false, ..=15) => (3, 61, 17),
+        (Strength::Proven, ..) => (2, 92, 18),
     };
     let grinding = match strength {
         Strength::Conjectured => Grinding::conjectured(work),

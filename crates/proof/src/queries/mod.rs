@@ -32,7 +32,7 @@ impl Scheme for Posted {
         let (log_blowup, queries, grinding) = match (self.0, heights.tallest) {
             (Strength::Conjectured, 15..=17) => (4, 21, Grinding::conjectured(19)),
             (Strength::Conjectured, _) => (3, 28, Grinding::conjectured(18)),
-            (Strength::Proven, tallest @ 16..=17) => (4, 43, Grinding::proven(20, tallest + 4)),
+            (Strength::Proven, tallest @ 15..=17) => (4, 43, Grinding::proven(20, tallest + 4)),
             (Strength::Proven, tallest) => (3, 58, Grinding::proven(20, tallest + 3)),
         };
         // Sending 256 coefficients is cheaper than another round of Merkle paths.

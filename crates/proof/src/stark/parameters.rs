@@ -54,7 +54,8 @@ impl Grinding {
     /// For [`Strength::Proven`], on a domain of `2^log_domain` points. The proven errors of the steps
     /// before the queries grow with the domain, so the work does too.
     pub fn proven(queries: usize, log_domain: usize) -> Self {
-        Self { tables: 14, batching: log_domain, folding: log_domain - 6, queries }
+        let [tables, batching, folding] = [3, 0, 5].map(|less| (log_domain - less).max(10));
+        Self { tables, batching, folding, queries }
     }
 }
 

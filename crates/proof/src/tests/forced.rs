@@ -5,14 +5,15 @@ use veil_protocol::{Encoded, Statement};
 use crate::batch::starks;
 use crate::group::{context, obligations, strength};
 use crate::parts::{Heads, Proof};
-use crate::{GroupProof, check_head, queries};
+use crate::{GroupProof, HEAD_BYTES_MAX, check_head, queries};
 
 /// A group of one, whatever Plonky3's verifier thinks of `proof`. Bytes that do not decode stand
 /// in for their own head. Where no valid proof of the queries exists, there is none.
 pub(crate) fn group_of_one(statement: &Statement, proof: &[u8]) -> GroupProof {
     let decoded = Proof::decode(proof).ok();
     let Some((Ok(link), mut heads)) = decoded.map(|Proof(it)| (it.link(statement), it)) else {
-        return GroupProof { heads: vec![proof.to_vec()], queries: Vec::new() };
+        let head = proof[..proof.len().min(HEAD_BYTES_MAX + 1)].to_vec();
+        return GroupProof { heads: vec![head], queries: Vec::new() };
     };
     let mut records = Vec::new();
     for (stark, part) in starks(statement, link).iter().zip(&mut heads.starks) {

@@ -86,7 +86,10 @@ fn g2_rejects_a_head_that_is_swapped_for_another_batchs_or_left_empty() {
     let all = statements(&[0, 1, 2, 3]);
     for heads in [[2, 1, 0, 3], [0, 1, 0, 3], [0, 1, 1, 3], [0, 0, 2, 3], [0, 1, 2, 1]] {
         let error = verify_group(&all, &with_heads(&heads)).unwrap_err().to_string();
-        assert!(error.contains("legs") || error.contains("nullifiers"), "{heads:?}: {error}");
+        assert!(
+            ["legs", "nullifiers", "link"].iter().any(|it| error.contains(it)),
+            "{heads:?}: {error}"
+        );
     }
     for heads in [&[0, 1, 2][..], &[0, 1, 2, 3, 3], &[]] {
         assert_rejected_for(verify_group(&all, &with_heads(heads)), "one head for each");

@@ -178,9 +178,9 @@ fn p1_rejects_a_valid_batch_from_anyone_but_the_operator() {
 
 #[test]
 fn e1_rejects_a_second_encoding_of_a_valid_batch() {
-    let (operator, proof) = &*HONEST;
+    let operator = with_edited_action(true, |_, _, _| ());
     let (judges, batch) = (operator.judges(), &operator.statement().batch);
-    let (honest, proof) = (batch.encode(), judges.aggregated(batch, proof));
+    let (honest, proof) = (batch.encode(), judges.aggregated(batch, &operator.prove()));
     let settle = |bytes: &[u8]| judges.settle(batch.height, bytes, &proof);
     assert_eq!(settle(&honest), Ok(()));
 

@@ -59,12 +59,17 @@ fn a_right_guess_at_the_witness_does_not_predict_any_tables_lookup_total() {
 #[test]
 fn table_heights_do_not_show_where_the_inputs_were() {
     let heights = |mix| {
-        let witness = newest_sample(3, 100_000, 20).batch(mix).unwrap();
+        let witness = newest_sample(3, 100_000, 40).batch(mix).unwrap();
         let circuit = Circuit::new(&witness.statement, Link::of(&witness));
         let used = Assignment::new(&circuit, &witness).unwrap().openings.len();
-        (circuit.hash_log_heights, used.next_power_of_two())
+        (circuit.hash_log_heights, used)
     };
-    let (spread, chained) = (heights(Mix::swaps(6)), heights(Mix { splits: 6, ..Mix::default() }));
+    let (spread, chained) =
+        (heights(Mix::swaps(10)), heights(Mix { splits: 10, ..Mix::default() }));
     assert_eq!(spread.0, chained.0);
-    assert_ne!(spread.1, chained.1, "the rows in use would have shown it");
+    assert_ne!(
+        spread.1.next_power_of_two(),
+        chained.1.next_power_of_two(),
+        "the rows in use would have shown it",
+    );
 }

@@ -9,6 +9,7 @@ use super::scene::*;
 use crate::private::forest::Routing;
 use crate::private::leg::LegRow;
 use crate::private::numbers::RANGE_BUS;
+use crate::private::short::ShortColumns;
 use crate::stark::audit::{self, Outcome};
 use crate::stark::columns::Columns;
 use crate::stark::{F, Table, Trace, poseidon};
@@ -193,6 +194,9 @@ fn row_holds(forgery: &Forgery, leg: usize) -> bool {
     let mut trace = Trace::new(F::zero_vec(4 * table.width()), table.width());
     let cells = Columns::<F>::into_row(forgery.assignment.rows[FIRST_LEG + leg]);
     trace.row_mut(FIRST_LEG + leg)[..cells.len()].copy_from_slice(&cells);
+    let own = ShortColumns { kind: table.kinds[FIRST_LEG + leg], link_uses: F::ZERO };
+    let cells = &mut trace.row_mut(FIRST_LEG + leg)[table.range_columns().end..];
+    cells.copy_from_slice(&Columns::<F>::into_row(own)[..cells.len()]);
     let mut outcome = Outcome::default();
     audit::evaluate_row(&*table, &trace, FIRST_LEG + leg, &mut outcome);
     outcome.broken.is_empty()

@@ -186,8 +186,11 @@ pub fn by_a_key_with_no_y() -> Split {
 fn with_a_rung_in_two_halves() -> Forgery {
     let mut forgery = signed_by(&victim()).forge();
     let half = Rung { active: F::TWO.inverse(), ..forgery.rung(LAST) };
-    forgery.set_rung(LAST, half);
-    forgery.set_rung(LAST + 1, half);
+    let cells = Columns::<F>::into_row(half);
+    let spare = (FORGED + 1) * RUNGS;
+    for row in [spare - 1, spare] {
+        forgery.assignment.ladder.row_mut(row).copy_from_slice(&cells);
+    }
     forgery
 }
 

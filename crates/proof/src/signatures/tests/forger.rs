@@ -3,6 +3,7 @@
 //! An empty note is in no tree. So the proof of its leg passes under any name, and only the
 //! signature keeps it from using up the nullifier of someone else's note.
 
+use p3_field::PrimeCharacteristicRing;
 use veil_protocol::curve::Point;
 use veil_protocol::schnorr::{self, Message, RUNGS, Scalar, SecretKey, Signature, bits, key_hash};
 use veil_protocol::{
@@ -17,6 +18,7 @@ use crate::public::{Circuit, Part};
 use crate::signatures::Assignment;
 use crate::signatures::ladder::Rung;
 use crate::signatures::signers::Signer;
+use crate::signatures::terms::Term;
 use crate::stark::audit::{self, Groups};
 use crate::stark::columns::Columns;
 use crate::stark::{F, Trace};
@@ -144,9 +146,8 @@ impl Forgery {
         let cells = self.assignment.ladder.row_mut(FORGED * RUNGS + rung);
         cells.copy_from_slice(&Columns::<F>::into_row(row));
         for (term, change) in [(old.term, -old.active), (row.term, row.active)] {
-            let term = Columns::<F>::into_row(term);
-            let offer =
-                self.assignment.terms.rows_mut().find(|cells| cells[1..].starts_with(&term));
+            let term = Columns::<F>::into_row(Term { rung: F::from_usize(rung), point: term });
+            let offer = self.assignment.terms.rows_mut().find(|cells| cells.starts_with(&term));
             offer.into_iter().for_each(|cells| cells[cells.len() - 1] += change);
         }
     }

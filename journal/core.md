@@ -37,7 +37,7 @@ second on 8 cores that do nothing else. So 90,000 needs both the bodies and the 
 | Who owns the book | One thread, which takes inputs and returns outputs | A mutex | Nothing waits for a lock, and the simulator can run it |
 | Who signs receipts | The leader, on all cores | Gateways | A stolen gateway could burn the bond |
 | What a gateway sends | The bare action | The action with its posted form, 1,178 bytes | The sequencer must work that out again anyway, and it saves a third of the bytes |
-| Where broadcast bodies are stored | In the log. A follower fills an outline back in before it appends | A second store of parcels beside a log of references, as the review proposed | Rejoining, snapshots and deleting the log stay as they were, and a parcel is only ever a cache. Reasoned, not built |
+| Where broadcast bodies are stored | In the log. A follower fills an outline back in before it appends | A second store of parcels beside a log of references, which was the first proposal | Rejoining, snapshots and deleting the log stay as they were, and a parcel is only ever a cache. Reasoned, not built |
 | Who checks signatures again | Any one sequencer | Every replica; or a second gateway | The first triples the dearest step. The second needs gateways to know and tell each other apart. Neither was built |
 | Hashing an action | Sixteen legs at once, one in each vector lane | One leg at a time | It is done four times a trade. The old way was 32 permutations, about 20 µs by the wallet's profile |
 

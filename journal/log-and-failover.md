@@ -13,7 +13,7 @@ kernel had already closed its connections.
 
 | For the log | Verdict |
 |---|---|
-| Keep the library, and only move the log's extent out of the lock | The review's proposal. It frees the status, but heartbeats would still wait for the disk. Not built |
+| Keep the library, and only move the log's extent out of the lock | The first proposal. It frees the status, but heartbeats would still wait for the disk. Not built |
 | Patch the library | It would be a fork to keep up. Not built |
 | Write the same files ourselves | Chosen. The log changes in memory, and one thread writes and syncs it. A test holds our files to the library's, so old data opens |
 

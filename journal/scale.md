@@ -47,7 +47,7 @@ all replicas together. We stopped that.
 A burst of 50,000 a second then [collapsed the cluster](overload.md). We took on each serial stage at once:
 [memory and snapshots](receipt-tail.md), [the leader](sequencer.md), [the builder](builder.md) and
 [the wallets](cheap-trades.md). So again we cannot say what each gave. The first round's machines may also have had older
-processors; this round's were all Zen 5.
+processors; these were all Zen 5.
 
 | | First round | Second |
 |---|---|---|
@@ -58,6 +58,6 @@ processors; this round's were all Zen 5.
 | 10,000 a second: p99, and the busiest second | 133 ms; 17,000 | 93 ms; 30,000 |
 | Burst admitted | 7% | 56% and 70% |
 
-A first 10,000 run of this round had 48 prover cores and no top-up, and two of its four gateways had 4 cores. Its p99 was 91 ms.
+A first 10,000 run of this series had 48 prover cores and no top-up, and two of its four gateways had 4 cores. Its p99 was 91 ms.
 Proofs took 5.6 CPU-seconds, so about 31 cores were proving. It refused 509 trades in its tenth second, because the
 provers had just been restarted and admission [did not trust them yet](admission.md), and 101 in a stall.

@@ -54,7 +54,7 @@ and its funds fell by 13.5.
 ## Replayed pieces
 
 The ledger kept four half-posted encodings of a batch, and a fifth pushed out the oldest. With five, anyone could replay
-pieces in a circle at the operator's cost. The review suggested remembering the evicted hashes and refusing them, but an
+pieces in a circle at the operator's cost. One idea was remembering the evicted hashes and refusing them, but an
 honest leader may need exactly that encoding again. Now nothing is evicted until its batch settles, and a limit in bytes
 bounds the memory.
 

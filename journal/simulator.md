@@ -13,7 +13,7 @@ Only the last was built.
 |---|---|
 | Simulate only the pure cores | It leaves out Raft, the relay, the transport and the disk, where the known faults were |
 | Pass a clock, a source of randomness and a disk trait through every crate | A review counted about 50 clock reads of our own, and those in openraft, hyper and rustls would be missed |
-| turmoil, or madsim | By its design turmoil steps every host at a fixed tick, and the review noted that bandwidth would have to be added. madsim replaces Tokio and tonic in the whole build |
+| turmoil, or madsim | By its design turmoil steps every host at a fixed tick, and bandwidth would have to be added. madsim replaces Tokio and tonic in the whole build |
 | Define the C library's functions in the simulator's own program | Chosen. Clocks, randomness and syncs need no change in any crate. Only threads and sockets go through `veil-host` |
 
 Each process is an ordinary Tokio runtime. When it would wait, it calls our `epoll_wait` with the time to its next timer, which is

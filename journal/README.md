@@ -1,0 +1,104 @@
+# Journal
+
+Each entry records one design decision: the problem, the options, what failed and why one was chosen. Entries are never pruned, so
+an older one may describe code that has since been replaced. Its successor is then named here. The [manual](../README.md#documentation)
+describes the product as it is.
+
+*Measured* means that at least two options were built and timed or counted. *Partly* means that the chosen design was measured and the
+others were weighed on paper. *Reasoned* means that the choice was made by argument. Reviews are by language models, and are no audit.
+
+## Open
+
+## Protocol and proofs
+
+| Entry | Question | Decision | Basis | Successor |
+|---|---|---|---|---|
+| [schemes](schemes.md) | Which commitments, nullifiers and aggregation? | Hash commitments, an indexed tree and STARKs | Reasoned | |
+| [nullifier-is-the-key](nullifier-is-the-key.md) | What names a spent note? | A hash of its one-time key | Reasoned | |
+| [note-slots](note-slots.md) | How many balances does a note hold? | Eight | Measured | |
+| [private-circuit](private-circuit.md) | How are 4,000 legs proven in secret? | One hiding STARK | Partly | |
+| [nullifier-circuit](nullifier-circuit.md) | How are 4,000 insertions proven? | A second STARK, with no hiding | Partly | |
+| [proof-parameters](proof-parameters.md) | Which blow-up, queries and grinding? | The fewest bytes at 100 conjectured bits | Measured | |
+| [group-proofs](group-proofs.md) | How do proofs get shorter? | One proof for the queries of many batches | Measured | |
+
+## The ledger's rules
+
+| Entry | Question | Decision | Basis | Successor |
+|---|---|---|---|---|
+| [binding-receipts](binding-receipts.md) | How is a receipt judged, and lateness priced? | By the note tree, and by the block | Reasoned | |
+| [bounded-exits](bounded-exits.md) | How does an exit outrun signed orders? | Keys are revoked in advance | Reasoned | |
+| [governance](governance.md) | How does a running chain change? | A charter, under two of three keys | Reasoned | |
+| [stolen-keys](stolen-keys.md) | What can one stolen key cost? | A quarter of the bond, and never a fork | Reasoned | |
+
+## Receipts
+
+| Entry | Question | Decision | Basis | Successor |
+|---|---|---|---|---|
+| [sequencer](sequencer.md) | What must a receipt wait for? | Only the double-spend check and a quorum's sync | Partly | [core](core.md) |
+| [final-refusals](final-refusals.md) | How is a refusal made final? | The log records refused resends | Reasoned | |
+| [receipt-tail](receipt-tail.md) | Why did receipts stall? | Freed memory is kept, and snapshots are paced | Measured | |
+| [overload](overload.md) | How is excess load shed? | Early, and at all gateways together | Partly | [core](core.md) |
+| [core](core.md) | How is the path made fast and replayable? | One core thread, credit and parcels | Measured | |
+| [slow-links](slow-links.md) | How is a slow peer told from a dead one? | By the bytes that arrive | Partly | |
+| [client-memory](client-memory.md) | What may a client make a node hold? | A share, counted in one place | Reasoned | |
+
+## Building and settling
+
+| Entry | Question | Decision | Basis | Successor |
+|---|---|---|---|---|
+| [admission](admission.md) | When is a trade refused? | When measured rates would make it late | Partly | |
+| [builder](builder.md) | How are batches built faster? | In parallel, behind the receipt path | Measured | |
+| [settling-in-groups](settling-in-groups.md) | When does a group close? | When it is full, or would miss a block | Partly | |
+| [note-tree](note-tree.md) | How much of the note tree is kept? | Only the live notes' paths | Measured | |
+| [nullifier-store](nullifier-store.md) | Where do 200 million nullifiers live? | In paged files | Measured | [nullifiers-beyond-memory](nullifiers-beyond-memory.md) |
+| [nullifiers-beyond-memory](nullifiers-beyond-memory.md) | And a billion, in 8 GiB? | Sorted runs, a sweep and checkpoints | Measured | |
+
+## Replicas and the ledger node
+
+| Entry | Question | Decision | Basis | Successor |
+|---|---|---|---|---|
+| [replication](replication.md) | Which replicated log? | openraft | Partly | [log-and-failover](log-and-failover.md) |
+| [log-and-failover](log-and-failover.md) | How does a slow disk or a dead leader cost less? | A log of our own, and a quick takeover | Partly | |
+| [safe-rejoin](safe-rejoin.md) | How does an empty or old disk rejoin? | It catches up before it votes | Reasoned | |
+| [moving-replicas](moving-replicas.md) | How does a replica change its address? | The group tells its clients | Reasoned | |
+| [ledger](ledger.md) | How is the base ledger built? | Transactions in the log, and blocks as small entries | Partly | |
+| [moving-the-archive](moving-the-archive.md) | How does the archive outgrow a disk? | Old parts move, and leave holes | Reasoned | |
+
+## Wallets and exchanges
+
+| Entry | Question | Decision | Basis | Successor |
+|---|---|---|---|---|
+| [wallet](wallet.md) | How does one library serve bots and people? | A purse that runs ahead, and a directory that never undoes | Partly | |
+| [intents](intents.md) | How does a command take effect once? | It is saved as an intent first | Reasoned | |
+| [checked-input](checked-input.md) | How are typing mistakes caught? | Checksummed accounts, and a careful prompt | Reasoned | |
+| [recovery](recovery.md) | How does an owner find its notes? | By following its keys | Partly | [light-wallets](light-wallets.md) |
+| [light-wallets](light-wallets.md) | How does it do so without reading every trade? | From excerpts that it checks | Measured | |
+| [cheap-trades](cheap-trades.md) | What does a trade cost a wallet? | A faster curve library, and keys made ahead | Measured | |
+| [exchange](exchange.md) | How does one order fill many times? | It is a chain of signed links | Partly | [replicated-exchange](replicated-exchange.md) |
+| [replicated-exchange](replicated-exchange.md) | How does a book survive a lost disk? | It is replicated, as the sequencer is | Reasoned | |
+| [requotes](requotes.md) | How are requotes made cheap? | A price moves within what was signed | Partly | |
+| [desk](desk.md) | How does a bot quote 2,000 times a second? | Through a quoter beside the wallet | Partly | |
+
+## Operating, testing and measuring
+
+| Entry | Question | Decision | Basis | Successor |
+|---|---|---|---|---|
+| [monitoring](monitoring.md) | How is a cluster watched? | Metrics read at the scrape, and a page on each gateway | Partly | |
+| [true-status](true-status.md) | Who says that a batch was late? | The ledger | Reasoned | |
+| [crate-boundaries](crate-boundaries.md) | What does each program compile? | Clients leave out the prover | Reasoned | |
+| [fault-testing](fault-testing.md) | How are the promises checked under faults? | Real processes, and a record that is judged afterwards | Partly | |
+| [simulator](simulator.md) | How does a failure replay? | The real nodes run on virtual time | Reasoned | |
+| [load-tool](load-tool.md) | How does the load go on through refusals? | Doomed trades are undone at once | Measured | |
+| [baseline](baseline.md) | What did the first whole version do? | | Measured | |
+| [speed-on-one-machine](speed-on-one-machine.md) | Where does proving spend its time? | BLAKE3 in place of Keccak | Measured | |
+| [scale](scale.md) | What limited the first large runs? | The load tool, and then snapshots | Measured | |
+
+## Reviews
+
+| Entry | Covers |
+|---|---|
+| [soundness-review](soundness-review.md) | The protocol, the circuits and the first rules |
+| [safety-checks](safety-checks.md) | Vectors, forged batches and the search for leaks |
+| [library-review](library-review.md) | The nodes against their libraries |
+| [group-proofs-review](group-proofs-review.md) | The group proofs |
+| [rules-review](rules-review.md) | The second rules |

@@ -7,7 +7,6 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::transport::Channel;
@@ -17,9 +16,11 @@ use veil_rpc::{Failover, NodeUrl};
 use self::proto::GuideRequest;
 use crate::guide::Leaves;
 use crate::ledger::ProvenExcerpt;
+use crate::limits::BEAT;
+pub use crate::limits::MESSAGE_ITEMS_MAX;
 pub use crate::outcome::Outcome;
 use crate::query;
-use crate::relay::{Link, Relay, lend_link};
+use crate::relay::Relay;
 use crate::sequencer::SequencerStatus;
 
 /// The generated messages, client and server.
@@ -27,14 +28,8 @@ pub mod proto {
     tonic::include_proto!("veil.v1.gateway");
 }
 
-type Stub = proto::gateway_client::GatewayClient<Channel>;
+pub(crate) type Stub = proto::gateway_client::GatewayClient<Channel>;
 
-/// The most actions, nullifiers or commitments in one request.
-pub const MESSAGE_ITEMS_MAX: usize = 512;
-
-const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
-const DIAL_PAUSE: Duration = Duration::from_millis(20);
-const RESEND_PAUSE: Duration = Duration::from_millis(100);
 const QUERY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What used a nullifier up.
@@ -76,7 +71,7 @@ impl Future for Pending {
 }
 
 /// One ordered stream to a cluster's gateways, shared by its clones. It uses the first gateway that
-/// works, and moves to the next when that one fails.
+/// works, and moves to the next when that one fails or hangs.
 ///
 /// The client knows no keys: check receipts with [`Receipt::is_signed`].
 #[derive(Clone)]
@@ -89,9 +84,7 @@ impl GatewayClient {
     /// Starts connecting. Must be called inside a Tokio runtime.
     pub fn new(urls: &[NodeUrl]) -> Result<Self, veil_rpc::Error> {
         let gateways = Failover::new(urls, None, Stub::new)?;
-        let (relay, links) = Relay::start();
-        tokio::spawn(keep_linked(gateways.clone(), links));
-        Ok(Self { gateways, relay })
+        Ok(Self { relay: Relay::start(gateways.clone()), gateways })
     }
 
     /// Sends an action that has never been sent before, behind all those sent so far. Never blocks.
@@ -169,26 +162,10 @@ impl GatewayClient {
                 match outcome {
                     Outcome::Receipted(receipt) => return Ok(receipt),
                     Outcome::Refused(refusal) => return Err(refusal),
-                    Outcome::Unknown => sleep(RESEND_PAUSE).await,
+                    Outcome::Unknown => sleep(BEAT).await,
                 }
                 outcome = relay.send(action.clone(), true).await;
             }
         }))
-    }
-}
-
-async fn keep_linked(gateways: Failover<Stub>, links: mpsc::Sender<Link>) {
-    while !links.is_closed() {
-        let (position, mut gateway) = gateways.current();
-        let used = lend_link(&links, |requests| async move {
-            let opened = timeout(DIAL_TIMEOUT, gateway.submit(requests)).await;
-            let answers = opened.map_err(|_| Status::deadline_exceeded("no reply"))??;
-            Ok(answers.into_inner())
-        });
-        if let Err(status) = used.await {
-            tracing::debug!(position, "cannot submit to a gateway: {}", status.message());
-        }
-        gateways.failed(position);
-        sleep(DIAL_PAUSE).await;
     }
 }

@@ -9,6 +9,7 @@ pub mod gateways;
 mod genesis;
 pub mod guide;
 pub mod ledger;
+pub mod limits;
 mod outcome;
 pub mod overview;
 mod query;

@@ -1,12 +1,9 @@
 //! The three things that can be known of a submitted action.
 
-use std::time::Duration;
-
 use veil_protocol::{DecodeError, Encoded, Receipt, Refusal, Unavailable};
 
 use crate::gateway::proto::{ActionAnswer, action_answer};
-
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+use crate::limits::OVERLOAD_MEMORY;
 
 /// What became of an action.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -23,7 +20,7 @@ impl Outcome {
     /// The answer for an action that is not passed on. Only a first copy can be refused like that,
     /// because an earlier copy of a resend may still reach the log.
     pub fn turned_away(cause: Unavailable, resend: bool) -> Self {
-        if resend { Self::Unknown } else { Self::Refused(cause.retry_after(RETRY_AFTER)) }
+        if resend { Self::Unknown } else { Self::Refused(cause.retry_after(OVERLOAD_MEMORY)) }
     }
 }
 

@@ -34,21 +34,9 @@ pub type Stub = proto::sequencer_client::SequencerClient<Channel>;
 
 /// The header in which a leader names its epoch when it takes a gateway's stream. Epochs only grow.
 pub const EPOCH_HEADER: &str = "veil-epoch";
-/// The most actions in one parcel.
-pub const PARCEL_ACTIONS_MAX: usize = 64;
 
-const GATHERED_SHARE: usize = 8;
-const SMALL_SHARE: usize = 3;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const QUERY_PATIENCE: Duration = Duration::from_secs(2);
-
-/// How many actions to gather for one parcel or log entry, while `in_flight` are ahead of them.
-///
-/// A message costs as much as several actions. With this rule messages grow with the load, no timer
-/// is needed, and under load gathering adds an eighth to the wait at most.
-pub fn worth_sending(in_flight: usize) -> usize {
-    (in_flight / GATHERED_SHARE).max(in_flight.isqrt() * SMALL_SHARE / 4).max(1)
-}
 
 /// What the leader tells gateways to check actions under.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,23 +2,22 @@
 //!
 //! They are only a short cut. A follower that misses a parcel gets its actions from the leader.
 
-use std::time::Duration;
-
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_stream::wrappers::ReceiverStream;
-use veil_api::sequencer::proto::Contents;
+use veil_api::limits::{CREDIT_MAX, DIAL_PAUSE, PARCEL_ACTIONS_MAX};
+use veil_api::sequencer::proto::{Contents, ParcelCopy};
 use veil_api::sequencer::{SequencerClient, Stub};
 
 /// Twice the widest credit, in full parcels. A follower that is further behind is passed over.
-const QUEUED_PARCELS: usize = 256;
-const DIAL_PAUSE: Duration = Duration::from_millis(100);
+const QUEUED_PARCELS: usize = 2 * CREDIT_MAX / PARCEL_ACTIONS_MAX;
 
-type Line = Option<mpsc::Sender<Contents>>;
+type Line = Option<mpsc::Sender<ParcelCopy>>;
 
 pub struct Broadcast {
     /// One for each replica.
     lines: Vec<watch::Receiver<Line>>,
+    sent: usize,
     _dialling: JoinSet<()>,
 }
 
@@ -30,17 +29,19 @@ impl Broadcast {
             _dialling.spawn(keep_open(replica.clone(), opened));
             line
         });
-        Self { lines: lines.collect(), _dialling }
+        Self { lines: lines.collect(), sent: 0, _dialling }
     }
 
-    /// Sends `contents` to every replica but `leader`, and marks them if any has taken them.
-    pub fn send(&self, contents: &mut Contents, leader: usize) {
+    /// Sends `contents` to every replica but `leader`, and marks them if any has taken them. Those
+    /// take turns at checking the signatures.
+    pub fn send(&mut self, contents: &mut Contents, leader: usize) {
         let followers = self.lines.iter().enumerate().filter(|(member, _)| *member != leader);
-        for (_, line) in followers {
-            if let Some(Ok(room)) = line.borrow().as_ref().map(mpsc::Sender::try_reserve) {
-                contents.broadcast = true;
-                room.send(contents.clone());
-            }
+        let open = followers.filter_map(|(_, line)| line.borrow().clone());
+        let rooms = Vec::from_iter(open.filter_map(|line| line.try_reserve_owned().ok()));
+        (contents.broadcast, self.sent) = (!rooms.is_empty(), self.sent + 1);
+        let turn = self.sent.checked_rem(rooms.len());
+        for (place, room) in rooms.into_iter().enumerate() {
+            room.send(ParcelCopy { contents: Some(contents.clone()), vouch: turn == Some(place) });
         }
     }
 }
@@ -53,6 +54,6 @@ async fn keep_open(mut replica: Stub, opened: watch::Sender<Line>) {
             let _ = end.get_mut().message().await;
             opened.send_replace(None);
         }
-        tokio::time::sleep(DIAL_PAUSE).await;
+        tokio::time::sleep(5 * DIAL_PAUSE).await;
     }
 }

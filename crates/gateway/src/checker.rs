@@ -95,7 +95,7 @@ fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parce
         let request = Request { index, resend: arrival.resend, until: action.until(), decline };
         requests.push(Some((request, arrival.reply_to)));
     }
-    Parcel { contents, requests, checked_at: Instant::now() }
+    Parcel { contents, requests, since: Instant::now() }
 }
 
 #[cfg(test)]

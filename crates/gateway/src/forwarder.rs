@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -10,21 +10,21 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
+use veil_api::limits::{BEAT, OUTAGE, PARCEL_ACTIONS_MAX, worth_sending};
 use veil_api::sequencer::proto::Answers;
-use veil_api::sequencer::{LeaderTerms, PARCEL_ACTIONS_MAX, SequencerClient, worth_sending};
+use veil_api::sequencer::{LeaderTerms, SequencerClient};
 use veil_host::Workers;
 use veil_monitor::Stage;
 use veil_protocol::{Encoded, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
+use crate::credit::Credit;
 use crate::link::{Link, stand_by};
 use crate::outstanding::{Outstanding, Parcel};
-use crate::waiting_line::{PATIENCE, WaitingLine};
+use crate::waiting_line::WaitingLine;
 
 const TICK: Duration = Duration::from_millis(5);
-/// A leader that owes answers and says nothing for this long is dialled again.
-const SILENCE: Duration = Duration::from_secs(10);
 /// Signatures are cheaper to check together, so fewer than this are not split between cores.
 const SPLIT_ACTIONS_MIN: usize = 4;
 
@@ -42,6 +42,8 @@ pub struct Forwarder {
     checking: FuturesOrdered<BoxFuture<'static, (usize, Instant, Vec<Parcel>)>>,
     being_checked: usize,
     outstanding: Outstanding,
+    /// It outlives links, because a new one knows nothing of what the last left in the log.
+    credit: Credit,
     link: Option<Link>,
     link_changed_at: Instant,
     /// True while no leader has been reachable for longer than an election takes, or a key is missing.
@@ -60,6 +62,7 @@ impl Forwarder {
             checking: FuturesOrdered::new(),
             being_checked: 0,
             outstanding: Outstanding::default(),
+            credit: Credit::new(now),
             link: None,
             link_changed_at: now,
             outage,
@@ -75,7 +78,7 @@ impl Forwarder {
         let members = 0..sequencer.replicas().nodes().len();
         let _standing_by: JoinSet<_> =
             members.map(|member| stand_by(sequencer.clone(), member, links.clone())).collect();
-        let broadcast = Broadcast::start(&sequencer);
+        let mut broadcast = Broadcast::start(&sequencer);
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -98,28 +101,29 @@ impl Forwarder {
                 Ok(()) = self.key.changed() => self.renew_checker(),
                 _ = ticks.tick() => self.sweep(),
             }
-            self.send(&broadcast);
-            self.start_checks();
+            let now = Instant::now();
+            let credit = self.credit.actions(now);
+            self.send(&mut broadcast, credit, now);
+            self.start_checks(credit, now);
         }
     }
 
     fn line_up(&mut self, arrivals: Arrivals) {
         let now = Instant::now();
-        for arrival in
-            arrivals.into_iter().filter_map(|arrival| self.waiting_line.join(arrival, now))
-        {
+        let join = |it: Arrival| self.waiting_line.join(it.resend, it, now);
+        for arrival in arrivals.into_iter().filter_map(join) {
             arrival.reply_to.turn_away(Unavailable::Overloaded, arrival.resend);
         }
     }
 
     /// An action takes its credit before it is checked, so none is checked only to be refused.
-    fn start_checks(&mut self) {
+    fn start_checks(&mut self, credit: usize, now: Instant) {
         let (Some(link), Some(checker)) = (&self.link, &self.checker) else { return };
         let cores = self.workers.cores();
         // More jobs than cores, because a finished one waits for those before it.
-        while self.checking.len() < cores + cores.div_ceil(2) {
+        while self.checking.len() < cores + cores.div_ceil(2) && !self.outstanding.has_unsent() {
             let in_flight = link.in_flight() + self.being_checked;
-            let available = self.waiting_line.len().min(link.window().saturating_sub(in_flight));
+            let available = self.waiting_line.len().min(credit.saturating_sub(in_flight));
             let gathered = worth_sending(in_flight).min(PARCEL_ACTIONS_MAX);
             if available < gathered {
                 return;
@@ -127,7 +131,6 @@ impl Forwarder {
             let share = available.div_ceil(cores).max(gathered).max(SPLIT_ACTIONS_MIN);
             let count = share.min(available).min(PARCEL_ACTIONS_MAX);
             let (arrivals, checker) = (self.waiting_line.admit(count), checker.clone());
-            let now = Instant::now();
             arrivals.iter().for_each(|it| Stage::Line.record(now - it.reply_to.arrived, 1));
             let job = self.workers.run(move || (count, now, checker.check(arrivals)));
             self.checking.push_back(job.boxed());
@@ -135,9 +138,11 @@ impl Forwarder {
         }
     }
 
-    fn send(&mut self, broadcast: &Broadcast) {
-        if let Some(link) = &mut self.link {
-            self.outstanding.send().for_each(|parcel| link.send(parcel, broadcast));
+    fn send(&mut self, broadcast: &mut Broadcast, credit: usize, now: Instant) {
+        while let Some(link) = self.link.as_mut().filter(|link| link.in_flight() < credit)
+            && let Some(parcel) = self.outstanding.send_next(now)
+        {
+            link.send(parcel, broadcast, now);
         }
     }
 
@@ -147,8 +152,10 @@ impl Forwarder {
             self.terms = terms.ok();
             self.renew_checker();
         }
-        answers.into_iter().for_each(|answer| self.outstanding.deliver(answer));
-        self.turn_away(Unavailable::Overloaded, Instant::now());
+        let now = Instant::now();
+        for took in answers.into_iter().filter_map(|it| self.outstanding.deliver(it, now)) {
+            self.credit.answered(took, now);
+        }
     }
 
     /// Without the key, a gateway would refuse good offers for ever.
@@ -168,16 +175,7 @@ impl Forwarder {
     /// for the fate of a later one.
     fn set_link(&mut self, link: Option<Link>) {
         (self.link, self.link_changed_at) = (link, Instant::now());
-        self.waiting_line.excuse(self.link_changed_at);
         self.outstanding.rewind();
-    }
-
-    fn turn_away(&mut self, cause: Unavailable, now: Instant) {
-        for arrival in
-            self.waiting_line.turn_away(self.link.as_ref().map_or(0, |link| link.beat), now)
-        {
-            arrival.reply_to.turn_away(cause, arrival.resend);
-        }
     }
 
     fn sweep(&mut self) {
@@ -186,21 +184,23 @@ impl Forwarder {
             Some(link) => link.silent_for(now),
             None => now - self.link_changed_at,
         };
-        let is_cut_off = self.link.is_none() || silent_for > PATIENCE * 3 / 4;
+        let is_cut_off = self.link.is_none() || silent_for > OUTAGE * 3 / 4;
         let cause = if is_cut_off { Unavailable::NoQuorum } else { Unavailable::Overloaded };
         let lacks_key = self.terms.is_some() && self.checker.is_none();
-        let outage = lacks_key || (self.link.is_none() && silent_for > PATIENCE);
+        let outage = lacks_key || (self.link.is_none() && silent_for > OUTAGE);
         if outage {
             // It ends the streams, and what was left in line would come back as resends.
             let line = self.waiting_line.admit(self.waiting_line.len());
             line.into_iter().for_each(|it| it.reply_to.turn_away(cause, it.resend));
         }
-        self.turn_away(cause, now);
+        // Every gateway's clock gives the same beat.
+        let beat =
+            SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() / BEAT.as_millis());
+        for arrival in self.waiting_line.turn_away(beat, now) {
+            arrival.reply_to.turn_away(cause, arrival.resend);
+        }
         self.outstanding.give_up(now, cause);
         self.outage.send_if_modified(|before| std::mem::replace(before, outage) != outage);
-        if self.link.is_some() && silent_for > SILENCE {
-            self.set_link(None);
-        }
     }
 }
 

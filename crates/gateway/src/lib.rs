@@ -11,6 +11,7 @@
 mod broadcast;
 mod checker;
 mod config;
+mod credit;
 mod forwarder;
 mod guide;
 mod link;

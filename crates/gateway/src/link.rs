@@ -5,82 +5,57 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
+use veil_api::limits::DIAL_PAUSE;
 use veil_api::sequencer::proto::{Answers, Parcel};
 use veil_api::sequencer::{EPOCH_HEADER, SequencerClient};
 
 use crate::broadcast::Broadcast;
 
-const DIAL_PAUSE: Duration = Duration::from_millis(25);
-/// What may be in flight on a link that has shown nothing yet: about a second of 0.25 Mbit/s.
-const UNPROVEN_WINDOW: usize = 32;
-/// Beyond that, twice what it has cleared in about this time.
-const PROOF_TIME: Duration = Duration::from_millis(250);
-
-/// One open call to a leader, with the credit that it has granted.
+/// One open call to a leader.
 pub struct Link {
     pub epoch: u64,
-    pub beat: u32,
     member: usize,
-    opened_at: Instant,
     wants_broadcast: bool,
-    /// When it last answered, or owed nothing.
+    /// When it last spoke, or owed nothing.
     heard_at: Instant,
-    /// Bounded by the credit, and by what was outstanding when it opened.
+    /// Bounded by the credit.
     outbound: mpsc::UnboundedSender<Parcel>,
     inbound: Streaming<Answers>,
-    sent: u64,
-    cleared: u64,
-    /// As of `heard_at`, each counting for less as it gets older.
-    cleared_lately: f64,
-    window: usize,
+    unanswered: usize,
+    set_aside: usize,
     _in_use: oneshot::Sender<()>,
 }
 
 impl Link {
     /// The actions that take up credit.
     pub fn in_flight(&self) -> usize {
-        self.sent.saturating_sub(self.cleared) as usize
-    }
-
-    /// The leader's credit, as far as the link has been seen to carry it. The leader learns that a link
-    /// is slow only when what was sent has crossed it.
-    pub fn window(&self) -> usize {
-        self.window.min(UNPROVEN_WINDOW + 2 * self.cleared_lately as usize)
+        self.unanswered.saturating_sub(self.set_aside)
     }
 
     /// For how long the leader has owed answers and said nothing.
     pub fn silent_for(&self, now: Instant) -> Duration {
-        if self.in_flight() > 0 { now - self.heard_at } else { Duration::ZERO }
+        if self.unanswered > 0 { now - self.heard_at } else { Duration::ZERO }
     }
 
-    pub fn send(&mut self, mut parcel: Parcel, broadcast: &Broadcast) {
-        let now = Instant::now();
-        if self.in_flight() == 0 {
-            self.hear(now);
+    pub fn send(&mut self, mut parcel: Parcel, broadcast: &mut Broadcast, now: Instant) {
+        if self.unanswered == 0 {
+            self.heard_at = now;
         }
         if let Some(contents) = parcel.contents.as_mut().filter(|_| self.wants_broadcast) {
             broadcast.send(contents, self.member);
         }
-        parcel.sent_us = (now - self.opened_at).as_micros() as u64;
-        self.sent += parcel.requests.len() as u64;
+        self.unanswered += parcel.requests.len();
         // A broken call also ends the answers, and is dealt with there.
         let _ = self.outbound.send(parcel);
     }
 
     /// `None` once the call has ended.
     pub async fn receive(&mut self) -> Option<Answers> {
-        let answers = self.inbound.message().await.ok()??;
-        self.hear(Instant::now());
-        self.cleared_lately += answers.cleared.saturating_sub(self.cleared) as f64;
-        (self.cleared, self.window) = (answers.cleared, answers.window as usize);
-        self.beat = answers.beat;
-        self.wants_broadcast = answers.wants_broadcast;
-        Some(answers)
-    }
-
-    fn hear(&mut self, now: Instant) {
-        let elapsed = now - std::mem::replace(&mut self.heard_at, now);
-        self.cleared_lately *= (-elapsed.div_duration_f64(PROOF_TIME)).exp();
+        let message = self.inbound.message().await.ok()??;
+        self.unanswered = self.unanswered.saturating_sub(message.answers.len());
+        (self.heard_at, self.set_aside) = (Instant::now(), message.set_aside as usize);
+        self.wants_broadcast = message.wants_broadcast;
+        Some(message)
     }
 }
 
@@ -113,17 +88,13 @@ async fn lend(
     let (_in_use, finished) = oneshot::channel();
     let link = Link {
         epoch,
-        beat: 0,
         member,
-        opened_at: heard_at,
         wants_broadcast: false,
         heard_at,
         outbound,
         inbound,
-        sent: 0,
-        cleared: 0,
-        cleared_lately: 0.0,
-        window: 0,
+        unanswered: 0,
+        set_aside: 0,
         _in_use,
     };
     if links.send(link).await.is_ok() {

@@ -4,20 +4,19 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use veil_api::gateway::proto::ActionAnswer;
+use veil_api::limits::ANSWER_TIME_MAX;
 use veil_api::sequencer::proto::{self, Contents, Request};
 use veil_monitor::Stage;
 use veil_protocol::Unavailable;
 
 use crate::reply::ReplyTo;
 
-/// Every action is answered within this time, if only with "unknown".
-const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
-
 pub struct Parcel {
     pub contents: Contents,
     /// One for each action, until it is answered.
     pub requests: Vec<Option<(Request, ReplyTo)>>,
-    pub checked_at: Instant,
+    /// When it was checked, and then when it was last sent.
+    pub since: Instant,
 }
 
 /// By the id of each parcel's first action, and so in order.
@@ -41,42 +40,38 @@ impl Outstanding {
         self.unsent_from = 0;
     }
 
-    /// The messages for all that is unsent. From now on each of their actions is a resend.
-    pub fn send(&mut self) -> impl Iterator<Item = proto::Parcel> {
-        let from = std::mem::replace(&mut self.unsent_from, self.next_id);
-        self.parcels.range_mut(from..).map(|(&first_id, parcel)| {
-            let send = |(request, _): &mut (Request, _)| {
-                std::mem::replace(request, Request { resend: true, ..request.clone() })
-            };
-            let requests = parcel.requests.iter_mut().flatten().map(send).collect();
-            proto::Parcel {
-                contents: Some(parcel.contents.clone()),
-                first_id,
-                requests,
-                sent_us: 0,
-            }
-        })
+    pub fn has_unsent(&self) -> bool {
+        self.parcels.last_key_value().is_some_and(|(first_id, _)| *first_id >= self.unsent_from)
     }
 
-    /// Passes the leader's answer on to the client.
-    pub fn deliver(&mut self, answer: ActionAnswer) {
-        let Some((&first_id, parcel)) = self.parcels.range_mut(..=answer.id).next_back() else {
-            return;
+    /// The message for the first unsent parcel. From now on each of its actions is a resend.
+    pub fn send_next(&mut self, now: Instant) -> Option<proto::Parcel> {
+        let (&first_id, parcel) = self.parcels.range_mut(self.unsent_from..).next()?;
+        (self.unsent_from, parcel.since) = (first_id + 1, now);
+        let send = |(request, _): &mut (Request, _)| {
+            std::mem::replace(request, Request { resend: true, ..request.clone() })
         };
-        let request = parcel.requests.get_mut((answer.id - first_id) as usize);
-        if let Some((_, reply_to)) = request.and_then(Option::take) {
-            reply_to.pass_on(answer.outcome);
-        }
+        let requests = parcel.requests.iter_mut().flatten().map(send).collect();
+        Some(proto::Parcel { contents: Some(parcel.contents.clone()), first_id, requests })
+    }
+
+    /// Passes the leader's answer on to the client, and returns how long the leader took.
+    pub fn deliver(&mut self, answer: ActionAnswer, now: Instant) -> Option<Duration> {
+        let (&first_id, parcel) = self.parcels.range_mut(..=answer.id).next_back()?;
+        let (_, reply_to) = parcel.requests.get_mut((answer.id - first_id) as usize)?.take()?;
+        reply_to.pass_on(answer.outcome);
+        let took = now - parcel.since;
+        Stage::Leader.record(took, 1);
         // Answers mostly come in order, so this rarely looks far.
         if parcel.requests.iter().rev().all(Option::is_none) {
-            Stage::Leader.record_since(parcel.checked_at, parcel.requests.len());
             self.parcels.remove(&first_id);
         }
+        Some(took)
     }
 
     /// Turns away the actions that have waited for too long.
     pub fn give_up(&mut self, now: Instant, cause: Unavailable) {
-        let is_late = |(_, reply_to): &(Request, ReplyTo)| now > reply_to.arrived + GIVE_UP_AFTER;
+        let is_late = |(_, reply_to): &(Request, ReplyTo)| now > reply_to.arrived + ANSWER_TIME_MAX;
         while let Some(oldest) = self.parcels.first_entry()
             && oldest.get().requests.iter().flatten().any(is_late)
         {

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
 use tonic::{Status, Streaming};
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateway::proto::{SubmitReply, SubmitRequest, SubmittedAction};
+use veil_api::limits::PULSE;
 use veil_protocol::{Encoded, Submission, Unavailable};
 use veil_rpc::{Client, Unsent};
 
@@ -35,7 +37,8 @@ impl Session {
     ) -> Result<(), Status> {
         let (to_self, mut answered) = mpsc::unbounded_channel();
         let (mut open, mut unanswered, mut answers) = (true, 0, Vec::new());
-        let mut outbox = VecDeque::new();
+        let (mut outbox, mut pulses) = (VecDeque::new(), interval(PULSE));
+        pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while open || unanswered > 0 || !outbox.is_empty() {
             // In this order, so that answers can pile up only in the outbox, where they are counted.
             tokio::select! {
@@ -53,8 +56,14 @@ impl Session {
                     self.tally.count(&answers, Instant::now());
                     outbox.extend(answers.drain(..).map(|(answer, _)| answer));
                 }
+                _ = pulses.tick(), if unanswered > 0 && outbox.is_empty() => {
+                    let _ = replies.try_send(Ok(SubmitReply::default()));
+                }
                 request = requests.message(), if open => match request? {
                     Some(SubmitRequest { actions }) => {
+                        if unanswered == 0 {
+                            pulses.reset();
+                        }
                         unanswered += actions.len();
                         self.take(actions, &to_self).await?;
                     }

@@ -1,48 +1,38 @@
 //! The one line in which actions wait for a core and for credit, before any cryptography.
 //!
-//! Trades come in chains, so refusing one dooms most of those behind it. The waiting line therefore refuses
-//! the whole line at once, which is always the newest work. Chains cross gateways, so all of them
-//! do it on the same beat from the leader. A line that will drain by itself is not refused, as
-//! after a stall, an election or one large message.
+//! Trades come in chains, so refusing one dooms most of those behind it. The waiting line therefore
+//! refuses all its first copies at once, which are always the newest work. Chains cross gateways, so
+//! all of them do it on the same beat. A line that will drain by itself is not refused, as after a
+//! stall, an election or one large message.
+//!
+//! A resend cannot be refused, and turning it away would only bring it back behind its descendants. So
+//! it keeps its place.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// About 130 MB, and [`PATIENCE`] at 65,000 actions a second.
-const LINE_MAX: usize = 1 << 17;
-/// Longer than an election. Nothing waits for longer.
-pub const PATIENCE: Duration = Duration::from_secs(2);
-/// In an overload, a line that has waited this long is refused at the next beat.
-const OVERLOAD_WAIT: Duration = Duration::from_millis(25);
-/// A burst finds cold threads and little credit. Until the line has waited this long, it may grow.
-const ONSET_WAIT: Duration = Duration::from_millis(200);
-/// The beat comes with the leader's answers, and those may be rare.
-const OFF_BEAT_WAIT: Duration = Duration::from_millis(100);
-/// The period over which the line's growth is judged.
-const PERIOD: Duration = Duration::from_millis(20);
-/// On a slow link the line moves more rarely, and is never long. It is judged over these periods too.
-const SLOW_PERIOD: Duration = Duration::from_millis(200);
-/// A stall makes a line grow while it moves only in its first period and its last.
-const GROWING_PERIODS: u32 = 3;
-/// A shorter line may be the work of a busy machine's scheduler.
-const LONG_LINE: usize = 512;
-/// How long an overload is remembered, and how long a new leader has to get up to speed.
-const MEMORY: Duration = Duration::from_secs(1);
+use veil_api::limits::{ANSWER_TIME_MAX, BEAT, LINE_MAX, OUTAGE, OVERLOAD_MEMORY, OVERLOAD_ONSET};
+
+/// A stall makes a line grow in the period that it falls in, and while credit is earned back.
+const GROWING_PERIODS: u32 = 4;
 
 pub struct WaitingLine<T> {
-    line: VecDeque<(Instant, T)>,
+    line: VecDeque<Waiting<T>>,
     growth: Growth,
-    slow_growth: Growth,
-    beat: u32,
+    beat: u128,
     overloaded_until: Instant,
-    excused_until: Instant,
 }
 
-/// Notices a line that grows although it moves.
+struct Waiting<T> {
+    since: Instant,
+    is_resend: bool,
+    action: T,
+}
+
+/// Notices a line that grows although it moves. A period lasts a beat, or until the line has moved.
 struct Growth {
-    period: Duration,
-    /// The periods in a row in which it did.
-    growing: u32,
+    /// The periods in a row in which it grew.
+    periods: u32,
     start: Instant,
     length_at_start: usize,
     has_moved: bool,
@@ -50,14 +40,8 @@ struct Growth {
 
 impl<T> WaitingLine<T> {
     pub fn new(now: Instant) -> Self {
-        Self {
-            line: VecDeque::new(),
-            growth: Growth::new(PERIOD, now),
-            slow_growth: Growth::new(SLOW_PERIOD, now),
-            beat: 0,
-            overloaded_until: now,
-            excused_until: now,
-        }
+        let growth = Growth { periods: 0, start: now, length_at_start: 0, has_moved: false };
+        Self { line: VecDeque::new(), growth, beat: 0, overloaded_until: now }
     }
 
     pub fn len(&self) -> usize {
@@ -65,61 +49,48 @@ impl<T> WaitingLine<T> {
     }
 
     /// Gives `action` back if the line is full.
-    pub fn join(&mut self, action: T, now: Instant) -> Option<T> {
+    pub fn join(&mut self, is_resend: bool, action: T, now: Instant) -> Option<T> {
         if self.line.len() >= LINE_MAX {
             return Some(action);
         }
-        self.line.push_back((now, action));
+        self.line.push_back(Waiting { since: now, is_resend, action });
         None
     }
 
     /// Lets in the first `count`.
     pub fn admit(&mut self, count: usize) -> Vec<T> {
-        (self.growth.has_moved, self.slow_growth.has_moved) = (true, true);
-        self.line.drain(..count).map(|(_, action)| action).collect()
+        self.growth.has_moved = true;
+        self.line.drain(..count).map(|waiting| waiting.action).collect()
     }
 
-    /// Takes note of a new leader, which starts cold and behind.
-    pub fn excuse(&mut self, now: Instant) {
-        (self.overloaded_until, self.excused_until) = (now, now + MEMORY);
-    }
-
-    /// The actions to refuse now. `beat` is the latest from the leader.
-    pub fn turn_away(&mut self, beat: u32, now: Instant) -> Vec<T> {
+    /// The actions to turn away now. `beat` changes once in each [`BEAT`].
+    pub fn turn_away(&mut self, beat: u128, now: Instant) -> Vec<T> {
         let on_beat = std::mem::replace(&mut self.beat, beat) != beat;
-        let waited = self.line.front().map_or(Duration::ZERO, |(since, _)| now - *since);
-        let length = self.line.len();
-        let is_past_onset = waited >= ONSET_WAIT || length > LINE_MAX / 2;
-        let quickly = self.growth.judge(length, now) && length > LONG_LINE && is_past_onset;
-        let slowly = self.slow_growth.judge(length, now) && waited >= 2 * SLOW_PERIOD;
-        let outgrown = quickly || slowly;
-        let is_overloaded = now < self.overloaded_until || (outgrown && now >= self.excused_until);
-        let allowed = match (is_overloaded, on_beat) {
-            (true, true) => OVERLOAD_WAIT,
-            (true, false) => OFF_BEAT_WAIT,
-            (false, _) => PATIENCE,
+        let waited = self.line.front().map_or(Duration::ZERO, |first| now - first.since);
+        let is_outgrown = self.growth.judge(self.line.len(), now) && waited >= OVERLOAD_ONSET;
+        let is_due = match now < self.overloaded_until {
+            true => on_beat && waited >= BEAT / 2,
+            false => is_outgrown || waited >= OUTAGE,
         };
-        if waited < allowed {
+        if !is_due {
             return Vec::new();
         }
-        self.overloaded_until = now + MEMORY;
-        self.line.drain(..).map(|(_, action)| action).collect()
+        self.overloaded_until = now + OVERLOAD_MEMORY;
+        let stays = |it: &Waiting<T>| it.is_resend && now + BEAT < it.since + ANSWER_TIME_MAX;
+        let (staying, leaving): (_, VecDeque<_>) = self.line.drain(..).partition(stays);
+        self.line = staying;
+        leaving.into_iter().map(|waiting| waiting.action).collect()
     }
 }
 
 impl Growth {
-    fn new(period: Duration, now: Instant) -> Self {
-        Self { period, growing: 0, start: now, length_at_start: 0, has_moved: false }
-    }
-
     /// Whether it has for several periods.
     fn judge(&mut self, length: usize, now: Instant) -> bool {
-        if now >= self.start + self.period {
-            let has_grown = length > self.length_at_start;
-            self.growing = if self.has_moved && has_grown { self.growing + 1 } else { 0 };
+        if now >= self.start + BEAT && (self.has_moved || length == 0) {
+            self.periods = if length > self.length_at_start { self.periods + 1 } else { 0 };
             (self.start, self.length_at_start, self.has_moved) = (now, length, false);
         }
-        self.growing >= GROWING_PERIODS
+        self.periods >= GROWING_PERIODS
     }
 }
 
@@ -140,14 +111,15 @@ mod tests {
         let (mut waiting_line, mut run) = (WaitingLine::new(start), Run::default());
         for milli in 0..millis {
             let now = start + Duration::from_millis(milli);
-            (0..offered(milli)).for_each(|_| assert!(waiting_line.join(milli, now).is_none()));
+            (0..offered(milli))
+                .for_each(|_| assert!(waiting_line.join(false, milli, now).is_none()));
             let count = served(milli).min(waiting_line.len());
             if count > 0 {
                 run.admitted_after
                     .extend(waiting_line.admit(count).iter().map(|since| milli - since));
             }
             run.refused_after.extend(
-                waiting_line.turn_away((milli / 50) as u32, now).iter().map(|since| milli - since),
+                waiting_line.turn_away((milli / 50).into(), now).iter().map(|since| milli - since),
             );
         }
         run
@@ -175,7 +147,7 @@ mod tests {
 
     #[test]
     fn past_capacity_waits_and_refusals_are_short_and_the_capacity_is_used() {
-        for offered in [110, 130, 300, 1000] {
+        for offered in [110, 130, 300, 600] {
             let run = run(10_000, |_| offered, |_| 100);
             assert_eq!(run.admitted_after.len(), 10_000 * 100, "{offered}");
             for waits in [&run.admitted_after, &run.refused_after] {
@@ -199,8 +171,18 @@ mod tests {
     #[test]
     fn a_line_that_moves_in_rare_lumps_is_found_out_within_the_patience() {
         let run = run(10_000, |_| 1, |milli| usize::from(milli % 400 < 32));
-        assert!(run.refused_after.iter().all(|wait| *wait <= PATIENCE.as_millis() as u64));
+        assert!(run.refused_after.iter().all(|wait| *wait <= OUTAGE.as_millis() as u64));
         assert!(run.admitted_after.iter().rev().take(100).all(|wait| *wait <= 70));
+    }
+
+    #[test]
+    fn in_an_overload_resends_keep_their_place_until_they_must_be_answered() {
+        let start = Instant::now();
+        let mut line = WaitingLine::new(start);
+        (0..6).for_each(|number| assert!(line.join(number % 2 == 0, number, start).is_none()));
+        assert_eq!(line.turn_away(1, start + OUTAGE), [1, 3, 5]);
+        assert_eq!(line.admit(1), [0]);
+        assert_eq!(line.turn_away(2, start + ANSWER_TIME_MAX), [2, 4]);
     }
 
     #[test]

@@ -20,7 +20,7 @@ pub enum Stage {
     Line,
     /// At a gateway: unsealing and checking, with the wait for earlier parcels.
     FirstCheck,
-    /// At a gateway: from sending a parcel to its last answer. It holds all the stages below.
+    /// At a gateway: from sending an action to its answer. It holds all the stages below.
     Leader,
     /// Executing a parcel and checking its signatures, with the wait for earlier parcels.
     SecondCheck,

@@ -60,8 +60,8 @@ pub trait StateMachine: Send + 'static {
 /// Shortens commands on their way to members that already have most of their bytes. Every log
 /// still holds whole commands, so what an acknowledgement means does not change.
 pub trait EntryShortener: Send + Sync {
-    /// On the leader: the short form of `command`, or `None` to send it whole.
-    fn shorten(&self, command: &Bytes) -> Option<Bytes>;
+    /// On the leader: the short form of `command` for `member`, or `None` to send it whole.
+    fn shorten(&self, command: &Bytes, member: usize) -> Option<Bytes>;
 
     /// On a follower: a command with the same effect as the one that was shortened. After `None`,
     /// the leader sends this member whole commands for a while.

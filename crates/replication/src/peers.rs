@@ -31,7 +31,7 @@ pub(crate) struct Peer {
     pub lacked_bytes: AtomicU64,
     /// The last entry of the snapshot that it is being sent, or zero.
     pub needs_log_after: AtomicU64,
-    member: usize,
+    pub member: usize,
     roster: Arc<Roster>,
     hedge_after: Duration,
     fed_until: Mutex<Option<Instant>>,

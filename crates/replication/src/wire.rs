@@ -68,11 +68,13 @@ enum Sent {
 impl Append {
     pub fn new(
         request: AppendEntriesRequest<Types>,
-        shortener: Option<&dyn EntryShortener>,
+        shortener: Option<(&dyn EntryShortener, usize)>,
     ) -> Self {
         let entries = request.entries.into_iter().map(from_entry).map(|(at, payload)| {
             let short = match (&payload, shortener) {
-                (Payload::Command(command), Some(shortener)) => shortener.shorten(&command.0),
+                (Payload::Command(command), Some((shortener, member))) => {
+                    shortener.shorten(&command.0, member)
+                }
                 _ => None,
             };
             (at, short.map_or(Sent::Whole(payload), Sent::Short))

@@ -1,4 +1,4 @@
-//! The thread that owns the core: it feeds it one input at a time, and posts each output to the
+//! The thread that owns the core: it feeds it the inputs that have come, and posts each output to the
 //! shell that carries it out. It waits for nothing but its inbox, so no shell can hold it up.
 
 use std::collections::HashMap;
@@ -14,6 +14,8 @@ use crate::ordering::{Command, OrderingState, State};
 
 /// Each holds up to a few hundred actions.
 const INBOX_MESSAGES: usize = 256;
+/// Under load one step takes several, which makes entries and replies fewer and fuller.
+const STEP_MESSAGES_MAX: usize = 16;
 
 /// What the core wants of the log or the ledger.
 pub enum IoRequest {
@@ -120,13 +122,20 @@ impl Driver {
     /// Returns when the last handle is gone, or the core fails.
     pub async fn run(mut self) -> io::Result<()> {
         veil_host::run_promptly();
-        while let Some(message) = self.inbox.recv().await {
-            self.take(message)?;
+        let (mut messages, mut inputs) = (Vec::new(), Vec::new());
+        while self.inbox.recv_many(&mut messages, STEP_MESSAGES_MAX).await > 0 {
+            for message in messages.drain(..) {
+                if !matches!(message, Message::Input(..)) {
+                    self.step(&mut inputs)?;
+                }
+                self.take(message, &mut inputs);
+            }
+            self.step(&mut inputs)?;
         }
         Ok(())
     }
 
-    fn take(&mut self, message: Message) -> io::Result<()> {
+    fn take(&mut self, message: Message, inputs: &mut Vec<Input>) {
         match (message, &self.loaded) {
             (Message::Load(loaded), _) => {
                 self.loaded = loaded;
@@ -138,12 +147,12 @@ impl Driver {
                 if let Input::Requests { requests, .. } = &input {
                     Stage::Inbox.record_since(sent, requests.len());
                 }
-                self.step(input)?;
+                inputs.push(input);
             }
             (Message::Join { stream, epoch, replies }, _) => {
                 self.streams.retain(|_, replies| !replies.is_closed());
                 self.streams.insert(stream, replies);
-                self.step(Input::Joined { stream, epoch })?;
+                inputs.push(Input::Joined { stream, epoch });
             }
             (Message::Read(look), Some(loaded)) => look(loaded.core.ordering()),
             (Message::Save(state, trees), Some(loaded)) => {
@@ -151,12 +160,14 @@ impl Driver {
                 let _ = loaded.builder.send(Job::Save(trees));
             }
         }
-        Ok(())
     }
 
-    fn step(&mut self, input: Input) -> io::Result<()> {
-        let (Some(loaded), now) = (&mut self.loaded, Instant::now()) else { return Ok(()) };
-        let outputs = loaded.core.step(now, input)?;
+    fn step(&mut self, inputs: &mut Vec<Input>) -> io::Result<()> {
+        let Some(loaded) = self.loaded.as_mut().filter(|_| !inputs.is_empty()) else {
+            return Ok(());
+        };
+        let now = Instant::now();
+        let outputs = loaded.core.step(now, inputs.drain(..))?;
         // First, so that whoever has an answer finds it in the status too.
         self.publish(now);
         outputs.into_iter().for_each(|output| self.post(output));

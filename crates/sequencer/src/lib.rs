@@ -19,6 +19,7 @@ mod core;
 mod driver;
 mod guide;
 mod history;
+mod holders;
 mod io_requests;
 mod ledger_tip;
 mod log;
@@ -37,7 +38,6 @@ mod shortener;
 mod start;
 #[cfg(test)]
 mod testing;
-mod transit;
 mod witnesses;
 
 use std::io;

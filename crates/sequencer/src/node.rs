@@ -1,6 +1,5 @@
 //! The parts of a running replica that its services share.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -17,7 +16,6 @@ use crate::guide::LeafRequests;
 use crate::history::History;
 use crate::io_requests::unix_time;
 use crate::ledger_tip::LedgerTip;
-use crate::parcel_cache::ParcelCache;
 use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;
 
@@ -32,7 +30,6 @@ pub struct Node {
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
     pub leaf_requests: LeafRequests,
-    pub parcel_cache: Arc<ParcelCache>,
     pub second_check: SecondCheck,
     pub workers: Workers,
     pub receipt_signer: ReceiptSigner,

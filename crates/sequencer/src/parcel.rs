@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tonic::Status;
-use veil_api::sequencer::{PARCEL_ACTIONS_MAX, proto};
+use veil_api::limits::PARCEL_ACTIONS_MAX;
+use veil_api::sequencer::proto;
 use veil_protocol::{
     Action, Breach, CheckedAction, Commitment, Encoded, Height, Nullifier, PostedAction, Rules,
     Submission, hash_of,

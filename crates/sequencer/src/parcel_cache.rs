@@ -1,30 +1,28 @@
 //! The parcels that have arrived lately, so that none is sent to a replica or executed there twice.
 //!
 //! It is only a cache. The log holds whole actions, and whatever is missing here is read from there.
+//! A parcel leaves once all of it is applied.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
+use veil_api::limits::{CACHED_FOR, HELD_ACTIONS_MAX};
 use veil_host::Workers;
 
 use crate::history::History;
+use crate::holders::Holders;
 use crate::log::ActionRefs;
 use crate::ordering::Command;
 use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
 
-/// Longer than an action is parked. A parcel leaves sooner once all of it is applied.
-const KEPT_FOR: Duration = Duration::from_secs(2);
-/// About 160 MB.
-const ACTIONS_MAX: usize = 1 << 16;
-
 pub struct ParcelCache {
     held: Mutex<Held>,
-    arrival: Notify,
+    pub holders: Holders,
     workers: Workers,
     history: watch::Receiver<Option<History>>,
 }
@@ -45,7 +43,7 @@ pub struct Shelved {
 
 impl ParcelCache {
     pub fn new(workers: Workers, history: watch::Receiver<Option<History>>) -> Self {
-        Self { held: Mutex::default(), arrival: Notify::new(), workers, history }
+        Self { held: Mutex::default(), holders: Holders::default(), workers, history }
     }
 
     /// Returns the parcel that is there already, if there is one.
@@ -63,46 +61,27 @@ impl ParcelCache {
         let shelved = Arc::new(Shelved { contents, opened, applied: AtomicUsize::new(0) });
         held.by_id.insert(shelved.contents.id, shelved.clone());
         drop(held);
-        self.arrival.notify_waiters();
         shelved
-    }
-
-    /// The parcels with these ids, once all are here. `None` if that takes longer than `patience`.
-    pub async fn wait_for(
-        &self,
-        ids: &[ParcelId],
-        patience: Duration,
-    ) -> Option<Vec<Arc<Shelved>>> {
-        let waiting = async {
-            loop {
-                let arrival = self.arrival.notified();
-                match self.all(ids) {
-                    Some(all) => return all,
-                    None => arrival.await,
-                }
-            }
-        };
-        tokio::time::timeout(patience, waiting).await.ok()
     }
 
     /// Executes the parcel's actions, unless that has been done.
     pub async fn open(&self, shelved: &Arc<Shelved>) -> Result<Arc<Parcel>, BadParcel> {
         match shelved.opened.get() {
             Some(opened) => opened.clone(),
-            None => self.open_and(shelved, Ok).await,
+            None => self.open_and(shelved, |opened| opened).await,
         }
     }
 
     /// Like [`Self::open`], and goes on with `then` on the same core.
-    pub async fn open_and(
+    pub async fn open_and<T: Send + 'static>(
         &self,
         shelved: &Arc<Shelved>,
-        then: fn(Arc<Parcel>) -> Result<Arc<Parcel>, BadParcel>,
-    ) -> Result<Arc<Parcel>, BadParcel> {
+        then: impl FnOnce(Result<Arc<Parcel>, BadParcel>) -> T + Send + 'static,
+    ) -> T {
         let (shelved, history) = (shelved.clone(), self.history.borrow().clone());
         let job = move || {
             let open = || Parcel::open(shelved.contents.clone(), history.as_ref()).map(Arc::new);
-            shelved.opened.get_or_init(open).clone().and_then(then)
+            then(shelved.opened.get_or_init(open).clone())
         };
         self.workers.run(job).await
     }
@@ -122,7 +101,8 @@ impl ParcelCache {
         Some(action_refs.command(actions))
     }
 
-    fn all(&self, ids: &[ParcelId]) -> Option<Vec<Arc<Shelved>>> {
+    /// The parcels with these ids, if all are here.
+    pub fn all(&self, ids: &[ParcelId]) -> Option<Vec<Arc<Shelved>>> {
         let held = self.held.lock();
         ids.iter().map(|id| held.by_id.get(id).cloned()).collect()
     }
@@ -132,7 +112,7 @@ impl Held {
     fn make_room(&mut self, now: Instant) -> Vec<Arc<Shelved>> {
         let mut removed = Vec::new();
         while let Some(&(since, id)) = self.arrivals.front()
-            && (now >= since + KEPT_FOR || self.actions >= ACTIONS_MAX)
+            && (now >= since + CACHED_FOR || self.actions >= HELD_ACTIONS_MAX)
         {
             self.arrivals.pop_front();
             removed.extend(self.remove(&id));

@@ -1,102 +1,179 @@
 //! Checks a gateway's parcel again, because one bad action would stop settlement for good.
 //!
 //! Every replica executes every action. The signatures cost several times as much, and one
-//! sequencer's word for them is enough. So a busy leader shares them out among the followers.
+//! sequencer's word for them is enough. So in heavy traffic each follower executes its copy of a parcel
+//! as it arrives, one of them checks the signatures too, and all report to the leader unasked.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
+use futures::{Stream, StreamExt, future};
 use parking_lot::Mutex;
+use tokio::sync::{broadcast, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_stream::wrappers::BroadcastStream;
+use tonic::Status;
+use veil_api::limits::{DIAL_PAUSE, FOLLOWER_PATIENCE};
 use veil_api::sequencer::Stub;
-use veil_api::sequencer::proto::VouchRequest;
-use veil_host::Workers;
+use veil_api::sequencer::proto::{Report, Reports, ReportsRequest};
 use veil_protocol::Breach;
+use veil_replication::Replica;
+use veil_rpc::Identity;
 
-use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
+use crate::holders::{Members, Word};
+use crate::parcel::{BadParcel, Contents, Parcel};
 use crate::parcel_cache::{ParcelCache, Shelved};
 
-/// How long the leader waits for a follower, before it checks the parcel itself.
-const PATIENCE: Duration = Duration::from_millis(40);
-/// How long a follower that has not helped is left alone. It doubles with each failure in a row.
-const REST_MIN: Duration = Duration::from_millis(20);
-const REST_MAX: Duration = Duration::from_secs(10);
-/// Asking costs about as much as checking this many actions.
-const SHARED_ACTIONS_MIN: usize = 4;
+/// A leader that reads none for this many loses the oldest, and checks those parcels itself.
+const UNREAD_REPORTS_MAX: usize = 1024;
 
 pub struct SecondCheck {
     parcel_cache: Arc<ParcelCache>,
-    workers: Workers,
-    followers: Vec<Follower>,
-    turn: AtomicUsize,
+    reports: broadcast::Sender<Report>,
+    /// The replicas whose reports can be heard.
+    heard: Arc<AtomicU8>,
+    _listening: JoinSet<Infallible>,
 }
 
-struct Follower {
-    client: Stub,
-    /// When its last rest ends, and how long the next would be.
-    rest: Mutex<(Instant, Duration)>,
+/// The followers that keep up with one gateway's parcels. Only they are waited for, so a gateway
+/// whose copies are late or lost holds up nobody else, and itself only once.
+#[derive(Default)]
+pub struct Punctual(Mutex<Option<Sample>>);
+
+/// One parcel in each [`FOLLOWER_PATIENCE`] decides who is waited for in the next.
+struct Sample {
+    taken_at: Instant,
+    word: watch::Receiver<Word>,
+    punctual: Members,
 }
 
 impl SecondCheck {
-    /// `others` are the other replicas.
-    pub fn new(parcel_cache: Arc<ParcelCache>, workers: Workers, others: Vec<Stub>) -> Self {
-        let follower = |client| Follower { client, rest: Mutex::new((Instant::now(), REST_MIN)) };
-        Self {
-            followers: others.into_iter().map(follower).collect(),
-            turn: AtomicUsize::new(0),
-            parcel_cache,
-            workers,
+    pub fn start(
+        parcel_cache: Arc<ParcelCache>,
+        replica: &Replica<()>,
+        own: usize,
+        identity: &Identity,
+    ) -> Result<Self, veil_rpc::Error> {
+        let (heard, mut _listening) = (Arc::new(AtomicU8::new(0)), JoinSet::new());
+        for member in replica.others() {
+            let client = Stub::new(replica.members()[member].channel(Some(identity))?);
+            let (parcel_cache, heard) = (parcel_cache.clone(), heard.clone());
+            _listening.spawn(Listener { client, own, member, parcel_cache, heard }.run());
         }
+        let reports = broadcast::Sender::new(UNREAD_REPORTS_MAX);
+        Ok(Self { parcel_cache, reports, heard, _listening })
     }
 
-    /// On the leader.
-    pub async fn check(&self, contents: Contents) -> Result<Arc<Parcel>, BadParcel> {
+    /// On the leader. Waiting for every punctual follower also keeps them from falling behind.
+    pub async fn check(
+        &self,
+        contents: Contents,
+        punctual: &Punctual,
+    ) -> Result<Arc<Parcel>, BadParcel> {
+        let (id, is_broadcast) = (contents.id, contents.broadcast);
         let shelved = self.parcel_cache.put(contents, Instant::now());
-        let Contents { id, actions, broadcast, .. } = &*shelved.contents;
-        let is_shared =
-            *broadcast && actions.len() >= SHARED_ACTIONS_MIN && !self.workers.are_idle();
-        if let Some(follower) = is_shared.then(|| self.next_follower()).flatten()
-            && let (true, parcel) =
-                tokio::join!(follower.vouches_for(id), self.parcel_cache.open(&shelved))
-        {
-            return parcel;
+        if is_broadcast {
+            let (parcel, now) = (self.parcel_cache.open(&shelved).await?, Instant::now());
+            let mut word = self.parcel_cache.holders.follow(id, now);
+            let awaited = punctual.members(&word, now) & self.heard.load(Relaxed);
+            let all_have_it = word.wait_for(|word| word.holders & awaited == awaited);
+            drop(timeout(FOLLOWER_PATIENCE, all_have_it).await);
+            if word.borrow().is_vouched_for {
+                return Ok(parcel);
+            }
         }
-        self.check_here(&shelved).await
+        let if_signed = |opened: Result<Arc<Parcel>, _>| {
+            opened.and_then(|it| it.is_signed().then_some(it).ok_or(Breach::Unsigned.into()))
+        };
+        self.parcel_cache.open_and(&shelved, if_signed).await
     }
 
-    /// On a follower: whether it has this parcel, and finds it sound.
-    pub async fn vouch(&self, id: ParcelId) -> bool {
-        match self.parcel_cache.wait_for(&[id], PATIENCE).await {
-            Some(found) => self.check_here(&found[0]).await.is_ok(),
-            None => false,
-        }
+    /// On a follower. One whose workers are behind leaves the signatures to the leader.
+    pub async fn take_copy(&self, contents: Contents, is_to_vouch: bool) {
+        let (parcel, arrived) = (Bytes::copy_from_slice(&contents.id), Instant::now());
+        let shelved: Arc<Shelved> = self.parcel_cache.put(contents, arrived);
+        let vouch = move |opened: Result<Arc<Parcel>, _>| {
+            let has_time = arrived.elapsed() < FOLLOWER_PATIENCE / 4;
+            is_to_vouch && has_time && opened.is_ok_and(|it| it.is_signed())
+        };
+        let is_signed = self.parcel_cache.open_and(&shelved, vouch).await;
+        let _ = self.reports.send(Report { parcel, is_signed });
     }
 
-    async fn check_here(&self, shelved: &Arc<Shelved>) -> Result<Arc<Parcel>, BadParcel> {
-        let if_signed =
-            |it: Arc<Parcel>| it.is_signed().then_some(it).ok_or(Breach::Unsigned.into());
-        self.parcel_cache.open_and(shelved, if_signed).await
-    }
-
-    fn next_follower(&self) -> Option<&Follower> {
-        let (now, turn) = (Instant::now(), self.turn.fetch_add(1, Relaxed));
-        let in_turn = self.followers.iter().cycle().skip(turn.checked_rem(self.followers.len())?);
-        in_turn.take(self.followers.len()).find(|follower| follower.rest.lock().0 <= now)
+    /// This replica's reports from now on, for as long as each `is_wanted`.
+    pub fn reports<F: Fn() -> bool>(&self, is_wanted: F) -> impl Stream<Item = Reports> + use<F> {
+        BroadcastStream::new(self.reports.subscribe())
+            .filter_map(move |report| future::ready(report.ok().filter(|_| is_wanted())))
+            .ready_chunks(UNREAD_REPORTS_MAX / 8)
+            .map(|reports| Reports { reports })
     }
 }
 
-impl Follower {
-    async fn vouches_for(&self, id: &ParcelId) -> bool {
-        let (mut client, parcel) = (self.client.clone(), Bytes::copy_from_slice(id));
-        let reply = tokio::time::timeout(PATIENCE, client.vouch(VouchRequest { parcel })).await;
-        let vouches = matches!(reply, Ok(Ok(reply)) if reply.get_ref().is_signed);
-        let (now, (until, next)) = (Instant::now(), &mut *self.rest.lock());
-        if vouches {
-            *next = REST_MIN;
-        } else if now >= *until {
-            (*until, *next) = (now + *next, REST_MAX.min(2 * *next));
+impl Punctual {
+    fn members(&self, word: &watch::Receiver<Word>, now: Instant) -> Members {
+        let mut sample = self.0.lock();
+        let punctual = match &*sample {
+            Some(last) if now < last.taken_at + FOLLOWER_PATIENCE => return last.punctual,
+            Some(last) => last.word.borrow().holders,
+            None => Members::MAX,
+        };
+        sample.insert(Sample { taken_at: now, word: word.clone(), punctual }).punctual
+    }
+}
+
+/// Keeps a call open at one other replica, so that it is ready when this one comes to lead.
+struct Listener {
+    client: Stub,
+    own: usize,
+    member: usize,
+    parcel_cache: Arc<ParcelCache>,
+    heard: Arc<AtomicU8>,
+}
+
+impl Listener {
+    async fn run(mut self) -> Infallible {
+        loop {
+            let _ = self.listen().await;
+            self.heard.fetch_and(!(1 << self.member), Relaxed);
+            sleep(10 * DIAL_PAUSE).await;
         }
-        vouches
+    }
+
+    async fn listen(&mut self) -> Result<(), Status> {
+        let request = ReportsRequest { member: self.own as u32 };
+        let mut messages = self.client.follow_reports(request).await?.into_inner();
+        self.heard.fetch_or(1 << self.member, Relaxed);
+        while let Some(Reports { reports }) = messages.message().await? {
+            let now = Instant::now();
+            for Report { parcel, is_signed } in reports {
+                let id = parcel[..].try_into().map_err(|_| Status::internal("no parcel's id"))?;
+                self.parcel_cache.holders.note(id, self.member, is_signed, now);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::holders::Holders;
+
+    #[test]
+    fn a_follower_is_waited_for_only_while_it_reports_a_gateways_parcels_in_time() {
+        let (holders, punctual, start) = (Holders::default(), Punctual::default(), Instant::now());
+        let awaited_then_reported_by = |number: u8, members: &[usize]| {
+            let (id, now) = ([number; 32], start + FOLLOWER_PATIENCE * number.into());
+            let awaited = punctual.members(&holders.follow(id, now), now);
+            members.iter().for_each(|member| holders.note(id, *member, false, now));
+            awaited & 0b110
+        };
+        let reports: [&[_]; _] = [&[1, 2], &[1], &[], &[], &[1, 2], &[]];
+        let awaited = reports.iter().zip(0..).map(|(it, n)| awaited_then_reported_by(n, it));
+        assert_eq!(Vec::from_iter(awaited), [0b110, 0b110, 0b010, 0, 0, 0b110]);
     }
 }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
 
-use futures::future::ready;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -19,8 +17,8 @@ use veil_api::gateway::proto::{
 use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
-    Answers, CommitmentsRequest, Contents, Nothing, OverviewReply, OverviewRequest, Parcel,
-    VouchReply, VouchRequest,
+    Answers, CommitmentsRequest, Nothing, OverviewReply, OverviewRequest, Parcel, ParcelCopy,
+    Reports, ReportsRequest,
 };
 use veil_protocol::{Encoded, Nullifier};
 use veil_rpc::{Role, require_role};
@@ -29,7 +27,7 @@ use crate::archive::Found;
 use crate::history::Probe;
 use crate::node::Node;
 use crate::ordering::{NullifierStatus, OrderingState, Spender};
-use crate::session::Session;
+use crate::session::{AT_ONCE, Session};
 
 const CALLERS: &[Role] = &[Role::Gateway, Role::Admin];
 const QUEUED_ANSWERS: usize = 64;
@@ -78,16 +76,17 @@ impl Sequencer for Service {
 
     async fn shelve(
         &self,
-        request: Request<Streaming<Contents>>,
+        request: Request<Streaming<ParcelCopy>>,
     ) -> Result<Response<Self::ShelveStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
-        let parcel_cache = self.node.parcel_cache.clone();
-        let shelving = request.into_inner().try_for_each(move |contents| {
-            ready(
-                contents
-                    .try_into()
-                    .map(|contents| drop(parcel_cache.put(contents, Instant::now()))),
-            )
+        let node = self.node.clone();
+        let shelving = request.into_inner().try_for_each_concurrent(AT_ONCE, move |copy| {
+            let node = node.clone();
+            async move {
+                let contents = copy.contents.unwrap_or_default().try_into()?;
+                node.second_check.take_copy(contents, copy.vouch).await;
+                Ok(())
+            }
         });
         let (ended, end) = mpsc::channel(1);
         tokio::spawn(async move {
@@ -99,11 +98,17 @@ impl Sequencer for Service {
         Ok(Response::new(ReceiverStream::new(end).boxed()))
     }
 
-    async fn vouch(&self, request: Request<VouchRequest>) -> Result<Response<VouchReply>, Status> {
+    type FollowReportsStream = BoxStream<'static, Result<Reports, Status>>;
+
+    async fn follow_reports(
+        &self,
+        request: Request<ReportsRequest>,
+    ) -> Result<Response<Self::FollowReportsStream>, Status> {
         require_role(&request, &[Role::Sequencer])?;
-        let id = request.get_ref().parcel[..].try_into();
-        let id = id.map_err(|_| Status::invalid_argument("a parcel's id has 32 bytes"))?;
-        Ok(Response::new(VouchReply { is_signed: self.node.second_check.vouch(id).await }))
+        let (caller, leadership) = (request.get_ref().member, self.node.replica.leadership());
+        // The leader may be known to gateways a moment before it is known here.
+        let may_lead = move || leadership.borrow().leader.is_none_or(|it| it == caller as usize);
+        Ok(Response::new(self.node.second_check.reports(may_lead).map(Ok).boxed()))
     }
 
     async fn lookup(

@@ -4,27 +4,28 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
 use veil_api::gateway::Outcome;
 use veil_api::gateway::proto::ActionAnswer;
+use veil_api::limits::CREDIT_MAX;
 use veil_api::sequencer::proto::{self, Answers};
 use veil_monitor::Stage;
 use veil_protocol::{CheckedAction, Encoded, Refusal};
 
-use crate::core::{Decision, Grant, Input, Reply, Request, StreamId, WINDOW_MAX};
+use crate::core::{Decision, Input, Reply, Request, StreamId, StreamStanding};
 use crate::node::Node;
 use crate::ordering::{Placement, Spender};
 use crate::parcel::{ActionId, BadParcel, Contents, Parcel, action_id};
-use crate::transit::Transit;
+use crate::second_check::Punctual;
 
 /// The parcels being checked at once, and likewise the replies being signed.
-const AT_ONCE: usize = 256;
+pub const AT_ONCE: usize = 256;
 /// Receipts signed in one job: about half a millisecond.
 const SIGNING_CHUNK: usize = 32;
 /// Waking another thread costs as much as signing this many.
@@ -35,13 +36,14 @@ const RETRIES_MAX: usize = 1 << 14;
 pub struct Session {
     node: Arc<Node>,
     stream: StreamId,
-    /// A gateway that ignores its credit, or does not read, is not read either.
-    room: Semaphore,
+    punctual: Punctual,
+    /// The requests that are decided or parked.
+    cleared: watch::Sender<usize>,
 }
 
 impl Session {
     pub fn new(node: Arc<Node>, stream: StreamId) -> Self {
-        Self { node, stream, room: Semaphore::new(2 * WINDOW_MAX as usize) }
+        Self { node, stream, punctual: Punctual::default(), cleared: watch::Sender::new(0) }
     }
 
     /// Returns when the gateway leaves, or `epoch` ends.
@@ -61,12 +63,15 @@ impl Session {
     }
 
     async fn read(&self, parcels: Streaming<proto::Parcel>) -> Result<Infallible, Status> {
-        let admitted = parcels.and_then(|parcel| self.admit(parcel)).boxed();
-        let mut transit = Transit::default();
+        let mut read = 0;
+        let admit = move |parcel: proto::Parcel| {
+            read += parcel.requests.len();
+            self.admit(parcel, read)
+        };
+        let admitted = parcels.and_then(admit).boxed();
         let checked = admitted.map_ok(|(contents, parcel)| {
             let (started, actions) = (Instant::now(), parcel.requests.len());
-            let arrived = transit.due(Duration::from_micros(parcel.sent_us), started);
-            self.check(contents, parcel, arrived).map(move |input| Ok((input, started, actions)))
+            self.check(contents, parcel).map(move |input| Ok((input, started, actions)))
         });
         let mut checked = std::pin::pin!(checked.try_buffered(AT_ONCE));
         while let Some((input, started, actions)) = checked.try_next().await? {
@@ -76,26 +81,30 @@ impl Session {
         Err(Status::cancelled("it closed its stream"))
     }
 
-    async fn admit(&self, mut parcel: proto::Parcel) -> Result<(Contents, proto::Parcel), Status> {
+    /// A gateway that ignores its credit, or does not read, is not read either.
+    async fn admit(
+        &self,
+        mut parcel: proto::Parcel,
+        read: usize,
+    ) -> Result<(Contents, proto::Parcel), Status> {
         let contents = Contents::try_from(parcel.contents.take().unwrap_or_default())?;
         if !(1..=contents.actions.len()).contains(&parcel.requests.len()) {
             return Err(Status::invalid_argument("a parcel's requests do not fit its actions"));
         }
-        let room = self.room.acquire_many(parcel.requests.len() as u32).await;
-        room.expect("it is never closed").forget();
+        drop(self.cleared.subscribe().wait_for(|cleared| read <= cleared + 2 * CREDIT_MAX).await);
         Ok((contents, parcel))
     }
 
-    async fn check(&self, contents: Contents, parcel: proto::Parcel, arrived: Instant) -> Input {
+    async fn check(&self, contents: Contents, parcel: proto::Parcel) -> Input {
         let proto::Parcel { first_id, requests, .. } = parcel;
         let (node, stream) = (&self.node, self.stream);
         let id_of = |request: &proto::Request| first_id.wrapping_add(request.index.into());
         let checked = async {
-            let parcel = node.second_check.check(contents).await?;
+            let parcel = node.second_check.check(contents, &self.punctual).await?;
             requests.iter().map(|request| to_core(&parcel, id_of(request), request)).collect()
         };
         match checked.await {
-            Ok(requests) => Input::Requests { stream, arrived, requests },
+            Ok(requests) => Input::Requests { stream, requests },
             Err(fault) => {
                 // A faulty gateway sends thousands a second.
                 if (node.bad_parcels.inc() + 1).is_power_of_two() {
@@ -113,15 +122,16 @@ impl Session {
     ) -> Option<()> {
         let signing = UnboundedReceiverStream::new(replies).map(|reply| self.sign(reply));
         let mut signed = std::pin::pin!(signing.buffered(AT_ONCE));
-        let (mut retries, mut last) = (JoinSet::new(), Grant::default());
+        let (mut retries, mut decided, mut last) = (JoinSet::new(), 0, StreamStanding::default());
         loop {
             let mut message = Answers::default();
             tokio::select! {
                 next = signed.next() => {
-                    let Signed { answers, to_look_up, grant, terms, made_at } = next?;
+                    let Signed { answers, to_look_up, standing, terms, made_at } = next?;
                     Stage::Signing.record_since(made_at, answers.len());
-                    self.room.add_permits((grant.cleared - last.cleared) as usize);
-                    (message.answers, message.terms, last) = (answers, terms.into(), grant);
+                    decided += answers.len() + to_look_up.len();
+                    self.cleared.send_replace(decided + standing.parked);
+                    (message.answers, message.terms, last) = (answers, terms.into(), standing);
                     for (id, action, spender) in to_look_up {
                         if retries.len() < RETRIES_MAX {
                             retries.spawn(retry(self.node.clone(), id, action, spender));
@@ -135,16 +145,16 @@ impl Session {
                     message.answers.extend([first].into_iter().chain(ready).flatten());
                 }
             }
-            (message.cleared, message.window) = (last.cleared, last.window);
-            (message.wants_broadcast, message.beat) = (last.wants_broadcast, last.beat);
+            message.set_aside = (last.parked + retries.len()) as u32;
+            message.wants_broadcast = last.wants_broadcast;
             answers.send(message).await.ok()?;
         }
     }
 
-    async fn sign(&self, Reply { decisions, grant, terms, made_at }: Reply) -> Signed {
+    async fn sign(&self, Reply { decisions, standing, terms, made_at }: Reply) -> Signed {
         let terms = terms.map_or(Vec::new(), |terms| terms.encode());
         let mut signed =
-            Signed { answers: Vec::new(), to_look_up: Vec::new(), grant, terms, made_at };
+            Signed { answers: Vec::new(), to_look_up: Vec::new(), standing, terms, made_at };
         let mut placed = Vec::new();
         for (id, decision) in decisions {
             match decision {
@@ -171,7 +181,7 @@ struct Signed {
     answers: Vec<ActionAnswer>,
     /// Retries may have to wait for the ledger, so they are answered apart.
     to_look_up: Vec<(u64, ActionId, Spender)>,
-    grant: Grant,
+    standing: StreamStanding,
     terms: Vec<u8>,
     made_at: Instant,
 }

@@ -1,20 +1,16 @@
-//! Sends a follower only the outline of an entry whose parcels it has from the gateways.
+//! Sends a follower only the outline of an entry whose parcels it has reported having.
 //!
 //! The follower fills the actions back in before it logs the entry. So every log holds whole
 //! actions, and a receipt still means that a majority has synced one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use veil_replication::EntryShortener;
 
 use crate::log::{ActionRefs, Codec};
 use crate::parcel_cache::ParcelCache;
-
-/// A parcel has a shorter way than its outline, so one that is this much later is taken to be lost.
-const PATIENCE: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Outlines {
@@ -23,20 +19,51 @@ pub struct Outlines {
 }
 
 impl EntryShortener for Outlines {
-    fn shorten(&self, entry: &Bytes) -> Option<Bytes> {
+    fn shorten(&self, entry: &Bytes, member: usize) -> Option<Bytes> {
         let (head, _) = ActionRefs::split(entry)?;
-        ActionRefs::of_head(head).ok()?.broadcast.then(|| entry.slice_ref(head))
+        let refs = ActionRefs::of_head(head).ok().filter(|refs| refs.broadcast)?;
+        self.parcel_cache.holders.has_all(member, refs.parcels()).then(|| entry.slice_ref(head))
     }
 
     fn expand(&self, head: Bytes) -> BoxFuture<'static, Option<Bytes>> {
-        let Self { parcel_cache, codec } = self.clone();
-        Box::pin(async move {
-            let action_refs = ActionRefs::of_head(&head).ok()?;
-            let shelved = parcel_cache.wait_for(action_refs.parcels(), PATIENCE).await?;
-            codec.fill_in(
-                &action_refs,
-                &Vec::from_iter(shelved.iter().map(|it| it.contents.clone())),
-            )
-        })
+        let fill_in = |refs: ActionRefs| {
+            let shelved = self.parcel_cache.all(refs.parcels())?;
+            self.codec.fill_in(&refs, &Vec::from_iter(shelved.iter().map(|it| it.contents.clone())))
+        };
+        Box::pin(ready(ActionRefs::of_head(&head).ok().and_then(fill_in)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use tokio::sync::watch;
+    use veil_disk::DataKey;
+    use veil_host::Workers;
+
+    use super::*;
+    use crate::ordering::{Command, Entry};
+    use crate::testing::Bench;
+
+    #[test]
+    fn a_gateways_claim_of_a_broadcast_shortens_nothing_until_that_follower_has_reported_it() {
+        let mut bench = Bench::new();
+        let notes = bench.deposit();
+        let chain = bench.chain(notes, 2);
+        assert!(chain.iter().all(|action| action.parcel.contents.broadcast));
+        let codec = Codec { key: DataKey::new([1; 32]), genesis_rules: bench.genesis.rules() };
+        let entries =
+            chain.iter().cloned().map(|action| Entry { action, resend: false, decline: None });
+        let entry = codec.encode(&Command::Actions(entries.collect()));
+        let parcel_cache = Arc::new(ParcelCache::new(Workers::new(), watch::channel(None).1));
+        let outlines = Outlines { parcel_cache, codec };
+
+        let shortened_for = || [1, 2].map(|member| outlines.shorten(&entry, member).is_some());
+        for action in &chain {
+            assert_eq!(shortened_for(), [false, false]);
+            outlines.parcel_cache.holders.note(action.parcel.contents.id, 2, false, Instant::now());
+        }
+        assert_eq!(shortened_for(), [false, true]);
     }
 }

@@ -9,7 +9,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
-use veil_api::sequencer::Stub;
 use veil_disk::durable;
 use veil_host::Workers;
 use veil_node::{Custody, KeyKind, SigningKeys};
@@ -119,13 +118,9 @@ pub async fn start(
     shells.spawn(io_requests::run(to_run, core.clone(), codec, replica.clone(), ledger.clone()));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
 
-    let other = |member: usize| {
-        veil_rpc::channel(&config.replication.members[member], Some(&config.identity))
-            .map(Stub::new)
-    };
-    let others = replica.others().into_iter().map(other).collect::<Result<_, _>>()?;
+    let own = config.replication.member;
     let node = Node {
-        second_check: SecondCheck::new(parcel_cache.clone(), workers.clone(), others),
+        second_check: SecondCheck::start(parcel_cache, &replica, own, &config.identity)?,
         chain: genesis_rules.chain,
         archive: Archive::new(ledger),
         bad_parcels: Default::default(),
@@ -136,7 +131,6 @@ pub async fn start(
         ledger: tip,
         history,
         leaf_requests,
-        parcel_cache,
         workers,
         receipt_signer,
     };

@@ -74,6 +74,7 @@ impl Sender {
             let request = requests.next().await?;
             let shortener = self.shortener.as_deref();
             let shortener = shortener.filter(|_| self.peer.takes_shorthand() && is_news(&request));
+            let shortener = shortener.zip(Some(self.peer.member));
             self.flow.send_modify(|flow| flow.unanswered += 1);
             self.send(Frame::of(&Append::new(request, shortener)).body).await?;
         }

@@ -38,7 +38,6 @@ pub enum Input {
     /// Actions whose signatures a sequencer has checked.
     Requests {
         stream: StreamId,
-        arrived: Instant,
         requests: Vec<Request>,
     },
     /// The actions of a parcel that failed the second check.
@@ -100,7 +99,7 @@ pub enum Output {
 /// What a gateway is told in one message.
 pub struct Reply {
     pub decisions: Vec<(u64, Decision)>,
-    pub grant: Grant,
+    pub standing: StreamStanding,
     /// Only when they are new to it.
     pub terms: Option<LeaderTerms>,
     pub made_at: Instant,
@@ -114,15 +113,12 @@ pub enum Decision {
     Unknown,
 }
 
-/// A gateway may have sent `window` more actions than are `cleared`: answered or parked.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Grant {
-    pub cleared: u64,
-    pub window: u32,
+pub struct StreamStanding {
+    /// Its actions that wait for their inputs. They take up none of the gateway's credit.
+    pub parked: usize,
     /// Whether it should send its parcels to the followers too.
     pub wants_broadcast: bool,
-    /// It is the same for every gateway, and tells those that are overloaded when to refuse.
-    pub beat: u32,
 }
 
 /// The core's state in brief, for status, metrics and the shells' own limits.

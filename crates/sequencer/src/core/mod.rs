@@ -1,12 +1,11 @@
 //! Every decision of a sequencer, in one value with one owner.
 //!
-//! [`Core::step`] takes the time and one input, and returns what to do. It has no lock, thread,
+//! [`Core::step`] takes the time and the inputs that have come, and returns what to do. It has no lock, thread,
 //! clock or socket, so the same inputs always give the same outputs. Its only view of anything else
 //! is the read-only [`History`](crate::history::History), for exits and for probes that have aged.
 
 mod admission;
 mod chores;
-mod credit;
 mod leader;
 mod messages;
 #[cfg(test)]
@@ -20,10 +19,9 @@ use std::time::{Duration, Instant};
 use veil_protocol::Unavailable;
 
 pub use self::admission::Admission;
-pub use self::credit::WINDOW_MAX;
 use self::leader::Leader;
 pub use self::messages::{
-    Decision, Grant, Input, Output, Reply, Request, StreamId, Summary, Surroundings,
+    Decision, Input, Output, Reply, Request, StreamId, StreamStanding, Summary, Surroundings,
 };
 use crate::ordering::{Command, OrderingState};
 
@@ -46,19 +44,31 @@ impl Core {
     }
 
     /// Fails only if the nullifier set cannot be read, which must stop the replica.
-    pub fn step(&mut self, now: Instant, input: Input) -> io::Result<Vec<Output>> {
+    pub fn step(
+        &mut self,
+        now: Instant,
+        inputs: impl IntoIterator<Item = Input>,
+    ) -> io::Result<Vec<Output>> {
         let mut outputs = Vec::new();
+        inputs.into_iter().try_for_each(|input| self.take(now, input, &mut outputs))?;
+        if let Some(leader) = &mut self.leader {
+            leader.work(&self.ordering, &mut self.admission, now, &mut outputs)?;
+        }
+        Ok(outputs)
+    }
+
+    fn take(&mut self, now: Instant, input: Input, outputs: &mut Vec<Output>) -> io::Result<()> {
         match (input, &mut self.leader) {
-            (Input::Tick(surroundings), _) => self.tick(now, surroundings, &mut outputs),
-            (Input::Committed(command), _) => self.apply(command, now, &mut outputs)?,
+            (Input::Tick(surroundings), _) => self.tick(now, surroundings, outputs),
+            (Input::Committed(command), _) => self.apply(command, now, outputs)?,
             (Input::Outlook(outlook), _) => self.admission.foresee(outlook),
             (Input::Built(statement), _) => self.ordering.mark_built(statement, now),
             (Input::Joined { stream, epoch }, Some(leader)) if epoch == leader.epoch => {
                 leader.join(stream, now);
             }
             (Input::Joined { stream, .. }, _) => outputs.push(Output::Close { stream }),
-            (Input::Requests { stream, arrived, requests }, Some(leader)) => {
-                leader.take(stream, arrived, requests, now);
+            (Input::Requests { stream, requests }, Some(leader)) => {
+                leader.take(stream, requests, now);
             }
             (Input::Rejected { stream, ids }, Some(leader)) => leader.reject(stream, ids),
             (Input::Left { stream }, Some(leader)) => leader.leave(stream),
@@ -67,10 +77,7 @@ impl Core {
             }
             (_, None) => {}
         }
-        if let Some(leader) = &mut self.leader {
-            leader.work(&self.ordering, &mut self.admission, now, &mut outputs)?;
-        }
-        Ok(outputs)
+        Ok(())
     }
 
     pub fn summary(&mut self, now: Instant) -> Summary {
@@ -111,10 +118,10 @@ impl Core {
         outputs: &mut Vec<Output>,
     ) -> io::Result<()> {
         let was_final = self.ordering.state().final_batches;
-        let own = self.leader.as_mut().and_then(|leader| leader.take_proposed(&command));
+        let own = self.leader.as_mut().and_then(|leader| leader.take_proposed(&command, now));
         let verdicts = self.ordering.apply(command)?;
         if let (Some(leader), Some(tickets)) = (&mut self.leader, own) {
-            leader.decided(tickets, verdicts, now);
+            leader.decided(tickets, verdicts);
         }
         let sealed = self.ordering.take_sealed().into_iter();
         outputs.extend(sealed.map(|(draft, rules)| Output::Build(draft, rules)));

@@ -21,8 +21,8 @@ struct World {
     surroundings: Surroundings,
     log: VecDeque<Command>,
     decisions: BTreeMap<u64, Decision>,
-    /// Every grant of each stream, in order.
-    grants: [Vec<Grant>; 2],
+    /// What each stream has been told, in order.
+    told: [Vec<StreamStanding>; 2],
     closed: Vec<StreamId>,
 }
 
@@ -61,20 +61,20 @@ impl World {
             unix_time: Duration::ZERO,
         };
         let core = Core::new(bench.ordering, Admission::new(block_time, 1 << 20));
-        let (log, decisions, grants, closed) = Default::default();
-        let mut world = Self { core, now, surroundings, log, decisions, grants, closed };
+        let (log, decisions, told, closed) = Default::default();
+        let mut world = Self { core, now, surroundings, log, decisions, told, closed };
         world.wait(TICK);
         (0..2).for_each(|stream| world.step(Input::Joined { stream, epoch: EPOCH }));
         (world, chain)
     }
 
     fn step(&mut self, input: Input) {
-        for output in self.core.step(self.now, input).unwrap() {
+        for output in self.core.step(self.now, [input]).unwrap() {
             match output {
                 Output::Propose { command, .. } => self.log.push_back(command),
                 Output::Reply { stream, reply } => {
                     self.decisions.extend(reply.decisions);
-                    self.grants[stream as usize].push(reply.grant);
+                    self.told[stream as usize].push(reply.standing);
                 }
                 Output::Close { stream } => self.closed.push(stream),
                 _ => {}
@@ -98,7 +98,7 @@ impl World {
             decline: None,
         };
         let requests = actions.iter().zip(first_id..).map(request).collect();
-        self.step(Input::Requests { stream, arrived: self.now, requests });
+        self.step(Input::Requests { stream, requests });
     }
 
     fn commit(&mut self) {
@@ -111,8 +111,8 @@ impl World {
         self.decisions.values().filter(|it| matches!(it, Decision::Placed(..))).count()
     }
 
-    fn grant(&self, stream: usize) -> Grant {
-        *self.grants[stream].last().unwrap()
+    fn standing(&self, stream: usize) -> StreamStanding {
+        *self.told[stream].last().unwrap()
     }
 }
 
@@ -121,9 +121,9 @@ fn an_action_is_answered_only_after_its_commit_and_a_retry_at_once() {
     let (mut world, chain) = World::new(3);
     world.send(0, 0, &chain);
     world.wait(Duration::from_secs(1));
-    assert_eq!((world.decisions.len(), world.grant(0).cleared), (0, 0));
+    assert!(world.decisions.is_empty());
     world.commit();
-    assert_eq!((world.placed(), world.grant(0).cleared), (3, 3));
+    assert_eq!(world.placed(), 3);
 
     world.surroundings.short_of_room = true;
     world.wait(TICK);
@@ -134,25 +134,21 @@ fn an_action_is_answered_only_after_its_commit_and_a_retry_at_once() {
 #[test]
 fn a_parked_action_gives_its_credit_back_but_takes_it_again_in_the_log() {
     let (mut world, chain) = World::new(101);
-    let window = world.grant(1).window;
     world.send(1, 1, &chain[1..]);
-    assert_eq!((world.grant(1).cleared, world.grant(1).window), (100, window));
+    assert_eq!((world.standing(0).parked, world.standing(1).parked), (0, 100));
     world.send(0, 0, &chain[..1]);
     world.wait(Duration::from_millis(300));
-    assert_eq!(world.grant(1).window, window - 100);
+    assert_eq!((world.placed(), world.standing(1).parked), (0, 0));
     world.commit();
-    assert_eq!((world.placed(), world.grant(1).cleared), (101, 100));
-    assert!(world.grant(1).window >= window);
+    assert_eq!(world.placed(), 101);
 }
 
 #[test]
-fn a_gateway_hears_from_a_leader_whose_log_is_slow_and_all_hear_the_same_beat() {
+fn a_gateway_hears_from_a_leader_whose_log_is_slow() {
     let (mut world, chain) = World::new(1);
     world.send(0, 0, &chain);
     world.wait(Duration::from_secs(2));
-    let beats = world.grants.each_ref().map(|it| Vec::from_iter(it.iter().map(|it| it.beat)));
-    assert!(beats[0].len() > 6 && beats[0].is_sorted_by(|a, b| a < b), "{beats:?}");
-    assert_eq!(beats[0], beats[1]);
+    assert!(world.told[0].len() > 12 && world.decisions.is_empty());
 }
 
 #[test]
@@ -160,12 +156,12 @@ fn broadcasting_is_asked_for_in_heavy_traffic_only() {
     let (mut world, chain) = World::new(700);
     world.send(0, 0, &chain[..50]);
     world.commit();
-    assert!(!world.grant(0).wants_broadcast);
+    assert!(!world.standing(0).wants_broadcast);
     world.send(0, 50, &chain[50..]);
     world.commit();
-    assert!(world.grant(0).wants_broadcast && world.placed() == 700);
+    assert!(world.standing(0).wants_broadcast && world.placed() == 700);
     world.wait(Duration::from_secs(2));
-    assert!(!world.grant(0).wants_broadcast);
+    assert!(!world.standing(0).wants_broadcast);
 }
 
 #[test]

@@ -3,12 +3,11 @@
 //! Broadcasting triples what a gateway sends, and makes a commit depend on more links. So it is
 //! asked for only where the leader's own links and cores would soon be the limit.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-const PERIOD: Duration = Duration::from_millis(50);
-/// 12,000 a second, which is 9 MB/s to each follower.
-const HEAVY_ACTIONS: usize = 600;
-const MEMORY: Duration = Duration::from_secs(1);
+use veil_api::limits::{BEAT, HEAVY_ACTIONS_PER_S, OVERLOAD_MEMORY};
+
+const HEAVY_ACTIONS: usize = HEAVY_ACTIONS_PER_S * BEAT.as_millis() as usize / 1000;
 
 pub struct Traffic {
     period_start: Instant,
@@ -22,12 +21,12 @@ impl Traffic {
     }
 
     pub fn count(&mut self, actions: usize, now: Instant) {
-        if now >= self.period_start + PERIOD {
+        if now >= self.period_start + BEAT {
             (self.period_start, self.actions) = (now, 0);
         }
         self.actions += actions;
         if self.actions >= HEAVY_ACTIONS {
-            self.heavy_until = now + MEMORY;
+            self.heavy_until = now + OVERLOAD_MEMORY;
         }
     }
 

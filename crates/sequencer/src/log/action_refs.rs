@@ -18,7 +18,7 @@ const PREFIX_BYTES: usize = 5;
 pub struct ActionRefs {
     parcels: Vec<ParcelId>,
     picks: Vec<Pick>,
-    /// Whether the followers should have all of its parcels.
+    /// Whether the gateways said that they had broadcast all of its parcels.
     pub broadcast: bool,
 }
 

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use veil_api::gateway::Outcome;
 use veil_api::sequencer::Stub;
-use veil_api::sequencer::proto::{Contents, Parcel, Request, VouchRequest};
+use veil_api::sequencer::proto::{Contents, Parcel, ParcelCopy, ReportsRequest, Request};
 use veil_protocol::{Action, Encoded, Fee, Fill, Leg, Refusal, Rules, hash_of};
 use veil_rpc::Role;
 use veil_sample::Held;
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::Cluster;
 
 fn parcel(rules: &Rules, action: Vec<u8>, request: Request) -> Parcel {
     let rules = borsh::to_vec(rules).unwrap().into();
@@ -98,20 +98,17 @@ fn broadcast_parcel(cluster: &mut Cluster, notes: &mut [Held; 2], is_signed: boo
     Parcel { contents: Some(contents), requests, ..Parcel::default() }
 }
 
-async fn vouches(mut follower: Stub, parcel: &Parcel) -> Result<bool, tonic::Status> {
+fn id_of(parcel: &Parcel) -> Bytes {
     let Contents { rules, actions, .. } = parcel.contents.as_ref().unwrap();
     let actions = Vec::from_iter(actions.iter().map(|action| &action[..]));
-    let parcel = hash_of("veil/parcel", &(&rules[..], actions)).to_vec().into();
-    Ok(follower.vouch(VouchRequest { parcel }).await?.get_ref().is_signed)
+    hash_of("veil/parcel", &(&rules[..], actions)).to_vec().into()
 }
 
-async fn shelve(cluster: &Cluster, parcels: &[Parcel]) {
-    for member in 0..3 {
-        let contents = Vec::from_iter(parcels.iter().flat_map(|parcel| parcel.contents.clone()));
-        let mut replica = replica(cluster, member, Role::Gateway);
-        let mut end = replica.shelve(futures::stream::iter(contents)).await.unwrap();
-        end.get_mut().message().await.unwrap();
-    }
+async fn shelve(cluster: &Cluster, member: usize, parcel: &Parcel, vouch: bool) {
+    let copy = ParcelCopy { contents: parcel.contents.clone(), vouch };
+    let mut replica = replica(cluster, member, Role::Gateway);
+    let mut end = replica.shelve(futures::stream::iter([copy])).await.unwrap();
+    end.get_mut().message().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -121,18 +118,28 @@ async fn followers_vouch_only_for_sound_parcels_and_a_broadcast_that_is_withheld
     let (mut notes, mut others) = ([a, b], [c, d]);
     let sound = Vec::from_iter((0..12).map(|_| broadcast_parcel(&mut cluster, &mut notes, true)));
     let forged = broadcast_parcel(&mut cluster, &mut others, false);
-    let shelved = [&sound[..6], std::slice::from_ref(&forged)].concat();
 
-    let follower = (cluster.accepting_leader().await + 1) % 3;
-    let as_leader = replica(&cluster, follower, Role::Sequencer);
-    eventually("a follower's word", async || {
-        shelve(&cluster, &shelved).await;
-        assert!(!vouches(as_leader.clone(), &forged).await.unwrap());
-        vouches(as_leader.clone(), &sound[0]).await.unwrap().then_some(())
-    })
-    .await;
-    assert!(!vouches(as_leader, &sound[6]).await.unwrap());
-    assert!(vouches(replica(&cluster, follower, Role::Gateway), &sound[0]).await.is_err());
+    let leader = cluster.accepting_leader().await;
+    let (follower, request) = ((leader + 1) % 3, ReportsRequest { member: leader as u32 });
+    assert!(replica(&cluster, follower, Role::Gateway).follow_reports(request).await.is_err());
+    let mut as_leader = replica(&cluster, follower, Role::Sequencer);
+    let mut reports = as_leader.follow_reports(request).await.unwrap().into_inner();
+    let mut vouches = async |parcel: &Parcel, is_asked| {
+        shelve(&cluster, follower, parcel, is_asked).await;
+        let [report] = &reports.message().await.unwrap().unwrap().reports[..] else { panic!() };
+        assert_eq!(report.parcel, id_of(parcel));
+        report.is_signed
+    };
+    // A busy follower leaves the signatures to the leader.
+    while !vouches(&sound[0], true).await {
+        assert!(!vouches(&forged, true).await);
+    }
+    assert!(!vouches(&forged, true).await && !vouches(&sound[1], false).await);
+    for parcel in sound[..6].iter().chain([&forged]) {
+        for member in 0..3 {
+            shelve(&cluster, member, parcel, true).await;
+        }
+    }
 
     let mut outcomes = send_to_leader(&cluster, [sound, vec![forged]].concat()).await;
     assert_eq!(outcomes.split_off(48), [const { Outcome::Unknown }; 4]);

@@ -7,11 +7,12 @@ mod parking;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
+use veil_api::limits::{HELD_ACTIONS_MAX, LOGGED_REFUSALS_MAX, PARKING_TIME};
 use veil_monitor::Stage;
 use veil_protocol::{Commitment, Refusal, Unavailable};
 
@@ -20,22 +21,11 @@ use super::messages::{Request, StreamId};
 use crate::ordering::{Entry, OrderingState, PREFETCHED_ACTIONS, Verdict};
 use crate::parcel::{ActionId, ActionRef};
 
-/// How long an action waits for its input, which may be coming through a slower gateway.
-pub const PARKING_TIME: Duration = Duration::from_secs(1);
-/// About 170 MB.
-const PARKED_MAX: usize = 1 << 16;
-/// Refusals on their way through the log. Parked resends take no credit, so thousands can fall due at once.
-const DECLINED_MAX: usize = 128;
-
 /// What is kept of a request until it is answered.
 pub struct Ticket {
     pub stream: StreamId,
     pub id: u64,
     pub action: ActionRef,
-    /// When it arrived, made later by the time that it has spent in parking.
-    pub since: Instant,
-    /// When it was last parked. From the first time on it takes up no credit.
-    pub parked_at: Option<Instant>,
 }
 
 /// The ticket of an action in the log.
@@ -51,6 +41,7 @@ struct Unsorted {
     until: Option<u64>,
     decline: Option<Refusal>,
     deadline: Deadline,
+    parked_at: Option<Instant>,
 }
 
 /// Says whether one more action can be promised, after this many that the ordering state does not have yet.
@@ -61,6 +52,7 @@ pub struct Triage {
     to_sort: VecDeque<Unsorted>,
     parking: Parking<Unsorted>,
     parked_max: usize,
+    parked_by_stream: BTreeMap<StreamId, usize>,
     /// The successors of admitted actions that the ordering state has not applied, with their copies.
     expected: HashMap<Commitment, usize>,
     admitted: usize,
@@ -73,8 +65,6 @@ pub struct Triage {
     pub for_log: VecDeque<(Entry, Logged)>,
     /// Ready to be answered.
     pub decided: Vec<(Ticket, Verdict)>,
-    /// The stream of each action that has just been parked for the first time.
-    pub newly_parked: Vec<StreamId>,
 }
 
 impl Logged {
@@ -92,7 +82,8 @@ impl Triage {
             arrivals: 0,
             to_sort: VecDeque::new(),
             parking: Parking::new(),
-            parked_max: PARKED_MAX,
+            parked_max: HELD_ACTIONS_MAX,
+            parked_by_stream: BTreeMap::new(),
             expected: HashMap::default(),
             admitted: 0,
             declined: 0,
@@ -100,16 +91,26 @@ impl Triage {
             doomed_since: now,
             for_log: VecDeque::new(),
             decided: Vec::new(),
-            newly_parked: Vec::new(),
         }
     }
 
-    pub fn arrive(&mut self, stream: StreamId, since: Instant, request: Request, now: Instant) {
+    pub fn arrive(&mut self, stream: StreamId, request: Request, now: Instant) {
         let Request { id, action, resend, until, decline } = request;
-        let ticket = Ticket { stream, id, action, since, parked_at: None };
+        let ticket = Ticket { stream, id, action };
         self.arrivals += 1;
         let deadline = (now + PARKING_TIME, self.arrivals);
-        self.to_sort.push_back(Unsorted { ticket, resend, until, decline, deadline });
+        self.to_sort.push_back(Unsorted {
+            ticket,
+            resend,
+            until,
+            decline,
+            deadline,
+            parked_at: None,
+        });
+    }
+
+    pub fn parked_of(&self, stream: StreamId) -> usize {
+        self.parked_by_stream.get(&stream).copied().unwrap_or(0)
     }
 
     /// Takes back an action with the verdict of the log.
@@ -139,15 +140,16 @@ impl Triage {
             self.doomed.swap(0, 1);
             self.doomed[0].clear();
             self.doomed_since = now;
+            self.parked_by_stream.retain(|_, parked| *parked > 0);
         }
         loop {
             ordering.prefetch(self.to_sort.iter().map(|it| &*it.ticket.action));
             for _ in 0..self.to_sort.len().clamp(1, PREFETCHED_ACTIONS) {
                 let next = self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now));
                 let Some(mut next) = next else { return Ok(()) };
-                if let Some(parked_at) = next.ticket.parked_at {
+                if let Some(parked_at) = next.parked_at.take() {
                     Stage::Parked.record(now - parked_at, 1);
-                    next.ticket.since += now - parked_at;
+                    self.parked_by_stream.entry(next.ticket.stream).and_modify(|it| *it -= 1);
                 }
                 if next.until.is_some_and(|until| unix_seconds > until) {
                     next.decline = Some(Refusal::Lapsed);
@@ -187,9 +189,8 @@ impl Triage {
                     );
                 }
                 (None, true) => {
-                    if request.ticket.parked_at.replace(now).is_none() {
-                        self.newly_parked.push(request.ticket.stream);
-                    }
+                    request.parked_at = Some(now);
+                    *self.parked_by_stream.entry(request.ticket.stream).or_default() += 1;
                     self.parking.park(note, request.deadline, request);
                 }
             },
@@ -212,7 +213,7 @@ impl Triage {
         request.resend |= legs.iter().any(|leg| self.expected.contains_key(&leg.successor));
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
-        } else if ordering.has_room_for_tombstone() && self.declined < DECLINED_MAX {
+        } else if ordering.has_room_for_tombstone() && self.declined < LOGGED_REFUSALS_MAX {
             self.declined += 1;
             self.log(request, Some(refusal));
         } else {

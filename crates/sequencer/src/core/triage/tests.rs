@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::*;
 use crate::ordering::Command;
 use crate::testing::Bench;
@@ -35,7 +37,7 @@ impl Leader {
     fn arrive(&mut self, id: usize, action: &ActionRef, resend: bool, until: Option<u64>) {
         let request =
             Request { id: id as u64, action: action.clone(), resend, until, decline: None };
-        self.triage.arrive(STREAM, self.now, request, self.now);
+        self.triage.arrive(STREAM, request, self.now);
     }
 
     fn send(&mut self, id: usize, action: &ActionRef, resend: bool) {
@@ -90,7 +92,7 @@ fn an_action_whose_input_never_comes_is_refused_after_the_parking_time() {
     let chain = leader.chain(2);
     leader.send(1, &chain[1], false);
     leader.wait(PARKING_TIME / 2);
-    assert_eq!((leader.answers(), &leader.triage.newly_parked), (vec![], &vec![STREAM]));
+    assert_eq!((leader.answers(), leader.triage.parked_of(STREAM)), (vec![], 1));
     leader.wait(PARKING_TIME / 2);
     assert_eq!(leader.answers(), [(1, unknown_note())]);
 

@@ -1,0 +1,227 @@
+//! A client's ordered stream of actions, which outlives its connections to gateways.
+//!
+//! It sends in order, matches answers to senders, and after a break sends everything unanswered
+//! again, marked as a resend.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, sleep};
+use tokio_stream::wrappers::ReceiverStream;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Streaming;
+use veil_protocol::Unavailable;
+use veil_rpc::Failover;
+
+use crate::gateway::{Stub, proto};
+use crate::limits::{
+    BEAT, CLIENT_ACTIONS_MAX, CLIENT_MESSAGE_ACTIONS, DIAL_PAUSE, HUNG_AFTER, MESSAGE_ITEMS_MAX,
+    OUTAGE, SILENCE_MAX,
+};
+use crate::outcome::Outcome;
+
+/// One open submit call.
+struct Link {
+    outbound: mpsc::Sender<proto::SubmitRequest>,
+    inbound: Streaming<proto::SubmitReply>,
+    _in_use: oneshot::Sender<()>,
+}
+
+/// Offers the relay a call to the first gateway that answers, and another whenever it drops one.
+async fn keep_linked(gateways: Failover<Stub>, links: mpsc::Sender<Link>) {
+    let open = async |mut gateway: Stub| {
+        let (outbound, requests) = mpsc::channel(16);
+        Ok((outbound, gateway.submit(ReceiverStream::new(requests)).await?.into_inner()))
+    };
+    loop {
+        let opened = gateways.call_hedged(Duration::ZERO, open).await;
+        let (position, _) = gateways.current();
+        match opened {
+            Ok((outbound, inbound)) => {
+                let (_in_use, finished) = oneshot::channel();
+                let _ = links.send(Link { outbound, inbound, _in_use }).await;
+                let _ = finished.await;
+            }
+            Err(status) => tracing::debug!("cannot submit to a gateway: {}", status.message()),
+        }
+        gateways.failed(position);
+        sleep(DIAL_PAUSE).await;
+    }
+}
+
+struct Entry {
+    action: Bytes,
+    /// Whether a copy may already be somewhere downstream.
+    resend: bool,
+    reply: oneshot::Sender<Outcome>,
+    _room: OwnedSemaphorePermit,
+}
+
+/// The sending side of a relay. Its task ends once every clone is dropped and nothing is owed.
+#[derive(Clone)]
+pub(crate) struct Relay {
+    entries: mpsc::UnboundedSender<Entry>,
+    /// Bounds the channel above and the task's table together.
+    room: Arc<Semaphore>,
+}
+
+impl Relay {
+    pub fn start(gateways: Failover<Stub>) -> Self {
+        let (entries, new_entries) = mpsc::unbounded_channel();
+        tokio::spawn(Task::new().run(new_entries, gateways));
+        Self { entries, room: Arc::new(Semaphore::new(CLIENT_ACTIONS_MAX)) }
+    }
+
+    /// Queues an action behind all those queued before.
+    pub fn send(&self, action: Bytes, resend: bool) -> impl Future<Output = Outcome> + use<> {
+        let (reply, outcome) = oneshot::channel();
+        if let Ok(_room) = self.room.clone().try_acquire_owned() {
+            let _ = self.entries.send(Entry { action, resend, reply, _room });
+        } else {
+            let _ = reply.send(Outcome::turned_away(Unavailable::Overloaded, resend));
+        }
+        async { outcome.await.unwrap_or(Outcome::Unknown) }
+    }
+}
+
+struct Task {
+    link: Option<Link>,
+    /// When the link last changed, spoke, or owed nothing.
+    last_progress: Instant,
+    /// When a link was last dropped for its silence, and how long the next may be silent.
+    last_hang: Option<(Instant, Duration)>,
+    next_id: u64,
+    unanswered: BTreeMap<u64, Entry>,
+    /// The earliest goes first, as later ones may spend its successors.
+    to_send: BTreeSet<u64>,
+    /// Those answered "unknown". They go again at the next sweep, so that resends cannot spin.
+    resting: Vec<u64>,
+}
+
+enum Traffic {
+    Writable(mpsc::OwnedPermit<proto::SubmitRequest>),
+    Answers(proto::SubmitReply),
+    Broken,
+}
+
+impl Task {
+    fn new() -> Self {
+        Self {
+            link: None,
+            last_progress: Instant::now(),
+            last_hang: None,
+            next_id: 0,
+            unanswered: BTreeMap::new(),
+            to_send: BTreeSet::new(),
+            resting: Vec::new(),
+        }
+    }
+
+    async fn run(mut self, mut entries: mpsc::UnboundedReceiver<Entry>, gateways: Failover<Stub>) {
+        let (offers, mut links) = mpsc::channel(1);
+        let _dialling = AbortOnDropHandle::new(tokio::spawn(keep_linked(gateways, offers)));
+        let mut sweeps = tokio::time::interval(BEAT);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut arrived = Vec::new();
+        let mut open = true;
+        while open || !self.unanswered.is_empty() {
+            let may_send = !self.to_send.is_empty();
+            tokio::select! {
+                count = entries.recv_many(&mut arrived, MESSAGE_ITEMS_MAX), if open => {
+                    open = count > 0;
+                    arrived.drain(..).for_each(|entry| self.queue(entry));
+                }
+                Some(link) = links.recv() => self.set_link(Some(link)),
+                traffic = traffic(&mut self.link, may_send) => match traffic {
+                    Traffic::Writable(permit) => drop(permit.send(self.next_message())),
+                    Traffic::Answers(reply) => self.deliver(reply),
+                    Traffic::Broken => self.set_link(None),
+                },
+                _ = sweeps.tick() => self.sweep(),
+            }
+        }
+    }
+
+    fn queue(&mut self, entry: Entry) {
+        if self.link.is_some() && self.unanswered.is_empty() {
+            self.last_progress = Instant::now();
+        }
+        self.unanswered.insert(self.next_id, entry);
+        self.to_send.insert(self.next_id);
+        self.next_id += 1;
+    }
+
+    /// Answers on the old link are never read, so the refusal of an earlier copy cannot be taken
+    /// for the fate of a later one.
+    fn set_link(&mut self, link: Option<Link>) {
+        self.link = link;
+        self.last_progress = Instant::now();
+        self.resting.clear();
+        self.to_send = self.unanswered.keys().copied().collect();
+    }
+
+    fn next_message(&mut self) -> proto::SubmitRequest {
+        let mut actions = Vec::new();
+        while actions.len() < CLIENT_MESSAGE_ACTIONS
+            && let Some(id) = self.to_send.pop_first()
+        {
+            if let Some(entry) = self.unanswered.get_mut(&id) {
+                let resend = std::mem::replace(&mut entry.resend, true);
+                actions.push(proto::SubmittedAction { id, action: entry.action.clone(), resend });
+            }
+        }
+        proto::SubmitRequest { actions }
+    }
+
+    fn deliver(&mut self, reply: proto::SubmitReply) {
+        self.last_progress = Instant::now();
+        for answer in reply.answers {
+            match Outcome::of_answer(&answer) {
+                Outcome::Unknown => self.resting.push(answer.id),
+                outcome => {
+                    let Some(entry) = self.unanswered.remove(&answer.id) else { continue };
+                    let _ = entry.reply.send(outcome);
+                }
+            }
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.to_send.extend(self.resting.drain(..));
+        let (silent_for, patience) = (self.last_progress.elapsed(), self.patience());
+        if self.link.is_some() && !self.unanswered.is_empty() && silent_for > patience {
+            self.last_hang = Some((Instant::now(), SILENCE_MAX.min(2 * patience)));
+            return self.set_link(None);
+        }
+        let in_outage = self.link.is_none() && silent_for > OUTAGE;
+        let is_over = |_: &u64, entry: &mut Entry| {
+            if entry.resend { entry.reply.is_closed() } else { in_outage }
+        };
+        for (id, entry) in self.unanswered.extract_if(.., is_over) {
+            self.to_send.remove(&id);
+            let _ = entry.reply.send(Outcome::turned_away(Unavailable::Unreachable, entry.resend));
+        }
+    }
+
+    /// If gateway after gateway seems to hang, it is this client's own link that is slow.
+    fn patience(&self) -> Duration {
+        let recent = self.last_hang.filter(|(at, patience)| at.elapsed() < 4 * *patience);
+        recent.map_or(HUNG_AFTER, |(_, patience)| patience)
+    }
+}
+
+async fn traffic(link: &mut Option<Link>, want_to_send: bool) -> Traffic {
+    let Some(link) = link else { return std::future::pending().await };
+    tokio::select! {
+        permit = link.outbound.clone().reserve_owned(), if want_to_send => {
+            permit.map_or(Traffic::Broken, Traffic::Writable)
+        }
+        message = link.inbound.message() => match message {
+            Ok(Some(reply)) => Traffic::Answers(reply),
+            Ok(None) | Err(_) => Traffic::Broken,
+        },
+    }
+}

@@ -1,0 +1,66 @@
+//! What the followers have told this replica of the parcels that gateways sent them.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use veil_api::limits::CACHED_FOR;
+
+use crate::parcel::ParcelId;
+
+/// A set of replicas, with a bit for each position.
+pub type Members = u8;
+
+/// The followers' word on one parcel.
+#[derive(Clone, Copy, Default)]
+pub struct Word {
+    /// Those that have it, and have executed it.
+    pub holders: Members,
+    /// Whether one of them has found it signed.
+    pub is_vouched_for: bool,
+}
+
+/// A follower's word may come before the parcel itself, and is needed until the slowest follower has
+/// been sent its entries. So it is kept apart from the parcel.
+#[derive(Default)]
+pub struct Holders(Mutex<Words>);
+
+#[derive(Default)]
+struct Words {
+    by_id: HashMap<ParcelId, watch::Sender<Word>>,
+    /// The oldest first.
+    since: VecDeque<(Instant, ParcelId)>,
+}
+
+impl Holders {
+    pub fn note(&self, id: ParcelId, member: usize, vouches: bool, now: Instant) {
+        self.0.lock().word(id, now).send_modify(|word| {
+            word.holders |= 1 << member;
+            word.is_vouched_for |= vouches;
+        });
+    }
+
+    pub fn follow(&self, id: ParcelId, now: Instant) -> watch::Receiver<Word> {
+        self.0.lock().word(id, now).subscribe()
+    }
+
+    pub fn has_all(&self, member: usize, ids: &[ParcelId]) -> bool {
+        let words = self.0.lock();
+        let has = |word: &watch::Sender<Word>| word.borrow().holders & 1 << member != 0;
+        ids.iter().all(|id| words.by_id.get(id).is_some_and(has))
+    }
+}
+
+impl Words {
+    fn word(&mut self, id: ParcelId, now: Instant) -> &watch::Sender<Word> {
+        while let Some((_, old)) = self.since.pop_front_if(|(since, _)| now >= *since + CACHED_FOR)
+        {
+            self.by_id.remove(&old);
+        }
+        self.by_id.entry(id).or_insert_with(|| {
+            self.since.push_back((now, id));
+            watch::Sender::default()
+        })
+    }
+}

@@ -272,7 +272,7 @@ impl Probes {
         };
         let (receipt, reason) = match pending.wait(self.patience).await {
             Outcome::Receipted(receipt) => (Some(receipt), None),
-            Outcome::Refused(refusal) => (None, Some(refusal.to_string())),
+            Outcome::Refused(refusal) => (None, Some(refusal.kind().into())),
             Outcome::Unknown => (None, None),
         };
         self.rows.lock().push(ProbeRow {

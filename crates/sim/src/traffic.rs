@@ -159,7 +159,7 @@ impl Traffic {
         request.answered_ms = now_ms();
         request.answer = match outcome {
             Outcome::Receipted(receipt) => Answer::Receipt(self.signer.check(receipt)),
-            Outcome::Refused(refusal) => Answer::Refused(refusal.to_string()),
+            Outcome::Refused(refusal) => Answer::Refused(refusal.kind().into()),
             Outcome::Unknown => Answer::Unknown,
         };
     }

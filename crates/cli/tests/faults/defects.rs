@@ -98,7 +98,7 @@ pub const IN_A_BURST: &[(Promise, Defect)] = &[
         refused.step_by(5).for_each(|trade| trade.answered_ms += 3000);
     }),
     (OverloadIsNamed, |record| {
-        let no_quorum = Answer::Refused("the sequencer has no quorum".into());
+        let no_quorum = Answer::Refused("no_quorum".into());
         around_burst(record, 0).step_by(50).for_each(|trade| trade.answer = no_quorum.clone());
     }),
     (CapacityIsUsed, |record| {
@@ -111,6 +111,10 @@ pub const IN_A_BURST: &[(Promise, Defect)] = &[
     }),
     (ServiceReturns, |record| {
         around_burst(record, 5500).for_each(|trade| trade.answered_ms += 3000);
+    }),
+    (BurstsAreJudged, |record| {
+        let end_ms = record.faults[0].end_ms;
+        record.faults.push(Fault { start_ms: end_ms, end_ms, ..all_along(FaultKind::Fault) });
     }),
 ];
 

@@ -50,6 +50,13 @@ fn a_receipt_path_that_is_offered_ten_times_its_capacity_sheds_the_rest_and_keep
 }
 
 #[test]
+fn memory_stays_bounded_while_a_slow_log_is_overloaded_and_its_answers_are_lost() {
+    for seed in [222, 237] {
+        play(seed, &Vec::from_iter(Schedule::of_seed(seed).scenarios()));
+    }
+}
+
+#[test]
 fn no_fill_is_lost_or_doubled_when_the_exchange_and_the_leader_die() {
     let dir = play(202, &[KillExchange]);
     defects::plant(defects::IN_ORDERS, &RunDir(dir.path().into()));

@@ -16,8 +16,8 @@ const SERVED_PERCENT_MIN: usize = 90;
 const USED_PERCENT_MIN: u64 = 25;
 /// When service must be back, counted from the end of the burst.
 const RETURNED_MS: Range<u64> = 4000..10_000;
-/// How the refusals for a full queue and for a backlog of batches begin.
-const OVERLOADED: &str = "too many ";
+/// The kinds of refusal for a full queue and for a backlog of batches.
+const OVERLOADED: [&str; 3] = ["overloaded", "proving_backlog", "posting_backlog"];
 
 /// An overload of the receipt path.
 pub(super) struct Burst {
@@ -40,6 +40,15 @@ pub(super) fn bursts(record: &Record) -> impl Iterator<Item = Burst> {
         let settled = start_ms.midpoint(end_ms).max(calm_ms)..end_ms;
         (calm_ms + WAIT_MS_MAX < end_ms).then_some(Burst { capacity, undisturbed, settled })
     })
+}
+
+/// A run that passed over a burst would pass without having shown anything.
+pub(super) fn unjudged_bursts(record: &Record) -> Vec<String> {
+    let played = record.faults.iter().filter(|fault| fault.capacity.is_some()).count();
+    let hidden = played - bursts(record).count();
+    Vec::from_iter(
+        (hidden > 0).then(|| format!("another fault hid the end of {hidden} of {played}")),
+    )
 }
 
 fn sent_in(record: &Record, time: Range<u64>) -> impl Iterator<Item = &Request> + Clone {
@@ -78,7 +87,7 @@ pub(super) fn misnamed_refusals(record: &Record) -> Vec<String> {
     let misnamed = |burst: Burst| {
         let mut reasons = reasons(sent_in(record, burst.undisturbed));
         let all: usize = reasons.values().sum();
-        reasons.retain(|reason, _| !reason.starts_with(OVERLOADED));
+        reasons.retain(|reason, _| !OVERLOADED.contains(reason));
         let too_many = reasons.values().sum::<usize>() * 100 > all;
         too_many.then(|| format!("of {all} refusals, these name no overload: {reasons:?}"))
     };

@@ -43,6 +43,7 @@ pub enum Promise {
     OverloadIsNamed,
     CapacityIsUsed,
     ServiceReturns,
+    BurstsAreJudged,
     MemoryIsBounded,
     NodesComeBack,
 }
@@ -78,6 +79,7 @@ const CHECKS: &[(Promise, Check)] = &[
     (Promise::OverloadIsNamed, congestion::misnamed_refusals),
     (Promise::CapacityIsUsed, congestion::wasted_capacity),
     (Promise::ServiceReturns, congestion::slow_returns),
+    (Promise::BurstsAreJudged, congestion::unjudged_bursts),
     (Promise::MemoryIsBounded, service::swollen_nodes),
     (Promise::NodesComeBack, service::troubled_nodes),
 ];
@@ -120,6 +122,7 @@ impl Promise {
             | Self::OverloadIsNamed
             | Self::CapacityIsUsed
             | Self::ServiceReturns => congestion::bursts(record).next().is_some(),
+            Self::BurstsAreJudged => record.faults.iter().any(|fault| fault.capacity.is_some()),
             Self::MemoryIsBounded | Self::NodesComeBack => !record.nodes.is_empty(),
             _ => true,
         }

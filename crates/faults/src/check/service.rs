@@ -119,11 +119,9 @@ pub(super) fn rash_receipts(record: &Record) -> Vec<String> {
 /// Only where no other fault can have kept the answer from its client.
 pub(super) fn slow_refusals(record: &Record) -> Vec<String> {
     let undisturbed = |trade: &&Request| {
-        let mut others = record.faults.iter().filter(|fault| fault.kind != FaultKind::Overload);
-        !others.any(|fault| {
-            fault.start_ms <= trade.answered_ms
-                && trade.sent_ms <= fault.end_ms + reaction_ms(record)
-        })
+        let mut faults =
+            faults_at(record, trade.sent_ms).chain(faults_at(record, trade.answered_ms));
+        faults.all(|fault| fault.kind == FaultKind::Overload)
     };
     let refused = trades(record).filter(|trade| matches!(trade.answer, Answer::Refused(_)));
     let waits: Vec<_> = refused

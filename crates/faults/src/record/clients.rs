@@ -27,6 +27,7 @@ struct HistoryRow {
     row: u64,
     answered_ms: Option<f64>,
     reason: Option<String>,
+    kind: Option<String>,
     receipt: Option<String>,
     final_ms: Option<f64>,
 }
@@ -64,7 +65,7 @@ pub(super) fn read_history(
         let agrees = line.as_ref().is_none_or(|line| (line.due_ms - due_ms).abs() < 1.0);
         anyhow::ensure!(agrees, "row {} of the history is from another workload", trade.row);
         let (answered_ms, reason, receipt, final_ms) = line
-            .map(|line| (line.answered_ms, line.reason, line.receipt, line.final_ms))
+            .map(|line| (line.answered_ms, line.kind.or(line.reason), line.receipt, line.final_ms))
             .unwrap_or_default();
         requests.push(Request {
             action: Action::Row(trade.row),

@@ -112,6 +112,7 @@ pub struct Side {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Receipt(Receipt),
+    /// The kind of an operator's refusal, such as `overloaded`, or else the sender's own reason.
     Refused(String),
     Unknown,
 }

@@ -28,6 +28,7 @@ pub(super) struct Line {
     answered_ms: Option<f64>,
     outcome: &'static str,
     reason: Option<String>,
+    kind: Option<&'static str>,
     receipt: Option<String>,
     final_ms: Option<f64>,
 }
@@ -39,6 +40,10 @@ impl From<&Row> for Line {
             Some((_, Err(reason))) => ("refused", Some(reason.to_string()), None),
             None => ("unknown", None, None),
         };
+        let kind = match &row.answer {
+            Some((_, Err(Reason::Operator(refusal)))) => Some(refusal.kind()),
+            _ => None,
+        };
         Self {
             row: row.row,
             due_ms: milliseconds(row.due),
@@ -46,6 +51,7 @@ impl From<&Row> for Line {
             answered_ms: row.answer.as_ref().map(|&(at, _)| milliseconds(at)),
             outcome,
             reason,
+            kind,
             receipt,
             final_ms: row.finalized.map(milliseconds),
         }

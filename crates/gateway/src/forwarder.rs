@@ -25,8 +25,8 @@ use crate::outstanding::{Outstanding, Parcel};
 use crate::waiting_line::WaitingLine;
 
 const TICK: Duration = Duration::from_millis(5);
-/// Signatures are cheaper to check together, so fewer than this are not split between cores.
-const SPLIT_ACTIONS_MIN: usize = 4;
+/// Legs are hashed and checked sixteen at a time, here and on every sequencer. Fewer cost as much.
+const VECTOR_ACTIONS: usize = 8;
 
 /// A client's message, less the actions that have their answer already.
 pub type Arrivals = Vec<Arrival>;
@@ -128,8 +128,10 @@ impl Forwarder {
             if available < gathered {
                 return;
             }
-            let share = available.div_ceil(cores).max(gathered).max(SPLIT_ACTIONS_MIN);
-            let count = share.min(available).min(PARCEL_ACTIONS_MAX);
+            let share = available.div_ceil(cores).max(gathered);
+            let most =
+                share.next_multiple_of(VECTOR_ACTIONS).min(available).min(PARCEL_ACTIONS_MAX);
+            let count = if most < VECTOR_ACTIONS { most } else { most - most % VECTOR_ACTIONS };
             let (arrivals, checker) = (self.waiting_line.admit(count), checker.clone());
             arrivals.iter().for_each(|it| Stage::Line.record(now - it.reply_to.arrived, 1));
             let job = self.workers.run(move || (count, now, checker.check(arrivals)));

@@ -22,12 +22,22 @@ pub struct ReceiptSigner {
 }
 
 impl ReceiptSigner {
+    pub fn receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
+        self.signing()(placement, action)
+    }
+
+    /// For many receipts at once. The cores would contend for the charter and the key at each one.
+    ///
     /// A placement exists only once a majority has synced the action. Ed25519 is deterministic and
     /// the batch's height chooses the key, so every replica gives the same bytes for it.
-    pub fn receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
-        let charter = self.charter();
-        let key = self.keys.get(&charter.receipt_key_at(placement.height));
-        placement.promise(action).sign(charter.chain(), key.as_ref().unwrap_or(&self.first_key))
+    pub fn signing(&self) -> impl FnMut(Placement, &PostedAction) -> Receipt {
+        let (charter, mut last) = (self.charter(), None);
+        move |placement, action| {
+            let named = charter.receipt_key_at(placement.height);
+            last.take_if(|key: &mut Arc<SigningKey>| key.public() != named);
+            let held = || self.keys.get(&named).unwrap_or_else(|| self.first_key.clone());
+            placement.promise(action).sign(charter.chain(), last.get_or_insert_with(held))
+        }
     }
 
     /// The latest that the log or the ledger has shown.

@@ -187,8 +187,9 @@ struct Signed {
 }
 
 fn receipts(node: &Node, placed: Vec<(u64, Placement, Arc<CheckedAction>)>) -> Vec<ActionAnswer> {
+    let mut receipt = node.receipt_signer.signing();
     let sign = |(id, placement, action): (_, _, Arc<CheckedAction>)| {
-        Outcome::Receipted(node.receipt_signer.receipt(placement, action.posted())).to_answer(id)
+        Outcome::Receipted(receipt(placement, action.posted())).to_answer(id)
     };
     placed.into_iter().map(sign).collect()
 }

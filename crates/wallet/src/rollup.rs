@@ -81,11 +81,7 @@ impl Rollup {
     pub fn new(genesis: Genesis) -> Self {
         let charter = Arc::new(Charter::at_genesis(&genesis));
         let (chain, tokens) = (*charter.chain(), genesis.tokens[..].into());
-        let terms = Arc::new(ArcSwap::from_pointee(Terms {
-            fee: genesis.fee,
-            key_kind: charter.key_kind_at(0),
-            charter,
-        }));
+        let terms = Arc::new(ArcSwap::from_pointee(Terms::at(charter, 0)));
         Self { genesis: genesis.into(), chain, tokens, terms }
     }
 
@@ -108,6 +104,11 @@ impl Rollup {
     /// Takes up the fee and the keys in `status`. A program that runs for long calls this for each block.
     pub fn follow(&self, status: &LedgerStatus) {
         self.terms.store(Terms::of(status).into());
+    }
+
+    #[cfg(test)]
+    pub(crate) fn assume(&self, charter: Charter) {
+        self.terms.store(Terms::at(charter.into(), 0).into());
     }
 
     /// All that is fixed for the life of the chain.
@@ -227,8 +228,11 @@ impl Rollup {
 
 impl Terms {
     fn of(status: &LedgerStatus) -> Self {
-        let key_kind = status.charter.key_kind_at(status.finalized.height);
-        Self { charter: status.charter.clone(), fee: status.rules().fee, key_kind }
+        Self::at(status.charter.clone(), status.finalized.height)
+    }
+
+    fn at(charter: Arc<Charter>, height: Height) -> Self {
+        Self { fee: charter.fee_at(height), key_kind: charter.key_kind_at(height), charter }
     }
 }
 

@@ -4,9 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use veil_api::ledger::ScanBatch;
 use veil_protocol::{
-    Aged, Asset, Balances, Breach, CheckedAction, Commitment, Deposit, Fee, Genesis, Height,
-    LedgerParams, Nullifier, PostedAction, Promise, Refusal, RollupState, Seed, SigningKey, Slot,
-    Submission, Token, UnsealingKey,
+    Aged, Asset, Balances, Breach, Charter, CheckedAction, Commitment, Deposit, Fee, Genesis,
+    Governor, Height, LedgerParams, Nullifier, PostedAction, Promise, Refusal, RollupState, Seed,
+    SigningKey, Slot, Submission, ThirdRules, Token, UnsealingKey,
 };
 
 use crate::{GenuineReceipt, Outgoing, OwnedNote, Purse, Rollup, Swap};
@@ -35,6 +35,22 @@ pub fn swap(give: (u16, u64), get: (u16, u64)) -> Swap {
 
 impl Operator {
     pub fn new() -> Self {
+        Self::under(true)
+    }
+
+    /// Of a chain that has not been given the third rules.
+    pub fn before_upgrade() -> Self {
+        Self::under(false)
+    }
+
+    /// As if the third rules had always held, which changes only what new notes may have.
+    pub fn upgrade(&mut self) {
+        let mut charter = Charter::clone(&self.rollup.charter());
+        charter.third = Some(ThirdRules::default());
+        self.rollup.assume(charter);
+    }
+
+    fn under(third_rules: bool) -> Self {
         let (key, unsealing) =
             (SigningKey::from_bytes(&[1; 32]), UnsealingKey::from_bytes(&[2; 32]));
         let genesis = Genesis {
@@ -52,8 +68,8 @@ impl Operator {
                 operator_funds: 0,
                 exit_delay: 100,
             },
-            governor: None,
-            third_rules: false,
+            governor: Some(Governor([key.public(); 3])),
+            third_rules,
         };
         let (batches, leaves, live, spent) = Default::default();
         Self { rollup: Rollup::new(genesis), batches, leaves, key, unsealing, live, spent }
@@ -104,7 +120,9 @@ impl Operator {
     }
 
     fn check(&self, submission: &Submission) -> Result<CheckedAction, Breach> {
-        self.unsealing.check_all(vec![submission.clone()], &self.rollup.genesis().rules()).remove(0)
+        self.unsealing
+            .check_all(vec![submission.clone()], &self.rollup.charter().rules_at(0))
+            .remove(0)
     }
 
     /// Sends `actions`, all of which must get receipts, and returns the last.

@@ -74,9 +74,6 @@ fn note_to_look_up(request: &Request, id: &ChainId, fee: Fee) -> Result<Option<N
     chain.check(fee)?;
     let first = chain.signed(0, fee).filter(|first| first.is_signed(id));
     let first = first.ok_or(Flaw::Invalid(Breach::Unsigned))?;
-    if !first.order.head.key.is_strong() {
-        return Err(Flaw::Invalid(Breach::WeakKey).into());
-    }
     Ok((!is_on_book).then_some(Note { head: first.order.head, balances: chain.balances }))
 }
 

@@ -82,8 +82,8 @@ impl FakeOperator {
                 operator_funds: 0,
                 exit_delay: 100,
             },
-            governor: None,
-            third_rules: false,
+            governor: Some(veil_protocol::Governor([key; 3])),
+            third_rules: true,
         };
         let (settled, finals) = mpsc::channel();
         let state = State {

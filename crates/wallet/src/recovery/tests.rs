@@ -2,9 +2,12 @@ use std::collections::BTreeSet;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use veil_protocol::{Action, Asset, Fee, Fill, Leg, Price, QueuedExit, Salt, SlotIndex, Terms};
+use veil_protocol::{
+    Action, Asset, Fee, Fill, KeyKind, Leg, Price, QueuedExit, Salt, SlotIndex, Terms,
+};
 
 use super::*;
+use crate::note::are_both_own;
 use crate::planner::Need;
 use crate::testing::{EXPIRY, Operator, seed, swap};
 use crate::{Purse, totals};
@@ -63,6 +66,54 @@ fn one_pass_finds_exactly_the_notes_of_each_seed_after_splits_merges_and_refusal
             found.note.note().commitment()
         );
     }
+}
+
+#[test]
+fn notes_are_followed_across_the_upgrade_and_an_offer_from_before_it_still_fills() {
+    let mut operator = Operator::before_upgrade();
+    let mut maker = operator.purse(0, 10_000, &[(1, 100)]);
+    let mut taker = operator.purse(1, 10_000, &[(2, 100)]);
+    let terms = swap((1, 10), (2, 5));
+    operator.trade(&mut maker, &mut taker, terms);
+    let offered = maker.offer(&operator.rollup, terms, EXPIRY).unwrap();
+    operator.settle(&mut maker, offered.moves);
+    let (ticket, offer) = offered.then;
+
+    operator.upgrade();
+    let accepted = taker.accept(&operator.rollup, &offer, EXPIRY).unwrap();
+    let receipt = operator.settle(&mut taker, accepted.into_actions()).unwrap();
+    maker.confirm(ticket, &receipt).unwrap();
+    let kinds = |purse: &Purse| Vec::from_iter(purse.notes().iter().map(|note| note.key().kind()));
+    assert!(kinds(&maker).iter().all(|kind| *kind == KeyKind::Ed25519));
+    assert_eq!(kinds(&taker), [KeyKind::Schnorr]);
+    operator.trade(&mut maker, &mut taker, terms);
+    assert!(kinds(&maker).contains(&KeyKind::Schnorr));
+    maker.add(operator.deposit(&seed(0), 5, &[]));
+
+    let (scanner, _) = recover(&operator, &[0, 1]);
+    for (owner, purse) in [maker, taker].iter().enumerate() {
+        assert_eq!(commitments(&notes_of(&scanner, owner)), commitments(purse.notes()));
+    }
+}
+
+#[test]
+fn a_move_is_told_from_a_trade_though_any_pad_decrypts_a_short_leg() {
+    let mut operator = Operator::new();
+    // It has to merge the two before it can offer.
+    let mut maker = operator.purse(0, 10_000, &[]);
+    maker.add(operator.deposit(&seed(0), 0, &[(1, 100)]));
+    let mut taker = operator.purse(1, 10_000, &[(2, 100)]);
+    let offered = maker.offer(&operator.rollup, swap((1, 10), (2, 5)), EXPIRY).unwrap();
+    operator.settle(&mut maker, offered.moves);
+    let accepted = taker.accept(&operator.rollup, &offered.then.1, EXPIRY).unwrap();
+    operator.settle(&mut taker, accepted.into_actions());
+
+    let both_of = |owner| {
+        let actions = operator.batches.iter().flat_map(|batch| &batch.actions);
+        let both = |it: &ScanAction| are_both_own(&seed(owner), operator.rollup.chain(), it.legs());
+        Vec::from_iter(actions.map(both))
+    };
+    assert_eq!([0, 1].map(both_of), [[true, false], [false, false]]);
 }
 
 #[test]

@@ -149,3 +149,47 @@ impl Wallet {
         unfit
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use veil_api::exchange::{Kind, LimitOrder, Market, Rate, Side};
+    use veil_protocol::Asset;
+
+    use super::*;
+    use crate::sign_chain;
+    use crate::testing::{EXPIRY, Operator, seed};
+
+    #[test]
+    fn an_exit_revokes_every_key_of_a_chain_whichever_side_of_the_upgrade_it_was_signed_on() {
+        const LINKS: usize = 3;
+        let order = LimitOrder {
+            market: Market { base: Asset(1), quote: Asset(2) },
+            side: Side::Sell,
+            size: 10,
+            price: Rate::new(1, 1).unwrap(),
+            kind: Kind::GoodTillTime,
+            expiry: EXPIRY,
+        };
+        // The number of steps, of a deposit, a signing and an exit, that come before the upgrade.
+        for (steps_before, revoked) in [(0, LINKS), (1, 2 * LINKS), (2, 2 * LINKS), (3, LINKS)] {
+            let mut operator = Operator::before_upgrade();
+            let reach = |step, operator: &mut Operator| {
+                if step == steps_before {
+                    operator.upgrade();
+                }
+            };
+            reach(0, &mut operator);
+            let note = operator.deposit(&seed(1), 1000, &[(1, 10)]);
+            reach(1, &mut operator);
+            let chain = sign_chain(&seed(1), &operator.rollup, &note, order, LINKS).unwrap();
+            reach(2, &mut operator);
+            let mut signatures = Signatures::default();
+            signatures.add_chain(note.key(), chain.links[0].salt, (LINKS, Mark::Order), EXPIRY);
+            let keys = signatures.take_successors(&seed(1), &operator.rollup, usize::MAX);
+
+            assert_eq!(keys.len(), revoked);
+            let locks = (1..LINKS).map(|link| chain.head(link).unwrap().lock());
+            assert!(locks.chain([chain.last]).all(|lock| keys.iter().any(|it| it.lock() == lock)));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+# Short legs
+
+## The problem
+
+With building fixed, the ledger's bytes capped the chain at 35,400 trades a second. Keys, nonces and digests were 168 of a trade's
+317 bytes, posted mostly so that the ledger could check two Ed25519 signatures, for another 6,000 gas. Over half of each proof's
+30 CPU-seconds was padding. So signatures moved into the proof. [signatures.md](../docs/spec/signatures.md) is the result.
+
+## Options
+
+A throwaway prototype took the chosen design through the real group proof first. Figures are calculated unless marked.
+
+| Option | Bytes a trade | Why not |
+|---|---|---|
+| Ed25519 outside, with tags and the short ciphertext | 274, measured | Still 13,400 gas |
+| That, with `R` as the salt | 250 | Nonces could not depend on the message |
+| BLS outside | About 240 | A 48-byte key, and a pairing for each leg on the ledger |
+| Ed25519 inside | About 150 | SHA-512 and a foreign field: over 200 million cells, and 14 more CPU-seconds |
+| Winternitz signatures | 146 | 13 more CPU-seconds. Worse, a requote signs again on one note, which allows forgery |
+| A curve of degree 8 | 146 | 124 bits against rho, but subfields help index calculus |
+| Only roots | 115 | An owner needs siblings that only the operator has, so exits fail |
+| A name of four elements | 8 fewer | A second preimage steals the note: 94 bits for 2^30 known names |
+| No salt | 16 fewer | A cancelled order's links would revive |
+| Schnorr inside, and tags | 146, measured | See below |
+| **Schnorr inside, with whole commitments** | 175 | Chosen |
+
+**Tags were left out.** The prototype posted four elements of a hash of each commitment, under a value that the batch chose later.
+That saved 29 bytes and 8% more of the gas. But minting would have rested on a new argument about second preimages, a receipt would
+no longer have followed from posted data, and the store would have had to keep a value for each live note. After short legs, 56%
+of a trade's gas is the fixed price of its batch's proof.
+
+## What changed from the prototype
+
+**A leg's kind follows from its key, and an Ed25519 leg is exactly what it was.** The prototype gave old notes the short ciphertext
+too. That saved 6 bytes on legs that soon disappear, and would have made every open order be signed again at the upgrade.
+Now no order or offer ends.
+
+**The link left the batch.** With no tags, nothing outside the proof needs the value that ties its two STARKs together. It travels
+in the head, and the builder hashes nothing new.
+
+**Each encoding says its own kind.** Signed orders sit inside the sequencer's log, witnesses, the exchange's book, wallets and the
+ledger's transactions, whose hashes are fixed. A new version of each would have meant about ten migrations. In their place, a name ends
+with 12 fixed bytes, and a Schnorr signature has 8 fixed bytes where an Ed25519 one cannot. That costs 20 bytes a leg on the way to the sequencer, and nothing on the ledger.
+
+**The upgrade is a decree.** The last upgrade was a call in the ledger's configuration, because no governor existed yet. A decree
+needs no new mechanism, and new nodes run the second rules until it comes.
+
+**Keys are the sum of a spending key and a share from a view key,** so that a view-only wallet needs no new format. The price is that
+whoever has the view key and one note's secret key has them all. A wallet stores both beside its phrase anyway.
+
+## A wrong guess: any pad decrypts
+
+Two places in the wallet asked whether a leg was the owner's by decrypting it, since a wrong pad almost never gave a valid change.
+The short ciphertext has no spare bits, so every pad gives one. Catching up would have fallen back to reading the ledger each time.
+
+- Sixteen more bits of ciphertext would cost 4 bytes a trade, and still misjudge one leg in 65,000.
+- The marks in a salt have 16 to 24 bits, and other clients need not write them.
+- An unknown leg matters only when both legs are one owner's. Their changes then mirror each other, which tests 128 bits for nothing. We chose this.
+
+## Checking signatures natively
+
+`cargo run --release -p veil-protocol --example signatures` gives microseconds a leg, as the best of 60 rounds. These are from a
+shared Zen 5 machine at a load average of 20 to 30, with an incremental build. Its AVX-512 IFMA favours Ed25519.
+
+| Swaps at once | 1 | 2 | 4 | 8 | 128 |
+|---|---|---|---|---|---|
+| Ed25519 | 22 to 25 | 17 to 21 | 16 to 18 | 14 to 17 | 13 to 15 |
+| A signature in each lane | 71 | 34 | 17 | 9.3 | 9.1 |
+| A cell in each lane | 28 | 25 | 23 | | |
+
+The prototype ran the prover's affine ladder, which shares inversions and so gives one verdict for all. Jacobian coordinates need a
+third more multiplications and no inversions, and give each lane its own verdict. So there is no falling back to single checks, and a bad signature
+makes no other cost more.
+
+A signature in each lane costs as much for one swap as for eight, and a quiet gateway sees one at a time. So up to three swaps are checked with
+a cell in each lane. We expected 10 ns a product from its 90 instructions, and got 23, as the compiler emits about twice the shuffles that it needs.
+
+Making a key first took 32 µs against Ed25519's 9. The compiler had turned the masked read of the table into gathers. Multiplying each entry by zero
+or one, in the field's own vector code, brought a key to 14.5 µs and a signed order to 25, against 14.

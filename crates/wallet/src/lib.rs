@@ -37,7 +37,7 @@ pub use vault::{Vault, VaultError};
 pub use wallet::{
     Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
     Exited, Lifeline, Limit, News, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest,
-    OrderState, Orders, Outcome, Quote, Quoted, Quoter, ReplaceRequest, Request, RequestId,
-    Requote, Requoted, RevokeRequest, StandingQuote, Status, Unfinished, Untold, Verdict, Wallet,
-    WithdrawRequest, Withdrawn, may_have_run,
+    OrderState, OrderTag, Orders, Outcome, Quote, Quoted, Quoter, ReplaceRequest, Request,
+    RequestId, Requote, Requoted, RevokeRequest, StandingQuote, Status, Unfinished, Untold,
+    Verdict, Wallet, WithdrawRequest, Withdrawn, may_have_run,
 };

@@ -13,6 +13,7 @@ use super::{ScanAction, ScanBatch, ScanLeg};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchHead {
     pub number: u64,
+    pub height: Height,
     pub included: Height,
     pub inbox_cursor: u64,
 }
@@ -43,7 +44,8 @@ pub struct ProvenExcerpt {
 
 impl ScanBatch {
     pub fn head(&self) -> BatchHead {
-        BatchHead { number: self.number, included: self.included, inbox_cursor: self.inbox_cursor }
+        let Self { number, height, included, inbox_cursor, .. } = *self;
+        BatchHead { number, height, included, inbox_cursor }
     }
 
     /// Its deposits, its exits and its actions, in that order.

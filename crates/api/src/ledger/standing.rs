@@ -33,21 +33,44 @@ impl LedgerClient {
     pub async fn standing(&self, promise: &Promise) -> Result<ReceiptStanding, LedgerError> {
         // In this order, a batch that becomes final in between is still found.
         let headers = self.latest_headers().await?;
-        Ok(match self.batch(promise.batch).await? {
-            Some(FinalBatch { settlement, batch }) => {
-                let mut kept = Promise::kept_by(&batch.batch, settlement.first_leg_position);
-                settled(promise, kept.nth(promise.index as usize), settlement.included)
+        let position = promise.legs.first().map_or(0, |leg| leg.position);
+        let last = headers.last().map(|head| &head.rollup);
+        let included = last.filter(|it| position < it.notes.leaves()).map_or(0, |it| it.batches);
+        let (mut batches, mut number) = (0..included, promise.batch);
+        // The ledger judges by positions, so a receipt that names the wrong batch is looked for in others.
+        while !batches.is_empty() {
+            number = if batches.contains(&number) {
+                number
+            } else {
+                batches.start.midpoint(batches.end)
+            };
+            let Some(FinalBatch { settlement, batch }) = self.batch(number).await? else {
+                batches.end = number;
+                continue;
+            };
+            let kept =
+                Vec::from_iter(Promise::kept_by(&batch.batch, settlement.first_leg_position));
+            let legs = kept.iter().map(|it| it.legs.len() as u64).sum::<u64>();
+            if position < settlement.first_position {
+                batches.end = number;
+            } else if position >= settlement.first_leg_position + legs {
+                batches.start = number + 1;
+            } else {
+                return Ok(settled(promise, kept, settlement.included));
             }
-            None => unsettled(promise, &headers),
-        })
+        }
+        Ok(unsettled(promise, &headers))
     }
 }
 
-fn settled(promise: &Promise, in_its_place: Option<Promise>, block: Height) -> ReceiptStanding {
-    let status = match in_its_place {
-        Some(kept) if kept == *promise && block <= promise.deadline => ReceiptStatus::Final,
-        Some(kept) if kept == *promise => ReceiptStatus::Late,
-        _ => ReceiptStatus::Broken,
+/// `kept` are the promises of the batch that has filled the position of `promise`.
+fn settled(promise: &Promise, kept: Vec<Promise>, block: Height) -> ReceiptStanding {
+    let is_kept =
+        kept.iter().any(|it| (&it.legs, it.deadline) == (&promise.legs, promise.deadline));
+    let status = match is_kept {
+        true if block <= promise.deadline => ReceiptStatus::Final,
+        true => ReceiptStatus::Late,
+        false => ReceiptStatus::Broken,
     };
     ReceiptStanding { status, block: Some(block) }
 }
@@ -114,7 +137,7 @@ mod tests {
             (None, 9, Broken),
         ] {
             assert_eq!(
-                settled(&PROMISE, in_its_place, block),
+                settled(&PROMISE, Vec::from_iter(in_its_place), block),
                 ReceiptStanding { status, block: Some(block) }
             );
         }

@@ -103,7 +103,7 @@ fn status_name(status: Status) -> &'static str {
         Status::Overdue => "overdue",
         Status::Final => "final",
         Status::Late => "late",
-        Status::Broken => "broken",
+        Status::Broken | Status::Misplaced => "broken",
         Status::Dropped => "dropped",
     }
 }

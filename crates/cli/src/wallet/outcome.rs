@@ -38,6 +38,8 @@ pub struct Done<T> {
     moves: Vec<String>,
     /// The orders that it took off a book.
     ended_orders: Vec<String>,
+    /// What else it did or found out, such as that it ended another device's offer.
+    warnings: Vec<String>,
     #[serde(flatten)]
     effect: T,
 }
@@ -63,6 +65,7 @@ struct ErrorRow {
     fee: Option<Funds>,
     moves: Vec<String>,
     ended_orders: Vec<String>,
+    warnings: Vec<String>,
 }
 
 /// Why a command has no result, and what it did all the same.
@@ -73,6 +76,7 @@ pub struct Failure {
     /// The fee and the receipts of its moves, if it made any.
     paid: Option<Box<(Funds, Vec<String>)>>,
     ended_orders: Vec<String>,
+    warnings: Box<[String]>,
     /// Stands for the command until this has been printed.
     untold: Option<Untold>,
 }
@@ -131,7 +135,7 @@ pub fn judge(
     outcome: Outcome,
     finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
 ) -> Result<(Shown<Done<EffectRow>>, Untold), Failure> {
-    let Outcome { result, verdict, repeated, cost, ended_orders, untold } = outcome;
+    let Outcome { result, verdict, repeated, cost, ended_orders, warnings, untold } = outcome;
     let (fee, moves) =
         (Funds::new(rollup, Asset::FEE, cost.fee.into()), effects::in_hex(&cost.moves));
     let ended_orders: Vec<_> = ended_orders.iter().map(ToString::to_string).collect();
@@ -146,7 +150,8 @@ pub fn judge(
             text.extend(
                 (!moves.is_empty()).then(|| format!("\nThat took {}.", moves_text(&fee, &moves))),
             );
-            let value = Done { outcome: verdict, repeated, fee, moves, ended_orders, effect };
+            let value =
+                Done { outcome: verdict, repeated, fee, moves, ended_orders, warnings, effect };
             return Ok((Shown { value, text }, untold));
         }
         // It has taken effect, and only a rerun can say how.
@@ -154,7 +159,7 @@ pub fn judge(
         Err(error) => (error.into(), verdict, Some(untold)),
     };
     let paid = (!moves.is_empty()).then(|| (fee, moves).into());
-    Err(Failure { cause, verdict, repeated, paid, ended_orders, untold })
+    Err(Failure { cause, verdict, repeated, paid, ended_orders, warnings: warnings.into(), untold })
 }
 
 impl Failure {
@@ -195,6 +200,7 @@ impl Failure {
             fee,
             moves: moves.unwrap_or_default(),
             ended_orders: self.ended_orders.clone(),
+            warnings: self.warnings.to_vec(),
         };
         FailureReport { outcome: self.verdict, error }
     }
@@ -209,7 +215,15 @@ impl From<anyhow::Error> for Failure {
             _ => Verdict::Failed,
         };
         let (repeated, ended_orders) = (false, Vec::new());
-        Self { cause, verdict, repeated, paid: None, ended_orders, untold: None }
+        Self {
+            cause,
+            verdict,
+            repeated,
+            paid: None,
+            ended_orders,
+            warnings: [].into(),
+            untold: None,
+        }
     }
 }
 

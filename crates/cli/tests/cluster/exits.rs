@@ -121,3 +121,17 @@ fn with_the_operator_gone_receipts_fall_overdue_and_the_phrase_gets_everything_o
     assert_eq!(tokens(&alice.json("exit")), "90 USDC, 1 ETH");
     assert_eq!(alice.holds(), "");
 }
+
+#[test]
+fn an_exit_calls_no_exchange() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    alice.json("buy 1 ETH/USDC --price 50");
+    cluster.json("cluster stop exchange-0");
+    let in_its_place = cluster.target().exchange_url().unwrap();
+    let in_its_place = std::net::TcpListener::bind(in_its_place.address()).unwrap();
+    in_its_place.set_nonblocking(true).unwrap();
+    assert_eq!(alice.json("exit --wait")["finished"], true);
+    assert!(in_its_place.accept().is_err());
+}

@@ -45,3 +45,31 @@ fn a_wallet_refuses_a_receipt_that_is_false_on_arrival_and_is_paid_for_it() {
     assert!(alice.holds().ends_with("FEE, 97 USDC"));
     assert_eq!(alice.json("challenge")["challenges"], serde_json::json!([]));
 }
+
+#[test]
+fn a_payment_that_settled_is_done_whatever_place_its_receipt_named() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let lies: [(&str, Lie); 4] = [
+        ("final", |promise| promise.index += 1),
+        ("final", |promise| promise.batch += 1000),
+        ("final", |promise| promise.batch -= 1),
+        ("broken", |promise| promise.legs[0].position += 1),
+    ];
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    for (nth, (status, lie)) in lies.into_iter().enumerate() {
+        alice.await_all_rows(&["final", "late"]);
+        let gateway = runtime.block_on(serve_lies(&cluster, Lies { promise: lie, ..TRUTH }));
+        let line = format!("withdraw 1 USDC --request-id {nth}");
+        let paid = alice.json(&format!("{line} --gateway {gateway}"));
+        assert_eq!(alice.json(&line)["receipts"], paid["receipts"]);
+        alice.await_all_rows(&["final", "late", "broken"]);
+        assert_eq!(alice.json(&format!("{line} --wait"))["receipts"], paid["receipts"]);
+
+        let (rows, receipt) = (alice.history("withdrawal"), paid["receipts"][0].as_str().unwrap());
+        assert_eq!(rows.iter().find(|row| row["receipt"] == receipt).unwrap()["status"], status);
+        assert_eq!(cluster.json(&format!("receipt {receipt}"))["status"], status);
+    }
+    assert!(alice.holds().ends_with("FEE, 96 USDC"));
+}

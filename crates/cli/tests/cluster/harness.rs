@@ -144,7 +144,10 @@ impl Trader<'_> {
 
     /// Runs a command that must succeed, for an owner whom the operator and the exchanges ignore.
     pub fn json_from_the_ledger(&self, line: &str) -> Value {
-        let urls = self.cluster.target().ledger_urls().unwrap();
+        self.json_from(&self.cluster.target().ledger_urls().unwrap(), line)
+    }
+
+    pub fn json_from(&self, urls: &[veil_rpc::NodeUrl], line: &str) -> Value {
         let ledgers = String::from_iter(urls.iter().map(|url| format!(" --ledger {url}")));
         let line = format!("wallet {line} --wallet {} --json{ledgers}", self.name);
         parse(&line, &self.cluster.command(&line).env_remove("VEIL_CLUSTER").output().unwrap())

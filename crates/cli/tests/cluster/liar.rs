@@ -28,9 +28,12 @@ pub struct Lies {
     /// An encoded list of excerpts.
     pub spends: fn(&mut Vec<u8>),
     pub leaves: fn(&mut Leaves),
+    /// The answer to an action, last of all.
+    pub outcome: fn(&mut Outcome),
 }
 
-pub const TRUTH: Lies = Lies { promise: |_| (), lookups: |_| (), spends: |_| (), leaves: |_| () };
+pub const TRUTH: Lies =
+    Lies { promise: |_| (), lookups: |_| (), spends: |_| (), leaves: |_| (), outcome: |_| () };
 
 #[derive(Clone)]
 struct Liar {
@@ -48,6 +51,7 @@ impl Liar {
                 (self.lies.promise)(&mut promise);
                 *bytes = promise.sign(&self.chain, &self.key).encode().into();
             }
+            (self.lies.outcome)(outcome);
         }
         reply
     }

@@ -7,9 +7,9 @@ use veil_api::guide::Leaves;
 use veil_protocol::tree::depth_for;
 use veil_protocol::{AbsenceProof, Digest, IndexedLeaf, MultiProof, Nullifier};
 use veil_rpc::NodeUrl;
-use veil_wallet::{BadAnswer, Connection, Event, Notice, Totals, Vault, Wallet};
+use veil_wallet::{BadAnswer, Connection, Effect, Event, Notice, Request, Totals, Vault, Wallet};
 
-use crate::harness::{Cluster, PASSPHRASE, Trader, await_deposits, block_on};
+use crate::harness::{Cluster, PASSPHRASE, Trader, await_deposits, block_on, eventually};
 use crate::liar::{Lies, TRUTH, serve_lies};
 
 /// What a wallet made of the chain.
@@ -103,7 +103,7 @@ fn a_gateway_can_invent_nothing_and_a_spend_that_it_hides_comes_to_light() {
     let lies = [
         // The low byte of the block that the first excerpt settled in.
         (
-            Lies { spends: |bytes| bytes.get_mut(12).into_iter().for_each(|it| *it ^= 1), ..TRUTH },
+            Lies { spends: |bytes| bytes.get_mut(16).into_iter().for_each(|it| *it ^= 1), ..TRUTH },
             BadAnswer::Unproven,
         ),
         (Lies { spends: hide, ..TRUTH }, BadAnswer::HiddenSpend),
@@ -140,4 +140,30 @@ fn a_gateway_can_invent_nothing_and_a_spend_that_it_hides_comes_to_light() {
     for history in [mended.history, look(&cluster, "tipped-off", &phrase, None).history] {
         assert_eq!(in_order(history), in_order(truth.history.clone()));
     }
+}
+
+#[test]
+fn a_gateways_unconfirmed_word_is_not_up_to_date_and_decides_no_exit() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let (alice, phrase, _) = eventful(&cluster);
+    let leaves = |leaves: &mut Leaves| {
+        forge(leaves);
+        leaves.under.batches += 1_000_000;
+    };
+    let lookups = |spends: &mut [bytes::Bytes]| spends.fill(Default::default());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let liar =
+        runtime.block_on(serve_lies(&cluster, Lies { spends: hide, leaves, lookups, ..TRUTH }));
+    let vault = Vault::create(&cluster.path("misled"), PASSPHRASE, &phrase).unwrap();
+    block_on(async {
+        let truth = alice.open().await.balance().await.unwrap().total;
+        let gateway = GatewayClient::new(&[liar]).unwrap();
+        let connection = Connection::open(cluster.ledger(), Some(gateway), drop).await.unwrap();
+        let mut wallet = Wallet::open(vault, connection.with_whole_batches_up_to(0)).await.unwrap();
+        let shown = wallet.balance().await.unwrap();
+        assert!(shown.total != truth && !shown.up_to_date);
+        let Ok(Effect::Exited(exited)) = wallet.run(Request::Exit).await.result else { panic!() };
+        assert_eq!(exited.demanded, truth);
+    });
+    eventually("the exits", || alice.holds().is_empty().then_some(()));
 }

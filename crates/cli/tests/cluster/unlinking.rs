@@ -6,7 +6,7 @@ use veil_api::ledger::{ScanAction, ScanBatch};
 use veil_protocol::Nullifier;
 use veil_wallet::{Offer, Phrase, Rollup};
 
-use crate::harness::{Cluster, Trader, await_deposits, block_on, eventually};
+use crate::harness::{Cluster, Trader, await_deposits, block_on, eventually, success};
 
 fn rollup(cluster: &Cluster) -> Rollup {
     Rollup::new(block_on(async { cluster.ledger().genesis().await.unwrap() }))
@@ -105,4 +105,36 @@ fn an_immediate_order_that_never_traded_is_kept_apart_on_every_device() {
     let withdrawn = phone.json("withdraw 1 ETH --wait");
     let receipt: veil_protocol::Receipt = withdrawn["moves"][0].as_str().unwrap().parse().unwrap();
     assert_leads_to_no_account(&cluster, receipt.promise.legs[0].nullifier);
+}
+
+#[test]
+fn a_withdrawal_keeps_its_note_while_the_wallet_trades_on_with_the_rest() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (bot, _) = cluster.trader("bot", "10 ETH 5 FEE");
+    await_deposits(&[&bot]);
+    let sell = || bot.json("sell 1 ETH/USDC --price 100 --ioc");
+    sell();
+    let mut withdrawal = cluster.spawn("wallet withdraw 2 ETH --wallet bot --json");
+    eventually("the withdrawal", || {
+        sell();
+        withdrawal.try_wait().unwrap()
+    });
+    let withdrawn = success(&withdrawal.wait_with_output().unwrap()).unwrap();
+    assert_eq!(withdrawn["moves"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_command_that_ends_another_devices_offer_says_so_to_a_script() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (laptop, phrase) = cluster.trader("laptop", "20 USDC 1 FEE");
+    await_deposits(&[&laptop]);
+    let (phone, _) = cluster.restore("phone", &phrase);
+    for (file, line) in
+        [("first", "offer --give 15 USDC --get 1 BTC --out big"), ("second", "withdraw all USDC")]
+    {
+        offered_note(&laptop, file, "");
+        let warnings = phone.json(line)["warnings"].to_string();
+        assert!(warnings.contains("another device made for an offer"), "{line}: {warnings}");
+        assert_eq!(phone.json("revoke")["warnings"], serde_json::json!([]));
+    }
 }

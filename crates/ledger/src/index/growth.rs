@@ -13,7 +13,7 @@ use veil_protocol::{Digest, Frontier, InboxEntry, RollupState};
 use super::{Index, Tally};
 use crate::archive::{Archive, Records};
 
-const FILE: &str = "tallies-v1";
+const FILE: &str = "tallies-v2";
 /// The batches that are read at once, on every core.
 const BATCHES_A_STEP: u64 = 32;
 

@@ -174,7 +174,7 @@ impl<O: Operator> ThroughExchange<O> {
         let (seed, lent) = (self.seat(trader).seed.clone(), vec![note.balances]);
         let (mut purse, expiry) =
             (Purse::new(seed, [note]), self.pit.expiry(ORDER_LIFETIME_BLOCKS));
-        let split = purse.isolate(&self.pit.rollup, need, Mark::Order, &[], expiry);
+        let split = purse.isolate(&self.pit.rollup, need, Some(Mark::Order), &[], expiry);
         let moves = split.map(|split| split.moves).unwrap_or_default();
         self.seat(trader).moves += moves.len() as u64;
         Plan { purse, moves, lent, untouched: HashSet::new() }

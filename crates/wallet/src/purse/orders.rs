@@ -51,7 +51,7 @@ impl Purse {
             return Ok(Prepared { moves: Vec::new(), then });
         }
         let Prepared { moves, then: key } = if rests {
-            self.isolate(rollup, need, Mark::Order, hidden, expiry)?
+            self.isolate(rollup, need, Some(Mark::Order), hidden, expiry)?
         } else {
             self.single_out(rollup, need, Mark::Immediate, expiry)?
         };

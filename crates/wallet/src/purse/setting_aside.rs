@@ -14,7 +14,7 @@ impl Purse {
         &mut self,
         rollup: &Rollup,
         need: Need,
-        mark: Mark,
+        mark: Option<Mark>,
         hidden: &[Nullifier],
         expiry: Height,
     ) -> Result<Prepared<PublicKey>, PurseError> {
@@ -31,7 +31,7 @@ impl Purse {
         let with_split = Need { give: need.give, get: None, fee };
         let split = self.prepare(rollup, with_split, expiry, |purse, from| {
             let split = Move { from, to: None, send: need.give, from_pays };
-            let (action, [_, key]) = purse.make_move(rollup, &split, [None, Some(mark)], expiry)?;
+            let (action, [_, key]) = purse.make_move(rollup, &split, [None, mark], expiry)?;
             Ok((action, key))
         });
         self.or_any_note(rollup, split, need, expiry)

@@ -108,7 +108,7 @@ fn both_legs_of_a_move_name_each_other() {
     let mut purse = operator.purse(1, 100, &[(1, 50)]);
     let need = Need { give: Some((Asset(1), 20)), get: Some((Asset(2), 1)), fee: 12 };
     let Prepared { moves, then: key } =
-        purse.isolate(&operator.rollup, need, Mark::Offer, &[], EXPIRY).unwrap();
+        purse.isolate(&operator.rollup, need, Some(Mark::Offer), &[], EXPIRY).unwrap();
 
     let [split] = &moves[..] else { panic!("one split is enough") };
     for (leg, other) in split.submission.legs().iter().zip(split.spends.iter().rev()) {
@@ -119,7 +119,11 @@ fn both_legs_of_a_move_name_each_other() {
     let note = purse.notes().iter().find(|note| note.key() == key).unwrap();
     assert_eq!(Some(note.balances), Balances::of(12, &[(Asset(1), 20)]));
     assert!(
-        purse.isolate(&operator.rollup, need, Mark::Offer, &[], EXPIRY).unwrap().moves.is_empty()
+        purse
+            .isolate(&operator.rollup, need, Some(Mark::Offer), &[], EXPIRY)
+            .unwrap()
+            .moves
+            .is_empty()
     );
 
     let cancel = purse.hard_cancel(&operator.rollup, &key, EXPIRY).unwrap();

@@ -56,7 +56,7 @@ impl Vault {
             && let Ok(record) = self.key.open(CONTEXT, sealed)
         {
             records.push(match record.split_first() {
-                Some((&VERSION, body)) => {
+                Some((2..=VERSION, body)) => {
                     borsh::from_slice(body).map_err(|_| VaultError::Damaged(path.into()))?
                 }
                 other => {

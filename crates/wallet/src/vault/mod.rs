@@ -23,7 +23,7 @@ use crate::recovery::off_thread;
 const MAGIC: &[u8] = b"veilwallet";
 const KEY_VERSION: u8 = 1;
 /// Of every other file.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const KEY_FILE: &str = "key";
 const LOCK_FILE: &str = "lock";
 /// A damaged header must not make the wallet allocate or hash without bound.
@@ -84,6 +84,19 @@ pub struct Vault {
     /// `None` while others may use the directory.
     lock: Option<File>,
     observer: Option<Box<dyn Fn() -> io::Result<()> + Send + Sync>>,
+}
+
+/// The contents of a file.
+pub(crate) struct Stored<'a> {
+    pub version: u8,
+    body: &'a [u8],
+    path: &'a Path,
+}
+
+impl Stored<'_> {
+    pub fn parse<T: BorshDeserialize>(&self) -> Result<T, VaultError> {
+        borsh::from_slice(self.body).map_err(|_| VaultError::Damaged(self.path.into()))
+    }
 }
 
 impl Vault {
@@ -204,16 +217,16 @@ impl Vault {
         Ok(observe()?)
     }
 
-    /// Reads what [`Self::save`] stored, if anything, where both versions have one layout.
+    /// Reads what [`Self::save`] stored, if anything, where all versions have one layout.
     pub fn load<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, VaultError> {
-        self.load_migrating(name, Ok)
+        self.load_migrating(name, |stored| stored.parse())
     }
 
-    /// Reads a file whose first version holds a `First`.
-    pub(crate) fn load_migrating<First: BorshDeserialize, T: BorshDeserialize>(
+    /// Reads a file whose earlier versions have other layouts.
+    pub(crate) fn load_migrating<T: BorshDeserialize>(
         &self,
         name: &str,
-        migrate: impl FnOnce(First) -> Result<T, VaultError>,
+        migrate: impl FnOnce(Stored) -> Result<T, VaultError>,
     ) -> Result<Option<T>, VaultError> {
         let path = self.dir.join(name);
         let Some(sealed) = read(&path)? else { return Ok(None) };
@@ -225,10 +238,12 @@ impl Vault {
             }
             Err(OpenError::NotAuthentic) => return Err(damaged()),
         };
-        match bytes.split_first().ok_or_else(damaged)? {
-            (&VERSION, body) => borsh::from_slice(body).map(Some).map_err(|_| damaged()),
-            (1, body) => migrate(borsh::from_slice(body).map_err(|_| damaged())?).map(Some),
-            (&version, _) => Err(VaultError::UnknownVersion(path, version)),
+        let (&version, body) = bytes.split_first().ok_or_else(damaged)?;
+        let stored = Stored { version, body, path: &path };
+        match version {
+            VERSION => stored.parse().map(Some),
+            1..VERSION => migrate(stored).map(Some),
+            _ => Err(VaultError::UnknownVersion(path, version)),
         }
     }
 

@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout};
 use veil_api::ledger::LedgerStatus;
-use veil_protocol::{Note, Nullifier, Receipt};
+use veil_chain::Header;
+use veil_protocol::{Height, Note, Nullifier, Receipt};
 
 use super::connection::ask;
-use super::receipts::is_overdue;
+use super::receipts::{is_due, is_overdue};
 use super::{Connection, Error, Notice, Wallet};
 use crate::OwnedNote;
 
@@ -36,6 +37,8 @@ pub(super) enum Goal {
     InboxDrained,
     /// This batch is sealed, and a random time has passed since.
     Distance(u64),
+    /// So many batches are final, or the final block is past this deadline.
+    Confirmation { batches: u64, deadline: Height },
     /// The ledger has had some time to recover.
     LedgerBack,
 }
@@ -70,6 +73,7 @@ impl Goal {
             Self::Distance(_) => {
                 "a later batch, so that no offer or order points to the withdrawal"
             }
+            Self::Confirmation { .. } => "the ledger to confirm what the operator has shown",
             Self::LedgerBack => "the ledger to come back",
         }
     }
@@ -90,6 +94,14 @@ impl Connection {
             Goal::Distance(batch) => {
                 let _ = timeout(SEALING_PATIENCE, self.sealed(batch)).await;
                 sleep(block_time.min(RANDOM_PAUSE_MAX).mul_f64(rand::random())).await;
+                Ok(())
+            }
+            Goal::Confirmation { batches, deadline } => {
+                let mut status = self.ledger.status().await?;
+                let is_open = |it: &Header| it.rollup.batches < batches && it.height <= deadline;
+                while is_open(&status.finalized) {
+                    status = self.ledger.next_status(&status).await?;
+                }
                 Ok(())
             }
             Goal::LedgerBack => {
@@ -133,9 +145,9 @@ impl Connection {
     }
 
     async fn settled(&self, receipts: &[Receipt]) -> Result<(), Error> {
-        let Some(last) = receipts.iter().max_by_key(|it| it.promise.batch) else { return Ok(()) };
+        let Some(last) = receipts.last() else { return Ok(()) };
         let (mut status, mut warned) = (self.ledger.status().await?, false);
-        while status.finalized.rollup.batches <= last.promise.batch && !status.finalized.frozen {
+        while !is_due(last, &status.finalized.rollup) && !status.finalized.frozen {
             if !warned && is_overdue(last, &status.head) {
                 self.notify(Notice::Overdue(last.promise.deadline));
                 warned = true;

@@ -22,6 +22,7 @@ pub struct Balance {
     /// Commands that have or may have taken effect, and were interrupted before they said so.
     pub unfinished: Vec<Unfinished>,
     /// The operator and every exchange answered, so what other devices and takers did is all counted.
+    /// And the ledger has confirmed all that the operator said of final batches.
     pub up_to_date: bool,
 }
 
@@ -41,7 +42,10 @@ impl Wallet {
             account: self.account_ahead().await?.staying(),
             offers: self.state.offers.iter().map(|open| open.offer.clone()).collect(),
             unfinished: self.unfinished(),
-            up_to_date: view.operator.is_ok() && view.silent_exchange().is_none(),
+            up_to_date: view.operator.is_ok()
+                && view.silent_exchange().is_none()
+                && !view.is_behind
+                && self.state.unconfirmed.is_empty(),
         })
     }
 }

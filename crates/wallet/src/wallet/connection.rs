@@ -49,6 +49,12 @@ pub enum Notice {
     OperatorSilent,
     /// There is no gateway to ask.
     OperatorUnasked,
+    /// The operator did not help to catch up, so the ledger is searched.
+    Unguided,
+    /// What is shown rests on a root of the operator's that is not final yet.
+    Unconfirmed,
+    /// The chain grows faster than the scan.
+    Outpaced,
     /// An exchange did not answer.
     ExchangeSilent,
     /// The operator gave an answer that cannot be right, so it was asked no more.
@@ -195,6 +201,17 @@ impl fmt::Display for Notice {
             Self::OperatorUnasked => f.write_str(
                 "no gateway was given, so recent trades that this wallet has no receipt for show \
                  only once they are final",
+            ),
+            Self::Unguided => f.write_str(
+                "the operator did not show this wallet its trades, so it searches the ledger, which \
+                 takes longer",
+            ),
+            Self::Unconfirmed => f.write_str(
+                "this rests on the operator's word until its latest batches are final; the next \
+                 command after that checks it",
+            ),
+            Self::Outpaced => f.write_str(
+                "the chain grows faster than this link can follow, so the latest batches are unread",
             ),
             Self::Distrusted(answer) => write!(f, "{answer}, so its answers are left out"),
             Self::ExchangeSilent => {

@@ -33,6 +33,9 @@ pub enum Error {
     OtherChain,
     #[error("the operator refused: {0}")]
     Refused(Refusal),
+    /// A payment was sent, and for this cause it is not known never to settle.
+    #[error("{0}; nothing proves yet that the payment which was sent can never settle")]
+    Unproven(Box<Error>),
     #[error("a fill or another device spent the note first; give the command anew")]
     SpentElsewhere,
     #[error("the operator has not answered")]
@@ -68,6 +71,8 @@ pub enum Error {
         "the funds or fee tokens for this may back another device's order, and not every exchange could be asked; give --exchange, try again, or end every order with `veil wallet revoke --all`"
     )]
     MaybeOrdered,
+    #[error("the funds or fee tokens for this are kept for a withdrawal; try again in 1 s")]
+    Withdrawing,
     #[error("the funds or fee tokens for this are leaving by forced exit")]
     Exiting,
 
@@ -171,6 +176,7 @@ impl Error {
                 | Self::SetAside
                 | Self::MaybeOrdered
                 | Self::Exiting
+                | Self::Withdrawing
                 | Self::OfferGone
                 | Self::OfferExpired
                 | Self::OfferUnsound
@@ -205,6 +211,8 @@ impl Error {
                 Rejection::Overloaded | Rejection::RateLimited | Rejection::OperatorDown,
             )) => Some(EXCHANGE_RETRY_MS),
             Self::TooManyCommands => Some(EXCHANGE_RETRY_MS),
+            Self::Withdrawing => Some(EXCHANGE_RETRY_MS),
+            Self::Unproven(cause) => cause.retry_after_ms(),
             Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,
             _ => None,
         }

@@ -45,7 +45,8 @@ impl Wallet {
             }
             if !self.intent().calls.is_empty() {
                 self.await_inclusion().await?;
-                view = self.sync_to_leave().await?;
+                view = self.glance_at_ledger().await?;
+                self.apply_receipts(&mut view);
             }
             let calls = &self.intent().calls;
             let round = &calls[if until_empty { before } else { 0 }..];
@@ -67,12 +68,24 @@ impl Wallet {
         }
     }
 
-    /// Asks the ledger about every note, which gives nothing away as all are about to be named.
+    /// Catches up until nothing rests on the operator's word.
     async fn sync_to_leave(&mut self) -> Result<View, Error> {
+        let mut view = self.sync_every_note().await?;
+        if self.outwait_attestations().await? {
+            view = self.sync_every_note().await?;
+        }
+        while self.distrust_attestations() {
+            view = self.sync_every_note().await?;
+        }
+        Ok(view)
+    }
+
+    /// Asks the ledger about every note, which gives nothing away as all are about to be named.
+    async fn sync_every_note(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
         self.settled.doubt_all();
-        match self.sync().await {
-            // No answer from a gateway or an exchange may end an exit. Any other fault comes again.
+        match self.sync_without_exchanges().await {
+            // No answer from a gateway may end an exit. Any other fault comes again.
             Err(error) if !error.is_ledger_outage() => {
                 let mut view = self.sync_with_ledger().await?;
                 self.apply_receipts(&mut view);

@@ -19,7 +19,7 @@ pub(super) const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
 /// A command that only finishes another's work should not be held up for long.
 const RESUME_PATIENCE: Duration = Duration::from_secs(6);
 /// How long an action that is sent at once stays valid. It has to outlast an outage.
-const ACTION_LIFETIME: Duration = Duration::from_secs(600);
+pub(super) const ACTION_LIFETIME: Duration = Duration::from_secs(600);
 
 /// Actions that may have been sent, in order.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -32,7 +32,7 @@ pub(super) struct Flight {
 
 impl Wallet {
     /// Saves `actions` for the running intent, sends them, and adds their receipts to its record.
-    /// Fails with the first refusal.
+    /// Fails with the first refusal, which for a payment is only the gateway's word: see [`Self::pay`].
     pub(super) async fn send(
         &mut self,
         view: &mut View,
@@ -63,7 +63,7 @@ impl Wallet {
     pub(super) async fn resume_flight(&mut self, view: &mut View) -> Result<(), Error> {
         let Some(flight) = self.state.flight.clone() else { return Ok(()) };
         match self.fly(view, flight, true).await {
-            Err(Error::Refused(refusal)) => self.connection.notify(Notice::Abandoned(refusal)),
+            Err(Error::Refused(refusal)) => self.warn(Notice::Abandoned(refusal)),
             Ok(()) | Err(Error::Unknown) => {}
             Err(error) => return Err(error),
         }
@@ -91,6 +91,8 @@ impl Wallet {
         }
         // Apart, because a bad receipt leaves the whole flight to be sent again.
         receipted().for_each(|(action, receipt)| self.credit(view, &flight, action, receipt));
+        let refused = flight.actions.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
+        refused.for_each(|(action, _)| self.doubt(&flight, action));
         self.state.flight = None;
         self.save()?;
         answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Error::Refused)
@@ -137,12 +139,12 @@ pub(super) fn withdrawal_in(action: &Submission) -> Option<Withdrawal> {
 }
 
 /// In a trade, the other side's leg is sealed.
-fn is_move(action: &Submission) -> bool {
+pub(super) fn is_move(action: &Submission) -> bool {
     matches!(action, Action::Swap { legs: [Envelope::Open(_), Envelope::Open(_)], .. })
 }
 
 /// The legs of `action` that a purse signed. In a trade its own comes first, and the other is sealed.
-fn own_legs(action: &Submission, flat_fee: Fee) -> Result<Vec<ScanLeg>, Breach> {
+pub(super) fn own_legs(action: &Submission, flat_fee: Fee) -> Result<Vec<ScanLeg>, Breach> {
     let filled = match action {
         Action::Swap { legs: [Envelope::Open(own), Envelope::Sealed(_)], first } => {
             vec![own.fill(*first)?]

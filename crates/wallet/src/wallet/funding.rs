@@ -15,7 +15,7 @@ use crate::planner::deposit_layout_within;
 impl Wallet {
     /// Returns once the ledger has the call.
     pub(super) async fn faucet(&mut self, funds: &[Slot]) -> Result<Totals, Error> {
-        let view = self.sync_with_ledger().await?;
+        let view = self.glance_at_ledger().await?;
         if self.intent().calls.is_empty() {
             let call = Call::Faucet(funds.iter().map(|slot| (slot.asset, slot.amount)).collect());
             self.transact(&view, vec![call]).await?;
@@ -55,7 +55,7 @@ impl Wallet {
         while has_deposits && self.state.transactions.iter().any(|it| awaited.contains(&it.intent))
         {
             self.wait_for(Goal::Finality(view.ledger.into())).await?;
-            view = self.sync_with_ledger().await?;
+            view = self.glance_at_ledger().await?;
         }
         let queued: Vec<_> = view.notes().filter(|note| view.is_queued(note)).cloned().collect();
         if queued.is_empty() || self.connection.gateway().is_err() {

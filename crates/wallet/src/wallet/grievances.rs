@@ -55,7 +55,7 @@ impl Wallet {
     pub(super) fn note_broken(&mut self, held: Receipted) {
         self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
         self.state.grievances.push(Grievance::of(&held));
-        self.state.history.broken(held.event, held.receipt);
+        self.state.history.broken(&held);
     }
 
     async fn press(&self, Grievance { receipt, spent }: Grievance) -> Result<Challenged, Error> {

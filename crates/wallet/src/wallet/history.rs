@@ -4,12 +4,16 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::{Market, OrderId};
 use veil_api::gateway::Spend;
 use veil_api::ledger::BatchHead;
-use veil_protocol::{Height, Nullifier, Receipt};
+use veil_protocol::{Height, Nullifier, Receipt, ReceiptLeg};
 
 use super::connection::ask;
-use super::{Error, Wallet, state_file};
+use super::receipts::Receipted;
+use super::{Error, State, Wallet, state_file};
+use crate::recovery::Succession;
+use crate::vault::Stored;
 use crate::{Activity, Event, OwnedNote, Swap, Vault, VaultError};
 
 /// Old entries go into files of this many, so that neither memory nor a save grows with the past.
@@ -35,6 +39,9 @@ pub enum Status {
     Broken,
     /// A deposit that a reorg undid, and that the ledger then refused. The funds stayed in the account.
     Dropped,
+    /// The receipt was false, and can be challenged. The action settled all the same, and has an
+    /// entry of its own.
+    Misplaced,
 }
 
 /// One line of history.
@@ -50,49 +57,88 @@ pub struct Entry {
     pub block: Option<Height>,
     /// The operator's receipt, if it is an action and the wallet has fetched one.
     pub receipt: Option<Receipt>,
+    /// The height of that batch, which is the last final block at the time of the action.
+    pub height: Option<Height>,
+    /// The order that a trade filled, if this directory knew it.
+    pub order: Option<OrderTag>,
 }
 
+/// An order on an exchange.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OrderTag {
+    /// Its name there.
+    pub id: OrderId,
+    /// Its book.
+    pub market: Market,
+}
+
+/// An entry as releases up to 0.3.0 saved it.
+#[derive(BorshDeserialize)]
+pub(super) struct UndatedEntry(Event, Status, Option<u64>, Option<Height>, Option<Receipt>);
+
 /// The entries whose status can no longer change.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct History {
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct History<E = Entry> {
     segments: u32,
-    recent: Vec<Entry>,
+    recent: Vec<E>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { segments: 0, recent: Vec::new() }
+    }
+}
+
+impl From<History<UndatedEntry>> for History {
+    fn from(History { segments, recent }: History<UndatedEntry>) -> Self {
+        Self { segments, recent: recent.into_iter().map(Entry::from).collect() }
+    }
+}
+
+impl From<UndatedEntry> for Entry {
+    fn from(UndatedEntry(event, status, batch, block, receipt): UndatedEntry) -> Self {
+        let height = receipt.as_ref().map(|receipt| receipt.promise.height());
+        Self { event, status, batch, block, receipt, height, order: None }
+    }
 }
 
 impl Status {
     /// Whether the ledger would take some of the operator's bond for the entry's receipt.
     pub fn can_be_challenged(self) -> bool {
-        matches!(self, Self::Overdue | Self::Broken)
+        matches!(self, Self::Overdue | Self::Broken | Self::Misplaced)
     }
 }
 
 impl Entry {
-    fn promised(event: Event, receipt: Receipt, status: Status) -> Self {
-        let batch = Some(receipt.promise.batch);
-        Self { event, status, batch, block: None, receipt: Some(receipt) }
+    fn new(event: Event, status: Status) -> Self {
+        Self { event, status, batch: None, block: None, receipt: None, height: None, order: None }
+    }
+
+    fn promised(held: &Receipted, status: Status) -> Self {
+        let (promise, receipt) = (&held.receipt.promise, Some(held.receipt.clone()));
+        let (batch, height) = (Some(promise.batch), Some(promise.height()));
+        Self { batch, height, receipt, order: held.order, ..Self::new(held.event, status) }
     }
 }
 
 impl History {
-    pub fn settled(&mut self, event: Event, batch: &BatchHead) {
-        let (batch, block) = (Some(batch.number), Some(batch.included));
-        self.recent.push(Entry { event, status: Status::Final, batch, block, receipt: None });
+    pub fn settled(&mut self, event: Event, head: &BatchHead) {
+        let (batch, block, height) = (Some(head.number), Some(head.included), Some(head.height));
+        self.recent.push(Entry { batch, block, height, ..Entry::new(event, Status::Final) });
     }
 
     pub fn claimed(&mut self, event: Event) {
-        let status = Status::Final;
-        self.recent.push(Entry { event, status, batch: None, block: None, receipt: None });
+        self.recent.push(Entry::new(event, Status::Final));
     }
 
-    pub fn broken(&mut self, event: Event, receipt: Receipt) {
-        self.recent.push(Entry::promised(event, receipt, Status::Broken));
+    pub fn broken(&mut self, held: &Receipted) {
+        self.recent.push(Entry::promised(held, Status::Broken));
     }
 
     pub fn dropped(&mut self, deposit: &OwnedNote) {
         let event =
             Event { activity: Activity::Deposit(deposit.balances), fee: 0, id: deposit.origin };
-        let status = Status::Dropped;
-        self.recent.push(Entry { event, status, batch: None, block: None, receipt: None });
+        self.recent.push(Entry::new(event, Status::Dropped));
     }
 
     /// The entries that are in memory.
@@ -102,17 +148,28 @@ impl History {
 
     /// Whether `receipt` is among those that the operator has lately broken.
     pub fn is_broken(&self, receipt: &Receipt) -> bool {
-        let mut broken = self.recent.iter().filter(|entry| entry.status == Status::Broken);
+        let mut broken = self.recent.iter().filter(|entry| entry.status.can_be_challenged());
         broken.any(|entry| entry.receipt.as_ref() == Some(receipt))
     }
 
+    /// These own legs have settled, so no broken receipt for one of them has undone anything.
+    pub fn mend(&mut self, trail: &[Succession]) {
+        let is_settled =
+            |leg: &ReceiptLeg| trail.iter().any(|it| it.leg.commitment == leg.commitment);
+        for entry in self.recent.iter_mut().filter(|entry| entry.status == Status::Broken) {
+            if entry.receipt.iter().flat_map(|it| &it.promise.legs).any(is_settled) {
+                entry.status = Status::Misplaced;
+            }
+        }
+    }
+
     /// Gives `receipt` to the settled action that it is for, if that is recent.
-    pub fn attach(&mut self, receipt: &Receipt) {
+    pub fn attach(&mut self, receipt: &Receipt, order: Option<OrderTag>) {
         let promise = &receipt.promise;
         let named = |entry: &&mut Entry| promise.legs.iter().any(|l| l.nullifier == entry.event.id);
         let mut settled = self.recent.iter_mut().rev().filter(|entry| entry.block.is_some());
         if let Some(entry) = settled.find(named) {
-            entry.receipt = Some(receipt.clone());
+            (entry.receipt, entry.order) = (Some(receipt.clone()), order.or(entry.order));
             if entry.block > Some(promise.deadline) {
                 entry.status = Status::Late;
             }
@@ -144,7 +201,7 @@ impl History {
             {
                 break;
             }
-            count += parts.push_mut(vault.require(&segment_file(state_file, segment))?).len();
+            count += parts.push_mut(read_segment(vault, state_file, segment)?).len();
         }
         Ok(parts.into_iter().rev().flatten().collect())
     }
@@ -165,7 +222,7 @@ impl Wallet {
         let name = state_file(self.rollup());
         let mut entries = self.state.history.latest(&self.vault, &name, |read, _| read >= count)?;
         let status = if view.ledger.finalized.frozen { Status::Final } else { Status::Queued };
-        let unsettled = |&event| Entry { event, status, batch: None, block: None, receipt: None };
+        let unsettled = |&event| Entry::new(event, status);
         entries.extend(view.unsettled.iter().map(unsettled));
         entries.extend(self.state.receipted.iter().map(|held| {
             let status = match held.disowned {
@@ -173,10 +230,20 @@ impl Wallet {
                 false if view.is_overdue(&held.receipt) => Status::Overdue,
                 false => Status::Receipted,
             };
-            Entry::promised(held.event, held.receipt.clone(), status)
+            Entry::promised(held, status)
         }));
         entries.drain(..entries.len().saturating_sub(count));
         Ok(entries)
+    }
+
+    /// Records which order each trade filled, for those of `orders` by the note that it spent.
+    pub(super) fn attribute(&mut self, orders: &HashMap<Nullifier, OrderTag>) {
+        let State { receipted, history, .. } = &mut self.state;
+        let receipted = receipted.iter_mut().map(|held| (&held.event, &mut held.order));
+        let closed = history.recent.iter_mut().map(|entry| (&entry.event, &mut entry.order));
+        for (event, order) in receipted.chain(closed).filter(|(_, order)| order.is_none()) {
+            *order = orders.get(&event.id).copied();
+        }
     }
 
     /// This wallet's side of each trade that stands, by the note that it spent. Those before
@@ -215,7 +282,7 @@ impl Wallet {
             let Ok(spends) = ask(self.connection.gateway()?.lookup(some)).await else { break };
             for spend in spends.into_iter().flatten() {
                 if let Spend::Action { receipt, .. } = spend {
-                    self.state.history.attach(&*self.connection.rollup.verify(receipt)?);
+                    self.state.history.attach(&*self.connection.rollup.verify(receipt)?, None);
                 }
             }
             if started.elapsed() > FETCH_RECEIPTS_FOR {
@@ -224,6 +291,13 @@ impl Wallet {
         }
         self.save()
     }
+}
+
+fn read_segment(vault: &Vault, state_file: &str, segment: u32) -> Result<Vec<Entry>, VaultError> {
+    let migrate =
+        |old: Stored| Ok(old.parse::<Vec<UndatedEntry>>()?.into_iter().map(Entry::from).collect());
+    let name = segment_file(state_file, segment);
+    vault.load_migrating(&name, migrate)?.ok_or_else(|| VaultError::Damaged(vault.dir().join(name)))
 }
 
 fn segment_file(state_file: &str, segment: u32) -> String {
@@ -265,6 +339,10 @@ mod tests {
         let keeps = |batch: &ScanBatch, receipt| keeps(&batch.excerpt(|_| true), receipt);
         assert!(keeps(batch, &receipts[0]));
         assert!(!keeps(&ScanBatch { number: 2, ..operator.batches[3].clone() }, &receipts[0]));
+        assert!(!keeps(&ScanBatch { height: batch.height + 1, ..batch.clone() }, &receipts[0]));
+        let mut renumbered = receipts[0].clone();
+        (renumbered.promise.batch, renumbered.promise.index) = (7, 7);
+        assert!(super::super::receipts::keeps(&batch.excerpt(|_| true), &renumbered));
         assert!(!keeps(&ScanBatch { first_position: 9, ..batch.clone() }, &receipts[0]));
         assert!(!keeps(&ScanBatch { actions: Vec::new(), ..batch.clone() }, &receipts[0]));
     }
@@ -275,7 +353,7 @@ mod tests {
         operator.batches[2].included = receipts[0].promise.deadline;
         operator.batches[3].included = receipts[1].promise.deadline + 1;
         let mut history = history_of_maker(&operator);
-        receipts.iter().for_each(|receipt| history.attach(receipt));
+        receipts.iter().for_each(|receipt| history.attach(receipt, None));
 
         let statuses: Vec<_> = history.recent.iter().map(|entry| entry.status).collect();
         assert_eq!(statuses, [Status::Final, Status::Final, Status::Late]);

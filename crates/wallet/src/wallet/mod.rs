@@ -7,6 +7,7 @@ mod absence;
 mod awaiting;
 mod balance;
 mod connection;
+mod doubts;
 mod error;
 mod exit;
 mod exposure;
@@ -38,13 +39,14 @@ use veil_protocol::{AccountId, Seed};
 
 pub use self::balance::Balance;
 pub use self::connection::{Connection, Notice};
+use self::doubts::Doubt;
 pub use self::error::Error;
 use self::exposure::Exposures;
 use self::flight::Flight;
 pub use self::grievances::Challenged;
 use self::grievances::Grievance;
 use self::history::History;
-pub use self::history::{Entry, Status};
+pub use self::history::{Entry, OrderTag, Status};
 pub use self::intent::{
     Amount, BadRequestId, Command, Cost, Effect, Exited, Limit, OfferRequest, OrderRequest,
     Outcome, ReplaceRequest, Request, RequestId, RevokeRequest, Unfinished, Untold, Verdict,
@@ -62,6 +64,8 @@ use self::scanning::Unconfirmed;
 use self::signed::Signatures;
 use self::sync::Landmark;
 use self::transactions::Sending;
+use self::withdraw::Reservation;
+use crate::vault::Stored;
 use crate::{Checkpoint, Phrase, Rollup, Scanner, Vault};
 
 /// One owner's funds on one chain. It keeps its directory locked until it is dropped, except while a
@@ -78,6 +82,8 @@ pub struct Wallet {
     quoter: Option<Arc<Mutex<Board>>>,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
+    /// What the running command has warned of.
+    warnings: Mutex<Vec<String>>,
 }
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
@@ -104,6 +110,9 @@ struct State {
     leaving: Option<Leaving>,
     /// Broken receipts whose compensation has not been collected.
     grievances: Vec<Grievance>,
+    /// Payments that a gateway has refused, and that could still settle.
+    doubts: Vec<Doubt>,
+    reservations: Vec<Reservation>,
 }
 
 impl Wallet {
@@ -120,6 +129,7 @@ impl Wallet {
             running: None,
             quoter: None,
             awaited: "",
+            warnings: Mutex::default(),
         })
     }
 
@@ -131,6 +141,15 @@ impl Wallet {
     /// The owner's ledger account, which pays for deposits and receives withdrawals.
     pub fn account(&self) -> AccountId {
         self.seed.account_key().public()
+    }
+
+    /// Tells the user now, and a script in the command's outcome.
+    fn warn(&self, notice: Notice) {
+        let (mut warnings, text) = (self.warnings.lock(), notice.to_string());
+        if self.running.is_some() && !warnings.contains(&text) {
+            warnings.push(text);
+        }
+        self.connection.notify(notice);
     }
 
     fn save(&mut self) -> Result<(), Error> {
@@ -158,10 +177,7 @@ async fn load(
     seed: &Seed,
 ) -> Result<(Scanner, State), Error> {
     let rollup = connection.rollup();
-    let migrate = |((cursor, notes), first)| {
-        let checkpoint = Checkpoint { cursor, notes, doubted: Default::default() };
-        Ok((checkpoint, legacy::migrate(first, vault, rollup)?))
-    };
+    let migrate = |stored: Stored| legacy::migrate(stored, vault, rollup);
     let (checkpoint, state) = match vault.load_migrating(&state_file(rollup), migrate)? {
         Some(saved) => saved,
         None => (first_checkpoint(connection, seed).await?, State::default()),

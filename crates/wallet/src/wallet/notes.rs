@@ -24,12 +24,15 @@ pub(super) struct Notes {
     /// Made for another device's order, while an exchange could not be asked about it.
     pub maybe_ordered: Vec<OwnedNote>,
     pub exiting: Vec<OwnedNote>,
+    /// Kept for another command's withdrawal, which is waiting for a later batch.
+    pub withdrawing: Vec<OwnedNote>,
 }
 
 impl Notes {
     /// Frees those of `wanted` that an offer or order holds back.
     pub fn release(&mut self, wanted: &[Nullifier]) {
-        for held in [&mut self.last_resort, &mut self.set_aside, &mut self.maybe_ordered] {
+        let Self { last_resort, set_aside, maybe_ordered, withdrawing, .. } = self;
+        for held in [last_resort, set_aside, maybe_ordered, withdrawing] {
             self.free.extend(held.extract_if(.., |note| wanted.contains(&note.nullifier())));
         }
     }
@@ -67,6 +70,7 @@ impl Wallet {
         for (more, obstacle) in [
             (&notes.last_resort, None),
             (&notes.arriving, Some(Error::DepositArriving)),
+            (&notes.withdrawing, Some(Error::Withdrawing)),
             (&notes.set_aside, Some(Error::SetAside)),
             (&notes.maybe_ordered, Some(Error::MaybeOrdered)),
             (&notes.exiting, Some(Error::Exiting)),
@@ -76,7 +80,7 @@ impl Wallet {
                 (Err(PurseError::Short(still)), _) => shortfall = still,
                 (_, Some(obstacle)) => return Err(obstacle),
                 (planned, None) => {
-                    self.connection.notify(Notice::SpendsOfferedNote);
+                    self.warn(Notice::SpendsOfferedNote);
                     return Ok(planned?);
                 }
             }
@@ -124,6 +128,7 @@ impl Wallet {
             let kind = match self.state.exposures.of(nullifier) {
                 _ if self.is_exiting(view, note) => &mut notes.exiting,
                 _ if aside.contains(nullifier) => &mut notes.set_aside,
+                _ if self.is_reserved_by_another(nullifier) => &mut notes.withdrawing,
                 Some(Exposure::OfferedElsewhere) => &mut notes.last_resort,
                 Some(Exposure::OrderedElsewhere) if is_unaccounted(nullifier) => {
                     &mut notes.maybe_ordered

@@ -51,8 +51,8 @@ impl Wallet {
         let is_fresh = |note: &_| self.state.exposures.of(note) == Some(Exposure::Prepared);
         let hidden = view.notes().map(OwnedNote::nullifier).filter(|note| !is_fresh(note));
         let (hidden, notes) = (Vec::from_iter(hidden), self.spendable(&view).await?);
-        let isolated =
-            self.plan(&notes, |purse| purse.isolate(&rollup, need, Mark::Offer, &hidden, soon))?;
+        let isolated = self
+            .plan(&notes, |purse| purse.isolate(&rollup, need, Some(Mark::Offer), &hidden, soon))?;
         self.send(&mut view, isolated.moves).await.map_err(explain_own)?;
 
         let note = view.notes().filter(|note| note.key() == isolated.then).cloned();
@@ -74,6 +74,7 @@ impl Wallet {
     /// Takes `offer`, and returns with the receipt. Taking it again gives the same receipt.
     pub(super) async fn accept(&mut self, offer: &Offer) -> Result<Receipt, Error> {
         let mut view = self.sync_to_act().await?;
+        self.end_doubts(&mut view).await?;
         if self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
             if view.holds(&offer.nullifier) {
@@ -91,7 +92,7 @@ impl Wallet {
             let actions = self.plan(&notes, |purse| purse.accept(&rollup, offer, soon))?;
             // Apart, so that a refusal of the swap is known to be about the offer.
             self.send(&mut view, actions.moves).await.map_err(explain_own)?;
-            self.send(&mut view, vec![actions.then]).await.map_err(explain_swap)?;
+            self.pay(&mut view, actions.then, explain_swap).await?;
         }
         Ok(self.intent().payments[0].0.clone())
     }

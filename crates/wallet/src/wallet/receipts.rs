@@ -1,6 +1,6 @@
 //! Actions between their receipts and their settlement, whoever sent them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,11 +8,13 @@ use tokio::time::timeout;
 use veil_api::gateway::Spend;
 use veil_api::ledger::{Excerpt, Item, ScanAction, ScanLeg};
 use veil_chain::Header;
-use veil_protocol::{Height, Nullifier, PostedAction, Receipt, ReceiptLeg, Withdrawal};
+use veil_protocol::{
+    Height, Nullifier, PostedAction, Receipt, ReceiptLeg, RollupState, Withdrawal,
+};
 
 use super::connection::ask;
 use super::sync::View;
-use super::{Error, Notice, Status, Wallet};
+use super::{Error, Notice, OrderTag, Status, Wallet};
 use crate::note::are_both_own;
 use crate::{BadAnswer, Event, OwnedNote};
 
@@ -33,6 +35,7 @@ pub(super) struct Receipted {
     pub spent: Vec<OwnedNote>,
     /// The operator says that its note is unspent, as it would after going back to a backup.
     pub disowned: bool,
+    pub order: Option<OrderTag>,
 }
 
 impl Wallet {
@@ -50,10 +53,10 @@ impl Wallet {
             return Err(BadAnswer::WrongAction.into());
         }
         let spent = legs.iter().filter_map(|leg| view.note(&Nullifier::of_key(&leg.key)));
-        let (spent, disowned) = (Vec::from_iter(spent.cloned()), false);
+        let (spent, disowned, order) = (Vec::from_iter(spent.cloned()), false, None);
         let promise = &receipt.promise;
         let is_early = final_height.is_some_and(|height| promise.height() > height);
-        let is_passed = promise.is_passed_by(&view.ledger.finalized.rollup);
+        let is_passed = !view.is_behind && is_due(&receipt, &view.ledger.finalized.rollup);
         // Either the receipt is false or the operator hid its action. Only the ledger can say which.
         if !spent.is_empty() && is_passed && self.distrust_attestations() {
             self.save()?;
@@ -65,8 +68,16 @@ impl Wallet {
                 .clone()
                 .action(&legs, withdrawal.as_ref(), None, &mut |_, it| seen = Some(it));
             if let Some(event) = seen.filter(|_| !self.state.history.is_broken(&receipt)) {
-                self.note_broken(Receipted { receipt, event, legs, withdrawal, spent, disowned });
-                self.connection.notify(Notice::Broken);
+                self.note_broken(Receipted {
+                    receipt,
+                    event,
+                    legs,
+                    withdrawal,
+                    spent,
+                    disowned,
+                    order,
+                });
+                self.warn(Notice::Broken);
                 self.save()?;
             }
             return Err(BadAnswer::False.into());
@@ -75,10 +86,10 @@ impl Wallet {
         match news {
             Some(event) => {
                 self.state.receipted.retain(|held| held.receipt != receipt);
-                let held = Receipted { receipt, event, legs, withdrawal, spent, disowned };
+                let held = Receipted { receipt, event, legs, withdrawal, spent, disowned, order };
                 self.state.receipted.push(held);
             }
-            None => self.state.history.attach(&receipt),
+            None => self.state.history.attach(&receipt, None),
         }
         Ok(news)
     }
@@ -119,7 +130,7 @@ impl Wallet {
             }
         }
         if self.state.receipted.iter().any(|held| held.disowned) {
-            self.connection.notify(Notice::Disowned);
+            self.warn(Notice::Disowned);
         }
         let is_lost = |held: &mut Receipted| held.disowned && view.is_overdue(&held.receipt);
         for held in Vec::from_iter(self.state.receipted.extract_if(.., is_lost)) {
@@ -135,26 +146,43 @@ impl Wallet {
         };
         let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
         let broken = closed.iter().filter(|entry| entry.status == Status::Broken);
-        if broken.flat_map(|entry| &entry.receipt).any(|receipt| receipts.contains(&receipt)) {
-            return Err(Error::BrokenReceipt);
-        }
-        let mut disowned = self.state.receipted.iter().filter(|held| held.disowned);
-        if disowned.any(|held| receipts.contains(&&held.receipt)) {
-            return Err(Error::Disowned);
+        let broken = Vec::from_iter(broken.flat_map(|entry| &entry.receipt));
+        let held = |disowned| self.state.receipted.iter().filter(move |it| it.disowned == disowned);
+        for receipt in receipts {
+            // The operator may have given the same action another receipt, in another place.
+            let made = |it: &Receipt| it.promise.legs.first().map(|leg| leg.commitment);
+            let is_renewed = || held(false).any(|it| made(&it.receipt) == made(receipt));
+            if broken.contains(receipt) && !is_renewed() {
+                return Err(Error::BrokenReceipt);
+            }
+            if held(true).any(|it| it.receipt == **receipt) && !is_renewed() {
+                return Err(Error::Disowned);
+            }
         }
         Ok(())
     }
 
-    /// Moves the receipts for batches up to `number` into the history, as kept by `batch` or broken.
-    pub(super) fn close_receipts(&mut self, number: u64, batch: Option<&Excerpt>) {
-        let due = self.state.receipted.extract_if(.., |held| held.receipt.promise.batch <= number);
+    /// Moves into the history the receipts whose notes `batch` spent, in `events`.
+    pub(super) fn close_receipts(&mut self, batch: &Excerpt, events: &[Event]) {
+        let spent: HashSet<_> = events.iter().map(|event| event.id).collect();
+        let due = self.state.receipted.extract_if(.., |held| spent.contains(&held.event.id));
         for held in Vec::from_iter(due) {
-            if batch.is_some_and(|batch| keeps(batch, &held.receipt)) {
-                self.state.history.attach(&held.receipt);
+            if keeps(batch, &held.receipt) {
+                self.state.history.attach(&held.receipt, held.order);
             } else {
                 self.note_broken(held);
-                self.connection.notify(Notice::Broken);
+                self.warn(Notice::Broken);
             }
+        }
+    }
+
+    /// Records as broken the receipts that are left, though a scan up to `scanned` should have closed them.
+    pub(super) fn break_receipts(&mut self, scanned: &Header) {
+        let is_broken =
+            |held: &mut Receipted| scanned.frozen || is_due(&held.receipt, &scanned.rollup);
+        for held in Vec::from_iter(self.state.receipted.extract_if(.., is_broken)) {
+            self.note_broken(held);
+            self.warn(Notice::Broken);
         }
     }
 
@@ -194,7 +222,9 @@ impl Wallet {
         let spent: Vec<_> = held.iter().map(|held| held.event.id).collect();
         let spends = ask(self.connection.gateway()?.lookup(&spent)).await?;
         let is_other = |(held, spend): (&Receipted, Option<Spend>)| match spend {
-            Some(Spend::Action { receipt, .. }) => receipt.promise != held.receipt.promise,
+            Some(Spend::Action { receipt, .. }) => {
+                receipt.promise.legs != held.receipt.promise.legs
+            }
             Some(Spend::Other) | None => true,
         };
         Ok(held.iter().zip(spends).map(is_other).collect())
@@ -225,14 +255,25 @@ impl Wallet {
 
 /// Whether the last block that could have kept `receipt` has been made without it.
 pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
-    head.rollup.batches <= receipt.promise.batch && head.height >= receipt.promise.deadline
+    !has_filled(&head.rollup, receipt) && head.height >= receipt.promise.deadline
 }
 
-/// Whether `batch` holds the action that `receipt` promised, in the promised place.
+/// Whether `receipt` has been kept in `state`, or never will be.
+pub(super) fn is_due(receipt: &Receipt, state: &RollupState) -> bool {
+    has_filled(state, receipt) || receipt.promise.height() < state.height
+}
+
+fn has_filled(state: &RollupState, receipt: &Receipt) -> bool {
+    receipt.promise.legs.iter().any(|leg| leg.position < state.notes.leaves())
+}
+
+/// Whether `batch` holds the action that `receipt` promised, in the promised place. As for the ledger,
+/// that is a height and positions in the note tree. A wrong batch number or index breaks nothing.
 pub(super) fn keeps(batch: &Excerpt, receipt: &Receipt) -> bool {
     let promise = &receipt.promise;
+    let first = promise.legs.first().map(|leg| leg.position);
     let is_promised = |(_, item): &(u32, Item)| match *item {
-        Item::Action { index, position, ref action } if index == promise.index => {
+        Item::Action { position, ref action, .. } if Some(position) == first => {
             let settled = action.legs().iter().zip(position..).map(|(leg, position)| ReceiptLeg {
                 nullifier: Nullifier::of_key(&leg.key),
                 commitment: leg.commitment,
@@ -242,5 +283,5 @@ pub(super) fn keeps(batch: &Excerpt, receipt: &Receipt) -> bool {
         }
         _ => false,
     };
-    batch.head.number == promise.batch && batch.items.iter().any(is_promised)
+    batch.head.height == promise.height() && batch.items.iter().any(is_promised)
 }

@@ -15,12 +15,16 @@ use veil_api::ledger::{Excerpt, Item, ProvenExcerpt, Summary};
 use veil_chain::Header;
 use veil_protocol::{DEADLINE_BLOCKS, Height, Nullifier};
 
+use super::awaiting::Goal;
 use super::connection::OPERATOR_PATIENCE;
-use super::receipts::keeps;
+use super::receipts::{is_due, keeps};
 use super::{Error, Notice, Wallet};
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
 use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
 use crate::{Activity, BadAnswer, Cursor};
+
+/// An exit would rather search batches of this many bytes than wait for the operator's word to come true.
+const SEARCH_AT_ONCE_BYTES: u64 = 64 << 20;
 
 /// What the wallet took on the operator's word when it skipped the batches from `from` on.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -60,6 +64,24 @@ impl Wallet {
         !self.state.unconfirmed.is_empty()
     }
 
+    /// Waits for the ledger to confirm what the operator has attested, if that saves a long search.
+    /// Returns whether it did.
+    pub(super) async fn outwait_attestations(&mut self) -> Result<bool, Error> {
+        let Some(&Unconfirmed { from, attestation, deadline }) = self.state.unconfirmed.first()
+        else {
+            return Ok(false);
+        };
+        let (ledger, scanned) = (&self.connection.ledger, self.settled.cursor().batch);
+        match tokio::try_join!(ledger.summary(from), ledger.summary(scanned)) {
+            Ok((before, after)) if after.scan_bytes > before.scan_bytes + SEARCH_AT_ONCE_BYTES => {
+                self.wait_for(Goal::Confirmation { batches: attestation.batches, deadline })
+                    .await?;
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
     /// Searches the ledger again wherever the operator's word has not come true. Returns whether it all has.
     async fn confirm_attestations(&mut self, finalized: &Header) -> Result<bool, Error> {
         while let Some(&Unconfirmed { from, attestation, deadline }) =
@@ -75,7 +97,7 @@ impl Wallet {
                     self.state.unconfirmed.remove(0);
                     continue;
                 }
-                Some(false) => self.connection.notify(Notice::Distrusted(BadAnswer::HiddenSpend)),
+                Some(false) => self.warn(Notice::Distrusted(BadAnswer::HiddenSpend)),
                 None if finalized.height <= deadline && !finalized.frozen => break,
                 None => {}
             }
@@ -90,26 +112,40 @@ impl Wallet {
     async fn follow_guide(&mut self, finalized: &Header, summary: Summary) -> Result<bool, Error> {
         let (Cursor { batch: from, inbox }, batches) =
             (self.settled.cursor(), finalized.rollup.batches);
-        let due = self.state.receipted.iter().filter(|held| held.receipt.promise.batch < batches);
+        let due =
+            self.state.receipted.iter().filter(|held| is_due(&held.receipt, &finalized.rollup));
+        let account = self.account();
         let Ok(guide) = self.connection.gateway() else { return Ok(false) };
         if is_busy(due.count(), batches - from) {
             return Ok(false);
         }
-        let deposits = self.connection.ledger.deposits(&self.account(), inbox, batches).await?;
+        // The status steers the client to a gateway that answers.
+        let (deposits, status) = tokio::join!(
+            self.connection.ledger.deposits(&account, inbox, batches),
+            self.connection.operator_status(OPERATOR_PATIENCE)
+        );
+        if status.is_err() {
+            self.connection.notify(Notice::Unguided);
+            return Ok(false);
+        }
         let inquiry =
             Inquiry { guide, seed: &self.seed, chain: self.rollup().chain(), batches, summary };
-        let (excerpts, attestations) = match self.inquire(&inquiry, deposits).await {
+        let (excerpts, attestations) = match self.inquire(&inquiry, deposits?, finalized).await {
             Ok(found) => found,
-            Err(Unguided::Silent | Unguided::Busy) => return Ok(false),
+            Err(Unguided::Busy) => return Ok(false),
+            Err(Unguided::Silent) => {
+                self.connection.notify(Notice::Unguided);
+                return Ok(false);
+            }
             Err(Unguided::Lied(answer)) => {
-                self.connection.notify(Notice::Distrusted(answer));
+                self.warn(Notice::Distrusted(answer));
                 return Ok(false);
             }
         };
         excerpts.iter().for_each(|excerpt| self.take_excerpt(excerpt));
         // A key can be revoked before its note is made.
         self.settled.doubt(spent_by(&excerpts));
-        self.skip_to(Cursor { batch: batches, inbox: summary.inbox_cursor });
+        self.settled.advance(Cursor { batch: batches, inbox: summary.inbox_cursor });
         let deadline = finalized.height + 2 * DEADLINE_BLOCKS;
         let unconfirmed =
             attestations.into_iter().map(|attestation| Unconfirmed { from, attestation, deadline });
@@ -121,11 +157,12 @@ impl Wallet {
         &self,
         inquiry: &Inquiry<'_, GatewayClient>,
         deposits: Vec<Excerpt>,
+        finalized: &Header,
     ) -> Result<(Vec<Excerpt>, Vec<Attestation>), Unguided> {
         let excerpts = inquiry.follow(self.settled.nullifiers().collect(), deposits).await?;
         // Only the ledger may say that a receipt is broken.
         let receipts = self.state.receipted.iter().map(|held| &held.receipt);
-        let mut due = receipts.filter(|receipt| receipt.promise.batch < inquiry.batches);
+        let mut due = receipts.filter(|receipt| is_due(receipt, &finalized.rollup));
         if !due.all(|receipt| excerpts.iter().any(|excerpt| keeps(excerpt, receipt))) {
             return Err(Unguided::Silent);
         }
@@ -150,7 +187,7 @@ impl Wallet {
                 continue;
             };
             batches.iter().for_each(|batch| self.take_excerpt(&batch.excerpt(|_| true)));
-            self.skip_to(Cursor { batch: span.end, inbox: inbox_cursor });
+            self.settled.advance(Cursor { batch: span.end, inbox: inbox_cursor });
             self.save()?;
         }
         Ok(())
@@ -191,20 +228,19 @@ impl Wallet {
     fn take_excerpt(&mut self, excerpt: &Excerpt) {
         let mut events = Vec::new();
         self.settled.scan_excerpt(excerpt, |_, event| events.push(event));
+        if events.is_empty() {
+            return;
+        }
         events.iter().for_each(|&event| self.state.history.settled(event, &excerpt.head));
         // First, so that an action which settles in another place than promised still counts.
-        self.close_receipts(excerpt.head.number, Some(excerpt));
+        self.close_receipts(excerpt, &events);
         let trail = self.settled.take_trail();
+        self.state.history.mend(&trail);
         let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);
         trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));
         let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
         exits.for_each(|exit| signatures.forget(&exit.id));
         self.witness(trail, &events, None);
-    }
-
-    fn skip_to(&mut self, cursor: Cursor) {
-        self.settled.advance(cursor);
-        self.close_receipts(cursor.batch - 1, None);
     }
 }
 
@@ -214,16 +250,24 @@ impl Guide for GatewayClient {
         nullifiers: &[Nullifier],
         batches: u64,
     ) -> Result<Vec<ProvenExcerpt>, Status> {
-        in_time(GatewayClient::find_spends(self, nullifiers, batches)).await
+        in_time(|| GatewayClient::find_spends(self, nullifiers, batches)).await
     }
 
     async fn open_leaves(&self, nullifiers: &[Nullifier], batches: u64) -> Result<Leaves, Status> {
-        in_time(GatewayClient::open_leaves(self, nullifiers, batches)).await
+        in_time(|| GatewayClient::open_leaves(self, nullifiers, batches)).await
     }
 }
 
-async fn in_time<T>(answer: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
-    timeout(OPERATOR_PATIENCE, answer).await.map_err(|_| Status::unavailable("no answer"))?
+/// Asks twice, because a question that meets a hung node moves the next one to another.
+async fn in_time<T, F: Future<Output = Result<T, Status>>>(
+    ask: impl Fn() -> F,
+) -> Result<T, Status> {
+    match timeout(OPERATOR_PATIENCE, ask()).await {
+        Ok(Ok(answer)) => Ok(answer),
+        _ => {
+            timeout(OPERATOR_PATIENCE, ask()).await.map_err(|_| Status::unavailable("no answer"))?
+        }
+    }
 }
 
 fn spent_by(excerpts: &[Excerpt]) -> HashSet<Nullifier> {

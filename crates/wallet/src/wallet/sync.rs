@@ -11,7 +11,7 @@ use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::connection::OPERATOR_PATIENCE;
 use super::orders::Visit;
-use super::{Error, Notice, Wallet};
+use super::{Error, Notice, OrderTag, Wallet};
 use crate::recovery::{Succession, add_unsettled};
 use crate::{Activity, Event, Mark, OwnedNote, Scanner};
 
@@ -31,6 +31,8 @@ pub(super) struct View {
     pub unsettled: Vec<Event>,
     /// One for each exchange, the connection's first among them first.
     pub visits: Vec<Visit>,
+    /// The scan has not reached the last final batch of `ledger`.
+    pub is_behind: bool,
 }
 
 /// A final block.
@@ -88,12 +90,20 @@ impl View {
 impl Wallet {
     /// Catches up with everything. A node that is down is noted in the view, and no error.
     pub(super) async fn sync(&mut self) -> Result<View, Error> {
-        self.sync_within(OPERATOR_PATIENCE).await
+        self.take_directory().await?;
+        self.sync_within(OPERATOR_PATIENCE, self.visit_exchanges()).await
+    }
+
+    /// [`Self::sync`] for a command that no exchange may hold up.
+    pub(super) async fn sync_without_exchanges(&mut self) -> Result<View, Error> {
+        self.take_directory().await?;
+        self.sync_within(OPERATOR_PATIENCE, async { Vec::new() }).await
     }
 
     /// [`Self::sync`] for a command that is likely to sign actions.
     pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
-        self.sync_within(PATIENCE_TO_ACT).await
+        self.take_directory().await?;
+        self.sync_within(PATIENCE_TO_ACT, self.visit_exchanges()).await
     }
 
     /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
@@ -107,6 +117,8 @@ impl Wallet {
             Err(Error::NoGateway) => Some(Notice::OperatorUnasked),
             Err(_) => Some(Notice::OperatorSilent),
         });
+        notices.extend(view.is_behind.then_some(Notice::Outpaced));
+        notices.extend((!self.state.unconfirmed.is_empty()).then_some(Notice::Unconfirmed));
         notices.extend(view.silent_exchange().map(|_| Notice::ExchangeSilent));
         notices.extend(self.unfinished().iter().map(|it| Notice::Unfinished(it.request.verb())));
         let mut receipts = self.state.receipted.iter().map(|receipted| &receipted.receipt);
@@ -130,10 +142,13 @@ impl Wallet {
         }
     }
 
-    async fn sync_within(&mut self, patience: Duration) -> Result<View, Error> {
-        self.take_directory().await?;
+    async fn sync_within(
+        &mut self,
+        patience: Duration,
+        visits: impl Future<Output = Vec<Visit>>,
+    ) -> Result<View, Error> {
         let connection = self.connection.clone();
-        let (operator, visits) = (connection.operator_status(patience), self.visit_exchanges());
+        let operator = connection.operator_status(patience);
         let (operator, visits, view) = tokio::join!(operator, visits, self.sync_with_ledger());
         // An unreachable operator is bad luck, but another chain's is a mistake to be mended.
         if let Err(error @ Error::OtherChain) = operator {
@@ -162,7 +177,9 @@ impl Wallet {
         self.follow_exchanges(&mut view, visits).await?;
         self.state.offers.retain(|open| open.can_be_taken(&view));
         self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
+        self.attribute_fills();
         self.follow_orders(&view);
+        self.drop_void_doubts(&view)?;
         self.retire_intents()?;
         self.save()?;
         Ok(view)
@@ -170,42 +187,70 @@ impl Wallet {
 
     async fn sync_with_operator(&mut self, view: &mut View) -> Result<(), Error> {
         self.resume_flight(view).await?;
-        self.follow_operator(view).await
+        self.follow_operator(view).await?;
+        self.look_doubts_up(view).await
     }
 
     /// Catches up with the ledger alone. The view lacks the actions that are not final.
     pub(super) async fn sync_with_ledger(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        let final_nonce = match self.state.transactions.is_empty() {
-            true => 0,
-            false => self.connection.ledger.final_nonce(&self.account()).await?,
-        };
-        let ledger = loop {
-            let ledger = self.connection.ledger.status().await?;
+        let final_nonce = self.final_nonce().await?;
+        let mut ledger = self.connection.ledger.status().await?;
+        loop {
             self.check_landmark(&ledger.finalized).await?;
-            let asked = Instant::now();
+            let (unread, asked) = (self.unread(&ledger), Instant::now());
             self.scan(&ledger.finalized).await?;
-            // After a long scan that status is out of date.
+            self.break_receipts(&ledger.finalized);
+            self.state.signatures.expire(ledger.finalized.rollup.height);
             if asked.elapsed() < STATUS_AGE_MAX {
-                break ledger;
+                break;
             }
-        };
+            // After a long scan that status is out of date. The chain may grow faster than the link
+            // can carry it, so another pass follows only while they shrink.
+            ledger = self.connection.ledger.status().await?;
+            if self.unread(&ledger) > unread / 2 && !ledger.finalized.frozen {
+                break;
+            }
+        }
+        self.view_of(ledger, final_nonce).await
+    }
+
+    /// [`Self::sync_with_ledger`] without the scan, for a command that only follows its transactions.
+    pub(super) async fn glance_at_ledger(&mut self) -> Result<View, Error> {
+        self.take_directory().await?;
+        let final_nonce = self.final_nonce().await?;
+        match self.connection.ledger.status().await? {
+            ledger if ledger.finalized.frozen => self.sync_with_ledger().await,
+            ledger => self.view_of(ledger, final_nonce).await,
+        }
+    }
+
+    async fn final_nonce(&self) -> Result<u64, Error> {
+        match self.state.transactions.is_empty() {
+            true => Ok(0),
+            false => Ok(self.connection.ledger.final_nonce(&self.account()).await?),
+        }
+    }
+
+    fn unread(&self, ledger: &LedgerStatus) -> u64 {
+        ledger.finalized.rollup.batches.saturating_sub(self.settled.cursor().batch)
+    }
+
+    async fn view_of(&mut self, ledger: LedgerStatus, final_nonce: u64) -> Result<View, Error> {
         self.connection.follow(&ledger);
-        self.state.signatures.expire(ledger.finalized.rollup.height);
         let history = &mut self.state.history;
         self.settled
             .close_claims(&self.connection.ledger, |_, event| history.claimed(event))
             .await?;
-        let frozen = ledger.finalized.frozen;
-        if frozen {
-            self.state.flight = None;
-            self.close_receipts(u64::MAX, None);
+        let (frozen, is_behind) = (ledger.finalized.frozen, self.unread(&ledger) > 0);
+        if let Some(flight) = self.state.flight.take_if(|_| frozen) {
+            flight.actions.iter().for_each(|action| self.doubt(&flight, action));
         }
         let (mut ahead, mut unsettled) = ([self.settled.clone()], Vec::new());
         let seen = |_, event| unsettled.push(event);
         add_unsettled(&self.connection.ledger, &mut ahead, frozen, seen).await?;
         let ([ahead], operator) = (ahead, Err(Error::NoGateway));
-        let view = View { ledger, operator, ahead, unsettled, visits: Vec::new() };
+        let view = View { ledger, operator, ahead, unsettled, visits: Vec::new(), is_behind };
         self.follow_transactions(&view, final_nonce).await?;
         Ok(view)
     }
@@ -227,6 +272,14 @@ impl Wallet {
         }
         self.state.landmark = Some(Landmark::of(finalized));
         Ok(())
+    }
+
+    fn attribute_fills(&mut self) {
+        let fills = self.state.orders.iter().flat_map(|order| {
+            let tag = OrderTag { id: order.id, market: order.terms.market };
+            order.fills.iter().map(move |fill| (fill.spent, tag))
+        });
+        self.attribute(&fills.collect());
     }
 
     /// Learns what some own legs mean for orders, and for who knows of their successors.

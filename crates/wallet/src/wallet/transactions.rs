@@ -54,7 +54,7 @@ impl Wallet {
     /// Returns once each of the running intent's transactions is in a block, or has come to nothing.
     pub(super) async fn await_inclusion(&mut self) -> Result<(), Error> {
         loop {
-            let view = self.sync_with_ledger().await?;
+            let view = self.glance_at_ledger().await?;
             let name = Some(&self.intent().name);
             let mut own = self.state.transactions.iter().filter(|it| it.intent.as_ref() == name);
             if own.all(|sending| sending.included) {
@@ -236,7 +236,7 @@ impl Wallet {
             }
         }
         if !(is_running && sending.intent.is_some()) {
-            self.connection.notify(Notice::Dropped(refusal));
+            self.warn(Notice::Dropped(refusal));
         }
     }
 

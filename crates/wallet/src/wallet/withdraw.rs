@@ -1,14 +1,36 @@
 //! Paying funds out to the ledger.
 
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Asset, Height, Nullifier, Withdrawal};
 
 use super::awaiting::Goal;
 use super::flight::{explain_own, withdrawal_in};
 use super::notes::Notes;
 use super::sync::View;
-use super::{Amount, Error, Wallet, WithdrawRequest, Withdrawn};
-use crate::planner::Shortfall;
-use crate::{Outgoing, Purse, PurseError, Rollup, totals};
+use super::{Amount, Error, Notice, Wallet, WithdrawRequest, Withdrawn};
+use crate::planner::{Need, Shortfall};
+use crate::{Outgoing, OwnedNote, Purse, PurseError, Rollup, totals};
+
+/// Longer than the wait for a later batch. A withdrawal that is killed holds its notes no longer.
+const RESERVED_FOR: Duration = Duration::from_secs(40);
+
+/// Notes that other commands must leave alone while a withdrawal waits.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Reservation {
+    intent: String,
+    notes: Vec<Nullifier>,
+    /// In Unix seconds.
+    made_at: u64,
+}
+
+enum Step {
+    /// Moves that take the funds off notes that a counterparty has seen, and the note that is to pay.
+    Hide(Vec<Outgoing>, Option<Nullifier>),
+    /// The payments, with any moves between unseen notes.
+    Pay(Vec<Outgoing>),
+}
 
 impl Wallet {
     /// Pays out of as many notes as it takes, and returns with the receipts.
@@ -17,23 +39,30 @@ impl Wallet {
     /// is first spent in a move, and the withdrawal follows in a later batch.
     pub(super) async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         let mut view = self.sync_to_act().await?;
-        let mut kept_distance = None;
+        self.end_doubts(&mut view).await?;
+        let (mut chosen, mut has_waited) = (Vec::new(), false);
         while self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
             let notes = self.spendable(&view).await?;
-            let (actions, is_last) = self.plan_withdrawal(&view, notes, request)?;
+            let actions = match self.plan_withdrawal(&view, notes, &chosen, request)? {
+                Step::Pay(actions) => actions,
+                Step::Hide(moves, note) => {
+                    self.send(&mut view, moves).await.map_err(explain_own)?;
+                    (chosen, has_waited) = (Vec::from_iter(note), false);
+                    continue;
+                }
+            };
             let recent = self.state.exposures.last_spent_in;
             let recent = recent.filter(|batch| *batch >= view.ledger.finalized.rollup.batches);
-            if let Some(batch) = recent.filter(|_| is_last && kept_distance != recent) {
-                kept_distance = recent;
-                self.wait_for(Goal::Distance(batch)).await?;
-                self.state.exposures.last_spent_in.take_if(|latest| *latest == batch);
-                view = self.sync_to_act().await?;
+            if let Some(batch) = recent.filter(|_| !has_waited) {
+                chosen = actions.into_iter().flat_map(|action| action.spends).collect();
+                self.keep_distance(batch, &chosen).await?;
+                (view, has_waited) = (self.sync_to_act().await?, true);
                 continue;
             }
-            let sent = self.send(&mut view, actions).await.map_err(explain_own);
+            let sent = self.send_payments(&mut view, actions).await;
             // "All" may take several payments, and those that were made stand.
-            if self.intent().payments.is_empty() || self.state.flight.is_some() {
+            if self.intent().payments.is_empty() || self.is_awaited(self.intent()) {
                 sent?;
             }
         }
@@ -50,31 +79,87 @@ impl Wallet {
         Ok(Withdrawn { units: amounts.into_iter().sum(), receipts, left_behind })
     }
 
-    /// The actions to send next, and whether they include the payment.
+    pub(super) fn is_reserved_by_another(&self, note: &Nullifier) -> bool {
+        let is_anothers = |it: &&Reservation| Some(&it.intent) != self.running_name() && it.holds();
+        self.state.reservations.iter().filter(is_anothers).any(|it| it.notes.contains(note))
+    }
+
+    /// Waits for a batch after `batch`, and keeps `notes` from other commands meanwhile.
+    async fn keep_distance(&mut self, batch: u64, notes: &[Nullifier]) -> Result<(), Error> {
+        let intent = self.intent().name.clone();
+        let reservation =
+            Reservation { intent: intent.clone(), notes: notes.into(), made_at: now() };
+        self.state.reservations.push(reservation);
+        let waited = self.wait_for(Goal::Distance(batch)).await;
+        self.state.reservations.retain(|it| it.intent != intent && it.holds());
+        waited?;
+        self.state.exposures.last_spent_in.take_if(|latest| *latest == batch);
+        Ok(())
+    }
+
+    async fn send_payments(
+        &mut self,
+        view: &mut View,
+        actions: Vec<Outgoing>,
+    ) -> Result<(), Error> {
+        let mut moves = Vec::new();
+        for action in actions {
+            if withdrawal_in(&action.submission).is_none() {
+                moves.push(action);
+                continue;
+            }
+            self.send(view, std::mem::take(&mut moves)).await.map_err(explain_own)?;
+            self.pay(view, action, explain_own).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps to the `chosen` notes if they will do, whatever other commands have done meanwhile.
     fn plan_withdrawal(
         &self,
         view: &View,
         mut notes: Notes,
+        chosen: &[Nullifier],
         request: WithdrawRequest,
-    ) -> Result<(Vec<Outgoing>, bool), Error> {
+    ) -> Result<Step, Error> {
         let (rollup, soon) = (self.rollup(), self.action_expiry(view));
         let is_shown = |note: &Nullifier| self.state.exposures.is_shown(note);
         let sign = |purse: &mut Purse| request.sign(purse, rollup, soon);
+        let sign_on = |is_wanted: &dyn Fn(&Nullifier) -> bool| {
+            let pool = notes.free.iter().filter(|note| is_wanted(&note.nullifier())).cloned();
+            sign(&mut Purse::new(self.seed.clone(), pool)).ok()
+        };
+        let on_unseen =
+            || sign_on(&|note| !is_shown(note)).filter(|_| request.amount != Amount::All);
+        if let Some(actions) =
+            sign_on(&|note| chosen.contains(note) && !is_shown(note)).or_else(on_unseen)
+        {
+            return Ok(Step::Pay(actions));
+        }
+        let offered = Vec::from_iter(notes.last_resort.iter().map(OwnedNote::nullifier));
         if request.amount == Amount::All {
             notes.use_last_resort();
-        } else {
-            let unseen = notes.free.iter().filter(|note| !is_shown(&note.nullifier())).cloned();
-            if let Ok(actions) = sign(&mut Purse::new(self.seed.clone(), unseen)) {
-                return Ok((actions, true));
-            }
         }
         let mut actions = self.plan(&notes, sign)?;
         let spends = actions.iter().flat_map(|action| &action.spends);
         let shown: Vec<_> = spends.copied().filter(is_shown).collect();
-        let payment = actions.iter().position(|it| withdrawal_in(&it.submission).is_some());
         if shown.is_empty() {
-            return Ok((actions, true));
+            return Ok(Step::Pay(actions));
         }
+        if shown.iter().any(|note| offered.contains(note)) {
+            self.warn(Notice::SpendsOfferedNote);
+        }
+        // A note of its own leaves the rest of the funds free during the wait.
+        if let Amount::Units(units) = request.amount {
+            let need = Need { give: Some((request.asset, units)), get: None, fee: rollup.fee() };
+            let seen = Vec::from_iter(view.notes().map(OwnedNote::nullifier).filter(is_shown));
+            let split =
+                self.plan(&notes, |purse| purse.isolate(rollup, need, None, &seen, soon))?;
+            if !split.moves.is_empty() {
+                return Ok(Step::Hide(split.moves, Some(Nullifier::of_key(&split.then))));
+            }
+        }
+        let payment = actions.iter().position(|it| withdrawal_in(&it.submission).is_some());
         actions.truncate(payment.unwrap_or(0));
         if actions.is_empty() {
             // Tried with the payment, so that no fee is paid for a withdrawal that cannot follow.
@@ -83,7 +168,7 @@ impl Wallet {
                 sign(purse).map(|_| moves)
             })?;
         }
-        Ok((actions, false))
+        Ok(Step::Hide(actions, None))
     }
 
     /// What stays of `asset`, other than dust that would not pay for its own withdrawal.
@@ -92,8 +177,18 @@ impl Wallet {
         let dust = if asset == Asset::FEE { fee } else { 0 };
         let free = notes.free.iter().filter(|&note| totals([note]).get(&asset) > Some(&dust));
         let busy = notes.set_aside.iter().chain(&notes.maybe_ordered).chain(&notes.arriving);
-        totals(busy.chain(free)).get(&asset).map_or(0, |units| *units)
+        totals(busy.chain(&notes.withdrawing).chain(free)).get(&asset).map_or(0, |units| *units)
     }
+}
+
+impl Reservation {
+    fn holds(&self) -> bool {
+        now().abs_diff(self.made_at) < RESERVED_FOR.as_secs()
+    }
+}
+
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 impl WithdrawRequest {

@@ -168,10 +168,11 @@ impl Wallet {
     }
 
     /// Whether something that was sent for `intent` has no lasting answer yet.
-    pub(super) fn is_awaited(&self, intent: &Intent) -> bool {
+    pub(in crate::wallet) fn is_awaited(&self, intent: &Intent) -> bool {
         let is_its = |name: &Option<String>| name.as_ref() == Some(&intent.name);
         let is_sent = |order: &Tracked| order.state() == OrderState::Sent;
         self.state.flight.as_ref().is_some_and(|flight| is_its(&flight.intent))
+            || self.state.doubts.iter().any(|doubt| is_its(&doubt.intent))
             || self.state.transactions.iter().any(|sending| is_its(&sending.intent))
             || intent.attempts.iter().any(|id| self.tracked(*id).is_some_and(is_sent))
     }

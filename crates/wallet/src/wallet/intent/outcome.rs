@@ -22,6 +22,8 @@ pub struct Outcome {
     pub cost: Cost,
     /// The orders that it took off a book, whatever the verdict.
     pub ended_orders: Vec<OrderId>,
+    /// What else this run did or found out that its user should know.
+    pub warnings: Vec<String>,
     /// Keeps the outcome for a rerun, until it has been reported.
     pub untold: Untold,
 }

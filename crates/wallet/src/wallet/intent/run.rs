@@ -13,6 +13,7 @@ impl Wallet {
         let command = command.into();
         let (wait, verb, id) = (command.wait, command.request.verb(), command.id.clone());
         self.running = None;
+        self.warnings.lock().clear();
         let claim = match self.take_directory().await.and_then(|()| self.take_up(command)) {
             Ok(claim) => claim,
             Err(error) => {
@@ -53,11 +54,11 @@ impl Wallet {
             }
         };
         if self.running.as_ref().is_some_and(|running| running.repeated) {
-            self.check_standing(&effect)?;
+            self.check_standing(&effect).await?;
         }
         if wait {
             self.await_funds(&effect).await?;
-            self.check_standing(&effect)?;
+            self.check_standing(&effect).await?;
         }
         Ok(effect)
     }
@@ -110,11 +111,14 @@ impl Wallet {
     }
 
     /// An effect may be old, and must not be reported if it has since been undone.
-    fn check_standing(&self, effect: &Effect) -> Result<(), Error> {
+    async fn check_standing(&mut self, effect: &Effect) -> Result<(), Error> {
         if let (Effect::Minted(_) | Effect::Deposited(_), [Err(refusal)]) =
             (effect, &self.intent().calls[..])
         {
             return Err(Error::Dropped(refusal.clone()));
+        }
+        if matches!(self.check_receipts_stand(&effect.receipts()), Err(Error::BrokenReceipt)) {
+            self.void_broken().await?;
         }
         self.check_receipts_stand(&effect.receipts())
     }
@@ -153,7 +157,8 @@ impl Wallet {
                 verdict = Verdict::Unknown;
             }
         }
-        Outcome { result, verdict, repeated, cost, ended_orders, untold: Untold(None) }
+        let warnings = std::mem::take(&mut *self.warnings.lock());
+        Outcome { result, verdict, repeated, cost, ended_orders, warnings, untold: Untold(None) }
     }
 }
 
@@ -165,6 +170,7 @@ fn unstarted(error: Error, verdict: Verdict) -> Outcome {
         repeated: false,
         cost,
         ended_orders,
+        warnings: Vec::new(),
         untold: Untold(None),
     }
 }

@@ -1,4 +1,4 @@
-//! Reading the state that releases 0.1.0 and 0.2.0 saved.
+//! The state of releases 0.1.0 and 0.2.0.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{OrderId, Report};
@@ -9,19 +9,19 @@ use veil_protocol::{
 };
 use veil_rpc::NodeUrl;
 
-use super::flight::{self, withdrawal_in};
-use super::history::History;
-use super::intent::claim::{self, Claim};
-use super::intent::{Intent, unreported_name};
-use super::offers::OpenOffer;
-use super::orders::{OrderState, Venue};
-use super::transactions::Sending;
-use super::{Amount, Limit, OrderRequest, Request, orders, receipts, state_file};
+use crate::wallet::flight::{self, withdrawal_in};
+use crate::wallet::history::{History, UndatedEntry};
+use crate::wallet::intent::claim::{self, Claim};
+use crate::wallet::intent::{Intent, unreported_name};
+use crate::wallet::offers::OpenOffer;
+use crate::wallet::orders::{OrderState, Venue};
+use crate::wallet::transactions::Sending;
+use crate::wallet::{self, Amount, Limit, OrderRequest, Request, orders, receipts, state_file};
 use crate::{Activity, Event, Offer, Rollup, Vault, VaultError};
 
 #[derive(BorshDeserialize)]
 pub(super) struct State {
-    history: History,
+    history: History<UndatedEntry>,
     receipted: Vec<Receipted>,
     flight: Option<Flight>,
     transactions: Vec<Transaction>,
@@ -67,8 +67,8 @@ pub(super) fn migrate(
     first: State,
     vault: &Vault,
     rollup: &Rollup,
-) -> Result<super::State, VaultError> {
-    let mut state = super::State { history: first.history, ..Default::default() };
+) -> Result<wallet::State, VaultError> {
+    let mut state = wallet::State { history: first.history.into(), ..Default::default() };
     let adopt = |intents: &mut Vec<Intent>, request: Request| {
         let name = unreported_name(&request, intents.len() as u64, rollup);
         Claim::create(&vault.dir().join(&name))?;
@@ -99,6 +99,7 @@ pub(super) fn migrate(
             withdrawal,
             spent,
             disowned,
+            order: None,
         });
     }
     for transaction in first.transactions {
@@ -125,7 +126,7 @@ pub(super) fn migrate(
 }
 
 impl Tracked {
-    fn migrated(&self, state: &super::State) -> orders::Tracked {
+    fn migrated(&self, state: &wallet::State) -> orders::Tracked {
         let Report { id, order, fills, note, ending, .. } = self.report.clone();
         let venue = Venue { id: None, urls: vec![self.exchange.clone()] };
         let standing = ending.map_or(OrderState::Open, OrderState::Ended);
@@ -165,6 +166,6 @@ impl Tracked {
 impl From<WithdrawRequest> for Request {
     fn from(WithdrawRequest { asset, amount, payee }: WithdrawRequest) -> Self {
         let amount = amount.map_or(Amount::All, Amount::Units);
-        Self::Withdraw(super::WithdrawRequest { asset, amount, payee })
+        Self::Withdraw(wallet::WithdrawRequest { asset, amount, payee })
     }
 }

@@ -1,0 +1,64 @@
+//! A gateway that says no to an action which it has passed on.
+
+use std::time::Duration;
+
+use tokio::runtime::Runtime;
+use veil_api::gateway::proto::action_answer::Outcome;
+use veil_protocol::{Encoded, Refusal, Unavailable};
+
+use crate::harness::{Cluster, await_deposits};
+use crate::liar::{Lies, TRUTH, serve_lies};
+
+fn overloaded(outcome: &mut Outcome) {
+    let refusal = Unavailable::Overloaded.retry_after(Duration::from_secs(1));
+    *outcome = Outcome::Refusal(refusal.encode().into());
+}
+
+fn taken_by_another(outcome: &mut Outcome) {
+    *outcome = Outcome::Refusal(Refusal::Spent { leg: 1 }.encode().into());
+}
+
+#[test]
+fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
+    let (cluster, runtime) = (Cluster::up("--block-time 1s"), Runtime::new().unwrap());
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    let to = bob.json("balance")["account"].as_str().unwrap().to_owned();
+    for (nth, outcome) in [overloaded, taken_by_another].into_iter().enumerate() {
+        let careless = Lies { outcome, ..TRUTH };
+        let careful = Lies { lookups: |spends| spends.fill(Default::default()), ..careless };
+        let [careless, careful] =
+            [careless, careful].map(|it| runtime.block_on(serve_lies(&cluster, it)));
+        let paid = alice.json(&format!("withdraw 1 USDC --to {to} --gateway {careless}"));
+        assert_eq!(paid["receipts"].as_array().unwrap().len(), 1);
+
+        bob.json(&format!("offer --give 1 ETH --get 10 USDC --out {nth}"));
+        let withdraw = format!("withdraw 5 USDC --to {to} --request-id invoice-{nth}");
+        for line in [withdraw, format!("accept {nth}")] {
+            for _ in 0..2 {
+                alice.ends(&format!("{line} --gateway {careful}"), "unknown");
+            }
+            assert_eq!(alice.json(&line)["repeated"], true);
+        }
+    }
+    assert!(alice.holds().ends_with("FEE, 68 USDC, 2 ETH"));
+    assert_eq!(alice.json("balance")["unfinished"], serde_json::json!([]));
+}
+
+#[test]
+fn a_payment_that_is_called_refused_has_lost_its_note() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    bob.json("offer --give 1 ETH --get 10 USDC --out offer");
+    // The maker's leg does not allow its share of this fee, until the fee falls again.
+    cluster.json("operator set-fee 0.004");
+    let in_force =
+        || crate::harness::block_on(async { cluster.ledger().status().await.unwrap() }).rules().fee;
+    crate::harness::eventually("the fee", || (in_force().units() == 40).then_some(()));
+    let error = alice.ends("accept offer", "refused");
+    assert_eq!(error["moves"].as_array().unwrap().len(), 1);
+    assert_eq!(alice.holds(), "0.996 FEE, 100 USDC");
+}

@@ -1,0 +1,195 @@
+//! Making sure that a payment which is called refused can never settle.
+//!
+//! A refusal has no signature, and a gateway can pass on an action that it says was refused. A broken
+//! receipt does not stop the operator from settling its action later, either. So the wallet believes
+//! only a receipt for another action on one of the notes, or the ledger. If it has neither, it spends
+//! the note itself.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::gateway::Spend;
+use veil_api::ledger::ScanLeg;
+use veil_protocol::{
+    DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission, Withdrawal,
+};
+
+use super::connection::ask;
+use super::flight::{ACTION_LIFETIME, Flight, is_move, own_legs, withdrawal_in};
+use super::sync::View;
+use super::{Entry, Error, Status, Wallet};
+use crate::{Activity, Outgoing};
+
+/// A trade or a withdrawal that was sent and got no receipt.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Doubt {
+    pub intent: Option<String>,
+    leg: ScanLeg,
+    withdrawal: Option<Withdrawal>,
+    /// The note of the offer that it takes.
+    counterparty: Option<Nullifier>,
+    expiry: Height,
+}
+
+impl Doubt {
+    fn note(&self) -> Nullifier {
+        Nullifier::of_key(&self.leg.key)
+    }
+
+    fn is_decided_by(&self, receipt: &Receipt) -> bool {
+        let mut spent = receipt.promise.legs.iter().map(|leg| leg.nullifier);
+        spent.any(|note| note == self.note() || Some(note) == self.counterparty)
+    }
+}
+
+impl Wallet {
+    /// Sends a trade or a withdrawal. An error that is a refusal is true, whatever the gateway does.
+    /// `explain` puts the operator's refusal in the user's terms.
+    pub(super) async fn pay(
+        &mut self,
+        view: &mut View,
+        action: Outgoing,
+        explain: fn(Error) -> Error,
+    ) -> Result<(), Error> {
+        if let Some(refusal) = view.operator.as_ref().ok().and_then(|it| it.refusing.clone()) {
+            return Err(Error::Refused(refusal));
+        }
+        let paid = self.intent().payments.len();
+        let refusal = match self.send(view, vec![action]).await {
+            Err(refusal @ Error::Refused(_)) => explain(refusal),
+            sent => return sent,
+        };
+        match self.end_doubts(view).await {
+            _ if self.intent().payments.len() > paid => Ok(()),
+            Ok(()) => Err(refusal),
+            Err(_) => Err(Error::Unproven(refusal.into())),
+        }
+    }
+
+    /// Returns once each payment that was sent for the running intent has a receipt, or never can.
+    pub(super) async fn end_doubts(&mut self, view: &mut View) -> Result<(), Error> {
+        let own = |wallet: &Self| {
+            let doubts = wallet.state.doubts.iter();
+            Vec::from_iter(
+                doubts.filter(|it| it.intent.as_ref() == wallet.running_name()).map(Doubt::note),
+            )
+        };
+        if own(self).is_empty() {
+            return Ok(());
+        }
+        // The gateway may be silent on this, and still take the move.
+        let _ = self.look_doubts_up(view).await;
+        let voided = self.void(view, &own(self)).await;
+        if !own(self).is_empty() {
+            self.look_doubts_up(view).await?;
+        }
+        self.save()?;
+        match voided {
+            _ if own(self).is_empty() => Ok(()),
+            Err(cause) => Err(Error::Unproven(cause.into())),
+            Ok(()) => Err(Error::Unknown),
+        }
+    }
+
+    /// Spends the notes on which the operator could still settle an action whose receipt it broke.
+    pub(super) async fn void_broken(&mut self) -> Result<(), Error> {
+        let mut view = self.sync_to_act().await?;
+        let is_live = |entry: &&Entry| {
+            let expiry = entry.height.map(|height| self.rollup().expiry(height, ACTION_LIFETIME));
+            entry.status == Status::Broken && expiry.is_some_and(|it| !view.has_passed(it))
+        };
+        let broken = self.state.history.recent().iter().filter(is_live);
+        let notes = Vec::from_iter(broken.map(|entry| entry.event.id));
+        self.void(&mut view, &notes).await.map_err(|cause| Error::Unproven(cause.into()))
+    }
+
+    /// Remembers `action` of `flight`, if it is a payment, as one that may yet settle.
+    pub(super) fn doubt(&mut self, flight: &Flight, action: &Submission) {
+        if !is_move(action)
+            && let Envelope::Open(own) = &action.legs()[0]
+            && let Ok([leg]) = own_legs(action, flight.fee).as_deref()
+        {
+            let terms = own.signed.order.terms;
+            self.state.doubts.push(Doubt {
+                intent: flight.intent.clone(),
+                leg: *leg,
+                withdrawal: withdrawal_in(action),
+                counterparty: terms.counterparty,
+                expiry: terms.expiry,
+            });
+        }
+    }
+
+    /// Ends each doubt that a receipt decides. If it is the payment's own, its intent gets it.
+    pub(super) async fn look_doubts_up(&mut self, view: &mut View) -> Result<(), Error> {
+        for doubt in self.state.doubts.clone() {
+            let held = self.state.receipted.iter().filter(|held| !held.disowned);
+            let mut receipt =
+                held.map(|held| &held.receipt).find(|it| doubt.is_decided_by(it)).cloned();
+            if receipt.is_none() {
+                let notes = Vec::from_iter([doubt.note()].into_iter().chain(doubt.counterparty));
+                let spends = ask(self.connection.gateway()?.lookup(&notes)).await?;
+                receipt = spends.into_iter().flatten().find_map(|spend| match spend {
+                    Spend::Action { receipt, .. } => {
+                        Some(receipt).filter(|it| doubt.is_decided_by(it))
+                    }
+                    Spend::Other => None,
+                });
+            }
+            let Some(receipt) = receipt else { continue };
+            if self.rollup().verify(receipt.clone())?.promises(&doubt.note(), &doubt.leg.commitment)
+            {
+                self.record(view, receipt.clone(), vec![doubt.leg], doubt.withdrawal).await?;
+                let mut intents = self.state.intents.iter_mut();
+                if let Some(intent) = intents.find(|it| Some(&it.name) == doubt.intent.as_ref()) {
+                    intent.payments.push((receipt, doubt.withdrawal));
+                }
+            }
+            self.state.doubts.retain(|other| *other != doubt);
+        }
+        Ok(())
+    }
+
+    /// Ends each doubt that the ledger decides against.
+    pub(super) fn drop_void_doubts(&mut self, view: &View) -> Result<(), Error> {
+        for doubt in self.state.doubts.clone() {
+            if self.settled.holds(&doubt.note()) && !view.has_passed(doubt.expiry) {
+                continue;
+            }
+            let signed_at = doubt.expiry.saturating_sub(self.rollup().expiry(0, ACTION_LIFETIME));
+            let closed = self.closed_since(|entry| entry.block < Some(signed_at))?;
+            let mut settled = closed
+                .iter()
+                .filter(|entry| entry.status == Status::Final || entry.block.is_some());
+            let is_void = match settled.find(|entry| entry.event.id == doubt.note()) {
+                Some(spend) => {
+                    !matches!(spend.event.activity, Activity::Trade(_) | Activity::Withdrawal(_))
+                }
+                None => view.has_passed(doubt.expiry) && self.state.unconfirmed.is_empty(),
+            };
+            self.state.doubts.retain(|other| !is_void || *other != doubt);
+        }
+        Ok(())
+    }
+
+    async fn void(&mut self, view: &mut View, notes: &[Nullifier]) -> Result<(), Error> {
+        if !notes.iter().any(|note| view.holds(note)) {
+            return Ok(());
+        }
+        self.require_operator(view)?;
+        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
+        let mut spendable = self.spendable(view).await?;
+        spendable.release(notes);
+        let moves = self.plan(&spendable, |purse| purse.hard_cancel_all(&rollup, notes, soon))?;
+        self.send(view, moves).await
+    }
+}
+
+impl View {
+    /// Whether every batch that could hold an action with this expiry has been scanned, short of one
+    /// that the operator would pay for as late.
+    fn has_passed(&self, expiry: Height) -> bool {
+        let finalized = &self.ledger.finalized;
+        let is_over =
+            finalized.rollup.height > expiry || finalized.height > expiry + DEADLINE_BLOCKS;
+        !self.is_behind && (finalized.frozen || is_over)
+    }
+}

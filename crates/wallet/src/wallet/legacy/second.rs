@@ -1,0 +1,74 @@
+//! The state of release 0.3.0.
+
+use borsh::BorshDeserialize;
+use veil_api::ledger::ScanLeg;
+use veil_protocol::{Receipt, Withdrawal};
+
+use crate::wallet::exposure::Exposures;
+use crate::wallet::flight::Flight;
+use crate::wallet::grievances::Grievance;
+use crate::wallet::history::{History, UndatedEntry};
+use crate::wallet::intent::Intent;
+use crate::wallet::leaving::Leaving;
+use crate::wallet::offers::OpenOffer;
+use crate::wallet::orders::Tracked;
+use crate::wallet::scanning::Unconfirmed;
+use crate::wallet::signed::Signatures;
+use crate::wallet::sync::Landmark;
+use crate::wallet::transactions::Sending;
+use crate::wallet::{self, receipts};
+use crate::{Event, OwnedNote};
+
+#[derive(BorshDeserialize)]
+pub(super) struct State {
+    history: History<UndatedEntry>,
+    landmark: Option<Landmark>,
+    unconfirmed: Vec<Unconfirmed>,
+    receipted: Vec<Receipted>,
+    flight: Option<Flight>,
+    transactions: Vec<Sending>,
+    offers: Vec<OpenOffer>,
+    orders: Vec<Tracked>,
+    exposures: Exposures,
+    intents: Vec<Intent>,
+    signatures: Signatures,
+    leaving: Option<Leaving>,
+    grievances: Vec<Grievance>,
+}
+
+#[derive(BorshDeserialize)]
+struct Receipted {
+    receipt: Receipt,
+    event: Event,
+    legs: Vec<ScanLeg>,
+    withdrawal: Option<Withdrawal>,
+    spent: Vec<OwnedNote>,
+    disowned: bool,
+}
+
+impl From<State> for wallet::State {
+    fn from(old: State) -> Self {
+        Self {
+            history: old.history.into(),
+            landmark: old.landmark,
+            unconfirmed: old.unconfirmed,
+            receipted: old.receipted.into_iter().map(Into::into).collect(),
+            flight: old.flight,
+            transactions: old.transactions,
+            offers: old.offers,
+            orders: old.orders,
+            exposures: old.exposures,
+            intents: old.intents,
+            signatures: old.signatures,
+            leaving: old.leaving,
+            grievances: old.grievances,
+            ..Self::default()
+        }
+    }
+}
+
+impl From<Receipted> for receipts::Receipted {
+    fn from(Receipted { receipt, event, legs, withdrawal, spent, disowned }: Receipted) -> Self {
+        Self { receipt, event, legs, withdrawal, spent, disowned, order: None }
+    }
+}

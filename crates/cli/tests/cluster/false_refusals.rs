@@ -6,7 +6,7 @@ use tokio::runtime::Runtime;
 use veil_api::gateway::proto::action_answer::Outcome;
 use veil_protocol::{Encoded, Refusal, Unavailable};
 
-use crate::harness::{Cluster, await_deposits};
+use crate::harness::{Cluster, await_deposits, block_on, eventually};
 use crate::liar::{Lies, TRUTH, serve_lies};
 
 fn overloaded(outcome: &mut Outcome) {
@@ -36,6 +36,8 @@ fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
         bob.json(&format!("offer --give 1 ETH --get 10 USDC --out {nth}"));
         let withdraw = format!("withdraw 5 USDC --to {to} --request-id invoice-{nth}");
         for line in [withdraw, format!("accept {nth}")] {
+            // Or the gateway would deny the earlier receipts too.
+            alice.await_final();
             for _ in 0..2 {
                 alice.ends(&format!("{line} --gateway {careful}"), "unknown");
             }
@@ -57,7 +59,7 @@ fn a_payment_that_is_called_refused_has_lost_its_note() {
     cluster.json("operator set-fee 0.004");
     let in_force =
         || crate::harness::block_on(async { cluster.ledger().status().await.unwrap() }).rules().fee;
-    crate::harness::eventually("the fee", || (in_force().units() == 40).then_some(()));
+    eventually("the fee", || (in_force().units() == 40).then_some(()));
     let error = alice.ends("accept offer", "refused");
     assert_eq!(error["moves"].as_array().unwrap().len(), 1);
     assert_eq!(alice.holds(), "0.996 FEE, 100 USDC");

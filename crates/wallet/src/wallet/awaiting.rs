@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 use veil_api::ledger::LedgerStatus;
 use veil_chain::Header;
-use veil_protocol::{Height, Note, Nullifier, Receipt};
+use veil_protocol::{Height, Note, Nullifier, Receipt, RollupState};
 
 use super::connection::ask;
 use super::receipts::{is_due, is_overdue};
@@ -31,8 +31,8 @@ pub(super) enum Goal {
     Finality(Box<LedgerStatus>),
     /// The sequencer knows these deposited notes.
     TakenIn(Vec<OwnedNote>),
-    /// The batches of these actions are final, or never will be.
-    Settled(Vec<Receipt>),
+    /// More than so many batches are final, and they should have settled this receipt.
+    Settled(Receipt, u64),
     /// All that is in the inbox has been consumed, the rollup has frozen, or some blocks have passed.
     InboxDrained,
     /// This batch is sealed, and a random time has passed since.
@@ -68,7 +68,7 @@ impl Goal {
             Self::Block(_) => "a ledger block",
             Self::Finality(_) => "the ledger to make it final",
             Self::TakenIn(_) => "the operator to take the deposit in",
-            Self::Settled(_) => "the batch to be proven and final",
+            Self::Settled(..) => "the batch to be proven and final",
             Self::InboxDrained => "the operator to pay, or the rollup to freeze",
             Self::Distance(_) => {
                 "a later batch, so that no offer or order points to the withdrawal"
@@ -89,7 +89,7 @@ impl Connection {
             }
             Goal::Finality(seen) => self.other_head(*seen).await,
             Goal::TakenIn(notes) => self.taken_in(&notes).await,
-            Goal::Settled(receipts) => self.settled(&receipts).await,
+            Goal::Settled(receipt, scanned) => self.settled(&receipt, scanned).await,
             Goal::InboxDrained => self.inbox_drained().await,
             Goal::Distance(batch) => {
                 let _ = timeout(SEALING_PATIENCE, self.sealed(batch)).await;
@@ -144,10 +144,12 @@ impl Connection {
         Err(Error::NotTakenIn)
     }
 
-    async fn settled(&self, receipts: &[Receipt]) -> Result<(), Error> {
-        let Some(last) = receipts.last() else { return Ok(()) };
+    async fn settled(&self, last: &Receipt, scanned: u64) -> Result<(), Error> {
+        let is_reached = |state: &RollupState| {
+            state.batches > scanned && (state.batches > last.promise.batch || is_due(last, state))
+        };
         let (mut status, mut warned) = (self.ledger.status().await?, false);
-        while !is_due(last, &status.finalized.rollup) && !status.finalized.frozen {
+        while !is_reached(&status.finalized.rollup) && !status.finalized.frozen {
             if !warned && is_overdue(last, &status.head) {
                 self.notify(Notice::Overdue(last.promise.deadline));
                 warned = true;

@@ -102,8 +102,13 @@ impl Wallet {
             Effect::Minted(_) => self.await_inclusion().await,
             Effect::Deposited(_) => self.await_usable_deposits().await,
             Effect::Withdrew(withdrawn) => {
-                self.wait_for(Goal::Settled(withdrawn.receipts.clone())).await?;
-                self.sync_with_ledger().await?;
+                for receipt in &withdrawn.receipts {
+                    while self.state.receipted.iter().any(|held| held.receipt == *receipt) {
+                        let scanned = self.settled.cursor().batch;
+                        self.wait_for(Goal::Settled(receipt.clone(), scanned)).await?;
+                        self.sync_with_ledger().await?;
+                    }
+                }
                 self.save()
             }
             _ => Ok(()),

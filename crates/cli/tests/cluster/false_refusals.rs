@@ -57,8 +57,7 @@ fn a_payment_that_is_called_refused_has_lost_its_note() {
     bob.json("offer --give 1 ETH --get 10 USDC --out offer");
     // The maker's leg does not allow its share of this fee, until the fee falls again.
     cluster.json("operator set-fee 0.004");
-    let in_force =
-        || crate::harness::block_on(async { cluster.ledger().status().await.unwrap() }).rules().fee;
+    let in_force = || block_on(async { cluster.ledger().status().await.unwrap() }).rules().fee;
     eventually("the fee", || (in_force().units() == 40).then_some(()));
     let error = alice.ends("accept offer", "refused");
     assert_eq!(error["moves"].as_array().unwrap().len(), 1);

@@ -143,7 +143,7 @@ fn a_chain_of_orders_is_followed_through_partial_fills_of_any_size() {
     let mut maker = operator.purse(1, 1000, &[(1, 500)]);
     let mut taker = operator.purse(2, 1000, &[(2, 500)]);
     let need = Need { give: Some((Asset(1), 100)), get: Some((Asset(2), 200)), fee: 3 * 12 };
-    let isolated = maker.isolate(&rollup, need, crate::Mark::Offer, &[], EXPIRY).unwrap();
+    let isolated = maker.isolate(&rollup, need, Some(crate::Mark::Offer), &[], EXPIRY).unwrap();
     operator.settle(&mut maker, isolated.moves);
     let mut note = maker.notes().iter().find(|note| note.key() == isolated.then).unwrap().clone();
 

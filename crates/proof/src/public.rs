@@ -1,5 +1,5 @@
 //! A batch's second STARK, which hides nothing. It has the tables of the nullifier statement, and
-//! those that check the signatures of any short legs. One hash table serves both.
+//! those that check the signatures of any short legs. They share their hash tables.
 
 use veil_protocol::{Statement, Witness};
 
@@ -9,7 +9,9 @@ use crate::link::Link;
 use crate::nullifiers::{self, Claim, Draft, NullifierTable};
 use crate::parts::context;
 use crate::signatures::{self, Assignment, SignatureTable};
-use crate::stark::{self, Builder, F, ProverFault, Strength, Table, Trace, log_height_for};
+use crate::stark::{
+    self, Builder, F, ProverFault, Strength, Table, Trace, log_height_for, poseidon,
+};
 
 /// Proves on the calling thread. A batch of deposits alone needs no proof.
 pub fn prove(witness: &Witness, link: Option<Link>) -> Result<Vec<u8>, ProveError> {
@@ -33,7 +35,7 @@ fn scheme(statement: &Statement) -> Plain {
 pub struct Circuit {
     pub claim: Claim,
     hash_log_heights: Vec<usize>,
-    /// The step table and the hash table, then any tables of the signatures.
+    /// The step table and the hash tables, then any tables of the signatures.
     pub tables: Vec<Part>,
 }
 
@@ -42,8 +44,11 @@ impl Circuit {
     pub fn new(statement: &Statement, link: Option<Link>) -> Option<Self> {
         let claim = Some(Claim::of(statement)).filter(|claim| !claim.is_empty())?;
         let hashes = claim.hashes_max() + link.map_or(0, signatures::hashes);
-        // Splitting the hash table would save rows, and add 3 KB to the head.
-        let hash_log_heights = vec![log_height_for(hashes)];
+        let hash_log_heights = match Strength::of(statement.rules.version) {
+            // Its blow-up is half as great, so a second table would save less.
+            Strength::Conjectured => vec![log_height_for(hashes)],
+            Strength::Proven => poseidon::log_heights(hashes),
+        };
         let own = nullifiers::tables_with(&claim, &hash_log_heights).into_iter();
         let others = link.into_iter().flat_map(|link| signatures::tables(statement, link));
         let tables = own.map(Part::Nullifiers).chain(others.map(Part::Signatures)).collect();

@@ -12,12 +12,17 @@ use p3_koala_bear::{
 use p3_poseidon2_air::{Poseidon2Air, RoundConstants, generate_trace_rows, num_cols};
 use p3_uni_stark::SubAirBuilder;
 
-use super::{Builder, F, Trace};
+use super::{Builder, F, Trace, log_height_for};
 
 type Permutation = Poseidon2Air<F, Layers, 16, 3, 0, HALF, PARTIAL>;
 
 /// How many columns the gadget takes. The first 16 are its input and the last 16 the permuted state.
 pub const WIDTH: usize = num_cols::<16, 3, 0, HALF, PARTIAL>();
+
+/// The most heights that [`log_heights`] gives.
+pub const TABLES_MAX: usize = 2;
+/// Up to here the hashes go in one table, because a second adds 3 KB to the head.
+const ONE_TABLE_ROWS: usize = 1 << 17;
 
 const CONSTANTS: RoundConstants<F, 16, HALF, PARTIAL> = RoundConstants::new(
     KOALABEAR_POSEIDON2_RC_16_EXTERNAL_INITIAL,
@@ -53,6 +58,16 @@ pub fn eval<B: Builder>(builder: &mut B) -> Compression<B::Expr> {
     builder.group("permutation");
     PERMUTATION.eval(&mut SubAirBuilder::<B, Permutation, F>::new(builder, 0..WIDTH));
     Compression::read(builder.main().current_slice())
+}
+
+/// The heights of tables that hold `rows` hashes. A second saves at least a quarter of the work.
+pub fn log_heights(rows: usize) -> Vec<usize> {
+    match rows.checked_sub(ONE_TABLE_ROWS) {
+        Some(extra @ 1..) if extra <= ONE_TABLE_ROWS / 2 => {
+            vec![log_height_for(ONE_TABLE_ROWS), log_height_for(extra)]
+        }
+        _ => vec![log_height_for(rows)],
+    }
 }
 
 /// A trace of `width` columns in which row `i` compresses `inputs[i]`, and further rows compress

@@ -35,8 +35,8 @@ enum Command {
         aged: u64,
         #[arg(long, default_value_t = 90)]
         batches: usize,
-        /// Blocks have about three at 5,000 trades a second.
-        #[arg(long, default_value_t = 3)]
+        /// Blocks have about six at 5,000 trades a second.
+        #[arg(long, default_value_t = 6)]
         groups_per_block: usize,
     },
     /// Checks any export as a ledger replica would, and then as the auditor does.
@@ -54,7 +54,12 @@ fn main() -> Result<()> {
 
 fn write(file: &Path, aged: Aged, batches: usize, groups_per_block: usize) -> Result<()> {
     let dir = tempfile::tempdir()?;
-    let genesis = Genesis { state: aged::state(&aged, dir.path())?, aged, ..testing::genesis() };
+    let genesis = Genesis {
+        state: aged::state(&aged, dir.path())?,
+        aged,
+        third_rules: true,
+        ..testing::genesis()
+    };
     let (mut chain, mut rollup) = (TestChain::new(&genesis), TestRollup::new(dir.path(), &genesis));
     let (mut notes, deposits) = rollup.deposit(2 * BATCH_ACTIONS_MAX);
     let mut inbox = chain.add(deposits);

@@ -43,10 +43,10 @@ impl Meter {
     }
 }
 
-/// What the proof of a batch of `actions` is topped up to. A fiftieth of `cost_per_2000` is left for
+/// What the proof of a batch of `actions` is topped up to. A thirtieth of `cost_per_2000` is left for
 /// its share of its group's proof, which costs about that much.
 pub fn cost_of(actions: usize, cost_per_2000: Duration) -> Duration {
-    (cost_per_2000 - cost_per_2000 / 50).saturating_mul(u32::try_from(actions).unwrap_or(u32::MAX))
+    (cost_per_2000 - cost_per_2000 / 30).saturating_mul(u32::try_from(actions).unwrap_or(u32::MAX))
         / REFERENCE_ACTIONS
 }
 
@@ -63,8 +63,8 @@ mod tests {
     #[test]
     fn a_smaller_batch_pays_in_proportion() {
         let cost = Duration::from_secs(30);
-        assert_eq!(cost_of(2_000, cost), Duration::from_millis(29_400));
-        assert_eq!(cost_of(1, cost), Duration::from_micros(14_700));
+        assert_eq!(cost_of(2_000, cost), Duration::from_secs(29));
+        assert_eq!(cost_of(1, cost), Duration::from_micros(14_500));
         assert_eq!(cost_of(0, cost), Duration::ZERO);
     }
 

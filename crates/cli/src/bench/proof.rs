@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use veil_chain::{Hash, Limits, Transaction};
-use veil_proof::{GROUP_ROWS_MAX, GroupProof, ProveError};
+use veil_proof::{GROUP_ROWS_MAX, GroupProof};
 use veil_protocol::{Batch, Encoded, PostedGroup, SigningKey, Statement, Witness};
 use veil_prover::{Meter, cost_of};
 
@@ -22,7 +22,7 @@ pub struct Command {
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     proof_cost: Duration,
     /// Prove the batches on this many cores at once, as a busy prover does, and report the slowest
-    /// core. Each takes about 2 GB.
+    /// core. Each takes about 2.4 GB.
     #[arg(long, value_name = "N", default_value = "1")]
     at_once: NonZeroUsize,
 }
@@ -43,18 +43,19 @@ struct Report {
     posted_bytes_per_trade: f64,
     /// Decoding and every check of a batch that the ledger makes, the legs' signatures included.
     verify_ms: f64,
+    /// Of the weakest group.
+    proven_bits: f64,
 }
 
-/// The proof of each batch, and the CPU time of all.
+/// What one core made of all the batches, and its CPU time.
 #[derive(Default)]
 struct Proven {
-    proofs: Vec<Vec<u8>>,
+    groups: Vec<GroupProof>,
+    /// Both include `group_cpu`.
     real_cpu: Duration,
     total_cpu: Duration,
+    group_cpu: Duration,
 }
-
-/// A batch's statement and its whole proof.
-type Member<'a> = (&'a Statement, &'a [u8]);
 
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
@@ -69,38 +70,36 @@ impl Command {
         eprintln!("Building {batches} x {trades} trades on top of {aged} nullifiers");
         let witnesses = self.batches.build_apart()?;
         eprintln!("Proving");
-        let proven = self.slowest_core(&witnesses)?;
-        let members =
-            witnesses.iter().zip(&proven.proofs).map(|(it, proof)| (&it.statement, &proof[..]));
-        let groups = into_groups(members, |(statement, _)| veil_proof::group_rows(statement));
+        let groups = into_groups(witnesses.iter(), |it| veil_proof::group_rows(&it.statement));
+        let proven = self.slowest_core(&groups)?;
 
         let (mut proof_bytes, mut posted_bytes) = (0, 0);
-        let (mut group_cpu, mut verify_cpu) = (Duration::ZERO, Duration::ZERO);
-        for members in &groups {
-            let meter = Meter::start();
-            let proof = veil_proof::aggregate(members, || false)?;
-            group_cpu += meter.used();
+        let (mut verify_cpu, mut proven_bits) = (Duration::ZERO, f64::INFINITY);
+        for (members, proof) in groups.iter().zip(proven.groups) {
+            let members = &Vec::from_iter(members.iter().map(|witness| &witness.statement));
             verify_cpu += time_to_verify(members, &proof)?;
+            proven_bits = proven_bits.min(veil_proof::security(members).proven_bits);
             proof_bytes += proof.heads.iter().chain([&proof.queries]).map(Vec::len).sum::<usize>();
             posted_bytes += posts(members, proof).iter().map(Transaction::size).sum::<u64>();
         }
 
         let each = |time: Duration| time.as_secs_f64() / f64::from(batches);
         Ok(Report {
-            real_cpu_s: each(proven.real_cpu + group_cpu),
-            total_cpu_s: each(proven.total_cpu + group_cpu),
-            group_cpu_s: each(group_cpu),
+            real_cpu_s: each(proven.real_cpu),
+            total_cpu_s: each(proven.total_cpu),
+            group_cpu_s: each(proven.group_cpu),
             peak_bytes: peak_resident_bytes(),
             groups: groups.len(),
             proof_bytes,
             posted_bytes,
             posted_bytes_per_trade: posted_bytes as f64 / (f64::from(trades) * f64::from(batches)),
             verify_ms: each(verify_cpu) * 1e3,
+            proven_bits,
         })
     }
 
-    fn slowest_core(&self, witnesses: &[Witness]) -> Result<Proven> {
-        let prove = || self.prove(witnesses);
+    fn slowest_core(&self, groups: &[Vec<&Witness>]) -> Result<Proven> {
+        let prove = || self.prove(groups);
         std::thread::scope(|scope| {
             let others: Vec<_> = (1..self.at_once.get()).map(|_| scope.spawn(prove)).collect();
             others.into_iter().try_fold(prove()?, |slowest, other| {
@@ -111,17 +110,25 @@ impl Command {
         })
     }
 
-    fn prove(&self, witnesses: &[Witness]) -> Result<Proven, ProveError> {
+    fn prove(&self, groups: &[Vec<&Witness>]) -> Result<Proven> {
         let mut proven = Proven::default();
-        for witness in witnesses {
+        for witnesses in groups {
+            let mut proofs = Vec::new();
+            for witness in witnesses {
+                let meter = Meter::start();
+                proofs.push(veil_proof::prove_batch(witness, || false)?);
+                proven.real_cpu += meter.used();
+                meter.top_up(cost_of(witness.actions.len(), self.proof_cost), || anyhow::Ok(()))?;
+                proven.total_cpu += meter.used();
+            }
+            let members =
+                witnesses.iter().zip(&proofs).map(|(it, proof)| (&it.statement, &proof[..]));
             let meter = Meter::start();
-            proven.proofs.push(veil_proof::prove_batch(witness, || false)?);
-            proven.real_cpu += meter.used();
-            meter.top_up(cost_of(witness.actions.len(), self.proof_cost), || {
-                Ok::<_, ProveError>(())
-            })?;
-            proven.total_cpu += meter.used();
+            proven.groups.push(veil_proof::aggregate(&Vec::from_iter(members), || false)?);
+            proven.group_cpu += meter.used();
         }
+        proven.real_cpu += proven.group_cpu;
+        proven.total_cpu += proven.group_cpu;
         Ok(proven)
     }
 }
@@ -144,10 +151,10 @@ fn into_groups<T>(members: impl Iterator<Item = T>, rows: impl Fn(&T) -> usize) 
 }
 
 /// From the posted batches to a verdict.
-fn time_to_verify(members: &[Member], proof: &GroupProof) -> Result<Duration> {
-    let data = Vec::from_iter(members.iter().map(|(statement, _)| statement.batch.encode()));
+fn time_to_verify(members: &[&Statement], proof: &GroupProof) -> Result<Duration> {
+    let data = Vec::from_iter(members.iter().map(|statement| statement.batch.encode()));
     let (meter, mut statements) = (Meter::start(), Vec::new());
-    for ((Statement { rules, parent, inbox, .. }, _), data) in members.iter().zip(data) {
+    for (Statement { rules, parent, inbox, .. }, data) in members.iter().zip(data) {
         let statement = parent.advance(rules, inbox.clone(), Batch::decode(&data)?)?;
         statement.check_leg_signatures()?;
         statements.push(statement);
@@ -157,11 +164,11 @@ fn time_to_verify(members: &[Member], proof: &GroupProof) -> Result<Duration> {
 }
 
 /// The transactions that settle a group, under the ledger's default limit.
-fn posts(members: &[Member], GroupProof { heads, queries }: GroupProof) -> Vec<Transaction> {
+fn posts(members: &[&Statement], GroupProof { heads, queries }: GroupProof) -> Vec<Transaction> {
     // Any key signs in as many bytes.
     let (key, limit) = (SigningKey::from_bytes(&rand::random()), Limits::default().max_post_bytes);
-    let Statement { rules, batch: first, .. } = members[0].0;
-    let batches = members.iter().map(|(statement, _)| &statement.batch);
+    let Statement { rules, batch: first, .. } = members[0];
+    let batches = members.iter().map(|statement| &statement.batch);
     let data = batches.clone().map(|batch| Hash::of_upload(&batch.encode()).0).collect();
     let group = PostedGroup { data, heads, queries };
     (batches.flat_map(|batch| Transaction::data_pieces(&key, &rules.chain, batch, limit)))
@@ -189,7 +196,8 @@ impl std::fmt::Display for Report {
         writeln!(f, "Groups       {}", self.groups)?;
         writeln!(f, "Proofs       {} bytes", self.proof_bytes)?;
         writeln!(f, "Posted       {posted_bytes} bytes, {posted_bytes_per_trade:.0} a trade")?;
-        write!(f, "Verifying    {:.1} ms a batch", self.verify_ms)
+        writeln!(f, "Verifying    {:.1} ms a batch", self.verify_ms)?;
+        write!(f, "Security     {:.1} proven bits", self.proven_bits)
     }
 }
 

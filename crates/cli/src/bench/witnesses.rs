@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use veil_protocol::tree::LEAVES_MAX;
-use veil_protocol::{BATCH_ACTIONS_MAX, GROUP_BATCHES_MAX, Witness};
+use veil_protocol::{BATCH_ACTIONS_MAX, GROUP_BATCHES_MAX, RulesVersion, Witness};
 use veil_sample::{Mix, Sample};
 
 const NEW_LEAVES_MAX: u64 = (2 * BATCH_ACTIONS_MAX * GROUP_BATCHES_MAX) as u64;
@@ -34,7 +34,13 @@ impl Batches {
     /// Builds their witnesses, and writes them to standard output.
     pub fn write(self) -> Result<()> {
         let [trades, batches] = [self.trades, self.batches].map(usize::from);
-        let mut sample = Sample::new(self.seed, self.aged, 2 * trades * batches)?;
+        let mut sample = Sample::under(
+            RulesVersion::Third,
+            &std::env::temp_dir(),
+            self.seed,
+            self.aged,
+            2 * trades * batches,
+        )?;
         let witnesses = (0..batches).map(|_| sample.batch(Mix::swaps(trades)));
         let witnesses = witnesses.collect::<Result<Vec<_>, _>>()?;
         Ok(std::io::stdout().write_all(&borsh::to_vec(&witnesses)?)?)

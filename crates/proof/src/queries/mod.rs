@@ -35,8 +35,10 @@ impl Scheme for Posted {
             (Strength::Proven, tallest @ 15..=17) => (4, 43, Grinding::proven(20, tallest + 4)),
             (Strength::Proven, tallest) => (3, 58, Grinding::proven(20, tallest + 3)),
         };
-        // Sending 256 coefficients is cheaper than another round of Merkle paths.
-        let log_final_len = (heights.shortest - 1).min(8);
+        // Sending a few hundred coefficients is cheaper than another round of Merkle paths. With
+        // twice the queries, it pays to end on a full round.
+        let longest = if self.0 == Strength::Proven { 7 + (heights.tallest + 2) % 3 } else { 8 };
+        let log_final_len = (heights.shortest - 1).min(longest);
         LowDegreeTest { log_blowup, queries, grinding, max_log_arity: 3, log_final_len }
     }
 

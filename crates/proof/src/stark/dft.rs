@@ -8,9 +8,13 @@
 use std::array::from_fn;
 
 use p3_dft::TwoAdicSubgroupDft;
-use p3_field::{Field, PackedField, PackedValue, PrimeCharacteristicRing, TwoAdicField};
+use p3_field::{
+    Field, PackedField, PackedValue, PrimeCharacteristicRing, TwoAdicField,
+    scale_slice_in_place_single_core,
+};
 use p3_matrix::Matrix;
 use p3_matrix::bitrev::{BitReversedMatrixView, BitReversibleMatrix};
+use p3_util::reverse_bits_len;
 
 use super::{F, LANES, Packed, Trace};
 
@@ -54,8 +58,10 @@ fn interpolate(mut matrix: Trace, shift: F, copies: usize) -> Trace {
 
     let mut coefficients = Vec::with_capacity(matrix.values.len() * copies);
     let scales = shift.shifted_powers(F::from_usize(height).inverse());
-    for (row, scale) in matrix.bit_reverse_rows().rows().zip(scales) {
-        coefficients.extend(row.map(|value| value * scale));
+    for (row, scale) in scales.take(height).enumerate() {
+        let source = reverse_bits_len(row, height.ilog2() as usize);
+        coefficients.extend_from_slice(&matrix.values[source * width..][..width]);
+        scale_slice_in_place_single_core(&mut coefficients[row * width..], scale);
     }
     Trace::new(coefficients, width)
 }

@@ -11,7 +11,8 @@ use std::time::Instant;
 
 use anyhow::Context;
 use clap::Parser;
-use veil_protocol::{BATCH_ACTIONS_MAX, CheckedAction, Encoded, Witness};
+use rayon::prelude::*;
+use veil_protocol::{Action, BATCH_ACTIONS_MAX, CheckedAction, Encoded, Witness};
 use veil_sample::{Mix, Sample};
 use veil_store::full::Trees;
 
@@ -29,35 +30,39 @@ struct Args {
     notes: usize,
     #[arg(long, default_value_t = 50)]
     batches: u32,
-    /// The threads that build. Several counts share out the batches.
-    #[arg(long, default_value = "8", value_delimiter = ',')]
-    threads: Vec<usize>,
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
 }
 
-type Drawn = (Vec<CheckedAction>, Vec<u64>);
+/// The actions that one thread executes at a time.
+const EXECUTED_TOGETHER: usize = 64;
+
+type Drawn<Action> = (Vec<Action>, Vec<u64>);
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let mut sample = Sample::new_in(&args.dir, 1, args.aged, args.notes)?;
-    let mut drawn = draw(&mut sample, args.batches);
-    let (each, mut all) = (drawn.len() / args.threads.len(), blake3::Hasher::new());
-    for threads in args.threads {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
-        let pool = pool.thread_name(move |_| format!("builder{threads}")).build()?;
-        let (start, cpu_before) = (Instant::now(), cpu_seconds());
-        let last = build(&mut sample.trees, drawn.drain(..each), &pool)?;
-        let [wall, cpu] = [start.elapsed().as_secs_f64(), cpu_seconds() - cpu_before]
-            .map(|seconds| seconds * 1e3 / each as f64);
-        println!("{threads} threads, witnesses of {} bytes", last.len());
-        println!("  building: {wall:.1} ms a batch, {cpu:.1} CPU-ms");
-        all.update(&last);
-    }
-    println!("hash of the last witnesses: {}", all.finalize());
-    Ok(())
+    let mut executed = draw(&mut sample, args.batches);
+    let bare = executed.split_off(executed.len() / 2).into_iter();
+    let bare: Vec<Drawn<_>> = bare
+        .map(|(all, at)| (all.into_iter().map(CheckedAction::into_action).collect(), at))
+        .collect();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads);
+    let pool = pool.thread_name(|_| "trees".into()).build()?;
+    let rules = *sample.trees.rules();
+    println!("{} threads", args.threads);
+
+    measure("building", &mut sample.trees, executed.into_iter(), &pool)?;
+    let execute = |(actions, positions): Drawn<Action>| {
+        let chunks = actions.into_par_iter().chunks(EXECUTED_TOGETHER);
+        let executed = chunks.flat_map_iter(|actions| Action::execute_all(actions, &rules));
+        (pool.install(|| executed.flatten().collect()), positions)
+    };
+    measure("with execution", &mut sample.trees, bare.into_iter().map(execute), &pool)
 }
 
 /// Batches of swaps, with the positions that a sequencer would give for their inputs.
-fn draw(sample: &mut Sample, batches: u32) -> Vec<Drawn> {
+fn draw(sample: &mut Sample, batches: u32) -> Vec<Drawn<CheckedAction>> {
     let (mut made, first) = (HashMap::new(), sample.trees.state().notes.leaves());
     let batch = |_| {
         let (_, actions) = sample.draw(Mix::swaps(BATCH_ACTIONS_MAX));
@@ -72,19 +77,27 @@ fn draw(sample: &mut Sample, batches: u32) -> Vec<Drawn> {
     (0..batches).map(batch).collect()
 }
 
-/// As in a builder, another thread encodes each witness meanwhile. Returns the last.
-fn build(
+/// As in a builder, one thread takes the next batch and another encodes the last witness meanwhile.
+fn measure(
+    what: &str,
     trees: &mut Trees,
-    batches: impl Iterator<Item = Drawn>,
+    mut batches: impl ExactSizeIterator<Item = Drawn<CheckedAction>> + Send,
     pool: &rayon::ThreadPool,
-) -> anyhow::Result<Vec<u8>> {
-    std::thread::scope(|scope| {
-        let (built, witnesses) = sync_channel::<Witness>(2);
+) -> anyhow::Result<()> {
+    let (count, start, cpu_before) = (batches.len() as f64, Instant::now(), cpu_seconds());
+    let last = std::thread::scope(|scope| {
+        let ((taken, to_build), (built, witnesses)) = (sync_channel(2), sync_channel::<Witness>(2));
+        scope.spawn(move || batches.try_for_each(|batch| taken.send(batch).ok()));
         let encoder = scope.spawn(|| witnesses.into_iter().map(|it| it.encode()).last());
-        for (actions, positions) in batches {
+        for (actions, positions) in to_build {
             built.send(pool.install(|| trees.build(1, Vec::new(), &actions, &positions))?)?;
         }
         drop(built);
         encoder.join().ok().flatten().context("no witness was encoded")
-    })
+    })?;
+    let [wall, cpu] =
+        [start.elapsed().as_secs_f64(), cpu_seconds() - cpu_before].map(|all| all * 1e3 / count);
+    let (bytes, hash) = (last.len(), &blake3::hash(&last).to_hex()[..8]);
+    println!("{what}: {wall:.1} ms a batch, {cpu:.1} CPU-ms. Last witness: {bytes} bytes, {hash}");
+    Ok(())
 }

@@ -7,8 +7,8 @@ use veil_protocol::{Nullifier, Violation};
 
 const REJOIN: &str = "empty this node's data directory so that it copies a peer's";
 
-/// After [`Error::Io`] or any damage, the trees must be opened afresh. Every other error leaves them
-/// as they were.
+/// After [`Error::Io`], [`Error::MisplacedInput`] or any damage, the trees must be opened afresh.
+/// Every other error leaves them as they were.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -37,6 +37,8 @@ pub enum Error {
     NotSpent(Nullifier),
     #[error("an input is not a live note (rule L1)")]
     UnknownInput,
+    #[error("an input is not at the position that was given for it")]
+    MisplacedInput,
     #[error("an action has expired at the batch's height (rule L9)")]
     Expired,
     #[error(transparent)]

@@ -13,6 +13,9 @@ use veil_disk::durable::{self, at};
 /// What a disk reads at once.
 pub const PAGE_BYTES: usize = 4096;
 
+#[cfg(target_os = "linux")]
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
 /// Where files are made.
 #[derive(Debug, Clone)]
 pub enum Place {
@@ -51,6 +54,8 @@ impl Place {
 pub struct DataFile {
     file: File,
     path: PathBuf,
+    /// A `tmpfs` never waits, but refuses every read that asks not to.
+    is_in_memory: bool,
 }
 
 /// Part of a file, and where it is to go.
@@ -64,7 +69,9 @@ pub struct Read<'a> {
 pub fn read_together<'a>(reads: impl IntoIterator<Item = Read<'a>>) -> io::Result<()> {
     let mut started = Vec::new();
     for read in reads {
-        if !read.file.read_if_cached(read.offset, read.into) {
+        if read.file.is_in_memory {
+            read.file.read(read.offset, read.into)?;
+        } else if !read.file.read_if_cached(read.offset, read.into) {
             read.file.will_need(read.offset, read.into.len());
             started.push(read);
         }
@@ -78,7 +85,11 @@ impl DataFile {
         // Reading ahead would spend the disk on pages that nothing asks for.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        Self { file, path }
+        #[cfg(target_os = "linux")]
+        let is_in_memory = rustix::fs::fstatfs(&file).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+        #[cfg(not(target_os = "linux"))]
+        let is_in_memory = false;
+        Self { file, path, is_in_memory }
     }
 
     pub fn open(path: PathBuf) -> io::Result<Self> {

@@ -60,7 +60,7 @@ fn a_position_under_the_base_or_past_the_end_is_refused() {
     let mut tree = NoteTree::temporary(&Location::new(dir.path()), base, 10).unwrap();
     tree.extend(&random_notes(&mut rng, 10)).unwrap();
     for positions in [&[99][..], &[110], &[101, 101], &[102, 101]] {
-        assert!(matches!(tree.open_leaves(positions), Err(Error::UnknownInput)));
+        assert!(matches!(tree.open_leaves(positions), Err(Error::MisplacedInput)));
     }
 }
 

@@ -11,6 +11,9 @@ use crate::{Error, NullifierSet};
 /// A start inserts at most about this many nullifiers again, which takes two seconds.
 const INSERTIONS_PER_CHECKPOINT: u64 = 1 << 19;
 
+/// A note after its position.
+type Placed = (u64, Commitment);
+
 /// Both trees, and the state that they are in.
 pub struct Trees {
     rules: Rules,
@@ -67,7 +70,7 @@ impl Trees {
     /// `positions` says where in the note tree each leg's input is, leaving out the empty ones.
     ///
     /// An exit is paid unless an earlier batch spent its nullifier. A batch that could not be proven
-    /// is an error, and changes nothing.
+    /// is an error. It changes nothing, unless that is [`Error::MisplacedInput`].
     pub fn build<'a>(
         &mut self,
         height: Height,
@@ -82,22 +85,24 @@ impl Trees {
         let batch = self.draft(height, &inbox, actions)?;
         let mut statement = self.state.advance(&self.rules, inbox, batch)?;
 
-        // Everything that can refuse the batch comes before anything changes.
-        let (insertion, opened) = rayon::join(
-            || self.nullifiers.prepare(&statement.inserted, &statement.void),
-            || self.open_inputs(&statement, actions, positions),
-        );
-        let ((inputs, note_paths), insertion) = (opened?, insertion?);
+        let (inputs, under_parent) = place_inputs(&statement, actions, positions)?;
+        let insertion = self.nullifiers.prepare(&statement.inserted, &statement.void)?;
 
+        // Changing the nullifier tree cannot keep many threads busy, so all other work waits for it.
         let take_actions = || {
             let private = actions.iter().map(|action| action.action().clone()).collect();
             (private, SignatureSum::of_actions(&self.rules, actions.iter().copied()))
         };
-        let (nullifiers, (extended, (actions, signature_sum))) = rayon::join(
+        let change_notes = || {
+            let paths = open_inputs(&self.notes, under_parent)?;
+            self.notes.extend(&statement.new_notes)?;
+            Ok::<_, Error>(paths)
+        };
+        let (nullifiers, (note_paths, (actions, signature_sum))) = rayon::join(
             || self.nullifiers.apply(insertion),
-            || rayon::join(|| self.notes.extend(&statement.new_notes), take_actions),
+            || rayon::join(change_notes, take_actions),
         );
-        let (nullifiers, ()) = (nullifiers?, extended?);
+        let (nullifiers, note_paths) = (nullifiers?, note_paths?);
 
         statement.batch.signature_sum = signature_sum;
         statement.batch.nullifier_root = self.nullifiers.root();
@@ -127,33 +132,34 @@ impl Trees {
             nullifier_root: Digest::ZERO,
         })
     }
+}
 
-    /// Where each leg's input is, and the paths of those under the parent's root (rule L1).
-    fn open_inputs(
-        &self,
-        statement: &Statement,
-        actions: &[&CheckedAction],
-        positions: &[u64],
-    ) -> Result<(Vec<InputSource>, MultiProof), Error> {
-        let deposits = statement.inbox.iter().filter_map(InboxEntry::deposit).count() as u64;
-        let (mut positions, mut under_parent) = (positions.iter(), Vec::new());
-        let mut place = |input: Option<Commitment>, successor: u64| {
-            let Some(input) = input else { return Some(InputSource::Empty) };
-            let position = *positions.next()?;
-            let Some(at) = position.checked_sub(statement.parent.notes.leaves()) else {
-                under_parent.push((position, input));
-                return Some(InputSource::Parent(position));
-            };
-            let is_there = at < successor && statement.new_notes[at as usize] == input;
-            is_there.then_some(InputSource::Batch(at as u32))
+/// Where each leg's input is (rule L1), and the inputs that must be under the parent's root.
+fn place_inputs(
+    statement: &Statement,
+    actions: &[&CheckedAction],
+    positions: &[u64],
+) -> Result<(Vec<InputSource>, Vec<Placed>), Error> {
+    let deposits = statement.inbox.iter().filter_map(InboxEntry::deposit).count() as u64;
+    let (mut positions, mut under_parent) = (positions.iter(), Vec::new());
+    let mut place = |input: Option<Commitment>, successor: u64| {
+        let Some(input) = input else { return Some(InputSource::Empty) };
+        let position = *positions.next()?;
+        let Some(at) = position.checked_sub(statement.parent.notes.leaves()) else {
+            under_parent.push((position, input));
+            return Some(InputSource::Parent(position));
         };
-        let spends = actions.iter().flat_map(|it| it.spends()).zip(deposits..);
-        let inputs = spends.map(|(spend, successor)| place(spend.input, successor));
-        let inputs = inputs.collect::<Option<Vec<_>>>().ok_or(Error::UnknownInput)?;
+        let is_there = at < successor && statement.new_notes[at as usize] == input;
+        is_there.then_some(InputSource::Batch(at as u32))
+    };
+    let spends = actions.iter().flat_map(|it| it.spends()).zip(deposits..);
+    let inputs = spends.map(|(spend, successor)| place(spend.input, successor));
+    Ok((inputs.collect::<Option<_>>().ok_or(Error::UnknownInput)?, under_parent))
+}
 
-        under_parent.sort_unstable_by_key(|(position, _)| *position);
-        let (positions, wanted): (Vec<_>, Vec<_>) = under_parent.into_iter().unzip();
-        let (found, paths) = self.notes.open_leaves(&positions)?;
-        (found == wanted).then_some((inputs, paths)).ok_or(Error::UnknownInput)
-    }
+fn open_inputs(notes: &NoteTree, mut inputs: Vec<Placed>) -> Result<MultiProof, Error> {
+    inputs.sort_unstable_by_key(|(position, _)| *position);
+    let (positions, wanted): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+    let (found, paths) = notes.open_leaves(&positions)?;
+    (found == wanted).then_some(paths).ok_or(Error::MisplacedInput)
 }

@@ -108,7 +108,7 @@ impl NoteTree {
     pub fn open_leaves(&self, positions: &[u64]) -> Result<(Vec<Commitment>, MultiProof), Error> {
         let held = self.base.leaves()..self.frontier.leaves();
         if !positions.iter().all(|at| held.contains(at)) || !positions.is_sorted_by(|a, b| a < b) {
-            return Err(Error::UnknownInput);
+            return Err(Error::MisplacedInput);
         }
         let depth = self.frontier.depth();
         let families: Vec<_> = positions.chunk_by(|a, b| same(CROWN_LEVEL, a, b)).collect();

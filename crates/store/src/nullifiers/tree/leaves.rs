@@ -16,7 +16,7 @@ use super::page::{self, GROUP_LEAVES, PAGE_LEAVES, PAGE_LEVELS, Page};
 use super::upper::push_sparingly;
 use crate::digest_bytes::{from_bytes, to_bytes};
 use crate::file::{DataFile, PAGE_BYTES, Place, Read, read_together};
-use crate::key::Key;
+use crate::key::{KEY_BYTES, Key};
 
 const PAGES: &str = "leaves";
 const ROOTS: &str = "roots";
@@ -87,6 +87,13 @@ impl LeafFiles {
     pub fn to_read<'a>(&'a self, number: u64, pages: &'a mut [Page]) -> Read<'a> {
         let offset = number * PAGE_BYTES as u64;
         Read { file: &self.pages, offset, into: pages.as_flattened_mut() }
+    }
+
+    /// Leaves out the `next` keys before `position` in its page, which saves half of the copying.
+    pub fn to_read_from<'a>(&'a self, position: u64, page: &'a mut Page) -> Read<'a> {
+        let skipped = position as usize % PAGE_LEAVES * KEY_BYTES;
+        let offset = (position >> PAGE_LEVELS) * PAGE_BYTES as u64 + skipped as u64;
+        Read { file: &self.pages, offset, into: &mut page[skipped..] }
     }
 
     pub fn write(&self, number: u64, pages: &[Page], roots: &[Digest]) -> io::Result<()> {

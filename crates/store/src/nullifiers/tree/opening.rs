@@ -75,7 +75,10 @@ impl Tree {
         let mut pages = vec![[[0; PAGE_BYTES]]; numbers.len()];
         let mut own_keys = vec![[Key::default(); GROUP_LEAVES]; groups.len()];
         let page_reads = numbers.iter().zip(&mut pages);
-        let page_reads = page_reads.map(|(number, page)| self.files.to_read(*number, page));
+        let page_reads = page_reads.map(|(number, [page])| {
+            let first = groups[nth(&groups, number << (PAGE_LEVELS - GROUP_LEVELS))];
+            self.files.to_read_from(span(first).start, page)
+        });
         let key_reads = groups.iter().zip(&mut own_keys).map(|(group, into)| {
             keys.file.to_read(span(*group).start, &mut into[..span(*group).count()])
         });

@@ -9,6 +9,8 @@ use super::page::PAGE_LEVELS;
 
 /// A thread takes this many nodes at a time.
 const NODES_PER_TASK: usize = 512;
+/// A change is shared out as this many subtrees, or up to twice that.
+const SUBTREES_MIN: usize = 16;
 
 /// For each level, the nodes that have a leaf under them.
 pub struct Upper(Vec<Vec<Digest>>);
@@ -42,22 +44,40 @@ impl Upper {
 
     /// Stores new roots for pages, by increasing number, and rehashes everything above them.
     pub fn set(&mut self, page_roots: &[(u64, Digest)]) {
-        let (mut indexes, mut digests): (Vec<_>, Vec<_>) =
-            page_roots.iter().map(|(page, root)| (*page as usize, *root)).unzip();
-        for (nodes, level) in self.0.iter_mut().zip(PAGE_LEVELS..) {
-            for (index, digest) in indexes.iter_mut().zip(digests) {
-                if *index < nodes.len() {
-                    nodes[*index] = digest;
-                } else {
-                    push_sparingly(nodes, digest);
-                }
-                *index /= 2;
-            }
-            indexes.dedup();
-            let tasks = indexes.par_chunks(NODES_PER_TASK);
-            digests =
-                tasks.flat_map_iter(|task| hash(nodes, level, task.len(), |i| task[i])).collect();
+        let Some((last, _)) = page_roots.last() else { return };
+        for (nodes, above) in self.0.iter_mut().zip(0..) {
+            (nodes.len() as u64..=last >> above).for_each(|_| push_sparingly(nodes, Digest::ZERO));
         }
+        // Threads take whole subtrees, so that they meet once and not at every level.
+        let height = (self.0[0].len() / SUBTREES_MIN).max(1).ilog2() as usize;
+        let mut subtrees: Vec<Vec<&mut [Digest]>> = self.0[height].iter().map(|_| vec![]).collect();
+        for (nodes, above) in self.0[..=height].iter_mut().zip(0..) {
+            let parts = nodes.chunks_mut(1 << (height - above));
+            subtrees.iter_mut().zip(parts).for_each(|(levels, part)| levels.push(part));
+        }
+        let from =
+            |nth: usize| page_roots.partition_point(|(page, _)| (*page as usize) < nth << height);
+        subtrees.into_par_iter().enumerate().for_each(|(nth, mut levels)| {
+            let mut changed = Vec::new();
+            for (page, root) in &page_roots[from(nth)..from(nth + 1)] {
+                changed.push(*page as usize - (nth << height));
+                levels[0][*page as usize - (nth << height)] = *root;
+            }
+            rehash(&mut levels, PAGE_LEVELS, changed);
+        });
+        let changed = page_roots.iter().map(|(page, _)| *page as usize >> height).collect();
+        let mut levels: Vec<_> = self.0[height..].iter_mut().map(Vec::as_mut_slice).collect();
+        rehash(&mut levels, PAGE_LEVELS + height as u32, changed);
+    }
+}
+
+/// Brings up to date all that is above the `changed` nodes of the first of `levels`.
+fn rehash(levels: &mut [&mut [Digest]], first_level: u32, mut changed: Vec<usize>) {
+    for (below, level) in (0..levels.len() - 1).zip(first_level..) {
+        changed.iter_mut().for_each(|index| *index /= 2);
+        changed.dedup();
+        let parents = hash(levels[below], level, changed.len(), |i| changed[i]);
+        changed.iter().zip(parents).for_each(|(index, parent)| levels[below + 1][*index] = parent);
     }
 }
 

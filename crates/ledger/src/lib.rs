@@ -16,6 +16,7 @@ mod outcomes;
 mod peers;
 mod pool;
 mod room;
+mod saving;
 mod service;
 
 use std::net::SocketAddr;
@@ -154,6 +155,7 @@ pub async fn run_with(
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
             never = mover.run(&replica, archive_files) => match never {},
             never = indexing::keep_up(index_dir, &genesis.state, &shared, report_flaw) => match never {},
+            never = saving::after_blocks(&replica, &shared) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers) => match never {},
             error = replica.failed() => Err(error.into()),
         };

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,7 @@ use crate::proposal::{self, Proposer, Queued};
 use crate::roster::Roster;
 use crate::succession::Succession;
 use crate::survey::Condition;
-use crate::{Config, EntryShortener, Error, Leadership, peers};
+use crate::{Config, EntryShortener, Error, Leadership, peers, takeover};
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -78,6 +78,7 @@ impl Life {
             applied_index: Default::default(),
             growth: Arc::new(Growth::new(self.config.snapshot_interval())),
             fitness: Default::default(),
+            silence: Default::default(),
             append_call_ended: Default::default(),
         };
         Ok((Arc::new(node), found.err(), queued))
@@ -96,7 +97,8 @@ impl Life {
         let raft = raft?;
         let succession = Succession::new(node, raft);
         let serving = async {
-            self.leaving.run_until_cancelled(succession.run()).await.transpose()?;
+            let changing_leaders = try_join(takeover::run(node, raft), succession.run());
+            self.leaving.run_until_cancelled(changing_leaders).await.transpose()?;
             succession.leave().await
         };
         let background = async {

@@ -3,9 +3,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use openraft::Instant as _;
 use tokio::time::sleep_until;
 
-use crate::fitness::Stall;
+use crate::fitness::{Count, Sample};
 use crate::node::{Metrics, Node, metrics};
 use crate::proposal::Epoch;
 use crate::types::Raft;
@@ -15,42 +16,42 @@ const TICK: Duration = Duration::from_millis(10);
 /// Between an election and the start of its epoch, each tick adds to the pause that clients see.
 const STARTING_TICK: Duration = Duration::from_millis(2);
 /// Followers commit without the leader's own disk, so what that has yet to write piles up in memory.
-const UNSYNCED_BYTES_MAX: u64 = 128 << 20;
+const UNSYNCED_BYTES_MAX: u64 = 256 << 20;
 
 pub(crate) struct Monitor<'a> {
     node: &'a Node,
     raft: &'a Raft,
     /// The number of the latest epoch in which this member led.
     latest: Option<u64>,
-    applying: Stall,
-    syncing: Stall,
 }
 
 impl<'a> Monitor<'a> {
     pub fn new(node: &'a Node, raft: &'a Raft) -> Self {
-        Self { node, raft, latest: None, applying: Stall::default(), syncing: Stall::default() }
+        Self { node, raft, latest: None }
     }
 
     /// Runs until Raft fails.
     pub async fn run(mut self) -> Result<(), Error> {
         loop {
-            self.tick().await;
+            let lateness = self.tick().await;
             // Read first: a command that was no longer in flight is then in the metrics' log.
             let idle = self.node.proposer.is_idle();
             let metrics = metrics(self.raft);
             metrics.running_state.as_ref().map_err(Error::halted)?;
             self.publish_leadership(&metrics, idle);
-            self.judge_fitness(&metrics)?;
+            self.judge_fitness(&metrics, lateness)?;
             self.size_appends()?;
         }
     }
 
-    async fn tick(&self) {
+    /// Returns how late it came.
+    async fn tick(&self) -> Duration {
         let elected = metrics(self.raft).state.is_leader();
         let starting = elected && self.node.leadership.borrow().leading.is_none();
         let due = Instant::now() + if starting { STARTING_TICK } else { TICK };
         sleep_until(due.into()).await;
         self.node.disk.timers.pause.record_since(due);
+        due.elapsed()
     }
 
     fn is_recent(&self, at: Option<impl openraft::Instant>) -> bool {
@@ -114,18 +115,20 @@ impl<'a> Monitor<'a> {
         Ok(())
     }
 
-    fn judge_fitness(&mut self, metrics: &Metrics) -> Result<(), Error> {
-        let (now, limit) = (Instant::now(), self.node.config.tuning.hung_after());
-        let applied = self.node.applied_index.load(Relaxed);
-        let committed = metrics.local_committed.map_or(0, |id| id.index);
-        let hangs = self.applying.measure(applied, committed, now) > limit;
-        self.node.fitness.machine_hangs.store(hangs, Relaxed);
-
+    fn judge_fitness(&mut self, metrics: &Metrics, lateness: Duration) -> Result<(), Error> {
         let unsynced = self.node.disk.log()?.unsynced();
-        let backlog = unsynced.end - unsynced.start;
-        let hangs = self.syncing.measure(unsynced.start, unsynced.end, now) > limit;
-        self.node.fitness.log_lags.store(hangs || backlog > UNSYNCED_BYTES_MAX, Relaxed);
-        self.node.proposer.set_log_full(backlog > 2 * UNSYNCED_BYTES_MAX);
+        let committed = metrics.local_committed.map_or(0, |id| id.index);
+        let sample = Sample {
+            lateness,
+            synced: Count { done: unsynced.start, due: unsynced.end },
+            committed: Count { done: committed, due: metrics.last_log_index.unwrap_or(0) },
+            applied: Count { done: self.node.applied_index.load(Relaxed), due: committed },
+        };
+        self.node.fitness.lock().note(sample, Instant::now());
+        self.node.proposer.set_log_full(unsynced.end - unsynced.start > UNSYNCED_BYTES_MAX);
+        if let Some(contact) = metrics.last_leader_contact {
+            self.node.silence.lock().note_contact(Instant::now() - contact.into_inner().elapsed());
+        }
         Ok(())
     }
 }

@@ -1,9 +1,12 @@
 //! What the tasks of one replica share.
 
+use std::future::ready;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
@@ -15,12 +18,15 @@ use crate::fitness::Fitness;
 use crate::peers::Peer;
 use crate::proposal::Proposer;
 use crate::roster::Roster;
+use crate::silence::Silence;
 use crate::survey::{Condition, Report};
 use crate::types::{Position, Raft, Types};
 use crate::wire::Frame;
 use crate::{Config, EntryShortener, Leadership, ReadError, Status};
 
 const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Enough to show a narrow link, and too little to hold up the heartbeats on it.
+const ECHO_BYTES: usize = 2 << 10;
 
 pub(crate) type Metrics = openraft::RaftMetrics<Types>;
 
@@ -42,7 +48,8 @@ pub(crate) struct Node {
     /// Raft learns it only at the end of each run of entries, which may be long.
     pub applied_index: Arc<AtomicU64>,
     pub growth: Arc<Growth>,
-    pub fitness: Fitness,
+    pub fitness: Mutex<Fitness>,
+    pub silence: Mutex<Silence>,
     pub append_call_ended: Notify,
 }
 
@@ -62,12 +69,26 @@ impl Node {
     pub fn report(&self) -> Report {
         let condition = self.standing.lock().condition;
         let ballot = self.disk.extent().ballot.unwrap_or_default();
-        Report {
-            condition,
-            ballot,
-            last: self.disk.last(),
-            fit: self.fitness.complaint().is_none(),
-        }
+        let (last, fitness) = (self.disk.last(), self.fitness.lock());
+        let fit = !fitness.short_of_room && fitness.delay() < self.config.tuning.lease;
+        Report { condition, ballot, last, fit }
+    }
+
+    /// What a command would wait if this member led. Times an echo from a majority for that.
+    pub async fn forecast(&self) -> Duration {
+        let (started, padding) = (Instant::now(), Frame { body: vec![0; ECHO_BYTES].into() });
+        let others = self.peers.iter().enumerate().filter(|(at, _)| *at != self.config.member);
+        let echoes: FuturesUnordered<_> = others
+            .map(|(_, peer)| (peer.control.clone(), padding.clone()))
+            .map(|(mut client, padding)| async move { client.echo(padding).await.is_ok() })
+            .collect();
+        let (needed, patience) = (self.size() / 2, 2 * self.config.tuning.lease);
+        let heard = echoes.filter(|heard| ready(*heard)).take(needed).count();
+        let link = match tokio::time::timeout(patience, heard).await {
+            Ok(heard) if heard == needed => started.elapsed(),
+            _ => patience,
+        };
+        self.fitness.lock().forecast(link, Instant::now())
     }
 
     /// The log that is committed here and not yet applied.

@@ -1,7 +1,6 @@
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tokio::sync::{oneshot, watch};
@@ -101,7 +100,7 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// Says whether this node has the disk and memory to lead. Call it on every member. A leader that
     /// has not hands over to a member that has, as soon as there is one.
     pub fn set_fit_to_lead(&self, fit: bool) {
-        self.shared.node.fitness.short_of_room.store(!fit, Relaxed);
+        self.shared.node.fitness.lock().short_of_room = !fit;
     }
 
     /// Has a snapshot taken soon, however little the log has grown.
@@ -149,6 +148,11 @@ impl<O: Send + Sync + 'static> Replica<O> {
         monitor.ready_when(move || replica.status().readiness());
         let replica = self.clone();
         monitor.sample(move |samples| replica.status().report(samples));
+        let node = self.shared.node.clone();
+        monitor.sample(move |samples| {
+            let help = "What this replica adds to a command's wait, for its cores, disk and state";
+            samples.seconds("replica_delay_seconds", help, node.fitness.lock().delay());
+        });
         self.shared.node.disk.timers.report_to(monitor);
     }
 

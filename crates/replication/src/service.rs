@@ -9,7 +9,6 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use veil_rpc::Directory;
 
-use crate::append;
 use crate::applier::for_raft;
 use crate::node::Node;
 use crate::roster::Caller;
@@ -21,6 +20,7 @@ use crate::wire::{
     Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Piece, SurveyReply,
     SurveyRequest, VoteReply, VoteRequest,
 };
+use crate::{append, takeover};
 
 type Answer = Result<Response<Frame>, Status>;
 
@@ -142,6 +142,9 @@ impl Replication for Service {
         if asked.last < self.node.standing.lock().floor {
             return Err(unavailable("the candidate may lack entries that this member once held"));
         }
+        if asked.pre_vote && takeover::is_loyal(&self.node, raft) {
+            return Err(unavailable("this member still hears from its leader"));
+        }
         let response = match asked.pre_vote {
             true => raft.pre_vote(asked.into()).await,
             false => raft.vote(asked.into()).await,
@@ -157,6 +160,16 @@ impl Replication for Service {
         }
         let accepted = raft.handle_transfer_leader(hand_over.into()).await.map_err(unavailable)?;
         answer(&accepted.map_err(unavailable)?)
+    }
+
+    async fn forecast(&self, request: Request<Frame>) -> Answer {
+        self.require_member(&request)?;
+        answer(&(self.node.forecast().await.as_micros() as u64))
+    }
+
+    async fn echo(&self, request: Request<Frame>) -> Answer {
+        self.require_member(&request)?;
+        Ok(Response::new(request.into_inner()))
     }
 
     async fn read_index(&self, request: Request<Frame>) -> Answer {

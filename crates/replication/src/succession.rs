@@ -1,21 +1,23 @@
-//! Changing the leader without waiting for a lease to run out.
+//! A leader's part in handing over: when it stops, is short of room, or is much slower than another.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::Instant as _;
-use openraft::raft::TransferLeaderRequest;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
+use crate::fitness::is_outdone;
 use crate::node::{Metrics, Node, metrics};
-use crate::survey::Condition;
-use crate::types::{Raft, Vote};
+use crate::types::Raft;
+use crate::wire::Frame;
 
 /// For each of the two steps of a hand-over. After it, the others elect a leader as after a crash.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A successor must get the rest of the log within a hand-over.
 const SUCCESSOR_LAG_BYTES_MAX: u64 = 32 << 20;
+/// For how long a leader is slow before it looks for a successor. A busy second is over by then.
+const SLOW_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct Succession<'a> {
     node: &'a Node,
@@ -28,61 +30,29 @@ impl<'a> Succession<'a> {
         Self { node, raft, lease: node.config.tuning.lease }
     }
 
-    /// Runs until Raft fails.
+    /// Runs until Raft fails. An unfit leader still sends heartbeats, so the others would never
+    /// elect anyone.
     pub async fn run(&self) -> Result<(), Error> {
-        tokio::try_join!(self.replace_dead_leaders(), self.give_way_while_unfit()).map(drop)
-    }
-
-    /// Silence may be a pause, and is waited out. But a closed port shows that a process has ended.
-    async fn replace_dead_leaders(&self) -> Result<(), Error> {
+        let (mut slow_for, tick) = (Duration::ZERO, self.lease / 4);
         loop {
-            let call_ended = self.node.append_call_ended.notified();
-            let alarmed = timeout(self.lease / 8, call_ended).await.is_ok();
-            let Metrics { vote, last_leader_contact, .. } = metrics(self.raft);
-            let silence = last_leader_contact.map(|at| at.into_inner().elapsed());
-            let worried = silence.is_some_and(|silence| {
-                silence < 2 * self.lease && (alarmed || silence > self.lease / 4)
-            });
-            let leader = vote.leader_id.node_id;
-            let following = vote.committed && leader != self.node.config.member;
-            if worried && following && self.has_ended(leader).await {
-                self.replace(vote).await?;
-            }
-        }
-    }
-
-    async fn has_ended(&self, member: usize) -> bool {
-        match timeout(self.lease / 4, self.node.peers[member].report()).await {
-            Ok(Ok(report)) => !matches!(report.condition, Condition::Current | Condition::Vouched),
-            Ok(Err(_)) => true,
-            Err(_) => false,
-        }
-    }
-
-    /// Gives up the leader's lease, and stands. If this member is mistaken, the others still honour
-    /// their leases and refuse its pre-vote, so nothing is disturbed.
-    async fn replace(&self, leader: Vote) -> Result<(), Error> {
-        let (own, dead) = (self.node.config.member, leader.leader_id.node_id);
-        let release = TransferLeaderRequest::new(leader, dead, None);
-        let _ = self.raft.handle_transfer_leader(release).await.map_err(Error::halted)?;
-        // The members take turns, so that their campaigns rarely cross.
-        let turn = (own + self.node.size() - dead) % self.node.size();
-        sleep(self.lease / 40 * turn as u32).await;
-        let may_stand = self.node.standing.lock().floor.is_none();
-        if may_stand && metrics(self.raft).vote == leader {
-            self.raft.trigger().elect(true).await.map_err(Error::halted)?;
-        }
-        Ok(())
-    }
-
-    /// An unfit leader still sends heartbeats, so the others would never elect anyone.
-    async fn give_way_while_unfit(&self) -> Result<(), Error> {
-        loop {
-            sleep(self.lease / 4).await;
-            if let Some(why) = self.node.fitness.complaint()
-                && let Some(successor) = self.successor(true).await
-            {
-                tracing::warn!(successor, "handing over, because {why}");
+            sleep(tick).await;
+            let (short_of_room, wait) = {
+                let fitness = self.node.fitness.lock();
+                (fitness.short_of_room, fitness.wait_of_commands())
+            };
+            let is_slow = metrics(self.raft).state.is_leader() && wait > self.slow_wait();
+            // It need not be slow all the time, as when the commands are few.
+            slow_for = if is_slow { slow_for + tick } else { slow_for.saturating_sub(tick / 2) };
+            let successor = if short_of_room && let Some(successor) = self.nearest(true).await {
+                tracing::warn!(successor, "handing over, as this node is short of disk or memory");
+                Some(successor)
+            } else if slow_for >= SLOW_FOR {
+                slow_for = SLOW_FOR / 2;
+                self.quicker().await
+            } else {
+                None
+            };
+            if let Some(successor) = successor {
                 self.hand_over(successor).await?;
                 self.node.proposer.set_paused(false);
                 sleep(self.lease).await;
@@ -90,11 +60,16 @@ impl<'a> Succession<'a> {
         }
     }
 
+    /// A wait below this is not worth a change of leader.
+    fn slow_wait(&self) -> Duration {
+        self.lease / 8
+    }
+
     /// Hands over before this member stops, if it leads.
     pub async fn leave(&self) -> Result<(), Error> {
         self.node.proposer.set_paused(true);
         wait_until(|| self.node.proposer.is_idle()).await;
-        match self.successor(false).await {
+        match self.nearest(false).await {
             Some(successor) => self.hand_over(successor).await,
             None => Ok(()),
         }
@@ -115,8 +90,8 @@ impl<'a> Succession<'a> {
         Ok(())
     }
 
-    /// On a leader: the follower that is best placed to take over.
-    async fn successor(&self, only_if_fit: bool) -> Option<usize> {
+    /// On a leader: the followers that could take over, the best placed first.
+    async fn candidates(&self, only_if_fit: bool) -> Option<Vec<usize>> {
         let Metrics { replication, heartbeat, last_log_index, .. } = metrics(self.raft);
         let (matched, heard, end) = (replication?, heartbeat?, last_log_index? + 1);
         let log = self.node.disk.log().ok()?;
@@ -126,12 +101,42 @@ impl<'a> Succession<'a> {
             (near && member != self.node.config.member).then_some((member, lag))
         });
         let ranked = candidates.map(|(member, lag)| async move {
-            let report =
-                timeout(self.lease / 2, self.node.peers[member].report()).await.ok()?.ok()?;
-            let ready = matches!(report.condition, Condition::Current | Condition::Vouched);
-            (ready && (report.fit || !only_if_fit)).then_some((!report.fit, lag, member))
+            let report = timeout(self.lease, self.node.peers[member].report()).await.ok()?.ok()?;
+            (report.has_joined() && (report.fit || !only_if_fit)).then_some((
+                !report.fit,
+                lag,
+                member,
+            ))
         });
-        join_all(ranked).await.into_iter().flatten().min().map(|(_, _, member)| member)
+        let mut ranked: Vec<_> = join_all(ranked).await.into_iter().flatten().collect();
+        ranked.sort_unstable();
+        Some(ranked.into_iter().map(|(_, _, member)| member).collect())
+    }
+
+    async fn nearest(&self, only_if_fit: bool) -> Option<usize> {
+        self.candidates(only_if_fit).await?.first().copied()
+    }
+
+    /// The follower that would be the quickest leader, if that is by far quicker than this one.
+    async fn quicker(&self) -> Option<usize> {
+        let candidates = self.candidates(true).await?;
+        let own = Some(self.node.forecast().await).filter(|own| *own > self.slow_wait())?;
+        let forecasts = candidates.into_iter().map(|member| async move {
+            let mut client = self.node.peers[member].control.clone();
+            let reply = timeout(3 * self.lease, client.forecast(Frame::of(&()))).await;
+            Some((Duration::from_micros(reply.ok()?.ok()?.get_ref().open().ok()?), member))
+        });
+        let (best, successor) = join_all(forecasts).await.into_iter().flatten().min()?;
+        is_outdone(own, best).then(|| {
+            tracing::warn!(
+                successor,
+                ?own,
+                ?best,
+                "handing over, as this node is slow; check its cores, disk and links"
+            );
+            self.node.fitness.lock().note_giving_way(own, Instant::now().into_std());
+            successor
+        })
     }
 }
 

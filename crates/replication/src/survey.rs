@@ -54,6 +54,13 @@ pub(crate) struct Report {
     pub fit: bool,
 }
 
+impl Report {
+    /// Whether the member votes like any other.
+    pub fn has_joined(&self) -> bool {
+        matches!(self.condition, Condition::Current | Condition::Vouched)
+    }
+}
+
 /// An upper bound on what a member may have promised before it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Floor {

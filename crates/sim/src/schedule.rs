@@ -20,6 +20,8 @@ const CALM: Duration = Duration::from_secs(17);
 const BURST_AFTER_STORM: Duration = Duration::from_secs(12);
 /// A burst or a flood takes as long to simulate as several other schedules, so each is this rare.
 const HEAVY_ONE_IN: usize = 25;
+/// Time for three hand-overs, of which only one may happen.
+const SLOW_LEADER_TIME: Duration = Duration::from_secs(15);
 const FAULTS_MAX: usize = 5;
 
 /// One way to break a cluster. `docs/simulator.md` describes each.
@@ -53,6 +55,8 @@ pub enum Fault {
     LyingProver,
     Burst,
     Flood,
+    /// Never drawn, because it needs a cluster that is otherwise well.
+    SlowLeader,
 }
 
 /// A mistake that the checks must notice.
@@ -134,6 +138,7 @@ impl Schedule {
             let (start, end) = (rng.random_range(0.0..0.5), rng.random_range(0.6..1.0));
             let time = match fault {
                 Fault::Burst => STORM_START..STORM_START + storm + BURST_AFTER_STORM,
+                Fault::SlowLeader => STORM_START..STORM_START + SLOW_LEADER_TIME,
                 _ => STORM_START + storm.mul_f64(start)..STORM_START + storm.mul_f64(end),
             };
             Episode { fault, time, seed: rng.random() }
@@ -157,7 +162,8 @@ impl Schedule {
 }
 
 fn draw_faults(rng: &mut StdRng) -> Vec<Fault> {
-    let (common, heavy) = Fault::value_variants().split_at(Fault::Burst as usize);
+    let (common, heavy) =
+        Fault::value_variants()[..Fault::SlowLeader as usize].split_at(Fault::Burst as usize);
     let mut faults = Vec::from_iter(heavy.get(rng.random_range(0..HEAVY_ONE_IN)).copied());
     let count = rng.random_range(1..=FAULTS_MAX);
     while faults.len() < count {

@@ -82,3 +82,13 @@ fn no_trade_is_refused_or_waits_long_when_the_leader_dies_or_falls_silent() {
         }
     }
 }
+
+#[test]
+fn a_leader_with_slow_cores_a_slow_disk_or_slow_links_hands_over_once() {
+    passes("run --seeds 0..12 -- --faults slow-leader --rate 30");
+}
+
+#[test]
+fn a_slow_disk_delays_nothing_after_it_has_recovered() {
+    passes("run --seeds 1140,500069,500221,500260");
+}

@@ -112,10 +112,12 @@ impl Ledger {
             refused: Outcomes::default(),
         };
         ledger.recall_included()?;
+        // A block holds only what was found valid when it was made, and its header binds all of it.
+        let checked_before = Verifier::without_threads(|_, _| Ok(()));
         for stored in snapshot.recent {
             let mut state = ledger.head().clone();
             let effects =
-                state.replay(&ledger.archive.block(&stored)?, &ledger.verifier).map_err(damaged)?;
+                state.replay(&ledger.archive.block(&stored)?, &checked_before).map_err(damaged)?;
             ledger.push(state, stored, effects);
         }
         for signed in check_signatures(&snapshot.pool, ledger.head()) {

@@ -95,6 +95,7 @@ impl Writer {
             outcome = outcome.and_then(|()| self.sync(&mut group.bytes));
             // A simulated disk takes its time here.
             tokio::task::yield_now().await;
+            self.synced.store(self.end, Release);
             for (since, done) in group.waiting.drain(..) {
                 done(outcome.as_ref().map_err(copy).copied());
                 self.timer.record_since(since);
@@ -131,7 +132,6 @@ impl Writer {
         file.write_all(bytes).and_then(|()| file.sync_data()).map_err(at(path))?;
         self.end += bytes.len() as u64;
         bytes.clear();
-        self.synced.store(self.end, Release);
         self.mark.raise(self.end)
     }
 }

@@ -123,7 +123,7 @@ impl Stage<'_> {
     }
 
     /// Gives each of `ways` an equal part of half a megabit, as if this many shared it.
-    fn slow_down(&mut self, ways: &[Way], sharing: u32) {
+    pub(super) fn slow_down(&mut self, ways: &[Way], sharing: u32) {
         let queue = Duration::from_millis(self.rng.random_range(50..=1000));
         let capacity = Capacity { bytes_per_s: SLOW_BYTES_PER_S / sharing, queue };
         tracing::info!(?capacity, "{} ways are slow", ways.len());

@@ -4,6 +4,7 @@ mod disks;
 mod ledger;
 mod links;
 mod processes;
+mod slow_leader;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,6 +86,7 @@ impl<'a> Stage<'a> {
             Fault::ForgetConnections => self.break_connections(false).await,
             Fault::SlowLinks => self.slow_links().await,
             Fault::Flood => self.flood().await,
+            Fault::SlowLeader => self.slow_leader().await,
             Fault::Burst => self.congest().await,
             Fault::WipeDisk | Fault::OldDisk | Fault::FlipBit => self.damage_disk().await,
             Fault::FailingDisk | Fault::SlowDisk => self.hamper_disk().await,

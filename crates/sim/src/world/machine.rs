@@ -17,6 +17,7 @@ use super::{MACHINES_MAX, clock, network, threads, trace};
 const NETWORK: u32 = Ipv4Addr::new(10, 0, 0, 1).to_bits();
 /// A power cut waits this long for a sync to interrupt, because that is when it does most harm.
 const POWER_CUT_PATIENCE: Duration = Duration::from_millis(30);
+const NORMAL_SYNC: Duration = Duration::from_millis(2);
 
 static STATES: Mutex<Vec<State>> = Mutex::new(Vec::new());
 static NAMES: [OnceLock<String>; MACHINES_MAX] = [const { OnceLock::new() }; _];
@@ -38,6 +39,8 @@ pub enum Syncing {
 struct State {
     disk: Disk,
     syncing: Syncing,
+    /// Dropped when `syncing` changes, which frees the tasks that wait for a slow disk.
+    slowed: Vec<oneshot::Sender<()>>,
     power: Power,
 }
 
@@ -50,7 +53,7 @@ enum Power {
 }
 
 impl Syncing {
-    pub const NORMAL: Self = Self::Takes(Duration::from_millis(2));
+    pub const NORMAL: Self = Self::Takes(NORMAL_SYNC);
 }
 
 impl Machine {
@@ -62,7 +65,7 @@ impl Machine {
         std::fs::create_dir_all(dir).expect("the run's folder is writable");
         let disk = Disk::open(dir).expect("the run's folder is readable");
         let mut states = STATES.lock();
-        states.push(State { disk, syncing: Syncing::NORMAL, power: Power::On });
+        states.push(State { disk, syncing: Syncing::NORMAL, slowed: Vec::new(), power: Power::On });
         assert!(states.len() < MACHINES_MAX, "there are too many machines");
         NAMES[states.len()]
             .get_or_init(|| dir.file_name().unwrap_or_default().display().to_string());
@@ -133,6 +136,8 @@ impl Machine {
 
     pub fn set_syncing(self, syncing: Syncing) {
         self.state().syncing = syncing;
+        self.state().slowed.clear();
+        self.wake();
     }
 
     /// Its files at this instant.
@@ -155,6 +160,13 @@ pub(super) fn note_panics() {
     }));
 }
 
+/// Ends when the current machine's disk changes its speed.
+pub(super) fn disk_recovers() -> oneshot::Receiver<()> {
+    let (waiter, recovered) = oneshot::channel();
+    process::current().state().slowed.push(waiter);
+    recovered
+}
+
 /// Syncs a file of the current machine. False if its disk fails.
 pub(super) fn sync(file: RawFd) -> bool {
     let machine = process::current();
@@ -173,7 +185,9 @@ pub(super) fn sync(file: RawFd) -> bool {
         Power::On | Power::Off => {}
     }
     if let Syncing::Takes(longest) = state.syncing {
-        threads::spend(longest.mul_f64(rand::random_range(0.1..1.0)));
+        let share = rand::random_range(0.1..1.0);
+        threads::spend(NORMAL_SYNC.mul_f64(share));
+        threads::spend_on_slow_disk(longest.saturating_sub(NORMAL_SYNC).mul_f64(share));
         state.disk.sync(file).expect("the files are readable");
     }
     state.syncing != Syncing::Fails

@@ -10,16 +10,18 @@ use std::task::ready;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select};
 use veil_host::{Host, Listener, Socket};
 
-use super::{clock, socket};
+use super::{clock, machine, socket};
 
 /// One wake-up in this many finds no free core, so that threads overtake each other.
 const DELAYED_ONE_IN: u32 = 8;
 const DELAY_MAX: Duration = Duration::from_millis(2);
 
 static SPENT_NS: AtomicU64 = AtomicU64::new(0);
+/// What a slow disk has added to that.
+static SLOWED_NS: AtomicU64 = AtomicU64::new(0);
 
 pub(super) struct SimulatedHost;
 
@@ -28,20 +30,35 @@ pub(super) fn spend(time: Duration) {
     SPENT_NS.fetch_add(time.as_nanos() as u64, Relaxed);
 }
 
+/// Notes that it would have waited this long too, unless the disk recovers first.
+pub(super) fn spend_on_slow_disk(time: Duration) {
+    SLOWED_NS.fetch_add(time.as_nanos() as u64, Relaxed);
+}
+
+/// `None` if the running task has spent no time.
+fn wait_for_spent_time() -> Option<BoxFuture<'static, ()>> {
+    let [spent, slowed] = [&SPENT_NS, &SLOWED_NS].map(|ns| Duration::from_nanos(ns.load(Relaxed)));
+    if slowed.is_zero() {
+        return (!spent.is_zero()).then(|| clock::sleep(spent).map(drop).boxed());
+    }
+    let slowdown = select(clock::sleep(slowed), machine::disk_recovers());
+    Some(slowdown.then(move |_| clock::sleep(spent)).map(drop).boxed())
+}
+
 impl Host for SimulatedHost {
     fn as_task(&self, mut work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
         let mut held = None;
         Box::pin(std::future::poll_fn(move |context| {
             if held.is_none() && rand::random_ratio(1, DELAYED_ONE_IN) {
-                held = Some(clock::sleep(DELAY_MAX.mul_f64(rand::random())));
+                held = Some(clock::sleep(DELAY_MAX.mul_f64(rand::random())).map(drop).boxed());
             }
             if let Some(hold) = &mut held {
-                let _ = ready!(hold.poll_unpin(context));
+                ready!(hold.poll_unpin(context));
             }
             SPENT_NS.store(0, Relaxed);
+            SLOWED_NS.store(0, Relaxed);
             let polled = work.poll_unpin(context);
-            let spent = Duration::from_nanos(SPENT_NS.load(Relaxed));
-            held = (!spent.is_zero()).then(|| clock::sleep(spent));
+            held = wait_for_spent_time();
             if held.is_some() {
                 context.waker().wake_by_ref();
             }

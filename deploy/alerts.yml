@@ -110,7 +110,7 @@ groups:
           summary: "{{ $labels.instance }} keeps restarting"
 
       - alert: ProversNearlyFull
-        expr: avg_over_time(veil_pool_proving[10m]) > 0.8 * veil_pool_slots and veil_replica_leader == 1
+        expr: avg_over_time(veil_pool_proving[10m]) > 0.8 * veil_pool_slots and veil_posting == 1
         for: 5m
         labels: { severity: ticket }
         annotations:

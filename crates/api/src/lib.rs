@@ -2,6 +2,7 @@
 //!
 //! Each service is one file in `proto/veil/v1` and one module here, which includes the generated code.
 
+pub mod building;
 pub mod custody;
 pub mod exchange;
 pub mod gateway;

@@ -1,4 +1,4 @@
-//! Settlement in detail, as one sequencer replica sees it. Nothing here is private.
+//! Settlement in detail, as one builder sees it. Nothing here is private.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -16,7 +16,7 @@ pub struct Overview {
     pub oldest_age_ms: u64,
     /// What a full batch takes to prove, as measured.
     pub full_proof_ms: u64,
-    /// Since this replica started: proofs that overtook an earlier batch's.
+    /// Since this builder started: proofs that overtook an earlier batch's.
     pub out_of_order: u64,
 }
 
@@ -59,7 +59,7 @@ pub struct ProverProgress {
     pub name: String,
     pub slots: u32,
     pub state: ProverState,
-    /// Its proofs that this replica has accepted.
+    /// Its proofs that this builder has accepted.
     pub proofs: u64,
 }
 

@@ -64,6 +64,14 @@ const WALLET_PARTNERS: [&[Scenario]; 12] = {
         &[KillAll, OldDisk, Reorgs],
     ]
 };
+/// These seeds play the faults of builders that run on their own, in the same way as those of groups.
+const BUILDER_SEEDS: Range<u64> = 400..436;
+const BUILDER_SCENARIOS: [Scenario; 3] =
+    [Scenario::LoseBuilder, Scenario::WipeBuilders, Scenario::RivalBuilders];
+const BUILDER_PARTNERS: [Scenario; 5] = {
+    use Scenario::*;
+    [KillLeader, Reorgs, WipeDisk, CrashProvers, KillAll]
+};
 
 const DISK_FAULTS: [Scenario; 4] =
     [Scenario::WipeDisk, Scenario::OldDisk, Scenario::FlipBit, Scenario::FullDisk];
@@ -105,6 +113,9 @@ pub enum Scenario {
     StallAggregator,
     WrongGroup,
     TinyPosts,
+    LoseBuilder,
+    WipeBuilders,
+    RivalBuilders,
 }
 
 /// A scenario's place in a schedule.
@@ -159,7 +170,7 @@ impl Scenario {
     fn blocks(self, alone: bool, rng: &mut StdRng) -> Range<f64> {
         match self {
             Self::StopPool | Self::StallLedger | Self::FrozenProver | Self::DryAccount => STORM,
-            _ if self.spoils_groups() => STORM,
+            _ if self.spoils_groups() || BUILDER_SCENARIOS.contains(&self) => STORM,
             Self::Overload => OVERLOAD,
             Self::SlowLink | Self::SlowLog if alone => BURST,
             Self::SlowLink | Self::SlowLog => LONG_BURST,
@@ -180,6 +191,9 @@ impl Schedule {
         }
         if GROUP_SEEDS.contains(&seed) {
             return Self::in_turn(seed, GROUP_SEEDS, &GROUP_SCENARIOS, &GROUP_PARTNERS);
+        }
+        if BUILDER_SEEDS.contains(&seed) {
+            return Self::in_turn(seed, BUILDER_SEEDS, &BUILDER_SCENARIOS, &BUILDER_PARTNERS);
         }
         if WALLET_SEEDS.contains(&seed) {
             let partners =
@@ -231,6 +245,11 @@ impl Schedule {
         self.scenarios().any(|each| each == scenario)
     }
 
+    /// Those that run on their own. With none, each sequencer runs one.
+    pub(crate) fn builders(&self) -> usize {
+        if BUILDER_SCENARIOS.iter().any(|scenario| self.has(*scenario)) { 2 } else { 0 }
+    }
+
     pub(crate) fn has_exchange(&self) -> bool {
         self.has(Scenario::KillExchange) || self.has(Scenario::KillWallets)
     }
@@ -276,8 +295,12 @@ mod tests {
 
     #[test]
     fn the_later_seeds_play_every_later_scenario_alone_and_overlapping() {
-        let schedules: Vec<_> =
-            LATER_SEEDS.chain(GROUP_SEEDS).chain(WALLET_SEEDS).map(Schedule::of_seed).collect();
+        let schedules: Vec<_> = LATER_SEEDS
+            .chain(GROUP_SEEDS)
+            .chain(WALLET_SEEDS)
+            .chain(BUILDER_SEEDS)
+            .map(Schedule::of_seed)
+            .collect();
         play_alone_and_overlapping(&schedules, |scenario| scenario > LAST_DRAWN);
     }
 

@@ -27,7 +27,7 @@ pub struct Config {
     pub limits: ClientLimits,
     /// Health checks, metrics and the web page.
     pub monitor: Option<veil_monitor::Config>,
-    /// The ledger's replicas, the gateways and the exchanges. Only the web page uses them.
+    /// The ledger's replicas, the builders, the gateways and the exchanges. Only the web page uses them.
     #[serde(default)]
     pub peers: Vec<NodeUrl>,
 }

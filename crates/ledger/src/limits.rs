@@ -53,7 +53,10 @@ impl Meter {
     /// an address with a flood, and deadlines depend on them. Another replica has already charged for
     /// what it passes on.
     pub fn charge<T>(&self, request: &Request<T>, extra: usize) -> Result<(), Status> {
-        if matches!(caller_role(request), Some(Role::Sequencer | Role::Admin | Role::Ledger)) {
+        if matches!(
+            caller_role(request),
+            Some(Role::Sequencer | Role::Builder | Role::Admin | Role::Ledger)
+        ) {
             return Ok(());
         }
         let charged = self.clients.of(request)?.charge(REQUEST + extra, Instant::now());

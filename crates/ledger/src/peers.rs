@@ -49,7 +49,8 @@ impl Peers {
     /// A write is passed on only once, so two replicas cannot send it round in a circle. A sequencer
     /// knows every replica, and would double its traffic by staying with a follower.
     pub fn leader_for<T>(&self, write: &Request<T>) -> Option<usize> {
-        let finds_the_leader = matches!(caller_role(write), Some(Role::Ledger | Role::Sequencer));
+        let finds_the_leader =
+            matches!(caller_role(write), Some(Role::Ledger | Role::Sequencer | Role::Builder));
         self.leader().filter(|&leader| leader != self.own && !finds_the_leader)
     }
 

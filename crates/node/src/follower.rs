@@ -9,7 +9,7 @@ use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_protocol::Charter;
 use veil_rpc::{Identity, Trust};
 
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What `charter` says about certificates.
 pub fn trust_in(charter: &Charter) -> Trust {
@@ -25,6 +25,7 @@ pub(crate) async fn follow(
     ledger: LedgerClient,
     identity: Identity,
     latest: watch::Sender<Option<Arc<Charter>>>,
+    statuses: watch::Sender<Option<LedgerStatus>>,
 ) -> Infallible {
     let (mut seen, mut adopted): (Option<LedgerStatus>, _) = (None, 0);
     loop {
@@ -36,6 +37,7 @@ pub(crate) async fn follow(
         let charter = seen.as_ref().map(|status| &status.charter);
         if charter.is_some() {
             latest.send_replace(charter.cloned());
+            statuses.send_replace(seen.clone());
         }
         match charter {
             None => tokio::time::sleep(RETRY_PAUSE).await,

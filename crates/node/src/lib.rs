@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 pub use veil_api::custody::KeyKind;
-use veil_api::ledger::LedgerClient;
+use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_disk::DataKey;
 use veil_protocol::{Charter, UnsealingKey};
 use veil_rpc::keyfile::{self, Secret};
@@ -31,6 +31,7 @@ pub struct Custody {
     ledger: LedgerClient,
     files: HashMap<KeyKind, KeyFile>,
     charter: watch::Sender<Option<Arc<Charter>>>,
+    status: watch::Sender<Option<LedgerStatus>>,
 }
 
 struct KeyFile {
@@ -49,12 +50,18 @@ impl Custody {
             ledger,
             files: HashMap::new(),
             charter: Default::default(),
+            status: Default::default(),
         })
     }
 
     /// The latest final charter, from some time after [`Self::serve`].
     pub fn charter(&self) -> watch::Receiver<Option<Arc<Charter>>> {
         self.charter.subscribe()
+    }
+
+    /// The ledger's latest status, from some time after [`Self::serve`].
+    pub fn ledger_status(&self) -> watch::Receiver<Option<LedgerStatus>> {
+        self.status.subscribe()
     }
 
     pub fn signing_keys(&mut self, kind: KeyKind, path: &Path) -> Result<SigningKeys, Error> {
@@ -83,8 +90,12 @@ impl Custody {
 
     /// Adds the service that takes deliveries, and follows the charter until `shutdown`.
     pub fn serve(self, routes: Routes, shutdown: &CancellationToken) -> Routes {
-        let following =
-            follower::follow(self.ledger.clone(), self.identity.clone(), self.charter.clone());
+        let following = follower::follow(
+            self.ledger.clone(),
+            self.identity.clone(),
+            self.charter.clone(),
+            self.status.clone(),
+        );
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(following));
         routes.add_service(service::server(self))
     }

@@ -86,6 +86,8 @@ pub enum Unavailable {
     LedgerRolledBack,
     #[error("the base ledger is short of disk")]
     LedgerFull,
+    #[error("no builder is working")]
+    NoBuilder,
 }
 
 /// A final answer: the action has changed nothing and never will. `leg` counts from 0.
@@ -149,6 +151,7 @@ impl Refusal {
                 Unavailable::BehindLedger => "behind_ledger",
                 Unavailable::LedgerRolledBack => "ledger_rolled_back",
                 Unavailable::LedgerFull => "ledger_full",
+                Unavailable::NoBuilder => "no_builder",
             },
         }
     }

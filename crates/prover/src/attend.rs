@@ -1,16 +1,15 @@
-//! Checks in with one sequencer replica, and follows its instructions.
+//! Checks in with one builder, and follows its instructions.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::{Code, Status};
 use veil_api::proving::{JobId, proto};
 
-use crate::replica::{Replica, in_turn};
+use crate::builder::Builder;
 use crate::worker::Worker;
 
 /// Between check-ins with a leader that has a slot to fill.
@@ -19,24 +18,24 @@ const EAGER_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Never returns.
-pub(crate) async fn run(replica: &Replica, all: &[Replica], worker: &Arc<Worker>) {
+pub(crate) async fn run(builder: Arc<Builder>, worker: Arc<Worker>) {
     let wanted = watch::Sender::new(BTreeSet::new());
-    tokio::join!(check_in(replica, worker, &wanted), deliver(replica, all, worker, &wanted));
+    tokio::join!(check_in(&builder, &worker, &wanted), deliver(&builder, &worker, &wanted));
 }
 
 async fn check_in(
-    replica: &Replica,
+    builder: &Builder,
     worker: &Arc<Worker>,
     wanted: &watch::Sender<BTreeSet<JobId>>,
 ) {
     loop {
         let changed = worker.changed.notified();
-        if let Some(instructions) = replica.check_in(worker.report()).await
+        if let Some(instructions) = builder.check_in(worker.report()).await
             && let Err(error) = follow(instructions, worker, wanted)
         {
-            tracing::error!(reason = error.message(), "cannot read a sequencer's instructions");
+            tracing::error!(reason = error.message(), "cannot read a builder's instructions");
         }
-        let is_eager = replica.is_leading() && worker.room() > 0;
+        let is_eager = builder.is_leading() && worker.room() > 0;
         let _ = timeout(if is_eager { EAGER_INTERVAL } else { IDLE_INTERVAL }, changed).await;
     }
 }
@@ -53,41 +52,25 @@ fn follow(
     Ok(())
 }
 
-/// One proof at a time, the most urgent first. The replica asks again for any that it still needs.
-async fn deliver(
-    replica: &Replica,
-    all: &[Replica],
-    worker: &Worker,
-    wanted: &watch::Sender<BTreeSet<JobId>>,
-) {
+/// One proof at a time, the most urgent first. The builder asks again for any that it still needs.
+async fn deliver(builder: &Builder, worker: &Worker, wanted: &watch::Sender<BTreeSet<JobId>>) {
     let mut asked = wanted.subscribe();
     let mut last_taken = None;
     while asked.changed().await.is_ok() {
-        let is_first = |job| in_turn(all, job).next().is_some_and(|it| std::ptr::eq(it, replica));
-        let is_due = |job: &JobId| !worker.awaits_voucher(*job) || is_first(*job);
         // A check-in that crossed the last delivery still asks for it.
-        let job = asked
-            .borrow_and_update()
-            .iter()
-            .copied()
-            .filter(is_due)
-            .find(|job| Some(*job) != last_taken);
+        let job = asked.borrow_and_update().iter().copied().find(|job| Some(*job) != last_taken);
         last_taken = None;
         let Some((job, delivery)) = job.and_then(|job| Some((job, worker.delivery(job)?))) else {
             continue;
         };
-        match replica.deliver(delivery).await {
-            Ok(voucher) => {
-                worker.keep_voucher(job, voucher);
-                last_taken = Some(job);
-            }
+        match builder.deliver(delivery).await {
+            Ok(()) => last_taken = Some(job),
             Err(status) if status.code() == Code::InvalidArgument => {
                 let (batch, reason) = (job.first, status.message());
                 tracing::error!(batch, reason, "a proof was rejected; check this machine");
                 worker.failures.inc();
                 // The leader must see it too, or it would go on counting on this machine.
-                worker.keep_voucher(job, Bytes::new());
-                worker.discard(|held| *held == job && replica.is_leading());
+                worker.discard(|held| *held == job && builder.is_leading());
             }
             Err(_) => continue,
         }

@@ -8,16 +8,17 @@ use std::time::Instant;
 
 use veil_api::proving::JobId;
 
+use crate::builder::in_turn;
+use crate::builders::Builders;
 use crate::engine::Engine;
-use crate::replica::{Replica, in_turn};
 use crate::worker::Worker;
 
 /// Never returns. A job whose download fails drops out of the next report.
-pub(crate) async fn run(replicas: &[Replica], worker: &Arc<Worker>, engine: Engine) {
+pub(crate) async fn run(builders: &Builders, worker: &Arc<Worker>, engine: Engine) {
     loop {
         let slot = worker.next_download().await;
         let (job, since) = (slot.job, Instant::now());
-        let fetching = slot.abandoned.run_until_cancelled(fetch(replicas, job));
+        let fetching = slot.abandoned.run_until_cancelled(fetch(builders, job));
         let Some(input) = fetching.await.flatten() else { continue };
         let slot = slot.downloaded(since.elapsed());
         let proof_cost = worker.proof_cost;
@@ -37,15 +38,15 @@ pub(crate) async fn run(replicas: &[Replica], worker: &Arc<Worker>, engine: Engi
     }
 }
 
-async fn fetch(replicas: &[Replica], job: JobId) -> Option<Vec<u8>> {
+async fn fetch(builders: &Builders, job: JobId) -> Option<Vec<u8>> {
     let mut failure = None;
-    for source in in_turn(replicas, job) {
+    for source in in_turn(builders.all()) {
         match source.fetch(job).await {
             Ok(input) => return Some(input),
             Err(status) => failure = Some(status),
         }
     }
     let reason = failure.as_ref().map_or("none answers", |status| status.message());
-    tracing::warn!(batch = job.first, reason, "no replica gave the job's input");
+    tracing::warn!(batch = job.first, reason, "no builder gave the job's input");
     None
 }

@@ -1,13 +1,14 @@
 //! A worker that proves batches, and aggregates groups of them, under a lease.
 //!
-//! It stores nothing, and checks in with every sequencer replica, so its work survives a change of
-//! leader. Witnesses are only ever in memory.
+//! It stores nothing, and checks in with every builder, so its work survives the loss of any.
+//! Witnesses are only ever in memory.
 
 mod attend;
+mod builder;
+mod builders;
 mod download;
 mod engine;
 mod meter;
-mod replica;
 mod slots;
 mod worker;
 
@@ -15,16 +16,17 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use veil_api::proving::SLOTS_MAX;
 use veil_monitor::Monitor;
-use veil_rpc::{Directory, Identity, NodeUrl};
+use veil_rpc::{Identity, NodeUrl};
 
+pub use crate::builder::Builder;
+use crate::builders::Builders;
 pub use crate::engine::{Engine, Failure};
 pub use crate::meter::{Meter, cost_of};
-pub use crate::replica::Replica;
 pub use crate::slots::slots_for_machine;
 use crate::worker::Worker;
 
@@ -35,6 +37,7 @@ pub struct Config {
     #[serde(default)]
     pub name: String,
     pub identity: Identity,
+    /// They tell which builders there are.
     pub sequencers: Vec<NodeUrl>,
     /// CPU time that 2,000 actions are topped up to, with their share of their group's proof.
     #[serde(with = "humantime_serde")]
@@ -45,7 +48,7 @@ pub struct Config {
     pub monitor: Option<veil_monitor::Config>,
 }
 
-/// Works for the sequencers until `shutdown`.
+/// Works for the builders until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), veil_rpc::Error> {
     run_with(config, Engine::REAL, shutdown).await
 }
@@ -57,24 +60,21 @@ pub async fn run_with(
     shutdown: CancellationToken,
 ) -> Result<(), veil_rpc::Error> {
     let slots = config.slots.map_or_else(slots_for_machine, NonZeroUsize::get).min(SLOTS_MAX);
-    let directory = Directory::follow(&config.sequencers, Some(&config.identity))?;
-    let replicas = directory.routes().iter().map(|route| Replica::new(route, &config.identity));
-    let replicas: Arc<[Replica]> = replicas.collect::<Result<_, _>>()?;
-    if replicas.is_empty() {
-        return Err(veil_rpc::Error::NoUrls);
-    }
     let worker = Arc::new(Worker::new(config.name, slots, config.proof_cost));
+    let builders = Arc::new(Builders::new(&config.sequencers, config.identity, worker.clone())?);
     let monitor = Monitor::start(config.monitor, &shutdown);
     worker.report_to(&monitor);
-    let watched = replicas.clone();
+    let watched = builders.clone();
     monitor.ready_when(move || {
-        let heard = watched.iter().any(Replica::is_answering);
-        heard.then_some(()).ok_or_else(|| "no sequencer answers".into())
+        watched
+            .any_answers()
+            .then_some(())
+            .ok_or_else(|| "no sequencer names a builder that answers".into())
     });
     tracing::info!(worker = worker.id, slots, "ready to prove");
-    let attending =
-        join_all(replicas.iter().map(|replica| attend::run(replica, &replicas, &worker)));
-    shutdown.run_until_cancelled(join(attending, download::run(&replicas, &worker, engine))).await;
+    shutdown
+        .run_until_cancelled(join(builders.follow(), download::run(&builders, &worker, engine)))
+        .await;
     worker.abandon_all();
     Ok(())
 }

@@ -16,8 +16,6 @@ use crate::slots::Link;
 
 const PROOF_SECONDS: [f64; 9] = [1.0, 5.0, 15.0, 25.0, 35.0, 45.0, 60.0, 120.0, 300.0];
 const GROUP_SECONDS: [f64; 7] = [0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 60.0];
-/// If no replica has verified a proof by then, each is left to verify it for itself.
-const VOUCHER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Jobs {
@@ -33,9 +31,6 @@ struct Jobs {
 struct Finished {
     proof: Bytes,
     took: Duration,
-    at: Instant,
-    /// From the first replica that checked the proof. It is empty if that one rejected it.
-    voucher: Option<Bytes>,
 }
 
 pub(crate) struct Worker {
@@ -43,7 +38,7 @@ pub(crate) struct Worker {
     pub proof_cost: Duration,
     /// Notified when the report has news, so that the next check-in need not wait.
     pub changed: Notify,
-    /// Proofs that could not be made, or that a replica rejected.
+    /// Proofs that could not be made, or that a builder rejected.
     pub failures: Counter,
     name: String,
     slots: usize,
@@ -156,26 +151,13 @@ impl Worker {
     }
 
     pub fn delivery(&self, job: JobId) -> Option<proto::Delivery> {
-        let Finished { proof, took, voucher, .. } = self.jobs.lock().finished.get(&job)?.clone();
+        let Finished { proof, took } = self.jobs.lock().finished.get(&job)?.clone();
         Some(proto::Delivery {
             worker: self.id,
             job: Some(job.into()),
             proof,
             took_ms: millis(took),
-            voucher: voucher.unwrap_or_default(),
         })
-    }
-
-    /// Whether the proof is of a batch, and so new that one replica should have it before the others.
-    pub fn awaits_voucher(&self, job: JobId) -> bool {
-        let awaits = |it: &Finished| it.voucher.is_none() && it.at.elapsed() < VOUCHER_PATIENCE;
-        job.task == Task::Prove && self.jobs.lock().finished.get(&job).is_some_and(awaits)
-    }
-
-    pub fn keep_voucher(&self, job: JobId, voucher: Bytes) {
-        if let Some(finished) = self.jobs.lock().finished.get_mut(&job) {
-            finished.voucher.get_or_insert(voucher);
-        }
     }
 
     /// Drops the proofs that `unwanted` picks.
@@ -197,9 +179,8 @@ impl Slot {
         let (worker, job, took) = (self.worker.clone(), self.job, self.since.elapsed());
         match outcome {
             Ok(proof) => {
-                let (mut jobs, at) = (worker.jobs.lock(), Instant::now());
-                jobs.finished
-                    .insert(job, Finished { proof: proof.into(), took, at, voucher: None });
+                let mut jobs = worker.jobs.lock();
+                jobs.finished.insert(job, Finished { proof: proof.into(), took });
                 if job.task == Task::Prove {
                     jobs.link.record(self.download.unwrap_or_default(), took);
                     worker.proof_seconds.observe(took.as_secs_f64());

@@ -15,17 +15,26 @@ pub enum Role {
     Prover,
     Exchange,
     Admin,
+    Builder,
 }
 
 impl Role {
-    const ALL: [Role; 6] =
-        [Role::Ledger, Role::Sequencer, Role::Gateway, Role::Prover, Role::Exchange, Role::Admin];
+    const ALL: [Role; 7] = [
+        Role::Ledger,
+        Role::Sequencer,
+        Role::Builder,
+        Role::Gateway,
+        Role::Prover,
+        Role::Exchange,
+        Role::Admin,
+    ];
 
     /// The role as it is written in URLs and configuration.
     pub fn name(self) -> &'static str {
         match self {
             Role::Ledger => "ledger",
             Role::Sequencer => "sequencer",
+            Role::Builder => "builder",
             Role::Gateway => "gateway",
             Role::Prover => "prover",
             Role::Exchange => "exchange",

@@ -1,14 +1,18 @@
-//! Finds what spent a nullifier, however long ago: in the ordering state, a built batch, or on the ledger.
+//! Finds what spent a nullifier, however long ago: in the ordering state, a batch's file, or on the ledger.
 
 use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tonic::Status;
+use veil_api::building::SealedBatch;
 use veil_api::ledger::LedgerClient;
-use veil_protocol::{Batch, PostedAction};
+use veil_protocol::{Action, Encoded, PostedAction};
 
-use crate::ordering::{Placement, Spender, SpentIn};
+use crate::batch_files::BatchFiles;
+use crate::ordering::{Placement, PostedBatch, Spender, SpentIn};
 
 /// Retries come in runs from the same few batches. This many take 40 MB.
 const CACHED_BATCHES: usize = 64;
@@ -19,41 +23,93 @@ pub type Found = Option<(Placement, PostedAction)>;
 
 /// Answers lookups and retries.
 pub struct Archive {
+    files: Arc<BatchFiles>,
     ledger: LedgerClient,
-    /// Final batches with the positions of their first legs. It stays locked during a fetch, so
-    /// that a flood of retries takes one at a time from the ledger.
-    fetched: Mutex<VecDeque<(Batch, u64)>>,
+    /// Apart, so that a slow ledger holds up no answer about a batch that is not final.
+    from_files: Cache,
+    from_ledger: Cache,
 }
 
+/// It stays locked while a batch is read, so that a flood of retries reads one at a time.
+#[derive(Default)]
+struct Cache(Mutex<VecDeque<(u64, PostedBatch)>>);
+
 impl Archive {
-    pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, fetched: Mutex::default() }
+    pub fn new(files: Arc<BatchFiles>, ledger: LedgerClient) -> Self {
+        Self { files, ledger, from_files: Cache::default(), from_ledger: Cache::default() }
     }
 
     pub async fn find(&self, spender: Spender) -> Result<Found, Status> {
-        match spender {
-            Spender::Other => Ok(None),
-            Spender::Unbuilt(placement, action) => Ok(Some((placement, *action.posted()))),
-            Spender::Built(place, it) => Ok(place.spender(&it.batch, it.first_leg_position())),
-            Spender::Final(place) => {
-                let found = tokio::time::timeout(LEDGER_PATIENCE, self.find_final(place)).await;
-                found.map_err(|_| Status::unavailable("the ledger is slow to return a batch"))?
-            }
+        let place = match spender {
+            Spender::Other => return Ok(None),
+            Spender::Recent(placement, action) => return Ok(Some((placement, *action.posted()))),
+            Spender::Stored(place) => place,
+        };
+        if self.files.stored().contains(&place.batch)
+            && let Some(found) = self.from_files.find(place, self.read(place.batch)).await?
+        {
+            return Ok(found);
         }
+        let found = self.from_ledger.find(place, self.fetch(place.batch));
+        let found = tokio::time::timeout(LEDGER_PATIENCE, found).await;
+        let found = found.map_err(|_| unavailable("the ledger is slow to return a batch"))??;
+        found.ok_or_else(|| unavailable("the ledger does not have a settled batch yet"))
     }
 
-    async fn find_final(&self, place: SpentIn) -> Result<Found, Status> {
-        let mut fetched = self.fetched.lock().await;
-        if let Some((batch, position)) = fetched.iter().find(|(it, _)| it.number == place.batch) {
-            return Ok(place.spender(batch, *position));
-        }
-        let found = self.ledger.batch(place.batch).await;
-        let found = (found.map_err(|error| Status::unavailable(error.to_string()))?)
-            .ok_or_else(|| Status::unavailable("the ledger does not have a settled batch yet"))?;
-        let (batch, position) = (found.batch.batch, found.settlement.first_leg_position);
-        let spender = place.spender(&batch, position);
-        fetched.truncate(CACHED_BATCHES - 1);
-        fetched.push_front((batch, position));
-        Ok(spender)
+    async fn read(&self, number: u64) -> Result<Option<PostedBatch>, Status> {
+        let files = self.files.clone();
+        let read =
+            veil_host::blocking(move || files.read(number)?.as_deref().map(posted).transpose());
+        read.await.map_err(unavailable)?.map_err(unavailable)
     }
+
+    async fn fetch(&self, number: u64) -> Result<Option<PostedBatch>, Status> {
+        Ok(self.ledger.batch(number).await.map_err(unavailable)?.map(|found| {
+            let (batch, first_leg_position) =
+                (found.batch.batch, found.settlement.first_leg_position);
+            let paid_exits = batch.exits_paid.iter().filter(|paid| **paid).count() as u64;
+            PostedBatch {
+                height: batch.height,
+                first_leg_position,
+                paid_exits,
+                actions: batch.actions,
+            }
+        }))
+    }
+}
+
+impl Cache {
+    /// `None` if the batch is not here, and `load` does not find it either.
+    async fn find(
+        &self,
+        place: SpentIn,
+        load: impl Future<Output = Result<Option<PostedBatch>, Status>>,
+    ) -> Result<Option<Found>, Status> {
+        let mut cached = self.0.lock().await;
+        if let Some((_, batch)) = cached.iter().find(|(number, _)| *number == place.batch) {
+            return Ok(Some(place.spender(batch)));
+        }
+        let Some(batch) = load.await? else { return Ok(None) };
+        cached.truncate(CACHED_BATCHES - 1);
+        cached.push_front((place.batch, batch));
+        Ok(Some(place.spender(&cached[0].1)))
+    }
+}
+
+/// Executes the actions of an `encoded` sealed batch again.
+pub fn posted(encoded: &[u8]) -> io::Result<PostedBatch> {
+    let SealedBatch { height, rules, first_leg_position, paid_exits, actions, .. } =
+        SealedBatch::decode(encoded).map_err(io::Error::other)?;
+    let executed = Action::execute_all(actions, &rules).into_iter();
+    let actions = executed.map(|action| action.map(|it| *it.posted())).collect::<Result<_, _>>();
+    Ok(PostedBatch {
+        height,
+        first_leg_position,
+        paid_exits,
+        actions: actions.map_err(io::Error::other)?,
+    })
+}
+
+fn unavailable(cause: impl ToString) -> Status {
+    Status::unavailable(cause.to_string())
 }

@@ -1,9 +1,10 @@
 //! A sequencer replica's settings.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use veil_builder::Cache;
 use veil_rpc::{Identity, NodeUrl};
 use veil_store::Location;
 
@@ -11,16 +12,17 @@ use veil_store::Location;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where gateways, provers and the other replicas connect.
+    /// Where gateways, builders, provers and the other replicas connect.
     pub listen: SocketAddr,
-    /// Holds the nullifier set, the witnesses and the proofs. It is created if it is missing.
+    /// Holds the nullifier set and the batches that are not final. It is created if it is missing.
     pub data_dir: PathBuf,
     /// The chain's genesis file.
     pub genesis: PathBuf,
     /// The key file that encrypts private data. All replicas share it. Keep it outside `data_dir`.
     pub data_key: PathBuf,
-    /// The key file that signs posts.
-    pub operator_key: PathBuf,
+    /// The key file that signs posts. A sequencer that has it runs a builder too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operator_key: Option<PathBuf>,
     /// The key file that signs receipts.
     pub receipt_key: PathBuf,
     /// Every base-ledger replica.
@@ -32,21 +34,11 @@ pub struct Config {
     /// What must stay free.
     #[serde(default)]
     pub reserves: Reserves,
-    /// Where the nullifier set's index and tree are kept. If they are lost, a start rebuilds them.
+    /// Where the nullifier set's index and a builder's trees are kept. A start rebuilds what is lost.
     #[serde(default)]
     pub cache: Cache,
     /// Health checks and metrics.
     pub monitor: Option<veil_monitor::Config>,
-}
-
-/// 42 bytes a nullifier on disk, and the memory that spares the disk some of its work.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Cache {
-    /// The default is a third of the machine's memory.
-    pub memory_mib: Option<u64>,
-    /// The default is inside the data directory.
-    pub dir: Option<PathBuf>,
 }
 
 /// New actions are refused while less than this is free. It leaves room to settle what was promised.
@@ -61,16 +53,18 @@ pub struct Reserves {
 
 impl Config {
     pub(crate) fn nullifier_location(&self) -> Location {
-        let default = Location::new(self.data_dir.join("nullifiers"));
-        let Cache { memory_mib, dir } = self.cache.clone();
-        // Replicas on one machine may be given the same directory.
-        let own = |dir: PathBuf| dir.join(format!("sequencer-{}", self.replication.member));
-        Location {
-            cache_dir: dir.map_or_else(|| self.data_dir.join("cache"), own),
-            memory_bytes: memory_mib
-                .map_or(default.memory_bytes, |mib| mib.saturating_mul(1 << 20)),
-            ..default
-        }
+        self.location(&self.data_dir, "sequencer")
+    }
+
+    pub(crate) fn builder_location(&self) -> Location {
+        self.location(&self.data_dir.join("builder"), "builder-in-sequencer")
+    }
+
+    /// A builder inside takes half of the cache's memory.
+    fn location(&self, data_dir: &Path, user: &str) -> Location {
+        let whole = self.cache.location(data_dir, &format!("{user}-{}", self.replication.member));
+        let users = if self.operator_key.is_some() { 2 } else { 1 };
+        Location { memory_bytes: whole.memory_bytes / users, ..whole }
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::Instant;
 use tokio::sync::{mpsc, oneshot, watch};
 use veil_monitor::Stage;
 
-use crate::builder::{Job, SavedTrees};
 use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
+use crate::keeper::{Job, Kept};
 use crate::ordering::{Command, OrderingState, State};
 
 /// Each holds up to a few hundred actions.
@@ -28,13 +28,13 @@ enum Message {
     Input(Input, Instant),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
-    Save(oneshot::Sender<State>, oneshot::Sender<SavedTrees>),
+    Save(oneshot::Sender<State>, oneshot::Sender<Kept>),
     Load(Option<Box<Loaded>>),
 }
 
 struct Loaded {
     core: Core,
-    builder: mpsc::UnboundedSender<Job>,
+    keeper: mpsc::UnboundedSender<Job>,
 }
 
 /// The way to the core. Messages reach it in the order sent, from whichever clones.
@@ -81,15 +81,15 @@ impl CoreHandle {
         seen.await.ok()
     }
 
-    /// The ordering state's state now, and the trees once the builder has come as far.
-    pub async fn save(&self) -> Option<(State, oneshot::Receiver<SavedTrees>)> {
-        let ((state, saved_state), (trees, saved_trees)) = (oneshot::channel(), oneshot::channel());
-        self.post(Message::Save(state, trees)).await;
-        Some((saved_state.await.ok()?, saved_trees))
+    /// The ordering state's state now, and what the keeper holds once it has come as far.
+    pub async fn save(&self) -> Option<(State, oneshot::Receiver<Kept>)> {
+        let ((state, saved_state), (kept, saved_kept)) = (oneshot::channel(), oneshot::channel());
+        self.post(Message::Save(state, kept)).await;
+        Some((saved_state.await.ok()?, saved_kept))
     }
 
-    pub async fn load(&self, core: Core, builder: mpsc::UnboundedSender<Job>) {
-        self.post(Message::Load(Some(Box::new(Loaded { core, builder })))).await;
+    pub async fn load(&self, core: Core, keeper: mpsc::UnboundedSender<Job>) {
+        self.post(Message::Load(Some(Box::new(Loaded { core, keeper })))).await;
         self.read(|_| ()).await;
     }
 
@@ -155,9 +155,9 @@ impl Driver {
                 inputs.push(Input::Joined { stream, epoch });
             }
             (Message::Read(look), Some(loaded)) => look(loaded.core.ordering()),
-            (Message::Save(state, trees), Some(loaded)) => {
+            (Message::Save(state, kept), Some(loaded)) => {
                 let _ = state.send(loaded.core.ordering().state().clone());
-                let _ = loaded.builder.send(Job::Save(trees));
+                let _ = loaded.keeper.send(Job::Save(kept));
             }
         }
     }
@@ -183,7 +183,7 @@ impl Driver {
 
     /// A shell that has gone has failed or is stopping, and says so itself.
     fn post(&mut self, output: Output) {
-        let build = |job| drop(self.loaded.as_ref().map(|loaded| loaded.builder.send(job)));
+        let keep = |job| drop(self.loaded.as_ref().map(|loaded| loaded.keeper.send(job)));
         match output {
             Output::Propose { epoch, command } => {
                 let _ = self.io_requests.send(IoRequest::Propose { epoch, command });
@@ -195,8 +195,8 @@ impl Driver {
                 let _ = self.streams.get(&stream).map(|replies| replies.send(reply));
             }
             Output::Close { stream } => drop(self.streams.remove(&stream)),
-            Output::Build(draft, rules) => build(Job::Build(draft, rules)),
-            Output::Forget(final_batches) => build(Job::Forget(final_batches)),
+            Output::Store(draft, rules) => keep(Job::Store(draft, rules)),
+            Output::Final(batches) => keep(Job::Final(batches)),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The nullifiers of built batches. Looking them up is the slowest part of a verdict, and may read
+//! The nullifiers of stored batches. Looking them up is the slowest part of a verdict, and may read
 //! the disk, so it is done before an action reaches the core.
 
 use std::io;
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use veil_protocol::Nullifier;
 use veil_store::NullifierReader;
 
-/// Can be read from any thread, and never waits for the builder. Clones are cheap.
+/// Can be read from any thread, and never waits for the keeper. Clones are cheap.
 #[derive(Clone)]
 pub struct History {
     set: NullifierReader,
@@ -52,7 +52,7 @@ impl History {
         self.set.index_of(nullifier)
     }
 
-    /// For the builder, once the set has `length` nullifiers.
+    /// For the keeper, once the set has `length` nullifiers.
     pub fn grow_to(&self, length: u64) {
         self.length.store(length, Ordering::Release);
     }

@@ -6,20 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
-use veil_protocol::Statement;
 use veil_replication::{Leadership, ProposeError, Replica};
-use veil_settlement::{Outlook, Pipeline};
 
-use crate::builder::Audience;
+use crate::builders::Builders;
 use crate::core::{Input, Surroundings};
 use crate::driver::{CoreHandle, IoRequest};
 use crate::ledger_tip::LedgerTip;
 use crate::log::Codec;
-use crate::ordering::Draft;
 
 const TICK: Duration = Duration::from_millis(20);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
@@ -29,22 +25,22 @@ const PURGE_BLOCKS: u32 = 10;
 pub struct Senses {
     pub leadership: watch::Receiver<Leadership>,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
-    pub outlook: watch::Receiver<Outlook>,
+    pub builders: Arc<Builders>,
     pub short_of_room: watch::Receiver<bool>,
 }
 
 impl Senses {
-    /// Also tells settlement whether this replica leads.
-    pub async fn tick(mut self, core: CoreHandle, leads: watch::Sender<bool>) -> Infallible {
+    pub async fn tick(mut self, core: CoreHandle) -> Infallible {
+        let mut led = false;
         loop {
             let leading = self.leadership.borrow_and_update().leading;
-            if leads.send_if_modified(|it| std::mem::replace(it, leading.is_some()) != *it) {
+            if std::mem::replace(&mut led, leading.is_some()) != led {
                 tracing::info!(leading, "the lead has changed");
             }
             let surroundings = Surroundings {
                 leading,
                 ledger: self.ledger.borrow_and_update().clone(),
-                outlook: *self.outlook.borrow(),
+                outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),
             };
@@ -116,30 +112,5 @@ pub async fn purge_settled(
             replica.request_snapshot();
         }
         earlier = [earlier[1], now];
-    }
-}
-
-/// Passes the builder's batches to settlement, and then to the core.
-pub struct Settle {
-    pub pipeline: Pipeline,
-    pub core: CoreHandle,
-}
-
-impl Audience for Settle {
-    fn sealed(&self, draft: &Draft) {
-        self.pipeline.batch_sealed(draft.number, draft.actions.len(), draft.inbox.len());
-    }
-
-    fn built(&self, statement: Arc<Statement>) -> BoxFuture<'_, ()> {
-        self.pipeline.batch_built(statement.clone());
-        let outlook = *self.pipeline.outlooks().borrow();
-        Box::pin(async move {
-            self.core.send(Input::Outlook(outlook)).await;
-            self.core.send(Input::Built(statement)).await;
-        })
-    }
-
-    fn restored(&self, statement: Arc<Statement>) {
-        self.pipeline.batch_built(statement);
     }
 }

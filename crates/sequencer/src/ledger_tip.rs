@@ -1,4 +1,4 @@
-//! Follows the base ledger, once for the whole process and on every replica, so that a new leader
+//! Follows the base ledger, on every replica, so that a new leader
 //! has a fresh view at once.
 
 use std::convert::Infallible;
@@ -28,12 +28,8 @@ impl LedgerTip {
     }
 }
 
-/// Publishes each new status: as a tip for the core, and as it is for settlement.
-pub async fn follow(
-    ledger: LedgerClient,
-    tips: watch::Sender<Option<LedgerTip>>,
-    statuses: watch::Sender<Option<LedgerStatus>>,
-) -> Infallible {
+/// Publishes each new status.
+pub async fn follow(ledger: LedgerClient, tips: watch::Sender<Option<LedgerTip>>) -> Infallible {
     let mut seen: Option<LedgerStatus> = None;
     loop {
         let called_at = Instant::now();
@@ -43,7 +39,6 @@ pub async fn follow(
         };
         match &answer {
             Ok(status) => {
-                statuses.send_replace(Some(status.clone()));
                 tips.send_modify(|tip| {
                     let same_head =
                         tip.take().filter(|it| it.status.head.height == status.head.height);

@@ -1,19 +1,20 @@
-//! Orders actions on a replicated log, and turns them into provable batches.
+//! Orders actions on a replicated log, and seals them into batches for the builders.
 //!
 //! ```text
 //! gateways ◄──► session ◄──► core ──► errands ──► log
 //!                            ▲ │ ▲                 │
 //!                            │ │ └──── machine ◄───┘
 //!                            │ ▼
-//!                          builder ──► witnesses ──► settlement
+//!                          keeper ──► batch files ──► builders
 //! ```
 //!
 //! Every decision is made in `core`, which has no lock, thread, clock or I/O. The other modules are
 //! shells that feed it, and that do whatever can be done on many cores at once. Every replica runs
-//! the core and the builder, so any of them can take over or serve a witness.
+//! the core and the keeper, so any of them can take over or feed a builder.
 
 mod archive;
-mod builder;
+mod batch_files;
+mod builders;
 mod config;
 mod core;
 mod driver;
@@ -21,6 +22,7 @@ mod guide;
 mod history;
 mod holders;
 mod io_requests;
+mod keeper;
 mod ledger_tip;
 mod log;
 mod machine;
@@ -38,19 +40,20 @@ mod shortener;
 mod start;
 #[cfg(test)]
 mod testing;
-mod witnesses;
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
+pub use veil_builder::Cache;
 use veil_monitor::Monitor;
 use veil_node::Custody;
 use veil_settlement::ProofCheck;
 
-pub use crate::config::{Cache, Config, Reserves};
+pub use crate::config::{Config, Reserves};
 use crate::service::Service;
-use crate::start::{Started, start};
+use crate::start::{Started, start, start_builder};
 
 /// Why a replica cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +70,9 @@ pub enum Error {
     /// The log or the state machine has failed.
     #[error(transparent)]
     Replication(#[from] veil_replication::Error),
+    /// The builder inside cannot start.
+    #[error(transparent)]
+    Builder(#[from] veil_builder::Error),
     /// The data directory cannot be used.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -89,19 +95,24 @@ pub async fn run_with(
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
     let mut custody = Custody::new(&config.identity, &config.ledgers)?;
-    let Some(started) =
-        shutdown.run_until_cancelled(start(&config, &mut custody, verifier, &stop)).await
-    else {
-        return Ok(());
-    };
-    let Started { node, driver, mut shells } = started?;
+    let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
+    let starting = start(&config, genesis.clone(), &mut custody);
+    let Some(started) = shutdown.run_until_cancelled(starting).await else { return Ok(()) };
+    let Started { node, files, driver, mut shells } = started?;
+    let (builder, building) =
+        start_builder(&config, genesis, &mut custody, verifier, &stop)?.unzip();
     node.replica.report_to(&monitor);
     metrics::report_to(&monitor, node.clone());
     monitor.watch_disks([config.data_dir.clone(), config.replication.data_dir.clone()]);
     monitor.watch_disks(config.cache.dir.clone());
 
     let routes = custody.serve(Service::routes(node.clone()), &stop);
-    let routes = node.pipeline.add_routes(node.replica.add_routes(routes));
+    let mut routes =
+        builders::add_routes(node.replica.add_routes(routes), node.builders.clone(), files);
+    if let Some(builder) = &builder {
+        builder.report_to(&monitor);
+        routes = builder.add_routes(routes);
+    }
     let working = async {
         let ended = tokio::select! {
             failure = node.replica.failed() => Err(failure.into()),
@@ -120,5 +131,6 @@ pub async fn run_with(
         served
     };
     let (worked, served) = tokio::join!(working, serving);
-    worked.and(served.map_err(Error::Rpc))
+    let built = futures::future::OptionFuture::from(building).await.map_or(Ok(()), Result::flatten);
+    worked.and(served.map_err(Error::Rpc)).and(built.map_err(Error::Io))
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_monitor::{Monitor, Samples};
 use veil_protocol::DEADLINE_BLOCKS;
-use veil_settlement::Progress;
 
 use crate::node::Node;
 
@@ -19,10 +18,14 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     });
     monitor.sample(move |samples| {
         report_status(&node.status(), samples);
-        report_settlement(&node.pipeline.status(), samples);
+        samples.gauge("builders", "Builders that could settle now", node.builders.working() as u64);
         // The ledger's own count, which no restart resets and no clock affects.
         if let Some(late) = node.ledger.borrow().as_ref().map(|tip| tip.status.late_batches) {
             samples.counter("late_batches", "Final batches that were included too late", late);
+        }
+        if let Some(blocks) = node.core.summary.borrow().as_ref().and_then(|it| it.deadline_used) {
+            let help = "Of unsettled batches, in block times";
+            samples.seconds("oldest_batch_age_seconds", help, node.block_time * blocks);
         }
         let deadline = node.block_time * DEADLINE_BLOCKS;
         samples.seconds("deadline_seconds", "The time allowed from receipt to inclusion", deadline);
@@ -38,19 +41,4 @@ fn report_status(status: &SequencerStatus, samples: &mut Samples) {
     samples.flag("accepting", "Whether this replica takes trades", status.refusing.is_none());
     let cause = status.refusing.iter().filter(|_| status.leader).map(|it| (it.kind(), 1));
     samples.gauges("refusing", "Why the leader refuses trades, while it does", "reason", cause);
-}
-
-fn report_settlement(progress: &Progress, samples: &mut Samples) {
-    let Progress { provers, proving, out_of_order, oldest_age, .. } = *progress;
-    samples.seconds("oldest_batch_age_seconds", "Of unsettled batches, in block times", oldest_age);
-    samples.gauge("pool_slots", "Batches that the provers can work on at once", provers as u64);
-    let trusted = progress.trusted_provers as u64;
-    samples.gauge("pool_trusted_slots", "The slots that admission counts on", trusted);
-    samples.gauge("unbuilt_batches", "Batches waiting for the builder", progress.unbuilt as u64);
-    samples.seconds("full_build_seconds", "Time to build a full batch", progress.full_build());
-    samples.gauge("pool_proving", "Batches being proven", proving as u64);
-    samples.seconds("full_proof_seconds", "Time to prove a full batch", progress.full_proof());
-    samples.gauge("pool_aggregating", "Groups being aggregated", progress.aggregating as u64);
-    samples.seconds("full_group_seconds", "Time to aggregate a full group", progress.full_group());
-    samples.counter("proofs_out_of_order", "Proofs that overtook an earlier one", out_of_order);
 }

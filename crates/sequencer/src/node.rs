@@ -1,5 +1,6 @@
 //! The parts of a running replica that its services share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -8,11 +9,10 @@ use veil_host::Workers;
 use veil_monitor::Counter;
 use veil_protocol::{ChainId, Unavailable};
 use veil_replication::Replica;
-use veil_settlement::Pipeline;
 
 use crate::archive::Archive;
+use crate::builders::Builders;
 use crate::driver::CoreHandle;
-use crate::guide::LeafRequests;
 use crate::history::History;
 use crate::io_requests::unix_time;
 use crate::ledger_tip::LedgerTip;
@@ -26,10 +26,9 @@ pub struct Node {
     pub block_time: Duration,
     pub core: CoreHandle,
     pub replica: Replica<()>,
-    pub pipeline: Pipeline,
+    pub builders: Arc<Builders>,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
-    pub leaf_requests: LeafRequests,
     pub second_check: SecondCheck,
     pub workers: Workers,
     pub receipt_signer: ReceiptSigner,
@@ -40,7 +39,10 @@ pub struct Node {
 
 impl Node {
     pub fn status(&self) -> SequencerStatus {
-        let (replication, progress) = (self.replica.status(), self.pipeline.status());
+        let replication = self.replica.status();
+        let (included, finalized) = self.ledger.borrow().as_ref().map_or((0, 0), |tip| {
+            (tip.status.head.rollup.batches, tip.status.finalized.rollup.batches)
+        });
         let summary = self.core.summary.borrow().clone();
         let summary = summary.as_ref();
         let loading = Some(Unavailable::NoQuorum.retry_after(LOADING_WAIT));
@@ -50,9 +52,9 @@ impl Node {
             refusing: summary.map_or(loading, |it| it.refusing.clone()),
             batches: BatchCounts {
                 sealed: summary.map_or(0, |it| it.sealed_batches),
-                proven: progress.proven,
-                included: progress.included,
-                finalized: progress.finalized,
+                proven: self.builders.outlook().map_or(0, |it| it.proven).max(included),
+                included,
+                finalized,
             },
             nullifiers: summary.map_or(0, |it| it.nullifiers),
             height: summary.map_or(0, |it| it.height),

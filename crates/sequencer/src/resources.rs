@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use veil_disk::{Memory, free_disk_bytes};
+use veil_protocol::BATCH_ACTIONS_MAX;
 
 use crate::Reserves;
 use crate::core::Summary;
@@ -16,15 +17,15 @@ use crate::history::History;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Several times what can be accepted between two checks.
 const NULLIFIER_ROOM_MIN: u64 = 1 << 20;
-/// The memory of a full batch that is not built yet, with its nullifiers in the ordering state.
-const UNBUILT_BATCH_BYTES: u64 = 3_400_000;
-/// The disk that an action's part of a witness may take.
-const WITNESS_BYTES_PER_ACTION: u64 = 4096;
+/// The memory of a full batch that is not stored yet, with its nullifiers in the ordering state.
+const UNSTORED_BATCH_BYTES: u64 = 3_400_000;
+/// The disk that an action's part of a batch's file may take.
+const STORED_BYTES_PER_ACTION: u64 = 1024;
 
-/// How many full batches may wait for the builder: as many as fit in an eighth of the memory.
-pub fn unbuilt_batches_max() -> usize {
+/// How many full batches may wait for the keeper: as many as fit in an eighth of the memory.
+pub fn unstored_batches_max() -> usize {
     let budget = Memory::now().map_or(0, |memory| memory.total_bytes / 8);
-    (budget / UNBUILT_BATCH_BYTES).max(64) as usize
+    (budget / UNSTORED_BATCH_BYTES).max(64) as usize
 }
 
 #[derive(Clone)]
@@ -40,17 +41,21 @@ pub struct Resources {
 impl Resources {
     /// Which reserve has been eaten into, if any. It asks the disks.
     pub fn shortage(&self) -> Option<&'static str> {
-        // What has been promised but not built has yet to take its room.
-        let unbuilt = self.summary.borrow().as_ref().map_or(0, |it| it.unbuilt_actions as u64);
+        // What has been promised but not stored has yet to take its room.
+        let unstored = self
+            .summary
+            .borrow()
+            .as_ref()
+            .map_or(0, |it| ((it.unstored_batches + 1) * BATCH_ACTIONS_MAX) as u64);
         let history = self.history.borrow().clone();
         // A disk that cannot even be measured is not one to promise anything on.
         let free = self.dirs.iter().map(|dir| free_disk_bytes(dir).unwrap_or(0)).min().unwrap_or(0);
         let nullifier_room = history.map_or(u64::MAX, |history| history.room().unwrap_or(0));
-        if free.saturating_sub(unbuilt * WITNESS_BYTES_PER_ACTION) >> 20 < self.reserves.disk_mib {
+        if free.saturating_sub(unstored * STORED_BYTES_PER_ACTION) >> 20 < self.reserves.disk_mib {
             Some("disk")
         } else if Memory::available() >> 20 < self.reserves.memory_mib {
             Some("memory")
-        } else if nullifier_room < NULLIFIER_ROOM_MIN + 2 * unbuilt {
+        } else if nullifier_room < NULLIFIER_ROOM_MIN + 2 * unstored {
             Some("room for nullifiers")
         } else if !(self.has_keys)() {
             Some(

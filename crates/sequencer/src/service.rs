@@ -9,11 +9,13 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
+use veil_api::building::{BuilderStub, proto as building};
 use veil_api::gateway::Spend;
 use veil_api::gateway::proto::{
     AreLiveReply, GuideReply, GuideRequest, LookupReply, LookupRequest, SequencerStatusReply,
     SequencerStatusRequest,
 };
+use veil_api::overview::Overview;
 use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
@@ -177,8 +179,7 @@ impl Sequencer for Service {
         request: Request<GuideRequest>,
     ) -> Result<Response<GuideReply>, Status> {
         require_role(&request, CALLERS)?;
-        let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
-        Ok(Response::new(GuideReply::new(&self.node.leaves(nullifiers, batches).await?)))
+        self.node.leaves(request.get_ref()).await.map(Response::new)
     }
 
     async fn status(
@@ -194,7 +195,11 @@ impl Sequencer for Service {
         request: Request<OverviewRequest>,
     ) -> Result<Response<OverviewReply>, Status> {
         require_role(&request, CALLERS)?;
-        Ok(Response::new(OverviewReply { overview: self.node.pipeline.overview().encode().into() }))
+        let ask = async |mut builder: BuilderStub| builder.get_overview(building::Nothing {}).await;
+        // With no builder, the status says so.
+        let overview = self.node.builders.ask(ask).await.map(|reply| reply.overview);
+        let overview = overview.unwrap_or_else(|_| Overview::default().encode().into());
+        Ok(Response::new(OverviewReply { overview }))
     }
 }
 

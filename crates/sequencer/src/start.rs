@@ -9,66 +9,77 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
+use veil_builder::{Builder, Building, Placement};
 use veil_disk::durable;
 use veil_host::Workers;
 use veil_node::{Custody, KeyKind, SigningKeys};
-use veil_protocol::{Charter, PublicKey, SigningKey};
+use veil_protocol::{Charter, Genesis, PublicKey, SigningKey};
 use veil_replication::Replica;
-use veil_settlement::{Pipeline, ProofCheck, Setup};
+use veil_settlement::ProofCheck;
 
 use crate::archive::Archive;
+use crate::batch_files::BatchFiles;
+use crate::builders::Builders;
 use crate::driver::Driver;
-use crate::guide::LeafRequests;
-use crate::io_requests::{self, Senses, Settle};
+use crate::io_requests::{self, Senses};
 use crate::log::Codec;
 use crate::machine::Machine;
 use crate::node::Node;
 use crate::parcel_cache::ParcelCache;
 use crate::receipt_signer::ReceiptSigner;
-use crate::resources::{Resources, unbuilt_batches_max};
+use crate::resources::{Resources, unstored_batches_max};
 use crate::second_check::SecondCheck;
-use crate::witnesses::Witnesses;
 use crate::{Config, Error, ledger_tip};
 
 /// A replica whose state is loaded.
 pub struct Started {
     pub node: Arc<Node>,
+    pub files: Arc<BatchFiles>,
     /// Ends if the core fails.
     pub driver: veil_host::Thread<io::Result<()>>,
     /// They end only by a crash, or when this is dropped.
     pub shells: JoinSet<Infallible>,
 }
 
-pub async fn start(
+/// The builder inside this sequencer and its thread, if it is to have one.
+pub fn start_builder(
     config: &Config,
+    genesis: Arc<Genesis>,
     custody: &mut Custody,
     verifier: ProofCheck,
     stop: &CancellationToken,
+) -> Result<Option<(Builder, Building)>, Error> {
+    let Some(operator_key) = &config.operator_key else { return Ok(None) };
+    let setup = veil_builder::Setup {
+        genesis,
+        identity: &config.identity,
+        operator_key,
+        ledgers: &config.ledgers,
+        sequencers: &config.replication.members,
+        placement: Placement::Inside(config.replication.member),
+        trees: config.builder_location(),
+        verifier,
+    };
+    Ok(Some(Builder::start(setup, custody, stop)?))
+}
+
+pub async fn start(
+    config: &Config,
+    genesis: Arc<Genesis>,
+    custody: &mut Custody,
 ) -> Result<Started, Error> {
-    let genesis = Arc::new(veil_api::read_genesis(&config.genesis)?);
     let (genesis_rules, block_time) = (genesis.rules(), genesis.block_time());
     let codec = Codec { key: custody.data_key(&config.data_key)?, genesis_rules };
     let receipt_keys = custody.signing_keys(KeyKind::Receipt, &config.receipt_key)?;
     let first_key = key_of_genesis(&receipt_keys, &genesis.receipt_key, &config.receipt_key)?;
-    let operator_keys = custody.signing_keys(KeyKind::Operator, &config.operator_key)?;
-    key_of_genesis(&operator_keys, &genesis.operator, &config.operator_key)?;
     let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
     let mut shells = JoinSet::new();
 
-    let ((tips, tip), (observed, statuses)) = (watch::channel(None), watch::channel(None));
-    shells.spawn(ledger_tip::follow(ledger.clone(), tips, observed));
-    let witnesses = Arc::new(Witnesses::new(config.data_dir.join("witnesses"), codec.key.clone()));
-    let (leads, leading) = watch::channel(false);
-    let setup = Setup {
-        genesis: genesis.clone(),
-        operator_keys: operator_keys.clone(),
-        ledger: ledger.clone(),
-        witnesses: witnesses.clone(),
-        leading,
-        statuses,
-        verifier,
-    };
-    let pipeline = Pipeline::start(setup, stop.clone())?;
+    let (tips, tip) = watch::channel(None);
+    shells.spawn(ledger_tip::follow(ledger.clone(), tips));
+    let files = Arc::new(BatchFiles::new(config.data_dir.join("batches"), codec.key.clone()));
+    // Up to release 0.3.0, this folder had copies of a snapshot's witnesses.
+    let _ = std::fs::remove_dir_all(config.data_dir.join("witnesses"));
 
     let (driver, core, to_run) = Driver::new();
     let driver = veil_host::thread("core", driver.run())?;
@@ -81,19 +92,16 @@ pub async fn start(
         ledger: tip.clone(),
         summary: core.summary.clone(),
     };
-    let leaf_requests = LeafRequests::default();
     let machine = Machine {
         genesis,
         codec: codec.clone(),
         nullifiers: config.nullifier_location(),
-        witnesses,
+        files: files.clone(),
         parcel_cache: parcel_cache.clone(),
         core: core.clone(),
-        audience: Arc::new(Settle { pipeline: pipeline.clone(), core: core.clone() }),
-        unbuilt_batches_max: unbuilt_batches_max(),
+        unstored_batches_max: unstored_batches_max(),
         history: loaded,
-        leaf_requests: leaf_requests.clone(),
-        builder: None,
+        keeper: None,
     };
     durable::create_dir(&machine.nullifiers.dir)?;
     let group = format!("chain {}", genesis_rules.chain);
@@ -105,16 +113,18 @@ pub async fn start(
         reserves: config.reserves,
         summary: core.summary.clone(),
         history: history.clone(),
-        has_keys: keys_check(receipt_signer.clone(), operator_keys),
+        has_keys: keys_check(receipt_signer.clone()),
     };
     let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
     let member = replica.clone();
     shells.spawn(resources.watch(move |is_fit| member.set_fit_to_lead(is_fit), refuse));
-    let (leadership, outlook) = (replica.leadership(), pipeline.outlooks());
-    shells.spawn(
-        Senses { leadership, ledger: tip.clone(), outlook, short_of_room }
-            .tick(core.clone(), leads),
-    );
+    let own_url = &config.replication.members[config.replication.member];
+    let own_builder = config.operator_key.as_ref().map(|_| own_url);
+    let builders = Arc::new(Builders::new(config.identity.clone(), own_builder)?);
+    let (leadership, ledger_tip) = (replica.leadership(), tip.clone());
+    let senses =
+        Senses { leadership, ledger: ledger_tip, builders: builders.clone(), short_of_room };
+    shells.spawn(senses.tick(core.clone()));
     shells.spawn(io_requests::run(to_run, core.clone(), codec, replica.clone(), ledger.clone()));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
 
@@ -122,20 +132,19 @@ pub async fn start(
     let node = Node {
         second_check: SecondCheck::start(parcel_cache, &replica, own, &config.identity)?,
         chain: genesis_rules.chain,
-        archive: Archive::new(ledger),
+        archive: Archive::new(files.clone(), ledger),
         bad_parcels: Default::default(),
         block_time,
         core,
         replica,
-        pipeline,
+        builders,
         ledger: tip,
         history,
-        leaf_requests,
         workers,
         receipt_signer,
     };
     tracing::info!(listen = %config.listen, "sequencer started");
-    Ok(Started { node: Arc::new(node), driver, shells })
+    Ok(Started { node: Arc::new(node), files, driver, shells })
 }
 
 /// A key file keeps its first key for ever, so that tells which chain it is for.
@@ -147,16 +156,6 @@ fn key_of_genesis(
     keys.get(named).ok_or_else(|| Error::WrongKey(path.into()))
 }
 
-fn keys_check(
-    receipt_signer: ReceiptSigner,
-    operator_keys: SigningKeys,
-) -> Arc<dyn Fn() -> bool + Send + Sync> {
-    Arc::new(move || {
-        let charter = receipt_signer.charter();
-        receipt_signer
-            .keys
-            .get(&charter.receipt_key)
-            .and(operator_keys.get(&charter.operator))
-            .is_some()
-    })
+fn keys_check(signer: ReceiptSigner) -> Arc<dyn Fn() -> bool + Send + Sync> {
+    Arc::new(move || signer.keys.get(&signer.charter().receipt_key).is_some())
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use veil_api::building::SealedBatch;
 use veil_api::sequencer::proto;
 use veil_protocol::{Action, Aged, Genesis, Height, InboxEntry, Refusal, Rules, Statement};
 use veil_sample::{Held, Owner, genesis};
@@ -20,6 +21,8 @@ pub struct Bench {
     pub genesis: Arc<Genesis>,
     pub owner: Owner,
     pub history: History,
+    /// Those that have been built.
+    pub sealed: Vec<SealedBatch>,
     trees: Trees,
     pub dir: TempDir,
 }
@@ -43,12 +46,19 @@ impl Bench {
         let trees = Trees::at_genesis(&Location::new(dir.path().join("set")), &genesis).unwrap();
         let history = History::new(trees.nullifiers().reader(), AGED.count);
         let ordering = Self::empty_book(&genesis, &history);
-        Self { ordering, owner: Owner::new(genesis.rules(), 1), genesis, history, trees, dir }
+        Self {
+            ordering,
+            owner: Owner::new(genesis.rules(), 1),
+            genesis,
+            history,
+            sealed: Vec::new(),
+            trees,
+            dir,
+        }
     }
 
     pub fn empty_book(genesis: &Genesis, history: &History) -> OrderingState {
-        OrderingState::new(State::at_genesis(genesis), history.clone(), std::iter::empty(), &[])
-            .unwrap()
+        OrderingState::new(State::at_genesis(genesis), history.clone(), &[]).unwrap()
     }
 
     pub fn apply(&mut self, command: Command) -> Vec<Verdict> {
@@ -120,7 +130,9 @@ impl Bench {
             let witness = self.trees.build(draft.height, draft.inbox.clone(), actions).unwrap();
             let statement = Arc::new(witness.statement);
             self.history.grow_to(statement.next.nullifiers);
-            self.ordering.mark_built(statement.clone(), now);
+            self.ordering.mark_stored(now);
+            assert_eq!(draft.effects.nullifiers, statement.inserted);
+            self.sealed.push(draft.sealed(rules));
             built.push(statement);
         }
         self.ordering.tidy(now + Duration::from_secs(60));

@@ -9,12 +9,13 @@ use crate::speed::{FULL_BATCH_ROWS, Work};
 
 /// A group that is ready gets into the next block. After this many, posting has failed.
 const POSTING_PATIENCE_BLOCKS: u32 = 5;
+/// Fee tokens must cover this many more batches than are sealed, so that refusals start in time.
+const SPARE_BATCHES: u64 = 32;
 
 /// Decides on new actions. Once a backlog has shut it, it stays shut until there is room for a
 /// stretch of them: actions come in chains, and one refusal dooms all that is in flight behind it.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Gate {
-    unbuilt_max: usize,
     shut_at: Option<Instant>,
 }
 
@@ -28,27 +29,28 @@ struct Queue {
 }
 
 impl Gate {
-    /// At most `unbuilt_max` actions may wait for the builder.
-    pub fn new(unbuilt_max: usize) -> Self {
-        Self { unbuilt_max, shut_at: None }
-    }
-
     /// How many more actions may be admitted, at least one, after `unbuilt` that are admitted but in
     /// no built batch. The caller judges whether the ledger has stalled.
-    pub fn room(&mut self, outlook: &Outlook, unbuilt: usize) -> Result<usize, Refusal> {
-        let posting = check_health(outlook)?;
-        let room = self.least_room(outlook, &posting, unbuilt);
-        self.shut_at = room.is_err().then(|| self.shut_at.unwrap_or(outlook.at));
+    pub fn room(
+        &mut self,
+        now: Instant,
+        outlook: &Outlook,
+        unbuilt: usize,
+    ) -> Result<usize, Refusal> {
+        let posting = check_health(outlook, unbuilt)?;
+        let shut_for = self.shut_at.map(|since| now - since);
+        let room = Self::least_room(outlook, &posting, unbuilt, shut_for);
+        self.shut_at = room.is_err().then(|| self.shut_at.unwrap_or(now));
         room
     }
 
     fn least_room(
-        &self,
         outlook: &Outlook,
         posting: &Posting,
         unbuilt: usize,
+        shut_for: Option<Duration>,
     ) -> Result<usize, Refusal> {
-        let Outlook { pool, build_pace, block_time, .. } = outlook;
+        let Outlook { pool, build_pace, .. } = outlook;
         let share_of_group = pool.group_pace.time_for(Work::of_rows(FULL_BATCH_ROWS));
         let queues = [
             Queue {
@@ -68,15 +70,17 @@ impl Gate {
                 cause: Unavailable::Overloaded,
             },
         ];
-        let mut room = self.unbuilt_max.saturating_sub(unbuilt);
-        let in_memory = room > if self.shut_at.is_some() { self.unbuilt_max / 16 } else { 0 };
-        for queue in queues {
-            room = room.min(self.room_in(&queue, outlook, unbuilt)?);
-        }
-        in_memory.then_some(room).ok_or(Unavailable::Overloaded.retry_after(*block_time / 4))
+        queues.iter().try_fold(usize::MAX, |room, queue| {
+            Ok(room.min(Self::room_in(queue, outlook, unbuilt, shut_for)?))
+        })
     }
 
-    fn room_in(&self, queue: &Queue, outlook: &Outlook, unbuilt: usize) -> Result<usize, Refusal> {
+    fn room_in(
+        queue: &Queue,
+        outlook: &Outlook,
+        unbuilt: usize,
+        shut_for: Option<Duration>,
+    ) -> Result<usize, Refusal> {
         let (block, allowed, pace) = (outlook.block_time, outlook.allowed(), outlook.pool.pace);
         let full_proof = pace.time_for(Work::FULL);
         let wait_behind = |batches: u32| queue.backlog + queue.per_batch.saturating_mul(batches);
@@ -91,8 +95,8 @@ impl Gate {
         let reopen_at = allowed.saturating_sub(full_proof + block / 2).max(allowed / 2);
         let wait = wait_behind((unbuilt / BATCH_ACTIONS_MAX) as u32);
         // A long queue's wait jumps with each new estimate of its pace, so a dip does not count.
-        let stays_shut = self.shut_at.is_some_and(|since| {
-            wait > reopen_at || (wait > reopen_at / 2 && outlook.at < since + block / 3)
+        let stays_shut = shut_for.is_some_and(|shut_for| {
+            wait > reopen_at || (wait > reopen_at / 2 && shut_for < block / 3)
         });
         if room == 0 || stays_shut {
             return Err(queue.cause.retry_after(wait.saturating_sub(reopen_at).max(block / 4)));
@@ -101,12 +105,13 @@ impl Gate {
     }
 }
 
-fn check_health(outlook: &Outlook) -> Result<Posting, Refusal> {
+fn check_health(outlook: &Outlook, unbuilt: usize) -> Result<Posting, Refusal> {
+    let to_pay_for = (unbuilt / BATCH_ACTIONS_MAX) as u64 + SPARE_BATCHES;
     let block = outlook.block_time;
     let cause = match outlook.posting {
         None => Unavailable::LedgerStalled,
         Some(posting) if posting.winding_down => Unavailable::WindingDown,
-        Some(posting) if !posting.funded => Unavailable::NoFundsForPosts,
+        Some(posting) if posting.funded_batches < to_pay_for => Unavailable::NoFundsForPosts,
         Some(_) if outlook.pool.trusted_slots == 0 => Unavailable::NoProvers,
         Some(posting) if posting.next_waited > block * POSTING_PATIENCE_BLOCKS => {
             Unavailable::PostingBacklog

@@ -14,6 +14,7 @@ pub struct Built {
     pub id: JobId,
     pub height: Height,
     pub actions: usize,
+    pub long_legs: usize,
     pub work: Work,
     /// What it takes of its group's proof.
     pub rows: usize,
@@ -22,7 +23,7 @@ pub struct Built {
 #[derive(Debug)]
 pub struct Unsettled {
     pub built: Built,
-    pub sealed_at: Instant,
+    pub built_at: Instant,
     pub proven: bool,
 }
 

@@ -1,10 +1,11 @@
 //! Who works on what, and the pool's capacity.
 //!
-//! Every replica runs this on the provers' own reports, so a new leader starts with the full picture.
+//! Every builder runs this on the provers' own reports, so a new leader starts with the full picture.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use veil_api::proving::{JobId, Task};
 
 use crate::jobs::Jobs;
@@ -26,7 +27,7 @@ pub struct Report {
 }
 
 /// The state of the pool, for admission and for operators.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Pool {
     /// The slots of the workers that answer.
     pub slots: usize,

@@ -1,9 +1,10 @@
 //! Takes sealed batches to finality, and admits only what can get there in time.
 //!
-//! Every sequencer replica runs a [`Pipeline`]. All of them hear from the provers and keep verified
-//! proofs of batches; the leader also grants leases, forms groups and posts. Nothing here is stored:
-//! after a restart the sequencer hands its batches over again, the provers their proofs, and the
-//! ledger says what is next. `docs/settlement.md` has the rules.
+//! Every builder runs a [`Pipeline`]. All of them hear from the provers and keep verified proofs of
+//! batches; the one that leads also grants leases, forms groups and posts. Nothing here is stored:
+//! after a restart the batches are built again, the provers hand their proofs over again, and the
+//! ledger says what is next. The sequencers admit by a [`Gate`], from that builder's [`Outlook`].
+//! `docs/settlement.md` has the rules.
 //!
 //! The decisions are made in modules with no clock or I/O. `pipeline`, `service` and `poster` feed them.
 
@@ -28,7 +29,6 @@ mod shared;
 mod simulation;
 mod speed;
 mod tracker;
-mod voucher;
 mod workers;
 
 pub use admission::Gate;
@@ -36,4 +36,4 @@ pub use checks::ProofCheck;
 pub use outlook::{OPEN_BLOCKS_MAX, Outlook};
 pub use overview::Progress;
 pub use pipeline::Pipeline;
-pub use shared::{Setup, WitnessSource};
+pub use shared::Setup;

@@ -1,7 +1,8 @@
 //! What settlement expects of the batches that are still to come.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use veil_protocol::{DEADLINE_BLOCKS, Height};
 
 use crate::dispatch::Pool;
@@ -15,11 +16,13 @@ const FIXED_BLOCKS: u32 = 5;
 /// No batch stays open for longer than this many block times.
 pub const OPEN_BLOCKS_MAX: Height = 12;
 
-/// All that admitting and sealing depend on. It is worked out a few times a second, so each decision
-/// is cheap.
-#[derive(Debug, Clone, Copy)]
+/// All that admitting and sealing depend on. A builder works it out and tells the sequencers a few
+/// times a second, so each decision is cheap.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Outlook {
-    pub(crate) at: Instant,
+    /// The batches that it counts. Whoever admits must add the later ones.
+    pub built: u64,
+    pub proven: u64,
     pub(crate) block_time: Duration,
     /// The blocks for which an inbox entry may wait before the rollup freezes.
     pub(crate) exit_delay: Height,
@@ -32,11 +35,13 @@ pub struct Outlook {
 }
 
 /// What the ledger's last status and the unsettled batches say about posting.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Posting {
+    /// Of the ledger's head.
+    pub height: Height,
     pub winding_down: bool,
-    /// Whether the operator can pay for every sealed batch, and for some more.
-    pub funded: bool,
+    /// The full batches that the operator can pay for, after the built ones.
+    pub funded_batches: u64,
     /// The time that the ledger needs to take in the built batches.
     pub backlog: Duration,
     /// The same for one full batch.
@@ -49,17 +54,36 @@ pub struct Posting {
 
 impl Outlook {
     /// With a healthy ledger, nothing to prove, and `slots` that take half a block for a full batch.
-    pub fn at_rest(now: Instant, block_time: Duration, slots: usize) -> Self {
+    pub fn at_rest(block_time: Duration, slots: usize) -> Self {
         let pace = Pace::of(Work::FULL, block_time / 2);
         Self {
-            at: now,
+            built: 0,
+            proven: 0,
             block_time,
             exit_delay: Height::MAX,
             build_pace: Pace::default(),
             pool: Pool { slots, trusted_slots: slots, pace, ..Pool::default() },
             aggregating: Duration::ZERO,
-            posting: Some(Posting { funded: true, ..Posting::default() }),
+            posting: Some(Posting { funded_batches: u64::MAX, ..Posting::default() }),
         }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_allocvec(self).expect("writing to memory cannot fail")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    /// The ledger's height as its builder knows it, or 0 if the ledger has not answered.
+    pub fn ledger_height(&self) -> Height {
+        self.posting.map_or(0, |posting| posting.height)
+    }
+
+    /// The slots of the provers that its builder hears from.
+    pub fn slots(&self) -> usize {
+        self.pool.slots
     }
 
     /// How long a batch of `actions` stays open, from when it first holds anything.

@@ -14,7 +14,7 @@ use crate::tracker::{LedgerView, Tracker};
 /// Counts of batches from genesis, and the state of the prover pool.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Progress {
-    pub sealed: u64,
+    pub built: u64,
     pub proven: u64,
     pub included: u64,
     pub finalized: u64,
@@ -22,13 +22,11 @@ pub struct Progress {
     pub provers: usize,
     /// The part of that which admission counts on.
     pub trusted_provers: usize,
-    /// Sealed batches whose trees are not built yet.
-    pub unbuilt: usize,
     /// Batches being proven now.
     pub proving: usize,
     /// Groups being aggregated now. Only the leader knows of any.
     pub aggregating: usize,
-    /// Proofs that arrived before an earlier batch's, since this replica started.
+    /// Proofs that arrived before an earlier batch's, since this builder started.
     pub out_of_order: u64,
     /// The blocks that the oldest batch not yet included has used of its deadline, as time.
     pub oldest_age: Duration,
@@ -43,13 +41,12 @@ impl Progress {
         let (dispatcher, pool) = (&tracker.dispatcher, tracker.dispatcher.pool(now, included));
         let held = |jobs: &Jobs| jobs.from(included).filter(|job| !job.leases.is_empty()).count();
         Self {
-            sealed: tracker.batches.last_key_value().map_or(0, |(last, _)| last + 1).max(included),
+            built: tracker.building.built,
             proven: included + tracker.waiting().filter(|batch| batch.proven).count() as u64,
             included,
             finalized,
             provers: pool.slots,
             trusted_provers: pool.trusted_slots,
-            unbuilt: tracker.building.waiting(0).count(),
             proving: held(&dispatcher.batches),
             aggregating: held(&dispatcher.groups),
             out_of_order: tracker.out_of_order,
@@ -110,7 +107,7 @@ pub(crate) fn overview(tracker: &mut Tracker, now: Instant) -> Overview {
             stage,
             actions,
             deadline,
-            age_ms: millis(now - batch.sealed_at),
+            age_ms: millis(now - batch.built_at),
             jobs,
         }
     };

@@ -1,4 +1,4 @@
-//! The statements and proofs of the batches that are not final.
+//! The witnesses, statements and proofs of the batches that are not final.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,9 +8,11 @@ use veil_api::proving::JobId;
 use veil_proof::GroupProof;
 use veil_protocol::Statement;
 
-/// All of it is kept until it is final, because a reorg can call for a new group of any batches.
+/// Statements and proofs are kept until they are final, as a reorg can call for any new group.
 #[derive(Default)]
 pub struct PendingProofs {
+    /// Encoded, and kept only while a prover may ask for them.
+    pub witnesses: BTreeMap<u64, Bytes>,
     pub statements: BTreeMap<u64, Arc<Statement>>,
     pub proofs: BTreeMap<u64, Bytes>,
     pub groups: BTreeMap<JobId, Arc<GroupProof>>,
@@ -28,6 +30,7 @@ impl PendingProofs {
     /// Takes off the first `batches`, which are final. That can be 300 MB, so drop it under no lock.
     pub fn take_final(&mut self, batches: u64) -> Self {
         Self {
+            witnesses: self.witnesses.extract_if(..batches, |_, _| true).collect(),
             statements: self.statements.extract_if(..batches, |_, _| true).collect(),
             proofs: self.proofs.extract_if(..batches, |_, _| true).collect(),
             groups: self.groups.extract_if(.., |id, _| id.first < batches).collect(),

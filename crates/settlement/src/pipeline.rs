@@ -1,18 +1,18 @@
-//! The running pipeline, as the sequencer sees it.
+//! The running pipeline, as the builder sees it.
 
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_api::ledger::LedgerStatus;
 use veil_api::overview::Overview;
 use veil_api::proving::JobId;
 use veil_api::proving::proto::proving_server::ProvingServer;
-use veil_protocol::Statement;
+use veil_protocol::{Encoded, Witness};
 
 use crate::batches::Built;
 use crate::outlook::Outlook;
@@ -25,64 +25,80 @@ use crate::speed::Work;
 use crate::tracker::{LedgerView, Tracker};
 use crate::workers::Workers;
 
-const OUTLOOK_INTERVAL: Duration = Duration::from_millis(50);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 
-/// One replica's view of proving and posting. Clones share it.
+/// One builder's view of proving and posting. Clones share it.
 #[derive(Clone)]
 pub struct Pipeline {
     shared: Arc<Shared>,
-    outlooks: watch::Sender<Outlook>,
 }
 
 impl Pipeline {
     /// Starts tracking batches and, while leading, posting them to the ledger.
     pub fn start(setup: Setup, shutdown: CancellationToken) -> io::Result<Self> {
         let (now, genesis) = (Instant::now(), &setup.genesis);
-        let mut tracker = Tracker::new(now, genesis.block_time(), genesis.ledger.exit_delay);
-        let outlooks = watch::Sender::new(tracker.outlook(now));
+        let tracker = Tracker::new(now, genesis.block_time(), genesis.ledger.exit_delay);
         let state = Mutex::new(State { tracker, pending_proofs: PendingProofs::default() });
-        let (reads, checks) = (Workers::start("job-reads")?, Workers::start("proof-checks")?);
-        let shared = Arc::new(Shared { setup, state, news: Notify::new(), reads, checks });
-        let pipeline = Self { shared, outlooks };
+        let (encoders, checks) = (Workers::start("encoders")?, Workers::start("proof-checks")?);
+        let shared = Arc::new(Shared { setup, state, news: Notify::new(), encoders, checks });
+        let pipeline = Self { shared };
         let running = pipeline.clone();
         tokio::spawn(shutdown.run_until_cancelled_owned(async move {
-            tokio::join!(running.observe(), running.keep_outlook(), poster::run(&running.shared))
+            tokio::join!(running.observe(), running.refresh(), poster::run(&running.shared))
         }));
         Ok(pipeline)
     }
 
-    /// Takes note of a sealed batch whose trees are yet to be built.
-    pub fn batch_sealed(&self, number: u64, actions: usize, inbox_entries: usize) {
-        self.shared.state.lock().tracker.batch_sealed(
-            Instant::now(),
-            number,
-            actions,
-            inbox_entries,
-        );
+    /// Forgets every batch. Call it whenever the trees are opened, with the count of batches in them.
+    pub fn resume(&self, batches: u64) {
+        let _dropped_under_no_lock = {
+            let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
+            tracker.resume(batches);
+            std::mem::take(pending_proofs)
+        };
     }
 
-    /// Takes a built batch. Call it in order, and again after a restart for batches not yet final.
-    /// It blocks for a few milliseconds.
-    pub fn batch_built(&self, statement: Arc<Statement>) {
-        let batch = &statement.batch;
-        let built = self.shared.reads.wait_for(|| Built {
-            id: JobId::of_batch(batch.number, statement.digest()),
-            height: batch.height,
-            actions: batch.actions.len(),
-            work: Work::of(batch.actions.len(), statement.inbox.len()),
-            rows: (self.shared.setup.verifier.rows)(&statement),
+    /// Takes note that the builder has begun to fetch batch `number`, which is sealed.
+    pub fn batch_started(&self, number: u64) {
+        self.shared.state.lock().tracker.building.start(Instant::now(), number);
+    }
+
+    /// Takes the next batch. It blocks for a few milliseconds.
+    pub fn batch_built(&self, witness: Witness) {
+        let (statement, number) = (&witness.statement, witness.statement.batch.number);
+        let (built, encoded) = self.shared.encoders.wait_for(|| {
+            let built = Built {
+                id: JobId::of_batch(number, statement.digest()),
+                height: statement.batch.height,
+                actions: statement.batch.actions.len(),
+                long_legs: statement.batch.long_legs(),
+                work: Work::of(statement.batch.actions.len(), statement.inbox.len()),
+                rows: (self.shared.setup.verifier.rows)(statement),
+            };
+            // With no spare capacity, so that its length is what it takes.
+            (built, witness.encode().into_boxed_slice())
         });
         let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
         if tracker.batch_built(Instant::now(), built) {
-            pending_proofs.statements.insert(batch.number, statement);
+            pending_proofs.witnesses.insert(number, encoded.into());
+            pending_proofs.statements.insert(number, Arc::new(witness.statement));
         }
-        // The caller is about to stop counting these actions as unbuilt.
-        self.outlooks.send_replace(tracker.outlook(Instant::now()));
     }
 
-    /// What admitting and sealing go by. It counts every batch given to [`Self::batch_built`].
-    pub fn outlooks(&self) -> watch::Receiver<Outlook> {
-        self.outlooks.subscribe()
+    /// The memory that the witnesses of unproven batches take.
+    pub fn witness_bytes(&self) -> u64 {
+        let witnesses = &self.shared.state.lock().pending_proofs.witnesses;
+        witnesses.values().map(|witness| witness.len() as u64).sum()
+    }
+
+    /// What admitting and sealing go by.
+    pub fn outlook(&self) -> Outlook {
+        self.shared.state.lock().tracker.outlook(Instant::now())
+    }
+
+    /// Whether this builder grants jobs and posts.
+    pub fn leads(&self) -> bool {
+        self.shared.setup.leads()
     }
 
     pub fn status(&self) -> Progress {
@@ -116,11 +132,10 @@ impl Pipeline {
         }
     }
 
-    async fn keep_outlook(&self) {
+    async fn refresh(&self) {
         loop {
-            tokio::time::sleep(OUTLOOK_INTERVAL).await;
-            let tracker = &mut self.shared.state.lock().tracker;
-            self.outlooks.send_replace(tracker.outlook(Instant::now()));
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+            self.shared.state.lock().tracker.dispatcher.refresh(Instant::now());
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Sends batches' data and groups' proofs to the ledger, while this replica leads.
+//! Sends batches' data and groups' proofs to the ledger, while this builder leads.
 //!
 //! It trusts nothing that it sent. After each block or reorg it asks the ledger about every piece that
 //! is still needed, and sends whatever the ledger does not have.
@@ -26,7 +26,7 @@ pub(crate) async fn run(shared: &Shared) {
     let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None, operator: None };
     loop {
         let status = shared.setup.statuses.borrow().clone();
-        let outcome = match status.filter(|_| *shared.setup.leading.borrow()) {
+        let outcome = match status.filter(|_| shared.setup.leads()) {
             Some(status) => poster.round(&status).await,
             None => Ok(0),
         };
@@ -55,7 +55,7 @@ impl Poster<'_> {
     /// Returns how many posts it sent.
     async fn round(&mut self, status: &LedgerStatus) -> Result<usize, LedgerError> {
         let Setup { ledger, genesis, operator_keys, .. } = &self.shared.setup;
-        // A replica without the key gives up the lead.
+        // A builder without the key soon loses the lead.
         let Some(operator) = &operator_keys.get(&status.operator) else { return Ok(0) };
         if self.operator.replace(status.operator) != Some(status.operator) {
             self.outbox = Outbox::default();
@@ -125,7 +125,7 @@ async fn cut(
     limit: u32,
 ) -> Vec<Transaction> {
     let Some((statements, proof)) = contents(shared, post) else { return Vec::new() };
-    let cutting = shared.reads.clone().run(move || {
+    let cutting = shared.encoders.clone().run(move || {
         let Statement { rules, batch, .. } = &*statements[0];
         let Some(proof) = proof else {
             return Transaction::data_pieces(&operator, &rules.chain, batch, limit);

@@ -9,17 +9,16 @@ use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
 use veil_api::proving::proto::proving_server::Proving;
 use veil_api::proving::{CHUNK_BYTES, JobId, SLOTS_MAX, Task, proto};
-use veil_protocol::SigningKey;
 use veil_rpc::{Role, require_role};
 
 use crate::checks::{Checked, check_batch, check_group};
 use crate::dispatch::Report;
 use crate::provers::Claims;
-use crate::shared::{Setup, Shared, State};
+use crate::shared::{Shared, State};
 
 /// Jobs in one report. It is above the batches that can be unsettled within the deadline.
 const REPORTED_JOBS_MAX: usize = 16_384;
-/// A follower is often a moment behind the leader that granted a job, and is asked first.
+/// A builder is often a moment behind the one that granted a job.
 const CATCH_UP: Duration = Duration::from_millis(250);
 const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
@@ -34,11 +33,6 @@ impl Service {
         Self { shared }
     }
 
-    fn operator_key(&self) -> Option<Arc<SigningKey>> {
-        let Setup { statuses, operator_keys, .. } = &self.shared.setup;
-        operator_keys.get(&statuses.borrow().as_ref()?.operator)
-    }
-
     async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T, Status> {
         let since = Instant::now();
         loop {
@@ -47,17 +41,17 @@ impl Service {
                 Some(found) => return Ok(found),
                 None if since.elapsed() < CATCH_UP => tokio::time::sleep(CATCH_UP_POLL).await,
                 None => {
-                    return Err(Status::not_found("this replica does not have the job's input"));
+                    return Err(Status::not_found("this builder does not have the job's input"));
                 }
             }
         }
     }
 
     async fn witness(&self, job: JobId) -> Result<Chunks, Status> {
-        self.wait_for(|state| state.tracker.knows(&job).then_some(())).await?;
-        let witnesses = self.shared.setup.witnesses.clone();
-        let witness = self.shared.reads.clone().run(move || witnesses.witness(job.first)).await?;
-        Ok(chunks(witness.map_err(|error| Status::unavailable(error.to_string()))?.into()))
+        let witness = self.wait_for(|State { tracker, pending_proofs }| {
+            pending_proofs.witnesses.get(&job.first).filter(|_| tracker.knows(&job)).cloned()
+        });
+        Ok(chunks(witness.await?))
     }
 
     /// Each member is encoded when its turn comes, so a slow reader holds only one.
@@ -68,9 +62,9 @@ impl Service {
                 .zip(pending_proofs.proofs_of(&job))
                 .filter(|_| tracker.knows(&job))
         });
-        let ((statements, proofs), reads) = (members.await?, self.shared.reads.clone());
+        let ((statements, proofs), encoders) = (members.await?, self.shared.encoders.clone());
         let encoded = stream::iter(statements.into_iter().zip(proofs)).then(move |(of, proof)| {
-            reads.clone().run(move || chunks(veil_chain::encode(&(&*of, &proof[..])).into()))
+            encoders.clone().run(move || chunks(veil_chain::encode(&(&*of, &proof[..])).into()))
         });
         Ok(encoded.try_flatten().boxed())
     }
@@ -86,7 +80,7 @@ impl Proving for Service {
     ) -> Result<Response<proto::Instructions>, Status> {
         require_role(&request, &[Role::Prover])?;
         let report = read_report(request.into_inner())?;
-        let leading = *self.shared.setup.leading.borrow();
+        let leading = self.shared.setup.leads();
         let tracker = &mut self.shared.state.lock().tracker;
         let instructions = tracker.check_in(Instant::now(), &report, leading);
         Ok(Response::new(proto::Instructions {
@@ -112,18 +106,16 @@ impl Proving for Service {
         request: Request<proto::Delivery>,
     ) -> Result<Response<proto::Delivered>, Status> {
         require_role(&request, &[Role::Prover])?;
-        let proto::Delivery { worker, job, proof, took_ms, voucher } = request.into_inner();
+        let proto::Delivery { worker, job, proof, took_ms } = request.into_inner();
         let job = JobId::try_from(job.unwrap_or_default())?;
         let statements = {
             let State { tracker, pending_proofs } = &*self.shared.state.lock();
             pending_proofs.statements_of(&job).filter(|_| tracker.takes(worker, &job))
         };
         let Some(statements) = statements else { return Ok(Response::new(Default::default())) };
-        let (verifier, operator) = (self.shared.setup.verifier, self.operator_key());
+        let verifier = self.shared.setup.verifier;
         let checking = move || match job.task {
-            Task::Prove => {
-                check_batch(verifier, operator.as_deref(), &job, &statements[0], &proof, &voucher)
-            }
+            Task::Prove => check_batch(verifier, &statements[0], &proof),
             Task::Aggregate => check_group(verifier, &statements, &proof),
         };
         let checked = self.shared.checks.clone().run(checking).await?;
@@ -135,15 +127,14 @@ impl Proving for Service {
             tracker.dispatcher.bar(Instant::now(), worker);
             Status::invalid_argument(violation.to_string())
         })?;
-        let voucher = match &checked {
-            Checked::Batch { voucher, .. } => voucher.clone(),
-            Checked::Group(_) => Bytes::new(),
-        };
-        if tracker.proven(Instant::now(), worker, &job, Duration::from_millis(took_ms.into())) {
+        if tracker.knows(&job)
+            && tracker.proven(Instant::now(), worker, &job, Duration::from_millis(took_ms.into()))
+        {
             match checked {
-                Checked::Batch { proof, .. } => {
+                Checked::Batch(proof) => {
                     tracing::info!(batch, worker, took_ms, "proven");
                     pending_proofs.proofs.insert(batch, proof);
+                    pending_proofs.witnesses.retain(|batch, _| tracker.needs_witness(*batch));
                 }
                 Checked::Group(proof) => {
                     tracing::info!(batch, batches, worker, took_ms, "aggregated");
@@ -152,7 +143,7 @@ impl Proving for Service {
             }
             self.shared.news.notify_one();
         }
-        Ok(Response::new(proto::Delivered { voucher }))
+        Ok(Response::new(proto::Delivered {}))
     }
 }
 

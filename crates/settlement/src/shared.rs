@@ -1,7 +1,7 @@
 //! What the pipeline's tasks have in common.
 
-use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -14,12 +14,6 @@ use crate::pending_proofs::PendingProofs;
 use crate::tracker::Tracker;
 use crate::workers::Workers;
 
-/// Where the witnesses of sealed batches are kept.
-pub trait WitnessSource: Send + Sync + 'static {
-    /// The encoded witness. It is called on a thread that may block.
-    fn witness(&self, batch: u64) -> io::Result<Vec<u8>>;
-}
-
 pub struct Setup {
     pub genesis: Arc<Genesis>,
     pub operator_keys: SigningKeys,
@@ -27,10 +21,15 @@ pub struct Setup {
     pub ledger: LedgerClient,
     /// The ledger's latest status, from whoever follows it.
     pub statuses: watch::Receiver<Option<LedgerStatus>>,
-    pub witnesses: Arc<dyn WitnessSource>,
-    /// Whether this replica leads.
-    pub leading: watch::Receiver<bool>,
+    /// Until when this builder is to grant jobs and post.
+    pub leads_until: watch::Receiver<Option<Instant>>,
     pub verifier: ProofCheck,
+}
+
+impl Setup {
+    pub(crate) fn leads(&self) -> bool {
+        self.leads_until.borrow().is_some_and(|until| Instant::now() < until)
+    }
 }
 
 pub(crate) struct State {
@@ -44,8 +43,8 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     /// Wakes the poster for a new proof or news from the ledger.
     pub news: Notify,
-    /// They read and encode what provers and the ledger are sent.
-    pub reads: Workers,
+    /// They encode what provers and the ledger are sent.
+    pub encoders: Workers,
     /// They verify proofs.
     pub checks: Workers,
 }

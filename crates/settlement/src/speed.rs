@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use veil_proof::GROUP_ROWS_MAX;
 use veil_protocol::BATCH_ACTIONS_MAX;
 
@@ -45,7 +46,7 @@ impl std::ops::Add for Work {
 }
 
 /// Wall time for each unit of [`Work`], on one slot or in the builder.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pace(Duration);
 
 impl Pace {

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use veil_api::proving::{JobId, Task};
-use veil_protocol::{BATCH_ACTIONS_MAX, DEADLINE_BLOCKS, Height};
+use veil_protocol::{DEADLINE_BLOCKS, Height};
 
 use crate::batches::{Batches, Built, Unsettled};
-use crate::building::{Building, Unbuilt};
+use crate::building::Building;
 use crate::dispatch::{Dispatcher, Report};
 use crate::grouping::{Groups, Rhythm};
 use crate::outbox::Post;
@@ -14,9 +14,6 @@ use crate::outlook::{Outlook, Posting};
 use crate::posting_cost::PostingCost;
 use crate::provers::WorkerId;
 use crate::speed::{FULL_BATCH_ROWS, Work};
-
-/// Fee tokens must cover this many more batches than are sealed, so that refusals start in time.
-const SPARE_BATCHES: u128 = 32;
 
 /// The part of the ledger's status that settlement depends on.
 #[derive(Debug, Clone, Copy, Default)]
@@ -44,6 +41,8 @@ pub struct Tracker {
     pub groups: Groups,
     /// Proofs that arrived before an earlier batch's.
     pub out_of_order: u64,
+    /// A proven batch whose witness is kept, for workers that have yet to show that they deliver.
+    trial_batch: Option<u64>,
     exit_delay: Height,
     rhythm: Rhythm,
     ledger: Option<LedgerView>,
@@ -59,6 +58,7 @@ impl Tracker {
             dispatcher: Dispatcher::new(block_time * DEADLINE_BLOCKS),
             groups: Groups::default(),
             out_of_order: 0,
+            trial_batch: None,
             exit_delay,
             rhythm: Rhythm { last_block: now, block_time, oldest_age: Duration::ZERO },
             ledger: None,
@@ -66,25 +66,24 @@ impl Tracker {
         }
     }
 
-    pub fn batch_sealed(
-        &mut self,
-        now: Instant,
-        number: u64,
-        actions: usize,
-        inbox_entries: usize,
-    ) {
-        let (work, cost) = (Work::of(actions, inbox_entries), PostingCost::of(actions));
-        self.building.add(number, Unbuilt { work, cost, since: now });
+    /// Forgets every batch. Those from `batches` on will be built again, and may differ.
+    pub fn resume(&mut self, batches: u64) {
+        self.building.resume(batches);
+        self.batches.clear();
+        self.groups = Groups::default();
+        self.dispatcher.batches.retain(|_| false);
+        self.dispatcher.groups.retain(|_| false);
+        self.trial_batch = None;
     }
 
-    /// Returns whether the batch is new, and not final.
+    /// Returns whether the batch is not final yet.
     pub fn batch_built(&mut self, now: Instant, built: Built) -> bool {
         let number = built.id.first;
-        let sealed_at = self.building.built(now, number).unwrap_or(now);
-        let is_new = number >= self.ledger().finalized && !self.batches.contains_key(&number);
+        self.building.finish(now, number, built.work);
+        let is_new = number >= self.ledger().finalized;
         if is_new {
             self.dispatcher.batches.add(built.id, built.work);
-            self.batches.insert(number, Unsettled { built, sealed_at, proven: false });
+            self.batches.insert(number, Unsettled { built, built_at: now, proven: false });
         }
         is_new
     }
@@ -98,7 +97,6 @@ impl Tracker {
             self.last_inclusion = now;
         }
         self.batches = self.batches.split_off(&view.finalized);
-        self.building.finalized(view.finalized);
         self.groups.finalized(view.finalized);
         self.groups.cancel(&mut self.dispatcher.groups, |id| id.first < view.included);
         self.dispatcher.batches.retain(|id| id.first >= view.finalized);
@@ -139,7 +137,7 @@ impl Tracker {
         self.dispatcher.wants(id) || (is_trial() && self.knows(id))
     }
 
-    /// Whether `id` is of this replica's unsettled batches.
+    /// Whether `id` is of this builder's unsettled batches.
     pub fn knows(&self, id: &JobId) -> bool {
         self.batches.get(&(id.end - 1)).is_some_and(|last| last.built.id.digest == id.digest)
     }
@@ -155,8 +153,18 @@ impl Tracker {
             let overtook = self.waiting().any(|it| it.built.id.first < id.first && !it.proven);
             self.out_of_order += u64::from(overtook);
             self.batches.entry(id.first).and_modify(|batch| batch.proven = true);
+            let work_of = |number| self.batches.get(&number).map(|batch| batch.built.work);
+            if self.trial_batch.and_then(work_of).is_none_or(|kept| work_of(id.first) < Some(kept))
+            {
+                self.trial_batch = Some(id.first);
+            }
         }
         true
+    }
+
+    /// Whether a prover may yet be asked to prove batch `number`.
+    pub fn needs_witness(&self, number: u64) -> bool {
+        self.batches.get(&number).is_some_and(|it| !it.proven || self.trial_batch == Some(number))
     }
 
     /// All that the ledger should have, in the order that it needs it, each with about its size.
@@ -170,14 +178,17 @@ impl Tracker {
         let last = self.batches.iter().rfind(|(_, batch)| batch.proven).map(|(number, _)| number);
         let mut posts = Vec::new();
         for (number, batch) in self.batches.range(included..).take_while(|it| Some(it.0) <= last) {
-            posts.push((Post::Data(*number), PostingCost::of(batch.built.actions).bytes));
+            posts.push((
+                Post::Data(*number),
+                PostingCost::of(batch.built.actions, batch.built.long_legs).bytes,
+            ));
             let group = proven.next_if(|group| group.id.end == number + 1);
             posts.extend(group.map(|group| (Post::Group(group.id), 0)));
         }
         posts
     }
 
-    /// Also brings leases and estimates up to `now`, so call it a few times a second.
+    /// Also brings leases and estimates up to `now`.
     pub fn outlook(&mut self, now: Instant) -> Outlook {
         self.dispatcher.refresh(now);
         let included = self.ledger().included;
@@ -192,7 +203,8 @@ impl Tracker {
         let in_hand = self.groups.line(included).find(|group| group.proven_at.is_none());
         let so_far = in_hand.map_or(Duration::ZERO, |group| now - group.closed_at);
         Outlook {
-            at: now,
+            built: self.building.built,
+            proven: included + self.waiting().filter(|batch| batch.proven).count() as u64,
             block_time: self.rhythm.block_time,
             exit_delay: self.exit_delay,
             build_pace: self.building.pace(now),
@@ -231,11 +243,11 @@ impl Tracker {
     fn oldest_age(&self, now: Instant) -> Duration {
         let first = self.ledger().included;
         let Some((_, oldest)) = self.batches.range(first..).next() else {
-            return self.building.waiting(first).next().map_or(Duration::ZERO, |it| now - it.since);
+            return self.building.in_hand(now);
         };
         let final_height = veil_chain::final_height(self.ledger().height);
         let blocks = final_height.saturating_sub(oldest.built.height);
-        (self.rhythm.block_time * blocks).max(now - oldest.sealed_at)
+        (self.rhythm.block_time * blocks).max(now - oldest.built_at)
     }
 
     /// An idle worker that has not shown that it delivers proves the smallest batch once more. On a
@@ -245,7 +257,8 @@ impl Tracker {
         if prover.delivers || prover.trial.is_some_and(|trial| self.knows(&trial)) {
             return None;
         }
-        let trial = self.batches.values().map(|it| it.built).min_by_key(|built| built.work)?.id;
+        let provable = self.batches.iter().filter(|(number, _)| self.needs_witness(**number));
+        let trial = provable.map(|(_, it)| it.built).min_by_key(|built| built.work)?.id;
         self.dispatcher.provers.update(worker, |prover| prover.trial = Some(trial));
         Some(trial)
     }
@@ -253,8 +266,7 @@ impl Tracker {
     /// A batch that is not built here yet may have been granted by the last leader.
     fn is_moot(&self, worker: WorkerId, id: &JobId) -> bool {
         let on_trial = self.dispatcher.provers.get(worker).is_some_and(|it| it.trial == Some(*id));
-        let built =
-            self.batches.last_key_value().map_or(self.ledger().finalized, |(last, _)| last + 1);
+        let built = self.building.built.max(self.ledger().finalized);
         !self.dispatcher.wants(id)
             && (id.task == Task::Aggregate || id.first < built)
             && !(on_trial && self.knows(id))
@@ -262,15 +274,19 @@ impl Tracker {
 
     fn posting(&self, now: Instant) -> Posting {
         let ledger = self.ledger();
-        let built = || self.waiting().map(|batch| PostingCost::of(batch.built.actions));
-        let unbuilt = self.building.waiting(ledger.included).map(|batch| batch.cost);
-        let owed: u128 = built().chain(unbuilt).map(|cost| cost.fee_tokens).sum();
-        let full = PostingCost::of(BATCH_ACTIONS_MAX);
+        let built = || {
+            self.waiting().map(|batch| PostingCost::of(batch.built.actions, batch.built.long_legs))
+        };
+        let owed: u128 = built().map(|cost| cost.fee_tokens).sum();
+        let full = PostingCost::of_full_like(self.waiting().map(|batch| &batch.built));
         let time_for =
             |bytes| self.rhythm.block_time.mul_f64(bytes as f64 / ledger.block_bytes as f64);
         Posting {
+            height: ledger.height,
             winding_down: ledger.winding_down,
-            funded: ledger.funds >= owed + SPARE_BATCHES * full.fee_tokens,
+            funded_batches: (ledger.funds.saturating_sub(owed) / full.fee_tokens)
+                .try_into()
+                .unwrap_or(u64::MAX),
             backlog: time_for(built().map(|cost| cost.bytes).sum::<u64>()),
             per_batch: time_for(full.bytes),
             next_waited: self.next_waited(now),

@@ -18,14 +18,14 @@ const PROVING_TIME: Duration = Duration::from_millis(400);
 #[derive(Clone, Copy)]
 pub struct Proofs {
     pub engine: Engine,
-    pub by_sequencers: ProofCheck,
+    pub by_builders: ProofCheck,
     pub by_ledgers: veil_chain::Check,
 }
 
 impl Proofs {
     pub const REAL: Self = Self {
         engine: Engine::REAL,
-        by_sequencers: ProofCheck::REAL,
+        by_builders: ProofCheck::REAL,
         by_ledgers: veil_proof::verify_posted,
     };
 
@@ -37,7 +37,7 @@ impl Proofs {
                 Ok(take_time(GroupProof { heads, queries: vec![0; QUERIES_BYTES] }))
             },
         },
-        by_sequencers: ProofCheck {
+        by_builders: ProofCheck {
             batch: check,
             group: |statements, proof| check_heads(statements.iter().copied(), &proof.heads),
             rows: |_| veil_proof::GROUP_ROWS_MAX / 16,
@@ -60,9 +60,9 @@ impl Proofs {
 
     /// The same, with nodes that accept any proof. This is a planted defect.
     pub fn unchecked(self) -> Self {
-        let by_sequencers =
-            ProofCheck { batch: |_, _| Ok(()), group: |_, _| Ok(()), ..self.by_sequencers };
-        Self { by_sequencers, by_ledgers: |_, _| Ok(()), ..self }
+        let by_builders =
+            ProofCheck { batch: |_, _| Ok(()), group: |_, _| Ok(()), ..self.by_builders };
+        Self { by_builders, by_ledgers: |_, _| Ok(()), ..self }
     }
 }
 

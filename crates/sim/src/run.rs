@@ -10,6 +10,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use veil_api::building::proto::BuilderStatus;
 use veil_chain::Verifier;
 use veil_faults::record::{Action, Answer, NodeReport, Request, Sighting};
 use veil_faults::{Probes, Record, Verdict, check, watch_ledgers};
@@ -121,7 +122,7 @@ async fn wait_until_final(cluster: &Cluster, requests: &[Request]) {
     sleep(BLOCK_TIME / 2).await;
 }
 
-/// Waits for every replica to have rejoined. All nodes share one process, so memory is not measured.
+/// Waits for every replica and builder to be back. All share one process, so memory is not measured.
 async fn reports(cluster: &Cluster) -> Vec<NodeReport> {
     let deadline = Instant::now() + patience();
     for role in [Role::Ledger, Role::Sequencer] {
@@ -138,6 +139,16 @@ async fn reports(cluster: &Cluster) -> Vec<NodeReport> {
             }
             sleep(BLOCK_TIME).await;
         }
+    }
+    let is_ready = |status: &Option<BuilderStatus>| {
+        status.as_ref().is_some_and(|it| it.waiting_for.is_empty())
+    };
+    while let Some(late) = cluster.builder_statuses().await.iter().position(|it| !is_ready(it)) {
+        if Instant::now() > deadline {
+            cluster.with_role(Role::Builder)[late].troubles.lock().push("did not recover".into());
+            break;
+        }
+        sleep(BLOCK_TIME).await;
     }
     let report = |node: &Arc<crate::cluster::Node>| NodeReport {
         name: node.machine.name(),

@@ -23,6 +23,8 @@ const HEAVY_ONE_IN: usize = 25;
 /// Time for three hand-overs, of which only one may happen.
 const SLOW_LEADER_TIME: Duration = Duration::from_secs(15);
 const FAULTS_MAX: usize = 5;
+/// From this seed on, every other one has builders on their own, and most of those a fault of theirs.
+const FIRST_SEED_WITH_BUILDERS: u64 = 100;
 
 /// One way to break a cluster. `docs/simulator.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -57,6 +59,10 @@ pub enum Fault {
     Flood,
     /// Never drawn, because it needs a cluster that is otherwise well.
     SlowLeader,
+    LoseBuilder,
+    DamageBuilders,
+    RivalBuilders,
+    SlowBuilder,
 }
 
 /// A mistake that the checks must notice.
@@ -75,6 +81,9 @@ pub struct Options {
     /// Play these faults in place of those that the seed draws.
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
+    /// Run this many builders on their own, in place of the number that the seed draws.
+    #[arg(long, value_name = "N")]
+    pub builders: Option<usize>,
     /// Trades a second, apart from a burst and the few that come with each fault.
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(2..))]
     pub rate: u32,
@@ -102,6 +111,8 @@ pub struct Schedule {
     pub seed: u64,
     pub options: Options,
     pub sequencers: usize,
+    /// Those that run on their own. With none, each sequencer runs one.
+    pub builders: usize,
     /// Of a packet between any two machines.
     pub latency: Duration,
     pub snapshot_every_bytes: u64,
@@ -109,6 +120,9 @@ pub struct Schedule {
 }
 
 impl Fault {
+    const OF_BUILDERS: [Self; 4] =
+        [Self::LoseBuilder, Self::DamageBuilders, Self::RivalBuilders, Self::SlowBuilder];
+
     /// Whether the promises still apply when the two overlap.
     fn goes_with(self, other: Self) -> bool {
         use Fault::*;
@@ -132,8 +146,12 @@ impl Schedule {
             Duration::from_micros(*[50, 250, 1000, 10_000].choose(&mut rng).unwrap_or(&0));
         let snapshot_every_bytes = (16 << 10) << rng.random_range(0..6);
         let storm = BLOCK_TIME.mul_f64(rng.random_range(STORM_BLOCKS));
-        let drawn = draw_faults(&mut rng);
+        let mut drawn = draw_faults(&mut rng);
+        let (builders, their_fault) = draw_builders(seed);
+        drawn.extend(their_fault);
         let faults = if options.faults.is_empty() { &drawn } else { &options.faults };
+        let least = if faults.iter().any(|it| Fault::OF_BUILDERS.contains(it)) { 1 } else { 0 };
+        let builders = options.builders.unwrap_or(builders).max(least);
         let episode = |&fault: &Fault| {
             let (start, end) = (rng.random_range(0.0..0.5), rng.random_range(0.6..1.0));
             let time = match fault {
@@ -144,7 +162,7 @@ impl Schedule {
             Episode { fault, time, seed: rng.random() }
         };
         let episodes = faults.iter().map(episode).collect();
-        Self { seed, options, sequencers, latency, snapshot_every_bytes, episodes }
+        Self { seed, options, sequencers, builders, latency, snapshot_every_bytes, episodes }
     }
 
     pub fn trading_time(&self) -> Duration {
@@ -173,6 +191,15 @@ fn draw_faults(rng: &mut StdRng) -> Vec<Fault> {
         }
     }
     faults
+}
+
+/// From a generator of their own, so that they change nothing else that a seed stands for.
+fn draw_builders(seed: u64) -> (usize, Option<Fault>) {
+    if seed < FIRST_SEED_WITH_BUILDERS || seed.is_multiple_of(2) {
+        return (0, None);
+    }
+    let mut rng = StdRng::seed_from_u64(!seed);
+    (rng.random_range(1..=3), Fault::OF_BUILDERS.get(rng.random_range(0..5)).copied())
 }
 
 impl fmt::Display for Fault {

@@ -30,6 +30,26 @@ fn the_first_hundred_seeds_pass() {
 }
 
 #[test]
+fn the_next_forty_seeds_pass_of_which_half_have_builders_on_their_own() {
+    assert_eq!(passes("run --seeds 100..140").trim(), "40 of 40 schedules passed");
+}
+
+#[test]
+fn no_trade_is_refused_when_one_of_two_builders_is_lost_or_slow_or_both_post() {
+    for fault in ["lose-builder", "slow-builder", "rival-builders"] {
+        for seed in 0..8 {
+            let verdict = passes(&format!("play {seed} --faults {fault} --builders 2"));
+            assert_eq!(after("ms,", &verdict), "0", "{fault}, seed {seed}: {verdict}");
+        }
+    }
+}
+
+#[test]
+fn no_receipt_is_late_when_every_builder_loses_its_disk_beside_a_sequencer_and_a_reorg() {
+    passes("run --seeds 0..8 -- --faults damage-builders,wipe-disk,reorgs --builders 2");
+}
+
+#[test]
 fn a_burst_on_a_slow_link_is_served_at_its_pace_whatever_else_fails() {
     for other in ["kill-leader", "power-cut-all", "reset-connections"] {
         passes(&format!("run --seeds 0..2 -- --faults burst,{other}"));

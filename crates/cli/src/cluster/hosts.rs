@@ -89,7 +89,8 @@ fn parse_line(line: &str, ports: &mut Ports) -> anyhow::Result<Vec<Line>> {
         ),
     };
     let role = role.parse().ok().filter(|role| *role != Role::Admin);
-    let role = role.context("the role must be ledger, sequencer, gateway, prover or exchange")?;
+    let role =
+        role.context("the role must be ledger, sequencer, builder, gateway, prover or exchange")?;
     let claim = |(member, address): (usize, &String)| {
         let (host, port) = Host::with_port(address)?;
         if let Some(port) = port {

@@ -70,12 +70,27 @@ impl NodeFiles<'_> {
                 data_dir: DATA.into(),
                 genesis,
                 data_key: self.hand_over(DATA_KEY)?,
-                operator_key: self.hand_over(OPERATOR_KEY)?,
+                operator_key: self
+                    .builds_inside()
+                    .then(|| self.hand_over(OPERATOR_KEY))
+                    .transpose()?,
                 receipt_key: self.hand_over(RECEIPT_KEY)?,
                 ledgers: self.cluster.urls(Role::Ledger),
                 identity,
                 replication: self.replication(),
                 reserves: Default::default(),
+                cache: Default::default(),
+                monitor,
+            }),
+            Role::Builder => NodeConfig::Builder(veil_builder::Config {
+                listen: self.listen()?,
+                url: self.node.url.clone().context("the node has no address")?,
+                data_dir: DATA.into(),
+                genesis,
+                operator_key: self.hand_over(OPERATOR_KEY)?,
+                sequencers,
+                ledgers: self.cluster.urls(Role::Ledger),
+                identity,
                 cache: Default::default(),
                 monitor,
             }),
@@ -88,7 +103,7 @@ impl NodeFiles<'_> {
                 identity,
                 limits: Default::default(),
                 monitor,
-                peers: [Role::Ledger, Role::Gateway, Role::Exchange]
+                peers: [Role::Ledger, Role::Builder, Role::Gateway, Role::Exchange]
                     .map(|role| self.cluster.urls(role))
                     .concat(),
             }),
@@ -117,6 +132,11 @@ impl NodeFiles<'_> {
             }),
             role @ Role::Admin => bail!("{role} is not a kind of node"),
         })
+    }
+
+    /// In a cluster that names no builder, each sequencer runs one.
+    fn builds_inside(&self) -> bool {
+        self.cluster.with_role(Role::Builder).next().is_none()
     }
 
     /// Copies the transaction that upgraded the chain, if it began under an earlier release.

@@ -46,6 +46,10 @@ pub(super) async fn remove(
         text += " A gateway also holds the unsealing key: if its machine is in other hands, run \
                  `veil operator rotate-key unsealing`.";
     }
+    if nodes.iter().any(|node| node.role == Role::Builder) {
+        text += " A builder also holds the operator's key: if its machine is in other hands, run \
+                 `veil operator rotate-key operator`.";
+    }
     output.print(&json!({ "removed": names }), text)
 }
 
@@ -60,6 +64,11 @@ fn check_spare(
             let members = Vec::from_iter(cluster.members(node).map(|it| it.name.as_str()));
             let advice = format!("an exchange is removed whole; name {}", members.join(" "));
             ensure!(cluster.members(node).all(is_leaving), advice);
+        }
+        Role::Builder => {
+            let advice =
+                format!("{name} is the last builder; first add one with `veil cluster add`");
+            ensure!(!cluster.building_nodes()?.into_iter().all(is_leaving), advice);
         }
         Role::Gateway | Role::Prover => {
             let advice =

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use veil_api::custody::KeyKind;
-use veil_rpc::{Authority, Fingerprint, Identity};
+use veil_rpc::{Authority, Fingerprint, Identity, Role};
 
 use super::dir::{ClusterDir, Node};
 use super::node_files::{DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
@@ -38,7 +38,11 @@ impl ClusterDir {
 
     pub fn node_key_path(&self, node: &Node, kind: KeyKind) -> anyhow::Result<PathBuf> {
         Ok(self.node_dir(node).join(match (self.config(node)?, kind) {
-            (NodeConfig::Sequencer(config), KeyKind::Operator) => config.operator_key,
+            (
+                NodeConfig::Sequencer(veil_sequencer::Config { operator_key: Some(key), .. }),
+                KeyKind::Operator,
+            ) => key,
+            (NodeConfig::Builder(config), KeyKind::Operator) => config.operator_key,
             (NodeConfig::Sequencer(config), KeyKind::Receipt) => config.receipt_key,
             (NodeConfig::Sequencer(config), KeyKind::Data) => config.data_key,
             (NodeConfig::Gateway(config), KeyKind::Unsealing) => config.unsealing_key,
@@ -47,10 +51,23 @@ impl ClusterDir {
         }))
     }
 
+    /// The builders, and the sequencers that run one. These hold the operator's key.
+    pub fn building_nodes(&self) -> anyhow::Result<Vec<&Node>> {
+        let mut nodes = Vec::from_iter(self.with_role(Role::Builder));
+        for node in self.with_role(Role::Sequencer) {
+            if matches!(self.config(node)?, NodeConfig::Sequencer(it) if it.operator_key.is_some())
+            {
+                nodes.push(node);
+            }
+        }
+        Ok(nodes)
+    }
+
     pub fn identity(&self, node: &Node) -> anyhow::Result<Identity> {
         let Identity { certificate, key, authority } = match self.config(node)? {
             NodeConfig::Ledger(config) => config.identity,
             NodeConfig::Sequencer(config) => config.identity,
+            NodeConfig::Builder(config) => config.identity,
             NodeConfig::Gateway(config) => config.identity,
             NodeConfig::Prover(config) => config.identity,
             NodeConfig::Exchange(config) => config.identity,

@@ -158,6 +158,14 @@ async fn gateway_need(url: &NodeUrl) -> Option<String> {
     }
 }
 
+/// Whether it is the one that posts, and what it waits for.
+async fn builder_state(url: &NodeUrl, admin: &veil_rpc::Identity) -> (bool, Option<String>) {
+    match veil_api::building::status_of(url, admin).await {
+        Some(status) => (status.posts, Some(status.waiting_for).filter(|it| !it.is_empty())),
+        None => (false, Some("it does not answer yet".into())),
+    }
+}
+
 impl NodeStatus {
     async fn of(cluster: &ClusterDir, node: &Node) -> Self {
         let pid = cluster.pid(node);
@@ -173,6 +181,7 @@ impl NodeStatus {
                     Err(_) => (false, Some("it does not answer yet".into())),
                 }
             }
+            (Some(url), Role::Builder) if up => builder_state(url, &cluster.admin_identity()).await,
             (Some(url), Role::Gateway) if up => (false, gateway_need(url).await),
             _ => (false, None),
         };

@@ -32,6 +32,9 @@ pub struct Up {
     /// Sequencer replicas: 1, 3 or 5 [default: 3].
     #[arg(long, value_name = "N")]
     pub sequencers: Option<usize>,
+    /// Builder processes. With none, each sequencer runs one inside [default: 0].
+    #[arg(long, value_name = "N")]
+    pub builders: Option<usize>,
     /// Prover processes. They share this machine's cores [default: 2 to 4].
     #[arg(long, value_name = "N")]
     pub provers: Option<NonZeroUsize>,
@@ -73,6 +76,7 @@ impl Up {
         self.chain.check_against(&cluster)?;
         let count = |role| cluster.with_role(role).count();
         unchanged("--sequencers", self.sequencers, count(Role::Sequencer))?;
+        unchanged("--builders", self.builders, count(Role::Builder))?;
         unchanged("--provers", self.provers.map(usize::from), count(Role::Prover))?;
         unchanged("--gateways", self.gateways.map(usize::from), count(Role::Gateway))?;
         unchanged("--exchanges", self.exchanges, cluster.exchanges().count())?;
@@ -91,8 +95,12 @@ impl Up {
         let members = self.exchange_members.unwrap_or(3);
         ensure!([1, 3, 5].contains(&members), "--exchange-members must be 1, 3 or 5");
         let gateways = self.gateways.map_or(2, usize::from);
-        let listeners =
-            [(Role::Ledger, LEDGERS), (Role::Sequencer, sequencers), (Role::Gateway, gateways)];
+        let listeners = [
+            (Role::Ledger, LEDGERS),
+            (Role::Sequencer, sequencers),
+            (Role::Builder, self.builders.unwrap_or(0)),
+            (Role::Gateway, gateways),
+        ];
         let roles = listeners
             .into_iter()
             .flat_map(|(role, count)| std::iter::repeat_n((role, None), count));

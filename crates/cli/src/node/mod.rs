@@ -28,6 +28,7 @@ const DEFAULT_LOG_FILTER: &str = "warn,veil=info,openraft=off";
 pub enum NodeConfig {
     Ledger(veil_ledger::Config),
     Sequencer(veil_sequencer::Config),
+    Builder(veil_builder::Config),
     Gateway(veil_gateway::Config),
     Prover(veil_prover::Config),
     Exchange(veil_exchange::Config),
@@ -57,7 +58,10 @@ impl Command {
         let config: NodeConfig = read.with_context(|| format!("in {}", path.display()))?;
         match config {
             NodeConfig::Prover(_) => reuse_memory_between_proofs(),
-            NodeConfig::Sequencer(_) | NodeConfig::Gateway(_) | NodeConfig::Exchange(_) => {
+            NodeConfig::Sequencer(_)
+            | NodeConfig::Builder(_)
+            | NodeConfig::Gateway(_)
+            | NodeConfig::Exchange(_) => {
                 keep_freed_memory(Duration::from_hours(1));
             }
             NodeConfig::Ledger(_) => {}
@@ -75,8 +79,10 @@ impl Command {
         pid_file::hold(folder).await?;
         start_logging();
         tracing::info!(version = crate::version(), "starting");
-        if let (NodeConfig::Prover(_) | NodeConfig::Sequencer(_), Some(warning)) =
-            (&config, crate::vectors::shortfall())
+        if let (
+            NodeConfig::Prover(_) | NodeConfig::Sequencer(_) | NodeConfig::Builder(_),
+            Some(warning),
+        ) = (&config, crate::vectors::shortfall())
         {
             tracing::warn!("{warning}");
         }
@@ -107,6 +113,7 @@ impl NodeConfig {
             NodeConfig::Gateway(config) => {
                 on_few_threads(veil_gateway::run(config, shutdown))?.await??
             }
+            NodeConfig::Builder(config) => veil_builder::run(config, shutdown).await?,
             NodeConfig::Prover(config) => veil_prover::run(config, shutdown).await?,
             NodeConfig::Exchange(config) => veil_exchange::run(config, shutdown).await?,
         }

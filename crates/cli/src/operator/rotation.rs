@@ -34,19 +34,21 @@ pub enum Key {
 pub async fn rotate(courier: &mut Courier, key: Key) -> anyhow::Result<()> {
     let signer = |secret: &Secret| SigningKey::from_bytes(secret);
     let chain = *courier.quorum.chain();
+    let with_role = |role| Vec::from_iter(courier.cluster.with_role(role));
     match key {
         Key::Operator => {
             let decree = |new: &Secret| Decree::operator_key(&chain, &signer(new));
-            replace_named(courier, KeyKind::Operator, Role::Sequencer, decree).await
+            replace_named(courier, KeyKind::Operator, &courier.cluster.building_nodes()?, decree)
+                .await
         }
         Key::Receipt => {
             let decree = |new: &Secret| Decree::ReceiptKey(signer(new).public());
-            replace_named(courier, KeyKind::Receipt, Role::Sequencer, decree).await?;
+            replace_named(courier, KeyKind::Receipt, &with_role(Role::Sequencer), decree).await?;
             courier.quorum.await_receipt_key().await
         }
         Key::Unsealing => {
             let decree = |new: &Secret| Decree::SealingKey(UnsealingKey::from_bytes(new).public());
-            replace_named(courier, KeyKind::Unsealing, Role::Gateway, decree).await
+            replace_named(courier, KeyKind::Unsealing, &with_role(Role::Gateway), decree).await
         }
         Key::Data => replace_data_keys(courier).await,
         Key::Authority => replace_authority(courier).await,
@@ -62,15 +64,15 @@ pub async fn rotate(courier: &mut Courier, key: Key) -> anyhow::Result<()> {
 async fn replace_named(
     courier: &Courier,
     kind: KeyKind,
-    holder: Role,
+    holders: &[&Node],
     decree: impl Fn(&Secret) -> Decree,
 ) -> anyhow::Result<()> {
-    let (cluster, holders) = (&courier.cluster, Vec::from_iter(courier.cluster.with_role(holder)));
+    let cluster = &courier.cluster;
     let new = new_key(&cluster.key_path(kind), false)?;
-    courier.hand_key(&holders, kind, &new, false).await?;
+    courier.hand_key(holders, kind, &new, false).await?;
     courier.quorum.enact(decree(&new)).await?;
     keyfile::add(&cluster.key_path(kind), &new, true)?;
-    courier.hand_key(&holders, kind, &new, true).await
+    courier.hand_key(holders, kind, &new, true).await
 }
 
 /// Replicas read what their leader encrypts, so all must have a key before any uses it.

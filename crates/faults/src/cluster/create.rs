@@ -79,7 +79,10 @@ impl Cluster {
         let path = node.dir.join("node.toml");
         let mut text = fs::read_to_string(&path)?;
         for other in &self.nodes {
-            if let (Some(direct), Some(proxied)) = (&other.url, self.route(&node.name, other)) {
+            // A builder's own URL is passed on to every prover, so they share one link to it.
+            let is_own = other.role == Role::Builder && other.name == node.name;
+            let caller = if is_own { &self.with_role(Role::Prover)[0].name } else { &node.name };
+            if let (Some(direct), Some(proxied)) = (&other.url, self.route(caller, other)) {
                 text = text.replace(&direct.to_string(), &proxied.to_string());
             }
         }
@@ -107,7 +110,12 @@ impl Cluster {
 
 fn init(options: &Options, schedule: &Schedule, run: &RunDir, ip: IpAddr) -> Result<()> {
     let (provers, proof_cost_s) = schedule.pool();
-    let listeners = [("ledger", 3), ("sequencer", schedule.sequencers), ("gateway", 2)];
+    let listeners = [
+        ("ledger", 3),
+        ("sequencer", schedule.sequencers),
+        ("builder", schedule.builders()),
+        ("gateway", 2),
+    ];
     let roles = listeners.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
     let mut ports = (10_000..32_000).filter(|port| TcpListener::bind((ip, *port)).is_ok());
     let mut hosts: String =

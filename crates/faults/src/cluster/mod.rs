@@ -71,6 +71,11 @@ impl Cluster {
             .filter(|node| matches!(node.role, Role::Ledger | Role::Sequencer | Role::Exchange))
     }
 
+    /// That of the nodes that provers work for.
+    pub fn building_role(&self) -> Role {
+        if self.with_role(Role::Builder).is_empty() { Role::Sequencer } else { Role::Builder }
+    }
+
     /// Addresses that no fault of the network touches.
     pub fn direct_urls(&self, role: Role) -> Vec<NodeUrl> {
         self.with_role(role).iter().filter_map(|node| node.url.clone()).collect()
@@ -145,6 +150,16 @@ impl Cluster {
             .map(|(_, node)| node)
     }
 
+    /// A builder that says that it posts, if any does.
+    pub async fn poster(&self) -> Option<&Node> {
+        let (builders, admin) = (self.with_role(Role::Builder), self.admin());
+        let posts = async |node: &&Node| {
+            Some(veil_api::building::status_of(node.url.as_ref()?, &admin).await?.posts)
+        };
+        let answers = join_all(builders.iter().map(posts)).await;
+        answers.into_iter().zip(builders).find(|(it, _)| *it == Some(true)).map(|(_, node)| node)
+    }
+
     /// Waits until every replica takes part, and notes a trouble for each that never does.
     pub async fn wait_for_replicas(&self) -> bool {
         let (since, mut all_joined) = (Instant::now(), true);
@@ -167,8 +182,11 @@ impl Cluster {
     }
 
     async fn status(&self, node: &Node) -> Option<Status> {
-        let admin = Identity::in_dir(&self.dir.join("keys/admin"));
-        veil_replication::status_of(node.url.as_ref()?, &admin).await.ok()
+        veil_replication::status_of(node.url.as_ref()?, &self.admin()).await.ok()
+    }
+
+    fn admin(&self) -> Identity {
+        Identity::in_dir(&self.dir.join("keys/admin"))
     }
 }
 

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use veil_api::proving::proto::{Delivery, Report};
 use veil_api::proving::{JobId, Task};
 use veil_proof::GroupProof;
-use veil_prover::{Engine, Replica};
+use veil_prover::{Builder, Engine};
 use veil_rpc::{Identity, Role};
 
 use crate::Scenario;
@@ -25,7 +25,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(1);
 const FROZEN_SLOTS: u32 = 8;
 
 pub(super) struct MockProver {
-    replicas: Vec<Replica>,
+    builders: Vec<Builder>,
     scenario: Scenario,
     block_time: Duration,
     rng: StdRng,
@@ -33,8 +33,6 @@ pub(super) struct MockProver {
     /// Its earlier names, each of which goes on reporting a group that it will never finish.
     stalled: Vec<Report>,
     last_group: Vec<u8>,
-    /// The last that it got, which it shows with whatever it delivers next.
-    voucher: Vec<u8>,
     /// Those of the kind that it misbehaves on.
     pub jobs: u32,
     pub delivered: u32,
@@ -43,12 +41,12 @@ pub(super) struct MockProver {
 impl MockProver {
     pub fn connect(cluster: &Cluster, scenario: Scenario, seed: u64) -> Result<Self> {
         let identity = Identity::in_dir(&cluster.with_role(Role::Prover)[0].dir.join("keys"));
-        let urls = cluster.direct_urls(Role::Sequencer);
+        let urls = cluster.direct_urls(cluster.building_role());
         let slots = if scenario == Scenario::FrozenProver { FROZEN_SLOTS } else { 1 };
         Ok(Self {
-            replicas: urls
+            builders: urls
                 .iter()
-                .map(|url| Replica::new(&veil_rpc::Route::new(url), &identity))
+                .map(|url| Builder::new(&veil_rpc::Route::new(url), &identity))
                 .collect::<Result<_, _>>()?,
             scenario,
             block_time: cluster.genesis.block_time(),
@@ -56,7 +54,6 @@ impl MockProver {
             report: Report { worker: seed, slots, room: slots, ..Report::default() },
             stalled: Vec::new(),
             last_group: Vec::new(),
-            voucher: Vec::new(),
             jobs: 0,
             delivered: 0,
         })
@@ -65,7 +62,7 @@ impl MockProver {
     /// Never ends.
     pub async fn work(&mut self) {
         loop {
-            let jobs = check_in(&self.replicas, &self.report).await;
+            let jobs = check_in(&self.builders, &self.report).await;
             for &job in &jobs {
                 self.take(job).await;
             }
@@ -80,7 +77,7 @@ impl MockProver {
         // A bad aggregator proves batches well, and so is first in line for the group that follows.
         if self.scenario.spoils_groups() && job.task == Task::Prove {
             if let Some(proof) = self.prove(job).await {
-                self.deliver(job, &proof, 0..self.replicas.len()).await;
+                self.deliver(job, &proof, 0..self.builders.len()).await;
             }
             return;
         }
@@ -101,9 +98,9 @@ impl MockProver {
     }
 
     async fn misdeliver(&mut self, job: JobId, proof: Vec<u8>) {
-        let all = 0..self.replicas.len();
+        let all = 0..self.builders.len();
         if self.scenario == Scenario::LateProof {
-            // One replica gets it early, so that replicas hold different proofs of one batch.
+            // One builder gets it early, so that builders hold different proofs of one batch.
             let first = self.rng.random_range(all.clone());
             self.deliver(job, &proof, first..first + 1).await;
             for _ in 0..2 {
@@ -151,7 +148,7 @@ impl MockProver {
     }
 
     async fn renew_stalled(&self) {
-        join_all(self.stalled.iter().map(|report| check_in(&self.replicas, report))).await;
+        join_all(self.stalled.iter().map(|report| check_in(&self.builders, report))).await;
     }
 
     /// It keeps its leases meanwhile.
@@ -166,15 +163,15 @@ impl MockProver {
         let renewing = async {
             loop {
                 sleep(CALL_PATIENCE / 2).await;
-                tokio::join!(check_in(&self.replicas, &busy), self.renew_stalled());
+                tokio::join!(check_in(&self.builders, &busy), self.renew_stalled());
             }
         };
         tokio::select! { proof = proving => proof, never = renewing => never }
     }
 
     async fn fetch(&self, job: JobId) -> Option<Vec<u8>> {
-        for replica in &self.replicas {
-            if let Ok(Ok(input)) = timeout(CALL_PATIENCE, replica.fetch(job)).await {
+        for builder in &self.builders {
+            if let Ok(Ok(input)) = timeout(CALL_PATIENCE, builder.fetch(job)).await {
                 return Some(input);
             }
         }
@@ -182,29 +179,25 @@ impl MockProver {
     }
 
     /// The replies do not matter: the ledger shows whether a wrong proof held anything up.
-    async fn deliver(&mut self, job: JobId, proof: &[u8], replicas: Range<usize>) {
+    async fn deliver(&mut self, job: JobId, proof: &[u8], builders: Range<usize>) {
         let (worker, job, proof) = (self.report.worker, Some(job.into()), proof.to_vec().into());
-        let delivery =
-            Delivery { worker, job, proof, took_ms: 1, voucher: self.voucher.clone().into() };
+        let delivery = Delivery { worker, job, proof, took_ms: 1 };
         // The leader goes last, so that this prover's next check-in is the first that it hears.
-        let mut replicas = Vec::from_iter(&self.replicas[replicas]);
-        replicas.sort_by_key(|replica| replica.is_leading());
-        for replica in replicas {
-            if let Ok(Ok(voucher)) = timeout(CALL_PATIENCE, replica.deliver(delivery.clone())).await
-            {
-                self.voucher = voucher.into();
-            }
+        let mut builders = Vec::from_iter(&self.builders[builders]);
+        builders.sort_by_key(|builder| builder.is_leading());
+        for builder in builders {
+            let _ = timeout(CALL_PATIENCE, builder.deliver(delivery.clone())).await;
         }
         self.delivered += 1;
     }
 }
 
-/// The jobs that any replica grants.
-async fn check_in(replicas: &[Replica], report: &Report) -> Vec<JobId> {
-    let ask = async |replica: &Replica| {
+/// The jobs that any builder grants.
+async fn check_in(builders: &[Builder], report: &Report) -> Vec<JobId> {
+    let ask = async |builder: &Builder| {
         let instructions =
-            timeout(CALL_PATIENCE, replica.check_in(report.clone())).await.ok()??;
+            timeout(CALL_PATIENCE, builder.check_in(report.clone())).await.ok()??;
         JobId::from_wire::<Vec<_>>(instructions.start).ok()
     };
-    join_all(replicas.iter().map(ask)).await.into_iter().flatten().flatten().collect()
+    join_all(builders.iter().map(ask)).await.into_iter().flatten().flatten().collect()
 }

@@ -1,5 +1,6 @@
 //! Plays each scenario of a schedule on a cluster, and notes what it did and when.
 
+mod builders;
 mod congestion;
 mod disks;
 mod exchange;
@@ -96,6 +97,9 @@ impl<'a> Stage<'a> {
             CrashProvers => self.crash_provers().await,
             FrozenProver | WrongProof | LateProof => self.add_bad_prover().await?,
             CrashAggregator | StallAggregator | WrongGroup => self.add_bad_prover().await?,
+            LoseBuilder => self.lose_builders().await,
+            WipeBuilders => self.wipe_builders().await?,
+            RivalBuilders => self.make_rivals().await,
             HalvePool => self.halve_pool().await,
             StopPool => self.stop_pool().await,
             Reorgs => self.reorganize().await?,

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use veil_protocol::{Height, Refusal, Unavailable};
-use veil_settlement::{Gate, Outlook};
+use veil_protocol::{BATCH_ACTIONS_MAX, Height, Refusal, Unavailable};
+use veil_settlement::Gate;
 
 use super::messages::Surroundings;
 use crate::ledger_tip::LedgerTip;
@@ -18,24 +18,19 @@ const LAG_BLOCKS_MAX: Height = 10;
 pub struct Admission {
     block_time: Duration,
     gate: Gate,
+    unstored_batches_max: usize,
     /// `None` until the first tick, before which nothing leads.
     surroundings: Option<Surroundings>,
 }
 
 impl Admission {
-    /// At most `unbuilt_max` actions may wait for the builder.
-    pub fn new(block_time: Duration, unbuilt_max: usize) -> Self {
-        Self { block_time, gate: Gate::new(unbuilt_max), surroundings: None }
+    /// At most `unstored_batches_max` may wait for the keeper.
+    pub fn new(block_time: Duration, unstored_batches_max: usize) -> Self {
+        Self { block_time, gate: Gate::default(), unstored_batches_max, surroundings: None }
     }
 
     pub(super) fn observe(&mut self, surroundings: Surroundings) {
         self.surroundings = Some(surroundings);
-    }
-
-    pub(super) fn foresee(&mut self, outlook: Outlook) {
-        if let Some(surroundings) = &mut self.surroundings {
-            surroundings.outlook = outlook;
-        }
     }
 
     pub(super) fn block_time(&self) -> Duration {
@@ -81,7 +76,18 @@ impl Admission {
             None => Err(Unavailable::LedgerStalled.retry_after(self.block_time)),
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
             Some(it) if it.short_of_room => Err(Unavailable::NoRoom.retry_after(LONG_WAIT)),
-            Some(it) => self.gate.room(&it.outlook, ordering.unbuilt_actions() + in_flight),
+            Some(Surroundings { outlook: None, .. }) => {
+                Err(Unavailable::NoBuilder.retry_after(self.block_time))
+            }
+            Some(Surroundings { outlook: Some(outlook), .. }) => {
+                let unbuilt = ordering.load_after(outlook.built).actions + in_flight;
+                let in_time = self.gate.room(now, outlook, unbuilt)?;
+                let batches = self.unstored_batches_max.saturating_sub(ordering.unstored_batches());
+                match (batches * BATCH_ACTIONS_MAX).saturating_sub(in_flight) {
+                    0 => Err(Unavailable::Overloaded.retry_after(self.block_time / 4)),
+                    in_memory => Ok(in_time.min(in_memory)),
+                }
+            }
         }
     }
 }

@@ -76,13 +76,19 @@ impl Chores {
     }
 
     /// The next few inbox entries, once those before them are applied.
-    pub fn log_inbox(&mut self, ordering: &OrderingState, status: &LedgerStatus) -> Option<Chore> {
+    pub fn log_inbox(
+        &mut self,
+        ordering: &OrderingState,
+        status: &LedgerStatus,
+        outlook: Option<&Outlook>,
+    ) -> Option<Chore> {
         let from = self.inbox_proposed;
         // Later entries may be final by now, but at a height that the log does not have yet.
         let vouched_for = status.finalized.inbox_entries.saturating_sub(from) as usize;
         let count = self.inbox.len().min(vouched_for).min(INBOX_CHUNK);
         let is_due = count > 0 && ordering.state().inbox_logged >= from;
-        if !is_due || ordering.unbuilt_inbox_entries() >= UNBUILT_INBOX_MAX {
+        let unbuilt = ordering.load_after(outlook.map_or(0, |outlook| outlook.built));
+        if !is_due || unbuilt.inbox_entries >= UNBUILT_INBOX_MAX {
             return None;
         }
         self.inbox_proposed += count as u64;
@@ -94,7 +100,7 @@ impl Chores {
     pub fn seal(
         &mut self,
         ordering: &OrderingState,
-        outlook: &Outlook,
+        outlook: Option<&Outlook>,
         block_time: Duration,
         now: Instant,
     ) -> Option<Chore> {
@@ -107,7 +113,8 @@ impl Chores {
         // The heights keep an election from starting the wait again.
         let blocks = if open.actions.is_empty() { 0 } else { state.height - open.height };
         let age = (now - since).max(block_time * blocks.saturating_sub(1));
-        if age < outlook.seal_wait(open.actions.len(), !state.inbox.is_empty()) {
+        let wait = outlook.map(|it| it.seal_wait(open.actions.len(), !state.inbox.is_empty()));
+        if age < wait.unwrap_or(block_time) {
             return None;
         }
         self.sealing = Some(open.number);

@@ -131,13 +131,13 @@ impl Leader {
         let is_behind = admission.mismatch(ordering, now) == Some(Unavailable::BehindLedger);
         let usable = admission.surroundings().filter(|_| !is_behind);
         let Some((outlook, ledger)) =
-            usable.and_then(|it| Some((&it.outlook, it.ledger.as_ref()?)))
+            usable.and_then(|it| Some((it.outlook.as_ref(), it.ledger.as_ref()?)))
         else {
             return;
         };
         let chores = [
             self.chores.observe(&ledger.status),
-            self.chores.log_inbox(ordering, &ledger.status),
+            self.chores.log_inbox(ordering, &ledger.status, outlook),
             self.chores.seal(ordering, outlook, admission.block_time(), now),
         ];
         let commands = chores.into_iter().flatten().map(Command::Chore);

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use veil_api::sequencer::LeaderTerms;
-use veil_protocol::{
-    Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, Statement, Unavailable,
-};
+use veil_protocol::{Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, Unavailable};
 use veil_settlement::Outlook;
 
 use crate::ledger_tip::LedgerTip;
@@ -16,15 +14,14 @@ use crate::parcel::{ActionId, ActionRef};
 /// Names one gateway's stream to this replica.
 pub type StreamId = u64;
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost each tick an allocation")]
 pub enum Input {
     /// Comes every few milliseconds, and whenever the lead or the ledger changes.
     Tick(Surroundings),
     /// The next command of the log.
     Committed(Command),
-    /// Comes before [`Self::Built`] and counts that batch, so that admission never overlooks it.
-    Outlook(Outlook),
-    /// The next batch is built.
-    Built(Arc<Statement>),
+    /// The keeper has stored the next batch.
+    Stored,
     /// The reply to [`Output::ReadInbox`]. It is empty after a failure.
     InboxRead {
         from: u64,
@@ -56,7 +53,8 @@ pub struct Surroundings {
     /// The epoch in which this replica leads. Every earlier command has been given to the core.
     pub leading: Option<u64>,
     pub ledger: Option<LedgerTip>,
-    pub outlook: Outlook,
+    /// That of the builder that posts. `None` if no builder is working.
+    pub outlook: Option<Outlook>,
     pub short_of_room: bool,
     pub unix_time: Duration,
 }
@@ -87,9 +85,9 @@ pub enum Output {
     Close {
         stream: StreamId,
     },
-    Build(Arc<Draft>, Rules),
-    /// This many batches are final.
-    Forget(u64),
+    Store(Arc<Draft>, Rules),
+    /// A block has become final, and with it this many batches in all.
+    Final(u64),
     /// Asks for the ledger's inbox entries from this number on.
     ReadInbox {
         from: u64,
@@ -133,7 +131,8 @@ pub struct Summary {
     pub charter: Arc<Charter>,
     pub sealed_batches: u64,
     pub final_batches: u64,
-    pub unbuilt_batches: usize,
-    pub unbuilt_actions: usize,
+    /// The blocks that the oldest sealed receipt that is in no block has used of its deadline.
+    pub deadline_used: Option<Height>,
+    pub unstored_batches: usize,
     pub nullifiers: u64,
 }

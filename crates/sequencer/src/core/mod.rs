@@ -61,8 +61,7 @@ impl Core {
         match (input, &mut self.leader) {
             (Input::Tick(surroundings), _) => self.tick(now, surroundings, outputs),
             (Input::Committed(command), _) => self.apply(command, now, outputs)?,
-            (Input::Outlook(outlook), _) => self.admission.foresee(outlook),
-            (Input::Built(statement), _) => self.ordering.mark_built(statement, now),
+            (Input::Stored, _) => self.ordering.mark_stored(now),
             (Input::Joined { stream, epoch }, Some(leader)) if epoch == leader.epoch => {
                 leader.join(stream, now);
             }
@@ -94,8 +93,12 @@ impl Core {
             charter: state.charter.clone(),
             sealed_batches: state.open.number,
             final_batches: state.final_batches,
-            unbuilt_batches: ordering.unbuilt_batches(),
-            unbuilt_actions: ordering.unbuilt_actions(),
+            deadline_used: self.admission.ledger().map(|tip| {
+                let head = &tip.status.head;
+                let waiting = state.open.number.saturating_sub(head.rollup.batches);
+                state.backlog.oldest_receipt(waiting).map_or(0, |it| head.height.saturating_sub(it))
+            }),
+            unstored_batches: ordering.unstored_batches(),
             nullifiers: state.nullifiers,
         }
     }
@@ -117,16 +120,16 @@ impl Core {
         now: Instant,
         outputs: &mut Vec<Output>,
     ) -> io::Result<()> {
-        let was_final = self.ordering.state().final_batches;
+        let height = self.ordering.state().height;
         let own = self.leader.as_mut().and_then(|leader| leader.take_proposed(&command, now));
         let verdicts = self.ordering.apply(command)?;
         if let (Some(leader), Some(tickets)) = (&mut self.leader, own) {
             leader.decided(tickets, verdicts);
         }
         let sealed = self.ordering.take_sealed().into_iter();
-        outputs.extend(sealed.map(|(draft, rules)| Output::Build(draft, rules)));
-        let now_final = self.ordering.state().final_batches;
-        outputs.extend((now_final > was_final).then_some(Output::Forget(now_final)));
+        outputs.extend(sealed.map(|(draft, rules)| Output::Store(draft, rules)));
+        let state = self.ordering.state();
+        outputs.extend((state.height > height).then_some(Output::Final(state.final_batches)));
         Ok(())
     }
 }

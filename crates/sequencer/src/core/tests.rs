@@ -56,11 +56,11 @@ impl World {
         let surroundings = Surroundings {
             leading: Some(EPOCH),
             ledger: Some(LedgerTip { asked_at: now, status: Arc::new(status) }),
-            outlook: Outlook::at_rest(now, block_time, 4),
+            outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,
             unix_time: Duration::ZERO,
         };
-        let core = Core::new(bench.ordering, Admission::new(block_time, 1 << 20));
+        let core = Core::new(bench.ordering, Admission::new(block_time, 512));
         let (log, decisions, told, closed) = Default::default();
         let mut world = Self { core, now, surroundings, log, decisions, told, closed };
         world.wait(TICK);

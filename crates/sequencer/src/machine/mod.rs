@@ -1,5 +1,6 @@
-//! Joins the core and the builder to the replicated log, and saves and restores them.
+//! Joins the core and the keeper to the replicated log, and saves and restores them.
 
+mod legacy;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -11,36 +12,33 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::watch;
 use veil_disk::background;
-use veil_protocol::{BATCH_ACTIONS_MAX, Genesis};
+use veil_protocol::Genesis;
 use veil_replication::{EntryShortener, Saved, SnapshotJob, StateMachine, snapshot_job};
-use veil_store::{Location, Trees};
+use veil_store::{Location, SpentSet};
 
-use self::snapshot::SavedBook;
-use crate::builder::{Audience, Builder};
+use self::snapshot::Loaded;
+use crate::batch_files::{self, BatchFiles};
 use crate::core::{Admission, Core, Input, Summary};
 use crate::driver::CoreHandle;
-use crate::guide::LeafRequests;
 use crate::history::History;
+use crate::keeper::{Keeper, RunningKeeper};
 use crate::log::{ActionRefs, Codec};
 use crate::ordering::{Command, OrderingState, State};
 use crate::parcel_cache::ParcelCache;
 use crate::shortener::Outlines;
-use crate::witnesses::Witnesses;
 
 /// The sequencer's replicated state machine.
 pub struct Machine {
     pub genesis: Arc<Genesis>,
     pub codec: Codec,
     pub nullifiers: Location,
-    pub witnesses: Arc<Witnesses>,
+    pub files: Arc<BatchFiles>,
     pub parcel_cache: Arc<ParcelCache>,
     pub core: CoreHandle,
-    pub audience: Arc<dyn Audience>,
-    pub unbuilt_batches_max: usize,
+    pub unstored_batches_max: usize,
     /// These two are `None` while no state is loaded.
     pub history: watch::Sender<Option<History>>,
-    pub leaf_requests: LeafRequests,
-    pub builder: Option<Builder>,
+    pub keeper: Option<RunningKeeper>,
 }
 
 impl Machine {
@@ -54,24 +52,28 @@ impl Machine {
         self.codec.decode(entry, &history)
     }
 
-    /// Fails if the builder has. Its queue may be longer than the leader lets it grow, so only a
+    /// Fails if the keeper has. Its queue may be longer than the leader lets it grow, so only a
     /// replica that is catching up waits here.
-    async fn wait_for_builder(&mut self) -> io::Result<()> {
-        let stopping = &self.builder.as_ref().ok_or_else(not_restored)?.stopping;
-        let limit = self.unbuilt_batches_max * 5 / 4 + 64;
+    async fn wait_for_keeper(&mut self) -> io::Result<()> {
+        let stopping = &self.keeper.as_ref().ok_or_else(not_restored)?.stopping;
+        let limit = self.unstored_batches_max * 5 / 4 + 64;
         let has_room =
-            |it: &Option<Summary>| it.as_ref().is_none_or(|it| it.unbuilt_batches < limit);
+            |it: &Option<Summary>| it.as_ref().is_none_or(|it| it.unstored_batches < limit);
         if stopping.run_until_cancelled(self.core.summary.wait_for(has_room)).await.is_some() {
             return Ok(());
         }
-        self.builder.take().ok_or_else(not_restored)?.stop().await?;
-        Err(builder_failed())
+        self.keeper.take().ok_or_else(not_restored)?.stop().await?;
+        Err(keeper_failed())
     }
 
-    fn load(&self, dir: &Path) -> io::Result<(State, Trees)> {
-        let (SavedBook { sealed, state, .. }, notes) =
-            snapshot::read(dir, &self.codec.key, &self.genesis)?;
-        Ok((state, Trees::open(&self.nullifiers, &self.genesis, sealed, notes)?))
+    fn load(&self, snapshot: Option<&Path>) -> io::Result<Loaded> {
+        let Self { codec, genesis, nullifiers, files, .. } = self;
+        if let Some(dir) = snapshot {
+            return snapshot::read(dir, &codec.key, genesis, nullifiers, files);
+        }
+        files.clear(0)?;
+        let spent = SpentSet::at_genesis(nullifiers, &genesis.aged)?;
+        Ok(Loaded { state: State::at_genesis(genesis), spent, live: Vec::new() })
     }
 }
 
@@ -81,63 +83,46 @@ impl StateMachine for Machine {
 
     /// The core takes its messages in order, so whatever asks it later finds this applied.
     async fn apply(&mut self, _index: u64, entry: Bytes) -> io::Result<()> {
-        self.wait_for_builder().await?;
+        self.wait_for_keeper().await?;
         for command in self.commands_in(&entry).await? {
             self.core.send(Input::Committed(command)).await;
         }
         Ok(())
     }
 
-    /// The trees are saved when the builder reaches this point of the log, so receipts do not wait.
+    /// The rest is saved when the keeper reaches this point of the log, so receipts do not wait.
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
-        let (state, trees) = self.core.save().await.ok_or_else(not_restored)?;
-        let (key, witnesses) = (self.codec.key.clone(), self.witnesses.clone());
+        let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
+        let (key, files) = (self.codec.key.clone(), self.files.clone());
         Ok(snapshot_job(move |dir| async move {
-            let trees = trees.await.map_err(|_| builder_failed())?;
-            trees.checkpoint.save()?;
-            let hashed = witnesses.save(state.final_batches..trees.state.batches, &dir)?;
-            let ordering = SavedBook { chain: *state.charter.chain(), sealed: trees.state, state };
-            let write = || snapshot::write(&dir, &key, &ordering, trees.notes);
+            let kept = kept.await.map_err(|_| keeper_failed())?;
+            kept.checkpoint.save()?;
+            let sealed = state.open.number;
+            let hashed = files.save(state.final_batches.min(sealed)..sealed, &dir)?;
+            let write = || snapshot::write(&dir, &key, state, kept.seal, kept.live);
             background::pool("snapshot", 1)?.install(write)?;
-            Ok(Saved { growing: vec![trees.nullifiers], hashed })
+            Ok(Saved { growing: vec![kept.nullifiers], hashed })
         }))
     }
 
     async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         self.close().await;
-        self.witnesses.clear()?;
-        let (state, trees) = match snapshot {
-            Some(snapshot) => self.load(snapshot)?,
-            None => {
-                let trees = Trees::at_genesis(&self.nullifiers, &self.genesis)?;
-                (State::at_genesis(&self.genesis), trees)
-            }
-        };
+        let Loaded { state, spent, live } = self.load(snapshot)?;
         let (batches, nullifiers) = (state.open.number, state.nullifiers);
-        let unsettled = snapshot.map(|snapshot| self.witnesses.restore(snapshot, batches));
-        let unsettled: Vec<_> =
-            unsettled.transpose()?.into_iter().flatten().map(Arc::new).collect();
-        unsettled.iter().for_each(|statement| self.audience.restored(statement.clone()));
         tracing::info!(batches, nullifiers, "loaded the state");
 
-        let history = History::new(trees.nullifiers().reader(), state.sealed_nullifiers());
-        let live = trees.notes().live().map(|(_, note)| *note);
-        let ordering = OrderingState::new(state, history.clone(), live, &unsettled)?;
-        let unbuilt_max = self.unbuilt_batches_max * BATCH_ACTIONS_MAX;
-        let core = Core::new(ordering, Admission::new(self.genesis.block_time(), unbuilt_max));
+        let history = History::new(spent.reader(), state.sealed_nullifiers());
+        let ordering = OrderingState::new(state, history.clone(), &live)?;
+        let admission = Admission::new(self.genesis.block_time(), self.unstored_batches_max);
         self.history.send_replace(Some(history.clone()));
 
-        let (witnesses, first_witness) = (self.witnesses.clone(), batches - unsettled.len() as u64);
-        let builder = Builder::start(
-            trees,
-            history,
-            witnesses,
-            first_witness,
-            self.audience.clone(),
-            self.leaf_requests.clone(),
-        )?;
-        self.core.load(core, builder.jobs.clone()).await;
-        self.builder = Some(builder);
+        let core = self.core.clone();
+        let keeper = Keeper::new(spent, history, self.files.clone(), live).start(move || {
+            let core = core.clone();
+            async move { core.send(Input::Stored).await }
+        })?;
+        self.core.load(Core::new(ordering, admission), keeper.jobs.clone()).await;
+        self.keeper = Some(keeper);
         Ok(())
     }
 
@@ -148,15 +133,21 @@ impl StateMachine for Machine {
         }))
     }
 
+    /// Reading gigabytes of batches would delay the vote, and a builder that asks for a damaged one
+    /// takes it from another replica.
+    fn self_checked_prefix(&self) -> Option<&'static str> {
+        Some(batch_files::PREFIX)
+    }
+
     fn growing_dir(&self) -> PathBuf {
         self.nullifiers.dir.clone()
     }
 
     async fn close(&mut self) {
-        if let Some(builder) = self.builder.take()
-            && let Err(error) = builder.stop().await
+        if let Some(keeper) = self.keeper.take()
+            && let Err(error) = keeper.stop().await
         {
-            tracing::warn!("the tree builder had failed: {error}");
+            tracing::warn!("a sealed batch could not be stored: {error}");
         }
         self.history.send_replace(None);
         self.core.unload().await;
@@ -167,6 +158,6 @@ fn not_restored() -> io::Error {
     io::Error::other("the sequencer's state is not loaded")
 }
 
-fn builder_failed() -> io::Error {
-    io::Error::other("the tree builder has failed")
+fn keeper_failed() -> io::Error {
+    io::Error::other("a sealed batch could not be stored")
 }

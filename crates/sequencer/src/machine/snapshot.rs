@@ -1,105 +1,97 @@
-//! A snapshot's two files beside the witnesses. Both are encrypted: they show which notes are spent.
+//! A snapshot's two files beside the batches. Both are encrypted: they show which notes are spent.
 
-use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::{DataKey, uncached};
-use veil_protocol::{
-    ChainId, Commitment, Encoded, Fee, Format, Genesis, Height, InboxEntry, PublicKey, RollupState,
-};
-use veil_store::{NoteSnapshot, NoteTree};
+use veil_protocol::{ChainId, Encoded, Format, Genesis};
+use veil_store::{Location, Seal, SpentSet};
 
-use crate::ordering::{Draft, State, Tombstone};
+use super::legacy::{self, SecondSavedBook};
+use crate::batch_files::BatchFiles;
+use crate::ordering::{Backlog, LiveNote, State};
 
 const BOOK_FILE: &str = "book";
-const NOTES_FILE: &str = "notes";
+const LIVE_FILE: &str = "live";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct SavedBook {
-    pub chain: ChainId,
-    /// The rollup's state after the last sealed batch.
-    pub sealed: RollupState,
-    pub state: State,
+struct SavedBook {
+    chain: ChainId,
+    /// Of the nullifier set after the last sealed batch.
+    seal: Seal,
+    backlog: Backlog,
+    state: State,
 }
 
 impl Encoded for SavedBook {
-    const FORMAT: Format = Format { name: "snapshot", version: 2, bytes_max: usize::MAX };
+    const FORMAT: Format = Format { name: "snapshot", version: 3, bytes_max: usize::MAX };
 }
 
-/// As releases 0.1.0 and 0.2.0 wrote it.
+/// After the last sealed batch, by position.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct FirstSavedBook {
-    rules: (ChainId, Fee, PublicKey),
-    sealed: RollupState,
-    height: Height,
-    final_batches: u64,
-    notes: u64,
-    nullifiers: u64,
-    inbox_logged: u64,
-    inbox: VecDeque<InboxEntry>,
-    open: Draft,
-    nullifiers_before: Vec<u64>,
-    live: Vec<Commitment>,
-    tombstones: Vec<Tombstone>,
+struct LiveNotes(Vec<LiveNote>);
+
+impl Encoded for LiveNotes {
+    const FORMAT: Format = Format { name: "live notes", version: 1, bytes_max: usize::MAX };
 }
 
-impl Encoded for FirstSavedBook {
-    const FORMAT: Format = Format { version: 1, ..SavedBook::FORMAT };
-}
-
-impl FirstSavedBook {
-    fn migrate(self, genesis: &Genesis) -> SavedBook {
-        let state = State {
-            height: self.height,
-            final_batches: self.final_batches,
-            notes: self.notes,
-            nullifiers: self.nullifiers,
-            inbox_logged: self.inbox_logged,
-            inbox: self.inbox,
-            open: self.open,
-            nullifiers_before: self.nullifiers_before.into(),
-            first_tombstones: self.tombstones.into(),
-            ..State::at_genesis(genesis)
-        };
-        SavedBook { chain: self.rules.0, sealed: self.sealed, state }
-    }
+/// A replica's state, with the nullifiers and the live notes after exactly its sealed batches.
+pub struct Loaded {
+    pub state: State,
+    pub spent: SpentSet,
+    pub live: Vec<LiveNote>,
 }
 
 pub fn write(
     dir: &Path,
     key: &DataKey,
-    ordering: &SavedBook,
-    notes: NoteSnapshot,
+    mut state: State,
+    seal: Seal,
+    live: Vec<LiveNote>,
 ) -> io::Result<()> {
-    let write = |name: &str, plain: Vec<u8>| {
-        uncached::write(&dir.join(name), &key.seal(name.as_bytes(), &plain))
-    };
-    write(BOOK_FILE, ordering.encode())?;
-    write(NOTES_FILE, notes.encode())
+    let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
+    write_file(dir, key, BOOK_FILE, SavedBook { chain, seal, backlog, state })?;
+    write_file(dir, key, LIVE_FILE, LiveNotes(live))
 }
 
-/// Replication has checked the files' hashes. So a failure here means a wrong key or release, and
-/// must not be reported as damage, which would discard the replica's data.
+fn write_file(dir: &Path, key: &DataKey, name: &str, value: impl Encoded) -> io::Result<()> {
+    let mut sealed = Vec::new();
+    key.seal_into(&mut sealed, name.as_bytes(), move |plain| value.encode_onto(plain));
+    uncached::write(&dir.join(name), &sealed)
+}
+
+/// Also replaces `files` with the snapshot's.
+///
+/// Replication has checked the files' hashes. So a failure to read one means a wrong key or release,
+/// and must not be reported as damage, which would discard the replica's data.
 pub fn read(
     dir: &Path,
     key: &DataKey,
-    genesis: &Arc<Genesis>,
-) -> io::Result<(SavedBook, NoteTree)> {
+    genesis: &Genesis,
+    nullifiers: &Location,
+    files: &BatchFiles,
+) -> io::Result<Loaded> {
     let read =
         |name: &str| key.read_file(&dir.join(name), name.as_bytes()).map_err(io::Error::other);
     let plain = read(BOOK_FILE)?;
-    let ordering = if plain.first() == Some(&FirstSavedBook::FORMAT.version) {
-        FirstSavedBook::decode(&plain).map(|first| first.migrate(genesis))
-    } else {
-        SavedBook::decode(&plain)
-    };
-    let ordering = ordering.map_err(io::Error::other)?;
-    if ordering.chain != genesis.rules().chain {
-        let advice = "the data directory belongs to another chain; check the genesis file";
-        return Err(io::Error::other(advice));
+    if let Some(SecondSavedBook { chain, sealed, state }) = legacy::book(&plain, genesis)? {
+        check_chain(chain, genesis)?;
+        let backlog = legacy::restore_batches(dir, key, state.open.number, files)?;
+        let spent = SpentSet::upgrade(nullifiers, &genesis.aged, &sealed)?;
+        let live = legacy::live_notes(dir, key)?;
+        return Ok(Loaded { state: State { backlog, ..state }, spent, live });
     }
-    Ok((ordering, NoteTree::decode(&read(NOTES_FILE)?).map_err(io::Error::other)?))
+    let SavedBook { chain, seal, backlog, state } =
+        SavedBook::decode(&plain).map_err(io::Error::other)?;
+    check_chain(chain, genesis)?;
+    files.restore(dir, state.open.number)?;
+    let LiveNotes(live) = LiveNotes::decode(&read(LIVE_FILE)?).map_err(io::Error::other)?;
+    let spent = SpentSet::open(nullifiers, &genesis.aged, &seal)?;
+    Ok(Loaded { state: State { backlog, ..state }, spent, live })
+}
+
+fn check_chain(chain: ChainId, genesis: &Genesis) -> io::Result<()> {
+    let advice = "the data directory belongs to another chain; check the genesis file";
+    (chain == genesis.rules().chain).then_some(()).ok_or_else(|| io::Error::other(advice))
 }

@@ -1,43 +1,22 @@
 use std::fs;
 
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use veil_api::building::SealedBatch;
 use veil_disk::DataKey;
 use veil_host::Workers;
-use veil_protocol::{Encoded, InboxEntry, Statement, Witness};
+use veil_protocol::{Encoded, InboxEntry};
 use veil_sample::Held;
-use veil_settlement::WitnessSource;
 
 use super::*;
 use crate::driver::Driver;
-use crate::ordering::{Chore, Draft, Entry};
+use crate::ordering::{Chore, Entry};
 use crate::testing::{Bench, contents, observe};
 
 /// A replica with no log and no network.
 struct Replica {
     machine: Machine,
-    audience: Arc<Recorder>,
     bench: Bench,
-}
-
-struct Recorder {
-    core: CoreHandle,
-    built: Mutex<Vec<Arc<Statement>>>,
-}
-
-impl Audience for Recorder {
-    fn sealed(&self, _: &Draft) {}
-
-    fn built(&self, statement: Arc<Statement>) -> BoxFuture<'_, ()> {
-        self.restored(statement.clone());
-        Box::pin(self.core.send(Input::Built(statement)))
-    }
-
-    fn restored(&self, statement: Arc<Statement>) {
-        self.built.lock().push(statement);
-    }
 }
 
 impl Replica {
@@ -45,22 +24,19 @@ impl Replica {
         let (bench, key) = (Bench::new(), DataKey::new([1; 32]));
         let ((driver, core, _), (history, loaded)) = (Driver::new(), watch::channel(None));
         tokio::spawn(driver.run());
-        let audience = Arc::new(Recorder { core: core.clone(), built: Mutex::default() });
         let mut machine = Machine {
             genesis: bench.genesis.clone(),
             nullifiers: Location::new(bench.dir.path().join("nullifiers")),
-            witnesses: Arc::new(Witnesses::new(bench.dir.path().join("witnesses"), key.clone())),
+            files: Arc::new(BatchFiles::new(bench.dir.path().join("batches"), key.clone())),
             codec: Codec { key, genesis_rules: bench.genesis.rules() },
             parcel_cache: Arc::new(ParcelCache::new(Workers::new(), loaded)),
-            audience: audience.clone(),
-            unbuilt_batches_max: 64,
-            leaf_requests: Default::default(),
-            builder: None,
+            unstored_batches_max: 64,
+            keeper: None,
             core,
             history,
         };
         machine.restore(None).await.unwrap();
-        Self { machine, audience, bench }
+        Self { machine, bench }
     }
 
     async fn apply(&mut self, commands: &[Command]) {
@@ -82,18 +58,21 @@ impl Replica {
         self.machine.snapshot().await.unwrap()(dir.into()).await.unwrap()
     }
 
-    /// Waits for the builder, and takes what it has passed on since the last call.
-    async fn built(&mut self) -> Vec<Arc<Statement>> {
+    /// Waits for the keeper, and reads the batches that a builder could have.
+    async fn stored(&mut self) -> Vec<SealedBatch> {
         self.save(tempfile::tempdir().unwrap().path()).await;
-        std::mem::take(&mut self.audience.built.lock())
+        let files = &self.machine.files;
+        let read = |number| SealedBatch::decode(&files.read(number).unwrap().unwrap()).unwrap();
+        files.stored().map(read).collect()
     }
 
     /// All that later verdicts depend on, among `notes`.
     async fn state(&self, notes: &[Held]) -> (Vec<u8>, Vec<bool>) {
         let notes: Vec<_> = notes.iter().map(|held| held.note.commitment()).collect();
         let look = move |ordering: &OrderingState| {
-            let state =
-                borsh::to_vec(&(ordering.state(), &ordering.state().open.positions)).unwrap();
+            let (state, rules) = (ordering.state(), *ordering.rules());
+            let open = (&state.open.positions, state.open.sealed(rules));
+            let state = borsh::to_vec(&(state, open, ordering.load_after(0))).unwrap();
             (state, notes.iter().map(|note| ordering.is_live(note)).collect())
         };
         self.machine.core.read(look).await.unwrap()
@@ -151,7 +130,7 @@ async fn a_replica_restored_at_any_point_has_the_same_state_and_batches() {
         let (job, snapshot) = (restarted.machine.snapshot().await, tempfile::tempdir().unwrap());
         restarted.apply(after).await;
         job.unwrap()(snapshot.path().into()).await.unwrap();
-        restarted.built().await;
+        restarted.stored().await;
 
         restarted.machine.restore(Some(snapshot.path())).await.unwrap();
         steady.apply(before).await;
@@ -161,9 +140,9 @@ async fn a_replica_restored_at_any_point_has_the_same_state_and_batches() {
             restarted.apply(commands).await;
         }
         assert!(restarted.state(&notes).await == steady.state(&notes).await, "seed {seed}");
-        let built = steady.built().await;
-        assert!(built.iter().any(|it| !it.batch.actions.is_empty()), "seed {seed}");
-        assert_eq!(restarted.built().await, built, "seed {seed}");
+        let stored = steady.stored().await;
+        assert!(stored.iter().any(|it| !it.actions.is_empty()), "seed {seed}");
+        assert!(restarted.stored().await == stored, "seed {seed}");
     }
 }
 
@@ -199,12 +178,12 @@ async fn actions_from_the_shelf_have_the_same_effect_as_those_read_from_the_log(
     shelved.machine.apply(0, head.clone()).await.unwrap();
     assert!(shelved.machine.apply(0, head).await.is_err());
     shelved.apply(&[seal(1)]).await;
-    let built = shelved.built().await;
-    assert_eq!((built[1].batch.actions.len(), &built), (4, &bare.built().await));
+    let stored = shelved.stored().await;
+    assert!(stored[1].actions.len() == 4 && stored == bare.stored().await);
 }
 
 #[tokio::test]
-async fn the_log_and_a_witness_are_encrypted_and_a_witness_is_deleted_once_its_batch_is_final() {
+async fn the_log_and_a_batch_are_encrypted_and_a_batch_is_deleted_three_blocks_after_it_is_final() {
     let mut replica = Replica::new().await;
     let [a, b] = replica.deposit_batch(0).await;
     let (action, _) = replica.bench.swap(&a, &b);
@@ -216,9 +195,7 @@ async fn the_log_and_a_witness_are_encrypted_and_a_witness_is_deleted_once_its_b
     let snapshot = tempfile::tempdir().unwrap();
     let hashed = replica.save(snapshot.path()).await.hashed;
 
-    let witnesses = replica.machine.witnesses.clone();
-    let witness = Witness::decode(&witnesses.witness(1).unwrap()).unwrap();
-    assert_eq!(witness.actions, [action.checked.action().clone()]);
+    assert_eq!(replica.stored().await[1].actions, [action.checked.action().clone()]);
     let commitment = borsh::to_vec(&action.legs()[0].successor).unwrap();
     let files: Vec<_> =
         fs::read_dir(snapshot.path()).unwrap().map(|file| file.unwrap().path()).collect();
@@ -231,28 +208,28 @@ async fn the_log_and_a_witness_are_encrypted_and_a_witness_is_deleted_once_its_b
         assert_eq!((file.length, file.hash), (bytes.len() as u64, blake3::hash(&bytes).into()));
     }
 
-    replica.apply(&[observe(9, 1)]).await;
-    replica.built().await;
-    assert!(witnesses.witness(0).is_err() && witnesses.witness(1).is_ok());
-    replica.apply(&[observe(10, 2)]).await;
-    replica.built().await;
-    assert_eq!(fs::read_dir(replica.bench.dir.path().join("witnesses")).unwrap().count(), 0);
+    for (height, final_batches, left) in [(9, 1, 2), (10, 2, 2), (11, 2, 2), (12, 2, 1), (13, 2, 0)]
+    {
+        replica.apply(&[observe(height, final_batches)]).await;
+        assert_eq!(replica.stored().await.len(), left);
+    }
+    assert_eq!(fs::read_dir(replica.bench.dir.path().join("batches")).unwrap().count(), 0);
 }
 
 #[tokio::test]
-async fn a_snapshot_does_without_the_witnesses_that_became_final_while_it_was_taken() {
+async fn a_snapshot_does_without_the_batches_that_became_final_while_it_was_taken() {
     let mut replica = Replica::new().await;
     for batch in 0..3 {
         replica.deposit_batch(batch).await;
     }
     let (job, snapshot) = (replica.machine.snapshot().await.unwrap(), tempfile::tempdir().unwrap());
-    replica.apply(&[observe(9, 2)]).await;
-    let built = replica.built().await;
+    replica.apply(&[9, 10, 11, 12].map(|height| observe(height, 2))).await;
+    let stored = replica.stored().await;
     job(snapshot.path().into()).await.unwrap();
 
     replica.machine.restore(Some(snapshot.path())).await.unwrap();
     replica.apply(&[observe(9, 2)]).await;
-    assert_eq!(replica.built().await, built[2..]);
+    assert!(stored.len() == 1 && replica.stored().await == stored);
 }
 
 #[tokio::test]
@@ -269,11 +246,11 @@ async fn a_wrong_data_key_stops_the_replica_without_being_taken_for_damage() {
 }
 
 #[tokio::test]
-async fn a_builder_that_cannot_write_stops_the_replica_and_names_the_file() {
+async fn a_keeper_that_cannot_write_stops_the_replica_and_names_the_file() {
     let mut replica = Replica::new().await;
-    fs::remove_dir(replica.bench.dir.path().join("witnesses")).unwrap();
+    fs::remove_dir(replica.bench.dir.path().join("batches")).unwrap();
     replica.deposit_batch(0).await;
-    replica.machine.builder.as_ref().unwrap().stopping.cancelled().await;
+    replica.machine.keeper.as_ref().unwrap().stopping.cancelled().await;
     let error = replica.machine.apply(0, replica.machine.codec.encode(&seal(0))).await.unwrap_err();
-    assert!(error.to_string().contains("witnesses"), "{error}");
+    assert!(error.to_string().contains("batches"), "{error}");
 }

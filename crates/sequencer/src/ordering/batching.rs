@@ -38,6 +38,7 @@ impl OrderingState {
                 if let Some(later) = charter.filter(|it| it.revision > state.charter.revision) {
                     state.charter = later;
                 }
+                state.backlog.keep(state.open.number.saturating_sub(state.final_batches));
                 self.reach(height, open_blocks_max)
             }
             Chore::Inbox { from, entries } => self.log_inbox(from, entries),
@@ -51,6 +52,9 @@ impl OrderingState {
     /// Repeats what a saved open batch did to the live notes and the nullifiers.
     pub(super) fn reopen_batch(&mut self) -> io::Result<()> {
         let (mut open, saved_notes) = (std::mem::take(&mut self.state.open), self.state.notes);
+        let deposits = open.inbox.iter().filter_map(InboxEntry::deposit).count();
+        let legs: usize = open.actions.iter().map(|action| action.spends().len()).sum();
+        self.state.notes = saved_notes - (deposits + legs) as u64;
         self.state.nullifiers = self.state.sealed_nullifiers();
         for entry in &open.inbox {
             match entry {
@@ -58,7 +62,6 @@ impl OrderingState {
                 InboxEntry::Exit(exit) => drop(self.pay(exit)?),
             }
         }
-        self.state.notes = open.first_leg_position;
         open.positions.clear();
         for action in &open.actions {
             open.positions.push(self.state.notes);
@@ -67,27 +70,30 @@ impl OrderingState {
                 self.create(leg.commitment);
             }
         }
-        (self.state.open, self.state.notes) = (open, saved_notes);
+        open.effects = std::mem::take(&mut self.state.open.effects);
+        self.state.open = open;
         Ok(())
     }
 
     fn spend(&mut self, nullifier: Nullifier, note: Option<Commitment>) {
         self.spent.insert(nullifier, self.state.nullifiers);
         self.state.nullifiers += 1;
-        if let Some(note) = note {
-            self.live.remove(&note);
-        }
+        let effects = &mut self.state.open.effects;
+        effects.nullifiers.push(nullifier);
+        effects.inputs.extend(note.and_then(|note| self.live.remove(&note)));
     }
 
     fn create(&mut self, note: Commitment) {
-        self.live.insert(note, ());
+        let (position, effects) = (self.state.notes, &mut self.state.open.effects);
+        effects.dropped.extend(self.live.insert(note, position));
+        effects.created.push((position, note));
         self.state.notes += 1;
     }
 
     /// Spends the exit's note, or returns the index of the nullifier that makes the exit void.
-    /// The note tree forgets the note either way.
+    /// The note is forgotten either way.
     fn pay(&mut self, exit: &QueuedExit) -> io::Result<Option<u64>> {
-        self.live.remove(&exit.commitment);
+        self.state.open.effects.dropped.extend(self.live.remove(&exit.commitment));
         let earlier = self.spent.index_of(&exit.nullifier, Probe::default())?;
         if earlier.is_none() {
             self.spend(exit.nullifier, None);
@@ -133,15 +139,16 @@ impl OrderingState {
     }
 
     fn seal(&mut self) {
-        let State { open, height, nullifiers, nullifiers_before, charter, .. } = &mut self.state;
+        let State { open, height, nullifiers, nullifiers_before, charter, backlog, .. } =
+            &mut self.state;
         if open.actions.is_empty() {
             open.height = *height;
         }
-        self.queued_actions += open.actions.len();
+        backlog.push(open.load(), open.height);
         let next = Draft { number: open.number + 1, ..Draft::default() };
         let sealed = Arc::new(std::mem::replace(open, next));
         nullifiers_before.push_back(*nullifiers);
-        self.unbuilt.push_back(sealed.clone());
+        self.recent.push_back(sealed.clone());
         let rules = charter.rules_at(sealed.height);
         self.newly_sealed.push((sealed, rules));
     }

@@ -3,7 +3,13 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{CheckedAction, Height, InboxEntry, PostedAction, Promise};
+use veil_api::building::SealedBatch;
+use veil_protocol::{
+    CheckedAction, Commitment, Height, InboxEntry, Nullifier, PostedAction, Promise, Rules,
+};
+
+/// A note that is not spent, after its position in the note tree.
+pub type LiveNote = (u64, Commitment);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Draft {
@@ -17,6 +23,36 @@ pub struct Draft {
     /// The note-tree position of each action's first successor. The ordering state fills it in after loading.
     #[borsh(skip)]
     pub positions: Vec<u64>,
+    /// It fills these in, too.
+    #[borsh(skip)]
+    pub effects: Effects,
+}
+
+/// What a batch does to the nullifiers and the live notes, each in order.
+#[derive(Clone, Default)]
+pub struct Effects {
+    pub nullifiers: Vec<Nullifier>,
+    pub created: Vec<LiveNote>,
+    /// The positions of the notes that its legs spend.
+    pub inputs: Vec<u64>,
+    /// Those of the notes that exit, or that an equal note replaces.
+    pub dropped: Vec<u64>,
+}
+
+/// How much some batches hold.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Load {
+    pub actions: usize,
+    pub inbox_entries: usize,
+}
+
+impl std::ops::Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let inbox_entries = self.inbox_entries + other.inbox_entries;
+        Self { actions: self.actions + other.actions, inbox_entries }
+    }
 }
 
 /// Where the log has put an action. With the action's posted form, it fixes the receipt.
@@ -33,6 +69,24 @@ pub struct Placement {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         self.inbox.is_empty() && self.actions.is_empty()
+    }
+
+    pub fn load(&self) -> Load {
+        Load { actions: self.actions.len(), inbox_entries: self.inbox.len() }
+    }
+
+    /// All that a builder needs of it.
+    pub fn sealed(&self, rules: Rules) -> SealedBatch {
+        SealedBatch {
+            number: self.number,
+            height: self.height,
+            rules,
+            first_leg_position: self.first_leg_position,
+            paid_exits: self.paid_exits,
+            inbox: self.inbox.clone(),
+            inputs: self.effects.inputs.clone(),
+            actions: self.actions.iter().map(|it| it.action().clone()).collect(),
+        }
     }
 
     pub fn placement(&self, index: usize) -> Placement {

@@ -2,6 +2,7 @@
 //!
 //! Its verdicts follow from the log alone. This file judges actions, and `batching` fills batches.
 
+mod backlog;
 mod batching;
 mod command;
 mod draft;
@@ -11,18 +12,19 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::hint::black_box;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use veil_protocol::{CheckedAction, Commitment, Nullifier, Refusal, Rules, Statement};
+use veil_protocol::{CheckedAction, Commitment, Nullifier, Refusal, Rules};
 
+pub use self::backlog::Backlog;
 pub use self::command::{Chore, Command, Entry};
-pub use self::draft::{Draft, Placement};
+pub use self::draft::{Draft, LiveNote, Load, Placement};
 use self::spent::Spent;
-pub use self::spent::{NullifierStatus, SpentIn};
+pub use self::spent::{NullifierStatus, PostedBatch, SpentIn};
 pub use self::state::{State, Tombstone};
 use self::table::Table;
 use crate::history::{History, Probe};
@@ -30,6 +32,10 @@ use crate::parcel::Prepared;
 
 /// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
 const TOMBSTONES_MAX: usize = 1 << 20;
+
+/// A stored batch and its nullifiers stay in memory for this long, which is longer than nearly any
+/// action takes from its probes to its verdict.
+const KEPT_AFTER_STORING: Duration = Duration::from_millis(500);
 
 /// What this many verdicts need fits well in a core's own cache.
 pub const PREFETCHED_ACTIONS: usize = 32;
@@ -49,10 +55,9 @@ pub enum Verdict {
 pub enum Spender {
     /// An exit, or the history that an aged chain starts with.
     Other,
-    Unbuilt(Placement, Arc<CheckedAction>),
-    Built(SpentIn, Arc<Statement>),
-    /// Only the ledger still has its batch.
-    Final(SpentIn),
+    Recent(Placement, Arc<CheckedAction>),
+    /// Its batch is in a file, or on the ledger.
+    Stored(SpentIn),
 }
 
 /// The ordering state of one replica.
@@ -60,39 +65,33 @@ pub struct OrderingState {
     state: State,
     /// Those of the open batch.
     rules: Rules,
-    /// The notes that exist and are not spent.
-    live: Table<Commitment>,
+    /// The notes that exist and are not spent, with their positions in the note tree.
+    live: Table<Commitment, u64>,
     spent: Spent,
-    unbuilt: VecDeque<Arc<Draft>>,
-    /// The actions in `unbuilt`.
-    queued_actions: usize,
-    /// Sealed, and not yet taken for the builder.
+    /// The latest sealed batches, and when the keeper stored each of the oldest among them.
+    recent: VecDeque<Arc<Draft>>,
+    stored_at: VecDeque<Instant>,
+    /// Sealed, and not yet taken for the keeper.
     newly_sealed: Vec<(Arc<Draft>, Rules)>,
-    /// The batches that are built and not yet final, by number.
-    unsettled: BTreeMap<u64, Arc<Statement>>,
     tombstones_max: usize,
 }
 
 impl OrderingState {
     /// `history` and `live` must be those after exactly the sealed batches of `state`.
-    pub fn new(
-        state: State,
-        history: History,
-        live: impl Iterator<Item = Commitment>,
-        unsettled: &[Arc<Statement>],
-    ) -> io::Result<Self> {
+    pub fn new(state: State, history: History, live: &[LiveNote]) -> io::Result<Self> {
         let mut ordering = Self {
             rules: state.charter.rules_at(state.height),
             live: Table::default(),
             spent: Spent::new(history, state.sealed_nullifiers()),
-            unbuilt: VecDeque::new(),
-            queued_actions: 0,
+            recent: VecDeque::new(),
+            stored_at: VecDeque::new(),
             newly_sealed: Vec::new(),
-            unsettled: unsettled.iter().map(|it| (it.batch.number, it.clone())).collect(),
             tombstones_max: TOMBSTONES_MAX,
             state,
         };
-        live.for_each(|note| ordering.live.insert(note, ()));
+        for (position, note) in live {
+            ordering.live.insert(*note, *position);
+        }
         ordering.reopen_batch()?;
         Ok(ordering)
     }
@@ -109,19 +108,16 @@ impl OrderingState {
         self.live.contains(note)
     }
 
-    /// The logged inbox entries that are in no built batch yet.
-    pub fn unbuilt_inbox_entries(&self) -> usize {
-        let drafts = self.unbuilt.iter().map(Arc::as_ref).chain([&self.state.open]);
-        self.state.inbox.len() + drafts.map(|draft| draft.inbox.len()).sum::<usize>()
+    /// All that is in the log and in none of the first `batches`, as far as it is not final.
+    pub fn load_after(&self, batches: u64) -> Load {
+        let State { backlog, open, inbox, .. } = &self.state;
+        let waiting = Load { actions: 0, inbox_entries: inbox.len() };
+        backlog.load(open.number.saturating_sub(batches)) + open.load() + waiting
     }
 
-    /// The accepted actions that are in no built batch yet.
-    pub fn unbuilt_actions(&self) -> usize {
-        self.queued_actions + self.state.open.actions.len()
-    }
-
-    pub fn unbuilt_batches(&self) -> usize {
-        self.unbuilt.len()
+    /// The sealed batches that wait for the keeper.
+    pub fn unstored_batches(&self) -> usize {
+        self.recent.len() - self.stored_at.len()
     }
 
     /// Returns one verdict for each action in `command`.
@@ -145,17 +141,18 @@ impl OrderingState {
         std::mem::take(&mut self.newly_sealed)
     }
 
-    /// Lets go of the oldest unbuilt batch, whose nullifiers are now in the history.
-    pub fn mark_built(&mut self, statement: Arc<Statement>, now: Instant) {
-        self.queued_actions -= self.unbuilt.pop_front().map_or(0, |draft| draft.actions.len());
-        self.unsettled.insert(statement.batch.number, statement.clone());
-        self.spent.mark_built(statement, now);
+    /// Takes note that the next batch is in a file, and its nullifiers are in the history.
+    pub fn mark_stored(&mut self, now: Instant) {
+        self.stored_at.push_back(now);
     }
 
     /// Frees what is no longer needed. No verdict depends on when this is called.
     pub fn tidy(&mut self, now: Instant) {
-        self.spent.trim(now);
-        self.unsettled = self.unsettled.split_off(&self.state.final_batches);
+        while self.stored_at.pop_front_if(|at| now >= *at + KEPT_AFTER_STORING).is_some()
+            && let Some(draft) = self.recent.pop_front()
+        {
+            self.spent.trim(&draft.effects.nullifiers);
+        }
     }
 
     /// Brings what the next few verdicts need into the processor's cache. Here the misses overlap,
@@ -218,14 +215,13 @@ impl OrderingState {
 
     pub fn spender(&self, place: SpentIn) -> Spender {
         let open = &self.state.open;
-        let first_unbuilt = self.unbuilt.front().map_or(open.number, |draft| draft.number);
-        let Some(position) = place.batch.checked_sub(first_unbuilt) else {
-            let built = self.unsettled.get(&place.batch).cloned();
-            return built.map_or(Spender::Final(place), |it| Spender::Built(place, it));
+        let first_recent = self.recent.front().map_or(open.number, |draft| draft.number);
+        let Some(position) = place.batch.checked_sub(first_recent) else {
+            return Spender::Stored(place);
         };
-        let draft = self.unbuilt.get(position as usize).map_or(open, Arc::as_ref);
+        let draft = self.recent.get(position as usize).map_or(open, Arc::as_ref);
         let found = draft.spender(place.nullifier);
-        found.map_or(Spender::Other, |(at, action)| Spender::Unbuilt(at, action.clone()))
+        found.map_or(Spender::Other, |(at, action)| Spender::Recent(at, action.clone()))
     }
 
     fn status_at(&self, index: u64) -> NullifierStatus {

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Charter, Genesis, Height, InboxEntry};
 
+use super::backlog::Backlog;
 use super::draft::Draft;
 
 /// Names a refused action. The expiry comes first, so that the oldest are found quickly.
 pub type Tombstone = (Height, [u8; 32]);
 
 /// A clone is quick, because the large collections share their structure. The live notes are not
-/// here: they follow from the note tree and the open batch.
+/// here: they follow from the keeper's list and the open batch.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct State {
     /// The greatest final ledger height in the log.
@@ -36,6 +37,9 @@ pub struct State {
     /// The same from a snapshot of version 1, which names an action by its whole posted form.
     #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
     pub first_tombstones: imbl::OrdSet<Tombstone>,
+    /// A snapshot stores it apart, as those before version 3 have none.
+    #[borsh(skip)]
+    pub backlog: Backlog,
 }
 
 impl State {
@@ -52,6 +56,7 @@ impl State {
             nullifiers_before: imbl::Vector::unit(genesis.state.nullifiers),
             tombstones: imbl::OrdSet::new(),
             first_tombstones: imbl::OrdSet::new(),
+            backlog: Backlog::default(),
         }
     }
 

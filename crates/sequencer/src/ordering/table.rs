@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 
 /// With a few million entries, a shard grows in about a tenth of a millisecond.
 const SHARDS: usize = 1 << 10;
@@ -12,7 +13,7 @@ const SHARDS: usize = 1 << 10;
 ///
 /// The hasher is fast rather than strong. It is seeded, and every key is itself the output of a
 /// cryptographic hash, which nobody can give a chosen form.
-pub struct Table<K, V = ()> {
+pub struct Table<K, V> {
     shards: Vec<HashTable<(K, V)>>,
     hasher: RandomState,
 }
@@ -27,17 +28,23 @@ impl<K: Copy + Eq + Hash, V: Copy> Table<K, V> {
         self.get(key).is_some()
     }
 
-    pub fn insert(&mut self, key: K, value: V) {
+    /// Returns the value that it replaces.
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         let (shard, hash) = self.locate(&key);
         let rehash = |(key, _): &(K, V)| self.hasher.hash_one(key);
-        self.shards[shard].entry(hash, |(other, _)| *other == key, rehash).insert((key, value));
+        match self.shards[shard].entry(hash, |(other, _)| *other == key, rehash) {
+            Entry::Occupied(mut entry) => Some(std::mem::replace(&mut entry.get_mut().1, value)),
+            Entry::Vacant(entry) => {
+                entry.insert((key, value));
+                None
+            }
+        }
     }
 
-    pub fn remove(&mut self, key: &K) {
+    pub fn remove(&mut self, key: &K) -> Option<V> {
         let (shard, hash) = self.locate(key);
-        if let Ok(entry) = self.shards[shard].find_entry(hash, |(other, _)| other == key) {
-            entry.remove();
-        }
+        let entry = self.shards[shard].find_entry(hash, |(other, _)| other == key).ok()?;
+        Some(entry.remove().0.1)
     }
 
     /// A shard uses the lowest and the highest bits of the hash, so it is chosen by the middle ones.
@@ -69,11 +76,9 @@ mod tests {
         for step in 0..200_000_u32 {
             let key = rng.random_range(0..50_000_u32);
             if rng.random() {
-                table.insert(key, step);
-                model.insert(key, step);
+                assert_eq!(table.insert(key, step), model.insert(key, step));
             } else {
-                table.remove(&key);
-                model.remove(&key);
+                assert_eq!(table.remove(&key), model.remove(&key));
             }
         }
         assert!((0..50_000).all(|key| table.get(&key) == model.get(&key).copied()));

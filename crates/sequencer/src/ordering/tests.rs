@@ -1,13 +1,13 @@
 //! The ordering state's rules. Real trees are built behind it, and fail on a batch that cannot be proven.
 
 use veil_protocol::{
-    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Charter, Fee, InboxEntry, Promise, Unavailable,
+    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Charter, Encoded, Fee, InboxEntry, Promise, Unavailable,
 };
 use veil_sample::Held;
 use veil_store::aged::spent_note;
 
 use super::*;
-use crate::archive::Found;
+use crate::archive::{Found, posted};
 use crate::parcel::{ActionRef, action_id};
 use crate::testing::{AGED, Bench, observe};
 
@@ -25,9 +25,10 @@ fn found_again(bench: &mut Bench, action: &ActionRef) -> Found {
     let Verdict::SpentTogether(place) = bench.submit(action) else { panic!("not a retry") };
     match bench.ordering.spender(place) {
         Spender::Other => None,
-        Spender::Unbuilt(placement, action) => Some((placement, *action.posted())),
-        Spender::Built(place, it) => place.spender(&it.batch, it.first_leg_position()),
-        Spender::Final(_) => panic!("no batch is final"),
+        Spender::Recent(placement, action) => Some((placement, *action.posted())),
+        Spender::Stored(place) => {
+            place.spender(&posted(&bench.sealed[place.batch as usize].encode()).unwrap())
+        }
     }
 }
 
@@ -240,18 +241,21 @@ fn b4_seals_a_batch_that_is_full_of_actions_or_of_inbox_entries() {
 #[test]
 fn actions_and_inbox_entries_count_as_unbuilt_until_their_batch_is_built() {
     let mut bench = Bench::new();
-    let unbuilt =
-        |ordering: &OrderingState| (ordering.unbuilt_actions(), ordering.unbuilt_inbox_entries());
+    let unbuilt = |ordering: &OrderingState, built| {
+        let Load { actions, inbox_entries } = ordering.load_after(built);
+        (actions, inbox_entries)
+    };
     let [a, b] = bench.deposit();
     let (action, _) = bench.swap(&a, &b);
     placed(bench.submit(&action));
     let [_] = bench.deposit();
-    assert_eq!(unbuilt(&bench.ordering), (1, 3));
+    assert_eq!(unbuilt(&bench.ordering, 0), (1, 3));
 
     bench.seal();
-    assert_eq!(unbuilt(&bench.ordering), (1, 3));
-    bench.built();
-    assert_eq!(unbuilt(&bench.ordering), (0, 1));
+    assert_eq!(unbuilt(&bench.ordering, 0), (1, 3));
+    assert_eq!([1, 2].map(|built| unbuilt(&bench.ordering, built)), [(0, 1); 2]);
+    bench.apply(observe(9, 1));
+    assert_eq!(unbuilt(&bench.ordering, 0), (0, 1), "a final batch waits for nobody");
 }
 
 #[test]

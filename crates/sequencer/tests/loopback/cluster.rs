@@ -272,7 +272,7 @@ fn sequencer_configs(
             listen: addresses[member],
             genesis: dir.join("genesis"),
             data_key: dir.join("key"),
-            operator_key: dir.join("key"),
+            operator_key: Some(dir.join("key")),
             receipt_key: dir.join("key"),
             ledgers: ledgers.to_vec(),
             identity: authority.identity(Role::Sequencer),

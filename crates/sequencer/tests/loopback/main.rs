@@ -12,12 +12,10 @@ use veil_protocol::{Action, Envelope, Refusal};
 
 use crate::cluster::Cluster;
 
-fn holds_witness(path: &Path) -> bool {
+fn holds_batch(path: &Path) -> bool {
     match path.read_dir() {
-        Ok(entries) => entries.flatten().any(|entry| holds_witness(&entry.path())),
-        Err(_) => {
-            path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("witness-"))
-        }
+        Ok(entries) => entries.flatten().any(|entry| holds_batch(&entry.path())),
+        Err(_) => path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("batch-")),
     }
 }
 
@@ -44,8 +42,8 @@ async fn a_lone_trade_settles_and_its_retries_get_the_same_receipt_before_and_af
         );
 
         cluster.assert_settled(std::slice::from_ref(&receipt)).await;
-        let deleted = || !cluster.sequencer_configs.iter().any(|it| holds_witness(&it.data_dir));
-        cluster::eventually("deleted witnesses", async || deleted().then_some(())).await;
+        let deleted = || !cluster.sequencer_configs.iter().any(|it| holds_batch(&it.data_dir));
+        cluster::eventually("deleted batches", async || deleted().then_some(())).await;
     }
     let live = client.are_live(&[a.note, other.note]).await;
     assert_eq!(live.unwrap(), [false, true]);

@@ -1,9 +1,9 @@
-//! Bursts and overloads on a large pool, where the tree builder and its queue are limits too.
+//! Bursts and overloads on a large pool, where the builder is a limit too.
 
 use super::*;
 
-/// They prove 7,467 trades a second. The queue is that of a sequencer with 32 GB.
-const LARGE: Machines = Machines { workers: 14, slots: 8, builds: 12_000, unbuilt_max: 2_300_000 };
+/// They prove 7,467 trades a second.
+const LARGE: Machines = Machines { workers: 14, slots: 8, builds: 12_000 };
 const BURST: Range<u64> = 240..270;
 const BURST_RATE: usize = 50_000;
 
@@ -54,12 +54,6 @@ fn a_builder_that_is_slower_than_the_pool_limits_what_is_admitted() {
     let world = burst(Machines { builds: 2000, ..LARGE }, 1, Fault::None, 0);
     assert!(admitted_in_burst(&world) > 300_000, "{}", admitted_in_burst(&world));
     assert!(world.longest_wait_s <= DEADLINE_S / 2, "{} s", world.longest_wait_s);
-}
-
-#[test]
-fn the_builders_queue_stays_within_its_memory() {
-    let world = burst(Machines { unbuilt_max: 200_000, ..LARGE }, 1, Fault::None, 0);
-    assert!((190_000..=200_000).contains(&world.most_unbuilt), "{}", world.most_unbuilt);
 }
 
 #[test]

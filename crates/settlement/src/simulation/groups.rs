@@ -5,7 +5,7 @@ use super::*;
 /// For `rate` trades a second, with a fifth to spare.
 fn pool_for(rate: usize) -> Machines {
     let workers = (rate * 30 * 6 / 5).div_ceil(2000 * 8) as u64;
-    Machines { workers, slots: 8, builds: 50_000, unbuilt_max: 2_300_000 }
+    Machines { workers, slots: 8, builds: 50_000 }
 }
 
 fn steady(rate: usize, seed: u64, fault: Fault) -> World {

@@ -25,7 +25,7 @@ const DEADLINE_S: u64 = 600;
 const OUTAGE_S: u64 = 180;
 const BLOCK_BYTES: u64 = 128 << 20;
 const TRAFFIC_S: u64 = 1500;
-const SMALL: Machines = Machines { workers: 4, slots: 2, builds: 12_000, unbuilt_max: 128_000 };
+const SMALL: Machines = Machines { workers: 4, slots: 2, builds: 12_000 };
 /// Eight slots prove 533 trades a second.
 const CAPACITY: usize = 533;
 
@@ -36,7 +36,6 @@ struct Machines {
     slots: usize,
     /// The actions that the tree builder takes a second.
     builds: usize,
-    unbuilt_max: usize,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -78,7 +77,6 @@ struct World {
     open: (usize, u64),
     /// The height of each sealed batch that is not built, and the actions in them all.
     unbuilt: (VecDeque<u32>, usize),
-    most_unbuilt: usize,
     /// What the builder can still do in this second.
     build_credit: usize,
     /// The count of batches included, at each block.
@@ -111,12 +109,11 @@ impl World {
             fault,
             outage: begins..begins + OUTAGE_S,
             tracker: Tracker::new(start, Duration::from_secs(BLOCK_S), 7200),
-            gate: Gate::new(machines.unbuilt_max),
+            gate: Gate::default(),
             workers: vec![BTreeMap::new(); machines.workers as usize + 1],
             batches: Vec::new(),
             open: (0, 0),
             unbuilt: Default::default(),
-            most_unbuilt: 0,
             build_credit: 0,
             chain: vec![0; 4],
             data: vec![BTreeSet::new(); 4],
@@ -278,7 +275,9 @@ impl World {
         let stalled = self.fault == Fault::LedgerStalls
             && self.outage.contains(&self.second.saturating_sub(2 * BLOCK_S));
         while trades > 0 {
-            if stalled || self.gate.room(&outlook, self.unbuilt.1 + self.open.0).is_err() {
+            if stalled
+                || self.gate.room(self.now(), &outlook, self.unbuilt.1 + self.open.0).is_err()
+            {
                 self.refused_at.push(self.second);
                 break;
             }
@@ -298,10 +297,9 @@ impl World {
 
     fn seal(&mut self) {
         let (actions, _) = self.open;
-        self.tracker.batch_sealed(self.now(), self.batches.len() as u64, actions, 0);
+        self.tracker.building.start(self.now(), self.batches.len() as u64);
         self.unbuilt.0.push_back(self.chain.len() as u32 - 4);
         self.unbuilt.1 += actions;
-        self.most_unbuilt = self.most_unbuilt.max(self.unbuilt.1);
         self.batches.push(std::mem::take(&mut self.open));
     }
 
@@ -316,7 +314,8 @@ impl World {
             self.unbuilt.0.pop_front();
             self.unbuilt.1 -= actions;
             let (id, work) = (JobId::of_batch(number as u64, [0; 32]), Work::of(actions, 0));
-            let built = Built { id, height, actions, work, rows: FULL_BATCH_ROWS };
+            let built =
+                Built { id, height, actions, long_legs: 2 * actions, work, rows: FULL_BATCH_ROWS };
             self.tracker.batch_built(self.now(), built);
         }
         self.build_credit = 0;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
+use veil_api::building::proto::BuilderStatus;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::{Aged, Encoded, Genesis, SigningKey};
 use veil_replication::{Leadership, Tuning};
@@ -58,6 +59,7 @@ impl Cluster {
             (Role::Sequencer, schedule.sequencers),
             (Role::Gateway, 2),
             (Role::Prover, 2),
+            (Role::Builder, schedule.builders),
         ];
         let mut machines = Vec::new();
         for (role, member) in
@@ -96,6 +98,12 @@ impl Cluster {
             veil_replication::status_of(&url, &self.admin).await.ok().map(|it| it.leadership)
         };
         join_all(self.urls(role).into_iter().map(ask)).await
+    }
+
+    /// What each builder that runs on its own says of itself, if it answers.
+    pub async fn builder_statuses(&self) -> Vec<Option<BuilderStatus>> {
+        let ask = async |url: NodeUrl| veil_api::building::status_of(&url, &self.admin).await;
+        join_all(self.urls(Role::Builder).into_iter().map(ask)).await
     }
 }
 
@@ -154,7 +162,7 @@ impl Plan<'_> {
                     data_dir,
                     genesis,
                     data_key: self.key(),
-                    operator_key: self.key(),
+                    operator_key: (self.schedule.builders == 0).then(|| self.key()),
                     receipt_key: self.key(),
                     ledgers: self.urls(Role::Ledger),
                     identity,
@@ -164,7 +172,22 @@ impl Plan<'_> {
                     cache: veil_sequencer::Cache { memory_mib: Some(256), dir: None },
                     monitor: None,
                 };
-                Config::Sequencer(config, proofs.by_sequencers)
+                Config::Sequencer(config, proofs.by_builders)
+            }
+            Role::Builder => {
+                let config = veil_builder::Config {
+                    listen,
+                    url: self.urls(role).swap_remove(member),
+                    data_dir,
+                    genesis,
+                    operator_key: self.key(),
+                    sequencers,
+                    ledgers: self.urls(Role::Ledger),
+                    identity,
+                    cache: veil_builder::Cache { memory_mib: Some(256), dir: None },
+                    monitor: None,
+                };
+                Config::Builder(config, proofs.by_builders)
             }
             Role::Gateway => Config::Gateway(veil_gateway::Config {
                 listen,

@@ -23,6 +23,7 @@ const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(3);
 pub enum Config {
     Ledger(veil_ledger::Config, veil_chain::Check),
     Sequencer(veil_sequencer::Config, veil_settlement::ProofCheck),
+    Builder(veil_builder::Config, veil_settlement::ProofCheck),
     Gateway(veil_gateway::Config),
     Prover(veil_prover::Config, veil_prover::Engine),
 }
@@ -61,7 +62,7 @@ impl Config {
         match self {
             Self::Ledger(config, _) => Some((&mut config.listen, &mut config.replication)),
             Self::Sequencer(config, _) => Some((&mut config.listen, &mut config.replication)),
-            Self::Gateway(_) | Self::Prover(..) => None,
+            Self::Builder(..) | Self::Gateway(_) | Self::Prover(..) => None,
         }
     }
 
@@ -73,6 +74,7 @@ impl Config {
             Self::Sequencer(config, check) => {
                 veil_sequencer::run_with(config, check, shutdown).await?
             }
+            Self::Builder(config, check) => veil_builder::run_with(config, check, shutdown).await?,
             Self::Gateway(config) => veil_gateway::run(config, shutdown).await?,
             Self::Prover(config, engine) => veil_prover::run_with(config, engine, shutdown).await?,
         }

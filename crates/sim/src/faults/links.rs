@@ -36,7 +36,7 @@ impl Stage<'_> {
         all.filter(|(from, to)| from != to && picks(*from, *to)).collect()
     }
 
-    fn machines(&self, role: Role) -> Vec<Machine> {
+    pub(super) fn machines(&self, role: Role) -> Vec<Machine> {
         self.cluster.with_role(role).into_iter().map(|node| node.machine).collect()
     }
 
@@ -63,7 +63,7 @@ impl Stage<'_> {
         Ok(())
     }
 
-    async fn cut_until(&mut self, ways: &[Way], share: f64) -> Result<()> {
+    pub(super) async fn cut_until(&mut self, ways: &[Way], share: f64) -> Result<()> {
         self.flurry().await?;
         set_cut(ways, true);
         self.until(share).await;

@@ -1,5 +1,6 @@
 //! Plays each fault of a schedule on a cluster, and notes when the cluster was not healthy.
 
+mod builders;
 mod disks;
 mod ledger;
 mod links;
@@ -80,6 +81,10 @@ impl<'a> Stage<'a> {
             Fault::ClockJump => self.jump_clocks().await,
             Fault::StopProvers => self.stop_provers().await,
             Fault::LyingProver => self.corrupt_prover().await,
+            Fault::LoseBuilder => self.lose_builder().await,
+            Fault::DamageBuilders => self.damage_builders().await,
+            Fault::RivalBuilders => self.make_rivals().await,
+            Fault::SlowBuilder => self.slow_builder().await,
             Fault::Isolate => self.isolate().await,
             Fault::CutLinks => self.cut_links().await,
             Fault::ResetConnections => self.break_connections(true).await,

@@ -56,7 +56,7 @@ fn trade_on_the_exchange(seller: &Trader, buyer: &Trader) {
 }
 
 /// Leaves a proof in the ledger's pool and then lowers the post limit under it. Once its batch is
-/// in a block, a reorg undoes it. Until then its witness is on the sequencers' disks.
+/// in a block, a reorg undoes it. Until then its batch is on the sequencers' disks.
 fn refuse_and_undo_a_post(taker: &Trader, offer: &str, watcher: &mut Watcher) {
     let cluster = taker.cluster;
     let receipt: Receipt = taker.accept_with_no_prover(offer).parse().unwrap();
@@ -170,7 +170,7 @@ fn assert_gathered(records: &[Record]) {
         assert!(bytes_in(&format!("metrics of {role}")) > 200, "{role}");
     }
     assert!(bytes_in("exchange-0/data") > 0);
-    assert!(bytes_in("snapshot") > 0 && bytes_in("witness") > 0);
+    assert!(bytes_in("snapshot") > 0 && bytes_in("batch-") > 0);
     let mut events = Needles::default();
     for event in ["\"level\":\"TRACE", "refused a piece", "reorganized", "installed a snapshot"] {
         events.text(event, event);

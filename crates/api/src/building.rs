@@ -1,0 +1,55 @@
+//! The services between sequencers and builders.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tonic::transport::Channel;
+use veil_protocol::{Action, Encoded, Format, Height, InboxEntry, Rules};
+use veil_rpc::{Identity, NodeUrl};
+
+/// Code generated from `building.proto`.
+pub mod proto {
+    use crate::gateway::proto as gateway;
+    pub use generated::*;
+
+    mod generated {
+        tonic::include_proto!("veil.v1.building");
+    }
+}
+
+/// The generated client of one sequencer's feed.
+pub type FeedStub = proto::feed_client::FeedClient<Channel>;
+/// The generated client of one builder.
+pub type BuilderStub = proto::builder_client::BuilderClient<Channel>;
+
+/// For this long, a builder's report counts for admission, and the leader's word lets it post.
+pub const LEASE: Duration = Duration::from_secs(3);
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What the builder at `url` says of itself, if it answers soon. `identity` must have the admin role.
+pub async fn status_of(url: &NodeUrl, identity: &Identity) -> Option<proto::BuilderStatus> {
+    let mut builder = BuilderStub::new(veil_rpc::channel(url, Some(identity)).ok()?);
+    let reply = tokio::time::timeout(STATUS_PATIENCE, builder.status(proto::Nothing {})).await;
+    Some(reply.ok()?.ok()?.into_inner())
+}
+
+/// A batch as the log has fixed it. With the trees before it, this gives its statement and witness.
+///
+/// It is private, as the actions show their notes.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedBatch {
+    pub number: u64,
+    pub height: Height,
+    pub rules: Rules,
+    /// The note-tree position of the first action's first successor, if there is an action.
+    pub first_leg_position: u64,
+    pub paid_exits: u64,
+    pub inbox: Vec<InboxEntry>,
+    /// The note-tree position of each leg's input, in order, but for empty notes.
+    pub inputs: Vec<u64>,
+    pub actions: Vec<Action>,
+}
+
+impl Encoded for SealedBatch {
+    const FORMAT: Format = Format { name: "sealed batch", version: 1, bytes_max: 16 << 20 };
+}

@@ -1,0 +1,139 @@
+//! Puts a builder together.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+use veil_api::building::proto::BuilderReport;
+use veil_api::building::proto::builder_server::BuilderServer;
+use veil_api::ledger::LedgerClient;
+use veil_disk::{Memory, owner};
+use veil_monitor::Monitor;
+use veil_node::{Custody, KeyKind};
+use veil_protocol::Genesis;
+use veil_rpc::{Identity, NodeUrl};
+use veil_settlement::{Pipeline, ProofCheck};
+use veil_store::Location;
+
+use crate::sequencers::Sequencers;
+use crate::service::Service;
+use crate::stages::Stages;
+use crate::{Error, leaves, metrics};
+
+/// The witnesses that wait for proofs may take this much of the machine's memory. A full batch's is
+/// about 5.5 MB, so 32 GB feed 1,400 provers' slots. Later batches wait on the sequencers' disks.
+const WITNESS_MEMORY_SHARE: u64 = 4;
+const WITNESS_BYTES_MIN: u64 = 256 << 20;
+
+/// The thread that owns a builder's trees.
+pub type Building = veil_host::Thread<io::Result<()>>;
+
+/// Where a builder runs.
+pub enum Placement {
+    At(NodeUrl),
+    /// In the process of the sequencer at this position, and on its port.
+    Inside(usize),
+}
+
+pub struct Setup<'a> {
+    pub genesis: Arc<Genesis>,
+    pub identity: &'a Identity,
+    pub operator_key: &'a Path,
+    pub ledgers: &'a [NodeUrl],
+    pub sequencers: &'a [NodeUrl],
+    pub placement: Placement,
+    pub trees: Location,
+    pub verifier: ProofCheck,
+}
+
+/// A running builder. Clones share it.
+#[derive(Clone)]
+pub struct Builder {
+    service: Service,
+    sequencers: Arc<Sequencers>,
+}
+
+impl Builder {
+    /// The thread ends after `stop`, or else sets it by crashing. A failure of the disk ends nothing:
+    /// the builder stands aside until it has its trees back.
+    pub fn start(
+        setup: Setup,
+        custody: &mut Custody,
+        stop: &CancellationToken,
+    ) -> Result<(Self, Building), Error> {
+        let Setup { genesis, identity, operator_key, verifier, .. } = setup;
+        let operator_keys = custody.signing_keys(KeyKind::Operator, operator_key)?;
+        // A key file keeps its first key for ever, so that tells which chain it is for.
+        operator_keys.get(&genesis.operator).ok_or_else(|| Error::WrongKey(operator_key.into()))?;
+        let owner = format!("a builder of chain {}", genesis.rules().chain);
+        for dir in [&setup.trees.dir, &setup.trees.cache_dir] {
+            owner::claim(dir, &owner)?;
+        }
+        let (url, own) = match setup.placement {
+            Placement::At(url) => (url.to_string(), None),
+            Placement::Inside(member) => (String::new(), Some(member)),
+        };
+        let (ledger, statuses) =
+            (LedgerClient::new(setup.ledgers, Some(identity))?, custody.ledger_status());
+        let sequencers = Arc::new(Sequencers::new(setup.sequencers, identity, own)?);
+        let settling = veil_settlement::Setup {
+            genesis: genesis.clone(),
+            operator_keys: operator_keys.clone(),
+            ledger: ledger.clone(),
+            statuses: statuses.clone(),
+            leads_until: sequencers.leads_until(),
+            verifier,
+        };
+        let pipeline = Pipeline::start(settling, stop.clone())?;
+
+        let ((opener, leaf_requests), (trees_open, has_trees)) =
+            (leaves::channel(), watch::channel(false));
+        let memory = Memory::now().map_or(0, |memory| memory.total_bytes);
+        let stages = Stages {
+            genesis,
+            location: setup.trees,
+            ledger,
+            statuses: statuses.clone(),
+            sequencers: sequencers.clone(),
+            pipeline: pipeline.clone(),
+            witness_bytes_max: (memory / WITNESS_MEMORY_SHARE).max(WITNESS_BYTES_MIN),
+            leaf_requests,
+            has_trees: trees_open,
+        };
+        let working = veil_host::thread("trees", stages.run(stop.clone()))?;
+
+        let service = Service { pipeline, opener, has_trees, statuses, operator_keys };
+        let builder = Self { service, sequencers };
+        let (reporter, id) = (builder.clone(), rand::random());
+        tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
+            reporter.sequencers.keep_reporting(|| reporter.report(id, &url)).await
+        }));
+        Ok((builder, working))
+    }
+
+    /// Adds the services that provers and sequencers call.
+    pub fn add_routes(&self, routes: Routes) -> Routes {
+        let routes = routes.add_service(BuilderServer::new(self.service.clone()));
+        self.service.pipeline.add_routes(routes)
+    }
+
+    pub fn report_to(&self, monitor: &Monitor) {
+        metrics::report_to(monitor, self.service.pipeline.clone(), self.sequencers.clone());
+    }
+
+    /// What it must wait for before it can take part.
+    pub fn waiting_for(&self) -> Option<&'static str> {
+        let is_cut_off = !self.sequencers.any_answers();
+        self.service.waiting_for().or(is_cut_off.then_some("no sequencer answers"))
+    }
+
+    fn report(&self, builder: u64, url: &str) -> BuilderReport {
+        let pipeline = &self.service.pipeline;
+        let outlook = self.service.waiting_for().is_none().then(|| pipeline.outlook().encode());
+        let (url, outlook) = (url.into(), outlook.unwrap_or_default().into());
+        BuilderReport { builder, url, outlook, posts: pipeline.leads() }
+    }
+}

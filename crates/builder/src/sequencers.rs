@@ -1,0 +1,112 @@
+//! Reports to every sequencer, so that a new leader can admit trades at once, and keeps their answers.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use veil_api::building::proto::{BuilderReport, ReportReply};
+use veil_api::building::{FeedStub, LEASE};
+use veil_rpc::{Directory, Identity, NodeUrl, Route};
+
+const LEADER_INTERVAL: Duration = Duration::from_millis(100);
+const FOLLOWER_INTERVAL: Duration = Duration::from_millis(400);
+
+pub struct Sequencers {
+    _directory: Directory,
+    control: Vec<FeedStub>,
+    /// Connections of their own, so that no report waits behind megabytes.
+    bulk: Vec<FeedStub>,
+    /// The one that this builder runs inside.
+    own: Option<usize>,
+    /// Spreads the builders over the followers.
+    favourite: usize,
+    /// Each one's answer to the last report.
+    heard: watch::Sender<Vec<Option<ReportReply>>>,
+    leads_until: watch::Sender<Option<Instant>>,
+}
+
+impl Sequencers {
+    pub fn new(
+        urls: &[NodeUrl],
+        identity: &Identity,
+        own: Option<usize>,
+    ) -> Result<Self, veil_rpc::Error> {
+        if urls.is_empty() {
+            return Err(veil_rpc::Error::NoUrls);
+        }
+        let directory = Directory::follow(urls, Some(identity))?;
+        let connect = |route: &Route| route.channel(Some(identity)).map(FeedStub::new);
+        let connect_all = || directory.routes().iter().map(connect).collect::<Result<_, _>>();
+        Ok(Self {
+            control: connect_all()?,
+            bulk: connect_all()?,
+            _directory: directory,
+            own,
+            favourite: rand::random_range(0..urls.len()),
+            heard: watch::Sender::new(vec![None; urls.len()]),
+            leads_until: watch::Sender::new(None),
+        })
+    }
+
+    /// Until when this builder is to grant jobs and post. The word lapses, so a builder that is cut off
+    /// does not go on posting beside its successor.
+    pub fn leads_until(&self) -> watch::Receiver<Option<Instant>> {
+        self.leads_until.subscribe()
+    }
+
+    pub fn any_answers(&self) -> bool {
+        self.heard.borrow().iter().any(Option::is_some)
+    }
+
+    /// The most batches that any of them has stored.
+    pub fn stored_batches(&self) -> u64 {
+        most_stored(&self.heard.borrow())
+    }
+
+    /// Waits until one of them has batch `number`.
+    pub async fn has_stored(&self, number: u64) {
+        let _ = self.heard.subscribe().wait_for(|heard| most_stored(heard) > number).await;
+    }
+
+    /// Where to take batches from: one that has `failed` least, and not the leader, whose cores and link
+    /// are for receipts. A builder inside a sequencer keeps to that one, and off the links of the log.
+    pub fn source(&self, failed: &[usize]) -> (usize, FeedStub) {
+        let heard = self.heard.borrow();
+        let rank = |&member: &usize| {
+            let failures = failed.iter().filter(|it| **it == member).count();
+            let leads = heard[member].is_some_and(|reply| reply.posts.is_some());
+            (failures, heard[member].is_none(), leads, (member + self.favourite) % heard.len())
+        };
+        let member =
+            self.own.or_else(|| (0..heard.len()).min_by_key(rank)).expect("there is a sequencer");
+        (member, self.bulk[member].clone())
+    }
+
+    /// Never returns.
+    pub async fn keep_reporting(&self, report: impl Fn() -> BuilderReport) {
+        let report = &report;
+        join_all(self.control.iter().cloned().enumerate().map(|(member, mut stub)| async move {
+            loop {
+                let asked_at = Instant::now();
+                let reply = timeout(LEASE, stub.report(report())).await;
+                let reply = reply.ok().and_then(Result::ok).map(|reply| reply.into_inner());
+                self.heard.send_modify(|heard| heard[member] = reply);
+                let Some(posts) = reply.and_then(|reply| reply.posts) else {
+                    sleep(FOLLOWER_INTERVAL).await;
+                    continue;
+                };
+                let before = self.leads_until.send_replace(posts.then_some(asked_at + LEASE));
+                if before.is_some() != posts {
+                    tracing::info!(posts, "the lead among the builders has changed");
+                }
+                sleep(LEADER_INTERVAL).await;
+            }
+        }))
+        .await;
+    }
+}
+
+fn most_stored(heard: &[Option<ReportReply>]) -> u64 {
+    heard.iter().flatten().map(|reply| reply.stored_batches).max().unwrap_or(0)
+}

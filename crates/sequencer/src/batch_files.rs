@@ -1,0 +1,136 @@
+//! The sealed batches that are not final yet, one encrypted file each.
+//!
+//! Snapshots link these files, so the log can be cut long before its batches settle. The folder itself
+//! is derived from the last snapshot and the log, and is never synced. Only the latest files stay in the
+//! page cache, because a block makes hundreds final at once.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use veil_api::building::SealedBatch;
+use veil_disk::durable::{self, at};
+use veil_disk::{DataKey, uncached};
+use veil_protocol::Encoded;
+use veil_replication::HashedFile;
+
+/// How each file's name starts.
+pub const PREFIX: &str = "batch-";
+/// By the time that this many more are written, a batch has reached the disk and the builders.
+const CACHED_BATCHES: u64 = 64;
+
+pub struct BatchFiles {
+    dir: PathBuf,
+    key: DataKey,
+    stored: watch::Sender<Range<u64>>,
+    /// Taken as each is written, so that no snapshot has to read it back.
+    hashes: Mutex<BTreeMap<u64, HashedFile>>,
+}
+
+impl BatchFiles {
+    pub fn new(dir: PathBuf, key: DataKey) -> Self {
+        Self { dir, key, stored: watch::Sender::new(0..0), hashes: Mutex::default() }
+    }
+
+    pub fn stored(&self) -> Range<u64> {
+        self.stored.borrow().clone()
+    }
+
+    /// Adds the next batch. `buffer` is scratch space, which is worth keeping from one to the next.
+    pub fn write(&self, batch: &SealedBatch, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let (name, number) = (file_name(batch.number), batch.number);
+        let path = self.dir.join(&name);
+        self.key.seal_into(buffer, name.as_bytes(), |plain| batch.encode_onto(plain));
+        fs::write(&path, &buffer).map_err(at(&path))?;
+        let (length, hash) = (buffer.len() as u64, blake3::hash(buffer).into());
+        self.hashes.lock().insert(number, HashedFile { name, length, hash });
+        self.stored.send_modify(|stored| stored.end = number + 1);
+        // The first starts on its way to the disk, and the second has arrived.
+        for number in [number, number.saturating_sub(CACHED_BATCHES)] {
+            uncached::release(&self.dir.join(file_name(number)));
+        }
+        Ok(())
+    }
+
+    /// The encoded batch, or `None` if it is not here. It blocks.
+    pub fn read(&self, number: u64) -> io::Result<Option<Vec<u8>>> {
+        if !self.stored().contains(&number) {
+            return Ok(None);
+        }
+        let name = file_name(number);
+        let path = self.dir.join(&name);
+        let read = self.key.read_file(&path, name.as_bytes());
+        let stored = self.stored();
+        if number + CACHED_BATCHES < stored.end {
+            uncached::release(&path);
+        }
+        stored.contains(&number).then_some(read).transpose()
+    }
+
+    /// Waits for a batch from `number` on, and returns the first such.
+    pub async fn first_from(&self, number: u64) -> u64 {
+        let mut stored = self.stored.subscribe();
+        let stored = stored.wait_for(|stored| number.max(stored.start) < stored.end).await;
+        number.max(stored.expect("this holds the sender").start)
+    }
+
+    /// Deletes the first `batches`, the oldest first.
+    pub fn forget(&self, batches: u64) -> io::Result<()> {
+        let Range { start, end } = self.stored();
+        (start..end.min(batches)).try_for_each(|number| {
+            self.stored.send_modify(|stored| stored.start = number + 1);
+            self.hashes.lock().remove(&number);
+            let path = self.dir.join(file_name(number));
+            fs::remove_file(&path).map_err(at(&path))
+        })
+    }
+
+    /// Puts `batches` into `snapshot`, all but those that have since become final. Syncs and returns
+    /// those that no earlier snapshot has taken.
+    pub fn save(&self, batches: Range<u64>, snapshot: &Path) -> io::Result<Vec<HashedFile>> {
+        let saved = share_latest(batches, &self.dir, snapshot)?;
+        let new = Vec::from_iter(self.hashes.lock().extract_if(saved, |_, _| true).map(|it| it.1));
+        for path in new.iter().map(|file| snapshot.join(&file.name)) {
+            fs::File::open(&path).and_then(|file| file.sync_all()).map_err(at(&path))?;
+        }
+        Ok(new)
+    }
+
+    /// Deletes every file. The next batch to be written is number `next`.
+    pub fn clear(&self, next: u64) -> io::Result<()> {
+        self.stored.send_replace(next..next);
+        self.hashes.lock().clear();
+        if self.dir.exists() {
+            fs::remove_dir_all(&self.dir).map_err(at(&self.dir))?;
+        }
+        durable::create_dir(&self.dir)
+    }
+
+    /// Replaces the files with those of a `snapshot` of this many batches.
+    pub fn restore(&self, snapshot: &Path, batches: u64) -> io::Result<()> {
+        self.clear(0)?;
+        self.stored.send_replace(share_latest(0..batches, snapshot, &self.dir)?);
+        Ok(())
+    }
+}
+
+fn file_name(batch: u64) -> String {
+    format!("{PREFIX}{batch}")
+}
+
+/// Links files from the latest back to the first that is missing, and returns the batches linked.
+/// Files are deleted from the oldest on, so that leaves no gap even if some go meanwhile.
+fn share_latest(batches: Range<u64>, from: &Path, to: &Path) -> io::Result<Range<u64>> {
+    for batch in batches.clone().rev() {
+        let [from, to] = [from, to].map(|dir| dir.join(file_name(batch)));
+        // Links cannot cross disks.
+        match fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop)) {
+            Err(_) if !from.exists() => return Ok(batch + 1..batches.end),
+            shared => shared.map_err(at(&to))?,
+        }
+    }
+    Ok(batches)
+}

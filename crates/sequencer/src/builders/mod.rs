@@ -1,0 +1,105 @@
+//! The builders, as a sequencer knows them from their reports.
+
+mod roster;
+mod service;
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tonic::{Response, Status};
+use veil_api::building::BuilderStub;
+use veil_api::building::proto::{BuilderList, BuilderReport};
+use veil_rpc::{Identity, NodeUrl};
+use veil_settlement::Outlook;
+
+use self::roster::Roster;
+pub use self::service::add_routes;
+
+/// A builder answers a wallet between two batches.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Builders {
+    identity: Identity,
+    /// The one that runs inside this sequencer.
+    own: Option<BuilderStub>,
+    /// Each with the way to it, unless it runs inside a sequencer.
+    roster: Mutex<Roster<Option<(String, BuilderStub)>>>,
+}
+
+impl Builders {
+    /// `own` is this sequencer's URL, if it runs a builder.
+    pub fn new(identity: Identity, own: Option<&NodeUrl>) -> Result<Self, veil_rpc::Error> {
+        let own = own.map(|url| connect(url, &identity)).transpose()?;
+        Ok(Self { identity, own, roster: Mutex::default() })
+    }
+
+    /// Looks again at which builder should post, and returns its outlook. Only the choice of a
+    /// sequencer that `leads` is passed on.
+    pub fn choose(&self, leads: bool) -> Option<Outlook> {
+        let mut roster = self.roster.lock();
+        roster.choose(Instant::now(), leads);
+        roster.outlook()
+    }
+
+    /// That of the builder that was chosen last.
+    pub fn outlook(&self) -> Option<Outlook> {
+        self.roster.lock().outlook()
+    }
+
+    /// How many could settle now.
+    pub fn working(&self) -> usize {
+        self.roster.lock().by_fitness(Instant::now()).count()
+    }
+
+    /// The first answer to `call`, from this sequencer's own builder or else the fittest.
+    pub async fn ask<T, F>(&self, call: impl Fn(BuilderStub) -> F) -> Result<T, Status>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let others: Vec<_> = self
+            .roster
+            .lock()
+            .by_fitness(Instant::now())
+            .flatten()
+            .map(|it| it.1.clone())
+            .collect();
+        let mut failure = Status::unavailable("no builder answers");
+        for builder in self.own.clone().into_iter().chain(others) {
+            match tokio::time::timeout(ANSWER_PATIENCE, call(builder)).await {
+                Ok(Ok(answer)) => return Ok(answer.into_inner()),
+                Ok(Err(status)) if status.code() == tonic::Code::InvalidArgument => {
+                    return Err(status);
+                }
+                Ok(Err(status)) => failure = Status::unavailable(status.message()),
+                Err(_) => {}
+            }
+        }
+        Err(failure)
+    }
+
+    /// Returns whether the builder is to post, if this sequencer leads.
+    fn take_report(&self, report: BuilderReport) -> Result<Option<bool>, Status> {
+        let BuilderReport { builder, url, outlook, posts } = report;
+        let malformed = || Status::invalid_argument("the report is malformed");
+        let outlook =
+            (!outlook.is_empty()).then(|| Outlook::decode(&outlook).ok_or_else(malformed));
+        let outlook = outlook.transpose()?;
+        let mut roster = self.roster.lock();
+        let way = if url.is_empty() || roster.knows(builder) {
+            None
+        } else {
+            let stub = url.parse().and_then(|url| connect(&url, &self.identity));
+            Some((url, stub.map_err(|_| malformed())?))
+        };
+        Ok(roster.take_report(Instant::now(), builder, way, outlook, posts))
+    }
+
+    fn list(&self) -> BuilderList {
+        let urls = self.roster.lock().all().flatten().map(|(url, _)| url.clone()).collect();
+        BuilderList { urls, builds: self.own.is_some() }
+    }
+}
+
+fn connect(url: &NodeUrl, identity: &Identity) -> Result<BuilderStub, veil_rpc::Error> {
+    veil_rpc::channel(url, Some(identity)).map(BuilderStub::new)
+}

@@ -1,0 +1,202 @@
+//! Which builders are there, and which of them posts. Pure: time is passed in.
+//!
+//! The choice needs no agreement. If two builders post for a while, the ledger takes each batch once.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use veil_api::building::LEASE;
+use veil_settlement::Outlook;
+
+/// A builder that has been silent for this long gives way to one that has not.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// So does one that takes this long to reach a batch or a block that another has reached.
+const LAG_MAX: Duration = Duration::from_secs(2);
+
+pub struct Roster<Way> {
+    builders: BTreeMap<u64, Heard<Way>>,
+    chosen: Option<u64>,
+    leads: bool,
+}
+
+struct Heard<Way> {
+    way: Way,
+    at: Instant,
+    outlook: Option<Outlook>,
+    posts: bool,
+    in_batches: Lag,
+    in_blocks: Lag,
+}
+
+/// A count that another builder has reached and this one has not, and since when.
+#[derive(Default)]
+struct Lag(Option<(u64, Instant)>);
+
+impl Lag {
+    fn update(&mut self, now: Instant, own: u64, best: u64) {
+        let open = self.0.filter(|(target, _)| own < *target && *target <= best);
+        self.0 = open.or((own < best).then_some((best, now)));
+    }
+
+    fn is_short(&self, now: Instant) -> bool {
+        self.0.is_none_or(|(_, since)| now - since < LAG_MAX)
+    }
+}
+
+impl<Way> Default for Roster<Way> {
+    fn default() -> Self {
+        Self { builders: BTreeMap::new(), chosen: None, leads: false }
+    }
+}
+
+impl<Way> Roster<Way> {
+    pub fn knows(&self, builder: u64) -> bool {
+        self.builders.contains_key(&builder)
+    }
+
+    /// `way` counts only for a builder that is new. Returns whether it is to post, on the leader.
+    pub fn take_report(
+        &mut self,
+        at: Instant,
+        builder: u64,
+        way: Way,
+        outlook: Option<Outlook>,
+        posts: bool,
+    ) -> Option<bool> {
+        let (in_batches, in_blocks) = Default::default();
+        let new = Heard { way, at, outlook, posts, in_batches, in_blocks };
+        let heard = self.builders.entry(builder).or_insert(new);
+        (heard.at, heard.outlook, heard.posts) = (at, outlook, posts);
+        self.leads.then_some(self.chosen == Some(builder))
+    }
+
+    /// Forgets the builders that have gone, and chooses among the rest. Call it many times a second.
+    pub fn choose(&mut self, now: Instant, leads: bool) {
+        self.builders.retain(|_, heard| now - heard.at < LEASE);
+        let progress = |outlook: &Outlook| (outlook.built, u64::from(outlook.ledger_height()));
+        let all = self.builders.values().filter_map(|heard| heard.outlook.as_ref()).map(progress);
+        let (batches, blocks) = all.fold((0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+        for heard in self.builders.values_mut() {
+            let own = heard.outlook.as_ref().map_or((0, 0), progress);
+            heard.in_batches.update(now, own.0, batches);
+            heard.in_blocks.update(now, own.1, blocks);
+        }
+        // A follower goes by who says that it posts, so a change of leader does not change that.
+        self.chosen = self.chosen.filter(|_| self.leads);
+        (self.chosen, self.leads) = (self.ranked(now).first().copied(), leads);
+    }
+
+    /// That of the chosen builder.
+    pub fn outlook(&self) -> Option<Outlook> {
+        self.builders.get(&self.chosen?)?.outlook
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Way> {
+        self.builders.values().map(|heard| &heard.way)
+    }
+
+    /// Those that could settle now, the fittest first.
+    pub fn by_fitness(&self, now: Instant) -> impl Iterator<Item = &Way> {
+        self.ranked(now).into_iter().map(|builder| &self.builders[&builder].way)
+    }
+
+    /// A change wastes the groups that are being aggregated, so the chosen one stays among equals.
+    fn ranked(&self, now: Instant) -> Vec<u64> {
+        let working = || self.builders.iter().filter_map(|(id, it)| Some((*id, it, it.outlook?)));
+        let most_slots = working().map(|(.., outlook)| outlook.slots()).max().unwrap_or(0);
+        let mut ranked: Vec<_> = working().collect();
+        ranked.sort_by_key(|(id, heard, outlook)| {
+            let fitness = [
+                now.saturating_duration_since(heard.at) < SILENCE_MAX,
+                heard.in_blocks.is_short(now),
+                2 * outlook.slots() > most_slots,
+                heard.in_batches.is_short(now),
+            ];
+            Reverse((fitness, self.chosen == Some(*id), heard.posts, outlook.built))
+        });
+        ranked.into_iter().map(|(id, ..)| id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(100);
+
+    struct World {
+        roster: Roster<()>,
+        now: Instant,
+        steps: u64,
+    }
+
+    fn outlook(built: u64, slots: usize) -> Option<Outlook> {
+        let mut outlook = Outlook::at_rest(Duration::from_secs(12), slots);
+        outlook.built = built;
+        Some(outlook)
+    }
+
+    impl World {
+        /// Builder 1 posts.
+        fn new() -> Self {
+            let mut world = Self { roster: Roster::default(), now: Instant::now(), steps: 0 };
+            assert_eq!(world.run(1, |_| vec![(1, outlook(0, 8))]), Some(1));
+            world
+        }
+
+        /// Takes the `reports` of each step, and returns the builder that posts at the end.
+        fn run(
+            &mut self,
+            steps: u64,
+            reports: impl Fn(u64) -> Vec<(u64, Option<Outlook>)>,
+        ) -> Option<u64> {
+            for _ in 0..steps {
+                (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+                for (builder, outlook) in reports(self.steps) {
+                    self.roster.take_report(self.now, builder, (), outlook, false);
+                }
+                self.roster.choose(self.now, true);
+            }
+            self.roster.chosen
+        }
+    }
+
+    #[test]
+    fn a_builder_that_is_a_little_behind_keeps_the_lead_and_a_slow_one_loses_it() {
+        let mut world = World::new();
+        let a_little_behind = |step| vec![(1, outlook(step, 8)), (2, outlook(step + 10, 8))];
+        assert_eq!(world.run(100, a_little_behind), Some(1));
+        let slow = |step| vec![(1, outlook(50 + step / 2, 8)), (2, outlook(step + 10, 8))];
+        assert_eq!(world.run(60, slow), Some(2));
+    }
+
+    #[test]
+    fn a_builder_that_is_silent_or_lacks_its_trees_or_most_provers_loses_the_lead() {
+        for first in [None, Some(None), Some(outlook(0, 4))] {
+            let reports =
+                |_| first.map(|it| (1, it)).into_iter().chain([(2, outlook(0, 8))]).collect();
+            assert_eq!(World::new().run(11, reports), Some(2));
+        }
+    }
+
+    #[test]
+    fn admission_goes_by_a_lone_builder_only_until_its_lease_ends() {
+        let mut world = World::new();
+        world.run(29, |_| Vec::new());
+        assert!(world.roster.outlook().is_some());
+        world.run(1, |_| Vec::new());
+        assert!(world.roster.outlook().is_none());
+    }
+
+    #[test]
+    fn a_new_leader_keeps_the_builder_that_posts_and_a_follower_appoints_none() {
+        let (mut roster, now) = (Roster::default(), Instant::now());
+        roster.take_report(now, 1, (), outlook(9, 8), false);
+        roster.choose(now, false);
+        assert_eq!(roster.take_report(now, 2, (), outlook(8, 8), true), None);
+        roster.choose(now, true);
+        assert_eq!(roster.take_report(now, 2, (), outlook(8, 8), true), Some(true));
+        assert_eq!(roster.take_report(now, 1, (), outlook(9, 8), false), Some(false));
+    }
+}

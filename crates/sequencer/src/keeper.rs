@@ -1,0 +1,148 @@
+//! Takes each sealed batch off the core's hands: its nullifiers go into the spent set, and the batch
+//! into a file for the builders. It also keeps a list of the live notes, so that a snapshot need not stop
+//! the core to copy them.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+use veil_disk::background;
+use veil_protocol::Rules;
+use veil_replication::GrowingFile;
+use veil_store::{Checkpoint, Seal, SpentSet};
+
+use crate::batch_files::BatchFiles;
+use crate::history::History;
+use crate::ordering::{Draft, LiveNote};
+
+/// A final batch's file stays for this many blocks more, so that a builder that starts from the
+/// ledger's final batch has time to get ahead of it.
+const GRACE_BLOCKS: usize = 3;
+
+/// A step for the keeper. Steps are taken in the order of the log.
+pub enum Job {
+    Store(Arc<Draft>, Rules),
+    /// A block has become final, and with it this many batches in all.
+    Final(u64),
+    Save(oneshot::Sender<Kept>),
+}
+
+/// What a snapshot holds of the sealed batches' effects.
+pub struct Kept {
+    pub live: Vec<LiveNote>,
+    pub seal: Seal,
+    pub nullifiers: GrowingFile,
+    pub checkpoint: Checkpoint,
+}
+
+/// All that the keeper's thread owns. It must start as it was after exactly the sealed batches.
+pub struct Keeper {
+    spent: SpentSet,
+    history: History,
+    files: Arc<BatchFiles>,
+    /// By position. Those in `gone` are taken out at the next snapshot.
+    live: Vec<LiveNote>,
+    gone: Vec<u64>,
+    /// The final batches at each of the last few blocks.
+    finals: VecDeque<u64>,
+    buffer: Vec<u8>,
+}
+
+/// The handle of the keeper's thread. Dropping it stops that.
+pub struct RunningKeeper {
+    /// Admission bounds it on the leader, and the state machine on a replica that is catching up.
+    pub jobs: mpsc::UnboundedSender<Job>,
+    /// Set by a failure, too.
+    pub stopping: CancellationToken,
+    _stop_on_drop: tokio_util::sync::DropGuard,
+    thread: veil_host::Thread<io::Result<()>>,
+}
+
+impl Keeper {
+    pub fn new(
+        spent: SpentSet,
+        history: History,
+        files: Arc<BatchFiles>,
+        live: Vec<LiveNote>,
+    ) -> Self {
+        Self {
+            spent,
+            history,
+            files,
+            live,
+            gone: Vec::new(),
+            finals: VecDeque::new(),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// `stored` is awaited after each batch.
+    pub fn start<F>(mut self, stored: impl Fn() -> F + Send + 'static) -> io::Result<RunningKeeper>
+    where
+        F: Future<Output = ()> + Send,
+    {
+        let ((jobs, mut queue), stopping) = (mpsc::unbounded_channel(), CancellationToken::new());
+        let pool = background::pool("keeper", 1)?;
+        let working = async move {
+            while let Some(job) = queue.recv().await {
+                match job {
+                    Job::Store(draft, rules) => {
+                        pool.install(|| self.store(&draft, rules))?;
+                        stored().await;
+                    }
+                    Job::Final(batches) => pool.install(|| self.forget(batches))?,
+                    Job::Save(to) => drop(to.send(pool.install(|| self.save()))),
+                }
+                // A stop is noticed only here.
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        };
+        let stop = stopping.clone();
+        let thread = veil_host::thread("keeper", async move {
+            let _tell_of_a_failure = stop.drop_guard_ref();
+            stop.run_until_cancelled(working).await.unwrap_or(Ok(()))
+        })?;
+        Ok(RunningKeeper { jobs, _stop_on_drop: stopping.clone().drop_guard(), stopping, thread })
+    }
+
+    fn store(&mut self, draft: &Draft, rules: Rules) -> io::Result<()> {
+        let effects = &draft.effects;
+        self.files.write(&draft.sealed(rules), &mut self.buffer)?;
+        self.spent.append(&effects.nullifiers)?;
+        self.history.grow_to(self.spent.count());
+        self.live.extend(&effects.created);
+        self.gone.extend(effects.inputs.iter().chain(&effects.dropped));
+        Ok(())
+    }
+
+    fn forget(&mut self, final_batches: u64) -> io::Result<()> {
+        self.finals.push_back(final_batches);
+        let due = self.finals.len().saturating_sub(GRACE_BLOCKS);
+        self.finals.drain(..due).try_for_each(|batches| self.files.forget(batches))
+    }
+
+    fn save(&mut self) -> Kept {
+        self.gone.sort_unstable();
+        let mut gone = self.gone.drain(..).peekable();
+        self.live.retain(|(position, _)| gone.next_if_eq(position).is_none());
+        let (path, length) = self.spent.key_file();
+        let name = path.file_name().expect("the key file has a name").to_string_lossy().into();
+        Kept {
+            live: self.live.clone(),
+            seal: self.spent.seal(),
+            nullifiers: GrowingFile { name, length },
+            checkpoint: self.spent.checkpoint(),
+        }
+    }
+}
+
+impl RunningKeeper {
+    /// Drops the queued jobs, which the log will bring back. Returns the failure if there was one.
+    pub async fn stop(self) -> io::Result<()> {
+        self.stopping.cancel();
+        self.thread.await?
+    }
+}

@@ -3,11 +3,12 @@
 //! A builder that restarts, one that has fallen behind and one with an empty disk all come this way.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use veil_api::ledger::{LedgerClient, LedgerError};
+use veil_api::ledger::{LedgerClient, LedgerError, ScanBatch};
 use veil_protocol::{Genesis, Height, RollupState};
 use veil_store::full::{Refill, Trees};
 use veil_store::{Error, Location};
@@ -45,19 +46,30 @@ async fn refill(
         true => last.rollup.clone(),
         false => last_state(ledger, genesis, last.height, holds).await,
     };
-    let (mut refill, mut next) = (Refill::after(location, genesis, &held)?, held.batches);
-    while next < last.rollup.batches {
-        tracing::info!(from = next, to = last.rollup.batches, "fetching final batches");
-        let mut scan = ledger.scan(next).take((last.rollup.batches - next) as usize);
+    let mut refill = Refill::after(location, genesis, &held)?;
+    let add = |batch: ScanBatch| refill.add(&batch.new_nullifiers(), &batch.new_notes());
+    each_final_batch(ledger, held.batches..last.rollup.batches, add).await?;
+    refill.finish(last.rollup)
+}
+
+/// Shows `take` each of `batches` once, in order, however often the ledger fails meanwhile.
+pub async fn each_final_batch<E>(
+    ledger: &LedgerClient,
+    mut batches: Range<u64>,
+    mut take: impl FnMut(ScanBatch) -> Result<(), E>,
+) -> Result<(), E> {
+    while !batches.is_empty() {
+        tracing::info!(from = batches.start, to = batches.end, "fetching final batches");
+        let mut scan = ledger.scan(batches.start).take((batches.end - batches.start) as usize);
         while let Ok(Some(batch)) = scan.try_next().await.inspect_err(report) {
-            refill.add(&batch.new_nullifiers(), &batch.new_notes())?;
-            next += 1;
+            take(batch)?;
+            batches.start += 1;
         }
-        if next < last.rollup.batches {
+        if !batches.is_empty() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
-    refill.finish(last.rollup)
+    Ok(())
 }
 
 /// The state after the last block below `end` that is `wanted`, as are all before it.
@@ -88,5 +100,5 @@ async fn patiently<T, F: Future<Output = Result<T, LedgerError>>>(ask: impl Fn()
 }
 
 fn report(error: &LedgerError) {
-    tracing::warn!(%error, "the trees wait for the ledger");
+    tracing::warn!(%error, "waiting for the ledger's final batches");
 }

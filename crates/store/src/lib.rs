@@ -6,6 +6,7 @@ pub mod aged;
 mod digest_bytes;
 mod error;
 mod file;
+mod filling;
 pub mod full;
 mod key;
 mod notes;
@@ -17,6 +18,7 @@ mod sweep;
 mod trees;
 
 pub use error::Error;
+pub use filling::Filling;
 pub use notes::{NoteSnapshot, NoteTree};
 pub use nullifiers::NullifierSet;
 pub use room::Location;

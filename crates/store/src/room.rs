@@ -30,6 +30,8 @@ const FALLBACK_MEMORY_BYTES: u64 = 2 << 30;
 pub struct Location {
     /// Holds the key file: 28 bytes a nullifier, and the only part that cannot be made again.
     pub dir: PathBuf,
+    /// The key file's name there.
+    pub name: String,
     /// Holds what is derived from the keys: 10 bytes a nullifier, or with a tree 42 and a log.
     pub cache_dir: PathBuf,
     /// What the set may use beside the page cache and one byte a nullifier. With less, it reads and
@@ -61,12 +63,12 @@ impl Location {
         let dir = dir.into();
         let memory_bytes =
             Memory::now().map_or(FALLBACK_MEMORY_BYTES, |memory| memory.total_bytes / 3);
-        Self { cache_dir: dir.clone(), dir, memory_bytes }
+        Self { cache_dir: dir.clone(), dir, name: "nullifiers".into(), memory_bytes }
     }
 
     /// The one file that a copy of the set needs.
     pub fn key_file(&self) -> PathBuf {
-        self.dir.join("nullifiers")
+        self.dir.join(&self.name)
     }
 
     pub(crate) fn budget(&self, len: u64) -> Budget {

@@ -7,14 +7,13 @@ use veil_protocol::{Commitment, Genesis, Nullifier, RollupState};
 
 use super::{NoteTree, Trees};
 use crate::spent::KeyFile;
-use crate::{Error, Location, NullifierSet};
+use crate::spent::open::write_aged_keys;
+use crate::{Error, Filling, Location, NullifierSet};
 
 /// The files, while they are being added to.
 pub struct Refill {
-    location: Location,
     genesis: Arc<Genesis>,
-    keys: KeyFile,
-    nullifiers: u64,
+    nullifiers: Filling,
     notes: NoteTree,
 }
 
@@ -38,14 +37,13 @@ impl Refill {
         genesis: &Arc<Genesis>,
         state: &RollupState,
     ) -> Result<Self, Error> {
-        durable::create_dir(&location.dir)?;
         let notes =
             NoteTree::open(&location.dir, genesis.state.notes.clone(), state.notes.leaves())?;
         if notes.frontier() != &state.notes {
             return Err(Error::WrongNotes);
         }
-        let (keys, nullifiers) = (Self::key_file(location, genesis)?, state.nullifiers);
-        Ok(Self { location: location.clone(), genesis: genesis.clone(), keys, nullifiers, notes })
+        let nullifiers = Filling::after(location, &genesis.aged, state.nullifiers)?;
+        Ok(Self { genesis: genesis.clone(), nullifiers, notes })
     }
 
     /// Leaves the files holding nothing.
@@ -56,9 +54,7 @@ impl Refill {
 
     /// Takes in the leaves of the next batches.
     pub fn add(&mut self, nullifiers: &[Nullifier], notes: &[Commitment]) -> Result<(), Error> {
-        let keys: Vec<_> = nullifiers.iter().map(|nullifier| nullifier.0).collect();
-        self.keys.write(self.nullifiers + 1, &keys)?;
-        self.nullifiers += keys.len() as u64;
+        self.nullifiers.add(nullifiers)?;
         Ok(self.notes.extend(notes)?)
     }
 
@@ -67,7 +63,7 @@ impl Refill {
         if self.notes.frontier() != &state.notes {
             return Err(Error::WrongNotes);
         }
-        let nullifiers = NullifierSet::open(&self.location, &self.genesis.aged, &state)?;
+        let nullifiers = self.nullifiers.into_set_with_tree(&state)?;
         Ok(Trees::new(self.genesis.rules(), state, self.notes, nullifiers))
     }
 
@@ -75,7 +71,7 @@ impl Refill {
     fn key_file(location: &Location, genesis: &Genesis) -> Result<KeyFile, Error> {
         match KeyFile::open(&location.key_file(), genesis.aged.count + 1) {
             Err(Error::DamagedKeyFile { .. } | Error::ShortKeyFile { .. }) => {
-                Ok(NullifierSet::write_aged_keys(location, &genesis.aged)?)
+                Ok(write_aged_keys::<NullifierSet>(location, &genesis.aged)?.0)
             }
             opened => opened,
         }
@@ -85,6 +81,8 @@ impl Refill {
 impl Trees {
     /// The trees before the first batch.
     pub fn at_genesis(location: &Location, genesis: &Genesis) -> Result<Self, Error> {
+        durable::create_dir(&location.dir)?;
+        Refill::key_file(location, genesis)?;
         let state = &genesis.state;
         Refill::after(location, &Arc::new(genesis.clone()), state)?.finish(state.clone())
     }

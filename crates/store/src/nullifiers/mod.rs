@@ -13,7 +13,6 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use veil_disk::durable;
 use veil_protocol::{Aged, Digest, Nullifier, RollupState};
 
 use self::rebuild::Rebuild;
@@ -24,9 +23,9 @@ use self::tree::page::GROUP_LEAVES;
 use crate::file::Place;
 use crate::key::key_ranges;
 use crate::room::Footprint;
+use crate::spent::Manifest;
 use crate::spent::open::{self, CHECKED_AT_START, Derived, Site};
-use crate::spent::{KeyFile, Manifest};
-use crate::{Checkpoint, Error, Location, NullifierReader, Seal, SpentSet};
+use crate::{Checkpoint, Error, Location, NullifierReader, SpentSet};
 
 /// The writer's side of the set.
 pub struct NullifierSet {
@@ -73,11 +72,6 @@ impl NullifierSet {
     /// Has the set's own thread do `work` on its files.
     pub(crate) fn in_background(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
         self.spent.in_background(Box::new(work));
-    }
-
-    /// Starts the key file afresh, if there is room for the whole set.
-    pub(crate) fn write_aged_keys(location: &Location, aged: &Aged) -> Result<KeyFile, Error> {
-        open::write_aged_keys::<Self>(location, aged).map(|(keys, _)| keys)
     }
 
     fn new(spent: SpentSet, mut tree: Tree) -> Result<Self, Error> {
@@ -136,22 +130,5 @@ impl Derived for NullifierSet {
     fn enter_service(&mut self) -> io::Result<()> {
         self.checkpoint().save()?;
         self.spent.start_upkeep(&[&self.tree.files.pages])
-    }
-}
-
-impl SpentSet {
-    /// Opens the keys that a set with a tree left behind, and deletes that tree. They have no seal, so
-    /// they are checked against the root in `state`, which takes time in proportion to the set.
-    pub fn upgrade(location: &Location, aged: &Aged, state: &RollupState) -> Result<Self, Error> {
-        durable::create_dir(&location.cache_dir)?;
-        NullifierSet::delete(&location.cache_dir)?;
-        if state.nullifiers == aged.count {
-            return Self::at_genesis(location, aged);
-        }
-        let keys = KeyFile::open(&location.key_file(), state.nullifiers + 1)?;
-        if root_of(&keys, state.nullifiers + 1, &location.cache_dir)? != state.nullifier_root {
-            return Err(keys.damaged());
-        }
-        Self::open(location, aged, &Seal::of(&keys, state.nullifiers)?)
     }
 }

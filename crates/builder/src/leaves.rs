@@ -6,7 +6,7 @@ use tokio::sync::{mpsc, oneshot};
 use tonic::Status;
 use veil_api::guide::{Attestation, Leaves};
 use veil_protocol::Nullifier;
-use veil_store::full::Trees;
+use veil_store::Trees;
 
 /// Past this many waiting for the trees, a request is refused.
 const WAITING_MAX: usize = 64;

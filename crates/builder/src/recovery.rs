@@ -10,8 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use veil_api::ledger::{LedgerClient, LedgerError, ScanBatch};
 use veil_protocol::{Genesis, Height, RollupState};
-use veil_store::full::{Refill, Trees};
-use veil_store::{Error, Location};
+use veil_store::{Error, Location, Refill, Trees};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 

@@ -18,8 +18,7 @@ use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_disk::background::{self, Pool};
 use veil_protocol::{Action, CheckedAction, Genesis, Witness};
 use veil_settlement::Pipeline;
-use veil_store::Location;
-use veil_store::full::Trees;
+use veil_store::{Location, Trees};
 
 use crate::feed::Feed;
 use crate::leaves::LeafRequest;
@@ -28,8 +27,8 @@ use crate::sequencers::Sequencers;
 
 /// The batches that may wait between two stages.
 const QUEUED_MAX: usize = 2;
-/// The actions that one thread executes at a time.
-const EXECUTED_TOGETHER: usize = 256;
+/// The actions that one thread executes at a time. A step of the trees may have to wait for them.
+const EXECUTED_TOGETHER: usize = 64;
 const ROOM_POLL: Duration = Duration::from_millis(20);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(250);
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);

@@ -10,8 +10,7 @@ use veil_builder::recovery::recover;
 use veil_chain::{Limits, Transaction};
 use veil_protocol::{Action, Aged, Genesis, Witness};
 use veil_sample::Held;
-use veil_store::full::Trees;
-use veil_store::{Location, aged};
+use veil_store::{Location, Trees, aged};
 use veil_testkit::chain::{self as testing, TestRollup};
 use veil_testkit::{TestAuthority, TestLedger};
 

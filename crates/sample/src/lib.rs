@@ -16,8 +16,7 @@ use veil_protocol::{
 
 pub use self::live_trees::LiveTrees;
 pub use self::owner::{Held, Owner};
-use veil_store::full::Trees;
-use veil_store::{Error, Location, NullifierSet, aged};
+use veil_store::{Error, Location, NullifierSet, Trees, aged};
 
 const FLAT_FEE: i64 = 24;
 

@@ -4,8 +4,7 @@ use std::collections::HashMap;
 use std::ops::{Deref, DerefMut};
 
 use veil_protocol::{CheckedAction, Commitment, Genesis, Height, InboxEntry, Witness};
-use veil_store::full::Trees;
-use veil_store::{Error, Location};
+use veil_store::{Error, Location, Trees};
 
 pub struct LiveTrees {
     pub(crate) trees: Trees,

@@ -127,7 +127,10 @@ impl Bench {
         for (draft, rules) in self.ordering.take_sealed() {
             self.trees.set_rules(rules);
             let actions = draft.actions.iter().map(Arc::as_ref);
-            let witness = self.trees.build(draft.height, draft.inbox.clone(), actions).unwrap();
+            let witness = self
+                .trees
+                .build(draft.height, draft.inbox.clone(), actions, &draft.effects.inputs)
+                .unwrap();
             let statement = Arc::new(witness.statement);
             self.history.grow_to(statement.next.nullifiers);
             self.ordering.mark_stored(now);

@@ -14,7 +14,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use veil_protocol::{Action, BATCH_ACTIONS_MAX, CheckedAction, Encoded, Witness};
 use veil_sample::{Mix, Sample};
-use veil_store::full::Trees;
+use veil_store::Trees;
 
 use self::common::cpu_seconds;
 

@@ -12,9 +12,8 @@ use veil_protocol::{
     Aged, Balances, Commitment, Frontier, Note, NoteKeys, Nullifier, RollupState, hash_of,
 };
 
-use crate::full::NoteTree;
 use crate::key::{KEY_BYTES, Key, KeySource};
-use crate::{Location, digest_bytes, nullifiers};
+use crate::{Location, NoteTree, digest_bytes, nullifiers};
 
 /// How many of the aged notes [`spent_note`] can open.
 pub const OPENABLE: u64 = 16;

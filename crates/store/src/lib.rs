@@ -1,16 +1,18 @@
-//! What a replica keeps: the nullifier set and the note tree.
+//! What nodes keep on disk of the chain's nullifiers and notes.
 //!
-//! [`Trees`] puts them together, and turns inbox entries and actions into provable batches.
+//! A sequencer has a [`SpentSet`], which only says which nullifiers are spent. An auditor has a
+//! [`NullifierSet`], which is that with its Merkle tree. A builder has [`Trees`], which add the
+//! [`NoteTree`], and turn inbox entries and actions into provable batches.
 
 pub mod aged;
 mod digest_bytes;
 mod error;
 mod file;
 mod filling;
-pub mod full;
 mod key;
 mod notes;
 mod nullifiers;
+mod refill;
 mod room;
 mod spent;
 mod subtrees;
@@ -19,8 +21,9 @@ mod trees;
 
 pub use error::Error;
 pub use filling::Filling;
-pub use notes::{NoteSnapshot, NoteTree};
+pub use notes::NoteTree;
 pub use nullifiers::NullifierSet;
+pub use refill::Refill;
 pub use room::Location;
 pub use spent::{Checkpoint, NullifierReader, Seal, SpentSet};
 pub use trees::Trees;

@@ -1,13 +1,17 @@
 //! Turns inbox entries and actions into the next batch, with all that its prover needs.
 
-use std::collections::HashMap;
-
 use veil_protocol::{
-    Batch, CheckedAction, Digest, Genesis, Height, InboxEntry, InputSource, MultiProof,
+    Batch, CheckedAction, Commitment, Digest, Height, InboxEntry, InputSource, MultiProof,
     RollupState, Rules, SignatureSum, Statement, Witness,
 };
 
-use crate::{Checkpoint, Error, Location, NoteTree, NullifierSet};
+use crate::{Error, NoteTree, NullifierSet};
+
+/// A start inserts at most about this many nullifiers again, which takes two seconds.
+const INSERTIONS_PER_CHECKPOINT: u64 = 1 << 19;
+
+/// A note after its position.
+type Placed = (u64, Commitment);
 
 /// Both trees, and the state that they are in.
 pub struct Trees {
@@ -15,35 +19,18 @@ pub struct Trees {
     state: RollupState,
     notes: NoteTree,
     nullifiers: NullifierSet,
+    checkpointed_nullifiers: u64,
 }
 
 impl Trees {
-    /// The trees before the first batch.
-    pub fn at_genesis(location: &Location, genesis: &Genesis) -> Result<Self, Error> {
-        let notes = NoteTree::new(genesis.state.notes.clone());
-        Self::open(location, genesis, genesis.state.clone(), notes)
-    }
-
-    /// The trees as they were when [`Self::state`] and [`Self::notes`] were saved, and the
-    /// [`NullifierSet::key_file`] synced. Any later nullifiers are dropped.
-    pub fn open(
-        location: &Location,
-        genesis: &Genesis,
-        state: RollupState,
-        notes: NoteTree,
-    ) -> Result<Self, Error> {
-        let nullifiers = NullifierSet::open(location, &genesis.aged, &state)?;
-        Ok(Self::new(genesis.rules(), state, notes, nullifiers))
-    }
-
     pub fn new(
         rules: Rules,
         state: RollupState,
         notes: NoteTree,
         nullifiers: NullifierSet,
     ) -> Self {
-        assert_eq!(notes.frontier(), &state.notes, "the note tree is saved with its state");
-        Self { rules, state, notes, nullifiers }
+        assert_eq!(notes.frontier(), &state.notes, "the note tree is that of the state");
+        Self { rules, checkpointed_nullifiers: state.nullifiers, state, notes, nullifiers }
     }
 
     pub fn rules(&self) -> &Rules {
@@ -67,20 +54,28 @@ impl Trees {
         &self.nullifiers
     }
 
-    /// See [`NullifierSet::checkpoint`].
-    pub fn checkpoint(&mut self) -> Checkpoint {
-        self.nullifiers.checkpoint()
+    /// Takes note that the ledger's final state has this many nullifiers, so that no start will ask
+    /// for fewer. Call it after each batch. Now and then it has another thread save a checkpoint.
+    pub fn settled(&mut self, nullifiers: u64) {
+        if self.state.nullifiers - self.checkpointed_nullifiers >= INSERTIONS_PER_CHECKPOINT {
+            self.checkpointed_nullifiers = self.state.nullifiers;
+            let checkpoint = self.nullifiers.checkpoint().reaching_back_to(nullifiers);
+            let sync_notes = self.notes.syncer();
+            self.nullifiers.in_background(|| sync_notes().and_then(|()| checkpoint.save()));
+        }
     }
 
     /// Applies the next batch and returns its witness, which holds its statement and so the batch.
+    /// `positions` says where in the note tree each leg's input is, leaving out the empty ones.
     ///
     /// An exit is paid unless an earlier batch spent its nullifier. A batch that could not be proven
-    /// is an error, and changes nothing.
+    /// is an error. It changes nothing, unless that is [`Error::MisplacedInput`].
     pub fn build<'a>(
         &mut self,
         height: Height,
         inbox: Vec<InboxEntry>,
         actions: impl IntoIterator<Item = &'a CheckedAction>,
+        positions: &[u64],
     ) -> Result<Witness, Error> {
         let actions = &Vec::from_iter(actions)[..];
         if actions.iter().any(|action| action.action().expiry() < height) {
@@ -89,27 +84,24 @@ impl Trees {
         let batch = self.draft(height, &inbox, actions)?;
         let mut statement = self.state.advance(&self.rules, inbox, batch)?;
 
-        // Everything that can refuse the batch comes before anything changes.
-        let (insertion, opened) = rayon::join(
-            || self.nullifiers.prepare(&statement.inserted, &statement.void),
-            || self.open_inputs(&statement, actions),
-        );
-        let ((inputs, note_paths), insertion) = (opened?, insertion?);
+        let (inputs, under_parent) = place_inputs(&statement, actions, positions)?;
+        let insertion = self.nullifiers.prepare(&statement.inserted, &statement.void)?;
 
-        let spent = actions.iter().flat_map(|it| it.spends()).flat_map(|spend| &spend.input);
-        let update_notes = || {
-            self.notes.extend(&statement.new_notes, |_| true);
-            self.notes.forget(spent.chain(statement.exits().map(|(exit, _)| &exit.commitment)));
-        };
+        // Changing the nullifier tree cannot keep many threads busy, so all other work waits for it.
         let take_actions = || {
             let private = actions.iter().map(|action| action.action().clone()).collect();
             (private, SignatureSum::of_actions(&self.rules, actions.iter().copied()))
         };
-        let (nullifiers, ((), (actions, signature_sum))) = rayon::join(
+        let change_notes = || {
+            let paths = open_inputs(&self.notes, under_parent)?;
+            self.notes.extend(&statement.new_notes)?;
+            Ok::<_, Error>(paths)
+        };
+        let (nullifiers, (note_paths, (actions, signature_sum))) = rayon::join(
             || self.nullifiers.apply(insertion),
-            || rayon::join(update_notes, take_actions),
+            || rayon::join(change_notes, take_actions),
         );
-        let nullifiers = nullifiers?;
+        let (nullifiers, note_paths) = (nullifiers?, note_paths?);
 
         statement.batch.signature_sum = signature_sum;
         statement.batch.nullifier_root = self.nullifiers.root();
@@ -139,38 +131,34 @@ impl Trees {
             nullifier_root: Digest::ZERO,
         })
     }
+}
 
-    /// Where each leg's input is, and the paths of those under the parent's root.
-    fn open_inputs(
-        &self,
-        statement: &Statement,
-        actions: &[&CheckedAction],
-    ) -> Result<(Vec<InputSource>, MultiProof), Error> {
-        let inputs = self.find_inputs(statement, actions)?;
-        let under_parent = inputs.iter().filter_map(|input| match input {
-            InputSource::Parent(position) => Some(*position),
-            InputSource::Empty | InputSource::Batch(_) => None,
-        });
-        let paths = self.notes.paths(under_parent).ok_or(Error::UnknownInput)?;
-        Ok((inputs, paths))
-    }
-
-    /// Rule L1, for each leg.
-    fn find_inputs(
-        &self,
-        statement: &Statement,
-        actions: &[&CheckedAction],
-    ) -> Result<Vec<InputSource>, Error> {
-        let made_here: HashMap<_, u32> = statement.new_notes.iter().zip(0..).collect();
-        let deposits = statement.inbox.iter().filter_map(InboxEntry::deposit).count() as u32;
-        let spends = actions.iter().flat_map(|it| it.spends());
-        let find = |(spend, successor): (&veil_protocol::Spend, u32)| {
-            let Some(input) = &spend.input else { return Ok(InputSource::Empty) };
-            let earlier = made_here.get(input).copied().filter(|index| *index < successor);
-            (self.notes.position(input).map(InputSource::Parent))
-                .or(earlier.map(InputSource::Batch))
-                .ok_or(Error::UnknownInput)
+/// Where each leg's input is (rule L1), and the inputs that must be under the parent's root.
+fn place_inputs(
+    statement: &Statement,
+    actions: &[&CheckedAction],
+    positions: &[u64],
+) -> Result<(Vec<InputSource>, Vec<Placed>), Error> {
+    let deposits = statement.inbox.iter().filter_map(InboxEntry::deposit).count() as u64;
+    let (mut positions, mut under_parent) = (positions.iter(), Vec::new());
+    let mut place = |input: Option<Commitment>, successor: u64| {
+        let Some(input) = input else { return Some(InputSource::Empty) };
+        let position = *positions.next()?;
+        let Some(at) = position.checked_sub(statement.parent.notes.leaves()) else {
+            under_parent.push((position, input));
+            return Some(InputSource::Parent(position));
         };
-        spends.zip(deposits..).map(find).collect()
-    }
+        let is_there = at < successor && statement.new_notes[at as usize] == input;
+        is_there.then_some(InputSource::Batch(at as u32))
+    };
+    let spends = actions.iter().flat_map(|it| it.spends()).zip(deposits..);
+    let inputs = spends.map(|(spend, successor)| place(spend.input, successor));
+    Ok((inputs.collect::<Option<_>>().ok_or(Error::UnknownInput)?, under_parent))
+}
+
+fn open_inputs(notes: &NoteTree, mut inputs: Vec<Placed>) -> Result<MultiProof, Error> {
+    inputs.sort_unstable_by_key(|(position, _)| *position);
+    let (positions, wanted): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+    let (found, paths) = notes.open_leaves(&positions)?;
+    (found == wanted).then_some(paths).ok_or(Error::MisplacedInput)
 }

@@ -8,10 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::building::SealedBatch;
 use veil_disk::DataKey;
 use veil_protocol::{
-    ChainId, Commitment, Encoded, Fee, Format, Genesis, Height, InboxEntry, InputSource, PublicKey,
-    RollupState, Statement, Witness,
+    ChainId, Commitment, Digest, Encoded, Fee, Format, Frontier, Genesis, Height, InboxEntry,
+    InputSource, PublicKey, RollupState, Statement, Witness,
 };
-use veil_store::NoteTree;
 
 use crate::batch_files::BatchFiles;
 use crate::ordering::{Backlog, Draft, LiveNote, Load, State, Tombstone};
@@ -78,9 +77,20 @@ pub fn book(plain: &[u8], genesis: &Genesis) -> io::Result<Option<SecondSavedBoo
     book.map(Some).map_err(io::Error::other)
 }
 
+/// The live notes by position, with what their paths need.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PrunedNoteTree {
+    frontier: Frontier,
+    live: Vec<LiveNote>,
+    siblings: Vec<(u64, Digest)>,
+}
+
+impl Encoded for PrunedNoteTree {
+    const FORMAT: Format = Format { name: "note tree", version: 1, bytes_max: usize::MAX };
+}
+
 pub fn live_notes(dir: &Path, key: &DataKey) -> io::Result<Vec<LiveNote>> {
-    let tree: NoteTree = read(dir, key, "notes")?;
-    Ok(tree.live().map(|(position, note)| (position, *note)).collect())
+    read(dir, key, "notes").map(|tree: PrunedNoteTree| tree.live)
 }
 
 /// Replaces `files` with a batch for each witness in a snapshot of this many `batches`.

@@ -1,184 +1,178 @@
-//! The note tree, pruned to what the paths of its live notes need.
+//! The note tree, with every leaf since its *base*: the frontier that the chain began with.
+//!
+//! It does not know which notes are spent, so it holds nothing private, and it goes back to any
+//! earlier length by cutting its files. Levels 0, 4 and 8 are in files, and those from 8 up in memory.
+//! What is read is hashed up to them, which checks it.
 
-mod branch;
-mod saved;
+mod crown;
 #[cfg(test)]
 mod tests;
+mod tier;
 
-use std::collections::HashMap;
-use std::{fmt, io};
+use std::cmp::Ordering;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use veil_protocol::tree::{DEPTH_MAX, empty_root};
-use veil_protocol::{Commitment, Digest, Encoded, Format, Frontier, MultiProof};
+use veil_protocol::{Commitment, Digest, Frontier, MultiProof};
 
-use self::branch::{Branch, Place};
-use self::saved::Saved;
+use self::crown::Crown;
+use self::tier::{TILE_LEVELS, Tier};
+use crate::subtrees::{above, same};
+use crate::{Error, Location};
 
-/// The branches start from the deepest tree's root, so that they stay put as the tree deepens.
-const ROOT: Place = Place { level: DEPTH_MAX, index: 0 };
+const CROWN_LEVEL: u32 = 2 * TILE_LEVELS;
+const TIER_LEVELS: [u32; 3] = [0, TILE_LEVELS, CROWN_LEVEL];
+/// A thread opens the leaves under this many of the crown's nodes together.
+const NODES_PER_PART: usize = 64;
 
-/// Which notes are live shows which were spent, so store this only under a [`veil_disk::DataKey`].
-#[derive(Clone, Default)]
 pub struct NoteTree {
+    base: Frontier,
     frontier: Frontier,
-    root: Branch,
-    positions: HashMap<Commitment, u64>,
+    tiers: Arc<[Tier]>,
+    crown: Crown,
 }
 
-/// A [`NoteTree`] as it once was, which any thread can encode while the tree moves on.
-pub struct NoteSnapshot {
-    frontier: Frontier,
-    root: Branch,
+/// Some leaves, and for each level under the crown the siblings that they do not give.
+struct Part {
+    leaves: Vec<Commitment>,
+    siblings: [Vec<Digest>; CROWN_LEVEL as usize],
 }
 
 impl NoteTree {
-    /// A tree in which no leaf so far is live.
-    pub fn new(frontier: Frontier) -> Self {
-        Self { frontier, ..Self::default() }
+    /// On disk, rounded up.
+    pub(crate) const BYTES_PER_LEAF: u64 = 35;
+
+    /// A tree that leaves no file behind, with room for about this many `leaves` after its `base`.
+    pub fn temporary(location: &Location, base: Frontier, leaves: u64) -> io::Result<Self> {
+        let place = location.scratch(leaves.saturating_mul(Self::BYTES_PER_LEAF));
+        let tiers = TIER_LEVELS.iter().map(|level| Tier::create(&place, *level, &base));
+        Self::load(tiers.collect::<io::Result<_>>()?, base.leaves(), base)
+    }
+
+    /// The leaves of the longest tree that the files in `dir` hold.
+    pub(crate) fn leaves_held(dir: &Path, base: &Frontier) -> io::Result<u64> {
+        let held = |level| Tier::open(dir, level, base)?.leaves_held();
+        TIER_LEVELS.into_iter().try_fold(u64::MAX, |least, level| Ok(least.min(held(level)?)))
+    }
+
+    /// The tree in `dir`, cut back to this many `leaves`. Only its frontier can show that it is sound.
+    pub(crate) fn open(dir: &Path, base: Frontier, leaves: u64) -> io::Result<Self> {
+        let tiers = TIER_LEVELS.iter().map(|level| Tier::open(dir, *level, &base));
+        Self::load(tiers.collect::<io::Result<_>>()?, leaves, base)
+    }
+
+    pub(crate) fn delete(dir: &Path) -> io::Result<()> {
+        TIER_LEVELS.into_iter().try_for_each(|level| Tier::delete(dir, level))
+    }
+
+    fn load(tiers: Arc<[Tier]>, leaves: u64, base: Frontier) -> io::Result<Self> {
+        tiers.iter().try_for_each(|tier| tier.truncate(leaves))?;
+        let mut crown = Crown::new(&base, CROWN_LEVEL);
+        crown.extend(tiers[2].read(tiers[2].first..leaves >> CROWN_LEVEL)?);
+        let last_tile = |tier: &Tier| {
+            tier.tiles(&[leaves >> tier.level >> TILE_LEVELS], (&base, leaves), |_| Digest::ZERO)
+        };
+        let last_tiles = [last_tile(&tiers[0])?, last_tile(&tiers[1])?];
+        let peak = |level: u32| {
+            let index = (leaves >> level) - 1;
+            match last_tiles.get((level / TILE_LEVELS) as usize) {
+                Some(tile) => tile.node(0, level % TILE_LEVELS, index),
+                None => crown.node(level, index),
+            }
+        };
+        let peaks = (0..=DEPTH_MAX).rev().filter(|level| leaves >> level & 1 == 1).map(peak);
+        let frontier = Frontier::new(leaves, peaks.collect()).expect("a peak for each set bit");
+        Ok(Self { base, frontier, tiers, crown })
     }
 
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
     }
 
-    /// Each live note's position and commitment, by increasing position.
-    pub fn live(&self) -> impl ExactSizeIterator<Item = (u64, &Commitment)> {
-        let mut live: Vec<_> = self.positions.iter().map(|(note, at)| (*at, note)).collect();
-        live.sort_unstable_by_key(|(position, _)| *position);
-        live.into_iter()
-    }
-
-    /// Where `note` is, if it is live.
-    pub fn position(&self, note: &Commitment) -> Option<u64> {
-        self.positions.get(note).copied()
-    }
-
-    /// Appends a leaf. Only a `live` one can be given a path later.
-    pub fn push(&mut self, note: Commitment, live: bool) {
-        self.extend(&[note], |_| live);
-    }
-
-    /// Appends leaves, many times faster than one by one. `is_live` is asked about each position.
-    pub fn extend(&mut self, notes: &[Commitment], is_live: impl Fn(u64) -> bool) {
-        let start = self.frontier.leaves();
-        let live: Vec<_> = (start..).take(notes.len()).filter(|at| is_live(*at)).collect();
-        self.positions.extend(live.iter().map(|at| (notes[(at - start) as usize], *at)));
-        let growth = self.frontier.extend(notes);
-        self.root.grow(ROOT, start, &live, &mut |place| growth.node(place.level, place.index));
-    }
-
-    /// Drops what only these notes' paths needed. A note that is not live is ignored.
-    pub fn forget<'a>(&mut self, notes: impl IntoIterator<Item = &'a Commitment>) {
-        let mut positions: Vec<_> =
-            notes.into_iter().filter_map(|note| self.positions.remove(note)).collect();
-        positions.sort_unstable();
-        self.root.prune(ROOT, &positions);
-    }
-
-    /// The paths to the current root from these positions, taken in increasing order and once each.
-    /// `None` if one of them is not live.
-    pub fn paths(&self, positions: impl IntoIterator<Item = u64>) -> Option<MultiProof> {
-        let mut positions: Vec<_> = positions.into_iter().collect();
-        positions.sort_unstable();
-        positions.dedup();
-        match positions.last() {
-            None => return Some(MultiProof::default()),
-            Some(last) if *last >= self.frontier.leaves() => return None,
-            Some(_) => {}
-        }
-
-        // Going down a level at a time lets the processor wait for many forks at once.
-        let (mut reached, mut below) = (vec![(ROOT, &self.root, &positions[..])], Vec::new());
-        let mut siblings = Vec::with_capacity(positions.len() * self.frontier.depth() as usize);
-        for level in (0..DEPTH_MAX).rev() {
-            let first = siblings.len();
-            for (place, branch, positions) in reached.drain(..) {
-                let Branch::Fork(fork) = branch else { return None };
-                for (side, positions) in place.split(positions).into_iter().enumerate() {
-                    if !positions.is_empty() {
-                        below.push((place.child(side), &fork.children[side], positions));
-                    } else if level < self.frontier.depth() {
-                        siblings.push(self.node(place.child(side), &fork.digests[side]));
-                    }
-                }
+    pub fn extend(&mut self, notes: &[Commitment]) -> io::Result<()> {
+        let (before, growth) = (self.frontier.leaves(), self.frontier.extend(notes));
+        for tier in self.tiers.iter() {
+            let filled = before >> tier.level..self.frontier.leaves() >> tier.level;
+            let node = |index| growth.node(tier.level, index).expect("these leaves filled it");
+            let nodes: Vec<_> = filled.clone().map(node).collect();
+            tier.write(filled.start, &nodes)?;
+            if tier.level == CROWN_LEVEL {
+                self.crown.extend(nodes);
             }
-            siblings[first..].reverse();
-            std::mem::swap(&mut reached, &mut below);
         }
-        // A proof starts with the lowest level. This also undoes each level's own reversal.
-        siblings.reverse();
-        reached.iter().all(|(_, leaf, _)| !leaf.is_dead()).then_some(MultiProof { siblings })
+        Ok(())
     }
 
-    /// Takes no time, whatever the size of the tree.
-    pub fn snapshot(&self) -> NoteSnapshot {
-        NoteSnapshot { frontier: self.frontier.clone(), root: self.root.clone() }
+    /// The leaves at `positions`, which must increase, and their paths to the current root.
+    pub fn open_leaves(&self, positions: &[u64]) -> Result<(Vec<Commitment>, MultiProof), Error> {
+        let held = self.base.leaves()..self.frontier.leaves();
+        if !positions.iter().all(|at| held.contains(at)) || !positions.is_sorted_by(|a, b| a < b) {
+            return Err(Error::MisplacedInput);
+        }
+        let depth = self.frontier.depth();
+        let families: Vec<_> = positions.chunk_by(|a, b| same(CROWN_LEVEL, a, b)).collect();
+        let parts = families.par_chunks(NODES_PER_PART).map(|part| self.open_part(&part.concat()));
+        let upper = || {
+            let (levels, nodes) =
+                (depth.saturating_sub(CROWN_LEVEL), above(CROWN_LEVEL, positions));
+            let needed = MultiProof::siblings_needed(levels, &nodes).into_iter();
+            needed.map(|(above, index)| self.known(CROWN_LEVEL + above, index)).collect::<Vec<_>>()
+        };
+        let (parts, upper) = rayon::join(|| parts.collect::<Result<Vec<_>, _>>(), upper);
+        let parts = parts?;
+
+        let mut siblings = Vec::with_capacity(positions.len() * CROWN_LEVEL as usize + upper.len());
+        for level in 0..depth.min(CROWN_LEVEL) as usize {
+            parts.iter().for_each(|part| siblings.extend(&part.siblings[level]));
+        }
+        siblings.extend(upper);
+        Ok((parts.into_iter().flat_map(|part| part.leaves).collect(), MultiProof { siblings }))
     }
 
-    /// Only a full node's digest is `stored`, as the others change with every leaf.
-    fn node(&self, Place { level, index }: Place, stored: &Digest) -> Digest {
+    /// Makes the leaves so far durable, on any thread.
+    pub(crate) fn syncer(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let tiers = self.tiers.clone();
+        move || tiers.iter().try_for_each(|tier| tier.file.sync())
+    }
+
+    fn open_part(&self, positions: &[u64]) -> Result<Part, Error> {
+        let indexes = [above(TILE_LEVELS, positions), above(CROWN_LEVEL, positions)];
+        let read = |nth: usize| {
+            let (tier, extent) = (&self.tiers[nth], (&self.base, self.frontier.leaves()));
+            tier.tiles(&indexes[nth], extent, |index| self.known(tier.level, index))
+        };
+        let tiles = [read(0)?, read(1)?];
+        let node = |level: u32, index: u64| {
+            let (tier, above) = ((level / TILE_LEVELS) as usize, level % TILE_LEVELS);
+            let nth = indexes[tier].partition_point(|tile| *tile < index >> (TILE_LEVELS - above));
+            tiles[tier].node(nth, above, index)
+        };
+        let stored = indexes[0].iter().map(|index| node(TILE_LEVELS, *index));
+        let known = indexes[1].iter().map(|index| self.known(CROWN_LEVEL, *index));
+        if !stored.chain(known).eq(tiles.iter().flat_map(|it| it.roots()).copied()) {
+            // The next start then has no leaves to trust, and fetches them all.
+            self.tiers[0].truncate(self.base.leaves())?;
+            return Err(Error::damaged_cache(self.tiers[0].file.path()));
+        }
+        let mut part = Part {
+            leaves: positions.iter().map(|at| node(0, *at)).collect(),
+            siblings: std::array::from_fn(|_| Vec::with_capacity(positions.len())),
+        };
+        for (level, index) in MultiProof::siblings_needed(CROWN_LEVEL, positions) {
+            part.siblings[level as usize].push(node(level, index));
+        }
+        Ok(part)
+    }
+
+    /// A node of the crown, or any that is not full.
+    fn known(&self, level: u32, index: u64) -> Digest {
         match index.cmp(&(self.frontier.leaves() >> level)) {
-            std::cmp::Ordering::Less => *stored,
-            std::cmp::Ordering::Equal => self.frontier.open_node(level),
-            std::cmp::Ordering::Greater => empty_root(level),
+            Ordering::Less => self.crown.node(level, index),
+            Ordering::Equal => self.frontier.open_node(level),
+            Ordering::Greater => empty_root(level),
         }
-    }
-
-    /// Hashes `count` leaves on every core, as [`Saved::from_leaves`] describes.
-    pub fn from_leaves(
-        count: u64,
-        live: &[(u64, Commitment)],
-        leaves: impl Fn(u64, usize) -> Vec<Digest> + Sync,
-    ) -> Self {
-        Self::restore(Saved::from_leaves(count, live, leaves)).expect("live notes are in the tree")
-    }
-
-    fn restore(saved: Saved) -> Option<Self> {
-        let root = saved.root()?;
-        let positions = saved.live.into_iter().map(|(position, note)| (note, position)).collect();
-        Some(Self { frontier: saved.frontier, root, positions })
-    }
-
-    fn saved(&self) -> Saved {
-        Saved::of(&self.frontier, &self.root)
-    }
-}
-
-impl NoteSnapshot {
-    /// What [`NoteTree::encode`] would have given.
-    pub fn encode(self) -> Vec<u8> {
-        // The positions are not stored.
-        NoteTree { frontier: self.frontier, root: self.root, positions: HashMap::new() }.encode()
-    }
-}
-
-impl Encoded for NoteTree {
-    const FORMAT: Format = Format { name: "note tree", version: 1, bytes_max: usize::MAX };
-}
-
-impl BorshSerialize for NoteTree {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.saved().serialize(writer)
-    }
-}
-
-impl BorshDeserialize for NoteTree {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::restore(Saved::deserialize_reader(reader)?).ok_or_else(|| {
-            io::Error::new(io::ErrorKind::InvalidData, "its nodes are out of order or of range")
-        })
-    }
-}
-
-impl PartialEq for NoteTree {
-    fn eq(&self, other: &Self) -> bool {
-        self.positions == other.positions && self.saved() == other.saved()
-    }
-}
-
-impl fmt::Debug for NoteTree {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("NoteTree(hidden)")
     }
 }

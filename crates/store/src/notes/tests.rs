@@ -1,124 +1,89 @@
+use std::fs;
+
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
+use veil_protocol::{Aged, Elements};
 
-use super::saved::SUBTREE_LEVELS;
 use super::*;
-use crate::digest_bytes::from_bytes;
+use crate::aged;
 
-fn leaf(position: u64) -> Digest {
-    from_bytes(blake3::hash(&position.to_le_bytes()).as_bytes())
+fn random_notes(rng: &mut StdRng, count: usize) -> Vec<Commitment> {
+    (0..count).map(|_| Elements(rng.random())).collect()
 }
 
-fn leaves(start: u64, len: usize) -> Vec<Digest> {
-    (start..).take(len).map(leaf).collect()
+fn random_base(rng: &mut StdRng, leaves: u64) -> Frontier {
+    Frontier::new(leaves, random_notes(rng, leaves.count_ones() as usize)).unwrap()
 }
 
-fn built_afresh(count: u64, live: &[(u64, Commitment)]) -> NoteTree {
-    NoteTree::from_leaves(count, live, leaves)
-}
-
-fn assert_paths_lead_to_root(tree: &NoteTree, notes: &[(u64, Commitment)]) {
-    let paths = tree.paths(notes.iter().map(|(position, _)| *position)).unwrap();
-    assert_eq!(paths.root(tree.frontier.depth(), notes), Some(tree.frontier.root()));
+/// `notes` are all the leaves after the `base`.
+fn check_paths(tree: &NoteTree, base: &Frontier, notes: &[Commitment], rng: &mut StdRng) {
+    let mut model = base.clone();
+    notes.iter().for_each(|note| model.push(*note));
+    assert_eq!(tree.frontier(), &model);
+    for share in [0.01, 0.3, 1.0] {
+        let is_wanted = |at: &usize| *at == 0 || at + 1 == notes.len() || rng.random_bool(share);
+        let wanted = (0..notes.len()).filter(is_wanted);
+        let leaves: Vec<_> = wanted.map(|at| (base.leaves() + at as u64, notes[at])).collect();
+        let (positions, wanted): (Vec<_>, Vec<_>) = leaves.iter().copied().unzip();
+        let (found, paths) = tree.open_leaves(&positions).unwrap();
+        assert_eq!(found, wanted);
+        assert_eq!(paths.root(model.depth(), &leaves), (!notes.is_empty()).then(|| model.root()));
+    }
 }
 
 #[test]
-fn pushing_and_forgetting_keep_exactly_the_nodes_that_live_notes_need() {
+fn paths_lead_to_the_root_from_any_base_and_after_going_back_to_any_length() {
     let mut rng = StdRng::seed_from_u64(1);
-    let mut tree = NoteTree::default();
-    for position in 0..600 {
-        tree.push(leaf(position), rng.random_bool(0.8));
-        while rng.random_bool(if position % 200 < 130 { 0.2 } else { 0.7 }) {
-            let note = tree.live().choose(&mut rng).map(|(_, note)| *note);
-            tree.forget([&note.unwrap_or_default()]);
+    for leaves in [0, 1, 15, 16, 17, 255, 256, 4095, 0x5a5a5, (1 << 39) - 300] {
+        let (dir, base) = (tempfile::tempdir().unwrap(), random_base(&mut rng, leaves));
+        let mut tree = NoteTree::open(dir.path(), base.clone(), leaves).unwrap();
+        let mut notes = Vec::new();
+        for count in [0, 1, 1, 1, 13, 16, 224, 1, 700, 20_000] {
+            let new = random_notes(&mut rng, count);
+            tree.extend(&new).unwrap();
+            notes.extend(new);
+            check_paths(&tree, &base, &notes, &mut rng);
         }
-
-        let live: Vec<_> = tree.live().map(|(position, note)| (position, *note)).collect();
-        assert_eq!(tree, built_afresh(position + 1, &live), "after leaf {position}");
-        assert!(tree.saved() == Saved::from_leaves(position + 1, &live, leaves));
-        if let Some(one) = live.iter().choose(&mut rng) {
-            assert_paths_lead_to_root(&tree, &[*one]);
-            assert_paths_lead_to_root(&tree, &live);
+        assert_eq!(NoteTree::leaves_held(dir.path(), &base).unwrap(), tree.frontier().leaves());
+        for kept in [4096, 1000, 256, 17, 1, 0] {
+            notes.truncate(kept);
+            tree = NoteTree::open(dir.path(), base.clone(), leaves + kept as u64).unwrap();
+            check_paths(&tree, &base, &notes, &mut rng);
         }
     }
 }
 
 #[test]
-fn building_in_subtrees_agrees_with_pushing() {
-    let mut tree = NoteTree::default();
-    let subtree = 1 << SUBTREE_LEVELS;
-    for count in [subtree - 1, subtree, subtree + 1, 2 * subtree, 3 * subtree + 77] {
-        for position in tree.frontier.leaves()..count {
-            tree.push(leaf(position), position % 5_461 == 0);
-        }
-        let live: Vec<_> = tree.live().map(|(position, note)| (position, *note)).collect();
-        assert_eq!(tree, built_afresh(count, &live), "{count} leaves");
-        assert_paths_lead_to_root(&tree, &live);
+fn a_position_under_the_base_or_past_the_end_is_refused() {
+    let (mut rng, dir) = (StdRng::seed_from_u64(2), tempfile::tempdir().unwrap());
+    let base = random_base(&mut rng, 100);
+    let mut tree = NoteTree::temporary(&Location::new(dir.path()), base, 10).unwrap();
+    tree.extend(&random_notes(&mut rng, 10)).unwrap();
+    for positions in [&[99][..], &[110], &[101, 101], &[102, 101]] {
+        assert!(matches!(tree.open_leaves(positions), Err(Error::MisplacedInput)));
     }
 }
 
 #[test]
-fn a_forgotten_note_has_no_position_or_path_after_decoding_either() {
-    let mut tree = NoteTree::default();
-    (0..5).for_each(|position| tree.push(leaf(position), true));
-    tree.forget([&leaf(3)]);
-    let tree = NoteTree::decode(&tree.encode()).unwrap();
-
-    assert_eq!(tree.position(&leaf(2)), Some(2));
-    assert_eq!(tree.position(&leaf(3)), None);
-    assert!(tree.paths([2, 3]).is_none());
-    assert_paths_lead_to_root(&tree, &[(2, leaf(2))]);
-}
-
-/// Appends up to 200 leaves, and forgets about a third of the live notes.
-fn trade(tree: &mut NoteTree, rng: &mut StdRng) {
-    let start = tree.frontier.leaves();
-    let notes: Vec<_> = (start..).take(rng.random_range(0..200)).map(leaf).collect();
-    tree.extend(&notes, |position| position % 300 < 170 && position % 7 != 0);
-    let spent: Vec<_> =
-        tree.live().map(|(_, note)| *note).filter(|_| rng.random_bool(0.3)).collect();
-    tree.forget(&spent);
-}
-
-#[test]
-fn whole_batches_leave_the_same_tree_as_building_afresh_across_restarts() {
-    let (mut tree, mut rng) = (NoteTree::default(), StdRng::seed_from_u64(2));
-    for batch in 0..60 {
-        trade(&mut tree, &mut rng);
-        if batch % 3 == 0 {
-            tree = NoteTree::decode(&tree.encode()).unwrap();
-        }
-        let live: Vec<_> = tree.live().map(|(position, note)| (position, *note)).collect();
-        assert!(tree.saved() == Saved::from_leaves(tree.frontier.leaves(), &live, leaves));
-        if !live.is_empty() {
-            assert_paths_lead_to_root(&tree, &Vec::from_iter(live.into_iter().step_by(5)));
-        }
-        assert!(tree.paths([tree.frontier.leaves()]).is_none());
+fn a_damaged_note_gives_no_path_and_is_not_held_afterwards() {
+    let mut rng = StdRng::seed_from_u64(3);
+    for name in ["notes-0", "notes-4"] {
+        let (dir, base) = (tempfile::tempdir().unwrap(), Frontier::default());
+        let mut tree = NoteTree::open(dir.path(), base.clone(), 0).unwrap();
+        tree.extend(&random_notes(&mut rng, 1000)).unwrap();
+        let mut bytes = fs::read(dir.path().join(name)).unwrap();
+        bytes[40] ^= 1;
+        fs::write(dir.path().join(name), bytes).unwrap();
+        assert!(matches!(tree.open_leaves(&[3]), Err(Error::DamagedCache { .. })), "{name}");
+        assert_eq!(NoteTree::leaves_held(dir.path(), &base).unwrap(), 0);
     }
 }
 
 #[test]
-fn a_snapshot_keeps_the_tree_as_it_was() {
-    let (mut tree, mut rng) = (NoteTree::default(), StdRng::seed_from_u64(3));
-    let mut taken = Vec::new();
-    for _ in 0..20 {
-        trade(&mut tree, &mut rng);
-        taken.push((tree.snapshot(), tree.encode()));
-    }
-    assert!(taken.into_iter().all(|(snapshot, then)| snapshot.encode() == then));
-}
-
-#[test]
-fn a_stored_tree_with_misplaced_nodes_is_refused() {
-    let edits: [fn(&mut Saved); 3] = [
-        |saved| saved.live.swap(0, 1),
-        |saved| saved.live.push((5, leaf(5))),
-        |saved| saved.siblings.swap(0, 1),
-    ];
-    for edit in edits {
-        let mut saved = built_afresh(5, &[(1, leaf(1)), (4, leaf(4))]).saved();
-        edit(&mut saved);
-        assert!(borsh::from_slice::<NoteTree>(&borsh::to_vec(&saved).unwrap()).is_err());
+fn the_aged_frontier_is_that_of_its_leaves_one_after_another() {
+    for count in [0, 1, 20, 1 << 14, 3 << 14, 100_001] {
+        let (aged, location) = (Aged { seed: [5; 32], count }, Location::new(std::env::temp_dir()));
+        let tree = aged::note_tree(&location, &aged, &[]).unwrap();
+        assert_eq!(tree.frontier(), &aged::note_frontier(&aged));
     }
 }

@@ -10,8 +10,7 @@ use veil_protocol::{
     RollupState, Rules, RulesVersion, Salt, SignatureSum, SignedOrder, SigningKey, SlotIndex,
     Statement, Terms, Violation, Withdrawal, Witness,
 };
-use veil_store::full::NoteTree;
-use veil_store::{Location, NullifierSet};
+use veil_store::{Location, NoteTree, NullifierSet};
 
 use crate::link::Link;
 use crate::parts::{Parts, Proof, context};

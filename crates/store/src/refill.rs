@@ -5,10 +5,9 @@ use std::sync::Arc;
 use veil_disk::durable;
 use veil_protocol::{Commitment, Genesis, Nullifier, RollupState};
 
-use super::{NoteTree, Trees};
 use crate::spent::KeyFile;
 use crate::spent::open::write_aged_keys;
-use crate::{Error, Filling, Location, NullifierSet};
+use crate::{Error, Filling, Location, NoteTree, NullifierSet, Trees};
 
 /// The files, while they are being added to.
 pub struct Refill {

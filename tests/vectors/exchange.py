@@ -88,6 +88,7 @@ def vectors(owner: Owner, note: Note, flat_fee: int, fill: bytes) -> dict[str, o
     conditions = some(uint(60_000, 64)) + some(uint(3, 32)) + some(rate(5, 2)) + b"\x01"
     repricing = one + uint(4, 64) + rate(8, 3)
     changes = [variant(0, two, NONE, buying, conditions), variant(1, repricing), variant(2, one)]
+    lease = uint(9, 64)
     requests = [
         variant(0, one, NONE, selling),
         variant(1, one),
@@ -104,7 +105,13 @@ def vectors(owner: Owner, note: Note, flat_fee: int, fill: bytes) -> dict[str, o
         variant(12, market),
         variant(13, repricing),
         variant(14, item_list(changes)),
-        variant(15, b"\x01"),
+        variant(15, variant(0, lease)),
+        variant(15, variant(1, lease, uint(5000, 64))),
+        variant(15, variant(2)),
+        variant(15, variant(3, lease, item_list([one, two]))),
+        variant(16, uint(7, 64), some(uint(60_000, 64))),
+        variant(17, two),
+        variant(18, market),
     ]
     progress = uint(3, 32) + uint(5, 64) + uint(6, 64) + some(note.keys.nullifier)
     report = one + sale.encoded() + progress + some(variant(2))
@@ -120,6 +127,10 @@ def vectors(owner: Owner, note: Note, flat_fee: int, fill: bytes) -> dict[str, o
         variant(5, item_list([market + prices])),
         variant(6),
         variant(7, item_list(results)),
+        variant(8, lease, uint(1000, 64)),
+        variant(
+            9, market, bytes([8, 6]), some(rate(7, 3)), uint(1, 64), some(uint(5, 64)), b"\x00"
+        ),
     ]
     rejected = variant(0, variant(0, byte_list(b"why")))
     events = [variant(0, filled), variant(1, report), variant(2, market, prices)]

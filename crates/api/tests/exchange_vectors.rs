@@ -4,9 +4,9 @@ mod common;
 
 use serde_json::Value;
 use veil_api::exchange::{
-    Answer, Chain, Change, Conditions, Ending, Event, Fill, Flaw, Kind, LimitOrder, Market,
-    OrderId, Placement, Prices, Rate, Rejection, Renewal, Reply, Report, Repricing, Request,
-    SIGN_IN_DOMAIN, Side,
+    Answer, Chain, Change, Conditions, Ending, Event, Fill, Flaw, Kind, LeaseId, LeaseStep,
+    LimitOrder, Market, Misfit, OrderId, Placement, Prices, Rate, Rejection, Renewal, Reply,
+    Report, Repricing, Request, Rules, SIGN_IN_DOMAIN, Side,
 };
 use veil_protocol::{Asset, ChainId, Encoded, Fee, SigningKey};
 
@@ -14,6 +14,7 @@ use self::common::{assert_listed, decoded, encoded, receipt, vectors};
 
 const MARKET: Market = Market { base: Asset(36), quote: Asset(35) };
 const ONE: OrderId = OrderId(1);
+const LEASE: LeaseId = LeaseId(9);
 const TWO: OrderId = OrderId(2);
 
 fn rate(quote: u128, base: u128) -> Rate {
@@ -72,7 +73,13 @@ fn every_request_matches_the_vectors() {
         Request::Watch(MARKET),
         Request::Reprice(repricing),
         Request::Batch(vec![place, Change::Reprice(repricing), Change::Cancel(ONE)]),
-        Request::CancelOnDisconnect(true),
+        Request::CancelOnDisconnect(LeaseStep::End(LEASE)),
+        Request::CancelOnDisconnect(LeaseStep::Renew { id: LEASE, until: 5000 }),
+        Request::CancelOnDisconnect(LeaseStep::Open),
+        Request::CancelOnDisconnect(LeaseStep::Cover(LEASE, vec![ONE, TWO])),
+        Request::CancelAfterOn { timer: 7, ms: lifetime_ms },
+        Request::Traded { from: TWO },
+        Request::Rules(MARKET),
     ];
     assert_eq!(all_encoded(requests), vectors["exchange"]["requests"]);
 }
@@ -95,6 +102,12 @@ fn every_answer_and_event_matches_the_vectors() {
         Reply::Markets(vec![(MARKET, prices)]),
         Reply::Done,
         Reply::Batch(vec![Ok(Some(report.clone())), Ok(None), Err(Rejection::WouldTake)]),
+        Reply::Lease { id: LEASE, now: 1000 },
+        Reply::Rules(Rules {
+            tick: Some(rate(7, 3)),
+            least: Some(5),
+            ..Rules::usual(MARKET, [8, 6])
+        }),
     ];
     let results = replies.map(Ok).into_iter().chain([Err(Rejection::Malformed("why".into()))]);
     assert_eq!(all_encoded(results.map(Answer)), vectors["exchange"]["answers"]);
@@ -107,5 +120,6 @@ fn the_page_numbers_every_ending_and_rejection_as_the_code_does() {
     assert_listed::<Ending>("Ending");
     assert_listed::<Rejection>("Rejection");
     assert_listed::<Flaw>("Flaw");
+    assert_listed::<Misfit>("Misfit");
     assert_listed::<Kind>("Kind");
 }

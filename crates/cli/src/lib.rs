@@ -10,6 +10,7 @@ pub mod cpu;
 pub mod demo;
 pub mod ledger;
 pub mod load;
+mod market_rules;
 pub mod node;
 pub mod operator;
 mod output;

@@ -43,7 +43,7 @@ use crate::leader::Member;
 use crate::legacy::OldBook;
 use crate::machine::{Machine, Shared};
 use crate::operator::Operator;
-use crate::session::{Checker, Service};
+use crate::session::{Checker, Service, describe_group};
 
 /// Runs one member until `shutdown`, or until it fails.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
@@ -55,15 +55,17 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor, &shutdown);
     monitor.watch_disks([replication.data_dir.clone()]);
-    let (operator, asking) = Operator::new(Gateways::connect(&config.gateways)?, custody.charter());
+    let (operator, asking) =
+        Operator::new(&genesis, Gateways::connect(&config.gateways)?, custody.charter());
 
     let exchange =
         hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?).to_vec().into();
-    let group = Arc::new(Group { exchange, ..Group::default() });
+    let (described, group) =
+        watch::channel(Group { exchange, chain: chain.0.to_vec().into(), ..Group::default() });
 
     let shared = Shared::new(Engine::new(&genesis), chain, key);
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
-    let name = format!("exchange {} on chain {chain}", hex::encode(&group.exchange));
+    let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
     let replica = Replica::start(replication, &config.identity, &name, machine).await?;
     replica.report_to(&monitor);
     metrics::report_to(&monitor, shared.clone());
@@ -72,14 +74,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (lead, leads) = watch::channel(None);
     let checker = Checker::new(shared.clone(), operator.clone());
     let clients = Arc::new(Clients::new(config.limits));
-    // A lone member's address may be only that of an interface, and its callers know a better one.
-    let members =
-        replica.members().iter().filter(|_| replica.members().len() > 1).cloned().collect();
-    let routes =
-        replica.add_routes(Service { chain, group, members, clients, checker, leads }.routes());
+    let routes = replica.add_routes(Service { chain, group, clients, checker, leads }.routes());
     let routes = custody.serve(routes, &shutdown);
     let old_book = OldBook::new(config.data_dir, shared.clone());
-    let member = Member { replica: replica.clone(), shared, operator, old_book, lead };
+    let member =
+        Member { replica: replica.clone(), shared: shared.clone(), operator, old_book, lead };
 
     // The server outlives `shutdown`, because handing over the lead needs it.
     let stop = CancellationToken::new();
@@ -90,6 +89,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         let ended = tokio::select! {
             failure = replica.failed() => Err(failure.into()),
             ended = leading => ended.map_err(Error::Io).and_then(|it| it.map_or(Ok(()), Err)),
+            never = describe_group(described, replica.members(), &shared) => match never {},
             () = asking => Ok(()),
             () = shutdown.cancelled() => Ok(()),
         };

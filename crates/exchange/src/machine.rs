@@ -13,7 +13,7 @@ use veil_disk::durable::at;
 use veil_protocol::{ChainId, Encoded, Fee, Format};
 use veil_replication::{Saved, SnapshotJob, StateMachine, snapshot_job};
 
-use crate::engine::{Command, Effects, Engine, OrderKey};
+use crate::engine::{Command, Effects, Engine, EngineV2, OrderKey};
 
 const SNAPSHOT: &str = "book";
 
@@ -22,7 +22,9 @@ const SNAPSHOT: &str = "book";
 pub enum Entry {
     /// With the leader's time of day, in milliseconds since 1970.
     Commands { wall_ms: u64, commands: Vec<Command> },
-    /// Part of an encoded engine that holds the book of an earlier release.
+    /// [`Self::OldBook`], as release 0.3.0 encoded an engine.
+    OldBookV2 { first: bool, last: bool, part: Vec<u8> },
+    /// Part of an encoded engine that holds the book of release 0.1.0 or 0.2.0.
     OldBook { first: bool, last: bool, part: Vec<u8> },
 }
 
@@ -41,6 +43,8 @@ pub struct Applied {
     /// One for each command.
     pub results: Vec<Result<Vec<OrderId>, Rejection>>,
     pub effects: Effects,
+    /// The engine's clock.
+    pub now: u64,
     /// Of the orders that it touched or asked about, those that have come to rest or ended.
     pub reports: Vec<(OrderKey, Result<Report, Rejection>)>,
 }
@@ -65,13 +69,23 @@ pub struct Machine {
 impl Encoded for Entry {
     const FORMAT: Format = Format {
         name: "exchange's log entry",
-        version: 2,
+        version: 3,
         bytes_max: veil_replication::COMMAND_BYTES_MAX,
     };
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 2).then(|| body.into())
+    }
 }
 
 impl Encoded for State {
-    const FORMAT: Format = Format { name: "order book", version: 2, bytes_max: usize::MAX };
+    const FORMAT: Format = Format { name: "order book", version: 3, bytes_max: usize::MAX };
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        let old = (version == 2).then(|| borsh::from_slice::<(EngineV2, _, _)>(body).ok())?;
+        let (engine, has_old_book, old_book_parts) = old?;
+        borsh::to_vec(&Self { engine: engine.into(), has_old_book, old_book_parts }).ok()
+    }
 }
 
 impl Shared {
@@ -113,20 +127,26 @@ impl State {
         asked.sort_unstable_by(|a, b| a.id.cmp(&b.id).then_with(|| a.trader.cmp(&b.trader)));
         asked.dedup();
         let reports = asked.into_iter().filter_map(|key| Some((key, engine.report(&key)?)));
-        Applied { results, effects, reports: reports.collect() }
+        Applied { results, effects, now: engine.now(), reports: reports.collect() }
     }
 
     /// A leader that dies midway leaves some parts behind, and the next starts again.
-    fn add_old_book(&mut self, first: bool, last: bool, part: &[u8]) -> io::Result<()> {
+    fn add_old_book<Stored: BorshDeserialize + Into<Engine>>(
+        &mut self,
+        first: bool,
+        last: bool,
+        part: &[u8],
+    ) -> io::Result<Applied> {
         if first {
             self.old_book_parts.clear();
         }
         self.old_book_parts.extend(part);
         if last {
-            self.engine = borsh::from_slice(&std::mem::take(&mut self.old_book_parts))?;
+            self.engine =
+                borsh::from_slice::<Stored>(&std::mem::take(&mut self.old_book_parts))?.into();
             self.has_old_book = true;
         }
-        Ok(())
+        Ok(Applied::default())
     }
 }
 
@@ -145,8 +165,11 @@ impl StateMachine for Machine {
         let mut state = self.shared.state.lock();
         let applied = match entry {
             Entry::Commands { wall_ms, commands } => state.apply(wall_ms, commands),
+            Entry::OldBookV2 { first, last, part } => {
+                state.add_old_book::<EngineV2>(first, last, &part)?
+            }
             Entry::OldBook { first, last, part } => {
-                state.add_old_book(first, last, &part).map(|()| Applied::default())?
+                state.add_old_book::<Engine>(first, last, &part)?
             }
         };
         *self.shared.fee.lock() = state.engine.fee();

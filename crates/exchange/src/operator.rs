@@ -9,9 +9,9 @@ use tokio::time::timeout;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateways::Gateways;
-use veil_protocol::{Charter, Fee, Note};
+use veil_protocol::{Charter, Fee, Genesis, Note};
 
-use crate::engine::OperatorStatus;
+use crate::engine::{BOOK_WEIGHT_MAX, OperatorStatus, Settings};
 
 /// Outlasts a change of leader.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -24,6 +24,8 @@ type Question = (Note, oneshot::Sender<bool>);
 pub struct Operator {
     pub gateways: Gateways,
     charter: watch::Receiver<Option<Arc<Charter>>>,
+    /// Of the tokens at genesis.
+    decimals: Arc<[u8]>,
     /// Bounded by each stream's window.
     questions: mpsc::UnboundedSender<Question>,
 }
@@ -31,11 +33,16 @@ pub struct Operator {
 impl Operator {
     /// Also returns the work that puts its questions.
     pub fn new(
+        genesis: &Genesis,
         gateways: Gateways,
         charter: watch::Receiver<Option<Arc<Charter>>>,
     ) -> (Self, impl Future<Output = ()>) {
         let (questions, asked) = mpsc::unbounded_channel();
-        (Self { gateways: gateways.clone(), charter, questions }, ask_in_batches(gateways, asked))
+        let decimals = genesis.tokens.iter().map(|token| token.decimals).collect();
+        (
+            Self { gateways: gateways.clone(), charter, decimals, questions },
+            ask_in_batches(gateways, asked),
+        )
     }
 
     /// Asks at once whether a note can be spent. The answer is `None` if the operator gives none.
@@ -44,6 +51,25 @@ impl Operator {
         let _ = self.questions.send((note, reply));
         let answer = timeout(PATIENCE, answer);
         async { answer.await.ok()?.ok() }
+    }
+
+    /// They stay as they were `logged` until the ledger has answered.
+    pub fn settings(&self, logged: Option<&Settings>) -> Settings {
+        let charter = self.charter.borrow().clone();
+        let listed = charter.iter().flat_map(|it| &it.listed).map(|token| token.decimals);
+        let decimals = self.decimals.iter().copied().chain(listed).collect();
+        let first_authority = charter.as_ref().and_then(|it| it.authorities.last().copied());
+        let known = Settings { decimals, first_authority, room: BOOK_WEIGHT_MAX };
+        logged.filter(|_| charter.is_none()).cloned().unwrap_or(known)
+    }
+
+    /// The fees that a wallet may have signed for, if it saw the last change sooner or later than
+    /// the exchange, which is at `present`.
+    pub fn fees_around(&self, present: Fee) -> Vec<Fee> {
+        let rules = self.charter.borrow().as_ref().map(|it| it.all_rules()).unwrap_or_default();
+        let mut fees: Vec<_> = rules.iter().map(|rules| rules.fee).collect();
+        fees.dedup();
+        fees.into_iter().take(3).filter(|fee| *fee != present).collect()
     }
 
     /// The fee stays `known` until the ledger has answered.

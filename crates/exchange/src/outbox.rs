@@ -8,13 +8,14 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use veil_api::exchange::proto::{ExchangeMessage, Tagged};
-use veil_api::exchange::{Answer, Changed, Event, MESSAGE_BYTES_FULL, Rejection, Reply};
+use veil_api::exchange::{Answer, Changed, Event, LeaseId, MESSAGE_BYTES_FULL, Rejection, Reply};
 use veil_protocol::{Encoded, PublicKey};
+use veil_rpc::Unsent;
 
 use crate::lookup_allowance::LookupAllowance;
 
-/// Unsent events and answers. A trader who falls further behind is cut off.
-const OUTBOX_ITEMS: usize = 1 << 16;
+/// What an item takes in memory beside its bytes.
+const ITEM_BYTES: usize = 128;
 
 pub type Messages = mpsc::Sender<Result<ExchangeMessage, Status>>;
 
@@ -29,7 +30,9 @@ pub struct Outbox {
     /// Tells this stream from every other.
     pub stream: u64,
     pub lookup_allowance: Arc<LookupAllowance>,
-    queue: mpsc::Sender<Outgoing>,
+    queue: mpsc::UnboundedSender<Outgoing>,
+    /// Bounds the queue. A trader who falls further behind is cut off.
+    unsent: Arc<Mutex<Unsent>>,
     overflowed: CancellationToken,
 }
 
@@ -37,6 +40,8 @@ pub struct Outbox {
 pub struct ReplyTo {
     pub trader: PublicKey,
     pub outbox: Outbox,
+    /// The one that the request was sent under.
+    pub lease: Option<LeaseId>,
     asker: Asker,
 }
 
@@ -52,19 +57,30 @@ struct Batch {
     whole: Option<ReplyTo>,
 }
 
+impl Outgoing {
+    fn bytes(&self) -> usize {
+        let (Self::Event(body) | Self::Answer(Tagged { body, .. }, _)) = self;
+        ITEM_BYTES + body.len()
+    }
+}
+
 impl Outbox {
     /// Also returns the work that gathers its contents into `messages`.
-    pub fn new(messages: &Messages) -> (Self, impl Future<Output = Result<(), Status>>) {
-        let (queue, unsent) = mpsc::channel(OUTBOX_ITEMS);
+    pub fn new(
+        messages: &Messages,
+        unsent: Unsent,
+    ) -> (Self, impl Future<Output = Result<(), Status>>) {
+        let ((queue, queued), unsent) = (mpsc::unbounded_channel(), Arc::new(Mutex::new(unsent)));
         let overflowed = CancellationToken::new();
         let outbox = Self {
             stream: rand::random(),
             lookup_allowance: Arc::default(),
             queue,
+            unsent: unsent.clone(),
             overflowed: overflowed.clone(),
         };
         let writing = async move {
-            let written = overflowed.run_until_cancelled(write(unsent, messages)).await;
+            let written = overflowed.run_until_cancelled(write(queued, &unsent, messages)).await;
             written.ok_or_else(|| Status::resource_exhausted("too much lies unread; sign in again"))
         };
         (outbox, writing)
@@ -79,7 +95,7 @@ impl Outbox {
     }
 
     fn send(&self, outgoing: Outgoing) {
-        if self.queue.try_send(outgoing).is_err() {
+        if self.unsent.lock().add(outgoing.bytes()).is_err() || self.queue.send(outgoing).is_err() {
             self.overflowed.cancel();
         }
     }
@@ -90,27 +106,29 @@ impl ReplyTo {
     pub fn new(
         trader: PublicKey,
         outbox: Outbox,
-        tag: u64,
+        &Tagged { tag, lease, .. }: &Tagged,
         room: Option<OwnedSemaphorePermit>,
     ) -> Self {
-        Self { trader, outbox, asker: Asker::Request { tag, room } }
+        let lease = (lease != 0).then_some(LeaseId(lease));
+        Self { trader, outbox, lease, asker: Asker::Request { tag, room } }
     }
 
     /// One for each change of a batch. The last to be answered answers this one.
     pub fn split(self, changes: usize) -> impl Iterator<Item = Self> {
-        let (trader, outbox) = (self.trader, self.outbox.clone());
+        let (trader, outbox, lease) = (self.trader, self.outbox.clone(), self.lease);
         let batch = Batch { results: vec![Ok(None); changes], missing: changes, whole: Some(self) };
         let batch = Arc::new(Mutex::new(batch));
         (0..changes).map(move |index| {
             let asker = Asker::Change { batch: batch.clone(), index };
-            Self { trader, outbox: outbox.clone(), asker }
+            Self { trader, outbox: outbox.clone(), lease, asker }
         })
     }
 
     pub fn answer(self, result: Result<Reply, Rejection>) {
         match self.asker {
             Asker::Request { tag, room } => {
-                let tagged = Tagged { tag, body: Answer(result).encode().into() };
+                let tagged =
+                    Tagged { tag, body: Answer(result).encode().into(), ..Tagged::default() };
                 self.outbox.send(Outgoing::Answer(tagged, room));
             }
             Asker::Change { batch, index } => {
@@ -126,22 +144,22 @@ impl ReplyTo {
     }
 }
 
-async fn write(mut unsent: mpsc::Receiver<Outgoing>, messages: &Messages) {
-    while let (Ok(room), mut next @ Some(_)) = (messages.reserve().await, unsent.recv().await) {
+async fn write(
+    mut queued: mpsc::UnboundedReceiver<Outgoing>,
+    unsent: &Mutex<Unsent>,
+    messages: &Messages,
+) {
+    while let (Ok(room), mut next @ Some(_)) = (messages.reserve().await, queued.recv().await) {
         let (mut message, mut bytes) = (ExchangeMessage::default(), 0);
         while let Some(outgoing) = next {
+            bytes += outgoing.bytes();
             match outgoing {
-                Outgoing::Event(event) => {
-                    bytes += event.len();
-                    message.events.push(event);
-                }
-                Outgoing::Answer(answer, _room) => {
-                    bytes += answer.body.len();
-                    message.answers.push(answer);
-                }
+                Outgoing::Event(event) => message.events.push(event),
+                Outgoing::Answer(answer, _room) => message.answers.push(answer),
             }
-            next = (bytes < MESSAGE_BYTES_FULL / 4).then(|| unsent.try_recv().ok()).flatten();
+            next = (bytes < MESSAGE_BYTES_FULL / 4).then(|| queued.try_recv().ok()).flatten();
         }
+        unsent.lock().remove(bytes);
         room.send(Ok(message));
     }
 }

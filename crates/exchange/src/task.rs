@@ -1,7 +1,7 @@
 //! What sessions and chores hand to the leader.
 
-use tokio::sync::mpsc;
-use veil_api::exchange::{Chain, Market, OrderId, Rejection};
+use tokio::sync::{mpsc, oneshot};
+use veil_api::exchange::{Chain, Market, OrderId, Rejection, RuleChange, Rules};
 use veil_protocol::PublicKey;
 
 use crate::engine::Command;
@@ -12,6 +12,8 @@ use crate::outbox::{Outbox, ReplyTo};
 pub struct Lead {
     pub term: u64,
     pub inputs: mpsc::Sender<Input>,
+    /// The leader empties this one first.
+    pub ahead: mpsc::Sender<Input>,
 }
 
 pub enum Input {
@@ -28,6 +30,7 @@ pub enum Input {
     Requests(Vec<(ReplyTo, Task)>),
     /// Nobody waits for its result.
     Command(Command),
+    ChangeRules(RuleChange, oneshot::Sender<Rules>),
 }
 
 /// A request that has been through its checks.
@@ -57,4 +60,8 @@ pub enum Query {
         after: Option<Market>,
     },
     Watch(Market),
+    Traded {
+        from: OrderId,
+    },
+    Rules(Market),
 }

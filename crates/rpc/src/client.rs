@@ -15,7 +15,7 @@ use veil_host::Socket;
 use crate::liveness::{Patience, Watched, has_moved};
 use crate::traffic::{Counted, Traffic};
 use crate::trust::Peer;
-use crate::{Error, Identity, NodeUrl, Route, keyfile, tls};
+use crate::{Binding, Error, Identity, LaterBinding, NodeUrl, Route, keyfile, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -28,18 +28,35 @@ pub fn channel(url: &NodeUrl, identity: Option<&Identity>) -> Result<Channel, Er
     Route::new(url).channel(identity)
 }
 
+/// A public [`channel`] that has one connection. Once that has closed, every call fails.
+pub fn bound_channel(url: &NodeUrl) -> Result<(Channel, LaterBinding), Error> {
+    let binding = LaterBinding::default();
+    Ok((open(&Route::new(url), None, Arc::default(), Some(binding.clone()))?, binding))
+}
+
 /// A [`channel`] whose connections add to `traffic`.
 pub(crate) fn counted_channel(
     route: &Route,
     identity: Option<&Identity>,
     traffic: Arc<Traffic>,
 ) -> Result<Channel, Error> {
+    open(route, identity, traffic, None)
+}
+
+fn open(
+    route: &Route,
+    identity: Option<&Identity>,
+    traffic: Arc<Traffic>,
+    binding: Option<LaterBinding>,
+) -> Result<Channel, Error> {
     let url = route.url();
     identity.inspect(|own| keyfile::warn_if_public(&own.key));
     // Only to fail early. Each connection reads the files again, as they may have been renewed.
     tls::connector(url.authority(), identity)?;
     let (node, own) = (route.clone(), identity.cloned());
-    let connector = tower::service_fn(move |_| connect(node.clone(), own.clone(), traffic.clone()));
+    let connector = tower::service_fn(move |_| {
+        connect(node.clone(), own.clone(), traffic.clone(), binding.clone())
+    });
     let origin =
         Uri::builder().scheme("https").authority(url.address()).path_and_query("/").build();
     // With "https" here, tonic would add TLS of its own.
@@ -54,6 +71,7 @@ async fn connect(
     route: Route,
     own: Option<Identity>,
     traffic: Arc<Traffic>,
+    binding: Option<LaterBinding>,
 ) -> io::Result<TokioIo<Connection>> {
     let mut moves = route.url.subscribe();
     let url = moves.borrow().clone();
@@ -66,6 +84,10 @@ async fn connect(
     let tls = tls::connector(url.authority(), own.as_ref()).map_err(io::Error::other)?;
     let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
     let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await??;
+    if let Some(binding) = binding {
+        let own = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
+        binding.set(own).map_err(|_| io::Error::other("its connection has closed"))?;
+    }
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let peer = own.map(|own| Peer::admit(&own, chain)).transpose()?;
     Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE).with_peer(peer).until(moves)))

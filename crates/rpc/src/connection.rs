@@ -58,6 +58,7 @@ impl Server {
         let certificates = stream.get_ref().1.peer_certificates();
         let peer = certificates.map(|chain| Peer::admit(&self.own, chain)).transpose()?;
         let certified = peer.as_ref().map(|peer| Certified(peer.role()));
+        let binding = crate::Binding::of(stream.get_ref().1)?;
         let public = certified.is_none();
         let [requests, answers] = [Direction::Requests, Direction::Answers].map(|direction| {
             Account::new(direction, self.held.clone(), caller.client.held.clone())
@@ -66,6 +67,7 @@ impl Server {
         let calls = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(caller.addresses.clone());
             request.extensions_mut().insert(certified);
+            request.extensions_mut().insert(binding);
             request.extensions_mut().insert(answers.clone());
             let (routes, requests, answers) =
                 (self.routes.clone(), requests.clone(), answers.clone());

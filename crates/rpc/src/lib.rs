@@ -5,6 +5,7 @@
 
 mod accept;
 mod authority;
+mod binding;
 mod client;
 mod clients;
 mod connection;
@@ -26,7 +27,8 @@ mod url;
 
 pub use accept::{CONNECTIONS_PER_CLIENT, Port};
 pub use authority::{Authority, AuthorityKey};
-pub use client::{answers, channel};
+pub use binding::{Binding, LaterBinding};
+pub use client::{answers, bound_channel, channel};
 pub use clients::{Client, ClientLimits, Clients};
 pub use directory::{Directory, Member};
 pub use error::Error;

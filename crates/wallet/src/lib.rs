@@ -35,9 +35,10 @@ pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, recover_
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
-    Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
-    Exited, Lifeline, Limit, News, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest,
-    OrderState, OrderTag, Orders, Outcome, Quote, Quoted, Quoter, ReplaceRequest, Request,
-    RequestId, Requote, Requoted, RevokeRequest, StandingQuote, Status, Unfinished, Untold,
-    Verdict, Wallet, WithdrawRequest, Withdrawn, may_have_run,
+    Amount, BadRequestId, Balance, Cancel, CancelOnDisconnect, CancelledAhead, Canceller,
+    Challenged, Command, Connection, Cost, Effect, Entry, Error, Exited, Limit, News, Notice,
+    OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, OrderTag, Orders, Outcome,
+    Quote, Quoted, Quoter, Reach, RecordedFill, ReplaceRequest, Request, RequestId, Requote,
+    Requoted, RevokeRequest, StandingQuote, Status, Unfinished, Untold, Verdict, Wallet,
+    WithdrawRequest, Withdrawn, may_have_run,
 };

@@ -111,6 +111,13 @@ impl Chain {
         Some(SignedOrder { order, signature: link.signature })
     }
 
+    /// Keeps only the first `links`, which stay good.
+    pub fn shorten(&mut self, links: usize) {
+        self.last = self.head(links).map_or(self.last, |head| head.lock());
+        self.links.truncate(links);
+        self.links.shrink_to_fit();
+    }
+
     /// The nullifier of the note that link `index` spends.
     pub fn nullifier(&self, index: usize) -> Option<Nullifier> {
         self.links.get(index).map(|link| Nullifier::of_key(&link.key))

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use veil_protocol::{ChainId, Charter, Encoded, Seed, SigningKey, hash_of};
 use veil_rpc::NodeUrl;
 
 use super::error::{ExchangeError, closed, unreachable};
 use super::group::{FORMER_KEYS_MAX, Group, Keys};
-use super::pump::{self, Answered, Asked, Events, Lasting};
+use super::proto::Tagged;
+use super::pump::{self, Answered, Asked, Events};
 use super::{
-    Change, Changed, Conditions, ExchangeId, Fill, Market, OrderId, PAGE_ITEMS, Placement, Prices,
-    Rejection, Renewal, Reply, Report, Repricing, Request,
+    Change, Changed, Conditions, ExchangeId, Fill, LeaseId, LeaseStep, Market, OrderId, PAGE_ITEMS,
+    Placement, Prices, Rejection, Renewal, Reply, Report, Repricing, Request, Rules,
 };
 
 /// A signed-in trader, shared by its clones. Once it [is closed](Self::is_closed),
@@ -20,7 +21,10 @@ use super::{
 pub struct ExchangeClient {
     requests: mpsc::UnboundedSender<Asked>,
     exchange: ExchangeId,
-    members: Vec<NodeUrl>,
+    chain: ChainId,
+    members: watch::Receiver<Vec<NodeUrl>>,
+    lease: Option<LeaseId>,
+    is_ahead: bool,
 }
 
 impl ExchangeClient {
@@ -35,25 +39,25 @@ impl ExchangeClient {
         seed: &Seed,
         former_addresses: &[String],
     ) -> Result<(Self, Events), ExchangeError> {
-        let chain = charter.chain();
         let keys = |group: &Group| {
-            // TLS proves the authority, so another operator cannot pass this key's sign-in on.
             let authority = charter.first_authority(group.authority().to_bytes());
-            let name = (seed, chain, authority, group.exchange());
             let listed = group.members();
-            let given = members.iter().map(NodeUrl::address);
-            let addresses = given.chain(former_addresses.iter().map(String::as_str));
-            let addresses = addresses.chain(listed.iter().map(NodeUrl::address));
-            let mut addresses: Vec<_> = addresses.collect();
-            let mut seen = std::collections::BTreeSet::new();
-            addresses.retain(|address| seen.insert(*address));
-            let former = addresses.into_iter().take(FORMER_KEYS_MAX);
-            let former = former.map(|address| hash_of("veil/trader", &(seed, chain, address)));
-            Keys {
-                chain: *chain,
-                trader: SigningKey::from_bytes(&hash_of("veil/exchange-trader", &name)),
-                former: former.map(|key| SigningKey::from_bytes(&key)).collect(),
-            }
+            let known = listed.iter().map(NodeUrl::address);
+            let addresses = former_addresses.iter().map(String::as_str).chain(known);
+            keys_of(seed, (*charter.chain(), authority, group.exchange()), addresses)
+        };
+        Self::start(members, keys, true).await
+    }
+
+    /// [`Self::connect`] with no ledger to ask. It takes the exchange's word for its chain, which
+    /// gains a false one nothing, as a sign-in is good on its own connection only.
+    pub async fn connect_alone(
+        members: &[NodeUrl],
+        seed: &Seed,
+    ) -> Result<(Self, Events), ExchangeError> {
+        let keys = |group: &Group| {
+            let ((chain, authority), known) = (group.claims(), group.members());
+            keys_of(seed, (chain, authority, group.exchange()), known.iter().map(NodeUrl::address))
         };
         Self::start(members, keys, true).await
     }
@@ -75,9 +79,10 @@ impl ExchangeClient {
         fails_over: bool,
     ) -> Result<(Self, Events), ExchangeError> {
         let (group, stream) = Group::reach(members).await?;
-        let (keys, exchange, members) = (keys(&group), group.exchange(), group.members());
+        let (keys, exchange, members) = (keys(&group), group.exchange(), group.follow());
+        let chain = keys.chain;
         let (requests, events) = pump::start(stream, keys, fails_over.then_some(group));
-        Ok((Self { requests, exchange, members }, events))
+        Ok((Self { requests, exchange, chain, members, lease: None, is_ahead: false }, events))
     }
 
     /// Which exchange this is.
@@ -85,9 +90,25 @@ impl ExchangeClient {
         self.exchange
     }
 
-    /// Where its members are: those that were given, and those that it named.
+    /// The chain that it signed in for.
+    pub fn chain(&self) -> ChainId {
+        self.chain
+    }
+
+    /// Where its members are: those that were given, and those that it last named.
     pub fn members(&self) -> Vec<NodeUrl> {
-        self.members.clone()
+        self.members.borrow().clone()
+    }
+
+    /// A clone whose orders end with `lease`.
+    pub fn under(&self, lease: LeaseId) -> Self {
+        Self { lease: Some(lease), ..self.clone() }
+    }
+
+    /// A clone whose requests overtake all that is waiting, [if they may](Request::may_go_ahead). So
+    /// to stop an order that is on its way, cancel it by its id.
+    pub fn ahead(&self) -> Self {
+        Self { is_ahead: true, ..self.clone() }
     }
 
     /// Whether every call fails from now on.
@@ -100,21 +121,25 @@ impl ExchangeClient {
         self.place_with(placement, Conditions::default()).await
     }
 
-    /// [`Self::place`], with conditions.
-    pub async fn place_with(
+    /// [`Self::place`], with conditions. It is sent at once.
+    pub fn place_with(
         &self,
         placement: Placement,
         conditions: Conditions,
-    ) -> Result<Report, ExchangeError> {
-        let id = placement.id;
-        match self.send(Request::PlaceWith(placement.into(), conditions)).await? {
-            // The rejection says nothing of the copy that went before.
-            Answered { result: Err(rejection), resent: true } => match self.resolve(id).await {
-                Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => Err(rejection.into()),
-                Err(ExchangeError::Rejected(other)) => Err(unreachable(other)),
-                resolved => resolved,
-            },
-            Answered { result, .. } => report_in(result?),
+    ) -> impl Future<Output = Result<Report, ExchangeError>> + use<> {
+        let (id, client) = (placement.id, self.clone());
+        let answer = self.send(Request::PlaceWith(placement.into(), conditions));
+        async move {
+            match answer.await? {
+                // The rejection says nothing of the copy that went before.
+                Answered { result: Err(rejection), resent: true } => match client.resolve(id).await
+                {
+                    Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => Err(rejection.into()),
+                    Err(ExchangeError::Rejected(other)) => Err(unreachable(other)),
+                    resolved => resolved,
+                },
+                Answered { result, .. } => report_in(result?),
+            }
         }
     }
 
@@ -141,15 +166,26 @@ impl ExchangeClient {
         }
     }
 
-    /// Has every order cancelled as soon as this client is dropped or loses its connection, unless
-    /// another client of the trader that asked for this is left. A change of leader is no loss.
-    pub async fn cancel_on_disconnect(&self, wanted: bool) -> Result<(), ExchangeError> {
-        self.ask(Request::CancelOnDisconnect(wanted)).await.map(drop)
+    /// Is sent at once, and gives the lease with the exchange's clock.
+    pub(super) fn lease(
+        &self,
+        step: LeaseStep,
+    ) -> impl Future<Output = Result<(LeaseId, u64), ExchangeError>> + use<> {
+        let answer = self.send(Request::CancelOnDisconnect(step));
+        async {
+            match answer.await?.result? {
+                Reply::Lease { id, now } => Ok((id, now)),
+                _ => Err(wrong_reply()),
+            }
+        }
     }
 
-    /// Gives an order new links, and returns as [`Self::place`] does.
-    pub async fn renew(&self, renewal: Renewal) -> Result<Report, ExchangeError> {
-        self.report(Request::Renew(renewal.into())).await
+    /// Gives an order new links, and returns as [`Self::place`] does. It is sent at once.
+    pub fn renew(
+        &self,
+        renewal: Renewal,
+    ) -> impl Future<Output = Result<Report, ExchangeError>> + use<> {
+        self.report(Request::Renew(renewal.into()))
     }
 
     /// The order's report if it has arrived. After [`Rejection::NoSuchOrder`] it never will.
@@ -159,23 +195,41 @@ impl ExchangeClient {
 
     /// Cancels every open order, or those of one market, and lists those that this call found open.
     /// [`Self::order`] waits for an order's fills that were under way.
-    pub async fn cancel_all(&self, market: Option<Market>) -> Result<Vec<OrderId>, ExchangeError> {
-        match self.ask(Request::CancelAll(market)).await? {
-            Reply::Cancelled(orders) => Ok(orders),
-            _ => Err(wrong_reply()),
+    pub fn cancel_all(
+        &self,
+        market: Option<Market>,
+    ) -> impl Future<Output = Result<Vec<OrderId>, ExchangeError>> + use<> {
+        let answer = self.send(Request::CancelAll(market));
+        async {
+            match answer.await?.result? {
+                Reply::Cancelled(orders) => Ok(orders),
+                _ => Err(wrong_reply()),
+            }
         }
     }
 
     /// Has every order cancelled after `silence`, unless this is called again before then. `None`
     /// stops the timer.
     pub async fn cancel_after(&self, silence: Option<Duration>) -> Result<(), ExchangeError> {
-        let ms = silence.map(|silence| silence.as_millis().try_into().unwrap_or(u64::MAX));
-        self.ask(Request::CancelAfter(ms)).await.map(drop)
+        self.cancel_after_on(0, silence).await
     }
 
-    /// Returns once the order has ended. Fills that were under way are counted.
-    pub async fn cancel(&self, order: OrderId) -> Result<Report, ExchangeError> {
-        self.report(Request::Cancel(order)).await
+    /// [`Self::cancel_after`], on a `timer` that the trader's other programs leave alone.
+    pub async fn cancel_after_on(
+        &self,
+        timer: u64,
+        silence: Option<Duration>,
+    ) -> Result<(), ExchangeError> {
+        let ms = silence.map(|silence| silence.as_millis().try_into().unwrap_or(u64::MAX));
+        self.ask(Request::CancelAfterOn { timer, ms }).await.map(drop)
+    }
+
+    /// Is sent at once, and returns once the order has ended. Fills that were under way are counted.
+    pub fn cancel(
+        &self,
+        order: OrderId,
+    ) -> impl Future<Output = Result<Report, ExchangeError>> + use<> {
+        self.report(Request::Cancel(order))
     }
 
     /// One open or lately ended order.
@@ -183,11 +237,36 @@ impl ExchangeClient {
         self.report(Request::Order(order)).await
     }
 
+    /// Whether an order is open. Unlike [`Self::order`], it does not wait for fills that are under way.
+    pub async fn is_open(&self, order: OrderId) -> Result<bool, ExchangeError> {
+        match self.ask(Request::Orders { ended: false, from: order }).await? {
+            Reply::Orders(page) => Ok(page.first().is_some_and(|first| first.id == order)),
+            _ => Err(wrong_reply()),
+        }
+    }
+
     /// The trader's open orders, or else those that ended lately.
     pub async fn orders(&self, ended: bool) -> Result<Vec<Report>, ExchangeError> {
+        self.pages(|from| Request::Orders { ended, from }).await
+    }
+
+    /// Those that ended lately, and have fills.
+    pub async fn traded(&self) -> Result<Vec<Report>, ExchangeError> {
+        self.pages(|from| Request::Traded { from }).await
+    }
+
+    /// What `market` asks of an order.
+    pub async fn rules(&self, market: Market) -> Result<Rules, ExchangeError> {
+        match self.ask(Request::Rules(market)).await? {
+            Reply::Rules(rules) => Ok(rules),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    async fn pages(&self, page: impl Fn(OrderId) -> Request) -> Result<Vec<Report>, ExchangeError> {
         let (mut all, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next.map(OrderId) {
-            let Reply::Orders(page) = self.ask(Request::Orders { ended, from }).await? else {
+            let Reply::Orders(page) = self.ask(page(from)).await? else {
                 return Err(wrong_reply());
             };
             next = page.get(PAGE_ITEMS - 1).and_then(|last| last.id.0.checked_add(1));
@@ -238,8 +317,12 @@ impl ExchangeClient {
         }
     }
 
-    async fn report(&self, request: Request) -> Result<Report, ExchangeError> {
-        report_in(self.ask(request).await?)
+    fn report(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Report, ExchangeError>> + use<> {
+        let answer = self.send(request);
+        async { report_in(answer.await?.result?) }
     }
 
     async fn ask(&self, request: Request) -> Result<Reply, ExchangeError> {
@@ -251,10 +334,27 @@ impl ExchangeClient {
         request: Request,
     ) -> impl Future<Output = Result<Answered, ExchangeError>> + use<> {
         let (reply, answer) = oneshot::channel();
-        let (body, lasting) = (request.encode().into(), Lasting::of(&request));
-        let _ = self.requests.send(Asked { body, lasting, reply });
+        let watched = if let Request::Watch(market) = request { Some(market) } else { None };
+        let (lease, ahead) =
+            (self.lease.map_or(0, |it| it.0), self.is_ahead && request.may_go_ahead());
+        let request = Tagged { tag: 0, body: request.encode().into(), lease, ahead };
+        let _ = self.requests.send(Asked { request, watched, reply });
         async { answer.await.map_err(|_| closed())? }
     }
+}
+
+/// The trader's key at one exchange, and those that release 0.2.0 made for its `addresses`.
+fn keys_of<'a>(
+    seed: &Seed,
+    (chain, authority, exchange): (ChainId, [u8; 32], ExchangeId),
+    addresses: impl Iterator<Item = &'a str>,
+) -> Keys {
+    let mut seen = std::collections::BTreeSet::new();
+    let former = addresses.filter(|address| seen.insert(*address)).take(FORMER_KEYS_MAX);
+    let former = former.map(|address| hash_of("veil/trader", &(seed, chain, address)));
+    let trader = hash_of("veil/exchange-trader", &(seed, chain, authority, exchange));
+    let former = former.map(|key| SigningKey::from_bytes(&key)).collect();
+    Keys { chain, trader: SigningKey::from_bytes(&trader), former }
 }
 
 fn report_in(reply: Reply) -> Result<Report, ExchangeError> {

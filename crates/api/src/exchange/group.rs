@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 use veil_protocol::{ChainId, SigningKey};
-use veil_rpc::{AuthorityKey, Channel, NodeUrl};
+use veil_rpc::{AuthorityKey, Binding, Channel, LaterBinding, NodeUrl};
 
 use super::error::{ExchangeError, closed, unreachable};
 use super::proto::{self, ExchangeMessage, TraderMessage};
 use super::{ExchangeId, MESSAGE_BYTES_MAX};
 
-/// The domain of a trader's signature on the chain id and a challenge.
+/// The domain of a trader's signature on the chain id, a challenge and its connection's binding.
 pub const SIGN_IN_DOMAIN: &str = "veil/sign-in";
 /// The most former keys in one sign-in.
 pub const FORMER_KEYS_MAX: usize = 16;
@@ -42,6 +42,7 @@ pub(super) struct Keys {
 pub(super) struct Stream {
     pub term: u64,
     pub challenge: [u8; 32],
+    pub binding: Binding,
     pub outbound: mpsc::Sender<TraderMessage>,
     pub inbound: Streaming<ExchangeMessage>,
 }
@@ -49,12 +50,24 @@ pub(super) struct Stream {
 /// The members of one exchange.
 pub(super) struct Group {
     members: Vec<Member>,
+    addresses: Addresses,
     exchange: Option<ExchangeId>,
+    /// The chain and its first authority, as the leader names them.
+    claims: (ChainId, Option<[u8; 32]>),
+}
+
+/// Where the members are. Clones share it.
+#[derive(Clone)]
+pub(super) struct Addresses {
+    /// They come first, and are never dropped.
+    given: usize,
+    urls: watch::Sender<Vec<NodeUrl>>,
 }
 
 struct Member {
     url: NodeUrl,
     stub: Stub,
+    binding: LaterBinding,
     /// Why the last call to it failed.
     failure: Option<ExchangeError>,
 }
@@ -62,18 +75,19 @@ struct Member {
 /// A member's first message. Only the leader keeps the call open.
 struct Greeting {
     exchange: ExchangeId,
-    addresses: Vec<String>,
+    group: proto::Group,
     stream: Option<Stream>,
 }
 
 impl Keys {
     /// The first message of a stream.
-    pub fn sign_in(&self, challenge: [u8; 32]) -> TraderMessage {
+    pub fn sign_in(&self, challenge: [u8; 32], binding: Binding) -> TraderMessage {
         let sign = |key: &SigningKey| {
-            let signature = key.sign(SIGN_IN_DOMAIN, &(self.chain, challenge));
+            let signature = key.sign(SIGN_IN_DOMAIN, &(self.chain, challenge, binding.0));
             proto::SignIn {
                 trader: key.public().0.to_vec().into(),
                 signature: [signature.point, signature.scalar].concat().into(),
+                bound: true,
             }
         };
         let former = self.former.iter().map(sign).collect();
@@ -88,8 +102,9 @@ impl Group {
         if urls.iter().any(|url| url.authority() != first.authority()) {
             return Err(unreachable("the URLs belong to different clusters"));
         }
-        let members = urls.iter().cloned().map(Member::new).collect::<Result<_, _>>()?;
-        let mut group = Self { members, exchange: None };
+        let addresses = Addresses { given: urls.len(), urls: watch::Sender::new(urls.into()) };
+        let claims = (ChainId([0; 32]), None);
+        let mut group = Self { members: Vec::new(), addresses, exchange: None, claims };
         let stream = group.find_leader(None).await?;
         Ok((group, stream))
     }
@@ -103,11 +118,26 @@ impl Group {
     }
 
     pub fn members(&self) -> Vec<NodeUrl> {
-        self.members.iter().map(|member| member.url.clone()).collect()
+        self.addresses.urls.borrow().clone()
+    }
+
+    pub fn follow(&self) -> watch::Receiver<Vec<NodeUrl>> {
+        self.addresses.urls.subscribe()
+    }
+
+    pub fn addresses(&self) -> Addresses {
+        self.addresses.clone()
+    }
+
+    pub fn claims(&self) -> (ChainId, [u8; 32]) {
+        (self.claims.0, self.claims.1.unwrap_or(self.authority().to_bytes()))
     }
 
     /// Calls every member at once, over and over, until one leads in a term later than `after`.
     pub async fn find_leader(&mut self, after: Option<u64>) -> Result<Stream, ExchangeError> {
+        let urls = self.members();
+        self.members.retain(|member| urls.contains(&member.url));
+        self.add_members()?;
         let (deadline, mut calls) = (Instant::now() + LEADER_PATIENCE, FuturesUnordered::new());
         for (position, member) in self.members.iter().enumerate() {
             let waits = position > 0 && self.exchange.is_none();
@@ -117,7 +147,12 @@ impl Group {
             let (mut called, was_unknown) = (self.members.len(), self.exchange.is_none());
             match greeting.and_then(|greeting| self.learn(greeting)) {
                 Ok(Some(stream)) if Some(stream.term) > after => return Ok(stream),
-                heard => self.members[position].failure = heard.err(),
+                Ok(_) => self.members[position].failure = None,
+                // Its channel may have had its one connection.
+                Err(failure) => {
+                    let anew = Member::new(self.members[position].url.clone())?;
+                    self.members[position] = Member { failure: Some(failure), ..anew };
+                }
             }
             if self.exchange.is_none() && self.members.iter().all(|it| it.failure.is_some()) {
                 break;
@@ -141,22 +176,47 @@ impl Group {
         if *self.exchange.get_or_insert(greeting.exchange) != greeting.exchange {
             return Err(unreachable("another exchange is at its address"));
         }
-        for address in greeting.addresses {
-            let (role, authority) = (self.members[0].url.role(), self.authority());
-            let url = NodeUrl::new(role, &address, authority).map_err(unreachable)?;
-            if self.members.len() < MEMBERS_MAX && self.members.iter().all(|it| it.url != url) {
+        let Greeting { group, stream, .. } = greeting;
+        let chain = ChainId(group.chain[..].try_into().unwrap_or_default());
+        self.claims = (chain, group.first_authority[..].try_into().ok());
+        self.addresses.learn(&group.members, stream.is_some())?;
+        self.add_members().map(|()| stream)
+    }
+
+    fn add_members(&mut self) -> Result<(), ExchangeError> {
+        for url in self.members() {
+            if self.members.len() < 2 * MEMBERS_MAX && self.members.iter().all(|it| it.url != url) {
                 self.members.push(Member::new(url)?);
             }
         }
-        Ok(greeting.stream)
+        Ok(())
+    }
+}
+
+impl Addresses {
+    /// The leader's list takes the place of earlier ones. Another member's may be out of date.
+    pub fn learn(&self, listed: &[String], is_leaders: bool) -> Result<(), ExchangeError> {
+        let mut urls = self.urls.borrow().clone();
+        if is_leaders {
+            urls.truncate(self.given);
+        }
+        for address in listed.iter().take(MEMBERS_MAX) {
+            let url = NodeUrl::new(urls[0].role(), address, urls[0].authority());
+            let url = url.map_err(unreachable)?;
+            if urls.len() < self.given + MEMBERS_MAX && !urls.contains(&url) {
+                urls.push(url);
+            }
+        }
+        self.urls.send_replace(urls);
+        Ok(())
     }
 }
 
 impl Member {
     fn new(url: NodeUrl) -> Result<Self, ExchangeError> {
-        let channel = veil_rpc::channel(&url, None).map_err(unreachable)?;
+        let (channel, binding) = veil_rpc::bound_channel(&url).map_err(unreachable)?;
         let stub = Stub::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
-        Ok(Self { url, stub, failure: None })
+        Ok(Self { url, stub, binding, failure: None })
     }
 
     fn call(
@@ -164,24 +224,30 @@ impl Member {
         position: usize,
         pause: Duration,
     ) -> impl Future<Output = (usize, Result<Greeting, ExchangeError>)> + use<> {
-        let stub = self.stub.clone();
+        let (stub, binding) = (self.stub.clone(), self.binding.clone());
         async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            (position, greeting(stub).await)
+            (position, greeting(stub, binding).await)
         }
     }
 }
 
-async fn greeting(mut stub: Stub) -> Result<Greeting, ExchangeError> {
+async fn greeting(mut stub: Stub, binding: LaterBinding) -> Result<Greeting, ExchangeError> {
     let (outbound, messages) = mpsc::channel(2);
     let mut inbound = stub.trade(ReceiverStream::new(messages)).await?.into_inner();
     let first = inbound.message().await?.ok_or_else(closed)?;
     let group = first.group.ok_or_else(|| unreachable("it runs an older release"))?;
     let exchange = ExchangeId(group.exchange[..].try_into().map_err(unreachable)?);
     let challenge = first.challenge[..].try_into().ok();
-    let stream =
-        challenge.map(|challenge| Stream { term: group.term, challenge, outbound, inbound });
-    Ok(Greeting { exchange, addresses: group.members, stream })
+    let binding = *binding.get().ok_or_else(closed)?;
+    let stream = challenge.map(|challenge| Stream {
+        term: group.term,
+        challenge,
+        binding,
+        outbound,
+        inbound,
+    });
+    Ok(Greeting { exchange, group, stream })
 }

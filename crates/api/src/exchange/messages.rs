@@ -2,20 +2,42 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Encoded, Fee, Format, Nullifier, PostedLeg, Receipt, Refusal};
 
-use super::{Chain, Flaw, LimitOrder, Market, Rate};
+use super::{Chain, Flaw, LimitOrder, Market, Misfit, Rate, Rules};
 
 /// The most orders or fills in one answer.
 pub const PAGE_ITEMS: usize = 256;
 /// The most changes in one batch.
 pub const BATCH_ITEMS_MAX: usize = 64;
+/// The longest that a lease lasts without a renewal. It outlasts a change of leader.
+pub const LEASE: Duration = Duration::from_secs(4);
 
 /// Chosen by the trader, so it says nothing of others' orders. Written in hex.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct OrderId(pub u64);
+
+/// Names one session's lease. The exchange picks it at random, so it is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct LeaseId(pub u64);
+
+/// A step in the life of a lease, whose orders are cancelled when it lapses or ends.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum LeaseStep {
+    /// The same happens when the stream that last opened or renewed it closes.
+    End(LeaseId),
+    /// `until` is on the clock of [`Reply::Lease`], so a renewal gains nothing by arriving late.
+    Renew { id: LeaseId, until: u64 },
+    /// Starts one that lasts for [`LEASE`].
+    Open,
+    /// Puts open orders under it. If it has lapsed, they are cancelled.
+    Cover(LeaseId, Vec<OrderId>),
+}
 
 /// Names an exchange, whatever addresses its members have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -109,8 +131,14 @@ pub enum Request {
     /// The changes are made in order, with nothing between them. Each succeeds or fails by itself,
     /// and the answer waits for them all.
     Batch(Vec<Change>),
-    /// With `true`, all of the trader's orders are cancelled once no stream that sent this is open.
-    CancelOnDisconnect(bool),
+    /// Cancels a session's orders unless it keeps saying that it is there.
+    CancelOnDisconnect(LeaseStep),
+    /// [`Self::CancelAfter`], on a timer that other programs of the trader leave alone. That one is 0.
+    CancelAfterOn { timer: u64, ms: Option<u64> },
+    /// A page of the lately ended orders that have fills, by id.
+    Traded { from: OrderId },
+    /// What a market asks of an order.
+    Rules(Market),
 }
 
 /// The answer to a request that was not rejected.
@@ -124,6 +152,12 @@ pub enum Reply {
     Markets(Vec<(Market, Prices)>),
     Done,
     Batch(Vec<Result<Changed, Rejection>>),
+    /// With the exchange's clock, in milliseconds.
+    Lease {
+        id: LeaseId,
+        now: u64,
+    },
+    Rules(Rules),
 }
 
 /// The order's report after a placement or a cancel, and nothing after a repricing.
@@ -211,6 +245,14 @@ pub enum Ending {
     Indivisible,
     #[error("the fee has risen above the one that it was signed for")]
     FeeRaised,
+    #[error("its session had cancel on disconnect, and fell silent or closed")]
+    Disconnected,
+    #[error("the dead man's timer ran out")]
+    TimerFired,
+    #[error("what was left is worth less than the market's least value")]
+    BelowLeast,
+    #[error("the market is halted")]
+    Halted,
 }
 
 /// Why a request changed nothing.
@@ -250,6 +292,29 @@ pub enum Rejection {
     BeyondLimit,
     #[error("the order would trade at once at that price, so it stays where it was")]
     WouldTake,
+    #[error("the lease of its session's cancel on disconnect has lapsed; open a new one")]
+    Lapsed,
+    #[error("the fee has just risen above the one that it was signed for; try again in 1 s")]
+    FeeRaised,
+    #[error(transparent)]
+    Misfit(#[from] Misfit),
+}
+
+impl Request {
+    /// Whether it may overtake others. None that may can put an order on a book.
+    pub fn may_go_ahead(&self) -> bool {
+        match self {
+            Self::Batch(changes) => changes.iter().all(|it| matches!(it, Change::Cancel(_))),
+            Self::CancelOnDisconnect(step) => !matches!(step, LeaseStep::Cover(..)),
+            Self::Cancel(_)
+            | Self::CancelAll(_)
+            | Self::CancelAfter(_)
+            | Self::CancelAfterOn { .. }
+            | Self::Orders { ended: false, .. }
+            | Self::Prices(_) => true,
+            _ => false,
+        }
+    }
 }
 
 impl From<Change> for Request {

@@ -1,23 +1,30 @@
 //! The public service of an exchange: limit orders, the signed chains behind them, and a client.
 
+mod admin;
 mod chain;
 mod client;
 mod error;
 mod group;
+mod lease;
 mod messages;
 mod order;
 mod pump;
+mod rules;
 
+pub use admin::change_rules;
 pub use chain::{Chain, LINKS_MAX, OrderLink, TRADER_WEIGHT_MAX, fee_share, weight_of};
 pub use client::ExchangeClient;
 pub use error::ExchangeError;
 pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN};
+pub use lease::CancelOnDisconnect;
 pub use messages::{
-    Answer, BATCH_ITEMS_MAX, Change, Changed, Conditions, Ending, Event, ExchangeId, Fill, OrderId,
-    PAGE_ITEMS, Placement, Prices, Rejection, Renewal, Reply, Report, Repricing, Request,
+    Answer, BATCH_ITEMS_MAX, Change, Changed, Conditions, Ending, Event, ExchangeId, Fill, LEASE,
+    LeaseId, LeaseStep, OrderId, PAGE_ITEMS, Placement, Prices, Rejection, Renewal, Reply, Report,
+    Repricing, Request,
 };
 pub use order::{Flaw, Kind, LimitOrder, Market, Rate, Side};
 pub use pump::Events;
+pub use rules::{Misfit, RuleChange, Rules};
 
 /// The generated messages, client and server.
 pub mod proto {

@@ -76,6 +76,13 @@ pub enum Flaw {
     Invalid(#[from] Breach),
 }
 
+impl Market {
+    /// The same book, seen from the other side.
+    pub fn inverse(self) -> Self {
+        Self { base: self.quote, quote: self.base }
+    }
+}
+
 impl Side {
     /// The side that this one trades with.
     pub fn opposite(self) -> Self {

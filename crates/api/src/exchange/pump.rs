@@ -4,13 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use veil_protocol::Encoded;
 
 use super::error::{ExchangeError, closed, unreachable};
-use super::group::{Group, Keys, Stream};
+use super::group::{Addresses, Group, Keys, Stream};
 use super::proto::{ExchangeMessage, Tagged, TraderMessage};
 use super::{
     Answer, Event, MESSAGE_BYTES_FULL, MESSAGE_ITEMS_MAX, Market, Rejection, Reply, Request,
@@ -26,26 +25,11 @@ const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(250);
 pub type Events = mpsc::Receiver<Event>;
 
 pub(super) struct Asked {
-    pub body: Bytes,
-    pub lasting: Option<Lasting>,
+    /// Without its tag.
+    pub request: Tagged,
+    /// The market that it has its stream, and so every later one, watch.
+    pub watched: Option<Market>,
     pub reply: oneshot::Sender<Result<Answered, ExchangeError>>,
-}
-
-/// What a request asks of its stream, and so of every later one.
-#[derive(Clone, Copy)]
-pub(super) enum Lasting {
-    Watch(Market),
-    CancelOnDisconnect(bool),
-}
-
-impl Lasting {
-    pub fn of(request: &Request) -> Option<Self> {
-        match *request {
-            Request::Watch(market) => Some(Self::Watch(market)),
-            Request::CancelOnDisconnect(wanted) => Some(Self::CancelOnDisconnect(wanted)),
-            _ => None,
-        }
-    }
 }
 
 pub(super) struct Answered {
@@ -72,7 +56,7 @@ struct Pump {
     /// The first tag that no earlier stream carried.
     fresh: u64,
     watched: BTreeSet<Market>,
-    cancels: bool,
+    addresses: Option<Addresses>,
 }
 
 /// With no `group`, the pump ends with its first stream.
@@ -83,8 +67,9 @@ pub(super) fn start(
 ) -> (mpsc::UnboundedSender<Asked>, Events) {
     let (requests, queue) = mpsc::unbounded_channel();
     let (events, unread) = mpsc::channel(EVENTS_QUEUED);
-    let (unanswered, next_tag, unsent, fresh, watched, cancels) = Default::default();
-    let mut pump = Pump { queue, events, unanswered, next_tag, unsent, fresh, watched, cancels };
+    let (unanswered, next_tag, unsent, fresh, watched) = Default::default();
+    let addresses = group.as_ref().map(Group::addresses);
+    let mut pump = Pump { queue, events, unanswered, next_tag, unsent, fresh, watched, addresses };
     tokio::spawn(async move {
         let error = pump.run(stream, &keys, group).await;
         pump.queue.close();
@@ -125,8 +110,8 @@ impl Pump {
 
     /// Sets `owed` to whether answers are due, and marks it as changed whenever a message comes.
     async fn serve(&mut self, stream: Stream, keys: &Keys, owed: watch::Sender<bool>) -> Stop {
-        let Stream { challenge, outbound, mut inbound, .. } = stream;
-        let _ = outbound.send(keys.sign_in(challenge)).await;
+        let Stream { challenge, binding, outbound, mut inbound, .. } = stream;
+        let _ = outbound.send(keys.sign_in(challenge, binding)).await;
         loop {
             let resending = self.unanswered.range(self.unsent..).next().is_some();
             let sendable = async {
@@ -164,8 +149,8 @@ impl Pump {
         let (mut requests, mut bytes) = (Vec::new(), 0);
         while requests.len() < MESSAGE_ITEMS_MAX && bytes < MESSAGE_BYTES_FULL {
             if let Some((tag, asked)) = self.unanswered.range(self.unsent..).next() {
-                bytes += asked.body.len();
-                requests.push(Tagged { tag: *tag, body: asked.body.clone() });
+                bytes += asked.request.body.len();
+                requests.push(Tagged { tag: *tag, ..asked.request.clone() });
                 self.unsent = tag + 1;
             } else if let Ok(asked) = self.queue.try_recv() {
                 self.add(asked);
@@ -177,20 +162,19 @@ impl Pump {
     }
 
     fn add(&mut self, asked: Asked) {
-        match asked.lasting {
-            Some(Lasting::Watch(market)) => drop(self.watched.insert(market)),
-            Some(Lasting::CancelOnDisconnect(wanted)) => self.cancels = wanted,
-            None => {}
-        }
+        self.watched.extend(asked.watched);
         self.unanswered.insert(self.next_tag, asked);
         self.next_tag += 1;
     }
 
     fn deliver(&mut self, message: ExchangeMessage) -> Result<(), ExchangeError> {
+        if let (Some(group), Some(addresses)) = (message.group, &self.addresses) {
+            addresses.learn(&group.members, true)?;
+        }
         for event in message.events {
             self.tell(Event::decode(&event)?)?;
         }
-        for Tagged { tag, body } in message.answers {
+        for Tagged { tag, body, .. } in message.answers {
             let Answer(result) = Answer::decode(&body)?;
             if let Some(asked) = self.unanswered.remove(&tag) {
                 let _ = asked.reply.send(Ok(Answered { result, resent: tag < self.fresh }));
@@ -211,10 +195,10 @@ impl Pump {
     /// Prepares for a new stream.
     fn start_over(&mut self) -> Result<(), ExchangeError> {
         (self.fresh, self.unsent) = (self.next_tag, 0);
-        let cancels = self.cancels.then_some(Request::CancelOnDisconnect(true));
-        for request in self.watched.clone().into_iter().map(Request::Watch).chain(cancels) {
-            let body = request.encode().into();
-            self.add(Asked { body, lasting: None, reply: oneshot::channel().0 });
+        for market in self.watched.clone() {
+            let request =
+                Tagged { body: Request::Watch(market).encode().into(), ..Tagged::default() };
+            self.add(Asked { request, watched: None, reply: oneshot::channel().0 });
         }
         self.tell(Event::Reconnected)
     }

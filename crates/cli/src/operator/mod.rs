@@ -2,6 +2,7 @@
 
 mod courier;
 mod governor;
+mod market;
 mod rotation;
 
 use anyhow::Context;
@@ -46,6 +47,8 @@ enum Action {
         #[arg(value_parser = terms::parse_fee)]
         amount: Fee,
     },
+    /// Set a market's tick, lot and least value, or halt it.
+    Market(market::Command),
     /// Add fee tokens from the faucet to the bond, for good.
     Bond {
         /// In FEE.
@@ -83,6 +86,11 @@ impl Command {
             Action::Status => session.status().await,
             Action::ListToken { symbol, decimals } => session.list_token(symbol, *decimals).await,
             Action::SetFee { amount } => session.set_fee(*amount).await,
+            Action::Market(market) => {
+                market
+                    .run(&self.target, &session.rollup.at(&session.ledger.status().await?), output)
+                    .await
+            }
             Action::Bond { amount } => session.add_bond(amount).await,
             Action::Collect { to } => session.collect(*to).await,
             Action::RotateKey { key, without } => session.rotate(*key, without).await,

@@ -144,7 +144,11 @@ pub fn show(
             revoked(rollup, request, offers, cost).map(EffectRow::Revoked)
         }
         (Effect::Placed(order), _) => order_rows::with_fills(rollup, order).map(EffectRow::Placed),
-        (&Effect::Cancelled { ref orders, hard }, &Request::Cancel { order, hard: was_asked }) => {
+        (&Effect::Cancelled { ref orders, hard }, request) => {
+            let (order, was_asked) = match *request {
+                Request::Cancel { order, hard } => (order, hard),
+                _ => (None, false),
+            };
             let mut shown = match orders.first().filter(|_| order.is_some()) {
                 Some(order) => order_rows::with_fills(rollup, order)
                     .map(|order| Cancelled::One { order, hard }),

@@ -4,11 +4,12 @@ use std::fmt;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::exchange::{Market, Prices};
+use veil_api::exchange::{Market, Prices, Rules};
 use veil_protocol::Token;
 use veil_wallet::Rollup;
 
 use super::Session;
+use crate::market_rules::RulesRow;
 
 #[derive(clap::Args)]
 pub struct Book {
@@ -37,12 +38,26 @@ pub struct PricesRow {
     ask: Option<String>,
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct BookReport {
+    #[serde(flatten)]
+    prices: PricesRow,
+    rules: RulesRow,
+}
+
+impl BookReport {
+    pub fn new(rollup: &Rollup, market: Market, prices: Prices, rules: &Rules) -> Self {
+        Self { prices: PricesRow::new(rollup, market, prices), rules: RulesRow::new(rollup, rules) }
+    }
+}
+
 impl Book {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let wallet = session.open().await?;
         let (rollup, market) = (wallet.rollup(), wallet.rollup().market(&self.market)?);
-        let row = PricesRow::new(rollup, market, wallet.prices(market).await?);
-        session.output.print(&row, &row)
+        let (prices, rules) = tokio::try_join!(wallet.prices(market), wallet.rules(market))?;
+        let report = BookReport::new(rollup, market, prices, &rules);
+        session.output.print(&report, format!("{}\n{}", report.prices, report.rules))
     }
 }
 

@@ -8,6 +8,7 @@ mod history;
 mod keys;
 mod markets;
 mod order_rows;
+mod order_status;
 mod orders;
 mod outcome;
 mod phrase_prompt;

@@ -2,20 +2,21 @@
 
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use veil_api::exchange::{Ending, Market, Rate, Side};
+use veil_api::exchange::{Market, Rate, Side};
 use veil_protocol::Height;
-use veil_wallet::{Order, OrderFill, OrderState, Orders, Rollup};
+use veil_wallet::{Order, OrderFill, Orders, Rollup};
 
 use super::effects::Shown;
+use super::order_status::Standing;
 use super::session::Funds;
 
 #[derive(Serialize, ToSchema)]
 pub struct OrderRow {
     id: String,
     market: String,
-    side: &'static str,
+    side: SideName,
     amount: String,
     /// The owner's limit. A market order has none, so this is what it traded at.
     price: Option<String>,
@@ -25,12 +26,18 @@ pub struct OrderRow {
     filled: String,
     /// What the filled part was traded for, in the quote asset.
     value: String,
-    /// `open`, `filled`, `cancelled`, `replaced`, `expired`, `unknown` or `lost`.
-    status: &'static str,
-    reason: Option<String>,
+    #[serde(flatten)]
+    standing: Standing,
     expires_at_height: Height,
     #[serde(skip)]
     at_market: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SideName {
+    Buy,
+    Sell,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -80,8 +87,22 @@ pub fn found(rollup: &Rollup, found: &Orders) -> Shown<OrdersReport> {
     Shown { value: OrdersReport { orders, up_to_date: found.up_to_date }, text }
 }
 
-pub fn side_name(side: Side) -> &'static str {
-    if side == Side::Buy { "buy" } else { "sell" }
+impl From<Side> for SideName {
+    fn from(side: Side) -> Self {
+        if side == Side::Buy { Self::Buy } else { Self::Sell }
+    }
+}
+
+impl From<SideName> for Side {
+    fn from(side: SideName) -> Self {
+        if matches!(side, SideName::Buy) { Self::Buy } else { Self::Sell }
+    }
+}
+
+impl fmt::Display for SideName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(if matches!(self, Self::Buy) { "buy" } else { "sell" })
+    }
 }
 
 impl OrderRow {
@@ -90,42 +111,21 @@ impl OrderRow {
         let limit = rollup.show_price(terms.price, market);
         let average = Rate::new(order.value(), order.filled().into());
         let average_price = average.map(|price| rollup.show_price(price, market));
-        let (status, reason) = status(&order.state);
         Self {
             id: order.id.to_string(),
             market: rollup.show_market(market),
-            side: side_name(terms.side),
+            side: terms.side.into(),
             amount: rollup.decimal(market.base, terms.size),
             price: if order.at_market { average_price.clone() } else { Some(limit.clone()) },
             limit,
             average_price,
             filled: rollup.decimal(market.base, order.filled()),
             value: rollup.decimal(market.quote, order.value()),
-            status,
-            reason,
+            standing: Standing::of(&order.state),
             expires_at_height: terms.expiry,
             at_market: order.at_market,
         }
     }
-}
-
-pub fn status(state: &OrderState) -> (&'static str, Option<String>) {
-    let (status, reason) = match state {
-        OrderState::Open => return ("open", None),
-        OrderState::Sent => ("unknown", "it was sent, and its exchange has not answered".into()),
-        OrderState::Lost => ("lost", "its exchange no longer has it".into()),
-        OrderState::Rejected => ("cancelled", "its exchange never took it".into()),
-        OrderState::Ended(ending) => {
-            let status = match ending {
-                Ending::Filled | Ending::Dust => "filled",
-                Ending::Expired => "expired",
-                Ending::Replaced => "replaced",
-                _ => "cancelled",
-            };
-            (status, ending.to_string())
-        }
-    };
-    (status, Some(reason))
 }
 
 impl FillRow {
@@ -151,7 +151,7 @@ impl fmt::Display for OrderRow {
         if let Some(average) = &self.average_price {
             write!(f, " at {average}")?;
         }
-        match &self.reason {
+        match &self.standing.reason {
             None => write!(f, ": open until block {}", self.expires_at_height),
             Some(reason) => write!(f, ": {reason}"),
         }

@@ -1,14 +1,22 @@
 //! Orders on an exchange: `buy`, `sell`, `orders`, `cancel` and `replace`.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
+use serde_json::json;
+use tokio::time::timeout;
 use veil_api::exchange::{Kind, LINKS_MAX, Market, OrderId, Side};
 use veil_wallet::{
-    Amount, Limit, OrderName, OrderRequest, ReplaceRequest, Request, Rollup, Wallet, parse_amount,
+    Amount, CancelledAhead, Canceller, Limit, OrderName, OrderRequest, ReplaceRequest, Request,
+    Rollup, Verdict, Wallet, parse_amount,
 };
 
 use super::outcome::{self, Ended, Failure, Naming};
 use super::session::{amount, lifetime_ms};
 use super::{Session, order_rows};
+
+/// How long a cancel that has taken effect waits for the ledger, in order to say more.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -149,22 +157,58 @@ impl List {
 
 impl Cancel {
     pub async fn run(self, session: &Session) -> Ended {
-        let mut wallet = self.naming.open(session, "cancel").await?;
-        let order = match &self.id {
-            Some(name) => {
-                Some(identify(session, &mut wallet, name, &self.naming, "cancel").await?.0)
-            }
-            None => None,
+        let unstarted = |cause| self.naming.unstarted(session, "cancel", cause);
+        let (mut vault, id) = (session.peek().map_err(unstarted)?, self.naming.request_id.as_ref());
+        let cancel = veil_wallet::Cancel { order: self.id.clone(), market: None, hard: self.hard };
+        let canceller = Canceller { vault: &vault, cancel: &cancel, id };
+        let ahead = canceller.run(&session.exchanges().map_err(unstarted)?).await?;
+        // The wallet can add to the result, but without the ledger the exchanges' word has to do.
+        let connection = match ahead.outcome.is_some() || (ahead.is_whole && !self.hard) {
+            true => match timeout(LEDGER_PATIENCE, session.connect()).await {
+                Ok(Ok(connection)) => Ok(connection),
+                _ => return report_alone(session, canceller.conclude_alone(ahead)?),
+            },
+            false => session.connect().await,
         };
-        let request = Request::Cancel { order, hard: self.hard };
+        let opened = async {
+            let connection = connection?;
+            vault.take_back().await?;
+            let mut wallet = Wallet::open(vault, connection).await?;
+            anyhow::Ok((wallet.finish_cancel(&cancel, &ahead, id).await?, wallet))
+        };
+        let (request, mut wallet) = opened.await.map_err(|cause| match ahead.ended.is_empty() {
+            true => unstarted(cause),
+            false => {
+                let mut failure = Failure::from(cause.context("the orders are off the book, but"));
+                failure.verdict = Verdict::Unknown;
+                failure
+            }
+        })?;
         outcome::run(session, &mut wallet, self.naming.command(request, false)).await
     }
+}
+
+/// The tokens' names are the ledger's, so this has only the orders' ids.
+fn report_alone(session: &Session, ahead: CancelledAhead) -> Ended {
+    let outcome = ahead.outcome.context("an earlier run with this request id was refused")?;
+    eprintln!("the ledger did not answer, so only the exchanges were asked");
+    let ended: Vec<_> = outcome.ended_orders.iter().map(ToString::to_string).collect();
+    let text = match ended.is_empty() {
+        true => "No order is open.".into(),
+        false => format!("Cancelled {}.", ended.join(", ")),
+    };
+    let (repeated, verdict) = (outcome.repeated, outcome.verdict);
+    let report =
+        json!({ "outcome": verdict, "repeated": repeated, "ended_orders": ended, "hard": false });
+    Ok(session.output.print(&report, text)?)
 }
 
 impl Replace {
     pub async fn run(self, session: &Session) -> Ended {
         let mut wallet = self.naming.open(session, "replace").await?;
-        let order = identify(session, &mut wallet, &self.id, &self.naming, "replace").await?;
+        let order = wallet.identify(&self.id, self.naming.request_id.as_ref()).await;
+        let order =
+            order.map_err(|error| self.naming.unstarted(session, "replace", error.into()))?;
         let request =
             replacement(wallet.rollup(), order, self.amount.as_deref(), self.price.as_deref())?;
         outcome::run(session, &mut wallet, self.naming.command(request, false)).await
@@ -182,17 +226,6 @@ pub fn replacement(
     let size = funds.transpose().context("the amount")?.map(|funds| funds.amount);
     let price = price.map(|it| rollup.price(it, market)).transpose().context("the price")?;
     Ok(Request::Replace(ReplaceRequest { order, size, price }))
-}
-
-async fn identify(
-    session: &Session,
-    wallet: &mut Wallet,
-    name: &OrderName,
-    naming: &Naming,
-    verb: &str,
-) -> Result<(OrderId, Market), Failure> {
-    let found = wallet.identify(name, naming.request_id.as_ref()).await;
-    found.map_err(|error| naming.unstarted(session, verb, error.into()))
 }
 
 /// Reads a percentage, with or without its sign.

@@ -65,6 +65,12 @@ impl Session {
         Ok(Vault::open(&self.dir, self.passphrase(false)?)?)
     }
 
+    /// [`Self::unlock`], without waiting for other commands to finish with the directory.
+    pub fn peek(&self) -> anyhow::Result<Vault> {
+        ensure!(Vault::exists(&self.dir), VaultError::Missing(self.dir.clone()));
+        Ok(Vault::open_unlocked(&self.dir, self.passphrase(false)?)?)
+    }
+
     pub fn create(&self, phrase: &str) -> anyhow::Result<Vault> {
         ensure!(!Vault::exists(&self.dir), VaultError::Exists(self.dir.clone()));
         Ok(Vault::create(&self.dir, self.passphrase(true)?, phrase)?)
@@ -88,7 +94,7 @@ impl Session {
     }
 
     /// The members of the chosen exchange, and then of each other that the cluster has.
-    fn exchanges(&self) -> anyhow::Result<Vec<Vec<NodeUrl>>> {
+    pub fn exchanges(&self) -> anyhow::Result<Vec<Vec<NodeUrl>>> {
         let cluster = self.target.cluster.as_deref().map(ClusterDir::open).transpose()?;
         let groups = |cluster: &ClusterDir| {
             cluster.exchanges().map(|first| cluster.member_urls(first)).collect()

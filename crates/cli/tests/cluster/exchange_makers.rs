@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 use veil_api::exchange::{
-    BATCH_ITEMS_MAX, Change, Conditions, Ending, Event, Events, ExchangeClient, ExchangeError,
-    Kind, LimitOrder, Market, OrderId, Placement, Rate, Rejection, Repricing, Side,
+    BATCH_ITEMS_MAX, CancelOnDisconnect, Change, Conditions, Ending, Event, Events, ExchangeClient,
+    ExchangeError, Kind, LEASE, LimitOrder, Market, OrderId, Placement, Rate, Rejection, Repricing,
+    Side,
 };
 use veil_protocol::{Balances, Seed};
 use veil_wallet::{OwnedNote, Phrase, Rollup, sign_chain};
@@ -108,33 +110,35 @@ fn orders_end_when_their_maker_falls_silent_or_disconnects_but_not_with_a_leader
     let maker = Maker::new(&cluster);
     let (onlooker, _) = maker.connect(&maker.seed);
     let await_end = |id| eventually("the order's end", || maker.ending(&onlooker, id));
-    let tethered = |id| {
+    let leased = |id| {
         let (client, _) = maker.connect(&maker.seed);
-        maker.runtime.block_on(client.cancel_on_disconnect(true)).unwrap();
-        maker.place(&client, id, Conditions::default());
-        client
+        let lease = maker.runtime.block_on(CancelOnDisconnect::open(&client)).unwrap();
+        maker.place(lease.client(), id, Conditions::default());
+        lease
     };
-    drop(tethered(1));
-    assert_eq!(await_end(1), Ending::Cancelled);
+    drop(leased(1));
+    assert_eq!(await_end(1), Ending::Disconnected);
 
-    // Longer than a new leader waits for it.
-    let (client, killed) = (tethered(2), leader(&cluster));
+    // Only renewals at the new leader can keep it for this long.
+    let (lease, killed) = (leased(2), leader(&cluster));
     kill(&cluster, &killed);
-    std::thread::sleep(Duration::from_secs(8));
+    assert!(maker.runtime.block_on(async { timeout(2 * LEASE, lease.lapsed()).await }).is_err());
     assert_eq!(maker.ending(&onlooker, 2), None);
     cluster.json(&format!("cluster start {killed}"));
     crate::exchange_group::await_members(&cluster);
 
     // The leader never hears of this disconnect.
-    let paused = leader(&cluster);
+    let (paused, late) = (leader(&cluster), onlooker.under(lease.id()));
     cluster.signal(&paused, "STOP");
-    drop(client);
+    drop(lease);
     kill(&cluster, &paused);
-    assert_eq!(await_end(2), Ending::Cancelled);
+    assert_eq!(await_end(2), Ending::Disconnected);
+    let placed = maker.runtime.block_on(late.place(maker.placement(5, 7)));
+    assert!(matches!(placed, Err(ExchangeError::Rejected(Rejection::Lapsed))));
 
     maker.place(&onlooker, 3, Conditions::default());
     maker.runtime.block_on(onlooker.cancel_after(Some(Duration::from_millis(300)))).unwrap();
-    assert_eq!(await_end(3), Ending::Cancelled);
+    assert_eq!(await_end(3), Ending::TimerFired);
 
     cluster.json("ledger set --stalled true");
     maker.place(&onlooker, 4, Conditions { lifetime_ms: Some(2000), ..Conditions::default() });

@@ -1,10 +1,10 @@
 //! Taking in new orders, replacements and renewals.
 
 use veil_api::exchange::{
-    Chain, Conditions, Ending, Flaw, LimitOrder, Placement, Rejection, Renewal, Report,
-    TRADER_WEIGHT_MAX, fee_share,
+    Chain, Conditions, Ending, Flaw, Kind, LimitOrder, Misfit, Placement, Rejection, Renewal,
+    Report, TRADER_WEIGHT_MAX, fee_share,
 };
-use veil_protocol::{Breach, Fee, Height, Note, PublicKey};
+use veil_protocol::{Fee, Height, Note, PublicKey};
 
 use super::book::weight;
 use super::command::OrderKey;
@@ -12,7 +12,7 @@ use super::order::{OpenOrder, Standing};
 use super::queue::{Pair, Place};
 use super::{Engine, Serial};
 
-const BOOK_WEIGHT_MAX: usize = 1 << 23;
+pub const BOOK_WEIGHT_MAX: usize = 1 << 23;
 /// A market with this many matches unanswered, or orders waiting, refuses new orders.
 const BACKLOG_MAX: usize = 1 << 14;
 
@@ -33,6 +33,7 @@ impl Engine {
         }
         let shown = chain.order.improved_to(shown.unwrap_or(chain.order.price));
         let shown = shown.ok_or(Rejection::BeyondLimit)?;
+        self.rules(shown.market).map_or(Ok(()), |rules| rules.check(&shown))?;
         let is_unchanged = |old: &OpenOrder| match replaced_after {
             Some(fills) => old.fills.len() == fills as usize,
             None => old.whole_note() == first_note(&chain),
@@ -79,6 +80,9 @@ impl Engine {
             }
         };
         self.check_renewal(&report, after_fills, &chain, deadline)?;
+        if self.is_halted(Pair::of(chain.order.market)) {
+            return Err(Misfit::Halted.into());
+        }
         self.admit(trader, &chain, fee, open)?;
 
         let (arrival, fills, revision, self_trade) = match open.map(|it| self.book.remove(it)) {
@@ -150,14 +154,24 @@ impl Engine {
         } else if chain.order.expiry < self.height {
             Rejection::Expired
         } else if fee_share(fee) < fee_share(self.fee) {
-            Flaw::Invalid(Breach::FeeTooHigh).into()
+            Rejection::FeeRaised
         } else if self.book.weight_of(&trader) + more > TRADER_WEIGHT_MAX {
             Rejection::TraderFull
-        } else if self.book.weight() + more > BOOK_WEIGHT_MAX || backlog >= BACKLOG_MAX {
+        } else if !self.has_room_for(chain, more) || backlog >= BACKLOG_MAX {
             Rejection::Overloaded
         } else {
             return Ok(());
         })
+    }
+
+    /// An order that never rests needs none, and others get it from the longest chains.
+    fn has_room_for(&self, chain: &Chain, more: usize) -> bool {
+        let Some(settings) = &self.settings else {
+            return self.book.weight() + more <= BOOK_WEIGHT_MAX;
+        };
+        self.book.weight() + more <= settings.room
+            || chain.order.kind == Kind::ImmediateOrCancel
+            || self.book.longest().is_some()
     }
 
     fn start(&mut self, order: OpenOrder) {
@@ -167,6 +181,9 @@ impl Engine {
         flow.held.remove(&arrival);
         flow.waiting.insert(arrival, serial);
         self.match_waiting(pair);
+        if let Some(room) = self.settings.as_ref().map(|it| it.room) {
+            self.book.shorten_chains(room);
+        }
     }
 }
 

@@ -15,6 +15,9 @@ use super::order::{OpenOrder, Progress};
 use super::queue::{Pair, Queue};
 use super::slots::Slots;
 
+/// A full book leaves every order at least this many unused links.
+const LINKS_ASSURED: usize = 8;
+
 /// Only the orders are stored. The rest follows from them.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = rebuild)]
@@ -35,6 +38,8 @@ struct Lists {
     /// These two list only orders that have no ending yet.
     by_expiry: BTreeSet<(Height, Serial)>,
     by_deadline: BTreeSet<(u64, Serial)>,
+    /// Those with more unused links than are assured, by their number.
+    by_length: BTreeSet<(usize, Serial)>,
     weight: usize,
 }
 
@@ -49,6 +54,12 @@ pub fn weight(chain: &Chain) -> usize {
     weight_of(chain.links.len())
 }
 
+/// Its entry in [`Lists::by_length`], if it has one.
+fn length(serial: Serial, order: &OpenOrder) -> Option<(usize, Serial)> {
+    let unused = order.chain.links.len().saturating_sub(order.receipted.link);
+    (unused > LINKS_ASSURED).then_some((unused, serial))
+}
+
 impl Lists {
     fn add(&mut self, serial: Serial, order: &OpenOrder) {
         let trader = self.traders.entry(order.key.trader).or_default();
@@ -60,6 +71,11 @@ impl Lists {
         trader.weight += weight(&order.chain);
         self.weight += weight(&order.chain);
         self.by_key.insert(order.key, serial);
+        self.by_length.extend(length(serial, order));
+    }
+
+    fn forget_length(&mut self, serial: Serial, order: &OpenOrder) {
+        length(serial, order).inspect(|entry| _ = self.by_length.remove(entry));
     }
 
     fn trader(&mut self, order: &OpenOrder) -> &mut Trader {
@@ -91,6 +107,7 @@ impl Book {
         self.release_note(serial);
         let order = self.orders.remove(serial);
         self.lists.by_key.remove(&order.key);
+        self.lists.forget_length(serial, &order);
         self.lists.weight -= weight(&order.chain);
         let trader = self.lists.trader(&order);
         trader.weight -= weight(&order.chain);
@@ -109,9 +126,33 @@ impl Book {
     /// Moves the order on to the note after a fill.
     pub fn advance(&mut self, serial: Serial, receipted: Progress) {
         self.release_note(serial);
-        let order = &mut self[serial];
+        let order = &mut self.orders[serial];
+        self.lists.forget_length(serial, order);
         (order.note, order.receipted) = (order.chain.nullifier(receipted.link), receipted);
+        self.lists.by_length.extend(length(serial, order));
         self.claim_note(serial);
+    }
+
+    /// The order that has the most unused links, if it can spare any now.
+    pub fn longest(&self) -> Option<Serial> {
+        let mut longest = self.lists.by_length.iter().rev().map(|(_, serial)| *serial);
+        longest.find(|serial| self[*serial].in_flight == 0)
+    }
+
+    /// Halves the longest chains until the book fits its `room`. No order ends or loses its place.
+    pub fn shorten_chains(&mut self, room: usize) {
+        while self.lists.weight > room
+            && let Some(serial) = self.longest()
+        {
+            let order = &mut self.orders[serial];
+            self.lists.forget_length(serial, order);
+            let (links, used) = (order.chain.links.len(), order.receipted.link);
+            let kept = used + LINKS_ASSURED.max((links - used) / 2);
+            order.chain.shorten(kept);
+            self.lists.by_length.extend(length(serial, order));
+            self.lists.trader(order).weight -= links - kept;
+            self.lists.weight -= links - kept;
+        }
     }
 
     pub fn hand_over(&mut self, key: OrderKey, trader: PublicKey) {

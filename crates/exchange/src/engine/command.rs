@@ -1,7 +1,10 @@
 //! What goes into the engine, and what comes out.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Conditions, Event, Market, OrderId, Placement, Renewal, Repricing};
+use veil_api::exchange::{
+    Conditions, Event, LeaseId, LeaseStep, Market, OrderId, Placement, Renewal, Repricing,
+    RuleChange,
+};
 use veil_protocol::{
     Action, Fee, Fill, Height, Leg, Nullifier, PostedLeg, PublicKey, Receipt, Refusal,
 };
@@ -45,6 +48,18 @@ pub struct OperatorStatus {
     pub fee: Fee,
 }
 
+/// What a leader logs before it serves anyone, and again when it changes. Release 0.3.0 logged
+/// none, so its entries are applied without the rules that need these.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Settings {
+    /// Of each token.
+    pub decimals: Vec<u8>,
+    /// The key of the chain's first certificate authority, once that has been replaced.
+    pub first_authority: Option<[u8; 32]>,
+    /// The most that all open orders may weigh.
+    pub room: usize,
+}
+
 /// Everything but time that changes the engine.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Command {
@@ -76,12 +91,12 @@ pub enum Command {
         trader: PublicKey,
         ms: Option<u64>,
     },
-    CancelOnDisconnect {
+    /// These two are only in the logs of release 0.3.0.
+    LegacyFlag {
         trader: PublicKey,
         wanted: bool,
     },
-    /// The trader has no stream left that asked for that.
-    Disconnected(PublicKey),
+    LegacyDisconnect(PublicKey),
     /// One trader has signed in with both keys.
     Adopt {
         former: PublicKey,
@@ -92,6 +107,24 @@ pub enum Command {
     Status(OperatorStatus),
     /// A note was found not to be live.
     Gone(Nullifier),
+    CancelAfterOn {
+        trader: PublicKey,
+        timer: u64,
+        ms: Option<u64>,
+    },
+    Lease {
+        trader: PublicKey,
+        id: LeaseId,
+        step: LeaseStep,
+    },
+    /// A placement, renewal or repricing that was sent under a lease.
+    Under {
+        trader: PublicKey,
+        lease: LeaseId,
+        command: Box<Command>,
+    },
+    Configure(Settings),
+    ChangeRules(RuleChange),
 }
 
 /// What commands have caused since it was last taken.
@@ -134,6 +167,7 @@ impl Command {
                 Some(OrderKey { trader: *trader, id: renewal.id })
             }
             Self::Cancel(key) | Self::Resolve(key) => Some(*key),
+            Self::Under { command, .. } => command.order(),
             _ => None,
         }
     }

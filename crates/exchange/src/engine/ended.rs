@@ -130,6 +130,12 @@ impl Ended {
         self.places.onwards(from).map(|(list, turn)| &*self.orders[list][&turn].1)
     }
 
+    /// Those of them that have fills.
+    pub fn traded_from(&self, from: OrderKey) -> impl Iterator<Item = &EndedOrder> {
+        let traded = self.places.onwards(from).filter(|(list, _)| *list == 1);
+        traded.map(|(list, turn)| &*self.orders[list][&turn].1)
+    }
+
     fn rebuild(&mut self) {
         for (list, orders) in self.orders.iter().enumerate() {
             orders.iter().for_each(|(turn, (key, _))| self.places.insert(*key, (list, *turn)));

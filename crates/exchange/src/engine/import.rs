@@ -1,14 +1,63 @@
 //! Filling a new engine with the book of an earlier release.
 
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
 use veil_api::exchange::{Fill, Report};
-use veil_protocol::{Height, Leg};
+use veil_chain::persistent::Map;
+use veil_protocol::{ChainId, Fee, Height, Leg, PublicKey};
 
 use super::Engine;
+use super::book::Book;
 use super::command::OrderKey;
 use super::deal::Deal;
-use super::ended::EndedOrder;
-use super::flow::{MAKER, Match};
+use super::ended::{Ended, EndedOrder};
+use super::flow::{Flow, MAKER, Match};
 use super::order::{OpenOrder, Standing};
+use super::queue::Pair;
+use super::timers::{Clock, Timers};
+
+/// An engine as release 0.3.0 stored it.
+#[derive(BorshDeserialize)]
+pub struct EngineV2 {
+    counters: (ChainId, u64, Fee, Height, Clock, u64, u64),
+    book: Book,
+    ended: Ended,
+    flows: BTreeMap<Pair, Flow>,
+    timers: (Map<PublicKey, u64>, Map<(u64, PublicKey), ()>),
+    legacy_disconnects: Map<PublicKey, ()>,
+}
+
+impl From<EngineV2> for Engine {
+    fn from(
+        EngineV2 { counters, book, ended, flows, timers, legacy_disconnects }: EngineV2,
+    ) -> Self {
+        let (chain, block_time_ms, fee, height, clock, arrivals, matches) = counters;
+        let (due, mut timers) = (timers.0, Timers::default());
+        for (trader, due) in due.iter() {
+            timers.set((*trader, 0), Some(*due), true).expect("a trader has one");
+        }
+        let (leases, settings, rules, effects) = Default::default();
+        Self {
+            chain,
+            block_time_ms,
+            fee,
+            height,
+            clock,
+            arrivals,
+            matches,
+            book,
+            ended,
+            flows,
+            timers,
+            leases,
+            settings,
+            rules,
+            legacy_disconnects,
+            effects,
+        }
+    }
+}
 
 impl Engine {
     /// Comes first. The orders' arrivals must be distinct, and at most `arrivals`.

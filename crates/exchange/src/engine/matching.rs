@@ -96,6 +96,7 @@ impl Engine {
     }
 
     fn rest(&mut self, serial: Serial) {
+        self.stop_if_dust(serial);
         let order = &mut self.book[serial];
         order.standing = Standing::Matched;
         if order.may_rest() {
@@ -107,6 +108,9 @@ impl Engine {
 
     fn reason_not_to_take(&self, maker: Serial, taker: Serial) -> Option<Ending> {
         let taker = &self.book[taker];
+        if self.is_halted(taker.place.pair) {
+            return Some(Ending::Halted);
+        }
         if self.book[maker].key.trader == taker.key.trader && !taker.self_trade {
             return Some(Ending::SelfTrade);
         }
@@ -125,6 +129,7 @@ impl Engine {
             Err(Obstacle(side, ending)) => self.book[orders[side]].stop = Some(ending),
         }
         let [maker, _] = orders;
+        self.stop_if_dust(maker);
         if !self.book[maker].can_fill() {
             let place = self.book[maker].place;
             self.book.queue.remove(&place);

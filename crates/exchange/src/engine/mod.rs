@@ -10,28 +10,34 @@ mod deal;
 mod ended;
 mod flow;
 mod import;
+mod leases;
+mod markets;
 mod matching;
 mod order;
 mod queries;
 mod queue;
 mod repricing;
 mod slots;
+mod switches;
 mod timers;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Ending, Event, Market, OrderId, Rejection, fee_share};
+use veil_api::exchange::{Ending, Event, OrderId, Rejection, Rules, fee_share};
 use veil_chain::persistent::Map;
 use veil_protocol::{ChainId, Fee, Height, PublicKey};
 
+pub use self::admission::BOOK_WEIGHT_MAX;
 use self::book::Book;
 #[cfg(test)]
 pub use self::command::MatchId;
-pub use self::command::{Command, Effects, OperatorStatus, OrderKey, Receipted, Swap};
+pub use self::command::{Command, Effects, OperatorStatus, OrderKey, Receipted, Settings, Swap};
 pub use self::deal::{Deal, balances_after, posted_leg};
 use self::ended::Ended;
 use self::flow::Flow;
+pub use self::import::EngineV2;
+use self::leases::Leases;
 pub use self::order::{LargeLinks, OpenOrder, Progress, Standing};
 pub use self::queue::Pair;
 use self::timers::{Clock, Timers};
@@ -56,8 +62,12 @@ pub struct Engine {
     /// Only the markets that have something under way.
     flows: BTreeMap<Pair, Flow>,
     timers: Timers,
-    /// The traders whose orders last only as long as their streams.
-    tethered: Map<PublicKey, ()>,
+    leases: Leases,
+    settings: Option<Settings>,
+    /// Only those that the operator has set.
+    rules: Map<Pair, Rules>,
+    /// The traders who had cancel on disconnect as the flag of release 0.3.0.
+    legacy_disconnects: Map<PublicKey, ()>,
     #[borsh(skip)]
     effects: Effects,
 }
@@ -76,7 +86,10 @@ impl Engine {
             ended: Ended::default(),
             flows: BTreeMap::new(),
             timers: Timers::default(),
-            tethered: Map::default(),
+            leases: Leases::default(),
+            settings: None,
+            rules: Map::default(),
+            legacy_disconnects: Map::default(),
             effects: Effects::default(),
         }
     }
@@ -89,7 +102,10 @@ impl Engine {
             ended: self.ended.for_saving(),
             flows: self.flows.clone(),
             timers: self.timers.clone(),
-            tethered: self.tethered.clone(),
+            leases: self.leases.for_saving(),
+            settings: self.settings.clone(),
+            rules: self.rules.clone(),
+            legacy_disconnects: self.legacy_disconnects.clone(),
             effects: Effects::default(),
             ..*self
         }
@@ -102,17 +118,6 @@ impl Engine {
             borsh::from_slice(&borsh::to_vec(&self.for_saving()).unwrap()).unwrap();
         assert!(restored.book.has_lists_of(&self.book));
         restored
-    }
-
-    /// Takes the leader's time of day, and ends the orders whose time is up.
-    pub fn pass_time(&mut self, wall_ms: u64) {
-        let now = self.clock.advance(wall_ms);
-        while let Some(serial) = self.book.first_overdue(now) {
-            self.end(serial, Ending::Expired);
-        }
-        while let Some(trader) = self.timers.pop_due(now) {
-            self.cancel_all(trader, None);
-        }
     }
 
     /// Returns the orders that a [`Command::CancelAll`] cancelled. A command that is rejected
@@ -130,20 +135,26 @@ impl Engine {
             },
             Command::Resolve(key) if self.book.find(&key).is_none() => self.ended.bar(key),
             Command::Resolve(_) => {}
-            Command::CancelAll { trader, market } => return Ok(self.cancel_all(trader, market)),
-            Command::CancelAfter { trader, ms } => {
-                let due = ms.map(|ms| self.clock.now().saturating_add(ms));
-                self.timers.set(trader, due, self.book.weight_of(&trader) > 0)?;
+            Command::CancelAll { trader, market } => {
+                return Ok(self.end_all(trader, market, Ending::Cancelled));
             }
-            Command::CancelOnDisconnect { trader, wanted: true } => {
-                self.tethered.insert(trader, ());
+            Command::CancelAfter { trader, ms } => self.set_timer((trader, 0), ms)?,
+            Command::CancelAfterOn { trader, timer, ms } => self.set_timer((trader, timer), ms)?,
+            Command::Lease { trader, id, step } => self.step_lease(trader, id, step)?,
+            Command::Under { trader, lease, command } => {
+                self.apply_under((trader, lease.0), *command)?
             }
-            Command::CancelOnDisconnect { trader, wanted: false } => {
-                self.tethered.remove(&trader);
+            Command::Configure(settings) => self.configure(settings),
+            Command::ChangeRules(change) => self.change_rules(change),
+            Command::LegacyFlag { trader, wanted: true } => {
+                _ = self.legacy_disconnects.insert(trader, ())
             }
-            Command::Disconnected(trader) => {
-                if self.tethered.remove(&trader).is_some() {
-                    self.cancel_all(trader, None);
+            Command::LegacyFlag { trader, wanted: false } => {
+                _ = self.legacy_disconnects.remove(&trader)
+            }
+            Command::LegacyDisconnect(trader) => {
+                if self.legacy_disconnects.remove(&trader).is_some() {
+                    self.end_all(trader, None, Ending::Cancelled);
                 }
             }
             Command::Adopt { former, trader } => self.adopt(former, trader),
@@ -185,13 +196,6 @@ impl Engine {
         }
     }
 
-    fn cancel_all(&mut self, trader: PublicKey, market: Option<Market>) -> Vec<OrderId> {
-        let serials = self.book.live_orders(trader, market.map(Pair::of));
-        let ids = serials.iter().map(|serial| self.book[*serial].key.id).collect();
-        serials.into_iter().for_each(|serial| self.end(serial, Ending::Cancelled));
-        ids
-    }
-
     /// An order moves once, so that passing orders back and forth cannot keep the engine busy.
     fn adopt(&mut self, former: PublicKey, trader: PublicKey) {
         while let Some(key) = self.next_to_adopt(former, trader, false) {
@@ -214,6 +218,7 @@ impl Engine {
         self.effects.markets.push(order.place.pair);
         let Some(ending) = order.outcome() else { return };
         let order = self.book.remove(serial);
+        self.leases.forget(&order.key);
         if let Some(flow) = self.flows.get_mut(&order.place.pair) {
             flow.forget(order.place.arrival);
         }

@@ -37,6 +37,11 @@ impl Engine {
         }
     }
 
+    /// A page of its ended orders that have fills.
+    pub fn traded(&self, from: OrderKey) -> Vec<Report> {
+        self.ended.traded_from(from).take(PAGE_ITEMS).map(|it| it.report.clone()).collect()
+    }
+
     /// A page of one order's fills.
     pub fn fills(&self, key: &OrderKey, from: u32) -> Result<Vec<Fill>, Rejection> {
         let open = self.book.get(key).map(|order| &order.fills);
@@ -46,6 +51,9 @@ impl Engine {
     }
 
     pub fn prices(&self, market: Market) -> Prices {
+        if self.is_halted(Pair::of(market)) {
+            return Prices { bid: None, ask: None };
+        }
         let best = |gives| {
             let mut side = self.book.queue.side(Pair::of(market), gives);
             side.find(|(_, serial)| self.book[*serial].takes_any_size()).map(|(it, _)| it.wants)
@@ -106,11 +114,12 @@ impl Engine {
         self.clock.is_ahead_of(wall_ms)
             || self.book.first_overdue(now).is_some()
             || self.timers.first_due(now).is_some()
+            || self.leases.deadlines.first_due(now).is_some()
     }
 
-    /// The traders whose orders last only as long as their streams.
-    pub fn tethered(&self) -> impl Iterator<Item = PublicKey> {
-        self.tethered.keys().copied()
+    /// The engine's clock.
+    pub fn now(&self) -> u64 {
+        self.clock.now()
     }
 
     /// Whether no order has ever arrived.

@@ -1,6 +1,6 @@
 //! Moving an order within its signed limit. The chain stays as it is, so nothing is hashed or checked.
 
-use veil_api::exchange::{Rejection, Repricing};
+use veil_api::exchange::{LimitOrder, Misfit, Rejection, Repricing};
 use veil_protocol::PublicKey;
 
 use super::Engine;
@@ -27,6 +27,12 @@ impl Engine {
         if price == order.order.price {
             self.book[serial].revision = revision;
             return Ok(());
+        }
+        if let Some(rules) = self.rules(moved.market) {
+            rules.check_price(&moved)?;
+            if rules.is_dust(&LimitOrder { size: order.ahead.left, ..moved }) {
+                return Err(Misfit::Least.into());
+            }
         }
         if self.book.queue.best_for(&Place::new(&moved, 0)).is_some() {
             return Err(Rejection::WouldTake);

@@ -1,4 +1,4 @@
-//! The engine's clock, and the timers that cancel the orders of a trader who has fallen silent.
+//! The engine's clock, and deadlines on it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::Rejection;
@@ -7,6 +7,10 @@ use veil_protocol::PublicKey;
 
 /// Keys are free, so past this many timers only a trader with an open order gets one.
 const TIMERS_MAX: usize = 1 << 17;
+const TIMERS_A_TRADER: usize = 64;
+
+/// A trader, and its number for one of its timers.
+pub type TimerKey = (PublicKey, u64);
 
 /// Milliseconds that have passed, by the leaders' clocks. One that is set back makes no order live
 /// longer, because only steps forward count.
@@ -18,8 +22,8 @@ pub struct Clock {
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Timers {
-    by_trader: Map<PublicKey, u64>,
-    by_time: Map<(u64, PublicKey), ()>,
+    by_key: Map<TimerKey, u64>,
+    by_time: Map<(u64, TimerKey), ()>,
 }
 
 impl Clock {
@@ -44,34 +48,37 @@ impl Clock {
 }
 
 impl Timers {
+    /// Starts, moves or stops a timer.
     pub fn set(
         &mut self,
-        trader: PublicKey,
+        key: TimerKey,
         due: Option<u64>,
         has_orders: bool,
     ) -> Result<(), Rejection> {
-        match self.by_trader.remove(&trader) {
-            Some(before) => drop(self.by_time.remove(&(before, trader))),
-            None if due.is_some() && !has_orders && self.by_trader.len() >= TIMERS_MAX => {
+        if self.stop(key).is_none() && due.is_some() {
+            if self.by_key.range((key.0, 0)..=(key.0, u64::MAX)).count() >= TIMERS_A_TRADER {
+                return Err(Rejection::TraderFull);
+            } else if !has_orders && self.by_key.len() >= TIMERS_MAX {
                 return Err(Rejection::Overloaded);
             }
-            None => {}
         }
         if let Some(due) = due {
-            self.by_trader.insert(trader, due);
-            self.by_time.insert((due, trader), ());
+            self.by_key.insert(key, due);
+            self.by_time.insert((due, key), ());
         }
         Ok(())
     }
 
-    pub fn first_due(&self, now: u64) -> Option<(u64, PublicKey)> {
-        self.by_time.get_min().map(|(first, ())| *first).filter(|(due, _)| *due <= now)
+    /// Returns when it was due, if it was running.
+    pub fn stop(&mut self, key: TimerKey) -> Option<u64> {
+        self.by_key.remove(&key).inspect(|due| _ = self.by_time.remove(&(*due, key)))
     }
 
-    pub fn pop_due(&mut self, now: u64) -> Option<PublicKey> {
-        let (due, trader) = self.first_due(now)?;
-        self.by_time.remove(&(due, trader));
-        self.by_trader.remove(&trader);
-        Some(trader)
+    pub fn due(&self, key: TimerKey) -> Option<u64> {
+        self.by_key.get(&key).copied()
+    }
+
+    pub fn first_due(&self, now: u64) -> Option<TimerKey> {
+        self.by_time.get_min().filter(|((due, _), ())| *due <= now).map(|((_, key), ())| *key)
     }
 }

@@ -1,8 +1,8 @@
 //! The streams that the leader speaks to: their events, their reads, and the prices that they watch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use veil_api::exchange::{Event, Market, Prices, Rejection, Reply, Report};
+use veil_api::exchange::{Event, LeaseId, Market, Prices, Rejection, Reply, Report};
 use veil_protocol::PublicKey;
 
 use crate::engine::{Engine, OrderKey, Pair};
@@ -11,12 +11,14 @@ use crate::task::Query;
 
 /// The most markets that one stream may watch.
 const WATCHED_MAX: usize = 1024;
+/// Any more of a stream's leases end when they lapse.
+const TIED_MAX: usize = 64;
 
 struct Stream {
     outbox: Outbox,
     watched: BTreeSet<Market>,
-    /// Whether it asked for its trader's orders to be cancelled on a disconnect.
-    is_tether: bool,
+    /// The last that it opened or renewed, some of which may have ended.
+    leases: VecDeque<LeaseId>,
 }
 
 /// One stream's view of a market.
@@ -37,28 +39,30 @@ pub struct Audience {
 
 impl Audience {
     pub fn join(&mut self, trader: PublicKey, outbox: Outbox) {
-        let stream = Stream { outbox, watched: BTreeSet::new(), is_tether: false };
+        let stream = Stream { outbox, watched: BTreeSet::new(), leases: VecDeque::new() };
         self.streams.entry(trader).or_default().insert(stream.outbox.stream, stream);
     }
 
-    /// Returns whether the stream was its trader's last tether.
-    pub fn leave(&mut self, trader: PublicKey, stream: u64) -> bool {
-        let Some(left) = remove_nested(&mut self.streams, trader, stream) else { return false };
+    /// Returns the leases that end with the stream.
+    pub fn leave(&mut self, trader: PublicKey, stream: u64) -> VecDeque<LeaseId> {
+        let Some(left) = remove_nested(&mut self.streams, trader, stream) else {
+            return VecDeque::new();
+        };
         for market in left.watched {
             remove_nested(&mut self.watchers, market, stream);
         }
-        left.is_tether && !self.has_tether(&trader)
+        left.leases
     }
 
-    /// Makes the stream of `to` a tether, or else none of its trader's.
-    pub fn set_tether(&mut self, to: &ReplyTo, wanted: bool) {
+    /// Has `lease` end with the stream of `to`, and with no other.
+    pub fn tie(&mut self, to: &ReplyTo, lease: LeaseId) {
         for (id, stream) in self.streams.get_mut(&to.trader).into_iter().flatten() {
-            stream.is_tether = wanted && (stream.is_tether || *id == to.outbox.stream);
+            stream.leases.retain(|tied| *tied != lease);
+            if *id == to.outbox.stream {
+                stream.leases.push_front(lease);
+                stream.leases.truncate(TIED_MAX);
+            }
         }
-    }
-
-    pub fn has_tether(&self, trader: &PublicKey) -> bool {
-        self.streams.get(trader).is_some_and(|all| all.values().any(|stream| stream.is_tether))
     }
 
     pub fn tell(&mut self, events: &[(PublicKey, Event)], markets: Vec<Pair>) {
@@ -107,6 +111,10 @@ impl Audience {
             }
             Query::Orders { ended, from } => Ok(Reply::Orders(engine.orders(key(from), ended))),
             Query::Fills { order, from } => engine.fills(&key(order), from).map(Reply::Fills),
+            Query::Traded { from } => Ok(Reply::Orders(engine.traded(key(from)))),
+            Query::Rules(market) => {
+                engine.rules(market).map(Reply::Rules).ok_or(Rejection::Overloaded)
+            }
             Query::Prices(market) => Ok(Reply::Prices(engine.prices(market))),
             Query::Markets { after } => Ok(Reply::Markets(engine.markets(after))),
             Query::Watch(market) => self.watch(&to, market, engine.prices(market)),

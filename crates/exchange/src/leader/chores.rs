@@ -26,6 +26,11 @@ pub async fn follow_status(
         if let Some(status) = status.filter(|status| shared.state.lock().engine.is_news(status)) {
             let _ = inputs.send(Input::Command(Command::Status(status))).await;
         }
+        let logged = shared.state.lock().engine.settings().cloned();
+        let settings = operator.settings(logged.as_ref());
+        if Some(&settings) != logged.as_ref() {
+            let _ = inputs.send(Input::Command(Command::Configure(settings))).await;
+        }
         sleep(STATUS_INTERVAL).await;
     }
 }

@@ -16,6 +16,7 @@ use veil_replication::Replica;
 
 use self::proposer::Proposer;
 use crate::Error;
+use crate::engine::Command;
 use crate::legacy::OldBook;
 use crate::machine::{Applied, Entry, Shared};
 use crate::operator::Operator;
@@ -23,6 +24,8 @@ use crate::task::Lead;
 
 /// Inputs that wait for the leader. Past this, streams are not read.
 const INPUTS_QUEUED: usize = 4096;
+/// They all go into one entry.
+const AHEAD_QUEUED: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Member {
@@ -63,17 +66,20 @@ impl Member {
     async fn lead(&self, term: u64) -> Result<(), Error> {
         // The last of these comes after every entry of an earlier attempt in this term, so the
         // engine then knows all the matches that those have made.
-        let first = Entry::Commands { wall_ms: proposer::wall_ms(), commands: Vec::new() };
+        let settings = self.operator.settings(self.shared.state.lock().engine.settings());
+        let commands = vec![Command::Configure(settings)];
+        let first = Entry::Commands { wall_ms: proposer::wall_ms(), commands };
         for entry in self.old_book.entries()?.iter().chain([&first]) {
             if self.replica.propose_in(term, self.shared.encrypt(entry).into()).await.is_err() {
                 return Ok(());
             }
         }
         let (inputs, queue) = mpsc::channel(INPUTS_QUEUED);
+        let (ahead, first) = mpsc::channel(AHEAD_QUEUED);
         let proposer = Proposer::new(&self.replica, &self.shared, &self.operator.gateways, term);
-        self.lead.send_replace(Some(Lead { term, inputs: inputs.clone() }));
+        self.lead.send_replace(Some(Lead { term, inputs: inputs.clone(), ahead }));
         tokio::select! {
-            () = proposer.run(queue) => Ok(()),
+            () = proposer.run([first, queue]) => Ok(()),
             never = chores::follow_status(&self.shared, &self.operator, &inputs) => match never {},
             never = chores::sweep(&self.shared, &self.operator, &inputs) => match never {},
         }

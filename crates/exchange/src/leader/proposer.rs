@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, sleep};
-use veil_api::exchange::Reply;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval};
+use veil_api::exchange::{LeaseId, LeaseStep, Market, Reply, Rules};
 use veil_api::gateways::Gateways;
 use veil_replication::Replica;
 
@@ -24,14 +24,14 @@ const ENTRY_ITEMS: usize = 512;
 const ENTRY_BYTES: usize = 1 << 20;
 /// How late an idle exchange ends an order, and how often prices are pushed.
 const TICK: Duration = Duration::from_millis(50);
-/// How long a new leader waits for the traders who asked for a cancel on disconnect.
-const RECONNECTION_GRACE: Duration = Duration::from_secs(5);
 
 /// What the result of a command is needed for.
 enum Owed {
     Report(ReplyTo, OrderKey),
     Cancelled(ReplyTo),
     Done(ReplyTo),
+    Lease(ReplyTo, LeaseId),
+    Rules(oneshot::Sender<Rules>, Market),
     Nothing,
 }
 
@@ -96,10 +96,9 @@ impl<'a> Proposer<'a> {
     }
 
     /// Returns when an entry or a read is not confirmed.
-    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
+    pub async fn run(mut self, [mut ahead, mut inputs]: [mpsc::Receiver<Input>; 2]) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut grace = std::pin::pin!(sleep(RECONNECTION_GRACE).fuse());
         loop {
             let room = self.next.has_room();
             tokio::select! {
@@ -109,37 +108,42 @@ impl<'a> Proposer<'a> {
                     self.next.is_due |= engine.is_due(wall_ms());
                     self.audience.push_prices(engine);
                 }
-                () = &mut grace => self.cancel_for_absentees(),
                 Some(confirmed) = self.proposed.next() => match confirmed {
                     Some((applied, waiting)) => self.speak(applied, waiting),
                     None => return,
                 },
+                Some(input) = ahead.recv(), if room => self.take(input),
                 Some(answer) = self.submitted.next(), if room => self.next.add(answer, Owed::Nothing),
-                Some(input) = inputs.recv(), if room => self.take(input),
+                Some(input) = inputs.recv(), if room => {
+                    self.take_ahead(&mut ahead);
+                    self.take(input);
+                }
             }
             if self.proposed.len() < ENTRIES_IN_FLIGHT {
-                self.gather(&mut inputs);
+                self.gather(&mut ahead, &mut inputs);
                 self.propose();
             }
         }
     }
 
-    /// Adds all that is ready. Answers go first, as they finish what has been started.
-    fn gather(&mut self, inputs: &mut mpsc::Receiver<Input>) {
+    /// Adds all that is ready. After cancels come answers, as they finish what has been started.
+    fn gather(&mut self, ahead: &mut mpsc::Receiver<Input>, inputs: &mut mpsc::Receiver<Input>) {
+        self.take_ahead(ahead);
         while self.next.has_room() {
             let Some(Some(answer)) = self.submitted.next().now_or_never() else { break };
             self.next.add(answer, Owed::Nothing);
         }
         while self.next.has_room() {
             let Ok(input) = inputs.try_recv() else { break };
+            self.take_ahead(ahead);
             self.take(input);
         }
     }
 
-    fn cancel_for_absentees(&mut self) {
-        let engine = &self.shared.state.lock().engine;
-        for trader in engine.tethered().filter(|trader| !self.audience.has_tether(trader)) {
-            self.next.add(Command::Disconnected(trader), Owed::Nothing);
+    /// Comes before any other input is taken, which may have been sent after some of these.
+    fn take_ahead(&mut self, ahead: &mut mpsc::Receiver<Input>) {
+        for _ in 0..ahead.len() {
+            ahead.try_recv().into_iter().for_each(|input| self.take(input));
         }
     }
 
@@ -153,11 +157,17 @@ impl<'a> Proposer<'a> {
                 }
             }
             Input::SignedOut { trader, stream } => {
-                if self.audience.leave(trader, stream) {
-                    self.next.add(Command::Disconnected(trader), Owed::Nothing);
+                for id in self.audience.leave(trader, stream) {
+                    self.next.add(
+                        Command::Lease { trader, id, step: LeaseStep::End(id) },
+                        Owed::Nothing,
+                    );
                 }
             }
             Input::Command(command) => self.next.add(command, Owed::Nothing),
+            Input::ChangeRules(change, to) => {
+                self.next.add(Command::ChangeRules(change), Owed::Rules(to, change.market))
+            }
             Input::Requests(requests) => {
                 requests.into_iter().for_each(|(to, task)| self.take_request(to, task));
             }
@@ -169,12 +179,14 @@ impl<'a> Proposer<'a> {
             Task::Read(query) => return self.next.waiting.queries.push((to, query)),
             Task::Change(command) => command,
         };
-        if let Command::CancelOnDisconnect { wanted, .. } = command {
-            self.audience.set_tether(&to, wanted);
+        if let Command::Lease { id, step: LeaseStep::Open | LeaseStep::Renew { .. }, .. } = command
+        {
+            self.audience.tie(&to, id);
         }
         let owed = match (command.order(), &command) {
             (Some(key), _) => Owed::Report(to, key),
             (None, Command::CancelAll { .. }) => Owed::Cancelled(to),
+            (None, Command::Lease { id, .. }) => Owed::Lease(to, *id),
             (None, _) => Owed::Done(to),
         };
         self.next.add(command, owed);
@@ -195,7 +207,7 @@ impl<'a> Proposer<'a> {
         }
     }
 
-    fn speak(&mut self, Applied { results, effects, reports }: Applied, waiting: Waiting) {
+    fn speak(&mut self, Applied { results, effects, now, reports }: Applied, waiting: Waiting) {
         self.submitted.extend(effects.swaps.into_iter().map(|swap| submit(self.gateways, swap)));
         self.audience.tell(&effects.events, effects.markets);
         for (owed, result) in waiting.owed.into_iter().zip(results) {
@@ -206,6 +218,10 @@ impl<'a> Proposer<'a> {
                 },
                 Owed::Cancelled(to) => to.answer(result.map(Reply::Cancelled)),
                 Owed::Done(to) => to.answer(result.map(|_| Reply::Done)),
+                Owed::Lease(to, id) => to.answer(result.map(|_| Reply::Lease { id, now })),
+                Owed::Rules(to, market) => {
+                    _ = self.shared.state.lock().engine.rules(market).map(|rules| to.send(rules));
+                }
                 Owed::Nothing => {}
             }
         }

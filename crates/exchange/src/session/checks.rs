@@ -4,8 +4,10 @@
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
-use veil_api::exchange::{Chain, Conditions, Flaw, Placement, Rejection, Request};
-use veil_protocol::{Breach, ChainId, Fee, Note, PublicKey};
+use veil_api::exchange::{
+    Chain, Conditions, Flaw, LeaseId, LeaseStep, Placement, Rejection, Request,
+};
+use veil_protocol::{Breach, ChainId, Fee, Note};
 
 use crate::engine::{Command, OrderKey};
 use crate::machine::Shared;
@@ -31,15 +33,19 @@ impl Checker {
     pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Input {
         let (chain, fee) = (self.shared.chain, *self.shared.fee.lock());
         let any_signed = requests.iter().any(|(_, request)| chain_of(request).is_some());
-        let check = move |(reply_to, request)| {
-            let note = note_to_look_up(&request, &chain, fee);
-            (reply_to, request, note)
+        let check = |(reply_to, request)| {
+            let under = |fee| note_to_look_up(&request, &chain, fee).map(|note| (note, fee));
+            let sound = under(fee).or_else(|flaw| {
+                self.operator.fees_around(fee).into_iter().find_map(|it| under(it).ok()).ok_or(flaw)
+            });
+            let fee = sound.as_ref().map_or(fee, |(_, fee)| *fee);
+            (reply_to, request, sound.map(|(note, _)| note), fee)
         };
         // In place, because handing one signature to another thread and back costs as much again.
         let turn = if any_signed { self.threads.acquire().await.ok() } else { None };
         let sound: Vec<_> = requests.into_iter().map(check).collect();
         drop(turn);
-        let tasks = sound.into_iter().map(async |(reply_to, request, note)| {
+        let tasks = sound.into_iter().map(async |(reply_to, request, note, fee)| {
             let checked = match note {
                 Ok(Some(_)) if reply_to.outbox.lookup_allowance.spend() => Ok(()),
                 Ok(Some(note)) => match self.operator.is_live(note).await {
@@ -48,7 +54,7 @@ impl Checker {
                 },
                 other => other.map(drop),
             };
-            let task = task_for(reply_to.trader, request, checked, fee);
+            let task = task_for(&reply_to, request, checked, fee);
             (reply_to, task)
         });
         Input::Requests(futures::future::join_all(tasks).await)
@@ -77,28 +83,42 @@ fn note_to_look_up(request: &Request, id: &ChainId, fee: Fee) -> Result<Option<N
     Ok((!is_on_book).then_some(Note { head: first.order.head, balances: chain.balances }))
 }
 
-fn task_for(trader: PublicKey, request: Request, checked: Result<(), Rejection>, fee: Fee) -> Task {
+pub fn task_for(to: &ReplyTo, request: Request, checked: Result<(), Rejection>, fee: Fee) -> Task {
+    let trader = to.trader;
+    let leased = |command| match to.lease {
+        Some(lease) => Task::Change(Command::Under { trader, lease, command: Box::new(command) }),
+        None => Task::Change(command),
+    };
     let place = |placement: Box<Placement>, conditions| match checked.clone() {
-        Ok(()) => Task::Change(Command::Place { trader, placement, conditions, fee }),
+        Ok(()) => leased(Command::Place { trader, placement, conditions, fee }),
         Err(rejection) => Task::Read(Query::PlacedOr(placement.id, rejection)),
     };
     match request {
         Request::Place(placement) => place(placement, Conditions::default()),
         Request::PlaceWith(placement, conditions) => place(placement, conditions),
         Request::Renew(renewal) => match checked {
-            Ok(()) => Task::Change(Command::Renew { trader, renewal, fee }),
+            Ok(()) => leased(Command::Renew { trader, renewal, fee }),
             Err(rejection) => {
                 Task::Read(Query::RenewedOr(renewal.id, renewal.chain.into(), rejection))
             }
         },
-        Request::Reprice(repricing) => Task::Change(Command::Reprice { trader, repricing }),
+        Request::Reprice(repricing) => leased(Command::Reprice { trader, repricing }),
         Request::Cancel(id) => Task::Change(Command::Cancel(OrderKey { trader, id })),
         Request::Resolve(id) => Task::Change(Command::Resolve(OrderKey { trader, id })),
         Request::CancelAll(market) => Task::Change(Command::CancelAll { trader, market }),
         Request::CancelAfter(ms) => Task::Change(Command::CancelAfter { trader, ms }),
-        Request::CancelOnDisconnect(wanted) => {
-            Task::Change(Command::CancelOnDisconnect { trader, wanted })
+        Request::CancelAfterOn { timer, ms } => {
+            Task::Change(Command::CancelAfterOn { trader, timer, ms })
         }
+        Request::CancelOnDisconnect(step) => {
+            let id = match step {
+                LeaseStep::Open => LeaseId(rand::random_range(1..=u64::MAX)),
+                LeaseStep::End(id) | LeaseStep::Renew { id, .. } | LeaseStep::Cover(id, _) => id,
+            };
+            Task::Change(Command::Lease { trader, id, step })
+        }
+        Request::Traded { from } => Task::Read(Query::Traded { from }),
+        Request::Rules(market) => Task::Read(Query::Rules(market)),
         Request::Batch(_) => unreachable!("a session takes each batch apart"),
         Request::Order(id) => Task::Read(Query::Order(id)),
         Request::Orders { ended, from } => Task::Read(Query::Orders { ended, from }),

@@ -1,27 +1,32 @@
 //! One trader's stream. Requests are checked in parallel, and reach the leader in the order sent.
 
 mod checks;
+mod greeting;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::timeout;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::service::Routes;
 use tonic::{Response, Status, Streaming};
 use veil_api::exchange::proto::exchange_server::{Exchange, ExchangeServer};
-use veil_api::exchange::proto::{ExchangeMessage, Group, SignIn, Tagged, TraderMessage};
-use veil_api::exchange::{
-    BATCH_ITEMS_MAX, FORMER_KEYS_MAX, MESSAGE_BYTES_MAX, MESSAGE_ITEMS_MAX, PAGE_ITEMS, Rejection,
-    Request, SIGN_IN_DOMAIN,
+use veil_api::exchange::proto::{
+    ExchangeMessage, Group, RulesReply, RulesRequest, Tagged, TraderMessage,
 };
-use veil_protocol::{ChainId, Encoded, PublicKey};
-use veil_rpc::{Client, Clients};
+use veil_api::exchange::{
+    BATCH_ITEMS_MAX, LeaseStep, MESSAGE_BYTES_MAX, MESSAGE_ITEMS_MAX, PAGE_ITEMS, Rejection,
+    Request,
+};
+use veil_protocol::{ChainId, Encoded, Fee, PublicKey};
+use veil_rpc::{Binding, Client, Clients, Role, Unsent, require_role};
 
 pub use self::checks::Checker;
-use self::checks::chain_of;
+use self::checks::{chain_of, task_for};
+pub use self::greeting::describe_group;
+use self::greeting::{announce_moves, signers};
 use crate::outbox::{Messages, Outbox, ReplyTo};
 use crate::task::{Input, Lead};
 
@@ -31,6 +36,8 @@ const WINDOW: usize = 16_384;
 /// One task checks about a millisecond of signatures. A batch is never divided.
 const CHUNK_SIGNATURES: usize = 16;
 const CHUNK_REQUESTS: usize = 256;
+/// Past its limits a stream's cancels are not rejected, but each takes this long.
+const CANCEL_PAUSE: Duration = Duration::from_millis(2);
 
 type Checking = AbortOnDropHandle<Input>;
 
@@ -38,8 +45,7 @@ type Checking = AbortOnDropHandle<Input>;
 #[derive(Clone)]
 pub struct Service {
     pub chain: ChainId,
-    pub group: Arc<Group>,
-    pub members: Arc<[veil_rpc::Route]>,
+    pub group: watch::Receiver<Group>,
     pub clients: Arc<Clients>,
     pub checker: Checker,
     pub leads: watch::Receiver<Option<Lead>>,
@@ -51,6 +57,7 @@ struct Session {
     trader: PublicKey,
     outbox: Outbox,
     window: Arc<Semaphore>,
+    ahead: mpsc::Sender<Input>,
 }
 
 #[tonic::async_trait]
@@ -65,13 +72,29 @@ impl Exchange for Service {
         client.charge(1, Instant::now())?;
         let (counted, service) = (client.open_stream()?, self.clone());
         let (messages, stream) = mpsc::channel(2);
+        let connection = (request.extensions().get().copied(), Unsent::of(&request)?);
         tokio::spawn(async move {
-            if let Err(status) = service.serve(client, request.into_inner(), &messages).await {
+            if let Err(status) =
+                service.serve(client, connection, request.into_inner(), &messages).await
+            {
                 let _ = messages.send(Err(status)).await;
             }
             drop(counted);
         });
         Ok(Response::new(ReceiverStream::new(stream)))
+    }
+
+    async fn change_rules(
+        &self,
+        request: tonic::Request<RulesRequest>,
+    ) -> Result<Response<RulesReply>, Status> {
+        require_role(&request, &[Role::Admin])?;
+        let change = borsh::from_slice(&request.get_ref().change);
+        let change = change.map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let (lead, (reply, changed)) = (self.leads.borrow().clone(), oneshot::channel());
+        let _ = lead.ok_or_else(not_leading)?.ahead.send(Input::ChangeRules(change, reply)).await;
+        let rules = borsh::to_vec(&changed.await.map_err(|_| not_leading())?)?.into();
+        Ok(Response::new(RulesReply { rules }))
     }
 }
 
@@ -81,61 +104,47 @@ impl Service {
     }
 
     async fn serve(
-        self,
+        mut self,
         client: Arc<Client>,
+        (binding, unsent): (Option<Binding>, Unsent),
         mut inbound: Streaming<TraderMessage>,
         messages: &Messages,
     ) -> Result<(), Status> {
-        let (Lead { inputs, .. }, challenge) = self.greet(messages).await?;
+        let (Lead { inputs, ahead, .. }, challenge) = self.greet(messages).await?;
         let first = timeout(SIGN_IN_PATIENCE, inbound.message()).await.unwrap_or(Ok(None))?;
         let first = first.unwrap_or_default();
         client.charge(first.former.len(), Instant::now())?;
-        let (trader, former) = self
-            .signers(&first, challenge)
+        let (trader, former) = signers(&first, (self.chain, challenge), binding)
             .ok_or_else(|| Status::unauthenticated("first sign the challenge, for this chain"))?;
-        let (outbox, writing) = Outbox::new(messages);
+        let (outbox, writing) = Outbox::new(messages, unsent);
         let stream = outbox.stream;
-        let _ = inputs.send(Input::SignedIn { trader, former, outbox: outbox.clone() }).await;
+        let _ = ahead.send(Input::SignedIn { trader, former, outbox: outbox.clone() }).await;
         let window = Arc::new(Semaphore::new(WINDOW));
-        let session = Session { checker: self.checker, client, trader, outbox, window };
+        let session = Session { checker: self.checker, client, trader, outbox, window, ahead };
         // A chunk may hold a single request, so any less would slow a stream before its window does.
         let (checking, checked) = mpsc::channel(WINDOW);
         let ended = tokio::select! {
             ended = session.read(first.requests, inbound, checking) => ended,
             ended = writing => ended,
+            () = announce_moves(self.group, messages) => Ok(()),
             () = forward(checked, &inputs) => Err(not_leading()),
             () = inputs.closed() => Err(not_leading()),
         };
-        let _ = inputs.send(Input::SignedOut { trader, stream }).await;
+        let _ = session.ahead.send(Input::SignedOut { trader, stream }).await;
         ended
     }
 
     /// Names the group. Only the leader adds a challenge, and goes on.
-    async fn greet(&self, messages: &Messages) -> Result<(Lead, [u8; 32]), Status> {
+    async fn greet(&mut self, messages: &Messages) -> Result<(Lead, [u8; 32]), Status> {
         let lead = self.leads.borrow().clone().filter(|lead| !lead.inputs.is_closed());
-        let (mut greeting, mut group) = (ExchangeMessage::default(), Group::clone(&self.group));
-        group.members = self.members.iter().map(|route| route.url().address().into()).collect();
+        let (mut greeting, mut group) =
+            (ExchangeMessage::default(), self.group.borrow_and_update().clone());
         let challenge: [u8; 32] = rand::random();
         if let Some(lead) = &lead {
             (greeting.challenge, group.term) = (challenge.to_vec().into(), lead.term);
         }
         let _ = messages.send(Ok(ExchangeMessage { group: Some(group), ..greeting })).await;
         Ok((lead.ok_or_else(not_leading)?, challenge))
-    }
-
-    /// The trader's key and its former ones, if all have signed the challenge.
-    fn signers(
-        &self,
-        first: &TraderMessage,
-        challenge: [u8; 32],
-    ) -> Option<(PublicKey, Vec<PublicKey>)> {
-        let signer = |sign_in: &SignIn| {
-            let key: PublicKey = borsh::from_slice(&sign_in.trader).ok()?;
-            let signature = borsh::from_slice(&sign_in.signature).ok()?;
-            key.has_signed(SIGN_IN_DOMAIN, &(self.chain, challenge), &signature).then_some(key)
-        };
-        let former = Some(&first.former).filter(|former| former.len() <= FORMER_KEYS_MAX)?;
-        Some((signer(first.sign_in.as_ref()?)?, former.iter().map(signer).collect::<Option<_>>()?))
     }
 }
 
@@ -147,6 +156,9 @@ impl Session {
         checking: mpsc::Sender<Checking>,
     ) -> Result<(), Status> {
         while requests.len() <= MESSAGE_ITEMS_MAX {
+            for request in requests.extract_if(.., |request| request.ahead) {
+                self.send_ahead(request).await;
+            }
             let mut admitted = requests.into_iter().filter_map(|it| self.admit(it));
             while let Some(chunk) = next_chunk(&mut admitted) {
                 let task = tokio::spawn(self.checker.clone().check(chunk));
@@ -159,31 +171,62 @@ impl Session {
         Err(Status::invalid_argument(advice))
     }
 
-    /// Decodes a request and charges for it, or else answers it at once.
-    fn admit(&self, Tagged { tag, body }: Tagged) -> Option<(ReplyTo, Request)> {
-        let reply_to = |room| ReplyTo::new(self.trader, self.outbox.clone(), tag, room);
-        let request = Request::decode(&body);
-        // About a kilobyte, of the request or of its answer, for each unit.
-        let cost = match &request {
-            Ok(Request::Orders { .. } | Request::Fills { .. } | Request::Markets { .. }) => {
-                PAGE_ITEMS / 4
+    /// Takes a request past the checks, the window and the queue that others wait for.
+    async fn send_ahead(&self, tagged: Tagged) {
+        let to = ReplyTo::new(self.trader, self.outbox.clone(), &tagged, None);
+        let request = match decode(&tagged) {
+            Ok((request, cost)) => {
+                if self.client.charge(cost, Instant::now()).is_err() {
+                    sleep(CANCEL_PAUSE).await;
+                }
+                request
             }
-            Ok(Request::Batch(changes)) => changes.len().max(1) + body.len() / 1024,
-            _ => 1 + body.len() / 1024,
+            Err(rejection) => return to.answer(Err(rejection)),
         };
+        let requests = next_chunk(&mut [(to, request)].into_iter()).into_iter().flatten();
+        let tasks = requests.map(|(to, request)| {
+            let task = task_for(&to, request, Ok(()), Fee::ZERO);
+            (to, task)
+        });
+        let _ = self.ahead.send(Input::Requests(tasks.collect())).await;
+    }
+
+    /// Decodes a request and charges for it, or else answers it at once.
+    fn admit(&self, tagged: Tagged) -> Option<(ReplyTo, Request)> {
+        let reply_to = |room| ReplyTo::new(self.trader, self.outbox.clone(), &tagged, room);
+        let request = decode(&tagged);
+        let cost = request.as_ref().map_or(1 + tagged.body.len() / 1024, |(_, cost)| *cost);
         let affordable = self.client.charge(cost, Instant::now()).is_ok();
         let rejection = match (request, self.window.clone().try_acquire_many_owned(cost as u32)) {
-            (Err(error), _) => Rejection::Malformed(error.to_string()),
-            (Ok(Request::Batch(changes)), _) if !(1..=BATCH_ITEMS_MAX).contains(&changes.len()) => {
-                Rejection::Malformed(format!("a batch holds 1 to {BATCH_ITEMS_MAX} changes"))
-            }
+            (Err(rejection), _) => rejection,
             _ if !affordable => Rejection::RateLimited,
             (_, Err(_)) => Rejection::Overloaded,
-            (Ok(request), Ok(room)) => return Some((reply_to(Some(room)), request)),
+            (Ok((request, _)), Ok(room)) => return Some((reply_to(Some(room)), request)),
         };
         reply_to(None).answer(Err(rejection));
         None
     }
+}
+
+/// Also gives its cost: a unit for about each kilobyte, of the request or of its answer.
+fn decode(Tagged { body, ahead, .. }: &Tagged) -> Result<(Request, usize), Rejection> {
+    let request = Request::decode(body).map_err(|error| Rejection::Malformed(error.to_string()))?;
+    let cost = match &request {
+        _ if *ahead && !request.may_go_ahead() => {
+            return Err(Rejection::Malformed("this request cannot go ahead".into()));
+        }
+        Request::Batch(changes) if !(1..=BATCH_ITEMS_MAX).contains(&changes.len()) => {
+            return Err(Rejection::Malformed(format!(
+                "a batch holds 1 to {BATCH_ITEMS_MAX} changes"
+            )));
+        }
+        Request::Batch(changes) => changes.len(),
+        Request::CancelOnDisconnect(LeaseStep::Cover(_, orders)) => 1 + orders.len() / 8,
+        Request::Orders { .. } | Request::Fills { .. } | Request::Markets { .. } => PAGE_ITEMS / 4,
+        Request::Traded { .. } => PAGE_ITEMS * 4,
+        _ => 1,
+    };
+    Ok((request, cost + body.len() / 1024))
 }
 
 /// The next requests to check together, with each batch taken apart.

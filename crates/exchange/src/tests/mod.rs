@@ -2,12 +2,14 @@
 
 mod crashes;
 mod honesty;
+mod leases;
 mod legacy;
 mod lifetimes;
 mod matching;
 mod refusals;
 mod replacing;
 mod repricing;
+mod rules;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 

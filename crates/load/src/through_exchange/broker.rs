@@ -10,7 +10,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use veil_api::exchange::{
-    Event, Events, ExchangeClient, ExchangeError, Fill, OrderId, Rejection, TRADER_WEIGHT_MAX,
+    CancelOnDisconnect, Event, Events, ExchangeClient, ExchangeError, Fill, OrderId, Rejection,
+    TRADER_WEIGHT_MAX,
 };
 use veil_protocol::{Charter, Seed};
 use veil_rpc::NodeUrl;
@@ -45,6 +46,7 @@ struct Account {
 
 struct Link {
     client: Arc<ExchangeClient>,
+    lease: CancelOnDisconnect,
     events: Events,
     unclaimed: BTreeMap<(OrderId, u32), Fill>,
 }
@@ -80,8 +82,13 @@ impl Account {
     async fn sign_in(self) -> Result<Link, ExchangeError> {
         let (client, events) =
             ExchangeClient::connect(&self.members, &self.charter, &self.seed, &[]).await?;
-        client.cancel_on_disconnect(true).await?;
-        Ok(Link { client: client.into(), events, unclaimed: BTreeMap::new() })
+        let lease = CancelOnDisconnect::open(&client).await?;
+        Ok(Link {
+            client: lease.client().clone().into(),
+            lease,
+            events,
+            unclaimed: BTreeMap::new(),
+        })
     }
 }
 
@@ -113,8 +120,10 @@ impl Broker {
                 Err(ExchangeError::Rejected(Rejection::Overloaded | Rejection::RateLimited)) => {
                     sleep(RETRY_PAUSE).await;
                 }
+                Err(ExchangeError::Rejected(Rejection::Lapsed) | ExchangeError::Unreachable(_)) => {
+                    self.reconnect().await
+                }
                 Err(ExchangeError::Rejected(rejection)) => return Err(rejection),
-                Err(ExchangeError::Unreachable(_)) => self.reconnect().await,
             }
         }
     }
@@ -130,7 +139,7 @@ impl Broker {
 
     async fn reconnect(&self) {
         let _turn = self.reconnecting.lock().await;
-        while self.client().is_closed() {
+        while self.client().is_closed() || self.link.lock().lease.has_lapsed() {
             match self.network.spawn(self.account.clone().sign_in()).await {
                 Ok(Ok(link)) => *self.link.lock() = link,
                 _ => sleep(RETRY_PAUSE).await,

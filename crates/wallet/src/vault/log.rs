@@ -1,7 +1,7 @@
 //! An encrypted file that only grows, for records that come too fast to replace a file for each.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -47,8 +47,22 @@ impl Vault {
         &self,
         path: &Path,
     ) -> Result<(File, u64, Vec<T>), VaultError> {
-        let (mut file, mut bytes, mut records) = (open(path)?, Vec::new(), Vec::new());
-        file.read_to_end(&mut bytes).map_err(durable::at(path))?;
+        let (file, (length, records)) = (open(path)?, self.whole_records(path)?);
+        file.set_len(length).map_err(durable::at(path))?;
+        Ok((file, length, records))
+    }
+
+    /// The records of a file that a log has [put away](Log::put_away).
+    pub(crate) fn read_put_away<T: BorshDeserialize>(
+        &self,
+        name: &str,
+    ) -> Result<Vec<T>, VaultError> {
+        Ok(self.whole_records(&self.dir.join(name))?.1)
+    }
+
+    /// Also returns where they end.
+    fn whole_records<T: BorshDeserialize>(&self, path: &Path) -> Result<(u64, Vec<T>), VaultError> {
+        let (bytes, mut records) = (std::fs::read(path).map_err(durable::at(path))?, Vec::new());
         let mut rest = &bytes[..];
         while let Some((length, after)) = rest.split_first_chunk()
             && let Some((sealed, after)) =
@@ -68,9 +82,7 @@ impl Vault {
             });
             rest = after;
         }
-        let length = (bytes.len() - rest.len()) as u64;
-        file.set_len(length).map_err(durable::at(path))?;
-        Ok((file, length, records))
+        Ok(((bytes.len() - rest.len()) as u64, records))
     }
 }
 
@@ -97,10 +109,19 @@ impl Log {
 
     /// Drops the older file, and starts a new one.
     pub fn turn_over(&mut self) -> io::Result<()> {
+        self.start_anew(&self.paths[0].clone())
+    }
+
+    /// Keeps the file that grows under `name`, and starts a new one.
+    pub fn put_away(&mut self, name: &str) -> io::Result<()> {
+        self.start_anew(&self.paths[1].with_file_name(name))
+    }
+
+    fn start_anew(&mut self, kept: &Path) -> io::Result<()> {
         self.file.sync_data()?;
         let draft = self.paths[1].with_extension("new");
         let file = open(&draft)?;
-        durable::rename(&self.paths[1], &self.paths[0])?;
+        durable::rename(&self.paths[1], kept)?;
         durable::rename(&draft, &self.paths[1])?;
         (self.file, self.length) = (file.into(), 0);
         Ok(())

@@ -132,6 +132,12 @@ impl Vault {
 
     /// Unlocks the wallet in `dir`, waiting a while if another process is using it.
     pub fn open(dir: &Path, passphrase: &str) -> Result<Self, VaultError> {
+        let vault = Self::open_unlocked(dir, passphrase)?;
+        Ok(Self { lock: Some(lock(dir, Self::PATIENCE)?), ..vault })
+    }
+
+    /// [`Self::open`] at once, for a cancel. It has yet to [take the directory](Self::take_back).
+    pub fn open_unlocked(dir: &Path, passphrase: &str) -> Result<Self, VaultError> {
         let path = dir.join(KEY_FILE);
         let bytes = read(&path)?.ok_or_else(|| VaultError::Missing(dir.to_owned()))?;
         let damaged = || VaultError::Damaged(path.clone());
@@ -144,13 +150,12 @@ impl Vault {
             let key = stretch(spelling, &file.salt, file.cost).ok_or_else(damaged)?;
             if let Ok(phrase) = key.open(KEY_FILE.as_bytes(), &file.sealed_phrase) {
                 let phrase = String::from_utf8(phrase).map_err(|_| damaged())?.into();
-                let lock = Some(lock(dir, Self::PATIENCE)?);
                 return Ok(Self {
                     dir: dir.to_owned(),
                     key,
                     salt: file.salt,
                     phrase,
-                    lock,
+                    lock: None,
                     observer: None,
                 });
             }
@@ -200,7 +205,7 @@ impl Vault {
     }
 
     /// Waits for the directory again. Its files may have changed meanwhile.
-    pub(crate) async fn take_back(&mut self) -> Result<(), VaultError> {
+    pub async fn take_back(&mut self) -> Result<(), VaultError> {
         let dir = self.dir.clone();
         self.lock = Some(off_thread(move || lock(&dir, Self::PATIENCE)).await?);
         Ok(())
@@ -211,6 +216,15 @@ impl Vault {
         if self.is_released() {
             return Err(VaultError::Busy(self.dir.clone()));
         }
+        self.save_unlocked(name, value)
+    }
+
+    /// [`Self::save`], for a file that no other process may be writing.
+    pub(crate) fn save_unlocked(
+        &self,
+        name: &str,
+        value: &impl BorshSerialize,
+    ) -> Result<(), VaultError> {
         let observe = || self.observer.as_ref().map_or(Ok(()), |observer| observer());
         observe()?;
         self.key.write_file(&self.dir.join(name), name.as_bytes(), &encode(VERSION, value))?;

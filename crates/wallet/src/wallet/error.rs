@@ -124,8 +124,14 @@ pub enum Error {
 
     #[error("{0}")]
     BadQuotes(&'static str),
-    #[error("every quote was cancelled while this one was on its way")]
+    #[error("it was cancelled while it was on its way")]
     CancelledMeanwhile,
+    #[error(
+        "its session had cancel on disconnect, and has ended; open a new feed or a new connection"
+    )]
+    Disconnected,
+    #[error("the exchange has not confirmed cancel on disconnect yet; try again in 1 s")]
+    NoLease,
     #[error("its call was interrupted before it was placed; set it anew")]
     Interrupted,
     #[error("too many commands are waiting for the wallet; try again in 1 s")]
@@ -188,6 +194,9 @@ impl Error {
                 | Self::OrderNotOpen
                 | Self::NotPlaced(_)
                 | Self::NoPrice
+                | Self::CancelledMeanwhile
+                | Self::Disconnected
+                | Self::NoLease
                 | Self::AccountShort { .. }
                 | Self::NothingToDeposit
                 | Self::TooManyAssets(_)
@@ -208,9 +217,13 @@ impl Error {
                 Some(*retry_after_ms)
             }
             Self::Exchange(ExchangeError::Rejected(
-                Rejection::Overloaded | Rejection::RateLimited | Rejection::OperatorDown,
+                Rejection::Overloaded
+                | Rejection::RateLimited
+                | Rejection::OperatorDown
+                | Rejection::FeeRaised
+                | Rejection::Lapsed,
             )) => Some(EXCHANGE_RETRY_MS),
-            Self::TooManyCommands => Some(EXCHANGE_RETRY_MS),
+            Self::TooManyCommands | Self::NoLease => Some(EXCHANGE_RETRY_MS),
             Self::Withdrawing => Some(EXCHANGE_RETRY_MS),
             Self::Unproven(cause) => cause.retry_after_ms(),
             Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,

@@ -31,8 +31,6 @@ mod sync;
 mod transactions;
 mod withdraw;
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use veil_protocol::{AccountId, Seed};
@@ -56,9 +54,14 @@ use self::intent::{Intent, Running};
 use self::leaving::Leaving;
 use self::offers::OpenOffer;
 use self::orders::Tracked;
-pub use self::orders::{Order, OrderFill, OrderName, OrderState, Orders};
-use self::quoter::Board;
-pub use self::quoter::{Lifeline, News, Quote, Quoted, Quoter, Requote, Requoted, StandingQuote};
+pub use self::orders::{
+    Cancel, CancelledAhead, Canceller, Order, OrderFill, OrderName, OrderState, Orders,
+};
+use self::quoter::Behind;
+pub use self::quoter::{
+    CancelOnDisconnect, News, Quote, Quoted, Quoter, Reach, RecordedFill, Requote, Requoted,
+    StandingQuote,
+};
 use self::receipts::Receipted;
 use self::scanning::Unconfirmed;
 use self::signed::Signatures;
@@ -78,8 +81,10 @@ pub struct Wallet {
     settled: Scanner,
     state: State,
     running: Option<Running>,
-    /// The quotes of the quoter that it runs behind, if it does.
-    quoter: Option<Arc<Mutex<Board>>>,
+    /// The quoter that it runs behind, if it does.
+    quoter: Option<Behind>,
+    /// The orders that the first step of the next cancel has ended.
+    cancelled_ahead: Vec<veil_api::exchange::OrderId>,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
     /// What the running command has warned of.
@@ -128,6 +133,7 @@ impl Wallet {
             state,
             running: None,
             quoter: None,
+            cancelled_ahead: Vec::new(),
             awaited: "",
             warnings: Mutex::default(),
         })

@@ -164,7 +164,7 @@ impl Wallet {
             view.operator = Err(error);
         }
         self.apply_receipts(&mut view);
-        self.take_desk_fills(&mut view).await;
+        self.take_quoters_fills(&mut view).await;
         if view.operator.is_ok() {
             // An operator that lies must not be able to stop a balance or an exit.
             match self.sync_with_operator(&mut view).await {

@@ -12,6 +12,7 @@ use axum::response::Response;
 use subtle::ConstantTimeEq;
 
 use super::answers::Problem;
+use super::connections::Caller;
 
 const TOKEN_VARIABLE: &str = "VEIL_TOKEN";
 const TOKEN_BYTES_MIN: usize = 32;
@@ -57,6 +58,7 @@ pub async fn require_token(
             "send the token that `veil wallet serve` printed, as `Authorization: Bearer TOKEN`";
         return Err(Problem::new(StatusCode::UNAUTHORIZED, message));
     }
+    request.extensions().get().into_iter().for_each(Caller::note_token);
     Ok(next.run(request).await)
 }
 

@@ -50,6 +50,13 @@ pub async fn no_such_path() -> Problem {
     Problem::new(StatusCode::NOT_FOUND, "there is no such call; GET /openapi.json lists them")
 }
 
+pub async fn no_such_method() -> Problem {
+    Problem::new(
+        StatusCode::METHOD_NOT_ALLOWED,
+        "this path has other methods; GET /openapi.json lists them",
+    )
+}
+
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         let status = match (failure.verdict, failure.cause.downcast_ref()) {

@@ -6,28 +6,21 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
-use veil_api::exchange::Side;
 use veil_protocol::Address;
 use veil_wallet::{
-    Command, Offer, OfferRequest, OrderName, OrderRequest, Quoter, Request, RequestId,
+    Cancel, Command, Offer, OfferRequest, OrderName, OrderRequest, Quoter, Request, RequestId,
     RevokeRequest, Rollup, Swap, Verdict, Wallet,
 };
 
 use super::answers::{Answer, Body, Problem, Problems};
+use super::connections::Placer;
 use crate::wallet::effects::{Accepted, Cancelled, EffectRow, Funded, Offered, Revoked, Withdrew};
-use crate::wallet::order_rows::OrderDetails;
+use crate::wallet::order_rows::{OrderDetails, SideName};
 use crate::wallet::outcome::{Done, Failure, judge};
 use crate::wallet::session::lifetime_ms;
 use crate::wallet::{funding, orders, swaps};
 
 type Ended = Answer<Done<EffectRow>>;
-
-#[derive(Clone, Copy, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum SideName {
-    Buy,
-    Sell,
-}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -135,6 +128,8 @@ pub struct CancelCall {
     /// Every order and quote.
     #[serde(default)]
     all: bool,
+    /// With `all`, only those in this market.
+    market: Option<String>,
     /// Also spend the orders' notes, for a fee.
     #[serde(default)]
     hard: bool,
@@ -212,13 +207,12 @@ pub async fn revoke(State(quoter): State<Quoter>, Body(call): Body<RevokeCall>) 
         (None, true) => RevokeRequest::Everything,
         (None, false) => RevokeRequest::Offers,
     });
-    let quotes = call.all.then(|| quoter.clone());
-    let request = async move |wallet: &mut Wallet, id: &RequestId| {
+    // A repeat must leave the quotes that have come since.
+    if call.all && !quoter.may_have_run(&call.request_id.parse().context("request_id")?) {
         // Their notes are spent whether or not the exchange answers.
-        let _ = cancel_quotes_once(quotes, wallet, id).await;
-        Ok(request)
-    };
-    run(&quoter, &call.request_id, false, request).await
+        let _ = quoter.cancel_quotes(None).await;
+    }
+    run(&quoter, &call.request_id, false, async |_, _| Ok(request)).await
 }
 
 /// Place an order, which may take. The answer comes once it has filled or rests.
@@ -226,7 +220,7 @@ pub async fn revoke(State(quoter): State<Quoter>, Body(call): Body<RevokeCall>) 
     post, path = "/orders", request_body = OrderCall,
     responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
 )]
-pub async fn place(State(quoter): State<Quoter>, Body(call): Body<OrderCall>) -> Ended {
+pub async fn place(Placer(quoter): Placer, Body(call): Body<OrderCall>) -> Ended {
     let OrderCall {
         request_id,
         market,
@@ -247,6 +241,7 @@ pub async fn place(State(quoter): State<Quoter>, Body(call): Body<OrderCall>) ->
         .context("expires")?;
     let terms = orders::Terms { amount, market, price, slippage, ioc, post_only, expires, fills };
     let request = terms.request(&quoter.rollup(), side.into())?;
+    quoter.outwait_the_dead().await;
     run(&quoter, &request_id, false, async |_, _| Ok(request)).await
 }
 
@@ -255,17 +250,18 @@ pub async fn place(State(quoter): State<Quoter>, Body(call): Body<OrderCall>) ->
     post, path = "/replace", request_body = ReplaceCall,
     responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
 )]
-pub async fn replace(State(quoter): State<Quoter>, Body(call): Body<ReplaceCall>) -> Ended {
+pub async fn replace(Placer(quoter): Placer, Body(call): Body<ReplaceCall>) -> Ended {
     let ReplaceCall { request_id, id, price, amount } = call;
     let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
         let order = wallet.identify(&name, Some(id)).await?;
         Ok(orders::replacement(wallet.rollup(), order, amount.as_deref(), price.as_deref())?)
     };
+    quoter.outwait_the_dead().await;
     run(&quoter, &request_id, false, request).await
 }
 
-/// Take one order off the book, or every order and quote.
+/// Take one order off the book, or every order and quote. It waits for no other call.
 #[utoipa::path(
     post, path = "/cancel", request_body = CancelCall,
     responses((status = 200, description = "Done", body = Done<Cancelled>), Problems)
@@ -274,32 +270,22 @@ pub async fn cancel(State(quoter): State<Quoter>, Body(call): Body<CancelCall>) 
     if call.id.is_some() == call.all {
         return Err(anyhow::anyhow!("give either `id` or `all`").into());
     }
-    let name: Option<OrderName> =
-        call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?;
-    let (quotes, hard) = (call.all.then(|| quoter.clone()), call.hard);
+    if call.market.is_some() && (call.hard || !call.all) {
+        return Err(anyhow::anyhow!("`market` goes with `all`, and not with `hard`").into());
+    }
+    let (rollup, id) = (quoter.rollup(), call.request_id.parse().context("request_id")?);
+    let order = call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?;
+    let market = call.market.map(|market| rollup.market(&market)).transpose().context("market")?;
+    let cancel = Cancel { order, market, hard: call.hard };
+    let mut ahead = quoter.cancel_ahead(&cancel, &id).await?;
+    if let Some(outcome) = ahead.outcome.take() {
+        let command = cancel.request(ahead.order).into();
+        return Ok(Json(judge(&rollup, &command, outcome, |_, _| Ok(()))?.0.value));
+    }
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
-        cancel_quotes_once(quotes, wallet, id).await?;
-        let order = match name {
-            Some(name) => Some(wallet.identify(&name, Some(id)).await?.0),
-            None => None,
-        };
-        Ok(Request::Cancel { order, hard })
+        Ok(wallet.finish_cancel(&cancel, &ahead, Some(id)).await?)
     };
     run(&quoter, &call.request_id, false, request).await
-}
-
-/// A repeat must leave the quotes that have come since.
-async fn cancel_quotes_once(
-    quoter: Option<Quoter>,
-    wallet: &Wallet,
-    id: &RequestId,
-) -> Result<(), Failure> {
-    if let Some(quoter) = quoter
-        && !wallet.has_outcome(id)?
-    {
-        quoter.cancel_quotes().await?;
-    }
-    Ok(())
 }
 
 async fn run(
@@ -337,14 +323,5 @@ impl FundsCall {
             bail!("give at least one amount in `funds`");
         }
         Ok(self.funds.iter().flat_map(|it| [it.amount.clone(), it.asset.clone()]).collect())
-    }
-}
-
-impl From<SideName> for Side {
-    fn from(side: SideName) -> Self {
-        match side {
-            SideName::Buy => Self::Buy,
-            SideName::Sell => Self::Sell,
-        }
     }
 }

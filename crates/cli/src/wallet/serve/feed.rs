@@ -11,21 +11,27 @@ use axum::extract::ws::{self, CloseFrame, WebSocket, WebSocketUpgrade, close_cod
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::timeout;
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use utoipa::{IntoParams, ToSchema};
-use veil_api::exchange::Market;
+use veil_api::exchange::{LEASE, Market};
 use veil_protocol::Height;
-use veil_wallet::{Lifeline, News, Notice, Quoter, Rollup};
+use veil_wallet::{CancelOnDisconnect, News, Notice, Quoter, Reach, Rollup};
 
 use super::answers::{Problem, Problems, Query};
+use super::fills::{NumberedFill, check_after};
 use super::quotes::QuoteRow;
 use crate::wallet::markets::PricesRow;
-use crate::wallet::order_rows::{FillRow, OrderRow, side_name};
+use crate::wallet::order_rows::OrderRow;
 
 const NOTICES_QUEUED: usize = 256;
-/// A client has nothing to send but pings.
+/// A client has nothing to send but pings and pongs.
 const MESSAGE_BYTES_MAX: usize = 1024;
-/// A client that reads nothing for this long counts as gone.
+/// Of pongs that a client does not read. Each message of the feed is flushed by itself.
+const UNWRITTEN_BYTES_MAX: usize = 1 << 20;
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// Few enough that pings and pongs get their turn.
+const REPLAYED_AT_ONCE: usize = 256;
+/// A client whose connection takes nothing for this long counts as gone.
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize, IntoParams)]
@@ -38,7 +44,10 @@ pub struct Subscription {
     /// Leave out the messages that only say where a quote now stands.
     #[serde(default)]
     quiet: bool,
-    /// Cancel every order and quote once the last such feed has closed, or if the daemon dies.
+    /// First send every fill whose `sequence` is greater than this.
+    after: Option<u64>,
+    /// Cancel this daemon's orders and quotes once the last such feed has closed, or within 4 seconds
+    /// if the client answers no pings, the daemon hangs or the exchange is lost.
     #[serde(default)]
     cancel_on_disconnect: bool,
 }
@@ -48,17 +57,7 @@ pub struct Subscription {
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Message {
     /// A trade, with the operator's receipt.
-    Fill {
-        order: String,
-        /// The quote's name, if the order is one.
-        name: Option<String>,
-        market: String,
-        side: &'static str,
-        /// The batch that the receipt promises.
-        batch: Option<u64>,
-        #[serde(flatten)]
-        fill: FillRow,
-    },
+    Fill(NumberedFill),
     /// A quote has been placed, has moved or has ended.
     Quote(QuoteRow),
     /// Another order has been placed, has traded or has ended.
@@ -67,6 +66,9 @@ pub enum Message {
     Prices(PricesRow),
     /// Every fill whose batch is below `batches` is final, unless a notice has said otherwise.
     Final { height: Height, batches: u64 },
+    /// Which nodes answer, at the start and at each change. Without the exchange, the last prices and
+    /// quotes may be stale. Without the ledger, nothing becomes final.
+    Status { exchange: bool, ledger: bool },
     /// Something that a person should read, such as that a receipt was broken.
     Notice { message: String },
 }
@@ -81,7 +83,11 @@ struct Feed {
     notices: broadcast::Receiver<String>,
     markets: BTreeSet<Market>,
     quiet: bool,
-    _lifeline: Option<Lifeline>,
+    /// The `sequence` of the last fill that the client has.
+    last_fill: u64,
+    /// Those up to this one come from the record, and later ones from the news.
+    last_past_fill: u64,
+    session: Option<CancelOnDisconnect>,
 }
 
 /// A WebSocket of `Message`s. It is closed if the client falls too far behind to be told everything.
@@ -99,68 +105,109 @@ pub async fn open(
     let (rollup, news, notices) = (quoter.rollup(), quoter.news(), notices.0.subscribe());
     let markets = wanted.markets.split(',').filter(|it| !it.trim().is_empty());
     let markets: Result<BTreeSet<_>, _> = markets.map(|it| rollup.market(it)).collect();
-    let (markets, mut first) = (markets.context("markets")?, Vec::new());
+    let (markets, last_past_fill) = (markets.context("markets")?, quoter.last_fill());
+    let last_fill = wanted.after.unwrap_or(last_past_fill);
+    check_after(&quoter, last_fill)?;
+    let mut first = status(quoter.reach());
     for &market in &markets {
         first.push(Message::Prices(PricesRow::new(&rollup, market, quoter.watch(market).await?)));
     }
-    let lifeline = if wanted.cancel_on_disconnect { Some(quoter.lifeline().await?) } else { None };
-    let feed = Feed { quoter, news, notices, markets, quiet: wanted.quiet, _lifeline: lifeline };
+    let session =
+        if wanted.cancel_on_disconnect { Some(quoter.cancel_on_disconnect().await?) } else { None };
+    let feed = Feed {
+        quoter,
+        news,
+        notices,
+        markets,
+        quiet: wanted.quiet,
+        last_fill,
+        last_past_fill,
+        session,
+    };
     let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
-    Ok(upgrade.on_upgrade(async move |mut socket| _ = feed.run(&mut socket, first).await))
+    Ok(upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX).on_upgrade(async move |mut socket| {
+        if let Ok(reason) = feed.run(&mut socket, first).await {
+            let frame = CloseFrame { code: close_code::AGAIN, reason: reason.into() };
+            let _ = send(&mut socket, ws::Message::Close(Some(frame))).await;
+        }
+    }))
 }
 
 impl Feed {
-    /// Ends with the connection.
-    async fn run(mut self, socket: &mut WebSocket, first: Vec<Message>) -> anyhow::Result<()> {
-        for message in first {
-            send(socket, &message).await?;
-        }
+    /// Ends with the connection, or with the reason to close it.
+    async fn run(
+        mut self,
+        socket: &mut WebSocket,
+        mut unsent: Vec<Message>,
+    ) -> anyhow::Result<&'static str> {
+        let (mut pings, mut heard) = (interval(PING_EVERY), Instant::now());
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            for message in unsent {
+                send(socket, ws::Message::text(serde_json::to_string(&message)?)).await?;
+            }
+            let (rollup, is_live) = (self.quoter.rollup(), self.last_fill >= self.last_past_fill);
             let next = tokio::select! {
-                news = self.news.recv() => news.map(|news| self.message(&self.quoter.rollup(), news)),
-                notice = self.notices.recv() => notice.map(|message| Some(Message::Notice { message })),
-                heard = socket.recv() => {
-                    heard.context("it is closed")??;
-                    continue;
+                biased;
+                _ = pings.tick(), if self.session.is_some() => {
+                    if heard.elapsed() >= LEASE {
+                        return Ok("no pong came in time, so the session has ended");
+                    }
+                    send(socket, ws::Message::Ping(Default::default())).await?;
+                    Ok(Vec::new())
+                }
+                message = socket.recv() => {
+                    message.context("it is closed")??;
+                    heard = Instant::now();
+                    self.session.iter().for_each(CancelOnDisconnect::renew);
+                    Ok(Vec::new())
+                }
+                notice = self.notices.recv() => notice.map(|message| vec![Message::Notice { message }]),
+                news = self.news.recv(), if is_live => news.map(|news| self.messages(&rollup, news)),
+                () = async {}, if !is_live => {
+                    let most = REPLAYED_AT_ONCE.min((self.last_past_fill - self.last_fill) as usize);
+                    let past = self.quoter.fills(self.last_fill, most).await?.into_iter();
+                    Ok(past.flat_map(|fill| self.messages(&rollup, News::Fill(fill.into()))).collect())
                 }
             };
-            match next {
-                Ok(Some(message)) => send(socket, &message).await?,
-                Ok(None) => {}
+            unsent = match next {
+                Ok(messages) => messages,
                 Err(RecvError::Lagged(_) | RecvError::Closed) => {
-                    let reason =
-                        "too far behind; connect again, and read /quotes and /history".into();
-                    let close =
-                        ws::Message::Close(Some(CloseFrame { code: close_code::AGAIN, reason }));
-                    return Ok(timeout(WRITE_PATIENCE, socket.send(close)).await??);
+                    return Ok("too far behind; connect again with `after`, and read /quotes");
                 }
-            }
+            };
         }
     }
 
-    fn message(&self, rollup: &Rollup, news: News) -> Option<Message> {
-        Some(match news {
-            News::Fill { order, quote, market, side, fill } => Message::Fill {
-                order: order.to_string(),
-                name: quote,
-                market: rollup.show_market(market),
-                side: side_name(side),
-                batch: fill.receipt.as_ref().map(|receipt| receipt.promise.batch),
-                fill: FillRow::new(rollup, market, &fill),
-            },
-            News::Quote(standing) if self.quiet && standing.ending.is_none() => return None,
+    fn messages(&mut self, rollup: &Rollup, news: News) -> Vec<Message> {
+        vec![match news {
+            News::Fill(fill) if fill.sequence <= self.last_fill => return Vec::new(),
+            News::Fill(fill) => {
+                self.last_fill = fill.sequence;
+                Message::Fill(NumberedFill::new(rollup, *fill))
+            }
+            News::Quote(standing) if self.quiet && standing.ending.is_none() => return Vec::new(),
             News::Quote(standing) => Message::Quote(QuoteRow::new(rollup, &standing)),
             News::Order(order) => Message::Order(OrderRow::new(rollup, &order)),
-            News::Prices(market, _) if !self.markets.contains(&market) => return None,
+            News::Prices(market, _) if !self.markets.contains(&market) => return Vec::new(),
             News::Prices(market, prices) => Message::Prices(PricesRow::new(rollup, market, prices)),
             News::Final { height, batches } => Message::Final { height, batches },
-        })
+            News::Reach(reach) => return status(reach),
+        }]
     }
 }
 
-async fn send(socket: &mut WebSocket, message: &Message) -> anyhow::Result<()> {
-    let text = ws::Message::text(serde_json::to_string(message)?);
-    Ok(timeout(WRITE_PATIENCE, socket.send(text)).await??)
+/// A message for a program, and one for a person if anything is out of reach.
+fn status(Reach { exchange, ledger }: Reach) -> Vec<Message> {
+    let lost =
+        [(exchange, "exchange"), (ledger, "ledger")].into_iter().filter(|(answers, _)| !answers);
+    let notices =
+        lost.map(|(_, node)| Message::Notice { message: format!("the {node} is out of reach") });
+    [Message::Status { exchange, ledger }].into_iter().chain(notices).collect()
+}
+
+async fn send(socket: &mut WebSocket, message: ws::Message) -> anyhow::Result<()> {
+    Ok(timeout(WRITE_PATIENCE, socket.send(message)).await??)
 }
 
 impl Default for Notices {

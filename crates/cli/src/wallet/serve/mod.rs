@@ -3,7 +3,10 @@
 mod access;
 mod answers;
 mod commands;
+mod connections;
+mod document;
 mod feed;
+mod fills;
 mod quotes;
 mod reading;
 
@@ -12,7 +15,6 @@ use std::net::SocketAddr;
 use anyhow::{Context, ensure};
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Router, middleware};
 use serde_json::json;
 use utoipa::OpenApi;
@@ -34,7 +36,7 @@ pub struct Command {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7878", value_parser = access::loopback)]
     listen: SocketAddr,
     /// Allow only reading, and trading on the exchange. The token then cannot withdraw or give funds away
-    /// in an offer.
+    /// in an offer. It is off so that the API can fund the wallet; turn it on for a bot.
     #[arg(long)]
     trade_only: bool,
 }
@@ -67,11 +69,7 @@ impl Command {
         let text = format!("Serving {url}\nToken: {}", token.as_str());
         session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
         let routes = self.routes(quoter.clone(), notices, token)?;
-        let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-        stopped
-            .run_until_cancelled(axum::serve(listener, routes).into_future())
-            .await
-            .transpose()?;
+        stopped.run_until_cancelled(connections::serve(listener, routes)).await;
         let cancelled = quoter.close().await;
         ensure!(
             cancelled.is_ok(),
@@ -107,16 +105,17 @@ impl Command {
             .routes(routes!(commands::revoke))
             .routes(routes!(quotes::list, quotes::set, quotes::cancel_all))
             .routes(routes!(quotes::cancel_after))
+            .routes(routes!(fills::list))
             .routes(routes!(feed::open))
             .merge(beyond_trading)
             .split_for_parts();
         let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         api.components.get_or_insert_default().add_security_scheme("token", scheme);
         api.info.version = env!("CARGO_PKG_VERSION").into();
-        let document = axum::Json(serde_json::to_value(api)?);
+        let document = axum::Json(document::finish(serde_json::to_value(api)?));
         Ok(routes
             .fallback(answers::no_such_path)
-            .method_not_allowed_fallback(answers::no_such_path)
+            .method_not_allowed_fallback(answers::no_such_method)
             .layer(axum::Extension(notices))
             .layer(middleware::from_fn_with_state(token, access::require_token))
             .route("/openapi.json", get(async move || document))

@@ -6,13 +6,16 @@ use anyhow::Context;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use serde_json::Value;
+use utoipa::{IntoParams, ToSchema};
+use veil_api::exchange::Market;
 use veil_protocol::Asset;
 use veil_wallet::{OrderState, Quote, Quoter, Requote, Requoted, Rollup, StandingQuote, Verdict};
 
-use super::answers::{Answer, Body, Problems};
-use super::commands::SideName;
-use crate::wallet::order_rows::{side_name, status};
+use super::answers::{Answer, Body, Problems, Query};
+use super::connections::Placer;
+use crate::wallet::order_rows::SideName;
+use crate::wallet::order_status::Standing;
 use crate::wallet::session::{Funds, lifetime_ms};
 
 #[derive(Deserialize, ToSchema)]
@@ -21,7 +24,8 @@ pub struct QuotesCall {
     request_id: String,
     /// Each takes the place of whatever stands under its name.
     #[serde(default)]
-    set: Vec<NewQuote>,
+    #[schema(value_type = Vec<NewQuote>)]
+    set: Vec<Value>,
     /// The names to take off the book. Together with `set`, up to 64.
     #[serde(default)]
     cancel: Vec<String>,
@@ -31,7 +35,8 @@ pub struct QuotesCall {
 #[serde(deny_unknown_fields)]
 pub struct NewQuote {
     /// Your own name for this place on a book, as in "eth-bid".
-    name: String,
+    #[serde(rename = "name")]
+    _name: String,
     /// As in ETH/USDC.
     market: String,
     side: SideName,
@@ -77,20 +82,29 @@ pub struct QuoteRow {
     name: String,
     id: String,
     market: String,
-    side: &'static str,
+    side: SideName,
     amount: String,
     price: String,
     /// The worst price that was signed.
     limit: String,
     filled: String,
-    /// As an order's.
-    status: &'static str,
-    reason: Option<String>,
+    #[serde(flatten)]
+    standing: Standing,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct QuotesReport {
     quotes: Vec<QuoteRow>,
+    /// Whether the exchange is in reach, and no quote's status is `unknown`.
+    up_to_date: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// Only the quotes in this market, as in ETH/USDC.
+    market: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -112,16 +126,25 @@ pub struct Timer {
     post, path = "/quotes", request_body = QuotesCall,
     responses((status = 200, description = "Done", body = QuotesDone), Problems)
 )]
-pub async fn set(State(quoter): State<Quoter>, Body(call): Body<QuotesCall>) -> Answer<QuotesDone> {
+pub async fn set(Placer(quoter): Placer, Body(call): Body<QuotesCall>) -> Answer<QuotesDone> {
     let (rollup, id) = (quoter.rollup(), call.request_id.parse().context("request_id")?);
     let mut changes: Vec<_> =
         call.cancel.into_iter().map(|name| Requote { name, quote: None }).collect();
-    for (index, new) in call.set.into_iter().enumerate() {
-        let quote = new.read(&rollup).with_context(|| format!("set[{index}]"))?;
-        changes.push(Requote { name: new.name, quote: Some(quote) });
+    // One that cannot be read still takes the old quote of its name off the book.
+    let mut unreadable = Vec::new();
+    for new in call.set {
+        let name = new["name"].as_str().map_or_else(|| new["name"].to_string(), String::from);
+        let quote = NewQuote::deserialize(new).map_err(Into::into).and_then(|it| it.read(&rollup));
+        let quote =
+            quote.map_err(|cause| unreadable.push((changes.len(), crate::describe(&cause))));
+        changes.push(Requote { name, quote: quote.ok() });
     }
     let names: Vec<_> = changes.iter().map(|change| change.name.clone()).collect();
-    let quoted = quoter.requote(id, changes).await?;
+    quoter.outwait_the_dead().await;
+    let mut quoted = quoter.requote(id, changes).await?;
+    for (index, cause) in unreadable {
+        quoted.results[index] = Requoted::Refused { cause: cause.into(), retry_after_ms: None };
+    }
     Ok(Json(QuotesDone {
         outcome: Verdict::Done,
         repeated: quoted.repeated,
@@ -132,23 +155,32 @@ pub async fn set(State(quoter): State<Quoter>, Body(call): Body<QuotesCall>) -> 
 
 /// The quotes that are on the book.
 #[utoipa::path(
-    get, path = "/quotes",
-    responses((status = 200, description = "Done", body = QuotesReport))
+    get, path = "/quotes", params(Which),
+    responses((status = 200, description = "Done", body = QuotesReport), Problems)
 )]
-pub async fn list(State(quoter): State<Quoter>) -> Json<QuotesReport> {
-    let rollup = quoter.rollup();
-    Json(QuotesReport {
-        quotes: quoter.quotes().iter().map(|it| QuoteRow::new(&rollup, it)).collect(),
-    })
+pub async fn list(
+    State(quoter): State<Quoter>,
+    Query(which): Query<Which>,
+) -> Answer<QuotesReport> {
+    let (rollup, mut quotes) = (quoter.rollup(), quoter.quotes());
+    if let Some(market) = which.market(&rollup)? {
+        quotes.retain(|it| [market, market.inverse()].contains(&it.quote.market));
+    }
+    let up_to_date = quoter.reach().exchange && quotes.iter().all(|quote| quote.is_certain);
+    let quotes = quotes.iter().map(|it| QuoteRow::new(&rollup, it)).collect();
+    Ok(Json(QuotesReport { quotes, up_to_date }))
 }
 
-/// Take every quote off the book at once, with those of calls that are under way.
+/// Take the quotes off the book at once, with those of calls that are under way.
 #[utoipa::path(
-    delete, path = "/quotes",
+    delete, path = "/quotes", params(Which),
     responses((status = 200, description = "Done", body = QuotesCancelled), Problems)
 )]
-pub async fn cancel_all(State(quoter): State<Quoter>) -> Answer<QuotesCancelled> {
-    let ended = quoter.cancel_quotes().await?;
+pub async fn cancel_all(
+    State(quoter): State<Quoter>,
+    Query(which): Query<Which>,
+) -> Answer<QuotesCancelled> {
+    let ended = quoter.cancel_quotes(which.market(&quoter.rollup())?).await?;
     Ok(Json(QuotesCancelled { ended_orders: ended.iter().map(ToString::to_string).collect() }))
 }
 
@@ -161,6 +193,12 @@ pub async fn cancel_after(State(quoter): State<Quoter>, Body(timer): Body<Timer>
     let after = timer.after.as_deref().map(lifetime_ms).transpose().context("after")?;
     quoter.cancel_after(after.map(Duration::from_millis)).await?;
     Ok(Json(timer))
+}
+
+impl Which {
+    fn market(&self, rollup: &Rollup) -> anyhow::Result<Option<Market>> {
+        self.market.as_deref().map(|market| rollup.market(market)).transpose().context("market")
+    }
 }
 
 impl NewQuote {
@@ -201,19 +239,17 @@ impl QuoteResult {
 impl QuoteRow {
     pub fn new(rollup: &Rollup, standing: &StandingQuote) -> Self {
         let Quote { market, side, size, price, limit, .. } = standing.quote;
-        let (status, reason) =
-            status(&standing.ending.clone().map_or(OrderState::Open, OrderState::Ended));
+        let state = standing.ending.clone().map_or(OrderState::Open, OrderState::Ended);
         Self {
             name: standing.name.clone(),
             id: standing.id.to_string(),
             market: rollup.show_market(market),
-            side: side_name(side),
+            side: side.into(),
             amount: rollup.decimal(market.base, size),
             price: rollup.show_price(price, market),
             limit: rollup.show_price(limit, market),
             filled: rollup.decimal(market.base, standing.filled),
-            status,
-            reason,
+            standing: if standing.is_certain { Standing::of(&state) } else { Standing::unknown() },
         }
     }
 }

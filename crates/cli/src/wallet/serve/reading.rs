@@ -9,7 +9,7 @@ use veil_wallet::{OrderName, Quoter};
 use super::answers::{Answer, Problems, Query};
 use crate::wallet::balance::BalanceReport;
 use crate::wallet::history::HistoryReport;
-use crate::wallet::markets::{MarketsReport, PricesRow};
+use crate::wallet::markets::{BookReport, MarketsReport};
 use crate::wallet::order_rows::{self, OrderDetails, OrdersReport};
 
 const USUAL_ENTRIES: usize = 1000;
@@ -19,7 +19,7 @@ const USUAL_ENTRIES: usize = 1000;
 #[into_params(parameter_in = Query)]
 pub struct Latest {
     /// How many of the latest entries to list [default: 1000].
-    last: Option<u16>,
+    last: Option<u32>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -60,7 +60,7 @@ pub async fn history(
     State(quoter): State<Quoter>,
     Query(latest): Query<Latest>,
 ) -> Answer<HistoryReport> {
-    let count = latest.last.map_or(USUAL_ENTRIES, usize::from);
+    let count = latest.last.map_or(USUAL_ENTRIES, |last| last as usize);
     let entries =
         quoter.with_wallet(async move |wallet| wallet.latest_history(count).await).await??;
     Ok(Json(HistoryReport::new(&quoter.rollup(), &entries)))
@@ -75,18 +75,19 @@ pub async fn markets(State(quoter): State<Quoter>) -> Answer<MarketsReport> {
     Ok(Json(MarketsReport::new(&quoter.rollup(), quoter.markets().await.ok())))
 }
 
-/// The best prices at which a market can be traded.
+/// The best prices at which a market can be traded, and its rules.
 #[utoipa::path(
     get, path = "/book", params(InMarket),
-    responses((status = 200, description = "Done", body = PricesRow), Problems)
+    responses((status = 200, description = "Done", body = BookReport), Problems)
 )]
 pub async fn book(
     State(quoter): State<Quoter>,
     Query(asked): Query<InMarket>,
-) -> Answer<PricesRow> {
+) -> Answer<BookReport> {
     let rollup = quoter.rollup();
     let market = rollup.market(&asked.market).map_err(anyhow::Error::from)?;
-    Ok(Json(PricesRow::new(&rollup, market, quoter.prices(market).await?)))
+    let (prices, rules) = tokio::try_join!(quoter.prices(market), quoter.rules(market))?;
+    Ok(Json(BookReport::new(&rollup, market, prices, &rules)))
 }
 
 /// The open orders, other than quotes.

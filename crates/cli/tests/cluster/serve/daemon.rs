@@ -1,9 +1,10 @@
 //! A running `veil wallet serve`, and plain clients for it.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::process::Child;
-use std::time::Duration;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tungstenite::{ClientRequestBuilder, WebSocket};
@@ -19,7 +20,11 @@ pub struct Daemon {
     pub token: String,
 }
 
-pub struct Feed(WebSocket<TcpStream>);
+/// A thread reads it, and so answers its pings. It is closed when this is dropped.
+pub struct Feed {
+    socket: TcpStream,
+    messages: mpsc::Receiver<Value>,
+}
 
 impl Daemon {
     pub fn start(owner: &Trader, flags: &str) -> Self {
@@ -32,6 +37,10 @@ impl Daemon {
         };
         let [url, token] = ["url", "token"].map(|field| printed[field].as_str().unwrap());
         Self { process, address: url.replace("http://", ""), token: token.into() }
+    }
+
+    pub fn signal(&self, signal: &str) {
+        crate::harness::send_signal(self.process.id().into(), signal);
     }
 
     pub fn connect(&self) -> TcpStream {
@@ -90,10 +99,22 @@ impl Daemon {
     }
 
     pub fn feed(&self, query: &str) -> Feed {
+        let (mut feed, (heard, messages)) = (self.unread_feed(query), mpsc::channel());
+        let socket = feed.get_ref().try_clone().unwrap();
+        std::thread::spawn(move || {
+            while let Ok(message) = feed.read() {
+                _ = serde_json::from_slice(&message.into_data()).map(|it| heard.send(it));
+            }
+        });
+        Feed { socket, messages }
+    }
+
+    /// As that of a program which hangs.
+    pub fn unread_feed(&self, query: &str) -> WebSocket<TcpStream> {
         let url = format!("ws://{}/feed?{query}", self.address).parse().unwrap();
         let request = ClientRequestBuilder::new(url);
         let request = request.with_header("Authorization", format!("Bearer {}", self.token));
-        Feed(tungstenite::client(request, self.connect()).unwrap().0)
+        tungstenite::client(request, self.connect()).unwrap().0
     }
 }
 
@@ -104,14 +125,20 @@ impl Drop for Daemon {
     }
 }
 
+impl Drop for Feed {
+    fn drop(&mut self) {
+        let _ = self.socket.shutdown(Shutdown::Both);
+    }
+}
+
 impl Feed {
     /// Skips to the next message of this type that `is_wanted`.
     pub fn find(&mut self, kind: &str, is_wanted: impl Fn(&Value) -> bool) -> Value {
-        let started = std::time::Instant::now();
+        let deadline = Instant::now() + PATIENCE;
         loop {
-            assert!(started.elapsed() < PATIENCE, "no such {kind} came");
-            let message: Value =
-                serde_json::from_slice(&self.0.read().unwrap().into_data()).unwrap();
+            let message =
+                self.messages.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+            let message = message.unwrap_or_else(|_| panic!("no such {kind} came"));
             if message["type"] == kind && is_wanted(&message) {
                 return message;
             }

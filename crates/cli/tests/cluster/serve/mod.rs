@@ -2,6 +2,8 @@
 
 mod daemon;
 mod quotes;
+mod record;
+mod switches;
 
 use serde_json::{Value, json};
 
@@ -44,6 +46,8 @@ fn only_a_program_with_the_token_is_served_and_a_trade_only_token_moves_nothing_
         }
     }
     forbidden.sort();
+    assert!(!document.to_string().contains("allOf"), "generators cannot nest these");
+    assert_eq!(daemon.call("PUT /quotes", &json!({})).0, 405);
     assert_eq!(forbidden, ["/accept", "/deposit", "/faucet", "/offer", "/withdraw"]);
 
     let order = json!({ "request_id": "1", "market": "ETH/USDC", "side": "sell", "amount": "1", "price": "5" });
@@ -65,6 +69,11 @@ fn only_a_program_with_the_token_is_served_and_a_trade_only_token_moves_nothing_
     assert_eq!(daemon.call_with("POST /quotes", &own, &"[".repeat(200_000)).0, 400);
     assert_eq!(daemon.call_with("POST /quotes", &own, &" ".repeat(270_000)).0, 413);
     assert_eq!(alice.holds(), "1 FEE, 10 ETH");
+
+    // Callers without the token make room for one another, and keep nobody else out.
+    let strangers: Vec<_> = (0..300).map(|_| daemon.connect()).collect();
+    daemon.done("DELETE /quotes", Value::Null);
+    assert_eq!(std::io::Read::read(&mut &strangers[0], &mut [0]).unwrap(), 0);
 }
 
 #[test]

@@ -8,12 +8,12 @@ use serde_json::{Value, json};
 use super::daemon::Daemon;
 use crate::harness::{Cluster, Trader, await_deposits, eventually, send_signal, sentence, success};
 
-fn quote(side: &str, amount: u32, price: u32) -> Value {
+pub fn quote(side: &str, amount: u32, price: u32) -> Value {
     let (amount, price) = (amount.to_string(), price.to_string());
     json!({ "name": side, "market": "T0/T1", "side": side, "amount": amount, "price": price })
 }
 
-fn traders(cluster: &Cluster) -> [Trader<'_>; 2] {
+pub fn traders(cluster: &Cluster) -> [Trader<'_>; 2] {
     let traders =
         ["maker", "taker"].map(|name| cluster.trader(name, "10000 T0 1000000 T1 50 FEE").0);
     await_deposits(&traders.each_ref());
@@ -21,13 +21,13 @@ fn traders(cluster: &Cluster) -> [Trader<'_>; 2] {
 }
 
 /// The bid and the ask, as anyone sees them.
-fn book(anyone: &Trader) -> Option<String> {
+pub fn book(anyone: &Trader) -> Option<String> {
     let book = success(&anyone.run("book T0/T1 --json"))?;
     Some(["bid", "ask"].map(|side| book[side].as_str().unwrap_or("none")).join(" "))
 }
 
 #[track_caller]
-fn await_book(anyone: &Trader, expected: &str) {
+pub fn await_book(anyone: &Trader, expected: &str) {
     eventually(expected, || (book(anyone)? == expected).then_some(()));
 }
 
@@ -82,7 +82,7 @@ fn a_quote_moves_for_free_is_set_once_for_its_id_and_goes_when_its_successor_is_
     assert!(results[1]["message"].as_str().unwrap().contains("too little"), "{results}");
     assert_eq!(
         (book(&taker).unwrap(), daemon.get("/quotes")),
-        ("none 95".into(), json!({ "quotes": [] }))
+        ("none 95".into(), json!({ "quotes": [], "up_to_date": true }))
     );
     all("rest");
     let balance = daemon.get("/balance");
@@ -208,4 +208,68 @@ fn the_feed_has_every_fill_once_through_requotes_and_the_death_of_the_exchanges_
         (both("T0"), both("T1"), sentence(&makers["in_orders"])),
         (20_000, 2_000_000, String::new())
     );
+}
+
+#[test]
+fn a_bad_change_is_refused_alone_and_both_sides_move_past_each_other_in_one_call() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    for (id, (field, value, cause)) in [
+        ("amount", json!("0"), "greater than zero"),
+        ("amount", json!(1), "expected a string"),
+        ("amount", json!("0.5"), "amount"),
+        ("limit", json!("1"), "cannot be below"),
+        ("fills", json!(0), "1 to 2,048"),
+        ("expires", json!("2h"), "50 minutes"),
+        ("market", json!("T0/NONE"), "market"),
+        ("prize", json!("5"), "unknown field"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        daemon.set(&[quote("buy", 10, 99), quote("sell", 10, 101)]);
+        let mut bad = quote("buy", 10, 100);
+        bad[field] = value;
+        let call = json!({ "request_id": id.to_string(), "set": [bad, quote("sell", 10, 110)] });
+        let results = &daemon.done("POST /quotes", call)["results"];
+        assert!(results[0]["message"].as_str().unwrap().contains(cause), "{results}");
+        assert_eq!(
+            (&results[1]["outcome"], book(&taker).unwrap()),
+            (&"done".into(), "none 110".into())
+        );
+    }
+
+    // The last needs a larger note for the side that is in the way.
+    for (size, bid) in [(10, 99), (10, 104), (10, 90), (2000, 120)] {
+        daemon.set(&[quote("buy", 10, bid), quote("sell", size, bid + 2)]);
+        assert_eq!(book(&taker).unwrap(), format!("{bid} {}", bid + 2));
+    }
+    daemon.done("DELETE /quotes?market=T0/T2", Value::Null);
+    assert_eq!(book(&taker).unwrap(), "120 122");
+    daemon.done("DELETE /quotes?market=T1/T0", Value::Null);
+    assert_eq!(book(&taker).unwrap(), "none none");
+}
+
+#[test]
+fn repeating_a_call_that_timed_out_leaves_a_newer_quote_and_says_what_happened() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let ask = |price| {
+        let mut ask = quote("sell", 10, price);
+        (ask["limit"], ask["expires"]) = ("100".into(), "50m".into());
+        ask
+    };
+    let id = daemon.set(&[ask(101)])["results"][0]["id"].clone();
+    let call = json!({ "request_id": "slow", "set": [ask(102)] });
+    cluster.signal("exchange-0", "STOP");
+    assert_eq!(daemon.call("POST /quotes", &call).0, 504);
+    cluster.signal("exchange-0", "CONT");
+    await_book(&taker, "none 102");
+
+    daemon.set(&[ask(103)]);
+    let again = &daemon.done("POST /quotes", call)["results"][0];
+    assert_eq!((&again["outcome"], &again["id"]), (&"done".into(), &id));
+    assert_eq!(book(&taker).unwrap(), "none 103");
 }

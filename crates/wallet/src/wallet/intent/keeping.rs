@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use veil_api::exchange::OrderId;
-use veil_protocol::hash_of;
+use veil_protocol::{ChainId, hash_of};
 
 use super::claim::{self, Claim, Standing};
 use super::{Command, Intent, Request, RequestId};
@@ -41,6 +41,10 @@ pub(in crate::wallet) fn unreported_name(
     rollup: &Rollup,
 ) -> String {
     format!("{UNREPORTED}{}-{number:016x}-{}", request.verb(), chain_tag(rollup))
+}
+
+pub(in crate::wallet) fn request_name(id: &RequestId, chain: &ChainId) -> String {
+    request_prefix(id) + &hex::encode(&chain.0[..8])
 }
 
 fn request_prefix(id: &RequestId) -> String {
@@ -204,6 +208,16 @@ impl Wallet {
     /// Returns whether the state can do without `intent`.
     fn retire(&self, intent: &Intent) -> Result<bool, VaultError> {
         if intent.id.is_some() {
+            // A repeat that needed only the exchange may have concluded it.
+            if intent.conclusion.is_none()
+                && intent.request.verb() == "cancel"
+                && self
+                    .vault
+                    .load::<Intent>(&intent.name)?
+                    .is_some_and(|it| it.conclusion.is_some())
+            {
+                return Ok(!self.is_awaited(intent));
+            }
             let orders = intent.attempts.len() + intent.orders.len();
             let is_still = !self.is_awaited(intent) && (intent.conclusion.is_some() || orders == 0);
             return is_still
@@ -231,6 +245,6 @@ impl Wallet {
     }
 
     fn request_name(&self, id: &RequestId) -> String {
-        request_prefix(id) + &chain_tag(self.rollup())
+        request_name(id, self.rollup().chain())
     }
 }

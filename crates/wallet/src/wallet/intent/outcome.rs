@@ -113,6 +113,20 @@ impl Untold {
 }
 
 impl Outcome {
+    /// Of a command that paid for no move.
+    pub(in crate::wallet) fn done(effect: Effect, ended_orders: Vec<OrderId>) -> Self {
+        let (repeated, cost, warnings, untold) = Default::default();
+        Self {
+            result: Ok(effect),
+            verdict: Verdict::Done,
+            repeated,
+            cost,
+            ended_orders,
+            warnings,
+            untold,
+        }
+    }
+
     /// Counts as reporting it, for a caller that keeps nothing across a crash.
     pub fn into_result(self) -> Result<Effect, Error> {
         self.untold.reported().map_err(crate::VaultError::from)?;

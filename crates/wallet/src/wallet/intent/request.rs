@@ -49,6 +49,8 @@ pub enum Request {
     Cancel { order: Option<OrderId>, hard: bool },
     /// Demand every settled note on the ledger.
     Exit,
+    /// Take every open order of one market off its book.
+    CancelIn(Market),
 }
 
 /// How much of an asset.
@@ -156,7 +158,7 @@ impl Request {
             Self::Place(OrderRequest { side: Side::Buy, .. }) => "buy",
             Self::Place(OrderRequest { side: Side::Sell, .. }) => "sell",
             Self::Replace(_) => "replace",
-            Self::Cancel { .. } => "cancel",
+            Self::Cancel { .. } | Self::CancelIn(_) => "cancel",
             Self::Exit => "exit",
         }
     }
@@ -166,6 +168,7 @@ impl Request {
         matches!(
             self,
             Self::Cancel { order: None, .. }
+                | Self::CancelIn(_)
                 | Self::Revoke(RevokeRequest::Offers | RevokeRequest::Everything)
                 | Self::Exit
         )

@@ -73,7 +73,8 @@ impl Wallet {
             Request::Revoke(what) => Effect::Revoked(self.revoke(&what).await?),
             Request::Place(request) => Effect::Placed(self.place(request).await?),
             Request::Replace(request) => Effect::Placed(self.replace(request).await?),
-            Request::Cancel { order, hard } => self.cancel(order, hard).await?,
+            Request::Cancel { order, hard } => self.cancel(order, None, hard).await?,
+            Request::CancelIn(market) => self.cancel(None, Some(market), false).await?,
             Request::Exit => Effect::Exited(self.exit(wait).await?),
         })
     }

@@ -1,25 +1,50 @@
 //! Taking orders off their books.
 
-use veil_api::exchange::{Ending, ExchangeError, OrderId};
+use veil_api::exchange::{Ending, ExchangeError, Market, OrderId};
 
 use super::visits::within;
-use super::{OrderState, Tracked};
-use crate::wallet::intent::Target;
+use super::{Cancel, CancelledAhead, OrderState, Tracked};
+use crate::wallet::intent::{Intent, Target};
 use crate::wallet::sync::View;
-use crate::wallet::{Effect, Error, Wallet};
+use crate::wallet::{Effect, Error, Request, RequestId, Wallet};
 
 impl Wallet {
+    /// The request that does what the first step of `cancel` has left undone. Run it next.
+    pub async fn finish_cancel(
+        &mut self,
+        cancel: &Cancel,
+        ahead: &CancelledAhead,
+        id: Option<&RequestId>,
+    ) -> Result<Request, Error> {
+        let order = match (&cancel.order, ahead.order) {
+            (Some(name), None) => Some(self.identify(name, id).await?.0),
+            (_, found) => found,
+        };
+        self.cancelled_ahead = ahead.ended.clone();
+        Ok(cancel.request(order))
+    }
+
     /// Asks the exchange to forget an order, or every open one, which is free. If `hard` is set, or
     /// the exchange does not answer, it also spends the order's note, which needs no trust.
     pub(in crate::wallet) async fn cancel(
         &mut self,
         order: Option<OrderId>,
+        market: Option<Market>,
         hard: bool,
     ) -> Result<Effect, Error> {
         let mut view = self.sync_to_act().await?;
+        for id in std::mem::take(&mut self.cancelled_ahead) {
+            if self.tracked(id).is_none() {
+                self.look_up(&mut view, id).await?;
+            }
+            let ended = self.tracked(id).filter(|_| !self.intent().needs(id)).map(Target::of);
+            self.intent_mut().orders.extend(ended.map(|it| Target { was_open: true, ..it }));
+            self.begin_afresh();
+        }
+        let is_in = |it: Market| market.is_none_or(|market| [it, it.inverse()].contains(&market));
         match order {
             Some(id) => self.target_order(&mut view, id).await?,
-            None => self.target_open_orders(|_| true),
+            None => self.target_open_orders(|order| is_in(order.terms.market)),
         }
         let targets = self.intent().orders.iter().map(|target| target.id);
         let ids: Vec<_> = targets.filter(|id| order.is_none_or(|named| named == *id)).collect();
@@ -48,7 +73,14 @@ impl Wallet {
             None => {}
         }
         let orders = ids.iter().filter_map(|id| self.tracked(*id)).map(Tracked::shown).collect();
-        Ok(Effect::Cancelled { orders, hard: !self.intent().cost.moves.is_empty() })
+        let effect = Effect::Cancelled { orders, hard: !self.intent().cost.moves.is_empty() };
+        // The first step of a repeat reads only this file.
+        if self.intent().id.is_some() {
+            let concluded =
+                Intent { conclusion: Some(Ok(effect.clone())), ..self.intent().clone() };
+            self.vault.save(&concluded.name, &concluded)?;
+        }
+        Ok(effect)
     }
 
     /// Makes the running intent about the order `id`.
@@ -96,7 +128,7 @@ impl Wallet {
         let was_cancelling = std::mem::replace(&mut self.intent_mut().cancelling, true);
         self.begin_afresh();
         self.save()?;
-        let asked = reachable.iter().map(|(id, client)| within(client.cancel(*id)));
+        let asked = reachable.iter().map(|(id, client)| within(client.ahead().cancel(*id)));
         let answers = futures::future::join_all(asked).await;
         let mut is_in_doubt = was_cancelling;
         for ((id, client), answer) in reachable.iter().zip(answers) {

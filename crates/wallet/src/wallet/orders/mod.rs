@@ -1,5 +1,6 @@
 //! The orders that a wallet has on exchanges, and looking at them.
 
+mod ahead;
 mod cancel;
 mod place;
 mod replace;
@@ -8,9 +9,12 @@ mod visits;
 
 use std::str::FromStr;
 
-use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices, Rejection};
+use veil_api::exchange::{
+    ExchangeClient, ExchangeError, Market, OrderId, Prices, Rejection, Rules,
+};
 use veil_api::gateway::Spend;
 
+pub use self::ahead::{Cancel, CancelledAhead, Canceller};
 pub use self::tracked::{Order, OrderFill, OrderState};
 pub(super) use self::tracked::{Tracked, Venue, ran_its_course};
 pub(super) use self::visits::{Visit, within};
@@ -102,6 +106,11 @@ impl Wallet {
     /// The best resting prices in `market`, on the connection's first exchange.
     pub async fn prices(&self, market: Market) -> Result<Prices, Error> {
         Ok(within(self.sign_in().await?.prices(market)).await?)
+    }
+
+    /// What `market` asks of an order there.
+    pub async fn rules(&self, market: Market) -> Result<Rules, Error> {
+        Ok(within(self.sign_in().await?.rules(market)).await?)
     }
 
     /// The markets that have resting orders there.

@@ -35,6 +35,9 @@ impl Wallet {
     pub(in crate::wallet) async fn place(&mut self, request: OrderRequest) -> Result<Order, Error> {
         let mut has_waited = false;
         loop {
+            if self.intent().attempts.is_empty() {
+                self.check_switches(request.market)?;
+            }
             let mut view = self.sync_to_act().await?;
             let placed = match self.attempt()? {
                 Some(id) => Ok(id),
@@ -99,15 +102,23 @@ impl Wallet {
                 if size == Amount::All {
                     notes.use_last_resort();
                 }
-                let rollup = self.connection.rollup.clone();
+                let (rollup, rules) =
+                    (self.connection.rollup.clone(), within(client.rules(market)).await?);
+                let lot = if rules.market == market { rules.lot.get() } else { 1 };
                 let order = |purse: &Purse| {
                     let size = match size {
                         Amount::Units(units) => units,
-                        Amount::All => all_to_sell(purse, &rollup, market.base, fills)?,
+                        Amount::All => all_to_sell(purse, &rollup, market.base, fills)? / lot * lot,
                     };
                     let price = slippage.map_or(Ok(price), |it| slipped(price, side, size, it))?;
                     Ok(LimitOrder { market, side, size, price, kind, expiry })
                 };
+                // A move for an order that the exchange would reject is a wasted fee.
+                if let Ok(order) = self.plan(&notes, |purse| order(purse))
+                    && order.total().is_ok()
+                {
+                    rules.check(&order).map_err(|it| ExchangeError::Rejected(it.into()))?;
+                }
                 self.back(view, &notes, order, fills.map(usize::from)).await?
             }
         };
@@ -153,7 +164,10 @@ impl Wallet {
         self.intent_mut().attempts.push(id);
         self.begin_afresh();
         self.save()?;
-        let answer = client.place_with(Placement { id, replaces, chain }, conditions);
+        let place = |client: &ExchangeClient| {
+            client.place_with(Placement { id, replaces, chain }, conditions)
+        };
+        let answer = self.past_switches(client, (id, backed.order.market), place);
         self.await_answer(view, client, id, answer, OrderState::Rejected).await.map(|()| id)
     }
 
@@ -198,7 +212,8 @@ impl Wallet {
         order.chains.push(notes);
         let before = std::mem::replace(&mut order.state, OrderState::Sent);
         self.save()?;
-        let answer = client.renew(Renewal { id, after_fills, chain });
+        let renew = |client: &ExchangeClient| client.renew(Renewal { id, after_fills, chain });
+        let answer = self.past_switches(&client, (id, rest.market), renew);
         self.await_answer(view, &client, id, answer, before).await
     }
 
@@ -208,16 +223,18 @@ impl Wallet {
         view: &mut View,
         client: &ExchangeClient,
         id: OrderId,
-        answer: impl Future<Output = Result<Report, ExchangeError>>,
+        answer: Result<impl Future<Output = Result<Report, ExchangeError>>, Error>,
         if_rejected: OrderState,
     ) -> Result<(), Error> {
-        let result = match timeout(ANSWER_PATIENCE, answer).await {
+        let result = match timeout(ANSWER_PATIENCE, async { Ok(answer?.await?) }).await {
             Ok(Ok(report)) => self.absorb(view, client, &Report { id, ..report }).await,
-            Ok(Err(rejection @ ExchangeError::Rejected(_))) => {
-                self.tracked_mut(id).expect("it was just saved").state = if_rejected;
-                Err(rejection.into())
+            Ok(Err(Error::Exchange(ExchangeError::Unreachable(_)))) | Err(_) => {
+                Err(Error::OrderUnknown(id))
             }
-            Ok(Err(ExchangeError::Unreachable(_))) | Err(_) => Err(Error::OrderUnknown(id)),
+            Ok(Err(rejection)) => {
+                self.tracked_mut(id).expect("it was just saved").state = if_rejected;
+                Err(rejection)
+            }
         };
         self.save().and(result)
     }

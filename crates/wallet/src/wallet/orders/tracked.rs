@@ -142,7 +142,8 @@ impl Tracked {
 
     /// Whether its owner ended it.
     pub fn is_withdrawn(&self) -> bool {
-        matches!(self.state(), OrderState::Ended(Ending::Cancelled | Ending::Replaced))
+        use Ending::{Cancelled, Disconnected, Replaced, TimerFired};
+        matches!(self.state(), OrderState::Ended(Cancelled | Replaced | Disconnected | TimerFired))
     }
 
     /// Ends it at its owner's wish, unless it has ended by itself.
@@ -243,7 +244,8 @@ impl Tracked {
 
 /// Whether an order that ended in this way, with no fills, had its chance on the book.
 pub(in crate::wallet) fn ran_its_course(ending: &Ending) -> bool {
-    matches!(ending, Ending::Unmatched | Ending::Expired | Ending::Cancelled | Ending::Replaced)
+    use Ending::{Cancelled, Disconnected, Expired, Replaced, TimerFired, Unmatched};
+    matches!(ending, Unmatched | Expired | Cancelled | Replaced | Disconnected | TimerFired)
 }
 
 fn filled(fills: &[OrderFill]) -> u64 {

@@ -16,6 +16,8 @@ use crate::wallet::{Error, Wallet};
 
 /// How long an exchange may take over something that needs no receipt.
 const EXCHANGE_PATIENCE: Duration = Duration::from_secs(5);
+/// And over all that one sync asks of it, however many orders it lists.
+const VISIT_PATIENCE: Duration = Duration::from_secs(15);
 
 /// One exchange, as a sync found it.
 pub(in crate::wallet) struct Visit {
@@ -30,6 +32,8 @@ pub(super) struct Caller {
     seed: Seed,
     charter: Arc<Charter>,
     former_addresses: Vec<String>,
+    /// A quoter's stream, and the URLs that it stands for.
+    shared: Option<(Vec<NodeUrl>, Result<ExchangeClient, ExchangeError>)>,
 }
 
 impl View {
@@ -85,6 +89,9 @@ impl Venue {
 
 impl Caller {
     pub async fn sign_in(&self, urls: &[NodeUrl]) -> Result<ExchangeClient, ExchangeError> {
+        if let Some((_, client)) = self.shared.as_ref().filter(|(its, _)| its == urls) {
+            return client.clone();
+        }
         let signing_in =
             ExchangeClient::connect(urls, &self.charter, &self.seed, &self.former_addresses);
         Ok(within(signing_in).await?.0)
@@ -105,8 +112,16 @@ impl Wallet {
     pub(super) fn caller(&self) -> Caller {
         let old = self.state.orders.iter().filter(|order| order.venue.id.is_none());
         let members = old.flat_map(|order| order.venue.members());
-        let former_addresses = members.map(|url| url.address().to_owned()).collect();
-        Caller { seed: self.seed.clone(), charter: self.rollup().charter(), former_addresses }
+        let former_addresses: Vec<_> = members.map(|url| url.address().to_owned()).collect();
+        // Only a sign-in takes over the orders of release 0.2.0.
+        let shared = self.quoters_client().filter(|_| former_addresses.is_empty());
+        let shared = self.connection.exchanges.first().cloned().zip(shared);
+        Caller {
+            seed: self.seed.clone(),
+            charter: self.rollup().charter(),
+            former_addresses,
+            shared,
+        }
     }
 
     /// Lists the open orders on the connection's exchanges, and on any other that holds signatures.
@@ -139,7 +154,10 @@ impl Wallet {
             }
         }
         for visit in &mut visits {
-            match self.follow_exchange(view, visit).await {
+            match timeout(VISIT_PATIENCE, self.follow_exchange(view, visit))
+                .await
+                .unwrap_or_else(|_| Err(late().into()))
+            {
                 Err(Error::Exchange(error)) => visit.client = Err(error),
                 other => other?,
             }
@@ -284,6 +302,9 @@ impl Wallet {
 pub(in crate::wallet) async fn within<T>(
     question: impl Future<Output = Result<T, ExchangeError>>,
 ) -> Result<T, ExchangeError> {
-    let late = |_| ExchangeError::Unreachable("it did not answer in time".into());
-    timeout(EXCHANGE_PATIENCE, question).await.map_err(late)?
+    timeout(EXCHANGE_PATIENCE, question).await.map_err(|_| late())?
+}
+
+fn late() -> ExchangeError {
+    ExchangeError::Unreachable("it did not answer in time".into())
 }

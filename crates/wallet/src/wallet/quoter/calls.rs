@@ -1,7 +1,8 @@
 //! What a quoter remembers of its calls, so that none with one id takes effect twice.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{BATCH_ITEMS_MAX, OrderId};
@@ -12,13 +13,13 @@ use crate::vault::Log;
 use crate::{Error, RequestId, Vault, VaultError};
 
 /// At least this many of the latest calls are remembered, and at most twice as many.
-const CALLS_KEPT: usize = if cfg!(test) { 2 } else { 100_000 };
+pub(super) const KEPT: usize = 100_000;
 
 /// A call's place in the log. Its orders' ids count up from it, so the exchange too can tell a repeat.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) struct CallKey(u64);
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub(super) enum Progress {
     /// For each change, the order that stood under its name.
     Begun(Vec<Option<OrderId>>),
@@ -32,7 +33,29 @@ pub(super) enum Progress {
 struct Record {
     key: CallKey,
     terms: [u8; 16],
-    progress: Progress,
+    fact: Fact,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Fact {
+    Begun(Vec<Option<OrderId>>),
+    Ended {
+        results: Vec<Requoted>,
+        fee: u64,
+    },
+    /// Of its changes, so that a fill which was missed can be told with its quote's name.
+    Names(Vec<String>),
+    /// Of one change, which a later call may follow before this one has ended.
+    Result(u8, Requoted),
+}
+
+/// What one file says of one call.
+#[derive(Default)]
+struct Known {
+    terms: [u8; 16],
+    progress: Option<Progress>,
+    names: Option<Arc<[String]>>,
+    results: Vec<(u8, Requoted)>,
 }
 
 pub(super) struct Calls {
@@ -40,7 +63,10 @@ pub(super) struct Calls {
     /// Keeps two directories of one phrase from giving equal ids to their orders.
     salt: [u8; 16],
     /// Those of the log's older file, and of its newer one.
-    kept: [HashMap<CallKey, Record>; 2],
+    kept: [HashMap<CallKey, Known>; 2],
+    calls_a_file: usize,
+    /// Most calls have the same names as many others.
+    names: HashSet<Arc<[String]>>,
 }
 
 /// A call's id and terms, as the log knows them.
@@ -64,10 +90,13 @@ impl CallKey {
 }
 
 impl Calls {
-    pub fn open(vault: &Vault, name: &str) -> Result<Self, VaultError> {
-        let (log, records) = vault.log::<Record>(name)?;
-        let kept = records.map(|records| records.into_iter().map(|it| (it.key, it)).collect());
-        Ok(Self { log, salt: vault.identity(), kept })
+    pub fn open(vault: &Vault, name: &str, calls_a_file: usize) -> Result<Self, VaultError> {
+        let ((log, files), (kept, names)) = (vault.log::<Record>(name)?, Default::default());
+        let mut calls = Self { log, salt: vault.identity(), kept, calls_a_file, names };
+        for (file, records) in files.into_iter().enumerate() {
+            records.into_iter().for_each(|record| calls.remember(file, record));
+        }
+        Ok(calls)
     }
 
     pub fn identify(&self, id: &RequestId, changes: &[Requote]) -> Call {
@@ -79,24 +108,40 @@ impl Calls {
 
     /// How far an earlier call with the same id came.
     pub fn earlier(&self, call: &Call) -> Result<Option<Progress>, Error> {
-        match self.kept.iter().rev().find_map(|kept| kept.get(&call.key)) {
-            Some(record) if record.terms != call.terms => Err(Error::OtherTerms),
-            found => Ok(found.map(|record| record.progress.clone())),
+        if self.known(call.key).any(|known| known.terms != call.terms) {
+            return Err(Error::OtherTerms);
         }
+        Ok(self.known(call.key).find_map(|known| known.progress.clone()))
     }
 
-    pub fn note(&mut self, &Call { key, terms }: &Call, progress: Progress) -> io::Result<()> {
-        if self.kept[1].len() >= CALLS_KEPT && !self.kept[1].contains_key(&key) {
-            self.log.turn_over()?;
-            self.kept.swap(0, 1);
-            let forgotten = std::mem::take(&mut self.kept[1]);
-            // Freeing them all would hold up every call.
-            rayon::spawn(move || drop(forgotten));
-        }
-        let record = Record { key, terms, progress };
-        self.log.append(&record)?;
-        self.kept[1].insert(key, record);
-        Ok(())
+    pub fn result(&self, call: &Call, index: usize) -> Option<Requoted> {
+        let mut results = self.known(call.key).flat_map(|known| &known.results);
+        results.find(|(at, _)| usize::from(*at) == index).map(|(_, result)| result.clone())
+    }
+
+    /// The name of the quote that a call placed as `order`.
+    pub fn name_of(&self, order: OrderId) -> Option<String> {
+        let key = CallKey::of(order);
+        self.known(key)
+            .find_map(|known| known.names.as_ref()?.get((order.0 - key.0) as usize).cloned())
+    }
+
+    pub fn begin(
+        &mut self,
+        call: &Call,
+        changes: &[Requote],
+        before: Vec<Option<OrderId>>,
+    ) -> io::Result<()> {
+        self.note(call, Fact::Names(changes.iter().map(|change| change.name.clone()).collect()))?;
+        self.note(call, Fact::Begun(before))
+    }
+
+    pub fn note_result(&mut self, call: &Call, index: usize, result: Requoted) -> io::Result<()> {
+        self.note(call, Fact::Result(index as u8, result))
+    }
+
+    pub fn end(&mut self, call: &Call, results: Vec<Requoted>, fee: u64) -> io::Result<()> {
+        self.note(call, Fact::Ended { results, fee })
     }
 
     pub fn sync(&self) -> impl Future<Output = io::Result<()>> + use<> {
@@ -105,7 +150,41 @@ impl Calls {
 
     /// Whether a call has placed `order`, or was to.
     pub fn has_made(&self, order: OrderId) -> bool {
-        self.kept.iter().any(|kept| kept.contains_key(&CallKey::of(order)))
+        self.known(CallKey::of(order)).next().is_some()
+    }
+
+    /// The newer first.
+    fn known(&self, key: CallKey) -> impl Iterator<Item = &Known> {
+        self.kept.iter().rev().filter_map(move |kept| kept.get(&key))
+    }
+
+    fn note(&mut self, &Call { key, terms }: &Call, fact: Fact) -> io::Result<()> {
+        if self.kept[1].len() >= self.calls_a_file && !self.kept[1].contains_key(&key) {
+            self.log.turn_over()?;
+            self.kept.swap(0, 1);
+            let forgotten = (std::mem::take(&mut self.kept[1]), std::mem::take(&mut self.names));
+            // Freeing them all would hold up every call.
+            rayon::spawn(move || drop(forgotten));
+        }
+        let record = Record { key, terms, fact };
+        self.log.append(&record)?;
+        self.remember(1, record);
+        Ok(())
+    }
+
+    fn remember(&mut self, file: usize, Record { key, terms, fact }: Record) {
+        let known =
+            self.kept[file].entry(key).or_insert_with(|| Known { terms, ..Known::default() });
+        match fact {
+            Fact::Begun(before) => known.progress = Some(Progress::Begun(before)),
+            Fact::Ended { results, fee } => known.progress = Some(Progress::Ended { results, fee }),
+            Fact::Result(index, result) => known.results.push((index, result)),
+            Fact::Names(names) => {
+                let names = self.names.get(&names[..]).cloned().unwrap_or_else(|| names.into());
+                self.names.insert(names.clone());
+                known.names = Some(names);
+            }
+        }
     }
 }
 
@@ -114,10 +193,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_latest_calls_outlive_the_desk_and_bind_their_terms() {
+    fn the_latest_calls_outlive_the_quoter_and_bind_their_terms() {
         let dir = tempfile::tempdir().unwrap();
         let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
-        let mut calls = Calls::open(&vault, "quotes").unwrap();
+        let mut calls = Calls::open(&vault, "quotes", 2).unwrap();
         let call = |calls: &Calls, id: u8, name: &str| {
             calls.identify(
                 &id.to_string().parse().unwrap(),
@@ -126,17 +205,18 @@ mod tests {
         };
         for id in 0..5 {
             let call = call(&calls, id, "bid");
-            calls.note(&call, Progress::Begun(vec![None])).unwrap();
-            calls.note(&call, Progress::Ended { results: Vec::new(), fee: id.into() }).unwrap();
+            calls.begin(&call, &[Requote { name: "bid".into(), quote: None }], vec![None]).unwrap();
+            calls.end(&call, Vec::new(), id.into()).unwrap();
         }
 
-        let calls = Calls::open(&vault, "quotes").unwrap();
+        let calls = Calls::open(&vault, "quotes", 2).unwrap();
         let fee = |id| match calls.earlier(&call(&calls, id, "bid")).unwrap()? {
             Progress::Ended { fee, .. } => Some(fee),
             Progress::Begun(_) => panic!("it had ended"),
         };
         assert_eq!([0, 1, 2, 3, 4].map(fee), [None, None, Some(2), Some(3), Some(4)]);
         assert!(matches!(calls.earlier(&call(&calls, 4, "ask")), Err(Error::OtherTerms)));
+        assert_eq!(calls.name_of(call(&calls, 2, "bid").order(0)).unwrap(), "bid");
         assert!(calls.has_made(call(&calls, 4, "bid").order(BATCH_ITEMS_MAX - 1)));
     }
 }

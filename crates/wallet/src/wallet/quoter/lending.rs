@@ -1,15 +1,29 @@
 //! The wallet's side of a quoter: lending it notes, and taking over its fills.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
-use veil_api::exchange::{LINKS_MAX, LimitOrder, OrderId, fee_share};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use veil_api::exchange::{
+    ExchangeClient, ExchangeError, LINKS_MAX, LimitOrder, Market, OrderId, fee_share,
+};
 use veil_protocol::{Asset, Nullifier};
 
+use super::board::Board;
+use super::switches::{Arrival, Placing};
 use crate::purse::LINKS_FEW;
 use crate::wallet::flight::explain_own;
 use crate::wallet::notes::Notes;
 use crate::wallet::sync::View;
 use crate::{Error, Outgoing, OwnedNote, Purse, Rollup, Totals, Wallet, totals};
+
+/// The quoter that a wallet runs behind, for one call.
+pub(in crate::wallet) struct Behind {
+    pub(super) board: Arc<Mutex<Board>>,
+    pub(super) client: watch::Receiver<Option<ExchangeClient>>,
+    pub(super) arrival: Arrival,
+}
 
 /// A quote that needs a note.
 pub(super) struct Wanted {
@@ -43,7 +57,7 @@ impl Wallet {
                 self.state.exposures.show(note.nullifier());
                 self.quoter
                     .iter()
-                    .for_each(|board| board.lock().assign(&wanted.name, note.clone()));
+                    .for_each(|it| it.board.lock().assign(&wanted.name, note.clone()));
             }
         }
         let paid =
@@ -73,20 +87,52 @@ impl Wallet {
     }
 
     /// Saves the wallet one question to the operator for each fill.
-    pub(in crate::wallet) async fn take_desk_fills(&mut self, view: &mut View) {
-        let fills = self.quoter.as_ref().map(|board| board.lock().take_fills());
-        for (receipt, leg) in fills.into_iter().flatten() {
+    pub(in crate::wallet) async fn take_quoters_fills(&mut self, view: &mut View) {
+        let (fills, mut tags) =
+            (self.quoter.as_ref().map(|it| it.board.lock().take_fills()), HashMap::new());
+        for (receipt, leg, tag) in fills.into_iter().flatten() {
+            tags.insert(Nullifier::of_key(&leg.key), tag);
             // A false receipt is noted where it is found.
             let _ = self.record(view, receipt, vec![leg], None).await;
         }
+        self.attribute(&tags);
+    }
+
+    /// The quoter's stream, which the wallet uses in place of one of its own to the first exchange.
+    pub(in crate::wallet) fn quoters_client(
+        &self,
+    ) -> Option<Result<ExchangeClient, ExchangeError>> {
+        let client = self.quoter.as_ref()?.client.borrow().clone();
+        Some(client.ok_or_else(|| ExchangeError::Unreachable("no member answers".into())))
+    }
+
+    /// Fails if a switch has fired since the call arrived, so that it pays for no move in vain.
+    pub(in crate::wallet) fn check_switches(&self, market: Market) -> Result<(), Error> {
+        let admit =
+            |it: &Behind| it.board.lock().switches.admit(it.arrival, Placing::Orders, market);
+        self.quoter.as_ref().map(admit).transpose().map(drop)
+    }
+
+    /// Has `send` put an order into the stream, wholly before or after any switch that fires.
+    pub(in crate::wallet) fn past_switches<T>(
+        &self,
+        client: &ExchangeClient,
+        (id, market): (OrderId, Market),
+        send: impl FnOnce(&ExchangeClient) -> T,
+    ) -> Result<T, Error> {
+        let Some(Behind { board, arrival, .. }) = &self.quoter else { return Ok(send(client)) };
+        let mut board = board.lock();
+        let lease = board.switches.admit(*arrival, Placing::Orders, market)?;
+        board.orders.insert(id, market);
+        Ok(send(&lease.map_or_else(|| client.clone(), |lease| client.under(lease))))
     }
 
     pub(in crate::wallet) fn is_quote(&self, order: OrderId) -> bool {
-        self.quoter.as_ref().is_some_and(|board| board.lock().is_quote(order))
+        self.quoter.as_ref().is_some_and(|it| it.board.lock().is_quote(order))
     }
 
     pub(in crate::wallet) fn notes_in_quotes(&self) -> HashSet<Nullifier> {
-        self.quoter.as_ref().map(|board| board.lock().reserved()).unwrap_or_default()
+        self.quoter.as_ref().map(|it| it.board.lock().reserved()).unwrap_or_default()
     }
 }
 

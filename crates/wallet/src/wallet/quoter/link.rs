@@ -5,13 +5,19 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
-use veil_api::exchange::{Event, ExchangeClient, ExchangeError, OrderId, Rejection, Report};
+use tokio::time::{sleep, timeout};
+use veil_api::exchange::{
+    Event, ExchangeClient, ExchangeError, Market, OrderId, Rejection, Report,
+};
+use veil_protocol::Asset;
 
-use super::{News, Shared};
+use super::{News, Reach, Shared};
 use crate::wallet::orders::within;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const PULSE: Duration = Duration::from_millis(500);
+/// Outlasts a change of leader.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 impl Shared {
     /// `tried` is dropped once the first attempt has succeeded or failed.
@@ -21,9 +27,20 @@ impl Shared {
             // Whoever needs the exchange meanwhile is told that it is out of reach.
             let _ = self.follow_stream(&mut tried).await;
             self.client.send_replace(None);
+            self.note_reach(|reach| reach.exchange = false);
             tried = None;
             sleep(RETRY_PAUSE).await;
         }
+        self.reach.send_modify(|reach| reach.exchange = false);
+    }
+
+    pub(super) fn note_reach(&self, change: impl FnOnce(&mut Reach)) {
+        self.reach.send_if_modified(|reach| {
+            let before = *reach;
+            change(reach);
+            self.tell((*reach != before).then_some(News::Reach(*reach)));
+            *reach != before
+        });
     }
 
     async fn follow_stream(
@@ -34,24 +51,43 @@ impl Shared {
         let (members, charter) = (&connection.exchanges[0], connection.rollup.charter());
         let (client, mut events) =
             within(ExchangeClient::connect(members, &charter, &self.seed, &[])).await?;
-        let (watched, has_lifeline) = {
-            let wishes = self.wishes.lock();
-            (wishes.watched.clone(), wishes.lifelines > 0)
-        };
-        within(client.cancel_on_disconnect(has_lifeline)).await?;
+        let watched = self.watched.lock().clone();
         for market in watched {
             self.tell([News::Prices(market, within(client.watch(market)).await?)]);
         }
         self.cancel_leftovers(&client).await?;
         self.client.send_replace(Some(client.clone()));
+        self.take(&client, Event::Reconnected).await;
+        self.note_reach(|reach| reach.exchange = true);
         *tried = None;
 
-        let mut event = Some(Event::Reconnected);
-        while let Some(next) = event {
-            self.take(&client, next).await?;
-            event = events.recv().await;
+        let taking = async {
+            while let Some(event) = events.recv().await {
+                self.take(&client, event).await;
+            }
+        };
+        tokio::select! {
+            () = taking => {}
+            () = self.take_pulse(&client) => {}
         }
+        // The next sign-in starts from where the members are now.
+        self.terms.send_modify(|terms| terms.connection.exchanges[0] = client.members());
         Ok(())
+    }
+
+    /// An exchange that hangs closes nothing, so only a question shows whether it is there.
+    async fn take_pulse(&self, client: &ExchangeClient) {
+        let (client, market) = (client.ahead(), Market { base: Asset::FEE, quote: Asset::FEE });
+        while !client.is_closed() {
+            sleep(PULSE).await;
+            let mut asked = std::pin::pin!(client.prices(market));
+            let mut answer = timeout(SILENCE_MAX, &mut asked).await.ok();
+            if answer.is_none() {
+                self.note_reach(|reach| reach.exchange = false);
+                answer = Some(asked.await);
+            }
+            self.note_reach(|reach| reach.exchange = answer.is_some_and(|it| it.is_ok()));
+        }
     }
 
     /// No name stands for an earlier quoter's quotes, so nobody would ever move them.
@@ -64,31 +100,27 @@ impl Shared {
         try_join_all(open.iter().map(|report| within(client.cancel(report.id)))).await.map(drop)
     }
 
-    async fn take(
-        self: &Arc<Self>,
-        client: &ExchangeClient,
-        event: Event,
-    ) -> Result<(), ExchangeError> {
+    async fn take(self: &Arc<Self>, client: &ExchangeClient, event: Event) {
         match event {
             Event::Filled(fill) => {
                 self.leave_to_wallet(fill.order);
-                let rollup = self.rollup();
-                self.tell(self.board.lock().fill(&self.seed, &rollup, *fill));
+                self.take_fill(*fill);
             }
             Event::Ended(report) => {
                 self.leave_to_wallet(report.id);
-                self.hear(client, &report).await?;
+                // Its fills came before it, so they are on the board or held.
+                let mut board = self.board.lock();
+                self.tell(board.hear(&report));
             }
             Event::Prices(market, prices) => self.tell([News::Prices(market, prices)]),
             Event::Reconnected => {
+                *self.streams.lock() += 1;
+                self.held.lock().is_any = true;
                 self.look_again.notify_one();
                 let names = self.board.lock().used_names();
-                for name in names {
-                    tokio::spawn(self.clone().reconcile_in_turn(client.clone(), name));
-                }
+                self.settle_in_turn(client, names);
             }
         }
-        Ok(())
     }
 
     fn leave_to_wallet(&self, order: OrderId) {
@@ -96,26 +128,6 @@ impl Shared {
             self.changed.lock().insert(order);
             self.look_again.notify_one();
         }
-    }
-
-    async fn reconcile_in_turn(self: Arc<Self>, client: ExchangeClient, name: String) {
-        if let Ok(_turn) = self.take_turns([&name].into_iter()).await {
-            let is_in_doubt = self.reconcile(&client, &name).await.is_err();
-            self.board.lock().slot(&name).is_in_doubt = is_in_doubt;
-        }
-    }
-
-    /// Finds out what has become of the orders of a name whose turn the caller holds.
-    pub(super) async fn reconcile(
-        &self,
-        client: &ExchangeClient,
-        name: &str,
-    ) -> Result<(), ExchangeError> {
-        let orders = self.board.lock().slot(name).order_ids();
-        for order in orders {
-            self.resolve(client, order).await?;
-        }
-        Ok(())
     }
 
     /// `None` if the order is unknown, which it then stays.
@@ -132,7 +144,7 @@ impl Shared {
         client: &ExchangeClient,
         order: OrderId,
     ) -> Result<(), ExchangeError> {
-        self.hear_answer(client, order, within(client.cancel(order)).await).await.map(drop)
+        self.hear_answer(client, order, within(client.ahead().cancel(order)).await).await.map(drop)
     }
 
     async fn hear_answer(
@@ -159,30 +171,13 @@ impl Shared {
     ) -> Result<(), ExchangeError> {
         let behind = self.board.lock().behind(report);
         if let Some(known) = behind {
-            let (fills, rollup) = (within(client.fills(report.id, known)).await?, self.rollup());
-            let mut board = self.board.lock();
-            self.tell(fills.into_iter().filter_map(|fill| board.fill(&self.seed, &rollup, fill)));
+            within(client.fills(report.id, known))
+                .await?
+                .into_iter()
+                .for_each(|it| self.take_fill(it));
         }
         let mut board = self.board.lock();
         self.tell(board.hear(report));
         Ok(())
-    }
-
-    /// Cancels all of the owner's orders, however long it takes to reach the exchange, unless a new
-    /// lifeline has come by then.
-    pub(super) async fn cut_lifeline(self: Arc<Self>) {
-        loop {
-            if let Ok(client) = self.client()
-                && within(client.cancel_all(None)).await.is_ok()
-            {
-                let has_lifeline = self.wishes.lock().lifelines > 0;
-                let _ = within(client.cancel_on_disconnect(has_lifeline)).await;
-                return;
-            }
-            sleep(RETRY_PAUSE).await;
-            if self.wishes.lock().lifelines > 0 {
-                return;
-            }
-        }
     }
 }

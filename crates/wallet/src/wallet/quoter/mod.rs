@@ -6,27 +6,41 @@
 
 mod board;
 mod calls;
+mod cancelling;
+mod doubts;
+mod fills;
+mod lease;
 mod lending;
 mod link;
+mod news;
 mod quote;
+mod record;
 mod requote;
 mod round;
+mod switches;
 mod watch;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, broadcast, oneshot, watch as latest};
+use tokio::sync::{Notify, Semaphore, broadcast, mpsc, oneshot, watch as latest};
 use tokio::task::JoinSet;
-use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices, Side};
+use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices, Rules};
 use veil_protocol::{Height, Seed};
 
-pub(super) use self::board::Board;
+use self::board::Board;
+use self::fills::Held;
+pub use self::lease::CancelOnDisconnect;
+pub(super) use self::lending::Behind;
+pub use self::news::{News, Reach};
 pub use self::quote::{Quote, Quoted, Requote, Requoted, StandingQuote};
+use self::record::Record;
+pub use self::record::RecordedFill;
+use self::switches::{Arrival, Placing};
 use super::orders::within;
-use super::{Connection, Error, Order, OrderFill, Wallet, chain_tag};
+use super::{Connection, Error, Notice, Wallet, chain_tag};
 use crate::{RequestId, Rollup, Vault};
 
 /// A reader that falls this far behind is told so, and misses news.
@@ -38,6 +52,8 @@ const COMMANDS_MAX: usize = 64;
 #[derive(Clone)]
 pub struct Quoter {
     shared: Arc<Shared>,
+    /// That of the call which this clone is for, if it is for one.
+    arrival: Option<Arrival>,
     /// They end with the last clone.
     _tasks: Arc<JoinSet<()>>,
 }
@@ -48,15 +64,30 @@ struct Shared {
     terms: latest::Sender<Terms>,
     /// `None` while the exchange is out of reach.
     client: latest::Sender<Option<ExchangeClient>>,
+    reach: latest::Sender<Reach>,
+    /// Counts the streams that it has had, between which events may have been missed.
+    streams: Mutex<u64>,
+    /// It is locked before `record`, and that before `held`.
     board: Arc<Mutex<Board>>,
+    record: Mutex<Record>,
+    held: Mutex<Held>,
+    untold: mpsc::UnboundedSender<News>,
     news: broadcast::Sender<News>,
-    wishes: Mutex<Wishes>,
+    /// The number of the last fill among the news.
+    told: latest::Sender<u64>,
+    watched: Mutex<BTreeSet<Market>>,
+    /// When a program with cancel on disconnect last showed that it is there.
+    last_heard: Arc<Mutex<tokio::time::Instant>>,
+    /// Held while a lease is being opened.
+    leasing: tokio::sync::Mutex<()>,
+    /// The wallet has open orders on an exchange that the connection does not name.
+    has_other_venues: Mutex<bool>,
     /// Orders that are no quotes and have changed, for the wallet to look at.
     changed: Mutex<BTreeSet<OrderId>>,
     look_again: Notify,
     commands: Arc<Semaphore>,
     is_closing: latest::Sender<bool>,
-    _only_desk: std::fs::File,
+    _only_quoter: std::fs::File,
 }
 
 /// The chain as of the ledger's last final block.
@@ -66,72 +97,69 @@ struct Terms {
     height: Height,
 }
 
-/// What every new stream to the exchange has to ask for.
-#[derive(Default)]
-struct Wishes {
-    watched: BTreeSet<Market>,
-    /// The number of [`Lifeline`]s.
-    lifelines: usize,
-}
-
-/// Something that has happened to the owner's orders, or to the markets that are watched.
-#[derive(Clone)]
-pub enum News {
-    /// A trade, checked against the operator's receipt. `quote` is its name, if the order is one.
-    Fill { order: OrderId, quote: Option<String>, market: Market, side: Side, fill: OrderFill },
-    /// A quote has been placed, has moved, or has ended other than by being replaced.
-    Quote(StandingQuote),
-    /// Another order has been placed, has traded or has ended.
-    Order(Order),
-    /// The best prices have changed.
-    Prices(Market, Prices),
-    /// The batches below this number are final, as of the ledger's block `height`.
-    Final { height: Height, batches: u64 },
-}
-
-/// While any of these lives, the exchange cancels all of the owner's orders if this process dies. So
-/// does dropping the last one.
-pub struct Lifeline(Arc<Shared>);
-
 impl Quoter {
     /// Takes over `vault`, and cancels the quotes that an earlier quoter has left. Commands can go on
     /// using the directory, but no second quoter can.
     pub async fn open(vault: Vault, connection: Connection) -> Result<Self, Error> {
-        let name = format!("quotes-{}", chain_tag(connection.rollup()));
-        let only_desk = vault.lock_alone(&format!("{name}-lock"))?;
-        let board = Board::new(calls::Calls::open(&vault, &name)?);
+        let tag = chain_tag(connection.rollup());
+        let only_quoter = vault.lock_alone(&format!("quotes-{tag}-lock"))?;
+        let board = Board::new(calls::Calls::open(&vault, &format!("quotes-{tag}"), calls::KEPT)?);
+        let record = Record::open(&vault, &format!("fills-{tag}"), Record::FILE_FILLS)?;
+        record.sync().await.map_err(crate::VaultError::from)?;
         let mut wallet = Wallet::open(vault, connection).await?;
-        let view = wallet.sync_to_read().await?;
-        let Wallet { connection, vault, seed, .. } = wallet;
+        let view = wallet.sync_with_ledger().await?;
+        wallet.save()?;
+        let (Wallet { connection, vault, seed, .. }, (untold, to_tell)) =
+            (wallet, mpsc::unbounded_channel());
         let shared = Arc::new(Shared {
             vault: vault.share(),
             seed,
             terms: latest::Sender::new(Terms { connection, height: view.height() }),
             client: latest::Sender::new(None),
+            reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
+            streams: Mutex::default(),
             board: Arc::new(board.into()),
+            told: latest::Sender::new(record.last()),
+            record: record.into(),
+            held: Mutex::default(),
+            untold,
             news: broadcast::Sender::new(NEWS_QUEUED),
-            wishes: Mutex::default(),
+            watched: Mutex::default(),
+            last_heard: Arc::new(tokio::time::Instant::now().into()),
+            leasing: Default::default(),
+            has_other_venues: Mutex::default(),
             changed: Mutex::default(),
             look_again: Notify::new(),
             commands: Semaphore::new(COMMANDS_MAX).into(),
             is_closing: latest::Sender::new(false),
-            _only_desk: only_desk,
+            _only_quoter: only_quoter,
         });
         drop(vault);
         let (mut tasks, (tried, has_tried)) = (JoinSet::new(), oneshot::channel());
+        tasks.spawn(shared.clone().publish(to_tell));
         tasks.spawn(shared.clone().keep_linked(tried));
         let _ = has_tried.await;
         let known = shared.survey().await?;
+        // The fills that it has found are past, and no news for whoever listens from now on.
+        let last = shared.record.lock().last();
+        let _ = shared.told.subscribe().wait_for(|told| *told >= last).await;
+        tasks.spawn(shared.clone().keep_leased());
         tasks.spawn(shared.clone().follow_ledger());
         tasks.spawn(shared.clone().follow_wallet(known));
-        Ok(Self { shared, _tasks: tasks.into() })
+        Ok(Self { shared, arrival: None, _tasks: tasks.into() })
+    }
+
+    /// A clone for a call that has just arrived, from a program that has been `connected` since then.
+    /// It places nothing after a cancel that arrives later, nor after that program's session has ended.
+    pub fn for_call(&self, connected: Instant) -> Self {
+        Self { arrival: Some(Arrival { at: Instant::now(), connected }), ..self.clone() }
     }
 
     /// Cuts every command off, as a kill would, and takes the quotes off the book. Call it before the
     /// runtime stops.
     pub async fn close(self) -> Result<(), Error> {
         self.shared.is_closing.send_replace(true);
-        let cancelled = self.cancel_quotes().await;
+        let cancelled = self.cancel_quotes(None).await;
         let _all = self.shared.commands.acquire_many(COMMANDS_MAX as u32).await;
         self.shared.commands.close();
         cancelled.map(drop)
@@ -148,7 +176,7 @@ impl Quoter {
         &self,
         command: impl AsyncFnOnce(&mut Wallet) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        self.shared.with_wallet(command).await
+        self.shared.with_wallet(self.arrival(), command).await
     }
 
     /// Whether a command with this id has been begun, at any time.
@@ -163,7 +191,20 @@ impl Quoter {
 
     /// The quotes that are, or may be, on the book.
     pub fn quotes(&self) -> Vec<StandingQuote> {
-        self.shared.board.lock().standing()
+        let is_in_reach = self.reach().exchange;
+        let mut quotes = self.shared.board.lock().standing();
+        quotes.iter_mut().for_each(|quote| quote.is_certain &= is_in_reach);
+        quotes
+    }
+
+    /// Which nodes answer. Its changes are among the news.
+    pub fn reach(&self) -> Reach {
+        *self.shared.reach.borrow()
+    }
+
+    /// What `market` asks of an order.
+    pub async fn rules(&self, market: Market) -> Result<Rules, Error> {
+        Ok(within(self.shared.client()?.rules(market)).await?)
     }
 
     /// What happens from now on.
@@ -184,21 +225,24 @@ impl Quoter {
     /// The best prices in `market`, whose changes are among the news from now on.
     pub async fn watch(&self, market: Market) -> Result<Prices, Error> {
         let prices = within(self.shared.client()?.watch(market)).await?;
-        self.shared.wishes.lock().watched.insert(market);
+        self.shared.watched.lock().insert(market);
         Ok(prices)
     }
 
     /// Has the exchange cancel all of the owner's orders after `silence`, unless this is called again
-    /// before then. `None` stops the timer.
+    /// before then. `None` stops the timer. Each directory has a timer of its own.
     pub async fn cancel_after(&self, silence: Option<Duration>) -> Result<(), Error> {
-        Ok(within(self.shared.client()?.cancel_after(silence)).await?)
+        let (client, identity) = (self.shared.client()?.ahead(), self.shared.vault.identity());
+        let timer = veil_protocol::hash_of("veil/timer", &identity);
+        let timer = u64::from_le_bytes(*timer.first_chunk().expect("a hash is longer"));
+        let due = silence.and_then(|silence| Instant::now().checked_add(silence));
+        within(client.cancel_after_on(timer, silence)).await?;
+        self.shared.board.lock().switches.set_timer(due);
+        Ok(())
     }
 
-    /// Ties the owner's orders to the result.
-    pub async fn lifeline(&self) -> Result<Lifeline, Error> {
-        within(self.shared.client()?.cancel_on_disconnect(true)).await?;
-        self.shared.wishes.lock().lifelines += 1;
-        Ok(Lifeline(self.shared.clone()))
+    fn arrival(&self) -> Arrival {
+        self.arrival.unwrap_or_else(Arrival::now)
     }
 }
 
@@ -216,22 +260,28 @@ impl Shared {
     }
 
     fn tell(&self, news: impl IntoIterator<Item = News>) {
-        news.into_iter().for_each(|news| drop(self.news.send(news)));
+        news.into_iter().for_each(|news| drop(self.untold.send(news)));
+    }
+
+    fn notify(&self, notice: Notice) {
+        self.terms.borrow().connection.notify(notice);
     }
 
     /// On a thread of its own, as a command waits for the disk and may compute for long.
     async fn with_wallet<T: Send + 'static>(
         &self,
+        arrival: Arrival,
         command: impl AsyncFnOnce(&mut Wallet) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let turn = self.commands.clone().try_acquire_owned().map_err(|_| Error::TooManyCommands)?;
-        let (mut vault, board) = (self.vault.share(), self.board.clone());
+        let (board, client) = (self.board.clone(), self.client.subscribe());
+        let (mut vault, behind) = (self.vault.share(), Behind { board, client, arrival });
         let connection = self.terms.borrow().connection.clone();
         let ((reply, result), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
         let run = async move || {
             vault.take_back().await?;
             let mut wallet =
-                Wallet { quoter: Some(board), ..Wallet::open(vault, connection).await? };
+                Wallet { quoter: Some(behind), ..Wallet::open(vault, connection).await? };
             Ok(command(&mut wallet).await)
         };
         let mut is_closing = self.is_closing.subscribe();
@@ -246,16 +296,5 @@ impl Shared {
             drop(turn);
         });
         result.await.map_err(|_| Error::Unknown)?
-    }
-}
-
-impl Drop for Lifeline {
-    fn drop(&mut self) {
-        let mut wishes = self.0.wishes.lock();
-        wishes.lifelines -= 1;
-        if wishes.lifelines == 0 {
-            self.0.board.lock().stop_calls();
-            tokio::spawn(self.0.clone().cut_lifeline());
-        }
     }
 }

@@ -1,11 +1,11 @@
 //! What a maker asks of a quoter, and what it is told.
 
-use std::collections::BTreeSet;
+use std::cmp::Ordering::{Greater, Less};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{
-    BATCH_ITEMS_MAX, Ending, Kind, LINKS_MAX, LimitOrder, Market, OrderId, Rate, Report, Side,
+    Ending, Kind, LINKS_MAX, LimitOrder, Market, OrderId, Rate, Report, Side,
 };
 use veil_protocol::Height;
 
@@ -52,7 +52,7 @@ pub enum Requoted {
     Refused { cause: Box<str>, retry_after_ms: Option<u32> },
 }
 
-/// How a call of [`Quoter::requote`](super::Desk::requote) ended.
+/// How a call of [`Quoter::requote`](super::Quoter::requote) ended.
 pub struct Quoted {
     /// One for each change, in order.
     pub results: Vec<Requoted>,
@@ -75,6 +75,14 @@ pub struct StandingQuote {
     pub filled: u64,
     /// `None` while it is open.
     pub ending: Option<Ending>,
+    /// If not, it is as it was last heard of, and may have traded or ended since.
+    pub is_certain: bool,
+}
+
+impl Requoted {
+    pub(super) fn refused(error: &Error) -> Self {
+        Self::Refused { cause: error.to_string().into(), retry_after_ms: error.retry_after_ms() }
+    }
 }
 
 impl Quote {
@@ -99,23 +107,22 @@ impl Quote {
     }
 }
 
-pub(super) fn check(changes: &[Requote]) -> Result<(), Error> {
-    let names = BTreeSet::from_iter(changes.iter().map(|change| &change.name));
-    let any = |is_bad: fn(&Quote) -> bool| changes.iter().flat_map(|it| &it.quote).any(is_bad);
-    Err(Error::BadQuotes(if !(1..=BATCH_ITEMS_MAX).contains(&changes.len()) {
-        "a call has 1 to 64 changes"
-    } else if names.len() < changes.len() {
+/// Why the change at `index` can never be made, if it cannot. Its name is then only cancelled.
+pub(super) fn flaw(changes: &[Requote], index: usize) -> Option<Error> {
+    let Requote { name, quote } = &changes[index];
+    let quote = (*quote)?;
+    Some(Error::BadQuotes(if changes.iter().filter(|change| change.name == *name).count() > 1 {
         "a call can have each name only once"
-    } else if names.iter().any(|name| !(1..=NAME_BYTES_MAX).contains(&name.len())) {
+    } else if !(1..=NAME_BYTES_MAX).contains(&name.len()) {
         "a quote's name is 1 to 64 bytes of text"
-    } else if any(|it| !(1..=Quote::LIFETIME_MS_MAX).contains(&it.lifetime_ms)) {
+    } else if !(1..=Quote::LIFETIME_MS_MAX).contains(&quote.lifetime_ms) {
         "a quote can last for up to 50 minutes; place an order for longer"
-    } else if any(|it| !(1..=LINKS_MAX).contains(&it.fills.into())) {
+    } else if !(1..=LINKS_MAX).contains(&quote.fills.into()) {
         "a quote can fill 1 to 2,048 times"
-    } else if any(|it| if it.side == Side::Buy { it.limit < it.price } else { it.limit > it.price })
+    } else if quote.limit.cmp(&quote.price) == if quote.side == Side::Buy { Less } else { Greater }
     {
         "a bid's limit cannot be below its price, nor an ask's above it"
     } else {
-        return Ok(());
+        return None;
     }))
 }

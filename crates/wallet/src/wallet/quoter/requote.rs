@@ -3,22 +3,24 @@
 //! The first round sends all that needs no new note. Whatever it leaves over is taken off the book,
 //! given a note if need be, and placed in a second round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tokio::sync::OwnedMutexGuard;
-use veil_api::exchange::{ExchangeClient, ExchangeError, LimitOrder, OrderId, Report};
+use veil_api::exchange::{BATCH_ITEMS_MAX, ExchangeClient, ExchangeError, LimitOrder, OrderId};
 
+use super::board::Doubt;
 use super::calls::{Call, Progress};
 use super::lending::Wanted;
-use super::quote::check;
-use super::{Quote, Quoted, Quoter, Requote, Requoted, Shared};
-use crate::wallet::orders::ran_its_course;
+use super::quote::flaw;
+use super::{Arrival, Placing, Quote, Quoted, Quoter, Requote, Requoted, Shared};
 use crate::{Error, PurseError, RequestId, Rollup, VaultError};
 
 /// The wallet may have spent an idle name's note, and a borrowed one may be taken before it is used.
 const ROUNDS: usize = 3;
+
+type Turns = BTreeMap<String, OwnedMutexGuard<()>>;
 
 /// A call that holds the turns of its names.
 pub(super) struct Requoting<'a> {
@@ -26,9 +28,13 @@ pub(super) struct Requoting<'a> {
     pub client: ExchangeClient,
     pub rollup: Arc<Rollup>,
     pub call: Call,
-    pub epoch: u64,
+    pub arrival: Arrival,
+    /// A flawed one is only a cancel here.
     pub changes: &'a [Requote],
     pub results: Vec<Option<Requoted>>,
+    /// For each change, the order that stood under its name.
+    before: Vec<Option<OrderId>>,
+    turns: Turns,
     fee: u64,
 }
 
@@ -37,27 +43,24 @@ impl Quoter {
     ///
     /// A call with the id of an earlier one only reports that one's results. After [`Error::Unknown`],
     /// call again with the same id. After any other error, this call has done nothing.
-    pub async fn requote(&self, id: RequestId, changes: Vec<Requote>) -> Result<Quoted, Error> {
-        check(&changes)?;
-        let shared = self.shared.clone();
-        // A call that was dropped halfway would leave its names in doubt.
-        let call = tokio::spawn(async move { shared.requote(&id, &changes).await });
-        call.await.map_err(|_| Error::Unknown)?
-    }
-
-    /// Takes every quote off the book, and refuses those of calls that are under way.
-    pub async fn cancel_quotes(&self) -> Result<Vec<OrderId>, Error> {
-        let orders: Vec<_> = {
-            let mut board = self.shared.board.lock();
-            board.stop_calls();
-            let names = board.used_names();
-            names.iter().flat_map(|name| board.slot(name).order_ids()).collect()
-        };
-        if !orders.is_empty() {
-            let client = self.shared.client()?;
-            try_join_all(orders.iter().map(|id| self.shared.cancel(&client, *id))).await?;
+    pub async fn requote(&self, id: RequestId, mut changes: Vec<Requote>) -> Result<Quoted, Error> {
+        if !(1..=BATCH_ITEMS_MAX).contains(&changes.len()) {
+            return Err(Error::BadQuotes("a call has 1 to 64 changes"));
         }
-        Ok(orders)
+        let (shared, arrival) = (self.shared.clone(), self.arrival());
+        let call = shared.board.lock().calls.identify(&id, &changes);
+        let flaws: Vec<_> = (0..changes.len()).map(|index| flaw(&changes, index)).collect();
+        changes
+            .iter_mut()
+            .zip(&flaws)
+            .for_each(|(it, flaw)| _ = it.quote.take_if(|_| flaw.is_some()));
+        // A call that was dropped halfway would leave its names in doubt.
+        let running = tokio::spawn(async move { shared.requote(call, arrival, &changes).await });
+        let mut quoted = running.await.map_err(|_| Error::Unknown)??;
+        for (result, flaw) in quoted.results.iter_mut().zip(flaws) {
+            flaw.inspect(|flaw| *result = Requoted::refused(flaw));
+        }
+        Ok(quoted)
     }
 }
 
@@ -66,65 +69,95 @@ impl Shared {
     pub(super) async fn take_turns(
         &self,
         names: impl Iterator<Item = &String>,
-    ) -> Result<Vec<OwnedMutexGuard<()>>, Error> {
+    ) -> Result<Turns, Error> {
         // In one order for all calls, so that no two wait for each other.
-        let turns: Result<Vec<_>, _> = {
+        let turns: Result<Vec<_>, Error> = {
             let mut board = self.board.lock();
-            BTreeSet::from_iter(names).into_iter().map(|name| board.turn(name)).collect()
+            BTreeSet::from_iter(names)
+                .into_iter()
+                .map(|name| Ok((name, board.turn(name)?)))
+                .collect()
         };
-        let mut held = Vec::new();
-        for turn in turns? {
-            held.push(turn.lock_owned().await);
+        let mut held = Turns::new();
+        for (name, turn) in turns? {
+            held.insert(name.clone(), turn.lock_owned().await);
         }
         Ok(held)
     }
 
     async fn requote(
         self: &Arc<Self>,
-        id: &RequestId,
+        call: Call,
+        arrival: Arrival,
         changes: &[Requote],
     ) -> Result<Quoted, Error> {
-        let (call, epoch) = {
-            let board = self.board.lock();
-            (board.calls.identify(id, changes), board.epoch())
-        };
-        let _turns = self.take_turns(changes.iter().map(|change| &change.name)).await?;
-        let (earlier, client) = {
-            let (client, mut board) = (self.client(), self.board.lock());
-            match board.calls.earlier(&call)? {
-                Some(Progress::Ended { results, fee }) => {
-                    return Ok(Quoted { results, repeated: true, fee });
-                }
-                Some(Progress::Begun(before)) => {
-                    (Some(before), client.map_err(|_| Error::Unknown)?)
-                }
-                None => {
-                    let (client, mut stood) =
-                        (client?, |it: &Requote| board.slot(&it.name).order_ids().pop());
-                    let begun = Progress::Begun(changes.iter().map(&mut stood).collect());
-                    board.calls.note(&call, begun).map_err(VaultError::from)?;
-                    (None, client)
-                }
+        self.cancel_out_of_turn(&call, changes)?;
+        let turns = self.take_turns(changes.iter().map(|change| &change.name)).await?;
+        let earlier = match self.board.lock().calls.earlier(&call)? {
+            Some(Progress::Ended { results, fee }) => {
+                return Ok(Quoted { results, repeated: true, fee });
             }
+            Some(Progress::Begun(before)) => Some(before),
+            None => None,
         };
-        // The exchange knows a repeat by its orders' ids, so the disk need not be waited for first.
-        let synced = self.board.lock().calls.sync();
-        let (rollup, results) = (self.rollup(), vec![None; changes.len()]);
-        let mut run =
-            Requoting { shared: self, client, rollup, call, epoch, changes, results, fee: 0 };
-        let ran = match &earlier {
-            Some(before) => run.find_out(before).await,
-            None => run.carry_out().await,
+        let repeated = earlier.is_some();
+        let client = self
+            .settle_doubts(&turns)
+            .await
+            .map_err(|it| if repeated { Error::Unknown } else { it })?;
+        let (before, synced) = {
+            let mut board = self.board.lock();
+            let stood = |it: &Requote| board.slot(&it.name).order_ids().pop();
+            let before = earlier.unwrap_or_else(|| changes.iter().map(stood).collect());
+            if !repeated {
+                board.calls.begin(&call, changes, before.clone()).map_err(VaultError::from)?;
+            }
+            // The exchange knows a repeat by its orders' ids, so the disk need not be waited for first.
+            (before, board.calls.sync())
         };
-        let is_synced = synced.await.is_ok();
-        let mut board = self.board.lock();
-        changes.iter().for_each(|change| board.slot(&change.name).is_in_doubt = ran.is_err());
-        let results: Vec<_> = run.results.into_iter().flatten().collect();
-        let ended = Progress::Ended { results: results.clone(), fee: run.fee };
-        if ran.is_err() || !is_synced || board.calls.note(&call, ended).is_err() {
-            return Err(Error::Unknown);
+        let (shared, rollup, results) = (self, self.rollup(), vec![None; changes.len()]);
+        let mut run = Requoting {
+            shared,
+            client,
+            rollup,
+            call,
+            arrival,
+            changes,
+            results,
+            before,
+            turns,
+            fee: 0,
+        };
+        let ran = if repeated { run.find_out().await } else { run.carry_out().await };
+        if ran.is_ok() && synced.await.is_ok() {
+            let results: Vec<_> = run.results.iter().flatten().cloned().collect();
+            if self.board.lock().calls.end(&call, results.clone(), run.fee).is_ok() {
+                return Ok(Quoted { results, repeated, fee: run.fee });
+            }
         }
-        Ok(Quoted { results, repeated: earlier.is_some(), fee: run.fee })
+        if !repeated {
+            run.leave_in_doubt();
+        }
+        Err(Error::Unknown)
+    }
+
+    /// A cancel does not wait for an earlier call on its name, which may be waiting for a note.
+    fn cancel_out_of_turn(&self, call: &Call, changes: &[Requote]) -> Result<(), Error> {
+        let (client, mut board) = (self.client(), self.board.lock());
+        if let (None, Ok(client)) = (board.calls.earlier(call)?, client) {
+            let cancels = changes.iter().filter(|change| change.quote.is_none());
+            let orders = cancels.flat_map(|change| board.overtake(&change.name));
+            orders.for_each(|order| drop(client.ahead().cancel(order)));
+        }
+        Ok(())
+    }
+
+    async fn settle_doubts(&self, turns: &Turns) -> Result<ExchangeClient, Error> {
+        let client = self.client()?;
+        let doubted =
+            Vec::from_iter(turns.keys().filter(|it| self.board.lock().slot(it).is_in_doubt));
+        try_join_all(doubted.into_iter().map(|name| self.settle(&client, name))).await?;
+        Ok(client)
     }
 }
 
@@ -140,30 +173,54 @@ impl Requoting<'_> {
                 return Ok(());
             }
         }
+        try_join_all(self.open().into_iter().map(|index| self.clear(index))).await?;
         self.open().into_iter().for_each(|index| self.refuse(index, &Error::SpentElsewhere));
         Ok(())
     }
 
-    /// Ends a call that was interrupted. It places nothing more.
-    async fn find_out(&mut self, before: &[Option<OrderId>]) -> Result<(), ExchangeError> {
-        for (index, change) in self.changes.iter().enumerate() {
-            self.shared.reconcile(&self.client, &change.name).await?;
-            let placed = self.shared.resolve(&self.client, self.call.order(index)).await?;
-            let mut found = placed.filter(|report| report.fills > 0 || !was_turned_away(report));
-            if let Some(old) = before[index].filter(|_| found.is_none()) {
-                let is_moved = |it: &_| change.quote.is_some_and(|quote| quote.is_in(it));
-                found = self.shared.resolve(&self.client, old).await?.filter(is_moved);
-                if found.is_none() {
-                    self.shared.cancel(&self.client, old).await?;
-                }
-            }
-            match (found, change.quote) {
-                (Some(report), _) => self.results[index] = Some(Requoted::Placed(report.id)),
-                (None, None) => self.results[index] = Some(Requoted::Cancelled),
-                (None, Some(_)) => self.refuse(index, &Error::Interrupted),
-            }
+    /// Ends a call that was interrupted. Only after a restart can a change still lack its result.
+    async fn find_out(&mut self) -> Result<(), ExchangeError> {
+        for index in self.open() {
+            let known = self.shared.board.lock().calls.result(&self.call, index);
+            self.results[index] = Some(match known {
+                Some(result) => result,
+                None => self.shared.find_out(&self.client, self.doubt(index)).await?,
+            });
         }
         Ok(())
+    }
+
+    /// Saves the results that there are, and lets later calls have those names.
+    fn release_finished(&mut self) {
+        let mut board = self.shared.board.lock();
+        for (index, change) in self.changes.iter().enumerate() {
+            if let Some(result) = self.results[index].clone()
+                && self.turns.contains_key(&change.name)
+                && board.calls.note_result(&self.call, index, result).is_ok()
+            {
+                self.turns.remove(&change.name);
+            }
+        }
+    }
+
+    fn leave_in_doubt(&mut self) {
+        self.release_finished();
+        let mut board = self.shared.board.lock();
+        for (index, Requote { name, .. }) in self.changes.iter().enumerate() {
+            if self.turns.contains_key(name) {
+                let slot = board.slot(name);
+                (slot.is_in_doubt, slot.unanswered) = (true, Some(self.doubt(index)));
+            }
+        }
+    }
+
+    fn doubt(&self, index: usize) -> Doubt {
+        Doubt {
+            call: self.call,
+            index,
+            quote: self.changes[index].quote,
+            before: self.before[index],
+        }
     }
 
     /// The changes that have no result yet.
@@ -172,8 +229,7 @@ impl Requoting<'_> {
     }
 
     pub(super) fn refuse(&mut self, index: usize, error: &Error) {
-        let (cause, retry_after_ms) = (error.to_string().into(), error.retry_after_ms());
-        self.results[index] = Some(Requoted::Refused { cause, retry_after_ms });
+        self.results[index] = Some(Requoted::refused(error));
     }
 
     pub(super) fn order_for(&self, quote: &Quote) -> LimitOrder {
@@ -182,7 +238,8 @@ impl Requoting<'_> {
 
     /// Takes whatever stands under a change's name off the book, and follows its note to the end.
     async fn clear(&self, index: usize) -> Result<(), ExchangeError> {
-        let orders = self.shared.board.lock().slot(&self.changes[index].name).order_ids();
+        let Requote { name, quote } = &self.changes[index];
+        let orders = self.shared.board.lock().slot(name).make_way(quote.is_some());
         for order in orders {
             self.shared.cancel(&self.client, order).await?;
         }
@@ -196,9 +253,12 @@ impl Requoting<'_> {
             let Requote { name, quote: Some(quote) } = &self.changes[index] else { continue };
             let shared = self.shared;
             let (order, mut board) = (self.order_for(quote), shared.board.lock());
-            if let Err(flaw) = order.total() {
+            let admitted = board.switches.admit(self.arrival, Placing::Quotes, quote.market);
+            if let Err(error) =
+                admitted.and(order.total().map_err(|it| PurseError::from(it).into()))
+            {
                 drop(board);
-                self.refuse(index, &PurseError::from(flaw).into());
+                self.refuse(index, &error);
             } else if board.slot(name).note_for(&self.rollup, &order, quote).is_none() {
                 let is_refill = board.slot(name).note.take().is_some();
                 indexes.push(index);
@@ -213,7 +273,9 @@ impl Requoting<'_> {
         if wanted.is_empty() {
             return;
         }
-        let lent = self.shared.with_wallet(async move |wallet| wallet.lend(&wanted).await).await;
+        self.release_finished();
+        let lend = async move |wallet: &mut crate::Wallet| wallet.lend(&wanted).await;
+        let lent = self.shared.with_wallet(self.arrival, lend).await;
         match lent.flatten() {
             Ok((fee, lent)) => {
                 self.fee += fee;
@@ -223,8 +285,4 @@ impl Requoting<'_> {
             Err(error) => indexes.into_iter().for_each(|index| self.refuse(index, &error)),
         }
     }
-}
-
-pub(super) fn was_turned_away(report: &Report) -> bool {
-    report.fills == 0 && report.ending.as_ref().is_some_and(|it| !ran_its_course(it))
 }

@@ -4,13 +4,14 @@ use std::time::Instant;
 
 use rayon::prelude::*;
 use veil_api::exchange::{
-    Chain, Change, Changed, Conditions, ExchangeError, Flaw, LimitOrder, OrderId, Placement,
-    Rejection, Repricing,
+    Chain, Change, Changed, Conditions, ExchangeClient, ExchangeError, Flaw, LimitOrder, OrderId,
+    Placement, Rejection, Repricing, Side,
 };
 
 use super::board::{Board, Live};
-use super::requote::{Requoting, was_turned_away};
-use super::{Requote, Requoted};
+use super::doubts::was_turned_away;
+use super::requote::Requoting;
+use super::{Placing, Quote, Requote, Requoted};
 use crate::recovery::off_thread;
 use crate::wallet::orders::within;
 use crate::{Error, OwnedNote, PurseError, sign_chain};
@@ -50,20 +51,28 @@ impl Requoting<'_> {
         self.send(steps).await
     }
 
-    /// What can be sent at once. A change that is left out needs its name cleared, or a note.
+    /// What can be sent at once. A change that cannot, for lack of a note, has its old quote cancelled.
     fn plan(&self) -> Steps<Unsigned> {
         let mut board = self.shared.board.lock();
+        let mut open = self.open();
+        // A quote that moves towards the other side goes last, so that it meets no old one there.
+        open.sort_by_cached_key(|index| {
+            let Requote { name, quote } = &self.changes[*index];
+            let old = board.slot(name).orders.first().map(|old| old.quote);
+            quote.is_some_and(|new| !old.is_some_and(|old| is_retreat(&old, &new)))
+        });
         let step = |index: usize| {
             let Requote { name, quote } = &self.changes[index];
             let slot = board.slot(name);
-            if slot.orders.len() > 1 || (slot.is_in_doubt && !slot.orders.is_empty()) {
+            if slot.orders.len() > 1 {
                 return None;
             }
             let old = slot.orders.first_mut();
-            let Some(quote) = quote else {
-                return Some((index, old.map(|it| Step::Cancel(it.id))));
-            };
             let replaces = old.as_ref().map(|old| old.id);
+            let Some(quote) = quote else { return Some((index, replaces.map(Step::Cancel))) };
+            let is_same_side = old
+                .as_ref()
+                .is_none_or(|old| (old.quote.market, old.quote.side) == (quote.market, quote.side));
             if let Some(old) = old.filter(|old| old.can_move_to(quote)) {
                 old.revision += 1;
                 let repricing =
@@ -71,10 +80,15 @@ impl Requoting<'_> {
                 return Some((index, Some(Step::Reprice(repricing))));
             }
             let order = self.order_for(quote);
-            let note = slot.note_for(&self.rollup, &order, quote)?.clone();
-            Some((index, Some(Step::Place { order: (note, order), replaces })))
+            let step = match slot.note_for(&self.rollup, &order, quote).filter(|_| is_same_side) {
+                Some(note) => Step::Place { order: (note.clone(), order), replaces },
+                None => Step::Cancel(slot.make_way(true).pop()?),
+            };
+            Some((index, Some(step)))
         };
-        self.open().into_iter().filter_map(step).collect()
+        let mut steps: Steps<_> = open.into_iter().filter_map(step).collect();
+        steps.sort_by_key(|(_, step)| !matches!(step, Some(Step::Cancel(_))));
+        steps
     }
 
     async fn sign(&self, steps: Steps<Unsigned>) -> Steps<Signed> {
@@ -104,16 +118,16 @@ impl Requoting<'_> {
         let (shared, mut sent, mut changes) = (self.shared, Vec::new(), Vec::new());
         let answers = {
             // Held until the batch is in the stream, so that a "cancel all" is wholly before or after it.
-            let mut board = shared.board.lock();
+            let (mut board, mut client) = (shared.board.lock(), self.client.ahead());
             for (index, step) in steps {
-                if let Some(change) = self.enter(&mut board, index, step) {
+                if let Some(change) = self.enter(&mut board, &mut client, index, step) {
                     sent.push(index);
                     changes.push(change);
                 }
             }
             (!sent.is_empty()).then(|| {
                 let kinds: Vec<_> = changes.iter().map(Sent::of).collect();
-                (kinds, self.client.batch(changes))
+                (kinds, client.batch(changes))
             })
         };
         let Some((kinds, answers)) = answers else { return Ok(()) };
@@ -127,24 +141,35 @@ impl Requoting<'_> {
         Ok(())
     }
 
-    /// Puts a step on the board, and returns what to send for it.
+    /// Puts a step on the board, and returns what to send for it. Puts `client` under the lease.
     fn enter(
         &mut self,
         board: &mut Board,
+        client: &mut ExchangeClient,
         index: usize,
         step: Option<Step<Signed>>,
     ) -> Option<Change> {
         let Requote { name, quote } = &self.changes[index];
+        if let Some(quote) = quote.filter(|_| !matches!(step, Some(Step::Cancel(_)))) {
+            let is_stopped = board.slot(name).stopped >= Some(self.arrival.at);
+            match board.switches.admit(self.arrival, Placing::Quotes, quote.market) {
+                Ok(lease) if !is_stopped && !*self.shared.is_closing.borrow() => {
+                    lease.inspect(|lease| *client = client.under(*lease));
+                }
+                // Its old price must go first. The next round refuses it.
+                _ if !board.slot(name).orders.is_empty() => {
+                    return board.slot(name).order_ids().pop().map(Change::Cancel);
+                }
+                stopped => {
+                    self.refuse(index, &stopped.err().unwrap_or(Error::CancelledMeanwhile));
+                    return None;
+                }
+            }
+        }
         let (chain, replaces, quote) = match (step, *quote) {
             (Some(Step::Cancel(order)), _) => return Some(Change::Cancel(order)),
             (None, _) | (_, None) => {
                 self.results[index] = Some(Requoted::Cancelled);
-                return None;
-            }
-            (Some(_), Some(_))
-                if board.epoch() != self.epoch || *self.shared.is_closing.borrow() =>
-            {
-                self.refuse(index, &Error::CancelledMeanwhile);
                 return None;
             }
             (Some(Step::Reprice(repricing)), Some(quote)) => {
@@ -167,9 +192,21 @@ impl Requoting<'_> {
         };
         let (id, signed, signed_at) = (self.call.order(index), chain.order, Instant::now());
         let notes = (0..chain.links.len()).filter_map(|link| chain.nullifier(link)).collect();
+        let (revision, fills, filled, is_behind, is_superseded) = Default::default();
         board.add(
             name,
-            Live { id, quote, signed, signed_at, notes, revision: 0, fills: 0, filled: 0 },
+            Live {
+                id,
+                quote,
+                signed,
+                signed_at,
+                notes,
+                revision,
+                fills,
+                filled,
+                is_behind,
+                is_superseded,
+            },
         );
         let (lifetime_ms, shown) = (Some(quote.lifetime_ms), Some(quote.price));
         let conditions = Conditions { lifetime_ms, shown, ..Conditions::default() };
@@ -197,7 +234,7 @@ impl Requoting<'_> {
             }
             (Sent::Cancel, Ok(Some(report))) => {
                 shared.hear(&self.client, &report).await?;
-                self.results[index] = Some(Requoted::Cancelled);
+                self.results[index] = quote.is_none().then_some(Requoted::Cancelled);
             }
             (Sent::Place { replaces }, Ok(Some(report))) => {
                 replaces.and_then(|old| shared.board.lock().remove(old));
@@ -213,6 +250,7 @@ impl Requoting<'_> {
                 match rejection {
                     Rejection::NoSuchNote | Rejection::NoteInUse => board.slot(name).note = None,
                     _ if replaces.is_some() => {}
+                    Rejection::Barred => self.refuse(index, &Error::CancelledMeanwhile),
                     rejection => self.refuse(index, &ExchangeError::from(rejection).into()),
                 }
             }
@@ -221,4 +259,9 @@ impl Requoting<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether `new` is no nearer to the other side of the book than `old`.
+fn is_retreat(old: &Quote, new: &Quote) -> bool {
+    if new.side == Side::Buy { new.price <= old.price } else { new.price >= old.price }
 }

@@ -8,11 +8,13 @@ use tokio::time::sleep;
 use veil_api::exchange::OrderId;
 use veil_protocol::Height;
 
-use super::{News, Shared};
+use super::{Arrival, News, Shared};
 use crate::wallet::orders::Tracked;
 use crate::{Error, Order, OrderState};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Outlasts a change of leader.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The orders that are no quotes, and the ledger, as the wallet last found them.
 pub(super) struct Survey {
@@ -23,10 +25,12 @@ pub(super) struct Survey {
 
 impl Shared {
     pub(super) async fn follow_ledger(self: Arc<Self>) {
-        let ledger = self.terms.borrow().connection.ledger.clone();
         loop {
+            let ledger =
+                self.terms.borrow().connection.ledger.clone().with_patience(LEDGER_PATIENCE);
             let mut next = ledger.status().await;
             while let Ok(status) = next {
+                self.note_reach(|reach| reach.ledger = true);
                 if self.terms.borrow().height != status.finalized.height {
                     self.terms.send_modify(|terms| {
                         terms.connection.follow(&status);
@@ -36,6 +40,7 @@ impl Shared {
                 }
                 next = ledger.next_status(&status).await;
             }
+            self.note_reach(|reach| reach.ledger = false);
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -44,6 +49,11 @@ impl Shared {
         let mut last_error = String::new();
         loop {
             self.look_again.notified().await;
+            // A new block may have brought the key that checks a fill.
+            if let Ok(client) = self.client() {
+                let names = self.board.lock().uncertain_names();
+                self.settle_in_turn(&client, names);
+            }
             let started = Instant::now();
             match self.survey().await {
                 Ok(found) => {
@@ -54,7 +64,7 @@ impl Shared {
                 Err(error) => {
                     let cause = error.to_string();
                     if std::mem::replace(&mut last_error, cause.clone()) != cause {
-                        self.terms.borrow().connection.notify(crate::Notice::Behind(cause));
+                        self.notify(crate::Notice::Behind(cause));
                     }
                     sleep(RETRY_PAUSE).await;
                     self.look_again.notify_one();
@@ -65,22 +75,29 @@ impl Shared {
         }
     }
 
-    pub(super) async fn survey(&self) -> Result<Survey, Error> {
-        let changed = Vec::from_iter(std::mem::take(&mut *self.changed.lock()));
+    pub(super) async fn survey(self: &Arc<Self>) -> Result<Survey, Error> {
+        // What cannot be fetched stays held.
+        let (claims, shared) = (self.fetch_claims().await.unwrap_or_default(), self.clone());
         let survey = async move |wallet: &mut crate::Wallet| {
             let mut view = wallet.sync().await?;
             // Another device's order may have come and gone since the last look.
+            let changed = std::mem::take(&mut *shared.changed.lock());
             for order in changed {
                 if wallet.tracked(order).is_none() {
                     wallet.look_up(&mut view, order).await?;
                     wallet.save()?;
                 }
             }
+            shared.record_claims(wallet, claims, view.height())?;
+            *shared.has_other_venues.lock() = view.visits.len() > wallet.connection.exchanges.len();
             let orders = wallet.state.orders.iter().filter(|order| !wallet.is_quote(order.id));
-            let orders = orders.map(Tracked::shown).collect();
+            let orders: Vec<_> = orders.map(Tracked::shown).collect();
+            for order in orders.iter().filter(|order| !order.state.is_open()) {
+                shared.board.lock().orders.remove(&order.id);
+            }
             Ok(Survey { orders, height: view.height(), batches: wallet.settled.cursor().batch })
         };
-        self.with_wallet(survey).await?
+        self.with_wallet(Arrival::now(), survey).await?
     }
 }
 
@@ -89,13 +106,9 @@ impl Survey {
         let known: BTreeMap<OrderId, _> = earlier.orders.iter().map(|it| (it.id, it)).collect();
         let mut news = Vec::new();
         for order in self.orders.iter().filter(|order| order.state != OrderState::Rejected) {
-            let (before, market, side) =
-                (known.get(&order.id), order.terms.market, order.terms.side);
-            let told = before.map_or(0, |before| before.fills.len());
-            let fill = |fill| News::Fill { order: order.id, quote: None, market, side, fill };
-            news.extend(order.fills.iter().skip(told).cloned().map(fill));
-            if told != order.fills.len() || before.is_none_or(|before| before.state != order.state)
-            {
+            let is_same =
+                |it: &&Order| (it.fills.len(), &it.state) == (order.fills.len(), &order.state);
+            if !known.get(&order.id).is_some_and(is_same) {
                 news.push(News::Order(order.clone()));
             }
         }

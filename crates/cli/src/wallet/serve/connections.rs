@@ -1,0 +1,82 @@
+//! Accepting connections, so that callers without the token cannot crowd out the one that has it.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::{Extension, Router};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, sleep_until};
+use veil_wallet::Quoter;
+
+/// Well under the usual limit of 1,024 open files. Past it, the oldest is closed.
+const STRANGERS_MAX: usize = 256;
+/// Even then, each has this long to show the token.
+const STRANGER_PATIENCE: Duration = Duration::from_millis(100);
+
+/// Among the extensions of each request.
+#[derive(Clone)]
+pub struct Caller {
+    connected: Instant,
+    has_token: Arc<AtomicBool>,
+}
+
+/// The quoter, for a call that may place something.
+pub struct Placer(pub Quoter);
+
+pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
+    let (mut connections, routes) = (JoinSet::new(), TowerToHyperService::new(routes));
+    let mut strangers = VecDeque::<(Caller, AbortHandle)>::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        strangers.retain(|(caller, task)| !caller.has_token.load(Relaxed) && !task.is_finished());
+        if strangers.len() >= STRANGERS_MAX
+            && let Some((oldest, task)) = strangers.pop_front()
+        {
+            sleep_until((oldest.connected + STRANGER_PATIENCE).into()).await;
+            if !oldest.has_token.load(Relaxed) {
+                task.abort();
+            }
+        }
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(STRANGER_PATIENCE).await;
+            continue;
+        };
+        let _ = stream.set_nodelay(true);
+        let caller = Caller { connected: Instant::now(), has_token: Arc::default() };
+        let (routes, its) = (routes.clone(), caller.clone());
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(its.clone());
+            routes.call(request)
+        });
+        let served = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+        strangers.push_back((caller, connections.spawn(served.with_upgrades())));
+    }
+}
+
+impl Caller {
+    pub fn note_token(&self) {
+        self.has_token.store(true, Relaxed);
+    }
+}
+
+impl FromRequestParts<Quoter> for Placer {
+    type Rejection = <Extension<Caller> as FromRequestParts<Quoter>>::Rejection;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        quoter: &Quoter,
+    ) -> Result<Self, Self::Rejection> {
+        let Extension(caller) = Extension::<Caller>::from_request_parts(parts, quoter).await?;
+        Ok(Self(quoter.for_call(caller.connected)))
+    }
+}

@@ -1,0 +1,99 @@
+//! The record of fills.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::ensure;
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use veil_protocol::Asset;
+use veil_wallet::{Quoter, RecordedFill, Rollup};
+
+use super::answers::{Answer, Problems, Query};
+use crate::wallet::order_rows::{FillRow, SideName};
+use crate::wallet::session::Funds;
+
+const PAGE_MAX: u32 = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// The `sequence` of the last fill that you have [default: 0].
+    #[serde(default)]
+    after: u64,
+    /// The most fills to list. A page never has more than 1,000.
+    limit: Option<u32>,
+}
+
+/// A trade of an order or quote, with the operator's receipt.
+#[derive(Serialize, ToSchema)]
+pub struct NumberedFill {
+    /// Counts this wallet directory's fills from 1, with no gaps, across restarts.
+    sequence: u64,
+    #[schema(format = DateTime)]
+    time: String,
+    order: String,
+    /// The quote's name, if the order is one of this daemon's quotes.
+    name: Option<String>,
+    market: String,
+    side: SideName,
+    fee: Funds,
+    /// The batch that the receipt promises.
+    batch: Option<u64>,
+    #[serde(flatten)]
+    fill: FillRow,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct FillsReport {
+    fills: Vec<NumberedFill>,
+    /// Ask again, after the last of these.
+    more: bool,
+    /// If not, the exchange is out of reach or a fill has yet to be checked, so others may follow.
+    up_to_date: bool,
+}
+
+/// The fills after a `sequence`, oldest first, a page at a time.
+#[utoipa::path(
+    get, path = "/fills", params(Page),
+    responses((status = 200, description = "Done", body = FillsReport), Problems)
+)]
+pub async fn list(State(quoter): State<Quoter>, Query(page): Query<Page>) -> Answer<FillsReport> {
+    check_after(&quoter, page.after)?;
+    let (up_to_date, last) = (quoter.has_every_fill(), quoter.last_fill());
+    let fills =
+        quoter.fills(page.after, page.limit.unwrap_or(PAGE_MAX).min(PAGE_MAX) as usize).await?;
+    let (more, rollup) = (page.after + (fills.len() as u64) < last, quoter.rollup());
+    let fills = fills.into_iter().map(|fill| NumberedFill::new(&rollup, fill)).collect();
+    Ok(Json(FillsReport { fills, more, up_to_date }))
+}
+
+/// A program that is ahead of the record has another directory's numbers, and would miss fills.
+pub fn check_after(quoter: &Quoter, after: u64) -> anyhow::Result<()> {
+    let last = quoter.last_fill();
+    ensure!(
+        after <= last,
+        "after: this directory's last fill is {last}; if it is new, start again from 0"
+    );
+    Ok(())
+}
+
+impl NumberedFill {
+    pub fn new(rollup: &Rollup, recorded: RecordedFill) -> Self {
+        let RecordedFill { sequence, unix_ms, order, quote, market, side, fee, fill } = recorded;
+        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
+        Self {
+            sequence,
+            time: humantime::format_rfc3339_millis(time).to_string(),
+            order: order.to_string(),
+            name: quote,
+            market: rollup.show_market(market),
+            side: side.into(),
+            fee: Funds::new(rollup, Asset::FEE, fee.unsigned_abs().into()),
+            batch: fill.receipt.as_ref().map(|receipt| receipt.promise.batch),
+            fill: FillRow::new(rollup, market, &fill),
+        }
+    }
+}

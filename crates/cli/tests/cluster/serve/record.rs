@@ -1,0 +1,106 @@
+//! The record of fills, and markets' rules.
+
+use serde_json::{Value, json};
+
+use super::daemon::Daemon;
+use super::quotes::{book, quote, traders};
+use super::switches::lasting;
+use crate::harness::{Cluster, Trader, eventually};
+
+/// Returns the receipt.
+fn take(taker: &Trader) -> Value {
+    taker.json("buy 1 T0/T1 --price 200 --ioc")["fills"][0]["receipt"].clone()
+}
+
+fn column(fills: &Value, field: &str) -> Vec<Value> {
+    fills["fills"].as_array().unwrap().iter().map(|fill| fill[field].clone()).collect()
+}
+
+#[test]
+fn fills_are_numbered_once_across_kills_and_can_be_asked_for_again() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let mut feed = daemon.feed("");
+    let id = daemon.set(&[lasting("sell", 101)])["results"][0]["id"].clone();
+    let mut receipts = vec![take(&taker)];
+    let first = feed.find("fill", |_| true);
+    assert_eq!(
+        (&first["sequence"], &first["order"], &first["fee"]["amount"]),
+        (&1.into(), &id, &"0.0012".into())
+    );
+    humantime::parse_rfc3339(first["time"].as_str().unwrap()).unwrap();
+
+    drop((daemon, feed));
+    receipts.extend([take(&taker), take(&taker)]);
+    let daemon = Daemon::start(&maker, "");
+    let mut feed = daemon.feed("after=1");
+    maker.json("sell 1 T0/T1 --price 100");
+    receipts.push(take(&taker));
+    for (sequence, name) in [(2, json!("sell")), (3, json!("sell")), (4, Value::Null)] {
+        let fill = feed.find("fill", |_| true);
+        assert_eq!((&fill["sequence"], &fill["name"]), (&sequence.into(), &name));
+        assert_eq!((&fill["receipt"], &fill["fee"]), (&receipts[sequence - 1], &first["fee"]));
+    }
+
+    drop((daemon, feed));
+    let daemon = Daemon::start(&maker, "");
+    let all = eventually("the record", || {
+        Some(daemon.get("/fills")).filter(|it| it["up_to_date"] == true)
+    });
+    assert_eq!((column(&all, "receipt"), &all["fills"][0]["time"]), (receipts, &first["time"]));
+    let page = daemon.get("/fills?after=1&limit=2");
+    assert_eq!(
+        (column(&page, "sequence"), &page["more"]),
+        (vec![2.into(), 3.into()], &true.into())
+    );
+    assert_eq!(daemon.call("GET /fills?after=5", &Value::Null).0, 400);
+    daemon.get("/history?last=65536");
+}
+
+#[test]
+fn a_fill_that_cannot_be_checked_yet_is_held() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let mut feed = daemon.feed("");
+    daemon.set(&[lasting("sell", 101)]);
+    // It wakes to a receipt under a key that it has not heard of.
+    daemon.signal("STOP");
+    cluster.json("operator rotate-key receipt");
+    let receipts = [(); 3].map(|()| {
+        let receipt = take(&taker);
+        taker.await_final();
+        receipt
+    });
+    daemon.signal("CONT");
+    assert_eq!([(); 3].map(|()| feed.find("fill", |_| true)["receipt"].clone()), receipts);
+    eventually("the quote", || {
+        let quote = &daemon.get("/quotes")["quotes"][0];
+        (quote["filled"] == "3" && quote["status"] == "open").then_some(())
+    });
+}
+
+#[test]
+fn the_operator_sets_a_markets_rules_and_halts_it() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let set = cluster.json("operator market T0/T1 --tick 5 --lot 2 --least 400");
+    assert_eq!([&set["tick"], &set["lot"], &set["least"]], ["5", "2", "400"]);
+    assert_eq!(daemon.get("/book?market=T0/T1")["rules"], set);
+    let refused =
+        daemon.done("POST /quotes", json!({ "request_id": "1", "set": [quote("sell", 10, 101)] }));
+    assert!(refused["results"][0]["message"].as_str().unwrap().contains("tick"), "{refused}");
+    daemon.set(&[lasting("sell", 100)]);
+    taker.fails("buy 5 T0/T1 --price 100", "lot");
+    taker.fails("buy 2 T0/T1 --price 100", "least value");
+
+    cluster.json("operator market T1/T0 --halt");
+    cluster.signal("exchange-0", "KILL");
+    cluster.json("cluster start exchange-0");
+    assert_eq!(eventually("the book", || book(&taker)), "none none");
+    taker.fails("buy 4 T0/T1 --price 100", "halted");
+    assert_eq!(cluster.json("operator market T0/T1 --resume"), set);
+    assert_eq!(taker.json("buy 4 T0/T1 --price 100")["filled"], "4");
+}

@@ -1,0 +1,191 @@
+//! A maker's safety switches, when the bot, the daemon, the exchange or the ledger fails.
+
+use serde_json::{Value, json};
+
+use super::daemon::Daemon;
+use super::quotes::{await_book, book, quote, traders};
+use crate::harness::{Cluster, await_deposits, eventually};
+
+const ARMED: &str = "cancel_on_disconnect=true";
+
+/// Only a switch can end it within the test.
+pub fn lasting(side: &str, price: u32) -> Value {
+    let mut quote = quote(side, 10, price);
+    quote["expires"] = "50m".into();
+    quote
+}
+
+fn order(id: &str, price: u32) -> Value {
+    json!({ "request_id": id, "market": "T0/T1", "side": "sell", "amount": "1", "price": price.to_string() })
+}
+
+pub fn signal_all(cluster: &Cluster, role: &str, signal: &str) {
+    for node in cluster.nodes().iter().filter(|node| node["role"] == role) {
+        cluster.signal(node["name"].as_str().unwrap(), signal);
+    }
+}
+
+#[test]
+fn a_session_takes_its_own_orders_with_it_whatever_another_daemon_or_feed_does() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (maker, phrase) = cluster.trader("maker", "10000 T0 1000000 T1 50 FEE");
+    await_deposits(&[&maker]);
+    let twin = cluster.restore("twin", &phrase).0;
+    let other = Daemon::start(&twin, "");
+    let _other_feed = other.feed(ARMED);
+    other.set(&[lasting("buy", 90)]);
+
+    for round in 0..3 {
+        let daemon = Daemon::start(&maker, "");
+        daemon.done("POST /orders", order(&round.to_string(), 102));
+        let mut feed = daemon.feed(ARMED);
+        for _ in 0..round {
+            drop(feed);
+            feed = daemon.feed(ARMED);
+        }
+        daemon.set(&[lasting("sell", 101)]);
+        drop(other.feed(ARMED));
+        assert_eq!(book(&twin).unwrap(), "90 101");
+        daemon.signal("KILL");
+        await_book(&twin, "90 none");
+    }
+}
+
+#[test]
+fn quotes_go_when_the_bot_hangs_the_daemon_hangs_or_the_exchange_is_lost() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let mut onlooker = daemon.feed("");
+    let mut await_lapse = || {
+        onlooker.find("quote", |news| news["cause"] == "disconnected");
+        assert_eq!(book(&taker).unwrap(), "none none");
+    };
+    daemon.set(&[lasting("sell", 101)]);
+    let _hung = daemon.unread_feed(ARMED);
+    await_lapse();
+
+    let feed = daemon.feed(ARMED);
+    daemon.set(&[lasting("sell", 101)]);
+    daemon.signal("STOP");
+    await_book(&taker, "none none");
+    daemon.signal("CONT");
+    await_lapse();
+    drop(feed);
+
+    let mut feed = daemon.feed(ARMED);
+    daemon.set(&[lasting("sell", 101)]);
+    cluster.signal("exchange-0", "KILL");
+    feed.find("status", |news| news["exchange"] == false);
+    let listed = daemon.get("/quotes");
+    assert_eq!(
+        (&listed["up_to_date"], &listed["quotes"][0]["status"]),
+        (&false.into(), &"unknown".into())
+    );
+    std::thread::sleep(veil_api::exchange::LEASE);
+    cluster.json("cluster start exchange-0");
+    feed.find("status", |news| news["exchange"] == true);
+    await_lapse();
+
+    // The feed has stayed open, and guards what is set from now on.
+    daemon.set(&[lasting("sell", 101)]);
+    drop(feed);
+    await_lapse();
+}
+
+#[test]
+fn no_order_that_is_waiting_rests_after_its_session_ends_or_all_are_cancelled() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    for switch in ["feed", "cancel"] {
+        let feed = daemon.feed(ARMED);
+        daemon.done("POST /orders", order(switch, 101));
+        // As long as this is held, no command can start.
+        let directory = maker.vault();
+        std::thread::scope(|scope| {
+            let daemon = &daemon;
+            let place = move |number| {
+                daemon.call("POST /orders", &order(&format!("{switch}{number}"), 102))
+            };
+            let calls: Vec<_> = (0..=64).map(|number| scope.spawn(move || place(number))).collect();
+            eventually("a full queue", || {
+                calls.iter().any(|call| call.is_finished()).then_some(())
+            });
+            if switch == "feed" {
+                drop(feed);
+            } else {
+                let cancelled =
+                    daemon.done("POST /cancel", json!({ "request_id": "all", "all": true }));
+                assert_eq!(cancelled["orders"].as_array().unwrap().len(), 1);
+            }
+            await_book(&taker, "none none");
+            drop(directory);
+            calls.into_iter().for_each(|call| assert_ne!(call.join().unwrap().0, 200));
+        });
+        assert_eq!(book(&taker).unwrap(), "none none");
+    }
+}
+
+#[test]
+fn a_cancel_needs_only_the_exchange_and_takes_effect_once() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let ids = [101, 102, 103, 104]
+        .map(|price| daemon.done("POST /orders", order(&price.to_string(), price))["id"].clone());
+    daemon.set(&[lasting("buy", 90)]);
+    let mut feed = daemon.feed("");
+    let ledgers =
+        Vec::from_iter(cluster.nodes().into_iter().filter(|node| node["role"] == "ledger"));
+    signal_all(&cluster, "ledger", "KILL");
+    feed.find("status", |news| news["ledger"] == false);
+    let ask = || daemon.get("/book?market=T0/T1")["ask"].clone();
+
+    assert_eq!(
+        daemon.done("POST /cancel", json!({ "request_id": "one", "id": ids[0] }))["status"],
+        "cancelled"
+    );
+    assert_eq!(
+        maker.json(&format!("cancel {}", &ids[1].as_str().unwrap()[..8]))["ended_orders"],
+        json!([ids[1]])
+    );
+    daemon.done("POST /cancel", json!({ "request_id": "other", "all": true, "market": "T0/T2" }));
+    assert_eq!(ask(), "103");
+    let first = maker.json("cancel --all --request-id all");
+    assert_eq!((first["ended_orders"].as_array().unwrap().len(), ask()), (3, Value::Null));
+
+    daemon.set(&[lasting("buy", 90)]);
+    assert_eq!(maker.json("cancel --all --request-id all")["repeated"], true);
+    ledgers.iter().for_each(|node| {
+        _ = cluster.json(&format!("cluster start {}", node["name"].as_str().unwrap()))
+    });
+    feed.find("status", |news| news["ledger"] == true);
+    assert_eq!(maker.json("cancel --all --request-id all")["repeated"], true);
+    assert_eq!(book(&taker).unwrap(), "90 none");
+}
+
+#[test]
+fn a_daemon_follows_an_exchange_whose_members_all_move() {
+    let cluster = Cluster::up_with("--sequencers 1 --gateways 1", "--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    daemon.set(&[lasting("sell", 101)]);
+    let mut members =
+        Vec::from_iter(cluster.nodes().into_iter().filter(|node| node["role"] == "exchange"));
+    // So the daemon has no cause to ask where they are before the last has gone.
+    members.sort_by_key(|node| node["leader"] == true);
+    let ports = Vec::from_iter(veil_rpc::free_ports().take(3));
+    for (member, (port, _)) in members.iter().zip(&ports) {
+        cluster.json(&format!(
+            "cluster replace {} 127.0.0.1:{port}",
+            member["name"].as_str().unwrap()
+        ));
+        crate::exchange_group::await_members(&cluster);
+    }
+    eventually("an order", || {
+        (daemon.call("POST /orders", &order("moved", 100)).0 == 200).then_some(())
+    });
+    daemon.done("POST /cancel", json!({ "request_id": "all", "all": true }));
+    assert_eq!(book(&taker).unwrap(), "none none");
+}

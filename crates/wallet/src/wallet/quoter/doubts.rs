@@ -1,0 +1,76 @@
+//! Finding out what became of changes that got no answer, before anything else touches their names.
+
+use std::sync::Arc;
+
+use veil_api::exchange::{ExchangeClient, ExchangeError, Report};
+
+use super::board::Doubt;
+use super::{Requoted, Shared};
+use crate::Error;
+use crate::wallet::orders::ran_its_course;
+
+impl Shared {
+    /// Settles each name once no call has it.
+    pub(super) fn settle_in_turn(self: &Arc<Self>, client: &ExchangeClient, names: Vec<String>) {
+        for name in names {
+            let (shared, client) = (self.clone(), client.clone());
+            tokio::spawn(async move {
+                if let Ok(_turn) = shared.take_turns([&name].into_iter()).await {
+                    let _ = shared.settle(&client, &name).await;
+                }
+            });
+        }
+    }
+
+    /// Brings a name up to date, and saves the result of its unanswered change. The caller holds its turn.
+    pub(super) async fn settle(
+        &self,
+        client: &ExchangeClient,
+        name: &str,
+    ) -> Result<(), ExchangeError> {
+        let (orders, doubt) = {
+            let mut board = self.board.lock();
+            let slot = board.slot(name);
+            slot.is_in_doubt = true;
+            (slot.order_ids(), slot.unanswered)
+        };
+        for order in orders {
+            self.resolve(client, order).await?;
+        }
+        if let Some(doubt) = doubt {
+            let result = self.find_out(client, doubt).await?;
+            let noted = self.board.lock().calls.note_result(&doubt.call, doubt.index, result);
+            noted.map_err(|error| ExchangeError::Unreachable(error.to_string()))?;
+        }
+        let mut board = self.board.lock();
+        let slot = board.slot(name);
+        (slot.is_in_doubt, slot.unanswered) = (false, None);
+        Ok(())
+    }
+
+    /// Ends a change that was interrupted. It places nothing more, and leaves no old price.
+    pub(super) async fn find_out(
+        &self,
+        client: &ExchangeClient,
+        Doubt { call, index, quote, before }: Doubt,
+    ) -> Result<Requoted, ExchangeError> {
+        let placed = self.resolve(client, call.order(index)).await?;
+        let mut found = placed.filter(|report| !was_turned_away(report));
+        if let Some(old) = before.filter(|_| found.is_none()) {
+            let is_moved = |it: &_| quote.is_some_and(|quote| quote.is_in(it));
+            found = self.resolve(client, old).await?.filter(is_moved);
+            if found.is_none() {
+                self.cancel(client, old).await?;
+            }
+        }
+        Ok(match (found, quote) {
+            (Some(report), _) => Requoted::Placed(report.id),
+            (None, None) => Requoted::Cancelled,
+            (None, Some(_)) => Requoted::refused(&Error::Interrupted),
+        })
+    }
+}
+
+pub(super) fn was_turned_away(report: &Report) -> bool {
+    report.fills == 0 && report.ending.as_ref().is_some_and(|it| !ran_its_course(it))
+}

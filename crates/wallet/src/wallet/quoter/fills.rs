@@ -1,0 +1,242 @@
+//! Getting every fill into the record once, and telling of it when it is on disk.
+//!
+//! The board checks a fill of its own quotes at once. Any other, and any that it cannot check yet,
+//! is held until the wallet has found the trade among its own.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use veil_api::exchange::{ExchangeClient, ExchangeError, Fill, LimitOrder, OrderId, Rejection};
+use veil_protocol::{Height, Nullifier, Receipt};
+
+use super::{News, Quoter, RecordedFill, Shared};
+use crate::recovery::off_thread;
+use crate::wallet::orders::within;
+use crate::wallet::{Notice, OrderTag};
+use crate::{Activity, Error, OrderFill, VaultError, Wallet};
+
+/// Each takes a share of the stream's window, which quotes need too.
+const FETCHES_AT_ONCE: usize = 16;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// The orders that may have fills which the record lacks.
+#[derive(Default)]
+pub(super) struct Held {
+    /// With the time at which the quoter heard of each, by its index.
+    pub orders: BTreeMap<OrderId, BTreeMap<u32, u64>>,
+    /// Events have been missed, so any order may have.
+    pub is_any: bool,
+}
+
+/// Somebody's word that a trade filled an order.
+pub(super) struct Claim {
+    pub order: OrderId,
+    terms: LimitOrder,
+    spent: Nullifier,
+    receipt: Option<Receipt>,
+    heard_ms: Option<u64>,
+}
+
+impl Quoter {
+    /// The number of the last fill that has been told of.
+    pub fn last_fill(&self) -> u64 {
+        *self.shared.told.borrow()
+    }
+
+    /// Up to `most` of the fills after number `after`. There are more if it ends before [`Self::last_fill`].
+    pub async fn fills(&self, after: u64, most: usize) -> Result<Vec<RecordedFill>, Error> {
+        let (mut fills, last) = (Vec::<RecordedFill>::new(), self.last_fill());
+        while fills.len() < most && after.saturating_add(fills.len() as u64) < last {
+            let from = after + fills.len() as u64;
+            let (page, shared) = (self.shared.record.lock().page(from), self.shared.clone());
+            let page = off_thread(move || page.read(&shared.vault)).await?.into_iter();
+            let wanted = page.filter(|fill| (from + 1..=last).contains(&fill.sequence));
+            fills.extend(wanted.take(most - fills.len()));
+        }
+        Ok(fills)
+    }
+
+    /// Whether the exchange is in reach, and every fill that it has reported is in the record.
+    pub fn has_every_fill(&self) -> bool {
+        let is_told = self.last_fill() == self.shared.record.lock().last();
+        let held = self.shared.held.lock();
+        is_told && self.reach().exchange && !held.is_any && held.orders.is_empty()
+    }
+}
+
+impl Shared {
+    /// Passes the news on in order. A fill's number must never be given twice, so it waits for the disk.
+    pub(super) async fn publish(self: Arc<Self>, mut untold: mpsc::UnboundedReceiver<News>) {
+        let mut news = Vec::new();
+        while untold.recv_many(&mut news, usize::MAX).await > 0 {
+            let fills =
+                news.iter().filter_map(|it| if let News::Fill(it) = it { Some(it) } else { None });
+            if let Some(last) = fills.map(|fill| fill.sequence).max() {
+                while let Err(error) = { self.record.lock().sync() }.await {
+                    self.notify(Notice::Behind(error.to_string()));
+                    sleep(RETRY_PAUSE).await;
+                }
+                self.told.send_replace(last);
+            }
+            news.drain(..).for_each(|news| drop(self.news.send(news)));
+        }
+    }
+
+    /// Gives the board a fill, and holds it if the board cannot check it.
+    pub(super) fn take_fill(&self, fill: Fill) {
+        let (order, index, spent, rollup) =
+            (fill.order, fill.index, fill.leg.nullifier(), self.rollup());
+        // Under the board's lock, so that a quote's fill is told before its end.
+        let mut board = self.board.lock();
+        let checked = board.fill(&self.seed, &rollup, fill, unix_ms());
+        if checked.is_none_or(|fill| self.add_fill(fill).is_err())
+            && !self.record.lock().has(&spent)
+        {
+            self.held.lock().orders.entry(order).or_default().entry(index).or_insert_with(unix_ms);
+            self.look_again.notify_one();
+        }
+    }
+
+    pub(super) fn add_fill(&self, fill: RecordedFill) -> Result<(), VaultError> {
+        let mut record = self.record.lock();
+        self.tell(record.add(fill)?.map(|fill| News::Fill(fill.into())));
+        Ok(())
+    }
+
+    /// Asks the exchange for the fills that the record lacks, and lets go of orders that have none.
+    pub(super) async fn fetch_claims(&self) -> Result<Vec<Claim>, Error> {
+        let client = self.client()?;
+        let is_any = self.held.lock().is_any;
+        if is_any {
+            let streams = *self.streams.lock();
+            // In this order, so that an order which ends meanwhile is in one of them.
+            let mut reports = within(client.orders(false)).await?;
+            reports.extend(within(client.traded()).await?);
+            reports.retain(|report| report.fills > self.record.lock().fills_of(report.id));
+            let mut held = self.held.lock();
+            reports.iter().for_each(|report| _ = held.orders.entry(report.id).or_default());
+            held.is_any = *self.streams.lock() != streams;
+        }
+        let held = self.held.lock().orders.clone();
+        let fetches = held.into_iter().map(|(order, heard)| self.claims_of(&client, order, heard));
+        let (mut fetches, mut claims) =
+            (stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE), Vec::new());
+        while let Some(fetched) = fetches.next().await {
+            claims.extend(fetched.unwrap_or_default());
+        }
+        Ok(claims)
+    }
+
+    async fn claims_of(
+        &self,
+        client: &ExchangeClient,
+        order: OrderId,
+        heard: BTreeMap<u32, u64>,
+    ) -> Result<Vec<Claim>, ExchangeError> {
+        let fetched =
+            within(async { tokio::try_join!(client.order(order), client.fills(order, 0)) });
+        let mut claims = match fetched.await {
+            Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => Vec::new(),
+            Err(error) => return Err(error),
+            Ok((report, fills)) => Vec::from_iter(fills.into_iter().map(|fill| Claim {
+                order,
+                terms: report.order,
+                spent: fill.leg.nullifier(),
+                heard_ms: heard.get(&fill.index).copied(),
+                receipt: Some(fill.receipt),
+            })),
+        };
+        claims.retain(|claim| !self.record.lock().has(&claim.spent));
+        let mut held = self.held.lock();
+        if claims.is_empty() && held.orders.get(&order) == Some(&heard) {
+            held.orders.remove(&order);
+        }
+        Ok(claims)
+    }
+
+    /// Adds the fills of the wallet's own orders to `claims`, and records all that it has traded.
+    pub(super) fn record_claims(
+        &self,
+        wallet: &mut Wallet,
+        mut claims: Vec<Claim>,
+        height: Height,
+    ) -> Result<(), Error> {
+        let has_fetched = !claims.is_empty();
+        for order in &wallet.state.orders {
+            let unrecorded = order.fills.iter().filter(|fill| !self.record.lock().has(&fill.spent));
+            claims.extend(unrecorded.map(|fill| {
+                let (spent, receipt) = (fill.spent, fill.receipt.clone());
+                Claim { order: order.id, terms: order.terms, spent, receipt, heard_ms: None }
+            }));
+        }
+        let batch = |claim: &Claim| claim.receipt.as_ref().map_or(0, |it| it.promise.batch);
+        let Some(earliest) = claims.iter().map(batch).min() else { return Ok(()) };
+        let (mut found, mut tags) =
+            (wallet.check_claims(claims, earliest, height)?, HashMap::new());
+        found.sort_by_key(|it| {
+            it.fill.receipt.as_ref().map(|it| (it.promise.batch, it.promise.index))
+        });
+        for fill in found {
+            tags.insert(fill.fill.spent, OrderTag { id: fill.order, market: fill.market });
+            let quote = self.board.lock().calls.name_of(fill.order);
+            self.add_fill(RecordedFill { quote, ..fill })?;
+        }
+        if has_fetched && !tags.is_empty() {
+            wallet.attribute(&tags);
+            wallet.save()?;
+            // To let go of their orders.
+            self.look_again.notify_one();
+        }
+        Ok(())
+    }
+}
+
+impl Wallet {
+    /// Those of `claims` that are trades of the owner's, with the amounts that its notes show.
+    fn check_claims(
+        &self,
+        claims: Vec<Claim>,
+        earliest: u64,
+        now: Height,
+    ) -> Result<Vec<RecordedFill>, Error> {
+        let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
+        let settled = closed.iter().filter(|it| it.block.is_some()).map(|it| (it.event, it.height));
+        let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
+        let receipted = receipted.map(|held| (held.event, Some(held.receipt.promise.height())));
+        let own: HashMap<_, _> = settled.chain(receipted).map(|it| (it.0.id, it)).collect();
+        let block_ms = self.rollup().genesis().block_time().as_millis() as u64;
+        let age_ms =
+            |then: Option<Height>| u64::from(now.saturating_sub(then.unwrap_or(now))) * block_ms;
+        let check = |Claim { order, terms, spent, receipt, heard_ms }| {
+            let (event, height) = own.get(&spent)?;
+            let Activity::Trade(swap) = event.activity else { return None };
+            let is_its = |it: &Receipt| {
+                it.promise.legs.iter().any(|leg| leg.nullifier == spent)
+                    && self.rollup().verify(it.clone()).is_ok()
+            };
+            let (size, value) = terms.side.give_and_get(swap.give.amount, swap.get.amount);
+            let fill = OrderFill { size, value, receipt: receipt.filter(is_its), spent };
+            let unix_ms = heard_ms.unwrap_or_else(|| unix_ms().saturating_sub(age_ms(*height)));
+            let (LimitOrder { market, side, .. }, fee) = (terms, event.fee);
+            ((swap.give.asset, swap.get.asset) == terms.assets()).then_some(RecordedFill {
+                sequence: 0,
+                unix_ms,
+                order,
+                quote: None,
+                market,
+                side,
+                fee,
+                fill,
+            })
+        };
+        Ok(claims.into_iter().filter_map(check).collect())
+    }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+}

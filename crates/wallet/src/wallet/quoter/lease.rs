@@ -1,0 +1,81 @@
+//! Cancel on disconnect: keeping a lease at the exchange for as long as a program shows that it is there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use veil_api::exchange::{self, ExchangeError, LEASE};
+
+use super::{Quoter, Shared};
+use crate::Error;
+use crate::wallet::orders::within;
+
+const POLL: Duration = Duration::from_millis(100);
+/// For this long after a session has ended, a call may be one that it sent as it died.
+const LAST_CALLS: Duration = Duration::from_secs(1);
+
+/// Every order and quote that the quoter has sent ends when the last of these is dropped. They also
+/// end when none is [renewed](Self::renew), or the exchange hears nothing, for [`LEASE`].
+pub struct CancelOnDisconnect(Arc<Shared>);
+
+impl Quoter {
+    /// Returns once the exchange holds the lease.
+    pub async fn cancel_on_disconnect(&self) -> Result<CancelOnDisconnect, Error> {
+        self.shared.board.lock().switches.add_holder();
+        let held = CancelOnDisconnect(self.shared.clone());
+        held.renew();
+        self.shared.ensure_lease().await.map(|()| held)
+    }
+
+    /// Gives the connection of a program that has just died the time to close, so that its server
+    /// drops the last calls that it sent.
+    pub async fn outwait_the_dead(&self) {
+        let ended = self.shared.board.lock().switches.left_unguarded();
+        if ended.is_some_and(|ended| ended.elapsed() < LAST_CALLS) {
+            sleep(POLL).await;
+        }
+    }
+}
+
+impl CancelOnDisconnect {
+    /// The program has just been heard from.
+    pub fn renew(&self) {
+        *self.0.last_heard.lock() = Instant::now();
+    }
+}
+
+impl Drop for CancelOnDisconnect {
+    fn drop(&mut self) {
+        self.0.board.lock().switches.remove_holder();
+    }
+}
+
+impl Shared {
+    /// After a lapse the program gets a new lease, for the orders that it sends from then on.
+    pub(super) async fn keep_leased(self: Arc<Self>) {
+        loop {
+            sleep(POLL).await;
+            let _ = self.ensure_lease().await;
+        }
+    }
+
+    async fn ensure_lease(&self) -> Result<(), Error> {
+        let silent = |_| ExchangeError::Unreachable("it did not answer in time".into());
+        let _turn = timeout(LEASE, self.leasing.lock()).await.map_err(silent)?;
+        if !self.board.lock().switches.needs_lease() || self.last_heard.lock().elapsed() >= LEASE {
+            return Ok(());
+        }
+        let (client, last_heard) = (self.client()?, self.last_heard.clone());
+        let opening = exchange::CancelOnDisconnect::open_for(&client, move || *last_heard.lock());
+        let lease = within(opening).await?;
+        let covered = {
+            let mut board = self.board.lock();
+            let sent = board.sent(None, super::Placing::Orders);
+            board.switches.take_lease(lease).map(|lease| lease.cover(sent))
+        };
+        match covered {
+            Some(covered) => Ok(within(covered).await?),
+            None => Ok(()),
+        }
+    }
+}

@@ -52,6 +52,14 @@ impl RunDir {
         self.0.join("commands.jsonl")
     }
 
+    pub(crate) fn making(&self) -> PathBuf {
+        self.0.join("makers.jsonl")
+    }
+
+    pub(crate) fn receipt_keys(&self) -> PathBuf {
+        self.0.join("receipt-keys.jsonl")
+    }
+
     pub(crate) fn probe_phrases(&self) -> PathBuf {
         self.0.join("probe-phrases.csv")
     }

@@ -9,6 +9,7 @@ mod check;
 mod cluster;
 mod customers;
 mod files;
+mod makers;
 mod orders;
 mod probes;
 pub mod record;

@@ -15,6 +15,7 @@ use crate::cluster::disk::SmallDisk;
 use crate::cluster::{Cluster, Held, Node, POLL, list};
 use crate::customers::{self, Customers};
 use crate::files::{now_ms, write_csv, write_lines};
+use crate::makers::{self, Makers};
 use crate::orders::{Flow, MARKET};
 use crate::probes::Probes;
 use crate::record::{Fault, FaultKind, Order};
@@ -68,8 +69,18 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     let probes = Probes::connect(genesis, cluster.ledger()?, &gateways, cluster.patience())?;
     let (faults, seen) = (Mutex::default(), Mutex::default());
     let (cluster, orders, commands) = (&cluster, &Mutex::default(), &Mutex::default());
-    let run =
-        Run { options, schedule, dir, cluster, probes: &probes, faults: &faults, orders, commands };
+    let making = &Mutex::default();
+    let run = Run {
+        options,
+        schedule,
+        dir,
+        cluster,
+        probes: &probes,
+        faults: &faults,
+        orders,
+        commands,
+        making,
+    };
     let played = tokio::select! {
         played = run.play() => played,
         Err(error) = watch_ledgers(cluster.direct_urls(Role::Ledger), &seen) => Err(error),
@@ -85,6 +96,7 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     write_lines(&dir.nodes(), &nodes)?;
     write_lines(&dir.orders(), &orders.lock())?;
     write_lines(&dir.commands(), &commands.lock())?;
+    write_lines(&dir.making(), &making.lock())?;
     probes.save(dir)?;
     played.and(exported)
 }
@@ -98,6 +110,7 @@ struct Run<'a> {
     faults: &'a Mutex<Vec<Fault>>,
     orders: &'a Mutex<Vec<Order<String>>>,
     commands: &'a customers::Log,
+    making: &'a makers::Log,
 }
 
 impl Run<'_> {
@@ -108,25 +121,37 @@ impl Run<'_> {
             let Self { cluster, probes, dir, commands, schedule, .. } = *self;
             customers = Some(Customers::fund(cluster, probes, dir, commands, schedule.seed).await?);
         }
+        let mut makers = None;
+        if self.schedule.has(Scenario::KillMakers) {
+            makers =
+                Some(Makers::fund(self.cluster, self.dir, self.making, self.schedule.seed).await?);
+        }
         let mut load = self.start_load()?;
         let deposits = async { tokio::try_join!(self.probes.deposit(), self.probes.deposit()) };
         let (first_trade, lone_traders) = tokio::try_join!(self.first_trade(&mut load), deposits)?;
 
         let storm = self.schedule.episodes.iter().map(|episode| {
-            scenarios::play(self.cluster, episode, self.schedule, first_trade, self.faults)
+            scenarios::play(
+                self.cluster,
+                episode,
+                self.schedule,
+                first_trade,
+                (self.faults, self.making),
+            )
         });
         // A race takes about ten blocks from its deposits to its retries, so these span the storm.
         let races = (0..STORM.end as u32).map(async |round| {
             sleep_until(first_trade + self.options.block_time * round).await;
             self.probes.race(round).await
         });
-        let (storm, races, flow, served) = tokio::join!(
+        let (storm, races, flow, served, made) = tokio::join!(
             try_join_all(storm),
             join_all(races),
             self.send_orders(first_trade),
-            self.serve(customers, first_trade)
+            self.serve(customers, first_trade),
+            self.make(makers, first_trade)
         );
-        storm.and(flow).and(served)?;
+        storm.and(flow).and(served).and(made)?;
         let load = load.wait().await?;
         self.probes.settle().await?;
         if self.schedule.has(Scenario::LoneTrade) {
@@ -142,10 +167,10 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// If there is an exchange, for as long as the load trades.
+    /// If there is an exchange with no makers, for as long as the load trades.
     async fn send_orders(&self, first_trade: Instant) -> Result<()> {
         let exchange = self.cluster.public_urls(Role::Exchange);
-        if exchange.is_empty() {
+        if exchange.is_empty() || self.schedule.has(Scenario::KillMakers) {
             return Ok(());
         }
         let until = first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks());
@@ -161,6 +186,14 @@ impl Run<'_> {
         customers.close().await?;
         // Once this receipt is final, so is all that they did.
         self.probes.cash_out(&self.probes.deposit().await?, MARKET.base).await
+    }
+
+    /// If there are makers, for as long as the load trades.
+    async fn make(&self, makers: Option<Makers<'_>>, first_trade: Instant) -> Result<()> {
+        let Some(makers) = makers else { return Ok(()) };
+        makers
+            .trade(first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks()))
+            .await
     }
 
     fn kill_sequencers(&self) -> Held<'_> {
@@ -192,6 +225,8 @@ impl Run<'_> {
     }
 
     async fn export(&self) -> Result<()> {
+        let charter = self.cluster.ledger()?.status().await?.charter;
+        write_lines(&self.dir.receipt_keys(), &[charter.receipt_key.0])?;
         let mut export = self.cluster.command(&["ledger", "export"], "export.log")?;
         let exporting = export.arg("--out").arg(self.dir.export()).status();
         let status = timeout(self.cluster.patience(), exporting).await.context("no export")??;

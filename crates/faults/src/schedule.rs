@@ -72,6 +72,25 @@ const BUILDER_PARTNERS: [Scenario; 5] = {
     use Scenario::*;
     [KillLeader, Reorgs, WipeDisk, CrashProvers, KillAll]
 };
+/// These seeds do the same to makers' bots and daemons.
+const MAKER_SEEDS: Range<u64> = 500..524;
+const MAKER_PARTNERS: [&[Scenario]; 12] = {
+    use Scenario::*;
+    [
+        &[],
+        &[LoseExchange],
+        &[MoveExchange],
+        &[RotateKey],
+        &[KillLeader],
+        &[PauseLeader, RotateKey],
+        &[LoseExchange, MoveExchange, RotateKey],
+        &[DropReplies],
+        &[KillAll],
+        &[StallLedger, CutLeader],
+        &[LoseExchange, Reorgs],
+        &[MoveExchange, LoseGateway],
+    ]
+};
 
 const DISK_FAULTS: [Scenario; 4] =
     [Scenario::WipeDisk, Scenario::OldDisk, Scenario::FlipBit, Scenario::FullDisk];
@@ -116,6 +135,10 @@ pub enum Scenario {
     LoseBuilder,
     WipeBuilders,
     RivalBuilders,
+    KillMakers,
+    LoseExchange,
+    MoveExchange,
+    RotateKey,
 }
 
 /// A scenario's place in a schedule.
@@ -200,6 +223,11 @@ impl Schedule {
                 WALLET_PARTNERS[(seed - WALLET_SEEDS.start) as usize % WALLET_PARTNERS.len()];
             return Self::with(seed, &[&[Scenario::KillWallets], partners].concat());
         }
+        if MAKER_SEEDS.contains(&seed) {
+            let partners =
+                MAKER_PARTNERS[(seed - MAKER_SEEDS.start) as usize % MAKER_PARTNERS.len()];
+            return Self::with(seed, &[&[Scenario::KillMakers], partners].concat());
+        }
         let (round, first) = (seed / all.len() as u64, seed as usize % all.len());
         let mut rng = StdRng::seed_from_u64(!seed);
         let mut scenarios = vec![all[first]];
@@ -251,7 +279,8 @@ impl Schedule {
     }
 
     pub(crate) fn has_exchange(&self) -> bool {
-        self.has(Scenario::KillExchange) || self.has(Scenario::KillWallets)
+        use Scenario::*;
+        [KillExchange, KillWallets, KillMakers].into_iter().any(|scenario| self.has(scenario))
     }
 
     pub(crate) fn trading_blocks(&self) -> f64 {
@@ -301,7 +330,17 @@ mod tests {
             .chain(BUILDER_SEEDS)
             .map(Schedule::of_seed)
             .collect();
-        play_alone_and_overlapping(&schedules, |scenario| scenario > LAST_DRAWN);
+        play_alone_and_overlapping(&schedules, |it| it > LAST_DRAWN && it < Scenario::KillMakers);
+    }
+
+    #[test]
+    fn the_makers_seeds_play_each_of_their_scenarios() {
+        let schedules = Vec::from_iter(MAKER_SEEDS.map(Schedule::of_seed));
+        play_alone_and_overlapping(&schedules, |scenario| scenario == Scenario::KillMakers);
+        for &scenario in Scenario::value_variants().iter().filter(|it| **it > Scenario::KillMakers)
+        {
+            assert!(schedules.iter().filter(|schedule| schedule.has(scenario)).count() >= 4);
+        }
     }
 
     /// Results are quoted by seed, so a seed must go on meaning the same.

@@ -4,7 +4,8 @@ use std::fs;
 
 use veil_faults::Promise::{self, *};
 use veil_faults::record::{
-    Action, Answer, Asked, Command, Fault, FaultKind, Intent, Order, Outcome, Receipt, Request,
+    Action, Answer, Asked, Command, Fault, FaultKind, Intent, Making, Order, Outcome, Receipt,
+    Request,
 };
 use veil_faults::{Record, RunDir, check};
 
@@ -186,6 +187,32 @@ pub const IN_COMMANDS: &[(Promise, Defect)] = &[
     }),
 ];
 
+/// For a run with makers.
+pub const IN_MAKING: &[(Promise, Defect)] = &[
+    // The first ask is still there at the end.
+    (SwitchesFire, |record| {
+        record.making.push(Making::Took {
+            daemon: 0,
+            sent_ms: u64::MAX,
+            fills: vec![(101, String::new())],
+        });
+    }),
+    (SwitchesFire, |record| record.making.retain(|it| !matches!(it, Making::Switch { .. }))),
+    (FeedsAreWhole, |record| drop(heard(record).pop())),
+    (FeedsAreWhole, |record| heard(record).swap(0, 1)),
+    (FeedsAreWhole, |record| {
+        let fills = heard(record);
+        fills.push((fills.len() as u64 + 1, fills[0].1.clone()));
+    }),
+];
+
+fn heard(record: &mut Record) -> &mut Vec<(u64, String)> {
+    let mut making = record.making.iter_mut();
+    making
+        .find_map(|it| if let Making::Heard { fills, .. } = it { Some(fills) } else { None })
+        .unwrap()
+}
+
 /// For any run. It spoils the run's files as well.
 pub fn plant_each(run: &RunDir) {
     let good = plant(IN_THE_RECORD, run);
@@ -202,7 +229,7 @@ pub fn plant_each(run: &RunDir) {
     let (broken, in_files) = (check(&read(run)).broken, [ProofsVerify, NothingLeaks]);
     assert!(in_files.iter().all(|promise| broken.contains_key(promise)), "{:?}", broken.keys());
 
-    let in_records = [IN_THE_RECORD, IN_A_BURST, IN_ORDERS, IN_COMMANDS].concat();
+    let in_records = [IN_THE_RECORD, IN_A_BURST, IN_ORDERS, IN_COMMANDS, IN_MAKING].concat();
     let planted: Vec<_> = in_records.iter().map(|(promise, _)| *promise).chain(in_files).collect();
     assert!(Promise::all().all(|promise| planted.contains(&promise)));
 }

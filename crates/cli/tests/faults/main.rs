@@ -72,3 +72,9 @@ fn what_killed_wallet_commands_report_is_what_settles() {
     let dir = play(300, &[KillWallets, Reorgs]);
     defects::plant(defects::IN_COMMANDS, &RunDir(dir.path().into()));
 }
+
+#[test]
+fn no_order_outlives_its_switch_and_every_feed_is_whole_through_an_outage_moves_and_a_new_key() {
+    let dir = play(506, &[KillMakers, LoseExchange, MoveExchange, RotateKey]);
+    defects::plant(defects::IN_MAKING, &RunDir(dir.path().into()));
+}

@@ -4,6 +4,7 @@ mod chain;
 mod commands;
 mod congestion;
 mod exchange;
+mod makers;
 mod model;
 mod receipts;
 mod service;
@@ -35,6 +36,8 @@ pub enum Promise {
     ReportedOrdersStand,
     RequestIdsRepeat,
     WalletsShowTheLedger,
+    SwitchesFire,
+    FeedsAreWhole,
     NothingLeaks,
     HealthyTradesPass,
     RefusesInDoubt,
@@ -71,6 +74,8 @@ const CHECKS: &[(Promise, Check)] = &[
     (Promise::ReportedOrdersStand, commands::wrong_trades),
     (Promise::RequestIdsRepeat, commands::changed_outcomes),
     (Promise::WalletsShowTheLedger, commands::wrong_views),
+    (Promise::SwitchesFire, makers::fills_after_switches),
+    (Promise::FeedsAreWhole, makers::wrong_feeds),
     (Promise::NothingLeaks, |record| record.leaks.clone()),
     (Promise::HealthyTradesPass, service::needless_refusals),
     (Promise::RefusesInDoubt, service::rash_receipts),
@@ -114,6 +119,7 @@ impl Promise {
             | Self::ReportedOrdersStand
             | Self::RequestIdsRepeat
             | Self::WalletsShowTheLedger => !record.commands.is_empty(),
+            Self::SwitchesFire | Self::FeedsAreWhole => !record.making.is_empty(),
             Self::FinalIsFinal => !record.sightings.is_empty(),
             Self::RefusesInDoubt => {
                 record.faults.iter().any(|fault| fault.kind == FaultKind::Closed)

@@ -52,7 +52,7 @@ impl Cluster {
         }
         let genesis = veil_api::read_genesis(&dir.join("genesis.bin"))?;
         let mut cluster = Self { nodes, links: Vec::new(), disks: Vec::new(), dir, genesis };
-        cluster.links = cluster.open_links(ip).await?;
+        cluster.links = cluster.open_links(ip, schedule).await?;
         for node in &cluster.nodes {
             cluster.configure(node, schedule)?;
         }
@@ -63,9 +63,12 @@ impl Cluster {
         Ok(cluster)
     }
 
-    async fn open_links(&self, ip: IpAddr) -> Result<Vec<Link>> {
+    async fn open_links(&self, ip: IpAddr, schedule: &Schedule) -> Result<Vec<Link>> {
         let mut links = Vec::new();
-        for to in &self.nodes {
+        // Members that move tell everyone their own addresses, so those get no proxies.
+        let moves =
+            |node: &Node| node.role == Role::Exchange && schedule.has(Scenario::MoveExchange);
+        for to in self.nodes.iter().filter(|node| !moves(node)) {
             let Some(url) = &to.url else { continue };
             let callers = self.nodes.iter().map(|node| node.name.as_str()).chain([CLIENT]);
             for from in callers.filter(|from| *from != to.name) {

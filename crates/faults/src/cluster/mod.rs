@@ -78,12 +78,15 @@ impl Cluster {
 
     /// Addresses that no fault of the network touches.
     pub fn direct_urls(&self, role: Role) -> Vec<NodeUrl> {
-        self.with_role(role).iter().filter_map(|node| node.url.clone()).collect()
+        self.with_role(role).iter().filter_map(|node| node.url_now()).collect()
     }
 
     /// Addresses behind the traders' links.
     pub fn public_urls(&self, role: Role) -> Vec<NodeUrl> {
-        self.with_role(role).iter().filter_map(|node| self.route(CLIENT, node)).collect()
+        self.with_role(role)
+            .iter()
+            .filter_map(|node| self.route(CLIENT, node).or_else(|| node.url_now()))
+            .collect()
     }
 
     /// A URL pins the authority and not the host, so it can name a proxy.
@@ -182,7 +185,7 @@ impl Cluster {
     }
 
     async fn status(&self, node: &Node) -> Option<Status> {
-        veil_replication::status_of(node.url.as_ref()?, &self.admin()).await.ok()
+        veil_replication::status_of(&node.url_now()?, &self.admin()).await.ok()
     }
 
     fn admin(&self) -> Identity {

@@ -34,11 +34,21 @@ pub(crate) struct Process {
     may_stop: bool,
     peak_mib: u64,
     troubles: Vec<String>,
+    moved_to: Option<NodeUrl>,
 }
 
 impl Node {
     pub fn data_dir(&self) -> PathBuf {
         self.dir.join("data")
+    }
+
+    /// Its own address, after any moves.
+    pub fn url_now(&self) -> Option<NodeUrl> {
+        self.process.lock().moved_to.clone().or_else(|| self.url.clone())
+    }
+
+    pub fn move_to(&self, url: NodeUrl) {
+        self.process.lock().moved_to = Some(url);
     }
 
     /// Starts it, unless it is running or a fault keeps it down.

@@ -33,7 +33,7 @@ struct HistoryRow {
 }
 
 /// Checks receipts' signatures.
-pub struct Signer(ChainId, PublicKey);
+pub struct Signer(ChainId, Vec<PublicKey>);
 
 impl PhraseRow {
     pub fn owner(&self) -> Result<(Owner, Seed)> {
@@ -43,7 +43,7 @@ impl PhraseRow {
 
 /// A row of the workload that the history lacks counts as unanswered.
 pub(super) fn read_history(
-    genesis: &Genesis,
+    (genesis, signer): (&Genesis, &Signer),
     workload: Workload,
     out: &Path,
 ) -> Result<Vec<Request>> {
@@ -59,7 +59,7 @@ pub(super) fn read_history(
         asset: assets[usize::from(side.token)].0,
         amount: side.amount,
     };
-    let (signer, mut requests) = (Signer::of(genesis), Vec::new());
+    let mut requests = Vec::new();
     for trade in workload.trades {
         let (due_ms, line) = (trade.due.as_secs_f64() * 1e3, history.remove(&trade.row));
         let agrees = line.as_ref().is_none_or(|line| (line.due_ms - due_ms).abs() < 1.0);
@@ -80,14 +80,19 @@ pub(super) fn read_history(
     Ok(requests)
 }
 
-pub(super) fn read_probes(genesis: &Genesis, run: &RunDir) -> Result<Vec<Request>> {
-    let signer = Signer::of(genesis);
+pub(super) fn read_probes(signer: &Signer, run: &RunDir) -> Result<Vec<Request>> {
     read_lines(&run.probes())?.iter().map(|row| signer.probe(row)).collect()
 }
 
 impl Signer {
     pub fn of(genesis: &Genesis) -> Self {
-        Self(genesis.rules().chain, genesis.receipt_key)
+        Self(genesis.rules().chain, vec![genesis.receipt_key])
+    }
+
+    /// Also takes the keys that the ledger has named since.
+    pub(super) fn with(mut self, keys: Vec<[u8; 32]>) -> Self {
+        self.1.extend(keys.into_iter().map(PublicKey));
+        self
     }
 
     pub(crate) fn probe(&self, row: &ProbeRow) -> Result<Request> {
@@ -109,7 +114,8 @@ impl Signer {
     }
 
     pub fn check(&self, receipt: veil_protocol::Receipt) -> Receipt {
-        let (signed, promise) = (receipt.is_signed(&self.0, &self.1), receipt.promise);
+        let (signed, promise) =
+            (self.1.iter().any(|key| receipt.is_signed(&self.0, key)), receipt.promise);
         let legs = promise.legs.iter().map(|leg| Leg {
             nullifier: leg.nullifier.0,
             commitment: leg.commitment.words(),

@@ -7,6 +7,7 @@ mod chain;
 mod clients;
 mod commands;
 mod leaks;
+mod makers;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ pub(crate) use self::clients::PhraseRow;
 pub use self::clients::Signer;
 pub use self::commands::{Asked, Command, Funds, Outcome, Printed};
 use self::leaks::Secrets;
+pub use self::makers::{Making, SWITCH_MS};
 pub use self::orders::{Fill, Order};
 use crate::RunDir;
 use crate::files::{open, read_csv, read_lines};
@@ -58,6 +60,7 @@ pub struct Record {
     /// The trades a second below which the run shows too little.
     pub rate_min: u64,
     pub requests: Vec<Request>,
+    pub making: Vec<Making>,
     pub orders: Vec<Order>,
     pub commands: Vec<Command>,
     pub chain: Chain,
@@ -233,11 +236,14 @@ impl Record {
     pub fn read(sources: Sources) -> Result<Self> {
         let Sources { workload, load, export, faults, node_files, harness } = sources;
         let (genesis, blocks) = export::Reader::new(open(&export)?)?;
-        let mut requests = clients::read_history(&genesis, workload, &load)?;
+        let keys = harness.as_ref().map(|run| read_lines(&run.receipt_keys())).transpose()?;
+        let signer = Signer::of(&genesis).with(keys.unwrap_or_default());
+        let mut requests = clients::read_history((&genesis, &signer), workload, &load)?;
         let mut phrases: Vec<PhraseRow> = read_csv(&load.join("phrases.csv"))?;
-        let (mut sightings, mut nodes, mut orders, mut commands) = Default::default();
+        let (mut sightings, mut nodes, mut orders, mut commands, mut making) = Default::default();
         if let Some(run) = harness {
-            requests.extend(clients::read_probes(&genesis, &run)?);
+            requests.extend(clients::read_probes(&signer, &run)?);
+            making = read_lines(&run.making())?;
             orders = orders::read(&genesis, &run)?;
             requests.extend(orders::matches(&orders));
             commands = commands::read(&genesis, &run)?;
@@ -250,6 +256,7 @@ impl Record {
         let seen = Self {
             rate_min: RATE_MIN,
             requests,
+            making,
             orders,
             commands,
             sightings,

@@ -8,6 +8,7 @@ mod ledger;
 mod mock_prover;
 mod processes;
 mod provers;
+mod upkeep;
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use crate::cluster::{Cluster, Node, POLL};
 use crate::files::now_ms;
 use crate::record::{Fault, FaultKind};
 use crate::schedule::{Episode, SLOW_CAPACITY};
-use crate::{Scenario, Schedule};
+use crate::{Scenario, Schedule, makers};
 
 /// Longer than an election.
 const LEADER_PATIENCE: Duration = Duration::from_secs(2);
@@ -41,6 +42,7 @@ struct Stage<'a> {
     start: Instant,
     end: Instant,
     log: &'a Mutex<Vec<Fault>>,
+    making: &'a makers::Log,
 }
 
 /// Waits for the episode's time, counted from `first_trade`, and plays it.
@@ -49,19 +51,20 @@ pub(crate) async fn play(
     episode: &Episode,
     schedule: &Schedule,
     first_trade: Instant,
-    log: &Mutex<Vec<Fault>>,
+    (log, making): (&Mutex<Vec<Fault>>, &makers::Log),
 ) -> Result<()> {
     let Episode { scenario, ref blocks, seed } = *episode;
     let at = |block| first_trade + cluster.genesis.block_time().mul_f64(block);
     let (start, end) = (at(blocks.start), at(blocks.end));
-    // The lone trade comes after all other traffic, and wallets are killed from start to end.
-    if matches!(scenario, Scenario::LoneTrade | Scenario::KillWallets) {
+    // The lone trade comes after all other traffic, and wallets and makers are killed from start to end.
+    if matches!(scenario, Scenario::LoneTrade | Scenario::KillWallets | Scenario::KillMakers) {
         return Ok(());
     }
     sleep_until(start).await;
     let alone = schedule.episodes.len() == 1;
-    let on_exchange =
-        schedule.has(Scenario::KillWallets) || schedule.has_exchange() && scenario.harms_disk();
+    let on_exchange = schedule.has(Scenario::KillWallets)
+        || schedule.has(Scenario::KillMakers)
+        || schedule.has_exchange() && scenario.harms_disk();
     let mut stage = Stage {
         cluster,
         scenario,
@@ -71,6 +74,7 @@ pub(crate) async fn play(
         start,
         end,
         log,
+        making,
     };
     let since = now_ms();
     congestion::slow_path(cluster, scenario);
@@ -90,6 +94,9 @@ impl<'a> Stage<'a> {
             DropReplies => self.drop_replies().await,
             LoseGateway => self.lose_gateway().await,
             KillExchange => self.kill_exchange().await,
+            LoseExchange => self.lose_exchange().await,
+            MoveExchange => self.move_exchange().await?,
+            RotateKey => self.rotate_receipt_key().await?,
             KillAll => self.kill_all().await,
             WipeDisk | OldDisk | FlipBit => self.damage_disk().await?,
             FullDisk => self.fill_disk().await?,
@@ -109,7 +116,9 @@ impl<'a> Stage<'a> {
             StallLedger => self.stall_ledger().await?,
             DryAccount => self.dry_account().await?,
             // The traffic does the work.
-            Overload | SlowLink | SlowLog | LoneTrade | KillWallets => self.until(1.0).await,
+            Overload | SlowLink | SlowLog | LoneTrade | KillWallets | KillMakers => {
+                self.until(1.0).await
+            }
         }
         Ok(())
     }

@@ -1,0 +1,67 @@
+//! A whole exchange that is lost or moved, and a key that is replaced, under running makers.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use tokio::time::sleep;
+use veil_rpc::{NodeUrl, Role};
+
+use super::Stage;
+use crate::cluster::{Held, Node};
+use crate::files::now_ms;
+use crate::record::{Making, SWITCH_MS};
+
+impl Stage<'_> {
+    /// Every member is killed or paused, for longer than any lease lasts.
+    pub(super) async fn lose_exchange(&mut self) {
+        let is_killed = self.rng.random();
+        let lose = if is_killed { Node::kill } else { Node::pause };
+        let _lost: Held = self.cluster.with_role(Role::Exchange).into_iter().map(lose).collect();
+        let (what, fired_ms) =
+            (format!("the exchange was {}", if is_killed { "killed" } else { "paused" }), now_ms());
+        self.note(&what);
+        self.making.lock().push(Making::Switch {
+            daemon: None,
+            what,
+            fired_ms,
+            due_ms: fired_ms + SWITCH_MS,
+        });
+        sleep(Duration::from_millis(SWITCH_MS + self.rng.random_range(0..3000))).await;
+    }
+
+    /// Each member in turn gets a new port, as `docs/operations.md` says to move one.
+    pub(super) async fn move_exchange(&mut self) -> Result<()> {
+        for member in self.cluster.with_role(Role::Exchange) {
+            self.cluster.wait_for_replicas().await;
+            let old = member.url_now().context("a member has an address")?;
+            let (host, _) = old.address().rsplit_once(':').context("an address has a port")?;
+            let mut ports =
+                std::iter::repeat_with(|| format!("{host}:{}", rand::random_range(20_000..32_000)));
+            let address =
+                ports.find(|address| TcpListener::bind(address).is_ok()).expect("it is endless");
+            self.run_on_cluster(&["cluster", "replace", &member.name, &address, "--dir"]).await?;
+            let _restarted = member.kill();
+            member.move_to(NodeUrl::new(old.role(), &address, old.authority())?);
+            self.note(format!("{} moves to {address}", member.name));
+        }
+        self.cluster.wait_for_replicas().await;
+        Ok(())
+    }
+
+    pub(super) async fn rotate_receipt_key(&mut self) -> Result<()> {
+        self.run_on_cluster(&["operator", "rotate-key", "receipt", "--cluster"]).await?;
+        self.note("the receipt key is replaced");
+        Ok(())
+    }
+
+    /// The last of `words` is the flag that takes the cluster's directory.
+    async fn run_on_cluster(&self, words: &[&str]) -> Result<()> {
+        let dir =
+            self.cluster.nodes[0].dir.parent().context("a node's folder is in the cluster's")?;
+        let output = self.cluster.veil().args(words).arg(dir).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+}

@@ -3,11 +3,12 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use veil_api::exchange::{OrderId, Rejection, Report};
+use veil_api::exchange::{Event, OrderId, Rejection, Report};
 use veil_disk::DataKey;
 use veil_disk::durable::at;
 use veil_protocol::{ChainId, Encoded, Fee, Format};
@@ -56,6 +57,9 @@ pub struct Shared {
     pub fee: Mutex<Fee>,
     pub chain: ChainId,
     pub key: DataKey,
+    /// Since this member started.
+    pub fills: AtomicU64,
+    pub rejections: AtomicU64,
 }
 
 pub struct Machine {
@@ -92,7 +96,7 @@ impl Shared {
     pub fn new(engine: Engine, chain: ChainId, key: DataKey) -> Arc<Self> {
         let fee = engine.fee().into();
         let state = State { engine, has_old_book: false, old_book_parts: Vec::new() }.into();
-        Arc::new(Self { state, fee, chain, key })
+        Arc::new(Self { state, fee, chain, key, fills: 0.into(), rejections: 0.into() })
     }
 
     pub fn encrypt<T: Encoded>(&self, value: &T) -> Vec<u8> {
@@ -173,6 +177,11 @@ impl StateMachine for Machine {
             }
         };
         *self.shared.fee.lock() = state.engine.fee();
+        let sides =
+            applied.effects.events.iter().filter(|(_, event)| matches!(event, Event::Filled(_)));
+        self.shared.fills.fetch_add(sides.count() as u64 / 2, Relaxed);
+        let rejected = applied.results.iter().filter(|result| result.is_err());
+        self.shared.rejections.fetch_add(rejected.count() as u64, Relaxed);
         Ok(applied)
     }
 

@@ -1,6 +1,7 @@
 //! An exchange's metrics. They count over all markets, so they tell nothing of any one order.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use veil_monitor::Monitor;
 
@@ -12,6 +13,9 @@ pub fn report_to(monitor: &Monitor, shared: Arc<Shared>) {
         let (open, in_flight) = (engine.open_orders() as u64, engine.matches_in_flight() as u64);
         samples.gauge("exchange_open_orders", "Orders on the books", open);
         samples.gauge("exchange_matches_in_flight", "Not yet answered", in_flight);
+        samples.counter("exchange_fills", "Matches that got receipts", shared.fills.load(Relaxed));
+        let rejections = shared.rejections.load(Relaxed);
+        samples.counter("exchange_rejections", "Requests that the book turned down", rejections);
         samples.flag(
             "exchange_paused",
             "Whether the operator refuses its matches",

@@ -57,7 +57,10 @@ impl Book {
         let (rollup, market) = (wallet.rollup(), wallet.rollup().market(&self.market)?);
         let (prices, rules) = tokio::try_join!(wallet.prices(market), wallet.rules(market))?;
         let report = BookReport::new(rollup, market, prices, &rules);
-        session.output.print(&report, format!("{}\n{}", report.prices, report.rules))
+        if !session.output.json {
+            eprintln!("{}", report.rules);
+        }
+        session.output.print(&report, &report.prices)
     }
 }
 

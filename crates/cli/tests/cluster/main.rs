@@ -7,6 +7,7 @@ mod disputes;
 mod exchange;
 mod exchange_api;
 mod exchange_group;
+mod exchange_guards;
 mod exchange_makers;
 mod exits;
 mod false_receipts;

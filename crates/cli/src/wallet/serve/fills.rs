@@ -49,6 +49,8 @@ pub struct NumberedFill {
 #[derive(Serialize, ToSchema)]
 pub struct FillsReport {
     fills: Vec<NumberedFill>,
+    /// The `sequence` of the latest fill that there is.
+    last: u64,
     /// Ask again, after the last of these.
     more: bool,
     /// If not, the exchange is out of reach or a fill has yet to be checked, so others may follow.
@@ -67,7 +69,7 @@ pub async fn list(State(quoter): State<Quoter>, Query(page): Query<Page>) -> Ans
         quoter.fills(page.after, page.limit.unwrap_or(PAGE_MAX).min(PAGE_MAX) as usize).await?;
     let (more, rollup) = (page.after + (fills.len() as u64) < last, quoter.rollup());
     let fills = fills.into_iter().map(|fill| NumberedFill::new(&rollup, fill)).collect();
-    Ok(Json(FillsReport { fills, more, up_to_date }))
+    Ok(Json(FillsReport { fills, last, more, up_to_date }))
 }
 
 /// A program that is ahead of the record has another directory's numbers, and would miss fills.

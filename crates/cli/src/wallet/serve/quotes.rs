@@ -47,7 +47,7 @@ pub struct NewQuote {
     limit: Option<String>,
     /// As in "30s", and up to 50 minutes [default: 60s]. Each setting leaves it at least half of that.
     expires: Option<String>,
-    /// The most times that it may fill before it is set again [default: 4].
+    /// The most times that it may fill before it is set again [default: no limit].
     fills: Option<u16>,
 }
 
@@ -215,6 +215,7 @@ impl NewQuote {
             limit: limit.context("limit")?,
             lifetime_ms: lifetime_ms.context("expires")?,
             fills: self.fills.unwrap_or(Quote::USUAL_FILLS),
+            refills: self.fills.is_none(),
         })
     }
 }

@@ -104,3 +104,23 @@ fn the_operator_sets_a_markets_rules_and_halts_it() {
     assert_eq!(cluster.json("operator market T0/T1 --resume"), set);
     assert_eq!(taker.json("buy 4 T0/T1 --price 100")["filled"], "4");
 }
+
+#[test]
+fn small_fills_end_a_quote_only_if_it_says_how_many_it_takes() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let mut feed = daemon.feed("quiet=true");
+    let mut ask = lasting("sell", 101);
+    daemon.set(&[ask.clone()]);
+    for left in ["6", "2"] {
+        (0..4).for_each(|_| assert!(take(&taker).is_string()));
+        assert_eq!(feed.find("quote", |_| true)["status"], "replaced");
+        assert_eq!(daemon.get("/quotes")["quotes"][0]["amount"], left);
+    }
+    ask["fills"] = 1.into();
+    daemon.set(&[ask]);
+    take(&taker);
+    feed.find("quote", |news| news["cause"] == "out_of_fills");
+    assert_eq!(book(&taker).unwrap(), "none none");
+}

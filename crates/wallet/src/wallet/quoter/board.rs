@@ -9,7 +9,7 @@ use veil_api::ledger::ScanLeg;
 use veil_protocol::{Nullifier, Receipt, Seed};
 
 use super::calls::{Call, Calls};
-use super::switches::{Placing, Switches};
+use super::switches::{Arrival, Placing, Switches};
 use super::{News, Quote, RecordedFill, StandingQuote};
 use crate::wallet::OrderTag;
 use crate::{Error, OrderFill, OwnedNote, Rollup};
@@ -47,6 +47,8 @@ pub(super) struct Slot {
     pub unanswered: Option<Doubt>,
     /// When a cancel last overtook the calls that have its turn or wait for it.
     pub stopped: Option<Instant>,
+    /// The order that its last call left standing, and that call's arrival.
+    pub last_set: Option<(OrderId, Arrival)>,
     spent: VecDeque<Nullifier>,
 }
 

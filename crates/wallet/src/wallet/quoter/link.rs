@@ -67,6 +67,7 @@ impl Shared {
             }
         };
         tokio::select! {
+            biased;
             () = taking => {}
             () = self.take_pulse(&client) => {}
         }
@@ -80,12 +81,14 @@ impl Shared {
         let (client, market) = (client.ahead(), Market { base: Asset::FEE, quote: Asset::FEE });
         while !client.is_closed() {
             sleep(PULSE).await;
+            let since = std::time::Instant::now();
             let mut asked = std::pin::pin!(client.prices(market));
             let mut answer = timeout(SILENCE_MAX, &mut asked).await.ok();
             if answer.is_none() {
                 self.note_reach(|reach| reach.exchange = false);
                 answer = Some(asked.await);
             }
+            *self.last_pulse.lock() = since;
             self.note_reach(|reach| reach.exchange = answer.is_some_and(|it| it.is_ok()));
         }
     }
@@ -109,8 +112,7 @@ impl Shared {
             Event::Ended(report) => {
                 self.leave_to_wallet(report.id);
                 // Its fills came before it, so they are on the board or held.
-                let mut board = self.board.lock();
-                self.tell(board.hear(&report));
+                self.take_ending(&report);
             }
             Event::Prices(market, prices) => self.tell([News::Prices(market, prices)]),
             Event::Reconnected => {

@@ -15,6 +15,7 @@ mod link;
 mod news;
 mod quote;
 mod record;
+mod refilling;
 mod requote;
 mod round;
 mod switches;
@@ -67,6 +68,8 @@ struct Shared {
     reach: latest::Sender<Reach>,
     /// Counts the streams that it has had, between which events may have been missed.
     streams: Mutex<u64>,
+    /// When the last question that the exchange has answered was asked.
+    last_pulse: Mutex<Instant>,
     /// It is locked before `record`, and that before `held`.
     board: Arc<Mutex<Board>>,
     record: Mutex<Record>,
@@ -118,6 +121,7 @@ impl Quoter {
             client: latest::Sender::new(None),
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
+            last_pulse: Instant::now().into(),
             board: Arc::new(board.into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
@@ -152,7 +156,7 @@ impl Quoter {
     /// A clone for a call that has just arrived, from a program that has been `connected` since then.
     /// It places nothing after a cancel that arrives later, nor after that program's session has ended.
     pub fn for_call(&self, connected: Instant) -> Self {
-        Self { arrival: Some(Arrival { at: Instant::now(), connected }), ..self.clone() }
+        Self { arrival: Some(Arrival { connected, ..Arrival::now() }), ..self.clone() }
     }
 
     /// Cuts every command off, as a kill would, and takes the quotes off the book. Call it before the

@@ -28,8 +28,11 @@ pub struct Quote {
     pub limit: Rate,
     /// It ends this long after it was last signed, and is signed anew if it is set after half of that.
     pub lifetime_ms: u64,
-    /// The most times that it may fill before it is set again.
+    /// The most times that one signing of it may fill.
     pub fills: u16,
+    /// Whether the quoter then puts what is left back on the book.
+    #[borsh(skip)]
+    pub refills: bool,
 }
 
 /// Puts `quote` in the place of whatever stands under `name`. `None` only cancels.

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use tokio::sync::OwnedMutexGuard;
 use veil_api::exchange::{BATCH_ITEMS_MAX, ExchangeClient, ExchangeError, LimitOrder, OrderId};
 
-use super::board::Doubt;
+use super::board::{Board, Doubt};
 use super::calls::{Call, Progress};
 use super::lending::Wanted;
 use super::quote::flaw;
@@ -20,7 +20,7 @@ use crate::{Error, PurseError, RequestId, Rollup, VaultError};
 /// The wallet may have spent an idle name's note, and a borrowed one may be taken before it is used.
 const ROUNDS: usize = 3;
 
-type Turns = BTreeMap<String, OwnedMutexGuard<()>>;
+pub(super) type Turns = BTreeMap<String, OwnedMutexGuard<()>>;
 
 /// A call that holds the turns of its names.
 pub(super) struct Requoting<'a> {
@@ -93,6 +93,16 @@ impl Shared {
     ) -> Result<Quoted, Error> {
         self.cancel_out_of_turn(&call, changes)?;
         let turns = self.take_turns(changes.iter().map(|change| &change.name)).await?;
+        self.requote_in_turn(call, arrival, changes, turns).await
+    }
+
+    pub(super) async fn requote_in_turn(
+        self: &Arc<Self>,
+        call: Call,
+        arrival: Arrival,
+        changes: &[Requote],
+        turns: Turns,
+    ) -> Result<Quoted, Error> {
         let earlier = match self.board.lock().calls.earlier(&call)? {
             Some(Progress::Ended { results, fee }) => {
                 return Ok(Quoted { results, repeated: true, fee });
@@ -110,6 +120,7 @@ impl Shared {
             let stood = |it: &Requote| board.slot(&it.name).order_ids().pop();
             let before = earlier.unwrap_or_else(|| changes.iter().map(stood).collect());
             if !repeated {
+                turns.keys().for_each(|name| board.slot(name).last_set = None);
                 board.calls.begin(&call, changes, before.clone()).map_err(VaultError::from)?;
             }
             // The exchange knows a repeat by its orders' ids, so the disk need not be waited for first.
@@ -226,6 +237,11 @@ impl Requoting<'_> {
     /// The changes that have no result yet.
     pub(super) fn open(&self) -> Vec<usize> {
         (0..self.results.len()).filter(|index| self.results[*index].is_none()).collect()
+    }
+
+    pub(super) fn placed(&mut self, board: &mut Board, index: usize, order: OrderId) {
+        board.slot(&self.changes[index].name).last_set = Some((order, self.arrival));
+        self.results[index] = Some(Requoted::Placed(order));
     }
 
     pub(super) fn refuse(&mut self, index: usize, error: &Error) {

@@ -177,7 +177,7 @@ impl Requoting<'_> {
                 if board.live(repricing.id)?.quote.price != quote.price {
                     return Some(Change::Reprice(repricing));
                 }
-                self.results[index] = Some(Requoted::Placed(repricing.id));
+                self.placed(board, index, repricing.id);
                 return None;
             }
             (Some(Step::Place { order: Ok(chain), replaces }), Some(quote)) => {
@@ -230,7 +230,7 @@ impl Requoting<'_> {
                     .zip(quote)
                     .for_each(|(it, new)| it.quote.price = new.price);
                 shared.tell(board.tell_of(id));
-                self.results[index] = Some(Requoted::Placed(id));
+                self.placed(&mut board, index, id);
             }
             (Sent::Cancel, Ok(Some(report))) => {
                 shared.hear(&self.client, &report).await?;
@@ -241,7 +241,7 @@ impl Requoting<'_> {
                 shared.hear(&self.client, &report).await?;
                 match report.ending.clone().filter(|_| was_turned_away(&report)) {
                     Some(ending) => self.refuse(index, &Error::NotPlaced(ending)),
-                    None => self.results[index] = Some(Requoted::Placed(report.id)),
+                    None => self.placed(&mut shared.board.lock(), index, report.id),
                 }
             }
             (Sent::Place { replaces }, Err(rejection)) => {

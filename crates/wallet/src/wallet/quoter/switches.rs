@@ -3,11 +3,16 @@
 //! A switch that has fired stops all calls that arrived before, however long they have waited.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use veil_api::exchange::{CancelOnDisconnect, LeaseId, Market};
+use veil_api::exchange::{CancelOnDisconnect, LEASE, LeaseId, Market};
 
 use crate::Error;
+
+/// A gap this long between two checks of the lease means that the process was frozen.
+const FROZEN: Duration = Duration::from_secs(2);
+/// The calls that were sent to it meanwhile arrive within this time of its waking.
+const BACKLOG: Duration = Duration::from_millis(250);
 
 /// When a call reached the quoter.
 #[derive(Clone, Copy)]
@@ -15,6 +20,8 @@ pub(in crate::wallet) struct Arrival {
     pub at: Instant,
     /// When its caller connected.
     pub connected: Instant,
+    /// It places nothing after this.
+    pub until: Option<Instant>,
 }
 
 /// What a call places, or a cancel stops.
@@ -36,13 +43,15 @@ pub(super) struct Switches {
     lease: Option<CancelOnDisconnect>,
     /// Whether the present holders have had one.
     was_leased: bool,
+    /// The calls that had arrived by then are those of a session that has ended.
     last_lapse: Option<Instant>,
+    last_check: Option<Instant>,
 }
 
 impl Arrival {
     pub fn now() -> Self {
         let at = Instant::now();
-        Self { at, connected: at }
+        Self { at, connected: at, until: None }
     }
 }
 
@@ -59,7 +68,8 @@ impl Switches {
             markets.iter().any(|market| self.stops.get(&(kind, *market)) >= Some(&call.at))
         };
         let timer_fired = self.timer.is_some_and(|due| (call.at..Instant::now()).contains(&due));
-        if stopped(placing) || stopped(Placing::Orders) || timer_fired {
+        let is_late = call.until.is_some_and(|until| until < Instant::now());
+        if is_late || stopped(placing) || stopped(Placing::Orders) || timer_fired {
             return Err(Error::CancelledMeanwhile);
         }
         match (self.lease(), self.holders) {
@@ -102,9 +112,12 @@ impl Switches {
 
     /// Takes note of a lapse.
     pub fn needs_lease(&mut self) -> bool {
-        if self.lease.as_ref().is_some_and(CancelOnDisconnect::has_lapsed) {
+        let has_lapsed =
+            |lease: &CancelOnDisconnect| lease.has_lapsed() || self.was_frozen_for(LEASE);
+        if self.lease.as_ref().is_some_and(has_lapsed) {
             self.lapse();
         }
+        self.last_check = Some(Instant::now());
         self.holders > 0 && self.lease.is_none()
     }
 
@@ -112,6 +125,7 @@ impl Switches {
     pub fn take_lease(&mut self, lease: CancelOnDisconnect) -> Option<&CancelOnDisconnect> {
         self.was_leased = self.holders > 0;
         self.lease = self.was_leased.then_some(lease);
+        self.last_check = Some(Instant::now());
         self.lease.as_ref()
     }
 
@@ -121,6 +135,11 @@ impl Switches {
     }
 
     fn lapse(&mut self) {
-        (self.lease, self.last_lapse) = (None, Some(Instant::now()));
+        let backlog = if self.was_frozen_for(FROZEN) { BACKLOG } else { Duration::ZERO };
+        (self.lease, self.last_lapse) = (None, self.last_lapse.max(Some(Instant::now() + backlog)));
+    }
+
+    fn was_frozen_for(&self, time: Duration) -> bool {
+        self.last_check.is_some_and(|last| last.elapsed() >= time)
     }
 }

@@ -1,0 +1,56 @@
+//! Putting back the rest of a quote that has had all the fills that it was signed for, so that a few
+//! small trades cannot end a large quote.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use veil_api::exchange::{Ending, Report};
+
+use super::{Arrival, News, Quote, Requote, Requoted, Shared, StandingQuote};
+
+/// Another device cannot cancel a quote that is off the book, so the gap must be short.
+const GAP_MAX: Duration = Duration::from_secs(2);
+
+impl Shared {
+    /// Takes in the end of an order, and tells of it once it is known whether the rest is back.
+    pub(super) fn take_ending(self: &Arc<Self>, report: &Report) {
+        let mut board = self.board.lock();
+        let is_used_up = report.ending == Some(Ending::OutOfLinks);
+        let signed_at = board
+            .live(report.id)
+            .filter(|it| is_used_up && it.quote.refills)
+            .map(|it| it.signed_at);
+        match (board.hear(report), signed_at) {
+            (Some(News::Quote(ended)), Some(signed_at)) => {
+                let (shared, until) = (self.clone(), *self.last_pulse.lock() + GAP_MAX);
+                tokio::spawn(async move {
+                    let is_back = shared.refill(&ended, signed_at, until).await.is_some();
+                    let ending =
+                        if is_back { Some(Ending::Replaced) } else { ended.ending.clone() };
+                    shared.tell([News::Quote(StandingQuote { ending, ..ended })]);
+                });
+            }
+            (news, _) => self.tell(news),
+        }
+    }
+
+    async fn refill(
+        self: &Arc<Self>,
+        ended: &StandingQuote,
+        signed_at: Instant,
+        until: Instant,
+    ) -> Option<()> {
+        let StandingQuote { name, id, quote, filled, .. } = ended;
+        let turns = self.take_turns([name].into_iter()).await.ok()?;
+        let (_, arrival) =
+            self.board.lock().slot(name).last_set.filter(|(order, _)| order == id)?;
+        let lifetime_ms = quote.lifetime_ms.checked_sub(signed_at.elapsed().as_millis() as u64)?;
+        let rest = Quote { size: quote.size.checked_sub(*filled)?, lifetime_ms, ..*quote };
+        let changes = [Requote { name: name.clone(), quote: Some(rest) }];
+        let call =
+            self.board.lock().calls.identify(&format!("the rest of {id}").parse().ok()?, &changes);
+        let quoted =
+            self.requote_in_turn(call, Arrival { until: Some(until), ..arrival }, &changes, turns);
+        matches!(quoted.await.ok()?.results[..], [Requoted::Placed(_)]).then_some(())
+    }
+}

@@ -1,0 +1,33 @@
+# The feed as a record
+
+## The problem
+
+The feed had no past. Six kills of a daemon lost 5 of 1,142 fills, and a daemon that had not heard of a new receipt key dropped that
+quote's fills for good. Fills had no number, time or fee, so a bot could find a gap only by comparing receipts with the history.
+
+## The options
+
+These were reasoned, and only the last was built.
+
+| Option | Judgement |
+|---|---|
+| Number the rows of the wallet's history | One record, but a row exists only after a catch-up of tens of milliseconds, which needs the ledger. Rows also move when they settle |
+| Have the exchange number each trader's fills | The same number on every device. But it forgets after 524,288 fills, or 100 s at peak, and several exchanges would each count |
+| **An append-only log in the daemon, keyed by the spent note** | A fill is numbered in one write. History stays the record of funds, and takes each fill's order from here |
+
+## Choices
+
+- **A number is on disk before anyone hears it.** Otherwise a loss of power gives it to another fill, and `after=N` skips one. All news
+  passes through one task, so a quote's end cannot overtake its fill while that waits for the disk.
+- **Two ways in.** The board checks a fill of its own quote against the note that it holds. Every other fill is only a claim, until the wallet
+  has found that trade among its own: other orders, other devices, fills missed while down, and receipts under an unknown key. So there is
+  no separate code for each of those. The receipt alone is not enough, because it does not cover the ciphertext that gives the amounts.
+- **Catching up asks for `Traded`**, the ended orders that have fills. Listing all ended orders is up to 512 pages for a maker.
+- **Files of 4,096 fills**, in the format of the log of calls. A start reads them all to know which notes it has seen, so its time and memory
+  grow with the record. An index would fix that, and nobody has needed one yet.
+- **`after` beyond the last fill is an error.** The bot has another directory's numbers, and would silently skip fills.
+
+## What is still missing
+
+If a quote fills while its daemon is down, and the exchange has forgotten the order before the daemon is back, the trade is in the
+history and not in the record. Only the exchange knows which order it was.

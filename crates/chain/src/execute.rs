@@ -43,7 +43,8 @@ impl OpenBlock {
             ..state.header
         };
         state.rollup.inbox.begin_block();
-        Self { state, effects: Effects::default(), postage: Postage::new(&limits) }
+        let postage = Postage::new(state.charter().rules_at(height).version, &limits);
+        Self { state, effects: Effects::default(), postage }
     }
 
     /// The size of the transactions so far.

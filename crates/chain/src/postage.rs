@@ -3,13 +3,15 @@
 //! One entry can force a batch of its own, and thousands can share one. So a transaction pays as if
 //! none came after it, and gets the difference back when the block ends.
 
-use veil_protocol::{AccountId, Asset, BATCH_INBOX_MAX};
+use veil_protocol::{AccountId, Asset, BATCH_INBOX_MAX, RulesVersion};
 
 use crate::accounts::Payment;
 use crate::{Account, Limits, Refusal, Transaction, gas};
 
 /// The most that a batch of inbox entries takes to post, with a proof that it shares with no other.
-pub const LONE_BATCH_BYTES: u64 = 96 << 10;
+pub const LONE_BATCH_BYTES: u64 = 144 << 10;
+/// The same before the third rules, whose proofs answer more queries.
+const EARLIER_LONE_BATCH_BYTES: u64 = 96 << 10;
 
 /// What the open block's entries have paid.
 pub(crate) struct Postage {
@@ -26,16 +28,18 @@ struct Advance {
 }
 
 /// What it costs to post and check a batch of inbox entries, in base units of the fee token.
-pub fn lone_batch_cost(limits: &Limits) -> u64 {
+pub fn lone_batch_cost(version: RulesVersion, limits: &Limits) -> u64 {
+    let bytes =
+        if version < RulesVersion::Third { EARLIER_LONE_BATCH_BYTES } else { LONE_BATCH_BYTES };
     let piece_bytes = limits.max_post_bytes.max(Limits::POST_BYTES.0) - Transaction::PIECE_OVERHEAD;
-    let pieces = 1 + LONE_BATCH_BYTES.div_ceil(piece_bytes.into());
+    let pieces = 1 + bytes.div_ceil(piece_bytes.into());
     let framing = gas::TRANSACTION + gas::BYTE * u64::from(Transaction::PIECE_OVERHEAD);
-    gas::cost(gas::of_batch(0) + gas::BYTE * LONE_BATCH_BYTES + framing * pieces)
+    gas::cost(gas::of_batch(0) + gas::BYTE * bytes + framing * pieces)
 }
 
 impl Postage {
-    pub fn new(limits: &Limits) -> Self {
-        Self { batch_cost: lone_batch_cost(limits), entries: 0, advances: Vec::new() }
+    pub fn new(version: RulesVersion, limits: &Limits) -> Self {
+        Self { batch_cost: lone_batch_cost(version, limits), entries: 0, advances: Vec::new() }
     }
 
     /// Takes from `account` the most that `entries` more can come to.
@@ -67,9 +71,9 @@ impl Postage {
     }
 }
 
-/// What a transaction with this many entries must advance if it is the first of its block.
+/// The most that a transaction with this many entries must advance, under any rules.
 pub fn postage_max(entries: u64, limits: &Limits) -> u64 {
-    share(lone_batch_cost(limits), entries, entries.max(1))
+    share(lone_batch_cost(RulesVersion::Third, limits), entries, entries.max(1))
 }
 
 /// All the block's entries share the first batch, and each pays for the room that it takes.

@@ -11,8 +11,8 @@ use veil_chain::{Call, Challenge, NewNote, Piece, Transaction, encode};
 use veil_proof::GroupProof;
 use veil_protocol::{
     AbsenceProof, Action, Asset, Batch, Encoded, Envelope, Exit, IndexedLeaf, PostedGroup,
-    PostedProof, Promise, Receipt, SigningKey, Statement, Submission, UnsealingKey, Violation,
-    Witness,
+    PostedProof, Promise, Receipt, Revocation, RulesVersion, SigningKey, Statement, Submission,
+    UnsealingKey, Violation, Witness,
 };
 use veil_sample::{Mix, Sample};
 
@@ -20,9 +20,13 @@ use veil_sample::{Mix, Sample};
 const DECODING_BYTES_MAX: u64 = 4 << 20;
 const VERIFYING_BYTES_MAX: u64 = 32 << 20;
 
+/// Its first batch under the third rules, which has legs of both kinds.
 fn sample() -> (Sample, Witness) {
-    let mut sample = Sample::new(1, 100, 12).unwrap();
+    let mut sample =
+        Sample::under(RulesVersion::Second, &std::env::temp_dir(), 1, 100, 12).unwrap();
+    sample.upgrade(RulesVersion::Third);
     let witness = sample.batch(Mix::each(1)).unwrap();
+    assert!(witness.statement.batch.has_short_leg() && witness.statement.batch.long_legs() > 0);
     (sample, witness)
 }
 
@@ -105,8 +109,12 @@ fn e1_damaged_actions_are_refused_or_executed_without_harm() {
     let originals = Vec::from_iter(open.chain([sealed]).map(|submission| submission.encode()));
     fuzz(&originals, 3_000, DECODING_BYTES_MAX, |bytes| {
         decode_then(bytes, |submission| {
-            if let Ok(action) = key.open(submission) {
-                Action::check_all(vec![action], &witness.statement.rules);
+            let actions = Vec::from_iter(key.open(submission));
+            for passed in Action::check_all(actions, &witness.statement.rules).iter().flatten() {
+                let signed = || witness.actions.iter().flat_map(Action::legs).map(|it| &it.signed);
+                assert!(
+                    passed.action().legs().iter().all(|leg| signed().any(|it| *it == leg.signed))
+                );
             }
         })
     });
@@ -175,6 +183,9 @@ fn e1_damaged_posts_are_never_taken_as_signed() {
     let (key, payee, path) =
         (&sample.operator, sample.operator.public(), witness.note_paths.clone());
     let signature = held.keys.sign_exit(&chain, &held.note, &payee);
+    let new = sample.owner.deposit().1;
+    let new_signature = new.keys.sign_exit(&chain, &new.note, &payee);
+    let (revocation, claim) = (new.keys.revoke(&chain), new.keys.claim_compensation(&chain, payee));
     let absent = AbsenceProof { index: 3, leaf: IndexedLeaf::SENTINEL, path: path.clone() };
     let exit = Box::new(Exit { note: held.note, payee, signature, anchor: 1, position: 5, path });
     let calls = [
@@ -182,6 +193,9 @@ fn e1_damaged_posts_are_never_taken_as_signed() {
         Call::Transfer { to: payee, asset: Asset::FEE, amount: 5 },
         Call::Deposit(vec![NewNote { lock: held.keys.lock(), balances: held.note.balances }]),
         Call::Exit(exit.clone()),
+        Call::Exit(Box::new(Exit { note: new.note, signature: new_signature, ..*exit.clone() })),
+        Call::Revoke(vec![revocation]),
+        Call::Compensate(claim),
         Call::Claim(exit, absent),
         Call::Challenge(Box::new(Challenge {
             receipt: receipt(&witness, key),
@@ -200,6 +214,10 @@ fn e1_damaged_posts_are_never_taken_as_signed() {
         // Anyone can sign their own exit or piece, so these meet the same bytes.
         match post.call() {
             Call::Exit(exit) => assert!(exit.check(&chain, &witness.statement.next.notes).is_err()),
+            Call::Revoke(list) if !list.is_empty() => {
+                assert_eq!(Revocation::are_signed(list, &chain), *list == [revocation]);
+            }
+            Call::Compensate(damaged) => assert_eq!(damaged.is_signed(&chain), *damaged == claim),
             Call::Data(piece) | Call::Group(piece) => drop(Piece::join([piece])),
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use veil_protocol::{
-    Action, Asset, Balances, Batch, Deposit, InboxEntry, PostedAction, Seed, Slot, UnsealingKey,
+    Action, Asset, Balances, Batch, Deposit, InboxEntry, Seed, Slot, UnsealingKey,
 };
 use veil_sample::LiveTrees;
 use veil_store::Location;
@@ -89,11 +89,20 @@ fn varied() -> testing::Group {
     run.post()
 }
 
+/// What is posted for each of the batch's actions, if it is a swap of short legs.
+fn posted_actions(batch: &Batch) -> Vec<Vec<u8>> {
+    const SWAP_BYTES: usize = 161;
+    const BYTES_AFTER: usize = 64;
+    let posted = borsh::to_vec(batch).unwrap();
+    let end = posted.len() - BYTES_AFTER;
+    let (before, actions) = posted[..end].split_at(end - SWAP_BYTES * batch.actions.len());
+    assert!(before.ends_with(&(actions.len() as u32).to_le_bytes()));
+    actions.chunks(SWAP_BYTES).map(Vec::from).collect()
+}
+
 /// For each bit of an action, how many of the batch's actions have it set.
 fn bit_counts(batch: &Batch) -> Vec<usize> {
-    let encode = |action: &PostedAction| borsh::to_vec(action).unwrap();
-    let actions = Vec::from_iter(batch.actions.iter().map(encode));
-    assert!(actions.iter().all(|action| action.len() == actions[0].len()));
+    let actions = posted_actions(batch);
     let count = |bit: usize| actions.iter().filter(|it| it[bit / 8] >> (bit % 8) & 1 == 1).count();
     (0..8 * actions[0].len()).map(count).collect()
 }
@@ -114,9 +123,8 @@ fn runs_with_other_owners_assets_and_amounts_post_the_same_shape_and_repeat_no_f
         assert!((one, other) == (0, 0) || fair(one) && fair(other), "bit {bit}: {one}, {other}");
     }
 
-    // The shortest field has 8 bytes, so no field repeats, and no longer one in part.
-    let legs = runs.iter().flat_map(|run| run.batches[0].legs());
-    let legs = Vec::from_iter(legs.map(|leg| borsh::to_vec(leg).unwrap()));
+    // The shortest field has 8 bytes, which fill 7 wherever they start. So no field repeats.
+    let actions = runs.map(|run| posted_actions(&run.batches[0])).concat();
     let mut seen = HashSet::new();
-    assert!(legs.iter().flat_map(|leg| leg.windows(8)).all(|run| seen.insert(run)));
+    assert!(actions.iter().flat_map(|action| action.windows(7)).all(|run| seen.insert(run)));
 }

@@ -71,7 +71,7 @@ after(async () => {
 
 test("an idle cluster shows its fee, its nodes and no warning", async () => {
   await shows("#trades", "Accepting");
-  await shows("#fee", "0.0016 FEE");
+  await shows("#fee", "0.0008 FEE");
   await shows("#oldest", "The deadline is 100 s");
   await shows("#provers", "prover-0");
   await shows("#nodes", "sequencer-0 leader");

@@ -140,7 +140,11 @@ mod tests {
 
     #[test]
     fn a_fill_that_only_the_first_rules_allow_goes_to_the_leader_in_case_it_has_a_receipt() {
-        let genesis = Genesis { fee: Fee::new(0).unwrap(), ..veil_testkit::chain::genesis() };
+        let genesis = Genesis {
+            fee: Fee::new(0).unwrap(),
+            third_rules: false,
+            ..veil_testkit::chain::genesis()
+        };
         let check = |since| {
             let charter = Charter { since: Some(since), ..Charter::at_genesis(&genesis) };
             let terms = LeaderTerms { charter: charter.into(), height: 10 };

@@ -42,7 +42,7 @@ pub fn genesis(aged: Aged, scratch_dir: &Path) -> std::io::Result<Genesis> {
             exit_delay: 10_000,
         },
         governor: Some(Governor([2, 3, 4].map(|n| SigningKey::from_bytes(&[n; 32]).public()))),
-        third_rules: false,
+        third_rules: true,
     })
 }
 
@@ -104,7 +104,7 @@ impl Sample {
 
     /// As [`Self::new`], with its files, 28 bytes a nullifier, under `dir` until it is dropped.
     pub fn new_in(dir: &Path, seed: u64, aged: u64, notes: usize) -> Result<Self, Error> {
-        Self::under(RulesVersion::Second, dir, seed, aged, notes)
+        Self::under(RulesVersion::Third, dir, seed, aged, notes)
     }
 
     /// As [`Self::new_in`], under this version of the rules and with its kind of key.

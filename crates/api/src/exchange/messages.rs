@@ -328,7 +328,7 @@ impl From<Change> for Request {
 }
 
 impl Encoded for Request {
-    const FORMAT: Format = Format { name: "request", version: 1, bytes_max: 320 << 10 };
+    const FORMAT: Format = Format { name: "request", version: 1, bytes_max: 448 << 10 };
 }
 
 impl Encoded for Answer {

@@ -109,7 +109,7 @@ fn g1_gas_is_paid_before_the_amount_and_by_the_byte() {
 
     world.call("ann", deposit(1, USDC, 1)).unwrap();
     assert_eq!(world.state.header().gas, 21_000 + 16 * (1 + 4 + 32 + 80));
-    let batch = u128::from(lone_batch_cost(&world.limits));
+    let batch = u128::from(world.lone_batch_cost());
     let postage = batch + batch.div_ceil(4096);
     assert_eq!(world.balance(&id("ann"), Asset::FEE), ALLOWANCE - 23 - postage);
 }

@@ -58,7 +58,7 @@ fn p3_a_proven_batch_pays_its_withdrawal_and_fees_out_of_escrow() {
 
     let piece = |encoded: Vec<u8>| 21_000 + 16 * (encoded.len() as u128 + 53);
     let (data, proof) = (piece(posted.batches[0].encode()), piece(posted.posted().encode()));
-    let checking = 6_000_000 + 3_000 * 3;
+    let checking = 6_000_000;
     let cost = data.div_ceil(1000) + (proof + checking).div_ceil(1000);
     let (amount, fees) = (u128::from(amount), 2 * 24);
     assert_eq!(

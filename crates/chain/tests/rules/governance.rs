@@ -180,7 +180,7 @@ fn d5_a_governor_cannot_make_a_traders_account_the_operators() {
 
 #[test]
 fn d6_a_replaced_receipt_key_stays_liable_but_its_thief_cannot_drain_a_top_up() {
-    let mut case = Receipted::new(|_| ());
+    let mut case = Receipted::with_whole_bond_liable();
     (0..998).for_each(|number| case.challenge(&false_promise(number), None).unwrap());
     case.world.decree(Decree::ReceiptKey(id("second"))).unwrap();
     case.world.call("clerk", Call::Bond(BOND / 2)).unwrap();

@@ -39,7 +39,7 @@ fn p3_a_group_settles_whole_or_not_at_all_and_each_batch_pays_for_its_check() {
     let (good, before) = (Group::prove(&witnesses), world.state.header().rollup.clone());
     let changes: [fn(&mut Group); 6] = [
         |group| group.batches[2].nullifier_root = Digest::ZERO,
-        |group| group.batches[1].signature_sum = group.batches[0].signature_sum,
+        |group| group.batches[1].signature_sum.0[0] ^= 1,
         |group| group.proof.heads.swap(1, 2),
         |group| group.proof.heads[2] = group.proof.heads[1].clone(),
         |group| group.proof.queries[100] ^= 1,
@@ -55,7 +55,7 @@ fn p3_a_group_settles_whole_or_not_at_all_and_each_batch_pays_for_its_check() {
     let [proof] = good.proof_pieces(&world.chain, LIMIT).try_into().unwrap();
     let posting = gas::of_call(proof.call());
     world.send(proof).unwrap();
-    assert_eq!(world.state.header().gas, posting + 3 * (6_000_000 + 3_000));
+    assert_eq!(world.state.header().gas, posting + 3 * 6_000_000);
     assert!(
         world.settled[1..]
             .iter()
@@ -104,7 +104,7 @@ fn p2_leaders_that_group_differently_share_the_data_and_the_loser_pays_nothing()
     assert_eq!(world.post(&first[1]), Err(Refusal::AlreadyPosted));
 
     let [data, proof] = world.pieces(&second[1]).try_into().unwrap();
-    let owed = gas::of_call(data.call()) + gas::of_call(proof.call()) + gas::of_batch(1);
+    let owed = gas::of_call(data.call()) + gas::of_call(proof.call()) + gas::of_batch(0);
     assert_eq!(world.block(&[data, proof]), [Err(Refusal::AlreadyPosted), Ok(())]);
     assert_eq!(world.state.header().posting_gas, paid + owed);
 }
@@ -142,7 +142,8 @@ fn p7_data_far_ahead_waits_for_room_and_never_keeps_the_next_group_out() {
 #[test]
 fn u2_a_batch_with_a_proof_of_its_own_is_only_for_the_first_rules() {
     for governor in [testing::genesis().governor, None] {
-        let mut world = World::credulous(|genesis| genesis.governor = governor);
+        let mut world =
+            World::credulous(|it| (it.governor, it.third_rules) = (governor, governor.is_some()));
         for (kind, call) in [Call::Data, Call::Group, Call::Piece].into_iter().enumerate() {
             let is_known = (kind == 2) == governor.is_none();
             let outcome = world.send(crumb(&world, call, 0, 0));

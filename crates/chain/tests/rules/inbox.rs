@@ -65,7 +65,7 @@ fn i4_a_flood_of_deposits_neither_delays_an_exit_nor_raises_its_price() {
     assert_eq!(last, [Err(Refusal::Busy), Ok(())]);
     let paid = u128::from(gas::FAUCET_ALLOWANCE) - world.balance(&id("ann"), Asset::FEE);
     // The least postage that there is: a full block shares the batch.
-    let postage = 1 + lone_batch_cost(&world.limits).div_ceil(4096);
+    let postage = 1 + world.lone_batch_cost().div_ceil(4096);
     assert_eq!(paid, (gas::cost(gas::of_call(exit.call())) + postage).into());
     assert_eq!(
         world.block(&posts[posts.len() - 2..][..1]),

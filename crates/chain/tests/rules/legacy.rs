@@ -7,7 +7,7 @@ use super::receipts::{PENALTY, Receipted, false_promise};
 use super::*;
 
 fn old_chain() -> Receipted {
-    Receipted::new(|genesis| genesis.governor = None)
+    Receipted::new(|genesis| (genesis.governor, genesis.third_rules) = (None, false))
 }
 
 fn upgrade(world: &World, signers: [&str; 2]) -> Call {

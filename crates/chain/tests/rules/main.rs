@@ -84,6 +84,10 @@ impl World {
         self.state.header().height
     }
 
+    fn lone_batch_cost(&self) -> u64 {
+        lone_batch_cost(self.state.charter().rules_at(self.height()).version, &self.limits)
+    }
+
     fn balance(&self, account: &AccountId, asset: Asset) -> u128 {
         self.state.account(account).map_or(0, |account| account.holdings.get(asset))
     }

@@ -36,7 +36,7 @@ fn i6_a_blocks_entries_share_the_cost_equally_whatever_their_order() {
     let deposits: Vec<_> = names.iter().map(|it| world.sign(it, deposit(1, USDC, 1))).collect();
     assert!(world.block(&deposits).iter().all(Result::is_ok));
 
-    let batch = lone_batch_cost(&world.limits);
+    let batch = world.lone_batch_cost();
     let share = batch.div_ceil(SENDERS) + batch.div_ceil(4096);
     let gas = gas::cost(gas::of_call(deposits[0].call()));
     for name in &names {
@@ -54,6 +54,6 @@ fn i6_a_block_that_fills_many_batches_pays_for_each() {
     let before = fee_tokens(&world, "operator");
     assert!(world.block(&Vec::from_iter(flood)).iter().all(Result::is_ok));
     let batches = 33 * DEPOSIT_NOTES_MAX as u64 / 4096 + 1;
-    let cost = batches * lone_batch_cost(&world.limits);
+    let cost = batches * world.lone_batch_cost();
     assert!(fee_tokens(&world, "operator") - before >= cost.into());
 }

@@ -34,6 +34,11 @@ impl Receipted {
         Self { world, posted, promise, spent, successor, others: [first, second], exit }
     }
 
+    /// Under the second rules, where one key's false receipts can empty the bond.
+    pub fn with_whole_bond_liable() -> Self {
+        Self::new(|genesis| genesis.third_rules = false)
+    }
+
     /// Makes the next block the one `after` blocks past the deadline.
     pub fn approach(&mut self, after: Height) {
         self.world.wait(self.promise.deadline + after - 1 - self.world.height());
@@ -179,7 +184,7 @@ fn c2_a_kept_receipt_costs_nothing_whatever_the_evidence_and_however_old() {
 
 #[test]
 fn c3_c7_whoever_challenges_the_owner_alone_is_paid_and_once() {
-    let mut case = Receipted::new(|_| ());
+    let mut case = Receipted::with_whole_bond_liable();
     let (owner, other) = (case.spent.keys.clone(), case.others[0].keys.clone());
     assert_eq!(case.compensate(&owner, "ann"), Err(Refusal::NothingOwed));
     let mut promise = Promise { deadline: Height::MAX, ..case.promise.clone() };
@@ -202,7 +207,7 @@ fn c3_c7_whoever_challenges_the_owner_alone_is_paid_and_once() {
 
 #[test]
 fn c3_a_token_top_up_of_an_empty_bond_does_not_buy_off_a_false_leg() {
-    let mut case = Receipted::new(|_| ());
+    let mut case = Receipted::with_whole_bond_liable();
     (0..1000).for_each(|number| case.challenge(&false_promise(number), None).unwrap());
     let promise = Promise { deadline: Height::MAX, ..case.promise.clone() };
     for top_up in [1, 1, 1, 2 * PENALTY] {

@@ -4,8 +4,8 @@ use anyhow::{Context, ensure};
 use veil_protocol::{Fee, Token};
 use veil_wallet::{format_amount, parse_amount};
 
-/// In base units of the fee token, which buy 1,000 gas each: 8,000 for each side of a trade.
-const FLAT_FEE: i64 = 16;
+/// In base units of the fee token, which buy 1,000 gas each: 4,000 for each side of a trade.
+const FLAT_FEE: i64 = 8;
 const BOND: u64 = 10_000_000_000;
 
 /// `veil operator` changes each of these later.
@@ -15,7 +15,7 @@ pub struct Terms {
     /// T0 to T999].
     #[arg(long, value_name = "SYMBOL:DECIMALS", value_delimiter = ',', value_parser = parse_token)]
     pub tokens: Vec<Token>,
-    /// The flat fee of an action, in FEE. Two traders share it [default: 0.0016].
+    /// The flat fee of an action, in FEE. Two traders share it [default: 0.0008].
     #[arg(long, value_name = "AMOUNT", value_parser = parse_fee)]
     pub fee: Option<Fee>,
     /// The operator's bond, in FEE [default: 1000000].

@@ -60,6 +60,8 @@ enum Action {
         #[arg(long, value_name = "ACCOUNT")]
         to: Address,
     },
+    /// Give a chain of an earlier release the third rules, whose trades take under half the gas.
+    Upgrade,
     /// Replace a key on every node that holds it, while the cluster goes on trading.
     RotateKey {
         key: Key,
@@ -93,6 +95,7 @@ impl Command {
             }
             Action::Bond { amount } => session.add_bond(amount).await,
             Action::Collect { to } => session.collect(*to).await,
+            Action::Upgrade => session.upgrade().await,
             Action::RotateKey { key, without } => session.rotate(*key, without).await,
         }
     }
@@ -121,6 +124,7 @@ impl Session<'_> {
             "receipt_key": charter.receipt_key.to_string(),
             "sealing_key": charter.sealing_key.to_string(),
             "rules_since_block": charter.since,
+            "third_rules_since_block": charter.third.as_ref().map(|third| third.since),
         });
         self.output.print(&report, text)
     }
@@ -163,6 +167,16 @@ impl Session<'_> {
         let collected = self.amount(collected);
         let report = json!({ "collected": collected, "to": payee.to_string() });
         self.output.print(&report, format!("Paid {collected} FEE to {payee}."))
+    }
+
+    /// A chain that has them already is left as it is, so an interrupted run can be repeated.
+    async fn upgrade(&self) -> anyhow::Result<()> {
+        let since = match &self.ledger.status().await?.charter.third {
+            Some(third) => third.since,
+            None => self.governor().await?.enact(Decree::ThirdRules).await?,
+        };
+        let text = format!("The chain has the third rules, from block {since}.");
+        self.output.print(&json!({ "from_block": since }), text)
     }
 
     async fn rotate(&self, key: Key, without: &[String]) -> anyhow::Result<()> {

@@ -4,9 +4,11 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
+use futures::TryStreamExt;
 use serde_json::Value;
+use veil_api::ledger::ScanBatch;
 
-use crate::harness::{Cluster, Trader, eventually, sentence, stderr, tokens};
+use crate::harness::{Cluster, Trader, block_on, eventually, sentence, stderr, success, tokens};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures");
 const THEIR_HOST: &str = "127.77.77.1";
@@ -51,16 +53,32 @@ fn each_releases_export_audits_as_it_did() {
     }
 }
 
-/// The release's cluster, running under this one.
+/// The release's cluster, running under this one and its rules. They begin before the operator is
+/// back, so the receipt with no proof and any exit are still waiting then.
 fn resume(release: &str) -> Cluster {
     let cluster = unpack(release);
+    cluster.json("cluster upgrade");
+    cluster.json("cluster start ledger-0");
+    let upgraded =
+        eventually("the upgrade", || success(&cluster.run("operator upgrade --json", "")));
+    assert_eq!(cluster.json("operator upgrade"), upgraded);
+    assert_eq!(cluster.json("operator status")["third_rules_since_block"], upgraded["from_block"]);
     cluster.json("cluster up --dir cluster --detach");
     cluster
 }
 
+/// Whether any settled leg is short.
+fn has_short_legs(cluster: &Cluster) -> bool {
+    let batches: Vec<ScanBatch> =
+        block_on(async { cluster.ledger().scan(0).try_collect().await.unwrap() });
+    batches.iter().flat_map(ScanBatch::legs).any(|leg| leg.key.name().is_some())
+}
+
 #[test]
 fn the_first_releases_cluster_and_wallets_carry_on_where_they_stopped() {
-    trade_on(&resume("0.1.0"), "0.9904 FEE");
+    let cluster = resume("0.1.0");
+    trade_on(&cluster, "0.9904 FEE");
+    assert!(has_short_legs(&cluster));
 }
 
 #[test]
@@ -95,11 +113,28 @@ fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stop
 fn the_third_releases_quotes_replaced_keys_and_moved_archive_carry_on_where_they_stopped() {
     let cluster = unpack("0.3.0");
     cluster.json("cluster up --dir cluster --detach");
-    let [alice, carol, dave] =
-        ["alice", "carol", "dave"].map(|name| Trader { cluster: &cluster, name });
+    trade_on_the_third_release(&cluster);
+    assert!(!has_short_legs(&cluster));
+}
+
+#[test]
+fn the_third_releases_receipt_orders_offer_and_waiting_exit_outlive_its_rules() {
+    let cluster = resume("0.3.0");
+    trade_on_the_third_release(&cluster);
+    assert!(has_short_legs(&cluster));
+
+    // Her notes are of both kinds by now, and an old order of hers still rests.
+    let (alice, _) = cluster.restore("leaver", &("abandon ".repeat(23) + "art"));
+    assert_eq!(alice.json("exit --wait")["finished"], true);
+    assert!(alice.holds().is_empty());
+    assert_eq!(cluster.json("audit")["valid"], true);
+}
+
+fn trade_on_the_third_release(cluster: &Cluster) {
+    let [alice, carol, dave] = ["alice", "carol", "dave"].map(|name| Trader { cluster, name });
     assert_eq!(alice.json("prices ETH/USDC")["bid"], "100");
-    crate::exchange_group::kill(&cluster, "exchange-0");
-    trade_on(&cluster, "0.988 FEE");
+    crate::exchange_group::kill(cluster, "exchange-0");
+    trade_on(cluster, "0.988 FEE");
 
     eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
     assert_eq!(tokens(&carol.json("balance")), "2 BTC");

@@ -69,7 +69,7 @@ fn opens_snapshot(sequencer: &Path, key: [u8; 32]) -> Option<bool> {
 fn every_key_is_replaced_under_load_and_its_thief_is_left_with_nothing() {
     let cluster = Cluster::empty();
     let running = spread_out(&cluster);
-    assert_eq!(cluster.json("operator status")["fee"], "0.0016");
+    assert_eq!(cluster.json("operator status")["fee"], "0.0008");
     let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
     let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
     await_deposits(&[&alice, &bob]);

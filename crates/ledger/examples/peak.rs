@@ -1,22 +1,25 @@
-//! Measures a replica under full blocks, and its start in the middle of them. Checks no proof, so
-//! add what `veil bench proof` gives for that.
+//! Measures a replica under full blocks, and its start in the middle of them. Only one group is
+//! really proven, and the replica checks that one in the place of each that it is sent.
 //!
 //! `cargo run --release -p veil-ledger --example peak -- [TRADES_PER_S] [BLOCKS] [ACCOUNTS]`
 
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::{LedgerClient, Until};
 use veil_chain::{Call, Transaction, Verifier};
-use veil_protocol::{Asset, BATCH_ACTIONS_MAX, Batch, Genesis, RollupState};
+use veil_protocol::{Asset, BATCH_ACTIONS_MAX, Batch, Genesis, InboxEntry, PostedProof, Statement};
 use veil_testkit::chain::{self as testing, Group, TestRollup, key};
 use veil_testkit::{TestAuthority, TestLedger};
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
-const GROUP_BATCHES: usize = 14;
+const GROUP_BATCHES: usize = 5;
+
+static PROVEN: OnceLock<(Vec<Statement>, PostedProof)> = OnceLock::new();
 
 // As in `veil`.
 #[global_allocator]
@@ -32,7 +35,7 @@ async fn main() -> Result<()> {
     let ledger = TestLedger::stopped(dir.path(), &TestAuthority::new(dir.path()), &genesis, 1);
     let (client, config) = (ledger.client(), &ledger.configs[0]);
     let start = |stop: &CancellationToken| {
-        let verifier = Verifier::new(|_, _| Ok(())).expect("there are threads");
+        let verifier = Verifier::new(|_, _| PROVEN.get().map_or(Ok(()), |it| veil_proof::verify_posted(&it.0, &it.1))).expect("there are threads");
         tokio::spawn(veil_ledger::run_with(config.clone(), verifier, stop.clone()))
     };
     let stop = CancellationToken::new();
@@ -53,6 +56,9 @@ async fn main() -> Result<()> {
     println!(
         "{batches} batches, {megabytes} MB a block, {cores:.2} cores, posts waited up to {longest:.2?}"
     );
+
+    let first = client.progress(&groups[0].iter().map(Transaction::id).collect::<Vec<_>>()).await?;
+    assert!(batches > 0, "the first group was not taken: {first:?}");
 
     stop.cancel();
     running.await??;
@@ -80,23 +86,33 @@ async fn open_accounts(client: &LedgerClient, genesis: &Genesis, count: usize) -
 /// The pieces of each group. Only a proof would show that every batch has the same actions.
 fn groups(dir: &Path, genesis: &Genesis, batches: usize) -> Result<Vec<Vec<Transaction>>> {
     let (mut rollup, rules) = (TestRollup::new(&dir.join("rollup"), genesis), genesis.rules());
-    let (deposits, notes): (Vec<_>, Vec<_>) =
+    let (deposits, mut notes): (Vec<_>, Vec<_>) =
         (0..2 * BATCH_ACTIONS_MAX).map(|_| rollup.owner.deposit()).unzip();
     rollup.build(
         0,
-        deposits.into_iter().map(veil_protocol::InboxEntry::Deposit).collect(),
+        deposits.into_iter().map(InboxEntry::Deposit).collect(),
         Vec::new(),
     );
-    let swaps = notes.chunks(2).map(|pair| rollup.owner.swap(&pair[0], &pair[1]).0).collect();
-    let model = rollup.build(0, Vec::new(), swaps).statement.batch;
+    let witnesses = [(); GROUP_BATCHES].map(|()| {
+        let swap = |pair: &[_]| rollup.owner.swap(&pair[0], &pair[1]);
+        let (swaps, successors): (Vec<_>, Vec<_>) = notes.chunks(2).map(swap).unzip();
+        notes = successors.concat();
+        rollup.build(0, Vec::new(), swaps)
+    });
+    let proven = Group::prove(&witnesses);
+    let statements = witnesses.map(|witness| witness.statement).into();
+    PROVEN.get_or_init(|| (statements, PostedProof::Group(proven.posted())));
+    let model = &proven.batches[0];
 
-    let (mut state, mut all) = (RollupState::clone(&genesis.state), Vec::new());
+    let (mut state, mut all) = (genesis.state.clone(), Vec::new());
     for number in 0..batches as u64 {
         all.push(Batch { number, parent: state.root(), ..model.clone() });
         state = state.advance(&rules, Vec::new(), all[all.len() - 1].clone())?.next;
     }
-    let pieces =
-        |group: &[Batch]| testing::pieces(&rules.chain, &Group::unproven(group.into()), 1 << 20);
+    let pieces = |batches: &[Batch]| {
+        let group = Group { batches: batches.into(), proof: proven.proof.clone() };
+        testing::pieces(&rules.chain, &group, 1 << 20)
+    };
     Ok(all.par_chunks(GROUP_BATCHES).map(pieces).collect())
 }
 

@@ -11,7 +11,9 @@ use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::{LedgerClient, Until};
 use veil_chain::{Call, Transaction, Verifier};
-use veil_protocol::{Asset, BATCH_ACTIONS_MAX, Batch, Genesis, InboxEntry, PostedProof, Statement};
+use veil_protocol::{
+    Asset, BATCH_ACTIONS_MAX, Batch, Fee, Genesis, InboxEntry, PostedProof, Statement,
+};
 use veil_testkit::chain::{self as testing, Group, TestRollup, key};
 use veil_testkit::{TestAuthority, TestLedger};
 
@@ -31,11 +33,15 @@ async fn main() -> Result<()> {
     let (rate, blocks, accounts) = (argument(1, 50_000)?, argument(2, 6)?, argument(3, 100_000)?);
     let (dir, mut genesis) = (tempfile::tempdir()?, testing::genesis());
     (genesis.ledger.block_time_ms, genesis.third_rules) = (12_000, true);
-    genesis.ledger.operator_funds = u64::MAX;
+    // No deposit backs these trades, so they can pay no fee.
+    (genesis.ledger.operator_funds, genesis.fee) = (u64::MAX, Fee::new(0).expect("a fee"));
     let ledger = TestLedger::stopped(dir.path(), &TestAuthority::new(dir.path()), &genesis, 1);
     let (client, config) = (ledger.client(), &ledger.configs[0]);
     let start = |stop: &CancellationToken| {
-        let verifier = Verifier::new(|_, _| PROVEN.get().map_or(Ok(()), |it| veil_proof::verify_posted(&it.0, &it.1))).expect("there are threads");
+        let verifier = Verifier::new(|_, _| {
+            PROVEN.get().map_or(Ok(()), |it| veil_proof::verify_posted(&it.0, &it.1))
+        })
+        .expect("there are threads");
         tokio::spawn(veil_ledger::run_with(config.clone(), verifier, stop.clone()))
     };
     let stop = CancellationToken::new();
@@ -88,11 +94,7 @@ fn groups(dir: &Path, genesis: &Genesis, batches: usize) -> Result<Vec<Vec<Trans
     let (mut rollup, rules) = (TestRollup::new(&dir.join("rollup"), genesis), genesis.rules());
     let (deposits, mut notes): (Vec<_>, Vec<_>) =
         (0..2 * BATCH_ACTIONS_MAX).map(|_| rollup.owner.deposit()).unzip();
-    rollup.build(
-        0,
-        deposits.into_iter().map(InboxEntry::Deposit).collect(),
-        Vec::new(),
-    );
+    rollup.build(0, deposits.into_iter().map(InboxEntry::Deposit).collect(), Vec::new());
     let witnesses = [(); GROUP_BATCHES].map(|()| {
         let swap = |pair: &[_]| rollup.owner.swap(&pair[0], &pair[1]);
         let (swaps, successors): (Vec<_>, Vec<_>) = notes.chunks(2).map(swap).unzip();

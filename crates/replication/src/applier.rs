@@ -12,14 +12,16 @@ use openraft::{SnapshotMeta, StoredMembership};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::SnapshotJob;
-use crate::compaction::Growth;
+use crate::disk::Disk;
+use crate::files::blocking;
+use crate::growth::Growth;
 use crate::log::{Log, READ_BYTES};
 use crate::machine_thread::MachineThread;
-use crate::node::Node;
-use crate::snapshot::{Snapshot, Snapshots, blocking};
+use crate::snapshot::{Snapshot, Snapshots};
 use crate::timing::Timers;
 use crate::types::{LogId, Position, Types, membership, to_entry};
 
+pub(crate) type Raft = openraft::Raft<Types, Applier>;
 pub(crate) type RaftSnapshot = SnapshotOf<Types, Arc<Snapshot>>;
 
 pub(crate) struct Applier {
@@ -35,20 +37,26 @@ pub(crate) struct Applier {
 }
 
 impl Applier {
-    /// The node's machine must have been restored from the current snapshot.
-    pub fn new(node: &Node, log: Log) -> Self {
-        node.applied_index.store(node.disk.snapshots.last().map_or(0, |it| it.index), Relaxed);
-        Self {
-            log,
-            applied_index: node.applied_index.clone(),
-            machine: node.disk.machine.clone(),
-            snapshots: node.disk.snapshots.clone(),
-            size: node.size(),
-            applied: node.disk.snapshots.last(),
-            growth: node.growth.clone(),
-            timers: node.disk.timers.clone(),
-            snapshotting: node.disk.snapshotting.clone(),
-        }
+    /// The machine must have been restored from the current snapshot.
+    pub fn new(
+        disk: &Disk,
+        growth: Arc<Growth>,
+        applied_index: Arc<AtomicU64>,
+        size: usize,
+    ) -> io::Result<Self> {
+        let applied = disk.snapshots.last();
+        applied_index.store(applied.map_or(0, |it| it.index), Relaxed);
+        Ok(Self {
+            machine: disk.machine.clone(),
+            log: disk.log()?,
+            snapshots: disk.snapshots.clone(),
+            size,
+            applied,
+            applied_index,
+            growth,
+            timers: disk.timers.clone(),
+            snapshotting: disk.snapshotting.clone(),
+        })
     }
 
     fn set_applied(&mut self, last: Position) {

@@ -1,57 +1,18 @@
-//! Keeps the log short: when a snapshot is due, and what is deleted after it.
+//! Keeps the log short: takes snapshots, and deletes what they cover.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::sleep;
 
 use crate::Error;
+use crate::applier::Raft;
 use crate::node::{Metrics, Node, metrics};
-use crate::types::Raft;
 
-const TICK: Duration = Duration::from_millis(10);
+const TRIGGER_INTERVAL: Duration = Duration::from_millis(10);
 /// No log is kept for others below this, which is twice what a node reserves by default.
 const FREE_BYTES_MIN: u64 = 4 << 30;
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
-
-/// How much log has been applied, against the interval between this member's snapshots.
-pub(crate) struct Growth {
-    interval: u64,
-    applied: AtomicU64,
-    at_snapshot: AtomicU64,
-    requested: AtomicBool,
-}
-
-impl Growth {
-    pub fn new(interval: u64) -> Self {
-        Self { interval, applied: 0.into(), at_snapshot: 0.into(), requested: false.into() }
-    }
-
-    pub fn add(&self, bytes: u64) {
-        self.applied.fetch_add(bytes, Relaxed);
-    }
-
-    /// The log applied since the start, in intervals.
-    pub fn intervals(&self) -> f64 {
-        self.applied.load(Relaxed) as f64 / self.interval as f64
-    }
-
-    pub fn request_snapshot(&self) {
-        self.requested.store(true, Relaxed);
-    }
-
-    /// Notes that a snapshot covers all that has been applied.
-    pub fn reset(&self) {
-        self.at_snapshot.store(self.applied.load(Relaxed), Relaxed);
-        self.requested.store(false, Relaxed);
-    }
-
-    fn snapshot_is_due(&self) -> bool {
-        self.requested.load(Relaxed)
-            || self.applied.load(Relaxed)
-                >= self.at_snapshot.load(Relaxed).saturating_add(self.interval)
-    }
-}
 
 /// Runs until Raft or the disk fails.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Result<(), Error> {
@@ -61,10 +22,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Result<(), Error> {
 /// openraft ignores the trigger while a snapshot is being built, so they never pile up.
 async fn take_snapshots(node: &Node, raft: &Raft) -> Result<(), Error> {
     loop {
-        sleep(TICK).await;
-        if node.growth.snapshot_is_due() {
-            raft.trigger().snapshot().await.map_err(Error::halted)?;
-        }
+        node.growth.until_snapshot_is_due().await;
+        raft.trigger().snapshot().await.map_err(Error::halted)?;
+        sleep(TRIGGER_INTERVAL).await;
     }
 }
 
@@ -118,31 +78,4 @@ async fn needless(
 /// On a small disk, the log may take a third of the room that it could have.
 fn has_room(log_bytes: u64, free_bytes: u64) -> bool {
     free_bytes > FREE_BYTES_MIN.min(2 * log_bytes)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_long_wait_for_one_snapshot_makes_only_one_more_due() {
-        let growth = Growth::new(100);
-        growth.add(99);
-        assert!(!growth.snapshot_is_due());
-        growth.add(401);
-        assert!(growth.snapshot_is_due());
-        growth.reset();
-        assert!(!growth.snapshot_is_due());
-        assert_eq!(growth.intervals(), 5.0);
-    }
-
-    #[test]
-    fn a_requested_snapshot_does_not_count_as_growth() {
-        let growth = Growth::new(100);
-        growth.request_snapshot();
-        assert!(growth.snapshot_is_due());
-        growth.reset();
-        assert!(!growth.snapshot_is_due());
-        assert_eq!(growth.intervals(), 0.0);
-    }
 }

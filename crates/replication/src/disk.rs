@@ -9,9 +9,10 @@ use veil_disk::durable;
 
 use crate::claim::{Claim, LOG, SEAT, Seat};
 use crate::error::{damage, is_damage};
+use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
 use crate::machine_thread::MachineThread;
-use crate::snapshot::{Snapshots, blocking, remove_tree};
+use crate::snapshot::Snapshots;
 use crate::survey::Condition;
 use crate::timing::Timers;
 use crate::types::{Ballot, Payload, Position};

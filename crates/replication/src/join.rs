@@ -7,12 +7,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
 use crate::Error;
-use crate::applier::Applier;
+use crate::applier::{Applier, Raft};
 use crate::disk::Damage;
 use crate::network::Network;
 use crate::node::Node;
 use crate::survey::{Condition, Floor, Report, decide};
-use crate::types::{Position, Raft};
+use crate::types::Position;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
@@ -30,7 +30,7 @@ impl<'a> Join<'a> {
     /// Waits until the other members have told enough, then starts Raft as a follower that votes
     /// only for complete logs and does not stand itself.
     pub async fn start_raft(&self, damage: Option<Damage>) -> Result<&'a Raft, Error> {
-        let Node { config, disk, .. } = self.node;
+        let Node { config, disk, growth, applied_index, .. } = self.node;
         let floor = loop {
             match self.survey().await {
                 Ok(floor) => break floor,
@@ -46,7 +46,7 @@ impl<'a> Join<'a> {
         // Before the first vote, or a power cut just after founding would look like lost disks.
         self.reach(floor.last).await?;
 
-        let applier = Applier::new(self.node, disk.log()?);
+        let applier = Applier::new(disk, growth.clone(), applied_index.clone(), self.node.size())?;
         let network = Network::new(self.node);
         let settings = Arc::new(config.for_raft().validate().map_err(Error::halted)?);
         let raft = Raft::new(config.member, settings, network, disk.log()?, applier).await;

@@ -11,8 +11,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use veil_rpc::Identity;
 
-use crate::compaction::{self, Growth};
+use crate::compaction;
 use crate::disk::{Damage, Disk};
+use crate::growth::Growth;
 use crate::join::Join;
 use crate::monitor::Monitor;
 use crate::node::{Node, Standing};

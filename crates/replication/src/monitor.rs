@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use openraft::Instant as _;
 use tokio::time::sleep_until;
 
+use crate::applier::Raft;
 use crate::fitness::{Count, Sample};
 use crate::node::{Metrics, Node, metrics};
 use crate::proposal::Epoch;
-use crate::types::Raft;
 use crate::{Error, Leadership};
 
 const TICK: Duration = Duration::from_millis(10);

@@ -12,15 +12,16 @@ use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::compaction::Growth;
+use crate::applier::Raft;
 use crate::disk::Disk;
 use crate::fitness::Fitness;
+use crate::growth::Growth;
 use crate::peers::Peer;
 use crate::proposal::Proposer;
 use crate::roster::Roster;
 use crate::silence::Silence;
 use crate::survey::{Condition, Report};
-use crate::types::{Position, Raft, Types};
+use crate::types::{Position, Types};
 use crate::wire::Frame;
 use crate::{Config, EntryShortener, Leadership, ReadError, Status};
 

@@ -8,12 +8,13 @@ use std::time::Instant;
 
 use futures::future::BoxFuture;
 use openraft::errors::ClientWriteError;
-use openraft::raft::{ClientWriteResult, WriteOption, responder::Responder};
+use openraft::raft::{ClientWriteResult, WriteOption};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
+use crate::applier::Raft;
 use crate::timing::Timer;
-use crate::types::{Command, LeaderId, LogId, Raft, Types};
+use crate::types::{Command, LeaderId, LogId, Reply, Types};
 use crate::{COMMAND_BYTES_MAX, Error, Leadership, ProposeError};
 
 const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
@@ -27,25 +28,6 @@ impl<O> Future for Proposal<O> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.0.as_mut().poll(context)
-    }
-}
-
-/// Carries a command's result, and its share of the in-flight limit until there is one.
-pub(crate) struct Reply<T> {
-    sender: oneshot::Sender<T>,
-    room: OwnedSemaphorePermit,
-    proposed: Instant,
-    timer: Timer,
-    /// Sees the result before the proposer does.
-    inspect: Box<dyn FnOnce(&T) + Send + Sync>,
-}
-
-impl<T: Send + 'static> Responder<Types, T> for Reply<T> {
-    fn on_complete(self, result: T) {
-        (self.inspect)(&result);
-        drop(self.room);
-        let _ = self.sender.send(result);
-        self.timer.record_since(self.proposed);
     }
 }
 

@@ -15,7 +15,7 @@ use tonic::{Request, Status};
 use veil_rpc::{Member, Route};
 
 use crate::error::is_damage;
-use crate::snapshot::blocking;
+use crate::files::blocking;
 use crate::{Config, Error, record};
 
 const FILE: &str = "members";

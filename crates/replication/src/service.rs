@@ -9,12 +9,13 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use veil_rpc::Directory;
 
-use crate::applier::for_raft;
+use crate::applier::{Raft, for_raft};
+use crate::files::blocking;
 use crate::node::Node;
 use crate::roster::Caller;
+use crate::snapshot::Manifest;
 use crate::snapshot::receive::Transfer;
-use crate::snapshot::{Manifest, blocking};
-use crate::types::{Ballot, Raft};
+use crate::types::Ballot;
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
     Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Piece, SurveyReply,

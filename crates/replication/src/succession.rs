@@ -7,9 +7,9 @@ use openraft::Instant as _;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
+use crate::applier::Raft;
 use crate::fitness::is_outdone;
 use crate::node::{Metrics, Node, metrics};
-use crate::types::Raft;
 use crate::wire::Frame;
 
 /// For each of the two steps of a hand-over. After it, the others elect a leader as after a crash.

@@ -8,8 +8,9 @@ use openraft::type_config::alias::InstantOf;
 use tokio::time::{sleep, timeout};
 
 use crate::Error;
+use crate::applier::Raft;
 use crate::node::{Node, metrics};
-use crate::types::{Raft, Types, Vote};
+use crate::types::{Types, Vote};
 
 /// The leader is asked whether it lives once this share of the patience with it has passed.
 const WORRY_SHARE: f64 = 0.6;

@@ -1,13 +1,15 @@
 //! openraft's type parameters, and our own encodable forms of its basic types.
 
-use std::{any::Any, fmt};
+use std::{any::Any, fmt, time::Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use openraft::raft::responder::Responder;
 use openraft::type_config::alias::{EntryOf, LeaderIdOf, LogIdOf, MembershipOf, VoteOf};
 use openraft::{EmptyNode, EntryPayload};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::{ENTRY_OVERHEAD_BYTES, applier::Applier, proposal::Reply};
+use crate::{ENTRY_OVERHEAD_BYTES, timing::Timer};
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -20,11 +22,29 @@ openraft::declare_raft_types!(
 
 /// An output with its type erased, so that nothing below [`Replica`](crate::Replica) is generic.
 pub(crate) type AnyOutput = Box<dyn Any + Send + Sync>;
-pub(crate) type Raft = openraft::Raft<Types, Applier>;
 pub(crate) type Entry = EntryOf<Types>;
 pub(crate) type LeaderId = LeaderIdOf<Types>;
 pub(crate) type LogId = LogIdOf<Types>;
 pub(crate) type Vote = VoteOf<Types>;
+
+/// Carries a command's result, and its share of the in-flight limit until there is one.
+pub(crate) struct Reply<T> {
+    pub sender: oneshot::Sender<T>,
+    pub room: OwnedSemaphorePermit,
+    pub proposed: Instant,
+    pub timer: Timer,
+    /// Sees the result before the proposer does.
+    pub inspect: Box<dyn FnOnce(&T) + Send + Sync>,
+}
+
+impl<T: Send + 'static> Responder<Types, T> for Reply<T> {
+    fn on_complete(self, result: T) {
+        (self.inspect)(&result);
+        drop(self.room);
+        let _ = self.sender.send(result);
+        self.timer.record_since(self.proposed);
+    }
+}
 
 /// A command that prints only its length, because openraft logs entries, even at level ERROR.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

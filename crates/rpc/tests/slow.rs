@@ -15,9 +15,6 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use http_body::Body as _;
 use tempfile::TempDir;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
@@ -26,7 +23,7 @@ use tonic::server::NamedService;
 use tonic::service::{AxumBody, Routes};
 use tonic::{Code, Status};
 use veil_rpc::{Channel, Role, channel, is_transient};
-use veil_testkit::TestAuthority;
+use veil_testkit::{Flow, Proxy, TestAuthority};
 
 const MIB: usize = 1 << 20;
 /// Eight seconds of the slow link, which is longer than a node may be silent.
@@ -139,52 +136,22 @@ impl Node {
     }
 }
 
-/// A link of 0.5 Mbit/s each way with an endless queue, which carries nothing while it is not `open`.
-async fn slow_link(target: SocketAddr, open: watch::Receiver<bool>) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(async move {
-        while let Ok((caller, _)) = listener.accept().await {
-            let (calls, to_caller) = caller.into_split();
-            let (replies, to_callee) = TcpStream::connect(target).await.unwrap().into_split();
-            tokio::spawn(carry(calls, to_callee, open.clone()));
-            tokio::spawn(carry(replies, to_caller, open.clone()));
-        }
-    });
-    address
-}
-
-async fn carry(
-    mut source: impl AsyncRead + Unpin,
-    mut sink: impl AsyncWrite + Unpin,
-    mut open: watch::Receiver<bool>,
-) {
-    let (queue, mut queued) = mpsc::unbounded_channel();
-    let taking = async move {
-        let mut packet = [0; 1250];
-        while let Ok(length @ 1..) = source.read(&mut packet).await {
-            let _ = queue.send(packet[..length].to_vec());
-        }
-    };
-    let passing = async {
-        while let Some(packet) = queued.recv().await {
-            sleep(Duration::from_micros(16 * packet.len() as u64)).await;
-            let _ = open.wait_for(|open| *open).await;
-            let _ = sink.write_all(&packet).await;
-        }
-    };
-    tokio::join!(taking, passing);
+/// Of 0.5 Mbit/s each way.
+fn slow_link(target: SocketAddr) -> Proxy {
+    let link = Proxy::to(target);
+    link.throttle(62_500);
+    link
 }
 
 #[tokio::test]
 async fn a_backlog_crosses_a_slow_link_in_either_direction_for_nodes_and_for_the_public() {
-    let (node, (_open, is_open)) = (Node::start().await, watch::channel(true));
-    let link = slow_link(node.address, is_open).await;
+    let node = Node::start().await;
+    let link = slow_link(node.address);
     let ways = [(BACKLOG_BYTES, 1), (1, BACKLOG_BYTES)];
     let cases =
         [None, Some(Role::Gateway)].into_iter().flat_map(|role| ways.map(|way| (role, way)));
     let calls = cases.map(async |(role, (sent, wanted))| {
-        let channel = node.channel(link, role);
+        let channel = node.channel(link.address, role);
         assert_eq!(read(ask(&channel, sent, 1, wanted).await.unwrap()).await.unwrap(), wanted);
     });
     join_all(calls).await;
@@ -192,10 +159,11 @@ async fn a_backlog_crosses_a_slow_link_in_either_direction_for_nodes_and_for_the
 
 #[tokio::test]
 async fn a_call_to_a_node_that_falls_silent_fails_and_may_be_tried_elsewhere() {
-    let (node, (open, is_open)) = (Node::start().await, watch::channel(true));
-    let channel = node.channel(slow_link(node.address, is_open).await, None);
+    let node = Node::start().await;
+    let link = slow_link(node.address);
+    let channel = node.channel(link.address, None);
     let answer = ask(&channel, 1, 1, 100 * BACKLOG_BYTES).await.unwrap();
-    open.send_replace(false);
+    [Flow::Requests, Flow::Replies].into_iter().for_each(|flow| link.hold(flow));
     assert!(is_transient(&read(answer).await.unwrap_err()));
 }
 

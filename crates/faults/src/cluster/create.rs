@@ -52,7 +52,7 @@ impl Cluster {
         }
         let genesis = veil_api::read_genesis(&dir.join("genesis.bin"))?;
         let mut cluster = Self { nodes, links: Vec::new(), disks: Vec::new(), dir, genesis };
-        cluster.links = cluster.open_links(ip, schedule).await?;
+        cluster.links = cluster.open_links(ip, schedule)?;
         for node in &cluster.nodes {
             cluster.configure(node, schedule)?;
         }
@@ -63,7 +63,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    async fn open_links(&self, ip: IpAddr, schedule: &Schedule) -> Result<Vec<Link>> {
+    fn open_links(&self, ip: IpAddr, schedule: &Schedule) -> Result<Vec<Link>> {
         let mut links = Vec::new();
         // Members that move tell everyone their own addresses, so those get no proxies.
         let moves =
@@ -72,7 +72,7 @@ impl Cluster {
             let Some(url) = &to.url else { continue };
             let callers = self.nodes.iter().map(|node| node.name.as_str()).chain([CLIENT]);
             for from in callers.filter(|from| *from != to.name) {
-                links.push(Link::open(ip, from, &to.name, url.address().parse()?).await?);
+                links.push(Link::open(ip, from, &to.name, url.address().parse()?)?);
             }
         }
         Ok(links)

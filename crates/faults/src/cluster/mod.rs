@@ -92,7 +92,7 @@ impl Cluster {
     /// A URL pins the authority and not the host, so it can name a proxy.
     fn route(&self, from: &str, to: &Node) -> Option<NodeUrl> {
         let link = self.links.iter().find(|link| link.from == from && link.to == to.name)?;
-        NodeUrl::new(to.role, &link.address.to_string(), to.url.as_ref()?.authority()).ok()
+        NodeUrl::new(to.role, &link.proxy.address.to_string(), to.url.as_ref()?.authority()).ok()
     }
 
     /// Holds each flow that `picked` chooses.

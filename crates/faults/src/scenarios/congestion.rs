@@ -18,5 +18,5 @@ pub(super) fn slow_path(cluster: &Cluster, scenario: Scenario) {
         _ => return,
     };
     let links = cluster.links.iter().filter(|link| link.joins(caller, Role::Sequencer));
-    links.for_each(|link| link.throttle(SLOW_CAPACITY * SWAP_BYTES / sharing));
+    links.for_each(|link| link.proxy.throttle(SLOW_CAPACITY * SWAP_BYTES / sharing));
 }

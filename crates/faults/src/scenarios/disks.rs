@@ -45,7 +45,7 @@ impl Stage<'_> {
         self.note(format!("the disk of {} {damage}{leader}", victim.name));
         // What was on its way to the others is lost, or they would not be behind.
         let links = self.cluster.links.iter().filter(|link| leader_down && link.joins(role, role));
-        links.for_each(|link| link.reset());
+        links.for_each(|link| link.proxy.reset());
         drop((killed, behind));
         self.until(1.0).await;
         Ok(())

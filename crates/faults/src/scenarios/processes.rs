@@ -82,7 +82,11 @@ impl<'a> Stage<'a> {
             let picked = |link: &Link| link.reaches(callee) && !link.joins(callee, callee);
             let held = self.cluster.hold(|link, flow| picked(link) && flow == Flow::Replies);
             sleep(Duration::from_millis(self.rng.random_range(100..1500))).await;
-            self.cluster.links.iter().filter(|link| picked(link)).for_each(Link::reset);
+            self.cluster
+                .links
+                .iter()
+                .filter(|link| picked(link))
+                .for_each(|link| link.proxy.reset());
             drop(held);
             self.note(format!("replies of every {callee} are lost"));
             self.until(f64::from(round) / 8.0).await;

@@ -11,9 +11,10 @@ use tokio::time::sleep;
 use tokio_stream::wrappers::WatchStream;
 use tonic::{Status, Streaming};
 
+use crate::applier::Raft;
 use crate::node::Node;
 use crate::roster::Caller;
-use crate::types::{Raft, Types};
+use crate::types::Types;
 use crate::wire::{Append, FRAME_BYTES_MAX, Frame, Piece, Progress, Verdict};
 
 /// A member that applies more slowly than it is fed stops taking appends at this much, or it would

@@ -32,7 +32,7 @@ use self::index::{Index, Run};
 use self::recovery::{Recovered, recover};
 use self::writer::{OnSynced, Step, Writer};
 use crate::error::damage;
-use crate::snapshot::blocking;
+use crate::files::blocking;
 use crate::timing::Timer;
 use crate::types::{Ballot, Payload, Position};
 use crate::wire::APPEND_BYTES;

@@ -27,8 +27,9 @@ use veil_disk::durable::{self, at};
 use veil_disk::{owner, tiered};
 
 use self::pace::Pace;
-use crate::compaction::Growth;
 use crate::error::damage;
+use crate::files::remove_tree;
+use crate::growth::Growth;
 use crate::types::Position;
 use crate::{GrowingFile, HashedFile, Saved, SnapshotJob, record};
 
@@ -266,20 +267,6 @@ fn check_name(name: &str) -> io::Result<()> {
         return Err(io::Error::other(format!("{name:?} is not a plain file name")));
     }
     Ok(())
-}
-
-/// Runs disk work off the async threads.
-pub(crate) async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    veil_host::blocking(work).await?
-}
-
-pub(crate) fn remove_tree(dir: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(dir) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.map_err(at(dir)),
-    }
 }
 
 /// In order, so that work on the files does not depend on the file system.

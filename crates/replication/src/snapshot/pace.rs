@@ -9,7 +9,7 @@ use veil_disk::durable::at;
 use veil_disk::uncached::{self, STEP_BYTES};
 
 use super::length_of;
-use crate::compaction::Growth;
+use crate::growth::Growth;
 
 /// After each step, which makes at most 200 MB/s.
 const PAUSE: Duration = Duration::from_millis(5);

@@ -15,8 +15,9 @@ use veil_disk::durable::at;
 use veil_disk::uncached;
 
 use super::chunk_size::ChunkSize;
-use super::{Snapshot, Snapshots, blocking, read_part};
+use super::{Snapshot, Snapshots, read_part};
 use crate::config::{INSTALL_TIME_MAX, Tuning};
+use crate::files::blocking;
 use crate::peers::Peer;
 use crate::types::Ballot;
 use crate::wire::{Chunk, Frame, Install};

@@ -3,12 +3,11 @@
 use std::collections::HashSet;
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
-use std::sync::{Arc, Mutex};
-use std::thread;
 
 use veil::cluster::{ClusterDir, Node};
+use veil_testkit::Proxy;
 
 /// Each node moves here and keeps its port, and a relay takes over its public address.
 const BEHIND_THE_RELAY: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
@@ -25,8 +24,8 @@ pub struct Record {
 pub struct Watcher {
     cluster: ClusterDir,
     records: HashSet<Record>,
-    /// One for each direction of each connection.
-    streams: Arc<Mutex<Vec<Record>>>,
+    /// Each with its node's name.
+    relays: Vec<(String, Proxy)>,
     metrics: Vec<(String, SocketAddr)>,
 }
 
@@ -34,8 +33,8 @@ impl Watcher {
     /// Puts a relay in front of every node of a cluster that is down.
     pub fn attach(dir: &Path) -> Self {
         let cluster = ClusterDir::open(dir).unwrap();
-        let (records, streams, metrics) = Default::default();
-        let mut watcher = Self { cluster: cluster.clone(), records, streams, metrics };
+        let (records, relays, metrics) = Default::default();
+        let mut watcher = Self { cluster: cluster.clone(), records, relays, metrics };
         cluster.nodes().iter().for_each(|node| watcher.rewire(node));
         watcher
     }
@@ -49,7 +48,9 @@ impl Watcher {
                 let public: SocketAddr = value.as_str().unwrap().parse().unwrap();
                 let private = SocketAddr::from((BEHIND_THE_RELAY, public.port()));
                 *value = private.to_string().into();
-                self.relay(node, TcpListener::bind(public).unwrap(), private);
+                let relay = Proxy::open(public, private).unwrap();
+                relay.record();
+                self.relays.push((node.name.clone(), relay));
             } else if key == "monitor" {
                 let address = value["listen"].as_str().unwrap().parse().unwrap();
                 self.metrics.push((node.name.clone(), address));
@@ -58,20 +59,6 @@ impl Watcher {
             }
         }
         fs::write(path, config.to_string()).unwrap();
-    }
-
-    fn relay(&self, node: &Node, listener: TcpListener, to: SocketAddr) {
-        let (streams, place) = (self.streams.clone(), format!("traffic of {}", node.name));
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let Ok(server) = TcpStream::connect(to) else { continue };
-                let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
-                for (from, to) in [(client, server), back] {
-                    let (streams, place) = (streams.clone(), place.clone());
-                    thread::spawn(move || copy(from, to, place, &streams));
-                }
-            }
-        });
     }
 
     pub fn note(&mut self, place: &str, bytes: impl Into<Vec<u8>>) {
@@ -104,7 +91,10 @@ impl Watcher {
         self.walk(self.cluster.clone().path());
         let names = Vec::from_iter(self.records.iter().map(|record| record.place.as_str()));
         self.note("file names", names.join("\n"));
-        let streams = self.streams.lock().unwrap().clone();
+        let streams = self.relays.iter().flat_map(|(name, relay)| {
+            let place = format!("traffic of {name}");
+            relay.recorded().into_iter().map(move |bytes| Record { place: place.clone(), bytes })
+        });
         self.records.into_iter().chain(streams).collect()
     }
 
@@ -117,21 +107,4 @@ impl Watcher {
             self.note(&place.to_string_lossy(), bytes);
         }
     }
-}
-
-fn copy(mut from: TcpStream, mut to: TcpStream, place: String, streams: &Mutex<Vec<Record>>) {
-    let index = {
-        let mut streams = streams.lock().unwrap();
-        streams.push(Record { place, bytes: Vec::new() });
-        streams.len() - 1
-    };
-    to.set_nodelay(true).ok();
-    let mut buffer = vec![0; 1 << 16];
-    while let Ok(read @ 1..) = from.read(&mut buffer) {
-        streams.lock().unwrap()[index].bytes.extend(&buffer[..read]);
-        if to.write_all(&buffer[..read]).is_err() {
-            break;
-        }
-    }
-    to.shutdown(Shutdown::Both).ok();
 }

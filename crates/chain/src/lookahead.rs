@@ -31,6 +31,9 @@ impl Lookahead {
 
     /// Takes in the operator's pieces, in any order. Whatever is of no use is ignored.
     pub fn offer(&mut self, transaction: &Transaction, verifier: &Verifier) {
+        if !verifier.checks_ahead() {
+            return;
+        }
         let mut due = vec![transaction.clone()];
         while let Some(transaction) = due.pop() {
             let Some(over) = self.take(transaction, verifier) else { continue };

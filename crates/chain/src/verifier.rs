@@ -46,6 +46,10 @@ impl Verifier {
         Self { check, threads: None, verdicts: Mutex::default() }
     }
 
+    pub(crate) fn checks_ahead(&self) -> bool {
+        self.threads.is_some()
+    }
+
     /// Waits for the check if it is running, and runs it here if it has not started.
     pub(crate) fn verdict(&self, candidate: &Candidate) -> Result<(), Violation> {
         self.slot(candidate.key)

@@ -23,9 +23,6 @@ use clap::Parser;
 
 use crate::schedule::{Options, Schedule};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs a whole cluster on virtual time, network and disks.
 #[derive(Parser)]
 enum Command {

@@ -23,10 +23,11 @@ use crate::service::Service;
 use crate::stages::Stages;
 use crate::{Error, leaves, metrics};
 
-/// The witnesses that wait for proofs may take this much of the machine's memory. A full batch's is
-/// about 5.5 MB, so 32 GB feed 1,400 provers' slots. Later batches wait on the sequencers' disks.
-const WITNESS_MEMORY_SHARE: u64 = 4;
-const WITNESS_BYTES_MIN: u64 = 256 << 20;
+/// Witnesses, statements and proofs may take this much of the machine's memory. Later batches wait on
+/// the sequencers' disks. A full batch takes 6.5 MB until it is proven and 2 MB until it is final, so
+/// 50,000 trades a second need about 9 GB.
+const UNSETTLED_MEMORY_PERCENT: u64 = 40;
+const UNSETTLED_BYTES_MIN: u64 = 256 << 20;
 
 /// The thread that owns a builder's trees.
 pub type Building = veil_host::Thread<io::Result<()>>;
@@ -99,7 +100,7 @@ impl Builder {
             statuses: statuses.clone(),
             sequencers: sequencers.clone(),
             pipeline: pipeline.clone(),
-            witness_bytes_max: (memory / WITNESS_MEMORY_SHARE).max(WITNESS_BYTES_MIN),
+            unsettled_bytes_max: (memory / 100 * UNSETTLED_MEMORY_PERCENT).max(UNSETTLED_BYTES_MIN),
             leaf_requests,
             has_trees: trees_open,
         };

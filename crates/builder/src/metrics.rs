@@ -13,7 +13,11 @@ pub fn report_to(monitor: &Monitor, pipeline: Pipeline, sequencers: Arc<Sequence
         let unbuilt = sequencers.stored_batches().saturating_sub(progress.built);
         samples.gauge("unbuilt_batches", "Batches waiting for this builder", unbuilt);
         samples.flag("posting", "Whether this builder grants jobs and posts", pipeline.leads());
-        samples.gauge("witness_bytes", "Memory of unproven witnesses", pipeline.witness_bytes());
+        samples.gauge(
+            "unsettled_bytes",
+            "Of witnesses, statements and proofs",
+            pipeline.unsettled_bytes(),
+        );
         report_settlement(&progress, samples);
     });
 }

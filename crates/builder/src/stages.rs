@@ -43,7 +43,7 @@ pub struct Stages {
     pub statuses: watch::Receiver<Option<LedgerStatus>>,
     pub sequencers: Arc<Sequencers>,
     pub pipeline: Pipeline,
-    pub witness_bytes_max: u64,
+    pub unsettled_bytes_max: u64,
     pub leaf_requests: mpsc::Receiver<LeafRequest>,
     pub has_trees: watch::Sender<bool>,
 }
@@ -87,7 +87,7 @@ impl Stages {
         let ((executed, to_build), (built, to_publish)) =
             (mpsc::channel(QUEUED_MAX), mpsc::channel(QUEUED_MAX));
         let fetching =
-            fetch(feed, pipeline.clone(), self.witness_bytes_max, pool.clone(), executed);
+            fetch(feed, pipeline.clone(), self.unsettled_bytes_max, pool.clone(), executed);
         let fetching =
             veil_host::thread("feed", ended.clone().run_until_cancelled_owned(fetching))?;
         let publishing = veil_host::thread("publisher", publish(to_publish, pipeline))?;
@@ -141,12 +141,12 @@ impl Stages {
 async fn fetch(
     mut feed: Feed,
     pipeline: Pipeline,
-    witness_bytes_max: u64,
+    unsettled_bytes_max: u64,
     pool: Arc<Pool>,
     executed: mpsc::Sender<Executed>,
 ) -> io::Result<Infallible> {
     loop {
-        while pipeline.witness_bytes() >= witness_bytes_max {
+        while pipeline.unsettled_bytes() >= unsettled_bytes_max {
             sleep(ROOM_POLL).await;
         }
         let batch = feed.next().await?;

@@ -57,7 +57,7 @@ impl Server {
         let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
         let certificates = stream.get_ref().1.peer_certificates();
         let peer = certificates.map(|chain| Peer::admit(&self.own, chain)).transpose()?;
-        let certified = peer.as_ref().map(|peer| Certified(peer.role()));
+        let certified = peer.as_ref().map(|peer| Certified(peer.role(), peer.fingerprint()));
         let binding = crate::Binding::of(stream.get_ref().1)?;
         let public = certified.is_none();
         let [requests, answers] = [Direction::Requests, Direction::Answers].map(|direction| {

@@ -36,7 +36,7 @@ pub use failover::{Failover, is_transient};
 pub use identity::{Credentials, Identity};
 pub use memory::Unsent;
 pub use ports::free_ports;
-pub use role::{Role, caller_role, require_role};
+pub use role::{Role, caller_certificate, caller_role, require_role};
 pub use route::Route;
 pub use server::{bind, serve, serve_on};
 pub use tonic::transport::Channel;

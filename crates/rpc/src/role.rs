@@ -3,7 +3,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 use tonic::{Request, Status};
 
-use crate::Error;
+use crate::{Error, Fingerprint};
 
 /// What the holder of a certificate is allowed to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -86,6 +86,11 @@ pub fn caller_role<T>(request: &Request<T>) -> Option<Role> {
     request.extensions().get::<Option<Certified>>()?.map(|certified| certified.0)
 }
 
-/// The role that a connection's handshake has proved.
+/// Names the caller's certificate, if it has one.
+pub fn caller_certificate<T>(request: &Request<T>) -> Option<Fingerprint> {
+    request.extensions().get::<Option<Certified>>()?.map(|certified| certified.1)
+}
+
+/// The role and the certificate that a connection's handshake has proved.
 #[derive(Clone, Copy)]
-pub(crate) struct Certified(pub Role);
+pub(crate) struct Certified(pub Role, pub Fingerprint);

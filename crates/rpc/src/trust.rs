@@ -102,6 +102,10 @@ impl Peer {
         self.certificate.role
     }
 
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.certificate.fingerprint
+    }
+
     /// Fails if its certificate has stopped counting. A node that is out of file descriptors keeps
     /// its connections.
     pub fn review(&mut self) -> io::Result<()> {

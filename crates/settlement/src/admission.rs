@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 
 use crate::outlook::{BUDGET_BLOCKS, Outlook, Posting};
-use crate::speed::{FULL_BATCH_ROWS, Work};
+use crate::speed::Work;
 
 /// A group that is ready gets into the next block. After this many, posting has failed.
 const POSTING_PATIENCE_BLOCKS: u32 = 5;
@@ -50,12 +50,11 @@ impl Gate {
         unbuilt: usize,
         shut_for: Option<Duration>,
     ) -> Result<usize, Refusal> {
-        let Outlook { pool, build_pace, .. } = outlook;
-        let share_of_group = pool.group_pace.time_for(Work::of_rows(FULL_BATCH_ROWS));
+        let Outlook { pool, build_pace, share_of_group, .. } = outlook;
         let queues = [
             Queue {
                 backlog: outlook.wait_for_slot(),
-                per_batch: (pool.pace.time_for(Work::FULL) + share_of_group)
+                per_batch: (pool.pace.time_for(Work::FULL) + *share_of_group)
                     / pool.trusted_slots as u32,
                 cause: Unavailable::ProvingBacklog,
             },

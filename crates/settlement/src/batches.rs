@@ -6,6 +6,7 @@ use std::time::Instant;
 use veil_api::proving::JobId;
 use veil_protocol::Height;
 
+use crate::posting_cost::PostingCost;
 use crate::speed::Work;
 
 /// What settlement goes by of a built batch.
@@ -14,7 +15,7 @@ pub struct Built {
     pub id: JobId,
     pub height: Height,
     pub actions: usize,
-    pub long_legs: usize,
+    pub cost: PostingCost,
     pub work: Work,
     /// What it takes of its group's proof.
     pub rows: usize,

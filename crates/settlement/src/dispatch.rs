@@ -60,8 +60,7 @@ impl Dispatcher {
         let up: BTreeSet<_> = self.provers.up(now).map(|(worker, _)| worker).collect();
         self.batches.end_leases(|worker| !up.contains(&worker));
         self.groups.end_leases(|worker| !up.contains(&worker));
-        let costs = self.provers.up(now).map(|(_, prover)| prover.claims.proof_cost);
-        let assumed = Pace::of(Work::FULL, costs.fold(REAL_PROVING, Duration::max));
+        let assumed = Pace::of(Work::FULL, self.provers.claimed_cost(now).max(REAL_PROVING));
         // One proof for each slot, to notice a slowdown within a round.
         self.batches.estimate(now, assumed, self.slots(now));
         self.groups.estimate(now, Pace::of(Work::FULL_GROUP, AGGREGATING), 0);

@@ -1,6 +1,6 @@
 //! The open jobs of one kind: who holds each, and which need a worker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use veil_api::proving::{JobId, LEASE};
@@ -8,7 +8,7 @@ use veil_api::proving::{JobId, LEASE};
 use crate::provers::WorkerId;
 use crate::speed::{Pace, Timings, Work};
 
-/// Workers on one job at once, not counting those that are stuck.
+/// Certificates on one job at once, not counting those that are stuck.
 const HOLDERS_MAX: usize = 3;
 
 #[derive(Debug, Clone, Copy)]
@@ -32,9 +32,16 @@ impl Lease {
 pub struct Job {
     pub work: Work,
     pub leases: Vec<Lease>,
+    /// When each certificate first held it. Passing the job on to another run does not make it newer.
+    first_held: BTreeMap<u64, Instant>,
 }
 
 impl Job {
+    fn lease(&mut self, now: Instant, worker: WorkerId) {
+        self.leases.push(Lease { worker, since: now });
+        self.first_held.entry(worker.certificate).or_insert(now);
+    }
+
     fn held_since(&self, worker: WorkerId) -> Option<Instant> {
         self.leases.iter().find(|lease| lease.worker == worker).map(|lease| lease.since)
     }
@@ -61,7 +68,11 @@ impl Jobs {
     }
 
     pub fn add(&mut self, id: JobId, work: Work) {
-        self.open.entry(id).or_insert(Job { work, leases: Vec::new() });
+        self.open.entry(id).or_insert(Job {
+            work,
+            leases: Vec::new(),
+            first_held: BTreeMap::new(),
+        });
     }
 
     pub fn retain(&mut self, keep: impl Fn(&JobId) -> bool) {
@@ -94,7 +105,7 @@ impl Jobs {
     pub fn take_report(&mut self, now: Instant, worker: WorkerId, claims: impl Fn(&JobId) -> bool) {
         for (id, job) in &mut self.open {
             match (claims(id), job.held_since(worker)) {
-                (true, None) => job.leases.push(Lease { worker, since: now }),
+                (true, None) => job.lease(now, worker),
                 (false, Some(_)) => job.leases.retain(|lease| lease.worker != worker),
                 _ => {}
             }
@@ -116,16 +127,17 @@ impl Jobs {
             let needs = pace.time_for(job.work);
             // When the whole pool is slow, doing jobs twice only makes it slower.
             let lags = |lease: &Lease| {
-                lease.is_overdue(now, needs)
-                    && (*place == 0 || Some(lease.since) < *newest_finished_lease)
+                let first = Lease { since: job.first_held[&lease.worker.certificate], ..*lease };
+                first.is_overdue(now, needs)
+                    && (*place == 0 || Some(first.since) < *newest_finished_lease)
             };
             let hopeful = job.leases.iter().filter(|lease| !lease.is_stuck(now, needs));
-            hopeful.count() < HOLDERS_MAX
+            job.leases.iter().all(lags)
                 && job.held_since(worker).is_none()
-                && job.leases.iter().all(lags)
+                && BTreeSet::from_iter(hopeful.map(|it| it.worker.certificate)).len() < HOLDERS_MAX
         });
         let lease = |(_, (id, job)): (_, (&JobId, &mut Job))| {
-            job.leases.push(Lease { worker, since: now });
+            job.lease(now, worker);
             *id
         };
         needy.take(count).map(lease).collect()
@@ -179,5 +191,29 @@ impl Jobs {
             let needs = self.pace.time_for(job.work);
             job.leases.iter().filter(move |it| it.is_stuck(now, needs)).map(|lease| lease.worker)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_is_passed_from_run_to_run_of_one_certificate_still_falls_overdue() {
+        for honest in [WorkerId { certificate: 1, run: u64::MAX }, 2.into()] {
+            let (mut jobs, start) = (Jobs::new(Duration::ZERO), Instant::now());
+            let id = JobId::of_batch(0, [0; 32]);
+            jobs.add(id, Work::FULL);
+            jobs.estimate(start, Pace::of(Work::FULL, Duration::from_secs(30)), 0);
+            let granted_at = (0..600).find(|&second| {
+                let now = start + Duration::from_secs(second);
+                jobs.end_leases(|_| true);
+                for run in 10 * second..10 * (second + 1) {
+                    jobs.take_report(now, WorkerId { certificate: 1, run }, |_| true);
+                }
+                jobs.grant(now, honest, 0, 1) == [id]
+            });
+            assert_eq!(granted_at, Some(46));
+        }
     }
 }

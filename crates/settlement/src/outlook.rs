@@ -28,6 +28,8 @@ pub struct Outlook {
     pub(crate) exit_delay: Height,
     pub(crate) build_pace: Pace,
     pub(crate) pool: Pool,
+    /// What a full batch adds to aggregating.
+    pub(crate) share_of_group: Duration,
     /// What the next action's group will take to aggregate.
     pub(crate) aggregating: Duration,
     /// `None` until the ledger has answered.
@@ -63,6 +65,7 @@ impl Outlook {
             exit_delay: Height::MAX,
             build_pace: Pace::default(),
             pool: Pool { slots, trusted_slots: slots, pace, ..Pool::default() },
+            share_of_group: Duration::ZERO,
             aggregating: Duration::ZERO,
             posting: Some(Posting { funded_batches: u64::MAX, ..Posting::default() }),
         }

@@ -27,6 +27,17 @@ impl PendingProofs {
         job.batches().map(|number| self.proofs.get(&number).cloned()).collect()
     }
 
+    pub fn bytes(&self) -> usize {
+        let of_statement = |it: &Arc<Statement>| {
+            size_of_val(&it.batch.actions[..])
+                + size_of_val(&it.inbox[..])
+                + size_of_val(&it.new_notes[..])
+                + size_of_val(&it.inserted[..])
+        };
+        let encoded = self.witnesses.values().chain(self.proofs.values()).map(Bytes::len);
+        encoded.chain(self.statements.values().map(of_statement)).sum()
+    }
+
     /// Takes off the first `batches`, which are final. That can be 300 MB, so drop it under no lock.
     pub fn take_final(&mut self, batches: u64) -> Self {
         Self {

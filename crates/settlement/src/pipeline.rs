@@ -19,6 +19,7 @@ use crate::outlook::Outlook;
 use crate::overview::{Progress, overview};
 use crate::pending_proofs::PendingProofs;
 use crate::poster;
+use crate::posting_cost::PostingCost;
 use crate::service::Service;
 use crate::shared::{Setup, Shared, State};
 use crate::speed::Work;
@@ -71,7 +72,11 @@ impl Pipeline {
                 id: JobId::of_batch(number, statement.digest()),
                 height: statement.batch.height,
                 actions: statement.batch.actions.len(),
-                long_legs: statement.batch.long_legs(),
+                cost: PostingCost::of(
+                    statement.rules.version,
+                    statement.batch.actions.len(),
+                    statement.batch.long_legs(),
+                ),
                 work: Work::of(statement.batch.actions.len(), statement.inbox.len()),
                 rows: (self.shared.setup.verifier.rows)(statement),
             };
@@ -85,10 +90,9 @@ impl Pipeline {
         }
     }
 
-    /// The memory that the witnesses of unproven batches take.
-    pub fn witness_bytes(&self) -> u64 {
-        let witnesses = &self.shared.state.lock().pending_proofs.witnesses;
-        witnesses.values().map(|witness| witness.len() as u64).sum()
+    /// About how much memory the batches that are not final take.
+    pub fn unsettled_bytes(&self) -> u64 {
+        self.shared.state.lock().pending_proofs.bytes() as u64
     }
 
     /// What admitting and sealing go by.

@@ -8,12 +8,29 @@ use veil_api::proving::{JobId, LEASE};
 
 const NAME_CHARS_MAX: usize = 40;
 const PROVERS_MAX: usize = 4096;
+/// Copies of one prover's folder may run side by side, but cannot crowd the others out.
+const RUNS_OF_CERTIFICATE_MAX: usize = 256;
 /// How long a silent prover is still listed, as down.
 const MEMORY: Duration = Duration::from_secs(3600);
 /// How long a prover gets no jobs after a wrong proof, and no groups after holding one up.
 const BAR: Duration = Duration::from_secs(120);
 
-pub type WorkerId = u64;
+/// One run of a prover. Whoever has a certificate can name as many runs as they like, so no rule that
+/// guards against a prover may go by the run alone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WorkerId {
+    /// The start of its fingerprint.
+    pub certificate: u64,
+    pub run: u64,
+}
+
+#[cfg(test)]
+impl From<u64> for WorkerId {
+    /// With a certificate of its own.
+    fn from(certificate: u64) -> Self {
+        Self { certificate, run: 0 }
+    }
+}
 
 /// What a prover says of itself.
 #[derive(Debug, Clone, Default)]
@@ -66,7 +83,7 @@ pub struct Provers(BTreeMap<WorkerId, Prover>);
 impl Provers {
     /// Returns whether the prover may work.
     pub fn check_in(&mut self, now: Instant, worker: WorkerId, claims: &Claims) -> bool {
-        if !self.0.contains_key(&worker) && !self.make_room(now) {
+        if !self.0.contains_key(&worker) && !self.make_room(now, worker.certificate) {
             return false;
         }
         let prover = self.0.entry(worker).or_insert_with(|| Prover {
@@ -101,6 +118,19 @@ impl Provers {
         all.filter(move |(_, prover)| prover.state(now) == ProverState::Up)
     }
 
+    /// What the provers say that a full batch costs. It is the lower median, by certificate, so that no
+    /// one prover can make every job look on time.
+    pub fn claimed_cost(&self, now: Instant) -> Duration {
+        let mut least = BTreeMap::new();
+        for (worker, Prover { claims, .. }) in self.up(now) {
+            let cost = least.entry(worker.certificate).or_insert(claims.proof_cost);
+            *cost = claims.proof_cost.min(*cost);
+        }
+        let mut costs = Vec::from_iter(least.into_values());
+        costs.sort_unstable();
+        costs.get(costs.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     /// Every later batch waits for a group, so one that has held a group up gets none while others can.
     pub fn may_aggregate(&self, now: Instant, worker: WorkerId) -> bool {
         self.get(worker).is_some_and(|prover| !prover.holds_up_groups(now))
@@ -122,12 +152,16 @@ impl Provers {
         provers
     }
 
-    fn make_room(&mut self, now: Instant) -> bool {
+    fn make_room(&mut self, now: Instant, certificate: u64) -> bool {
+        let has_room = |all: &BTreeMap<WorkerId, Prover>| {
+            let runs = all.keys().filter(|worker| worker.certificate == certificate).count();
+            all.len() < PROVERS_MAX && runs < RUNS_OF_CERTIFICATE_MAX
+        };
         self.forget_departed(now);
-        if self.0.len() >= PROVERS_MAX {
+        if !has_room(&self.0) {
             self.0.retain(|_, prover| prover.state(now) != ProverState::Down);
         }
-        self.0.len() < PROVERS_MAX
+        has_room(&self.0)
     }
 
     /// A restarted prover has a new id, so a silent one goes once its name is heard again.
@@ -151,19 +185,23 @@ mod tests {
         Claims { name: name.into(), slots: 4, ..Claims::default() }
     }
 
-    fn states(provers: &mut Provers, now: Instant) -> Vec<(WorkerId, ProverState)> {
-        provers.list(now).into_iter().map(|(worker, prover)| (worker, prover.state)).collect()
+    fn states(provers: &mut Provers, now: Instant) -> Vec<(u64, ProverState)> {
+        provers
+            .list(now)
+            .into_iter()
+            .map(|(worker, prover)| (worker.certificate, prover.state))
+            .collect()
     }
 
     #[test]
     fn a_silent_prover_is_down_until_its_successor_checks_in() {
         let (mut provers, start) = (Provers::default(), Instant::now());
         let later = start + 2 * LEASE;
-        provers.check_in(start, 1, &named("a"));
-        provers.check_in(later, 3, &named("b"));
-        provers.update(3, |prover| prover.bar(later));
+        provers.check_in(start, 1.into(), &named("a"));
+        provers.check_in(later, 3.into(), &named("b"));
+        provers.update(3.into(), |prover| prover.bar(later));
         assert_eq!(states(&mut provers, later), [(1, ProverState::Down), (3, ProverState::Barred)]);
-        provers.check_in(later, 2, &named("a"));
+        provers.check_in(later, 2.into(), &named("a"));
         assert_eq!(states(&mut provers, later), [(2, ProverState::Up), (3, ProverState::Barred)]);
         assert_eq!(states(&mut provers, later + 2 * MEMORY), []);
     }
@@ -172,9 +210,20 @@ mod tests {
     fn provers_that_have_gone_never_keep_a_new_one_out() {
         let (mut provers, start) = (Provers::default(), Instant::now());
         for worker in 0..PROVERS_MAX as u64 {
-            assert!(provers.check_in(start, worker, &named("")));
+            assert!(provers.check_in(start, worker.into(), &named("")));
         }
-        assert!(!provers.check_in(start, u64::MAX, &named("new")));
-        assert!(provers.check_in(start + 2 * LEASE, u64::MAX, &named("new")));
+        assert!(!provers.check_in(start, u64::MAX.into(), &named("new")));
+        assert!(provers.check_in(start + 2 * LEASE, u64::MAX.into(), &named("new")));
+    }
+
+    #[test]
+    fn one_certificate_neither_crowds_the_others_out_nor_sets_the_assumed_cost() {
+        let (mut provers, now) = (Provers::default(), Instant::now());
+        let boast = Claims { proof_cost: Duration::MAX, ..named("thief") };
+        for run in 0..PROVERS_MAX as u64 {
+            provers.check_in(now, WorkerId { certificate: 1, run }, &boast);
+        }
+        assert!(provers.check_in(now, 2.into(), &named("honest")));
+        assert_eq!(provers.claimed_cost(now), Duration::ZERO);
     }
 }

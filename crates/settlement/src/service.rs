@@ -9,11 +9,11 @@ use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
 use veil_api::proving::proto::proving_server::Proving;
 use veil_api::proving::{CHUNK_BYTES, JobId, SLOTS_MAX, Task, proto};
-use veil_rpc::{Role, require_role};
+use veil_rpc::{Role, caller_certificate, require_role};
 
 use crate::checks::{Checked, check_batch, check_group};
 use crate::dispatch::Report;
-use crate::provers::Claims;
+use crate::provers::{Claims, WorkerId};
 use crate::shared::{Shared, State};
 
 /// Jobs in one report. It is above the batches that can be unsettled within the deadline.
@@ -78,8 +78,8 @@ impl Proving for Service {
         &self,
         request: Request<proto::Report>,
     ) -> Result<Response<proto::Instructions>, Status> {
-        require_role(&request, &[Role::Prover])?;
-        let report = read_report(request.into_inner())?;
+        let report =
+            read_report(worker_of(&request, request.get_ref().worker)?, request.into_inner())?;
         let leading = self.shared.setup.leads();
         let tracker = &mut self.shared.state.lock().tracker;
         let instructions = tracker.check_in(Instant::now(), &report, leading);
@@ -105,8 +105,8 @@ impl Proving for Service {
         &self,
         request: Request<proto::Delivery>,
     ) -> Result<Response<proto::Delivered>, Status> {
-        require_role(&request, &[Role::Prover])?;
-        let proto::Delivery { worker, job, proof, took_ms } = request.into_inner();
+        let worker = worker_of(&request, request.get_ref().worker)?;
+        let proto::Delivery { job, proof, took_ms, .. } = request.into_inner();
         let job = JobId::try_from(job.unwrap_or_default())?;
         let statements = {
             let State { tracker, pending_proofs } = &*self.shared.state.lock();
@@ -123,7 +123,7 @@ impl Proving for Service {
         let (batch, batches, task) = (job.first, job.end - job.first, job.task);
         let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
         let checked = checked.map_err(|violation| {
-            tracing::warn!(batch, ?task, worker, %violation, "a prover returned a wrong proof");
+            tracing::warn!(batch, ?task, worker = worker.run, %violation, "a prover returned a wrong proof");
             tracker.dispatcher.bar(Instant::now(), worker);
             Status::invalid_argument(violation.to_string())
         })?;
@@ -132,12 +132,12 @@ impl Proving for Service {
         {
             match checked {
                 Checked::Batch(proof) => {
-                    tracing::info!(batch, worker, took_ms, "proven");
+                    tracing::info!(batch, worker = worker.run, took_ms, "proven");
                     pending_proofs.proofs.insert(batch, proof);
                     pending_proofs.witnesses.retain(|batch, _| tracker.needs_witness(*batch));
                 }
                 Checked::Group(proof) => {
-                    tracing::info!(batch, batches, worker, took_ms, "aggregated");
+                    tracing::info!(batch, batches, worker = worker.run, took_ms, "aggregated");
                     pending_proofs.groups.insert(job, Arc::new(proof));
                 }
             }
@@ -147,8 +147,16 @@ impl Proving for Service {
     }
 }
 
-fn read_report(report: proto::Report) -> Result<Report, Status> {
-    let proto::Report { worker, slots, proof_cost_ms, working, finished, name, room } = report;
+/// Fails unless the caller is a prover.
+fn worker_of<T>(request: &Request<T>, run: u64) -> Result<WorkerId, Status> {
+    require_role(request, &[Role::Prover])?;
+    let fingerprint = caller_certificate(request).expect("a role comes from a certificate");
+    let start = fingerprint.first_chunk().expect("a fingerprint has 32 bytes");
+    Ok(WorkerId { certificate: u64::from_le_bytes(*start), run })
+}
+
+fn read_report(worker: WorkerId, report: proto::Report) -> Result<Report, Status> {
+    let proto::Report { slots, proof_cost_ms, working, finished, name, room, .. } = report;
     if slots as usize > SLOTS_MAX || working.len() + finished.len() > REPORTED_JOBS_MAX {
         return Err(Status::invalid_argument("the report has too many slots or jobs"));
     }

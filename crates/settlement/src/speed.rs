@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use veil_proof::GROUP_ROWS_MAX;
 use veil_protocol::BATCH_ACTIONS_MAX;
 
-/// What a full batch takes of a group's proof, which is padded to a power of two of rows.
+/// What a full batch is taken to need of a group's proof, until one has been built.
 pub const FULL_BATCH_ROWS: usize = 26_200;
 
 const SAMPLES_MIN: usize = 8;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use veil_api::proving::{JobId, Task};
-use veil_protocol::{DEADLINE_BLOCKS, Height};
+use veil_protocol::{BATCH_ACTIONS_MAX, DEADLINE_BLOCKS, Height, RulesVersion};
 
 use crate::batches::{Batches, Built, Unsettled};
 use crate::building::Building;
@@ -43,6 +43,9 @@ pub struct Tracker {
     pub out_of_order: u64,
     /// A proven batch whose witness is kept, for workers that have yet to show that they deliver.
     trial_batch: Option<u64>,
+    /// Of the last full batch. They depend on the rules, and on the kinds of notes that traders hold.
+    full_cost: PostingCost,
+    full_rows: usize,
     exit_delay: Height,
     rhythm: Rhythm,
     ledger: Option<LedgerView>,
@@ -59,6 +62,12 @@ impl Tracker {
             groups: Groups::default(),
             out_of_order: 0,
             trial_batch: None,
+            full_cost: PostingCost::of(
+                RulesVersion::Second,
+                BATCH_ACTIONS_MAX,
+                2 * BATCH_ACTIONS_MAX,
+            ),
+            full_rows: FULL_BATCH_ROWS,
             exit_delay,
             rhythm: Rhythm { last_block: now, block_time, oldest_age: Duration::ZERO },
             ledger: None,
@@ -80,6 +89,9 @@ impl Tracker {
     pub fn batch_built(&mut self, now: Instant, built: Built) -> bool {
         let number = built.id.first;
         self.building.finish(now, number, built.work);
+        if built.actions == BATCH_ACTIONS_MAX {
+            (self.full_cost, self.full_rows) = (built.cost, built.rows);
+        }
         let is_new = number >= self.ledger().finalized;
         if is_new {
             self.dispatcher.batches.add(built.id, built.work);
@@ -178,10 +190,7 @@ impl Tracker {
         let last = self.batches.iter().rfind(|(_, batch)| batch.proven).map(|(number, _)| number);
         let mut posts = Vec::new();
         for (number, batch) in self.batches.range(included..).take_while(|it| Some(it.0) <= last) {
-            posts.push((
-                Post::Data(*number),
-                PostingCost::of(batch.built.actions, batch.built.long_legs).bytes,
-            ));
+            posts.push((Post::Data(*number), batch.built.cost.bytes));
             let group = proven.next_if(|group| group.id.end == number + 1);
             posts.extend(group.map(|group| (Post::Group(group.id), 0)));
         }
@@ -199,7 +208,7 @@ impl Tracker {
 
         // With the group in hand, so that aggregators that hang look ever slower.
         let own_group =
-            Work::of_group((rows + FULL_BATCH_ROWS).min(self.rhythm.rows_max(pool.group_pace)));
+            Work::of_group((rows + self.full_rows).min(self.rhythm.rows_max(pool.group_pace)));
         let in_hand = self.groups.line(included).find(|group| group.proven_at.is_none());
         let so_far = in_hand.map_or(Duration::ZERO, |group| now - group.closed_at);
         Outlook {
@@ -207,6 +216,7 @@ impl Tracker {
             proven: included + self.waiting().filter(|batch| batch.proven).count() as u64,
             block_time: self.rhythm.block_time,
             exit_delay: self.exit_delay,
+            share_of_group: pool.group_pace.time_for(Work::of_rows(self.full_rows)),
             build_pace: self.building.pace(now),
             pool,
             aggregating: pool.group_pace.time_for(own_group).max(so_far),
@@ -274,11 +284,9 @@ impl Tracker {
 
     fn posting(&self, now: Instant) -> Posting {
         let ledger = self.ledger();
-        let built = || {
-            self.waiting().map(|batch| PostingCost::of(batch.built.actions, batch.built.long_legs))
-        };
+        let built = || self.waiting().map(|batch| batch.built.cost);
         let owed: u128 = built().map(|cost| cost.fee_tokens).sum();
-        let full = PostingCost::of_full_like(self.waiting().map(|batch| &batch.built));
+        let full = self.full_cost;
         let time_for =
             |bytes| self.rhythm.block_time.mul_f64(bytes as f64 / ledger.block_bytes as f64);
         Posting {

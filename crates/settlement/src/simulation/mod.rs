@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use veil_api::proving::{JobId, Task};
-use veil_protocol::BATCH_ACTIONS_MAX;
+use veil_protocol::{BATCH_ACTIONS_MAX, RulesVersion};
 
 use crate::admission::Gate;
 use crate::batches::Built;
 use crate::dispatch::Report;
 use crate::outbox::Post;
+use crate::posting_cost::PostingCost;
 use crate::provers::Claims;
 use crate::speed::{FULL_BATCH_ROWS, Work};
 use crate::tracker::{LedgerView, Tracker};
@@ -239,14 +240,14 @@ impl World {
             let spoils_group =
                 job.task == Task::Aggregate && aggregates_badly(Fault::AggregatorsLie);
             if faulty(Fault::WorkerLies) || spoils_group {
-                self.tracker.dispatcher.bar(now, worker);
-            } else if self.tracker.takes(worker, &job) {
-                self.tracker.proven(now, worker, &job, Duration::ZERO);
+                self.tracker.dispatcher.bar(now, worker.into());
+            } else if self.tracker.takes(worker.into(), &job) {
+                self.tracker.proven(now, worker.into(), &job, Duration::ZERO);
             }
         }
         let slots = if boasts { 4 * workers as usize * slots } else { slots };
         let report = Report {
-            worker,
+            worker: worker.into(),
             claims: Claims { name: worker.to_string(), slots, proof_cost: Duration::from_secs(30) },
             room: slots,
             working: jobs.keys().copied().collect(),
@@ -314,8 +315,14 @@ impl World {
             self.unbuilt.0.pop_front();
             self.unbuilt.1 -= actions;
             let (id, work) = (JobId::of_batch(number as u64, [0; 32]), Work::of(actions, 0));
-            let built =
-                Built { id, height, actions, long_legs: 2 * actions, work, rows: FULL_BATCH_ROWS };
+            let built = Built {
+                id,
+                height,
+                actions,
+                cost: PostingCost::of(RulesVersion::Second, actions, 2 * actions),
+                work,
+                rows: FULL_BATCH_ROWS,
+            };
             self.tracker.batch_built(self.now(), built);
         }
         self.build_credit = 0;

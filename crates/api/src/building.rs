@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tonic::transport::Channel;
-use veil_protocol::{Action, Encoded, Format, Height, InboxEntry, Rules};
+use veil_protocol::{Action, BatchOutline, Encoded, Format, InboxEntry, Rules};
 use veil_rpc::{Identity, NodeUrl};
 
 /// Code generated from `building.proto`.
@@ -38,8 +38,7 @@ pub async fn status_of(url: &NodeUrl, identity: &Identity) -> Option<proto::Buil
 /// It is private, as the actions show their notes.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedBatch {
-    pub number: u64,
-    pub height: Height,
+    pub outline: BatchOutline,
     pub rules: Rules,
     /// The note-tree position of the first action's first successor, if there is an action.
     pub first_leg_position: u64,
@@ -48,6 +47,13 @@ pub struct SealedBatch {
     /// The note-tree position of each leg's input, in order, but for empty notes.
     pub inputs: Vec<u64>,
     pub actions: Vec<Action>,
+}
+
+impl SealedBatch {
+    /// Reads no more of an encoding than that.
+    pub fn outline_of(encoded: &[u8]) -> std::io::Result<BatchOutline> {
+        <(u8, BatchOutline)>::deserialize(&mut &*encoded).map(|(_version, outline)| outline)
+    }
 }
 
 impl Encoded for SealedBatch {

@@ -10,7 +10,7 @@ use tonic::{Status, Streaming};
 use veil_api::building::SealedBatch;
 use veil_api::building::proto::{FollowRequest, Piece};
 use veil_api::ledger::LedgerStatus;
-use veil_protocol::Encoded;
+use veil_protocol::{BatchOutline, Encoded, Signature};
 use veil_settlement::Pipeline;
 
 use crate::sequencers::Sequencers;
@@ -28,9 +28,9 @@ pub struct Feed {
     pipeline: Pipeline,
     statuses: watch::Receiver<Option<LedgerStatus>>,
     next: u64,
-    /// The hash of the batch before `next`. Each new source must agree with it, as sequencers that were
+    /// The batch before `next`. Each new source must agree with it, as sequencers that were
     /// restored or rebuilt may have sealed other batches under the same numbers.
-    last: Option<blake3::Hash>,
+    last: Option<BatchOutline>,
     source: Option<Source>,
     /// The sources that have failed since the last batch came, the latest first.
     failed: Vec<usize>,
@@ -58,13 +58,14 @@ impl Feed {
         self.source.take_if(|it| it.member != best && it.since.elapsed() > SOURCE_TERM);
         loop {
             match self.read().await {
-                Ok((batch, hash)) if batch.number == self.next => {
-                    self.pipeline.batch_started(batch.number);
-                    (self.next, self.last) = (self.next + 1, Some(hash));
+                Ok((batch, endorsement)) if batch.outline.number == self.next => {
+                    self.pipeline.batch_started(self.next);
+                    self.pipeline.batch_endorsed(self.next, endorsement);
+                    (self.next, self.last) = (self.next + 1, Some(batch.outline));
                     self.failed.clear();
                     return Ok(batch);
                 }
-                Ok((_, hash)) if Some(hash) == self.last => {}
+                Ok((batch, _)) if Some(batch.outline) == self.last => {}
                 Ok(_) => return Err(io::Error::other("the sequencers have replaced a batch")),
                 Err(_) if self.final_batches() > self.next => {
                     return Err(io::Error::other("the ledger has settled batches that it lacks"));
@@ -82,7 +83,7 @@ impl Feed {
     }
 
     /// The next batch, or the one before it from a new source.
-    async fn read(&mut self) -> Result<(SealedBatch, blake3::Hash), Status> {
+    async fn read(&mut self) -> Result<(SealedBatch, Signature), Status> {
         let (member, mut stub) = self.sequencers.source(&self.failed);
         let current = self.source.take();
         // It counts as failed until the next batch has come.
@@ -97,20 +98,27 @@ impl Feed {
             }
         };
         let mut bytes = Vec::new();
-        loop {
+        let endorsement = loop {
             let piece = self.unless_silent(source.pieces.message()).await?;
             let piece = piece.ok_or_else(|| Status::unavailable("the sequencer is stopping"))?;
             bytes.extend_from_slice(&piece.bytes);
-            if piece.is_last || bytes.len() > SealedBatch::FORMAT.bytes_max {
-                break;
+            if piece.endorsement.is_some() || bytes.len() > SealedBatch::FORMAT.bytes_max {
+                break piece.endorsement.unwrap_or_default();
             }
-        }
+        };
         let batch = SealedBatch::decode(&bytes).map_err(|it| Status::internal(it.to_string()))?;
-        if !(from..=self.next).contains(&batch.number) {
+        if !(from..=self.next).contains(&batch.outline.number) {
             return Err(Status::not_found("the sequencer no longer has the batch"));
         }
+        // One that the ledger would refuse must not be kept, as it would hold up every later batch.
+        let endorsement = borsh::from_slice(&endorsement)?;
+        let holds =
+            |status: &LedgerStatus| batch.outline.is_endorsed(&status.charter, &endorsement);
+        if !self.statuses.borrow().as_ref().is_some_and(holds) {
+            return Err(Status::unavailable("the sequencer lacks the batch's receipt key"));
+        }
         self.source = Some(source);
-        Ok((batch, blake3::hash(&bytes)))
+        Ok((batch, endorsement))
     }
 
     async fn unless_silent<T>(

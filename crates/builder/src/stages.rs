@@ -164,13 +164,14 @@ fn execute(mut batch: SealedBatch) -> io::Result<Executed> {
 
 fn build(trees: &mut Trees, (batch, actions): Executed) -> io::Result<Witness> {
     trees.set_rules(batch.rules);
-    let witness = trees.build(batch.height, batch.inbox, &actions, &batch.inputs)?;
+    let witness = trees.build(batch.outline.height, batch.inbox, &actions, &batch.inputs)?;
     let statement = &witness.statement;
     let paid_exits = statement.batch.exits_paid.iter().filter(|paid| **paid).count() as u64;
-    let as_promised = (statement.batch.number, paid_exits) == (batch.number, batch.paid_exits)
+    let as_promised = (statement.batch.number, paid_exits)
+        == (batch.outline.number, batch.paid_exits)
         && (actions.is_empty() || statement.first_leg_position() == batch.first_leg_position);
     as_promised.then_some(witness).ok_or_else(|| {
-        io::Error::other(format!("batch {} does not follow from the trees", batch.number))
+        io::Error::other(format!("batch {} does not follow from the trees", batch.outline.number))
     })
 }
 

@@ -1,5 +1,7 @@
 //! The price list (rule G1). It follows Ethereum's calldata and precompile prices.
 
+use veil_protocol::{Batch, Rules};
+
 use crate::{Call, encoded_len};
 
 /// Every transaction. As on Ethereum, it covers the sender's signature and a plain transfer.
@@ -31,9 +33,14 @@ pub fn of_call(call: &Call) -> u64 {
     }
 }
 
-/// The gas for checking a batch: its proof, and a signature for each leg that the proof leaves out.
-pub fn of_batch(long_legs: u64) -> u64 {
-    PROOF + SIGNATURE * long_legs
+/// The gas for checking a batch: its proof, and the signatures that the proof leaves out.
+pub fn of_batch(signatures: u64) -> u64 {
+    PROOF + SIGNATURE * signatures
+}
+
+/// The signatures that the ledger checks for `batch`: those of its long legs, and its endorsement.
+pub fn signatures_of(batch: &Batch, rules: &Rules) -> u64 {
+    batch.long_legs() as u64 + u64::from(rules.needs_endorsement())
 }
 
 /// What `gas` costs, in base units of the fee token.

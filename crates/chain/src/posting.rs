@@ -37,7 +37,7 @@ impl Candidate {
 
     /// What checking it costs (rule G1).
     pub fn gas(&self) -> u64 {
-        let of_batch = |it: &Statement| gas::of_batch(it.batch.long_legs() as u64);
+        let of_batch = |it: &Statement| gas::of_batch(gas::signatures_of(&it.batch, &it.rules));
         let operators_signature =
             matches!(self.proof, PostedProof::Single(_)).then_some(gas::SIGNATURE);
         self.statements.iter().map(of_batch).chain(operators_signature).sum()
@@ -45,7 +45,7 @@ impl Candidate {
 }
 
 impl Rollup {
-    /// Rules P2 to P5, short of signatures and proof. Returns the batches that the piece in `call`
+    /// Rules P2 to P5 and P8, short of signatures and proof. Returns the batches that the piece in `call`
     /// would settle. After an error, discard `self`.
     pub fn receive(
         &mut self,
@@ -88,8 +88,27 @@ impl Rollup {
             let parent = statements.last().map_or(&self.state, |before| &before.next);
             statements.push(self.statement(parent, batch.map_err(malformed)?, final_height)?);
         }
+        self.check_endorsements(&statements, &group)?;
         let places = data.iter().map(|data| data.places().to_vec()).collect();
         Ok(Candidate::new(statements, places, PostedProof::Group(group), whole))
+    }
+
+    /// Rule P8.
+    fn check_endorsements(
+        &self,
+        statements: &[Statement],
+        group: &PostedGroup,
+    ) -> Result<(), Refusal> {
+        let mut endorsements = group.endorsements.iter().rev();
+        statements.iter().rev().filter(|it| it.rules.needs_endorsement()).try_for_each(
+            |Statement { batch, .. }| {
+                let holds = |endorsement| batch.outline().is_endorsed(&self.charter, endorsement);
+                ensure(
+                    endorsements.next().is_some_and(holds),
+                    Refusal::NotEndorsed { batch: batch.number },
+                )
+            },
+        )
     }
 
     /// A refusal names the last batch that is missing, which is when to try again.

@@ -126,4 +126,6 @@ pub enum Refusal {
     MalformedGroup,
     #[error("the bond has paid for the lateness so far (rule C6); the receipt may still break")]
     LatenessCharged,
+    #[error("batch {batch} is not endorsed by the receipt key (rule P8)")]
+    NotEndorsed { batch: u64 },
 }

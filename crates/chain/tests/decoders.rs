@@ -37,7 +37,11 @@ static PROVEN: LazyLock<(Statement, Vec<u8>, PostedGroup)> = LazyLock::new(|| {
         (veil_proof::prove_batch(&witness, || false).unwrap(), witness.statement);
     let GroupProof { heads, queries } =
         veil_proof::aggregate(&[(&statement, &proof)], || false).unwrap();
-    (statement, proof, PostedGroup { data: vec![[7; 32]], heads, queries })
+    (
+        statement,
+        proof,
+        PostedGroup { data: vec![[7; 32]], heads, queries, endorsements: Vec::new() },
+    )
 });
 
 /// One to three edits of the kinds that find bugs in lengths, tags and ranges.

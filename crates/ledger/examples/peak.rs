@@ -103,7 +103,7 @@ fn groups(dir: &Path, genesis: &Genesis, batches: usize) -> Result<Vec<Vec<Trans
     });
     let proven = Group::prove(&witnesses);
     let statements = witnesses.map(|witness| witness.statement).into();
-    PROVEN.get_or_init(|| (statements, PostedProof::Group(proven.posted())));
+    PROVEN.get_or_init(|| (statements, PostedProof::Group(proven.posted(&rules.chain))));
     let model = &proven.batches[0];
 
     let (mut state, mut all) = (genesis.state.clone(), Vec::new());

@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use veil_api::ledger::{self, LedgerClient, LedgerError, LedgerStatus};
 use veil_chain::{Header, gas};
-use veil_protocol::{Encoded, Promise};
+use veil_protocol::{Charter, Encoded, Promise};
 use veil_wallet::Rollup;
 
 use crate::events::{Event, Events, FinalBatch, fingerprint};
@@ -50,7 +50,10 @@ impl Follower {
             let missing = || LedgerError::Unavailable("a final batch is missing".into());
             let batch = self.ledger.batch(number).await?.ok_or_else(missing)?;
             let stopping = |_| LedgerError::Unavailable("this process is stopping".into());
-            batches.push(spawn_blocking(move || digest(&batch, at)).await.map_err(stopping)?);
+            let charter = status.charter.clone();
+            batches.push(
+                spawn_blocking(move || digest(&batch, &charter, at)).await.map_err(stopping)?,
+            );
         }
         for mut batch in batches {
             reported.rollup.batches += 1;
@@ -67,8 +70,10 @@ impl Follower {
 /// What the checks need of a batch, with its own costs.
 fn digest(
     ledger::FinalBatch { settlement, batch: posted }: &ledger::FinalBatch,
+    charter: &Charter,
     at: Duration,
 ) -> FinalBatch {
+    let signatures = gas::signatures_of(&posted.batch, &charter.rules_at(posted.batch.height));
     let promises = Promise::kept_by(&posted.batch, settlement.first_leg_position);
     let posted_bytes = posted.batch.encode().len() as u64;
     FinalBatch {
@@ -77,7 +82,7 @@ fn digest(
         at,
         promises: promises.map(|promise| fingerprint(&promise)).collect(),
         posted_bytes,
-        gas: gas::BYTE * posted_bytes + gas::of_batch(posted.batch.long_legs() as u64),
+        gas: gas::BYTE * posted_bytes + gas::of_batch(signatures),
         ..FinalBatch::default()
     }
 }

@@ -58,10 +58,17 @@ pub struct PostedGroup {
     pub heads: Vec<Vec<u8>>,
     /// The proof that answers the queries of all the heads.
     pub queries: Vec<u8>,
+    /// For its last batches, in order. Each batch under the third rules needs one.
+    pub endorsements: Vec<Signature>,
 }
 
 impl Encoded for PostedGroup {
-    const FORMAT: Format = Format { name: "group", version: 1, bytes_max: 2 << 20 };
+    const FORMAT: Format = Format { name: "group", version: 2, bytes_max: 2 << 20 };
+
+    /// Version 1 had no endorsements.
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| [body, &0_u32.to_le_bytes()].concat())
+    }
 }
 
 /// What shows that some batches are valid.

@@ -12,6 +12,7 @@ mod charter;
 mod coordinates;
 pub mod curve;
 mod encoding;
+mod endorsement;
 mod envelope;
 pub mod field;
 mod genesis;
@@ -49,6 +50,7 @@ pub use batch::{
 pub use change::{CIPHERTEXT_BITS, Change, Ciphertext, Fee, Pad};
 pub use charter::{Charter, RECEIPT_KEY_NOTICE_BLOCKS, ThirdRules, UPGRADE_GRACE_BLOCKS};
 pub use encoding::{DecodeError, Encoded, Format, hash_of};
+pub use endorsement::BatchOutline;
 pub use envelope::{Envelope, SealedLeg, SealingKey, Submission, UnsealingKey};
 pub use field::{Digest, Element, Elements};
 pub use genesis::{Aged, BadGenesis, ChainId, Genesis, LedgerParams, Rules, RulesVersion, Token};

@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 use tonic::Status;
 use veil_api::building::SealedBatch;
 use veil_api::ledger::LedgerClient;
-use veil_protocol::{Action, Encoded, PostedAction};
+use veil_protocol::{Action, BatchOutline, Encoded, PostedAction};
 
 use crate::batch_files::BatchFiles;
 use crate::ordering::{Placement, PostedBatch, Spender, SpentIn};
@@ -98,8 +98,14 @@ impl Cache {
 
 /// Executes the actions of an `encoded` sealed batch again.
 pub fn posted(encoded: &[u8]) -> io::Result<PostedBatch> {
-    let SealedBatch { height, rules, first_leg_position, paid_exits, actions, .. } =
-        SealedBatch::decode(encoded).map_err(io::Error::other)?;
+    let SealedBatch {
+        outline: BatchOutline { height, .. },
+        rules,
+        first_leg_position,
+        paid_exits,
+        actions,
+        ..
+    } = SealedBatch::decode(encoded).map_err(io::Error::other)?;
     let executed = Action::execute_all(actions, &rules).into_iter();
     let actions = executed.map(|action| action.map(|it| *it.posted())).collect::<Result<_, _>>();
     Ok(PostedBatch {

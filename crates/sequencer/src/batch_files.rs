@@ -41,7 +41,7 @@ impl BatchFiles {
 
     /// Adds the next batch. `buffer` is scratch space, which is worth keeping from one to the next.
     pub fn write(&self, batch: &SealedBatch, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let (name, number) = (file_name(batch.number), batch.number);
+        let (name, number) = (file_name(batch.outline.number), batch.outline.number);
         let path = self.dir.join(&name);
         self.key.seal_into(buffer, name.as_bytes(), |plain| batch.encode_onto(plain));
         fs::write(&path, &buffer).map_err(at(&path))?;

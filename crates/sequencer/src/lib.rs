@@ -107,8 +107,12 @@ pub async fn run_with(
     monitor.watch_disks(config.cache.dir.clone());
 
     let routes = custody.serve(Service::routes(node.clone()), &stop);
-    let mut routes =
-        builders::add_routes(node.replica.add_routes(routes), node.builders.clone(), files);
+    let mut routes = builders::add_routes(
+        node.replica.add_routes(routes),
+        node.builders.clone(),
+        files,
+        node.receipt_signer.clone(),
+    );
     if let Some(builder) = &builder {
         builder.report_to(&monitor);
         routes = builder.add_routes(routes);

@@ -1,10 +1,12 @@
-//! Signs receipts.
+//! Signs receipts, and endorses the batches that keep them.
 
 use std::sync::Arc;
 
 use tokio::sync::watch;
 use veil_node::SigningKeys;
-use veil_protocol::{Charter, PostedAction, Receipt, SigningKey};
+use veil_protocol::{
+    BatchOutline, Charter, PostedAction, PublicKey, Receipt, Signature, SigningKey,
+};
 
 use crate::core::Summary;
 use crate::ledger_tip::LedgerTip;
@@ -35,9 +37,19 @@ impl ReceiptSigner {
         move |placement, action| {
             let named = charter.receipt_key_at(placement.height);
             last.take_if(|key: &mut Arc<SigningKey>| key.public() != named);
-            let held = || self.keys.get(&named).unwrap_or_else(|| self.first_key.clone());
-            placement.promise(action).sign(charter.chain(), last.get_or_insert_with(held))
+            placement
+                .promise(action)
+                .sign(charter.chain(), last.get_or_insert_with(|| self.key(&named)))
         }
+    }
+
+    pub fn endorse(&self, batch: &BatchOutline) -> Signature {
+        let charter = self.charter();
+        batch.endorse(charter.chain(), &self.key(&charter.receipt_key_at(batch.height)))
+    }
+
+    fn key(&self, named: &PublicKey) -> Arc<SigningKey> {
+        self.keys.get(named).unwrap_or_else(|| self.first_key.clone())
     }
 
     /// The latest that the log or the ledger has shown.

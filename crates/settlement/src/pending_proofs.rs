@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use veil_api::proving::JobId;
 use veil_proof::GroupProof;
-use veil_protocol::Statement;
+use veil_protocol::{Signature, Statement};
 
 /// Statements and proofs are kept until they are final, as a reorg can call for any new group.
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub struct PendingProofs {
     /// Encoded, and kept only while a prover may ask for them.
     pub witnesses: BTreeMap<u64, Bytes>,
     pub statements: BTreeMap<u64, Arc<Statement>>,
+    pub endorsements: BTreeMap<u64, Signature>,
     pub proofs: BTreeMap<u64, Bytes>,
     pub groups: BTreeMap<JobId, Arc<GroupProof>>,
 }
@@ -43,6 +44,7 @@ impl PendingProofs {
         Self {
             witnesses: self.witnesses.extract_if(..batches, |_, _| true).collect(),
             statements: self.statements.extract_if(..batches, |_, _| true).collect(),
+            endorsements: self.endorsements.extract_if(..batches, |_, _| true).collect(),
             proofs: self.proofs.extract_if(..batches, |_, _| true).collect(),
             groups: self.groups.extract_if(.., |id, _| id.first < batches).collect(),
         }

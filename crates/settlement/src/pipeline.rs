@@ -12,7 +12,7 @@ use veil_api::ledger::LedgerStatus;
 use veil_api::overview::Overview;
 use veil_api::proving::JobId;
 use veil_api::proving::proto::proving_server::ProvingServer;
-use veil_protocol::{Encoded, Witness};
+use veil_protocol::{Encoded, Signature, Witness};
 
 use crate::batches::Built;
 use crate::outlook::Outlook;
@@ -62,6 +62,11 @@ impl Pipeline {
     /// Takes note that the builder has begun to fetch batch `number`, which is sealed.
     pub fn batch_started(&self, number: u64) {
         self.shared.state.lock().tracker.building.start(Instant::now(), number);
+    }
+
+    /// Takes the receipt key's signature on batch `number`, before it is built.
+    pub fn batch_endorsed(&self, number: u64, endorsement: Signature) {
+        self.shared.state.lock().pending_proofs.endorsements.insert(number, endorsement);
     }
 
     /// Takes the next batch. It blocks for a few milliseconds.
@@ -152,6 +157,8 @@ fn view_of(status: &LedgerStatus) -> LedgerView {
         block_bytes: status.settings.limits.max_block_bytes.into(),
         funds: status.operator_funds,
         stalled: status.settings.stalled,
-        winding_down: status.head.bond == 0 || status.head.frozen,
+        winding_down: status.head.bond == 0
+            || status.head.frozen
+            || status.charter.receipt_key_spent().is_some(),
     }
 }

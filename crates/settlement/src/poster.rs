@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use veil_api::ledger::{LedgerError, LedgerStatus, Progress};
 use veil_chain::{Hash, Refusal, Transaction};
 use veil_proof::GroupProof;
-use veil_protocol::{Encoded, PostedGroup, PublicKey, SigningKey, Statement};
+use veil_protocol::{Encoded, PostedGroup, PublicKey, Signature, SigningKey, Statement};
 
 use crate::outbox::{Outbox, Post};
 use crate::shared::{Setup, Shared};
@@ -127,18 +127,18 @@ async fn cut(
     let Some((statements, proof)) = contents(shared, post) else { return Vec::new() };
     let cutting = shared.encoders.clone().run(move || {
         let Statement { rules, batch, .. } = &*statements[0];
-        let Some(proof) = proof else {
+        let Some((proof, endorsements)) = proof else {
             return Transaction::data_pieces(&operator, &rules.chain, batch, limit);
         };
         let GroupProof { heads, queries } = Arc::unwrap_or_clone(proof);
         let data = statements.iter().map(|it| Hash::of_upload(&it.batch.encode()).0).collect();
-        let group = PostedGroup { data, heads, queries };
+        let group = PostedGroup { data, heads, queries, endorsements };
         Transaction::group_pieces(&operator, &rules.chain, batch.number, &group, limit)
     });
     cutting.await.unwrap_or_default()
 }
 
-type Contents = (Vec<Arc<Statement>>, Option<Arc<GroupProof>>);
+type Contents = (Vec<Arc<Statement>>, Option<(Arc<GroupProof>, Vec<Signature>)>);
 
 fn contents(shared: &Shared, post: Post) -> Option<Contents> {
     let pending_proofs = &shared.state.lock().pending_proofs;
@@ -146,7 +146,10 @@ fn contents(shared: &Shared, post: Post) -> Option<Contents> {
         Post::Data(number) => Some((vec![pending_proofs.statements.get(&number)?.clone()], None)),
         Post::Group(job) => Some((
             pending_proofs.statements_of(&job)?,
-            Some(pending_proofs.groups.get(&job)?.clone()),
+            Some((
+                pending_proofs.groups.get(&job)?.clone(),
+                pending_proofs.endorsements.range(job.batches()).map(|(_, it)| *it).collect(),
+            )),
         )),
     }
 }

@@ -25,7 +25,8 @@ impl PostingCost {
         let data = ACTION_BYTES * actions as u64 + LONG_LEG_BYTES * long_legs as u64;
         let alone = data + LONE_BATCH_BYTES;
         let pieces = alone.div_ceil(Limits::POST_BYTES.0.into()) + 1;
-        let gas = gas::of_batch(long_legs as u64) + gas::BYTE * alone + gas::TRANSACTION * pieces;
+        let gas =
+            gas::of_batch(long_legs as u64 + 1) + gas::BYTE * alone + gas::TRANSACTION * pieces;
         let share = if version == RulesVersion::Third { THIRD_SHARE_BYTES } else { SHARE_BYTES };
         Self { bytes: data + share, fee_tokens: gas::cost(gas).into() }
     }

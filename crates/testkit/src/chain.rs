@@ -178,9 +178,11 @@ impl Group {
         Self { batches, proof }
     }
 
-    pub fn posted(&self) -> PostedGroup {
+    pub fn posted(&self, chain: &ChainId) -> PostedGroup {
         let data = self.batches.iter().map(|batch| Hash::of_upload(&batch.encode()).0).collect();
-        PostedGroup { data, heads: self.proof.heads.clone(), queries: self.proof.queries.clone() }
+        let GroupProof { heads, queries } = self.proof.clone();
+        let endorsements = self.batches.iter().map(|batch| endorse(chain, batch)).collect();
+        PostedGroup { data, heads, queries, endorsements }
     }
 
     /// The operator's transactions that post the batches.
@@ -192,8 +194,13 @@ impl Group {
     /// The operator's transactions that post the proof.
     pub fn proof_pieces(&self, chain: &ChainId, limit: u32) -> Vec<Transaction> {
         let first = self.batches[0].number;
-        Transaction::group_pieces(&key("operator"), chain, first, &self.posted(), limit)
+        Transaction::group_pieces(&key("operator"), chain, first, &self.posted(chain), limit)
     }
+}
+
+/// By the receipt key of [`genesis`].
+pub fn endorse(chain: &ChainId, batch: &Batch) -> veil_protocol::Signature {
+    batch.outline().endorse(chain, &key("receipts"))
 }
 
 /// A group of one batch.

@@ -30,7 +30,7 @@ fn altered(group: &Group, change: impl FnOnce(&mut Batch)) -> Group {
 /// The posts of a group of one, with `data` in place of its batch.
 pub fn with_data(world: &World, group: &Group, data: &[u8]) -> Vec<Transaction> {
     let (operator, chain, first) = (key("operator"), &world.chain, group.batches[0].number);
-    let posted = PostedGroup { data: vec![Hash::of_upload(data).0], ..group.posted() };
+    let posted = PostedGroup { data: vec![Hash::of_upload(data).0], ..group.posted(&world.chain) };
     let data = Transaction::pieces(&operator, chain, Call::Data, first, data, 1 << 20);
     [data, Transaction::group_pieces(&operator, chain, first, &posted, 1 << 20)].concat()
 }
@@ -57,8 +57,9 @@ fn p3_a_proven_batch_pays_its_withdrawal_and_fees_out_of_escrow() {
     world.post(&posted).unwrap();
 
     let piece = |encoded: Vec<u8>| 21_000 + 16 * (encoded.len() as u128 + 53);
-    let (data, proof) = (piece(posted.batches[0].encode()), piece(posted.posted().encode()));
-    let checking = 6_000_000;
+    let (data, proof) =
+        (piece(posted.batches[0].encode()), piece(posted.posted(&world.chain).encode()));
+    let checking = 6_000_000 + 3000;
     let cost = data.div_ceil(1000) + (proof + checking).div_ceil(1000);
     let (amount, fees) = (u128::from(amount), 2 * 24);
     assert_eq!(
@@ -288,7 +289,7 @@ fn g1_an_operator_with_no_money_cannot_post_until_it_is_funded() {
     // It spends what the deposit paid it.
     let postage = world.state.operator_funds() - 1000;
     world.call("operator", transfer("ann", Asset::FEE, postage)).unwrap();
-    assert_eq!(world.post(&posted), Err(Refusal::CannotPayGas { cost: 6000 }));
-    world.call("ann", transfer("operator", Asset::FEE, 6000)).unwrap();
+    assert_eq!(world.post(&posted), Err(Refusal::CannotPayGas { cost: 6003 }));
+    world.call("ann", transfer("operator", Asset::FEE, 6003)).unwrap();
     world.post(&posted).unwrap();
 }

@@ -55,7 +55,7 @@ fn p3_a_group_settles_whole_or_not_at_all_and_each_batch_pays_for_its_check() {
     let [proof] = good.proof_pieces(&world.chain, LIMIT).try_into().unwrap();
     let posting = gas::of_call(proof.call());
     world.send(proof).unwrap();
-    assert_eq!(world.state.header().gas, posting + 3 * 6_000_000);
+    assert_eq!(world.state.header().gas, posting + 3 * (6_000_000 + 3000));
     assert!(
         world.settled[1..]
             .iter()
@@ -82,14 +82,19 @@ fn p3_a_group_needs_its_data_whole_and_a_head_for_each_of_1_to_64_batches() {
     assert!(all_taken(world.block(&data)));
     let proof =
         |posted| Transaction::group_pieces(&key("operator"), &chain, 1, &posted, LIMIT).remove(0);
-    assert_eq!(world.send(proof(group.posted())), Err(Refusal::DataMissing { batch: 8 }));
+    assert_eq!(
+        world.send(proof(group.posted(&world.chain))),
+        Err(Refusal::DataMissing { batch: 8 })
+    );
 
     world.send(late).unwrap();
-    let headless = PostedGroup { heads: Vec::new(), ..group.posted() };
-    for bad in [group_of(&witnesses).posted(), group_of(&[]).posted(), headless] {
+    let headless = PostedGroup { heads: Vec::new(), ..group.posted(&world.chain) };
+    for bad in
+        [group_of(&witnesses).posted(&world.chain), group_of(&[]).posted(&world.chain), headless]
+    {
         assert_eq!(world.send(proof(bad)), Err(Refusal::MalformedGroup));
     }
-    world.send(proof(group.posted())).unwrap();
+    world.send(proof(group.posted(&world.chain))).unwrap();
     assert_eq!(world.state.header().rollup.batches, 65);
 }
 
@@ -104,7 +109,7 @@ fn p2_leaders_that_group_differently_share_the_data_and_the_loser_pays_nothing()
     assert_eq!(world.post(&first[1]), Err(Refusal::AlreadyPosted));
 
     let [data, proof] = world.pieces(&second[1]).try_into().unwrap();
-    let owed = gas::of_call(data.call()) + gas::of_call(proof.call()) + gas::of_batch(0);
+    let owed = gas::of_call(data.call()) + gas::of_call(proof.call()) + gas::of_batch(1);
     assert_eq!(world.block(&[data, proof]), [Err(Refusal::AlreadyPosted), Ok(())]);
     assert_eq!(world.state.header().posting_gas, paid + owed);
 }

@@ -1,6 +1,6 @@
 //! Thieves of the operator's keys, under the third rules.
 
-use veil_protocol::{DEADLINE_BLOCKS, Promise};
+use veil_protocol::{Batch, DEADLINE_BLOCKS, PostedAction, PostedGroup, Promise};
 
 use super::receipts::{BOND, PENALTY, Receipted, false_promise};
 use super::*;
@@ -105,4 +105,31 @@ fn d10_a_replaced_keys_liability_ends_an_exit_delay_and_a_day_later() {
     assert_eq!(theft.case.world.state.header().bond, BOND - PENALTY);
     theft.replace_key("third");
     assert_eq!([theft.forge("receipts"), theft.forge("second")], [Err(Refusal::NoBond), Ok(())]);
+}
+
+#[test]
+fn p8_a_stolen_operator_key_settles_no_batch_but_those_that_the_sequencers_sealed() {
+    let Theft { case: Receipted { mut world, posted: honest, .. }, .. } = Theft::new(true);
+    let (chain, number) = (world.chain, honest.batches[0].number);
+    let sealed = honest.posted(&chain).endorsements;
+    let other_note = |batch: &mut Batch| {
+        let PostedAction::Withdrawal(leg, _) = &mut batch.actions[0] else { unreachable!() };
+        leg.commitment = Digest::ZERO;
+    };
+    let changes: [fn(&mut Batch); _] = [other_note, |batch| batch.height -= 1];
+    for change in changes {
+        let mut own = honest.clone();
+        change(&mut own.batches[0]);
+        let by_thief = vec![own.batches[0].outline().endorse(&chain, &key("operator"))];
+        world.block(&own.data_pieces(&chain, 1 << 20));
+        for endorsements in [Vec::new(), sealed.clone(), by_thief] {
+            let group = PostedGroup { endorsements, ..own.posted(&chain) };
+            let pieces =
+                Transaction::group_pieces(&key("operator"), &chain, number, &group, 1 << 20);
+            assert_eq!(world.send(pieces[0].clone()), Err(Refusal::NotEndorsed { batch: number }));
+        }
+    }
+    // The batch keeps the key of its receipts.
+    world.decree(Decree::ReceiptKey(id("second"))).unwrap();
+    world.post(&honest).unwrap();
 }

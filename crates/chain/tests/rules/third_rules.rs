@@ -92,8 +92,8 @@ fn g1_u4_an_old_note_stays_spendable_and_only_its_signature_costs_gas() {
         let Block { header, transactions } = world.blocks.last().unwrap();
         header.gas - transactions.iter().map(|it| gas::of_call(it.call())).sum::<u64>()
     };
-    assert_eq!(checking_gas(of_old), gas::PROOF + 2 * gas::SIGNATURE);
-    assert_eq!(checking_gas(of_new), gas::PROOF);
+    assert_eq!(checking_gas(of_old), gas::PROOF + 3 * gas::SIGNATURE);
+    assert_eq!(checking_gas(of_new), gas::PROOF + gas::SIGNATURE, "the endorsement's alone");
 }
 
 #[test]

@@ -170,7 +170,8 @@ fn posts(members: &[&Statement], GroupProof { heads, queries }: GroupProof) -> V
     let Statement { rules, batch: first, .. } = members[0];
     let batches = members.iter().map(|statement| &statement.batch);
     let data = batches.clone().map(|batch| Hash::of_upload(&batch.encode()).0).collect();
-    let group = PostedGroup { data, heads, queries };
+    let endorsements = batches.clone().map(|it| it.outline().endorse(&rules.chain, &key)).collect();
+    let group = PostedGroup { data, heads, queries, endorsements };
     (batches.flat_map(|batch| Transaction::data_pieces(&key, &rules.chain, batch, limit)))
         .chain(Transaction::group_pieces(&key, &rules.chain, first.number, &group, limit))
         .collect()

@@ -129,6 +129,9 @@ fn lasting_cause(refusal: &Refusal, ledger: Option<&LedgerStatus>) -> Option<Str
                 "the rollup is frozen for good; owners leave with `veil wallet exit`".into(),
             );
         }
+        Unavailable::WindingDown if ledger?.charter.receipt_key_spent().is_some() => {
+            return Some("challenges have used up the receipt key's part of the bond, so it may be stolen; run `veil operator rotate-key receipt`".into());
+        }
         Unavailable::WindingDown => {
             return Some("the operator's bond is used up; run `veil operator bond AMOUNT`".into());
         }

@@ -8,8 +8,8 @@ use veil_chain::{
     Block, Call, ChainState, Hash, Limits, OpenBlock, Refusal, Transaction, Verifier,
 };
 use veil_protocol::{
-    Batch, Encoded, Height, InboxEntry, PostedGroup, PostedProof, RollupState, Rules, SigningKey,
-    Statement, Violation,
+    Batch, ChainId, Encoded, Height, InboxEntry, PostedGroup, PostedProof, RollupState, Rules,
+    SigningKey, Statement, Violation,
 };
 use veil_store::Location;
 use veil_testkit::chain as testing;
@@ -39,7 +39,7 @@ impl<'a> Judges<'a> {
     pub fn verdict(&self, batch: &Batch, whole: &[u8]) -> Result<Statement, Violation> {
         let (proof, data) = (self.aggregated(batch, whole), batch.encode());
         let verdict = self.statement(batch).and_then(|statement| {
-            let posted = PostedProof::Group(posted(&data, &proof));
+            let posted = PostedProof::Group(posted(&self.rules.chain, &data, &proof));
             verify_posted(std::slice::from_ref(&statement), &posted).map(|()| statement)
         });
         // The ledger picks the entries by the batch's count, so it would be judging another batch.
@@ -70,7 +70,7 @@ impl<'a> Judges<'a> {
         let before =
             ChainState::midway(testing::genesis(), self.rules, self.parent, self.inbox, height);
         let (chain, number) = (&self.rules.chain, self.parent.batches);
-        let group = posted(data, proof);
+        let group = posted(chain, data, proof);
         let transactions = [
             Transaction::pieces(self.operator, chain, Call::Data, number, data, POST_BYTES),
             Transaction::group_pieces(self.operator, chain, number, &group, POST_BYTES),
@@ -104,7 +104,8 @@ impl<'a> Judges<'a> {
     }
 }
 
-fn posted(data: &[u8], proof: &GroupProof) -> PostedGroup {
+fn posted(chain: &ChainId, data: &[u8], proof: &GroupProof) -> PostedGroup {
     let GroupProof { heads, queries } = proof.clone();
-    PostedGroup { data: vec![Hash::of_upload(data).0], heads, queries }
+    let endorsements = Batch::decode(data).iter().map(|it| testing::endorse(chain, it)).collect();
+    PostedGroup { data: vec![Hash::of_upload(data).0], heads, queries, endorsements }
 }

@@ -7,6 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
+use veil_api::building::SealedBatch;
 use veil_api::building::proto::feed_server::{Feed, FeedServer};
 use veil_api::building::proto::{
     BuilderList, BuilderReport, FollowRequest, Nothing, Piece, ReportReply,
@@ -15,6 +16,7 @@ use veil_rpc::{Role, require_role};
 
 use super::Builders;
 use crate::batch_files::BatchFiles;
+use crate::receipt_signer::ReceiptSigner;
 
 /// A builder inside a sequencer has that one's certificate.
 const BUILDERS: &[Role] = &[Role::Builder, Role::Sequencer];
@@ -24,10 +26,16 @@ const PIECE_BYTES: usize = 32 << 10;
 struct Service {
     builders: Arc<Builders>,
     files: Arc<BatchFiles>,
+    signer: ReceiptSigner,
 }
 
-pub fn add_routes(routes: Routes, builders: Arc<Builders>, files: Arc<BatchFiles>) -> Routes {
-    routes.add_service(FeedServer::new(Service { builders, files }))
+pub fn add_routes(
+    routes: Routes,
+    builders: Arc<Builders>,
+    files: Arc<BatchFiles>,
+    signer: ReceiptSigner,
+) -> Routes {
+    routes.add_service(FeedServer::new(Service { builders, files, signer }))
 }
 
 #[tonic::async_trait]
@@ -40,16 +48,20 @@ impl Feed for Service {
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
         require_role(&request, BUILDERS)?;
-        let files = self.files.clone();
+        let (files, signer) = (self.files.clone(), self.signer.clone());
         let batches = stream::try_unfold(request.get_ref().from, move |from| {
-            let files = files.clone();
+            let (files, signer) = (files.clone(), signer.clone());
             async move {
                 let number = files.first_from(from).await;
                 let read = veil_host::blocking(move || files.read(number)).await;
                 let read = read.map_err(|crash| Status::internal(crash.to_string()))?;
                 let batch =
                     read.inspect_err(|error| tracing::error!(%error, "cannot read a batch"))?;
-                Ok::<_, Status>(Some((pieces(batch.unwrap_or_default().into()), number + 1)))
+                let pieces = batch.map(|batch| pieces(batch.into(), &signer)).transpose()?;
+                Ok::<_, Status>(Some((
+                    stream::iter(pieces.unwrap_or_default()).map(Ok),
+                    number + 1,
+                )))
             }
         });
         Ok(Response::new(batches.try_flatten().boxed()))
@@ -73,9 +85,13 @@ impl Feed for Service {
     }
 }
 
-fn pieces(mut rest: Bytes) -> impl futures::Stream<Item = Result<Piece, Status>> {
-    stream::iter(std::iter::from_fn(move || {
+/// It is endorsed only now, because this replica may have been given the key since it stored the batch.
+fn pieces(mut rest: Bytes, signer: &ReceiptSigner) -> std::io::Result<Vec<Piece>> {
+    let endorsement =
+        Bytes::from(borsh::to_vec(&signer.endorse(&SealedBatch::outline_of(&rest)?))?);
+    Ok(Vec::from_iter(std::iter::from_fn(|| {
         let bytes = rest.split_to(rest.len().min(PIECE_BYTES));
-        (!bytes.is_empty()).then(|| Ok(Piece { bytes, is_last: rest.is_empty() }))
-    }))
+        let endorsement = rest.is_empty().then(|| endorsement.clone());
+        (!bytes.is_empty()).then_some(Piece { bytes, endorsement })
+    })))
 }

@@ -109,7 +109,7 @@ pub fn restore_batches(
         let batch = sealed(read(dir, key, &name(number))?);
         backlog.push(
             Load { actions: batch.actions.len(), inbox_entries: batch.inbox.len() },
-            batch.height,
+            batch.outline.height,
         );
         files.write(&batch, &mut buffer)?;
     }
@@ -125,8 +125,7 @@ fn sealed(Witness { statement, actions, inputs, .. }: Witness) -> SealedBatch {
         InputSource::Batch(index) => Some(parent.notes.leaves() + u64::from(index)),
     };
     SealedBatch {
-        number: batch.number,
-        height: batch.height,
+        outline: batch.outline(),
         rules,
         first_leg_position,
         paid_exits: batch.exits_paid.iter().filter(|paid| **paid).count() as u64,

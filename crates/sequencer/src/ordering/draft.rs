@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::building::SealedBatch;
 use veil_protocol::{
-    CheckedAction, Commitment, Height, InboxEntry, Nullifier, PostedAction, Promise, Rules,
+    BatchOutline, CheckedAction, Commitment, Height, InboxEntry, Nullifier, PostedAction, Promise,
+    Rules,
 };
 
 /// A note that is not spent, after its position in the note tree.
@@ -77,9 +78,9 @@ impl Draft {
 
     /// All that a builder needs of it.
     pub fn sealed(&self, rules: Rules) -> SealedBatch {
+        let posted = self.actions.iter().map(|it| it.posted());
         SealedBatch {
-            number: self.number,
-            height: self.height,
+            outline: BatchOutline::new(self.number, self.height, self.inbox.len() as u32, posted),
             rules,
             first_leg_position: self.first_leg_position,
             paid_exits: self.paid_exits,

@@ -133,3 +133,27 @@ tests:
         eval_time: 55m
         exp_samples:
           - { labels: '{alertname="AuditorStopped"}', value: 1 }
+
+  - name: an exchange pages once it has no leader, beside one that has, and still when all of it is down
+    interval: 1m
+    input_series:
+      - { series: 'up{instance="a0"}', values: 1x5 0x30 }
+      - { series: 'up{instance="a1"}', values: 1x15 0x20 }
+      - { series: 'up{instance="b0"}', values: 1x35 }
+      - { series: 'veil_exchange_member{instance="a0",exchange="a"}', values: 1x5 stale }
+      - { series: 'veil_exchange_member{instance="a1",exchange="a"}', values: 1x15 stale }
+      - { series: 'veil_exchange_member{instance="b0",exchange="b"}', values: 1x35 }
+      - { series: 'veil_replica_leader{instance="a1"}', values: 1x9 0x5 stale }
+      - { series: 'veil_replica_leader{instance="b0"}', values: 1x35 }
+    promql_expr_test:
+      - expr: group by (exchange) (ALERTS{alertstate="firing",alertname="ExchangeDown"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: group by (exchange) (ALERTS{alertstate="firing",alertname="ExchangeDown"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{exchange="a"}', value: 1 }
+      - expr: group by (exchange) (ALERTS{alertstate="firing",alertname="ExchangeDown"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{exchange="a"}', value: 1 }

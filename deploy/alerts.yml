@@ -54,6 +54,23 @@ groups:
         annotations:
           summary: "No gateway is ready"
 
+      # A member counts for as long as it is scraped, so an exchange whose members are all down fires too.
+      - alert: ExchangeDown
+        expr: |
+          group by (exchange) (last_over_time(veil_exchange_member[7d]) and on (instance) up)
+          unless group by (exchange) (veil_exchange_member and on (instance) veil_replica_leader == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Exchange {{ $labels.exchange }} has no leader, so it takes no orders and no cancels"
+
+      - alert: ExchangePaused
+        expr: avg_over_time(veil_exchange_paused[2m]) >= 0.5 and on (instance) veil_replica_leader == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} gets no receipts for its matches; check its links to the gateways"
+
       - alert: LedgerStopped
         expr: absent(changes(veil_ledger_height[90s]) > 0)
         for: 15s

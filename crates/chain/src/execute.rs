@@ -7,8 +7,8 @@ use veil_protocol::{AccountId, Asset, Deposit, Height, InboxEntry, Nullifier, Re
 use crate::accounts::Payment;
 use crate::postage::Postage;
 use crate::{
-    Account, Arrival, Call, ChainState, DEPOSIT_NOTES_MAX, Hash, Header, Limits, NewNote, Place,
-    Refusal, Settled, Signed, Transaction, Verifier, ensure, final_height, gas,
+    Account, Arrival, Call, Cause, ChainState, DEPOSIT_NOTES_MAX, Hash, Header, Limits, Movement,
+    NewNote, Place, Refusal, Settled, Signed, Transaction, Verifier, ensure, final_height, gas,
 };
 
 /// What a block did to the rollup.
@@ -18,6 +18,7 @@ pub struct Effects {
     pub transactions: Vec<Signed>,
     pub settled: Vec<Settled>,
     pub arrivals: Vec<Arrival>,
+    pub movements: Vec<Movement>,
 }
 
 /// The next block while it is being filled.
@@ -76,6 +77,13 @@ impl OpenBlock {
         if transaction.piece().is_some() {
             self.state.rollup.allow_refill(funds - sender.holdings.get(Asset::FEE));
         }
+        let (height, cause) = (self.height(), Cause::of_payments(transaction.call()));
+        let own =
+            || Movement::of_sender(transaction, height, [funds, sender.holdings.get(Asset::FEE)]);
+        self.effects.movements.extend(transaction.piece().is_none().then(own));
+        self.effects
+            .movements
+            .extend(payments.iter().map(|it| Movement::of_payment(it, height, cause)));
         self.state.accounts.put(transaction.sender(), sender);
         self.state.accounts.credit(payments);
         // Rule D5. It comes last, because the sender may be the old operator.
@@ -97,12 +105,17 @@ impl OpenBlock {
 
     /// Ends the block. Its header is the returned state's.
     pub fn seal(self) -> (ChainState, Effects) {
-        let Self { mut state, effects, postage } = self;
+        let Self { mut state, mut effects, postage } = self;
+        postage.refunds().for_each(|(movement, refund)| effects.movements[movement].fee -= refund);
         state.accounts.credit(postage.close(state.rollup.charter.operator));
         let funds = state.operator_funds();
         let ChainState { header, accounts, rollup, .. } = &mut state;
         accounts.credit(rollup.refill(funds));
-        accounts.credit(rollup.freeze_if_overdue(header.height));
+        let refunds = rollup.freeze_if_overdue(header.height);
+        effects.movements.extend(
+            refunds.iter().map(|it| Movement::of_payment(it, header.height, Cause::Refund)),
+        );
+        accounts.credit(refunds);
         rollup.batch_records.forget_old(header.height);
         rollup.keep_anchor(header.height);
 
@@ -209,7 +222,8 @@ impl OpenBlock {
         ensure(!self.state.rollup.frozen, Refusal::Frozen)?;
         sender.pay(self.state.rollup.inbox.quote(&entries)?)?;
         if !self.state.rollup.is_under_first_rules() {
-            self.postage.advance(payer, sender, entries.len() as u64)?;
+            let movement = self.effects.movements.len();
+            self.postage.advance((payer, movement), sender, entries.len() as u64)?;
         }
         for entry in entries {
             let arrival = Arrival { height: self.height(), entry };

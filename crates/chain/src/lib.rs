@@ -17,6 +17,7 @@ pub mod legacy;
 mod lookahead;
 #[cfg(feature = "testing")]
 mod midway;
+mod movement;
 pub mod persistent;
 mod postage;
 mod posting;
@@ -41,6 +42,7 @@ pub use inbox::{
     REVOCATIONS_MAX, WAITING_PER_FEE_UNIT,
 };
 pub use lookahead::Lookahead;
+pub use movement::{Cause, Movement};
 pub use postage::{LONE_BATCH_BYTES, lone_batch_cost, postage_max};
 pub use refusal::Refusal;
 pub use rollup::{ANCHOR_BLOCKS, POSTING_FLOAT, Settled, Settlement};

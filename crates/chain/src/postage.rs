@@ -23,6 +23,8 @@ pub(crate) struct Postage {
 
 struct Advance {
     payer: AccountId,
+    /// The number of its transaction's movement in the block.
+    movement: usize,
     entries: u64,
     paid: u64,
 }
@@ -45,7 +47,7 @@ impl Postage {
     /// Takes from `account` the most that `entries` more can come to.
     pub fn advance(
         &mut self,
-        payer: AccountId,
+        (payer, movement): (AccountId, usize),
         account: &mut Account,
         entries: u64,
     ) -> Result<(), Refusal> {
@@ -53,14 +55,20 @@ impl Postage {
             let paid = share(self.batch_cost, entries, self.entries + entries);
             account.pay(paid)?;
             self.entries += entries;
-            self.advances.push(Advance { payer, entries, paid });
+            self.advances.push(Advance { payer, movement, entries, paid });
         }
         Ok(())
     }
 
+    /// What each movement's sender gets back.
+    pub fn refunds(&self) -> impl Iterator<Item = (usize, u64)> {
+        let due = |advance: &Advance| share(self.batch_cost, advance.entries, self.entries);
+        self.advances.iter().map(move |advance| (advance.movement, advance.paid - due(advance)))
+    }
+
     /// Pays `operator` each transaction's share, and refunds the rest.
     pub fn close(&self, operator: AccountId) -> impl Iterator<Item = Payment> {
-        self.advances.iter().flat_map(move |&Advance { payer, entries, paid }| {
+        self.advances.iter().flat_map(move |&Advance { payer, entries, paid, .. }| {
             let due = share(self.batch_cost, entries, self.entries);
             [(operator, due), (payer, paid - due)].map(|(to, amount)| Payment {
                 to,

@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::sync::watch;
+use veil_api::ledger::LedgerClient;
 use veil_load::workload::{Burst, Reference, Workload, read_trace};
-use veil_load::{DEFAULT_PATIENCE, Options, Progress, Summary};
+use veil_load::{DEFAULT_PATIENCE, Options, Progress, Summary, tradable_assets};
+use veil_wallet::Rollup;
 
 use crate::{Output, Target};
 
@@ -74,7 +76,11 @@ impl Command {
         crate::allocator::keep_freed_memory(Duration::from_hours(1));
         let workload = match &self.trace {
             Some(folder) => read_trace(folder)?,
-            None => self.traffic.reference().workload()?,
+            None => {
+                let rollup =
+                    Rollup::fetch(&LedgerClient::new(&self.target.ledger_urls()?, None)?).await?;
+                self.traffic.reference().workload_over(tradable_assets(&rollup).len())?
+            }
         };
         let options = Options {
             ledgers: self.target.ledger_urls()?,

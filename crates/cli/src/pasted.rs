@@ -57,6 +57,8 @@ mod tests {
         for text in [
             format!("\u{feff}{receipt}\r\n"),
             format!("“0x{receipt}”"),
+            format!("2027-01-06T11:00:00Z,trade,final,1,ETH,7,{receipt},"),
+            format!("\"kind\": \"trade\", \"receipt\": \"{receipt}\", \"payee\": null"),
             format!("Gave 1 ETH and got 2.5 USDC.\nReceipt: {receipt}\n"),
             format!("{{\"repeated\": false, \"receipt\": \"{receipt}\"}}"),
         ] {

@@ -7,8 +7,16 @@ use veil_monitor::Monitor;
 
 use crate::machine::Shared;
 
-pub fn report_to(monitor: &Monitor, shared: Arc<Shared>) {
+pub fn report_to(monitor: &Monitor, shared: Arc<Shared>, exchange: &[u8]) {
+    let name: &str =
+        String::from_iter(exchange[..4].iter().map(|byte| format!("{byte:02x}"))).leak();
     monitor.sample(move |samples| {
+        samples.gauges(
+            "exchange_member",
+            "1, by the exchange that it is in",
+            "exchange",
+            [(name, 1)],
+        );
         let engine = &shared.state.lock().engine;
         let (open, in_flight) = (engine.open_orders() as u64, engine.matches_in_flight() as u64);
         samples.gauge("exchange_open_orders", "Orders on the books", open);

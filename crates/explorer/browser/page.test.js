@@ -84,10 +84,15 @@ test("a batch moves to final, its receipt is found, and its amount is nowhere", 
   await shows(".chip.final", /^0$/);
   assert.match(await lookUp(receipt), /^Final\. Batch \d holds it at index 0/);
 
+  assert.match(await lookUp(JSON.stringify({ kind: "trade", receipt, batch: 1 })), /^Final\./);
+  const ask = () => page.request.post(`${address}api/receipt`, { data: receipt });
+  const crowd = await Promise.all(Array.from({ length: 16 }, ask));
+  assert.ok(crowd.every((answer) => answer.ok()));
+
   const forged =
     receipt.slice(0, -8) +
     [...receipt.slice(-8)].map((digit) => (digit === "0" ? "1" : "0")).join("");
-  assert.match(await lookUp(forged), /did not sign/);
+  assert.match(await lookUp(forged), /a digit is mistyped/);
   assert.match(await lookUp("f".repeat(5000)), /too long/);
   const state = await (await page.request.get(`${address}api/state`)).text();
   assert.ok(!state.includes(PLANTED_AMOUNT) && !state.includes(receipt.slice(40, 80)));
@@ -109,6 +114,19 @@ test("markup in a prover's name or in a receipt stays text", async () => {
   await shows("#provers td", MARKUP);
   assert.match(await lookUp(MARKUP), /not a receipt/);
   assert.equal(await page.locator("main img, #alerts img").count(), 0);
+});
+
+test("an exchange that has lost its majority does not look like one that has lost a member", async () => {
+  await shows("#nodes", /exchange-\d leader/);
+  await veil("cluster stop exchange-0");
+  await shows("#alerts", "Down: exchange-0");
+  await shows("#trades", "Accepting");
+  await veil("cluster stop exchange-1");
+  await shows("#alerts", "An exchange has no leader");
+  await shows("#trades", "Exchange down");
+  await shows("#nodes", "exchange-2 waiting");
+  await veil("cluster up --dir cluster");
+  await shows("#trades", "Accepting");
 });
 
 test("it names the nodes that are down, and says why trades are refused", async () => {
@@ -155,7 +173,7 @@ test("a look-up follows a receipt past its deadline, and nothing claims that all
     if (!receipt) await page.waitForTimeout(2000);
   }
   assert.match(await lookUp(`“${receipt}”`), /^On its way/);
-  await shows("#alerts", "No receipt has passed its deadline");
+  await shows("#alerts", "No unsettled receipt has passed its deadline");
 
   // The keyboard alone shows a batch's details, and a redraw does not take the focus away.
   await page.locator("#batches .sealed button").first().waitFor();
@@ -171,12 +189,12 @@ test("a look-up follows a receipt past its deadline, and nothing claims that all
 
   await shows("#finding", /^Overdue/);
   await shows("#alerts", "1 batch is past the deadline");
-  assert.doesNotMatch(await page.locator("#alerts").innerText(), /No receipt has passed/);
+  assert.doesNotMatch(await page.locator("#alerts").innerText(), /No unsettled receipt has/);
   if (process.env.SCREENSHOT)
     await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
   await veil("cluster start prover-0");
   await shows("#finding", /^Final, but late/);
-  await shows("#alerts", "1 batch settled after the deadline");
+  await shows("#alerts", /1 batch settled after the deadline.* The latest: batch \d/);
   const seen = await page.evaluate(() => document.body.dataset.seen ?? "");
   assert.match(seen, /Overdue\. Batch \d+ is on the ledger/);
   assert.doesNotMatch(seen, /Overdue.*On its way/);
@@ -185,6 +203,12 @@ test("a look-up follows a receipt past its deadline, and nothing claims that all
 test("it fits a phone, loads nothing from elsewhere and throws no error", async () => {
   await page.setViewportSize({ width: 380, height: 800 });
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= 380));
+  await page.setViewportSize({ width: 380, height: 400 });
+  const chip = page.locator("#batches button").last();
+  await chip.evaluate((button) => button.scrollIntoView({ block: "end" }));
+  await chip.click();
+  const details = (await page.locator("#batch").boundingBox()) ?? assert.fail();
+  assert.ok(details.y >= 0 && details.y + details.height <= 401);
   assert.deepEqual(
     requests.filter((url) => !url.startsWith(address)),
     [],

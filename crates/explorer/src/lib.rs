@@ -20,17 +20,21 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tokio::sync::{Mutex, Semaphore};
+use tokio::time::timeout;
 use veil_protocol::{ChainId, Genesis};
 use veil_rpc::{Identity, NodeUrl};
 
-use crate::nodes::Nodes;
+use crate::nodes::{LedgerNews, Nodes, Survey};
 use crate::state::Snapshot;
 pub use crate::state::{Answers, Refused};
 
 /// However many people are looking, the other nodes are asked no more often than this.
 const SNAPSHOT_LIFETIME: Duration = Duration::from_millis(500);
 /// Each look-up of a final receipt reads its whole batch from the ledger.
-const LOOKUPS_MAX: usize = 2;
+const LOOKUPS_MAX: usize = 4;
+/// How long a look-up waits for its turn.
+const TURN_PATIENCE: Duration = Duration::from_secs(8);
+const LATE_BATCHES_NAMED: usize = 5;
 /// The browser runs and loads nothing but these files, even if some text were taken for markup.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
@@ -87,11 +91,24 @@ impl Explorer {
             Some((taken, snapshot)) if taken.elapsed() < SNAPSHOT_LIFETIME => snapshot.clone(),
             _ => {
                 let survey = self.nodes.survey().await;
-                let snapshot = Snapshot::new(&self.genesis, self.chain, survey, (self.answers)());
+                let late = timeout(SNAPSHOT_LIFETIME, late_batches(&survey)).await.ok().flatten();
+                let (late, answers) = (late.unwrap_or_default(), (self.answers)());
+                let snapshot = Snapshot::new(&self.genesis, self.chain, survey, late, answers);
                 latest.insert((Instant::now(), snapshot.into())).1.clone()
             }
         }
     }
+}
+
+/// The latest that settled late. Each summary names the last one before it.
+async fn late_batches(survey: &Survey) -> Option<Vec<u64>> {
+    let LedgerNews { replica, status, .. } = survey.ledger.as_ref()?;
+    let (mut late, mut before) = (Vec::new(), status.finalized.rollup.batches);
+    while late.len() < LATE_BATCHES_NAMED.min(status.late_batches as usize) {
+        before = replica.summary(before).await.ok()?.last_late?;
+        late.push(before);
+    }
+    Some(late)
 }
 
 async fn state(State(explorer): State<Arc<Explorer>>) -> Response {
@@ -99,7 +116,7 @@ async fn state(State(explorer): State<Arc<Explorer>>) -> Response {
 }
 
 async fn look_up(State(explorer): State<Arc<Explorer>>, text: String) -> Response {
-    let Ok(_turn) = explorer.lookups.try_acquire() else {
+    let Ok(_turn) = timeout(TURN_PATIENCE, explorer.lookups.acquire()).await else {
         let advice = "too many look-ups at once; try again in 1 s";
         return (StatusCode::TOO_MANY_REQUESTS, advice).into_response();
     };

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
+use veil_api::exchange::proto::Group;
+use veil_api::exchange::proto::exchange_client::ExchangeClient;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::overview::Overview;
 use veil_api::sequencer::{SequencerClient, SequencerStatus};
@@ -17,6 +20,7 @@ pub struct Nodes(Vec<Node>);
 
 struct Node {
     name: String,
+    address: String,
     channel: Channel,
     source: Source,
 }
@@ -24,6 +28,8 @@ struct Node {
 enum Source {
     Sequencer(SequencerClient),
     Ledger(LedgerClient),
+    /// With the exchange that it last said it belongs to.
+    Exchange(ExchangeClient<Channel>, Mutex<Option<Vec<u8>>>),
     /// Of other roles, the page shows only whether they answer.
     None,
 }
@@ -55,12 +61,16 @@ pub struct LedgerNews {
 enum News {
     Sequencer(SequencerStatus, Overview),
     Ledger(LedgerNews),
+    /// A leader's list of members, or `None` from any other member.
+    Exchange(Option<Group>),
 }
 
 /// What the nodes said.
 #[derive(Default)]
 pub struct Survey {
     pub nodes: Vec<NodeState>,
+    /// The members of each exchange that has no leader.
+    pub stranded: Vec<String>,
     /// From the leader, or else from any replica.
     pub sequencer: Option<(SequencerStatus, Overview)>,
     pub ledger: Option<LedgerNews>,
@@ -72,22 +82,39 @@ impl Nodes {
         let node = |(position, url): (usize, &NodeUrl)| {
             let (role, alone) = (url.role(), std::slice::from_ref(url));
             let number = urls[..position].iter().filter(|other| other.role() == role).count();
+            let channel = veil_rpc::channel(url, None)?;
             let source = match role {
+                Role::Exchange => {
+                    Source::Exchange(ExchangeClient::new(channel.clone()), Mutex::default())
+                }
                 Role::Sequencer => Source::Sequencer(SequencerClient::new(alone, identity)?),
                 Role::Ledger => {
                     Source::Ledger(LedgerClient::new(alone, None)?.with_patience(Duration::ZERO))
                 }
                 _ => Source::None,
             };
-            let channel = veil_rpc::channel(url, None)?;
-            Ok(Node { name: format!("{role}-{number}"), channel, source })
+            Ok(Node {
+                name: format!("{role}-{number}"),
+                address: url.address().into(),
+                channel,
+                source,
+            })
         };
         urls.iter().enumerate().map(node).collect::<Result<_, _>>().map(Self)
     }
 
     pub async fn survey(&self) -> Survey {
         let mut survey = Survey::default();
-        for (node, (condition, news)) in self.0.iter().zip(join_all(self.0.iter().map(ask)).await) {
+        let answers = join_all(self.0.iter().map(ask)).await;
+        let led = Vec::from_iter(answers.iter().filter_map(|(_, news)| match news {
+            Some(News::Exchange(group)) => group.clone(),
+            _ => None,
+        }));
+        for (node, (mut condition, news)) in self.0.iter().zip(answers) {
+            if node.is_stranded(&led) {
+                survey.stranded.push(node.name.clone());
+                condition = if news.is_some() { Condition::Waiting } else { condition };
+            }
             survey.nodes.push(NodeState { name: node.name.clone(), condition });
             match news {
                 Some(News::Sequencer(status, overview))
@@ -103,6 +130,18 @@ impl Nodes {
     }
 }
 
+impl Node {
+    /// Whether it is a member of an exchange other than those that are `led`.
+    fn is_stranded(&self, led: &[Group]) -> bool {
+        let Source::Exchange(_, exchange) = &self.source else { return false };
+        let is_its = |group: &Group| {
+            group.members.contains(&self.address)
+                || exchange.lock().as_deref() == Some(&group.exchange[..])
+        };
+        !led.iter().any(is_its)
+    }
+}
+
 async fn ask(node: &Node) -> (Condition, Option<News>) {
     let (answers, news) = tokio::join!(
         timeout(PATIENCE, veil_rpc::answers(node.channel.clone())),
@@ -112,6 +151,7 @@ async fn ask(node: &Node) -> (Condition, Option<News>) {
     let condition = match (&news, &node.source) {
         (Some(News::Sequencer(status, _)), _) if status.leader => Condition::Leader,
         (Some(News::Sequencer(status, _)), _) if status.waiting_for.is_some() => Condition::Waiting,
+        (Some(News::Exchange(Some(_))), _) => Condition::Leader,
         (Some(_), _) => Condition::Up,
         (None, _) if answers != Ok(true) => Condition::Down,
         (None, Source::None) => Condition::Up,
@@ -136,6 +176,14 @@ impl Source {
                     headers,
                     status: status.into(),
                 }))
+            }
+            Self::Exchange(member, exchange) => {
+                // Every member greets a caller, and only the leader asks it to sign in.
+                let mut call =
+                    member.clone().trade(futures::stream::empty()).await.ok()?.into_inner();
+                let greeting = call.message().await.ok()??;
+                *exchange.lock() = Some(greeting.group.as_ref()?.exchange.to_vec());
+                Some(News::Exchange(greeting.group.filter(|_| !greeting.challenge.is_empty())))
             }
             Self::None => None,
         }

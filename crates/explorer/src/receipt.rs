@@ -30,7 +30,9 @@ pub async fn look_up(explorer: &Explorer, text: &str) -> Result<Finding, Failure
     let silent = || (StatusCode::SERVICE_UNAVAILABLE, "the ledger does not answer".to_owned());
     let ledger = snapshot.news.as_ref().ok_or_else(silent)?;
     if ledger.status.charter.signer_of(&receipt).is_none() {
-        return Err(unusable("this chain's operator did not sign that receipt"));
+        return Err(unusable(
+            "the signature does not fit, so a digit is mistyped or the receipt is of another chain",
+        ));
     }
     let promise = &receipt.promise;
     let ReceiptStanding { status, block } =

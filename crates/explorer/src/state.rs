@@ -28,6 +28,10 @@ pub struct Refused {
 pub struct Snapshot {
     chain: Chain,
     nodes: Vec<NodeState>,
+    /// The members of exchanges that have no leader.
+    stranded: Vec<String>,
+    /// Some of the batches that `ledger.late_batches` counts, the latest first.
+    late: Vec<u64>,
     /// `None` if no replica answers.
     pub sequencer: Option<Sequencer>,
     /// The latest blocks, oldest first. `None` if the ledger has no quorum.
@@ -85,7 +89,13 @@ pub struct Block {
 }
 
 impl Snapshot {
-    pub fn new(genesis: &Genesis, id: ChainId, survey: Survey, gateway: Answers) -> Self {
+    pub fn new(
+        genesis: &Genesis,
+        id: ChainId,
+        survey: Survey,
+        late: Vec<u64>,
+        gateway: Answers,
+    ) -> Self {
         let fee_token = genesis.tokens.first();
         let status = survey.ledger.as_ref().map(|news| &news.status);
         let chain = Chain {
@@ -101,6 +111,8 @@ impl Snapshot {
         Self {
             chain,
             nodes: survey.nodes,
+            stranded: survey.stranded,
+            late,
             sequencer: survey.sequencer.map(|(status, overview)| Sequencer::new(status, overview)),
             blocks: survey.ledger.as_ref().map(|it| it.headers.iter().map(Block::new).collect()),
             ledger: status.map(|status| Ledger {

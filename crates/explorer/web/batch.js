@@ -30,13 +30,26 @@ export function batchChip(number, stage, job) {
 export function batchDetails(state, number) {
   if (number === null) return [note("Choose a batch to see its size and its deadline.")];
   const say = (/** @type {string} */ text) => [el("p", `Batch ${count(number)} ${text}`)];
-  if (number < (finalBlock(state)?.batches ?? 0)) return say("is final.");
+  if (number < (finalBlock(state)?.batches ?? 0))
+    return say(state.late.includes(number) ? "is final, and was late." : "is final.");
   const batch = state.sequencer?.batches.find((listed) => listed.number === number);
   if (!batch) return say("is not listed by a sequencer now.");
   const job = batch.jobs.at(-1);
   return say(
     `${STAGE_PHRASES[batch.stage]}. It has ${counted(batch.actions, "action")}, ` +
       `and its deadline is block ${count(batch.deadline)}.` +
-      (job ? ` Its proof should take about ${duration(job.expected_ms)}.` : ""),
+      (job ? ` ${work(batch.stage, job)}` : ""),
   );
+}
+
+/**
+ * An estimate is given only while it can still come true.
+ * @param {Stage} stage
+ * @param {Job} job
+ */
+function work(stage, { ran_ms: ran, expected_ms: expected }) {
+  const what = stage === "proving" ? "Its proof" : "The proof of its group";
+  return expected > Math.max(ran, 1000)
+    ? `${what} should take about ${duration(expected)}.`
+    : `${what} is under way.`;
 }

@@ -78,6 +78,7 @@ for (const kind of ["focusin", "click"]) {
     if (!key || !last) return;
     chosen = Number(key);
     show("batch", batchDetails(last.state, chosen));
+    if (kind === "click") byId("batch").scrollIntoView({ block: "nearest" });
   });
 }
 

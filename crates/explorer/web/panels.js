@@ -102,7 +102,7 @@ export function provers({ sequencer }) {
     ];
   });
   const pace =
-    `A full batch takes about ${duration(sequencer.full_proof_ms)}. ` +
+    `Admission allows ${duration(sequencer.full_proof_ms)} to prove a full batch: an assumption, until large batches have been timed. ` +
     `${counted(sequencer.out_of_order, "proof")} arrived out of order.`;
   return [table(["Prover", "Batches", "Slots", "Proofs"], rows), note(pace)];
 }

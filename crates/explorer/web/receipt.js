@@ -18,9 +18,13 @@ export async function follow(receipt) {
   forget();
   const { signal } = (following = new AbortController());
   show("finding", [note("Looking…")]);
+  /** @type {Node | undefined} */
+  let known;
   while (!signal.aborted) {
-    const { answer, lasts } = await lookUp(receipt);
-    if (!signal.aborted) show("finding", [answer]);
+    const { answer, lasts, cause } = await lookUp(receipt);
+    if (!cause) known = answer;
+    const shown = known && cause ? [known, note(`That may be out of date: ${cause}.`)] : [answer];
+    if (!signal.aborted) show("finding", shown);
     if (lasts) return;
     await new Promise((resolve) => setTimeout(resolve, REPEAT_MS));
   }
@@ -34,6 +38,7 @@ async function lookUp(receipt) {
   const none = (/** @type {string} */ cause, lasts = false) => ({
     answer: verdict("warn", "No result:", `${cause}.`),
     lasts,
+    cause,
   });
   try {
     const response = await fetch("api/receipt", {
@@ -45,7 +50,8 @@ async function lookUp(receipt) {
     if (!response.ok) return none(await response.text(), response.status === 422);
     /** @type {Finding} */
     const finding = await response.json();
-    return { answer: describe(finding), lasts: !["pending", "overdue"].includes(finding.standing) };
+    const lasts = !["pending", "overdue"].includes(finding.standing);
+    return { answer: describe(finding), lasts, cause: "" };
   } catch {
     return none("the gateway does not answer");
   }

@@ -40,7 +40,7 @@ export const refusing = ({ sequencer }) => (sequencer ? sequencer.refusing : "no
 
 /** @param {State} state */
 export function alerts(state) {
-  const { chain, nodes, sequencer, blocks, ledger } = state;
+  const { chain, nodes, sequencer, blocks, ledger, stranded } = state;
   const down = [
     ...nodes.filter((node) => node.condition === "down"),
     ...(sequencer?.provers ?? []).filter((prover) => prover.state === "down"),
@@ -51,6 +51,11 @@ export function alerts(state) {
   return [
     refusal &&
       el("p.alert.bad", `New trades are refused. ${reason(refusal)}. ${outlook(ledger, overdue)}`),
+    stranded.length > 0 &&
+      el(
+        "p.alert.bad",
+        `An exchange has no leader, so it takes no orders and no cancels. Its members: ${stranded.join(", ")}.`,
+      ),
     !blocks && el("p.alert.bad", "The base ledger does not answer."),
     !!overdue &&
       el(
@@ -60,7 +65,10 @@ export function alerts(state) {
     late > 0 &&
       el(
         "p.alert.warn",
-        `${counted(late, "batch", "batches")} settled after the deadline so far, which burned bond.`,
+        `${counted(late, "batch", "batches")} settled after the deadline so far, which burned bond.` +
+          (state.late.length
+            ? ` The latest: ${state.late.map((it) => `batch ${count(it)}`).join(", ")}.`
+            : ""),
       ),
     sequencer?.leads === false &&
       el("p.alert.warn", "No sequencer leads, so batches and provers may be out of date."),
@@ -77,7 +85,7 @@ function outlook(ledger, overdue) {
   if (ledger?.frozen) return "The rollup is frozen, so no more receipts will settle.";
   if (overdue === undefined)
     return "Whether receipts will settle in time is unknown; look one up below.";
-  return overdue ? "" : "No receipt has passed its deadline.";
+  return overdue ? "" : "No unsettled receipt has passed its deadline.";
 }
 
 /**
@@ -87,7 +95,9 @@ function outlook(ledger, overdue) {
 export function trades(state, rate) {
   const verdict = refusing(state)
     ? el("p.figure.bad", "Refusing")
-    : el("p.figure.good", "Accepting");
+    : state.stranded.length
+      ? el("p.figure.bad", "Exchange down")
+      : el("p.figure.good", "Accepting");
   const receipts =
     rate === null
       ? counted(state.gateway.receipts, "receipt")

@@ -5,6 +5,8 @@ type Stage = "sealed" | "proving" | "proven" | "included";
 interface State {
   chain: Chain;
   nodes: { name: string; condition: "leader" | "up" | "waiting" | "down" }[];
+  stranded: string[];
+  late: number[];
   sequencer: Sequencer | null;
   blocks: Block[] | null;
   ledger: Ledger | null;

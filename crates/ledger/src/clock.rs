@@ -1,5 +1,7 @@
 //! The only use of time in the ledger: the leader logs a call for each block.
 
+use std::time::SystemTime;
+
 use tokio::time::{Instant, sleep_until};
 use veil_chain::{Refusal, Transaction};
 use veil_protocol::{Encoded, Genesis};
@@ -46,6 +48,7 @@ fn call_for_block(upgrade: Option<&Transaction>, shared: &Shared) -> Option<Comm
     if status.charter.since.is_none() {
         return upgrade.cloned().map(Command::Upgrade);
     }
-    let call = Command::Block { revision: status.revision, head: status.head.hash() };
+    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let call = Command::TimedBlock { revision: status.revision, head: status.head.hash(), unix_ms };
     (!status.settings.stalled).then_some(call)
 }

@@ -30,15 +30,21 @@ pub enum Command {
     },
     Admin(SignedAdminOrder),
     Upgrade(Transaction),
+    /// [`Self::Block`], with the leader's time.
+    TimedBlock {
+        revision: u64,
+        head: Hash,
+        unix_ms: u64,
+    },
 }
 
 impl Encoded for Command {
     const FORMAT: Format =
-        Format { name: "ledger command", version: 2, bytes_max: 2 * SUBMIT_BYTES_MAX };
+        Format { name: "ledger command", version: 3, bytes_max: 2 * SUBMIT_BYTES_MAX };
 
-    /// Version 2 only adds commands and calls.
+    /// Each version only adds commands and calls.
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| body.to_vec())
+        matches!(version, 1 | 2).then(|| body.to_vec())
     }
 }
 
@@ -119,6 +125,12 @@ impl StateMachine for Machine {
                 check_agreement(&ledger.status(), revision, head)?;
                 self.last_block_at = Instant::now();
                 ledger.make_block()?;
+                Output::Block
+            }
+            Command::TimedBlock { revision, head, unix_ms } => {
+                check_agreement(&ledger.status(), revision, head)?;
+                self.last_block_at = Instant::now();
+                ledger.make_block_at(unix_ms)?;
                 Output::Block
             }
             Command::Admin(order) => Output::Admin(ledger.administer(order)?),

@@ -118,9 +118,35 @@ impl Service {
         batches: u64,
         read: impl FnOnce(&Index) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
+        self.read_index_once(|index| index.batches() >= batches, read).await
+    }
+
+    async fn read_account_page(
+        &self,
+        request: Request<proto::AccountPageRequest>,
+        read: fn(&Index, &[AccountId], u64) -> io::Result<proto::AccountPageReply>,
+    ) -> Reply<proto::AccountPageReply> {
+        self.meter.charge(&request, PAGE)?;
+        let proto::AccountPageRequest { accounts, cursor, height } = request.into_inner();
+        let accounts: Vec<AccountId> = decode(&accounts)?;
+        if accounts.len() > REQUEST_ITEMS_MAX {
+            return Err(Status::invalid_argument(format!(
+                "name at most {REQUEST_ITEMS_MAX} accounts"
+            )));
+        }
+        let covers = |index: &Index| index.archive().height() >= height;
+        self.read_index_once(covers, move |index| read(index, &accounts, cursor))
+            .await
+            .map(Response::new)
+    }
+
+    async fn read_index_once<T: Send + 'static>(
+        &self,
+        covers: impl Fn(&Index) -> bool + Sync,
+        read: impl FnOnce(&Index) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Status> {
         let mut indexes = self.shared.indexes.subscribe();
-        let covers =
-            indexes.wait_for(|index| index.as_ref().is_some_and(|it| it.batches() >= batches));
+        let covers = indexes.wait_for(|index| index.as_ref().is_some_and(&covers));
         let index =
             tokio::time::timeout(INDEX_WAIT, covers).await.ok().and_then(|it| it.ok()?.clone());
         let index =
@@ -358,6 +384,26 @@ impl ledger_server::Ledger for Service {
         let page = self.read_index(batches, move |index| index.deposits(&account, cursor, batches));
         let (excerpts, next_cursor) = page.await?;
         Ok(Response::new(proto::DepositsReply { excerpts: encode(&excerpts).into(), next_cursor }))
+    }
+
+    async fn get_own_inbox(
+        &self,
+        request: Request<proto::AccountPageRequest>,
+    ) -> Reply<proto::AccountPageReply> {
+        self.read_account_page(request, Index::own_inbox).await
+    }
+
+    async fn get_statement(
+        &self,
+        request: Request<proto::AccountPageRequest>,
+    ) -> Reply<proto::AccountPageReply> {
+        self.read_account_page(request, Index::statement).await
+    }
+
+    async fn get_clock(&self, request: Request<proto::ClockRequest>) -> Reply<proto::ClockReply> {
+        self.meter.charge(&request, PAGE)?;
+        let marks = self.read_state(|ledger| encode(ledger.clock())).await?;
+        Ok(Response::new(proto::ClockReply { marks: marks.into() }))
     }
 
     async fn get_note_paths(

@@ -12,8 +12,10 @@ pub enum Error {
     Ledger(#[from] LedgerError),
     #[error(transparent)]
     Exchange(#[from] veil_api::exchange::ExchangeError),
-    #[error("the chain has no token T{0}; use a cluster made by `veil cluster`")]
-    MissingToken(usize),
+    #[error(
+        "this takes {wanted} tokens to trade, and the chain has {listed}; add some with `veil operator list-token`"
+    )]
+    TooFewTokens { wanted: usize, listed: usize },
     #[error("the ledger refused to fund a trader: {0}")]
     FundingRefused(#[from] veil_chain::Refusal),
     #[error("funding the traders made no progress for {0:?}; check `veil cluster status`")]

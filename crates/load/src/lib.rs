@@ -25,3 +25,4 @@ pub use error::Error;
 pub use progress::{Phase, Progress};
 pub use report::{Percentiles, Quoting, Summary};
 pub use run::{DEFAULT_PATIENCE, Options, run};
+pub use tokens::tradable_assets;

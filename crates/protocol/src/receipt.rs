@@ -134,7 +134,13 @@ impl std::fmt::Display for Receipt {
 impl FromStr for Receipt {
     type Err = DecodeError;
 
+    /// Also takes a line of JSON or CSV, or any other text that has just one receipt in it.
     fn from_str(text: &str) -> Result<Self, DecodeError> {
+        let words = text.split(|c: char| !c.is_ascii_alphanumeric());
+        let mut found = words.filter_map(|word| Self::decode(&crate::pasted_hex(word).ok()?).ok());
+        if let Some(receipt) = found.next().filter(|first| found.all(|other| other == *first)) {
+            return Ok(receipt);
+        }
         let bytes = crate::pasted_hex(text).map_err(|error| DecodeError::Malformed {
             name: Self::FORMAT.name,
             cause: error.to_string(),

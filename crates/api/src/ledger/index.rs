@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_chain::{Evidence, encode};
-use veil_protocol::{AccountId, Commitment, Digest, MultiProof};
+use veil_chain::{Arrival, Evidence, Movement, encode};
+use veil_protocol::{AccountId, Commitment, Digest, Height, MultiProof};
 
-use super::{Excerpt, LedgerClient, LedgerError, ScanBatch, decode, one_each, proto};
+use super::{
+    Excerpt, LedgerClient, LedgerError, REQUEST_ITEMS_MAX, ScanBatch, decode, one_each, proto,
+};
 use crate::guide::Attestation;
 
 /// The most notes whose paths one request may ask for.
@@ -22,6 +24,8 @@ pub struct Summary {
     pub inbox_cursor: u64,
     /// What a scan of them all downloads.
     pub scan_bytes: u64,
+    /// The last of them that had actions and was included after its deadline.
+    pub last_late: Option<u64>,
 }
 
 impl Summary {
@@ -74,6 +78,45 @@ impl LedgerClient {
         }
     }
 
+    /// The final inbox entries from number `cursor` on, as of block `height` or a later one, but for
+    /// the deposits of other accounts. Asks each replica only once, as [`Self::inbox`] can stand in.
+    pub async fn own_inbox(
+        &self,
+        accounts: &[AccountId],
+        cursor: u64,
+        height: Height,
+    ) -> Result<Vec<Arrival>, LedgerError> {
+        let once = self.clone().with_patience(Duration::ZERO);
+        let once = &once;
+        let ask = |request: proto::AccountPageRequest| {
+            once.call(move |mut stub| {
+                let request = request.clone();
+                async move { stub.get_own_inbox(request).await }
+            })
+        };
+        account_pages(accounts, cursor, height, ask).await
+    }
+
+    /// All that the final blocks up to `height`, and perhaps more, did to `accounts`.
+    pub async fn statement(
+        &self,
+        accounts: &[AccountId],
+        height: Height,
+    ) -> Result<Vec<Movement>, LedgerError> {
+        let ask = |request: proto::AccountPageRequest| {
+            self.call(move |mut stub| {
+                let request = request.clone();
+                async move { stub.get_statement(request).await }
+            })
+        };
+        let mut movements: Vec<Movement> = Vec::new();
+        for accounts in accounts.chunks(REQUEST_ITEMS_MAX) {
+            movements.extend(account_pages(accounts, 0, height, ask).await?);
+        }
+        movements.sort_by_key(|movement| movement.height);
+        Ok(movements)
+    }
+
     /// The note at each position, and its path in the note tree of the first `batches`.
     ///
     /// The replica learns the positions, so this is for notes that are about to be shown anyway.
@@ -101,4 +144,23 @@ impl LedgerClient {
         let (commitment, path) = self.note_paths(&[position], state.batches).await?.remove(0);
         Ok(Some(Evidence { anchor: state.batches, commitment, path }))
     }
+}
+
+async fn account_pages<T: BorshDeserialize, F>(
+    accounts: &[AccountId],
+    cursor: u64,
+    height: Height,
+    ask: impl Fn(proto::AccountPageRequest) -> F,
+) -> Result<Vec<T>, LedgerError>
+where
+    F: Future<Output = Result<proto::AccountPageReply, LedgerError>>,
+{
+    let (mut found, mut next) = (Vec::new(), Some(cursor));
+    while let Some(cursor) = next {
+        let accounts = encode(&accounts).into();
+        let reply = ask(proto::AccountPageRequest { accounts, cursor, height }).await?;
+        found.extend(reply.records.iter().map(decode).collect::<Result<Vec<T>, _>>()?);
+        next = reply.next_cursor;
+    }
+    Ok(found)
 }

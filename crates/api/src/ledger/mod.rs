@@ -2,6 +2,7 @@
 
 mod admin;
 mod challenge;
+mod clock;
 mod commit;
 mod excerpt;
 mod governance;
@@ -13,6 +14,7 @@ mod standing;
 mod types;
 
 pub use admin::{AdminOrder, Fate, Reorg, ReorgReport, SettingsChange, SignedAdminOrder};
+pub use clock::{Clock, ClockMark};
 pub use commit::Until;
 pub use excerpt::{BatchHead, Excerpt, Item, ProvenExcerpt};
 pub use history::FinalBatch;

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{Header, Limits, Refusal, encode};
 use veil_protocol::{Asset, Charter, Height, PublicKey, Rules};
 
+use super::ClockMark;
 use super::proto::StatusReply;
 
 /// Where the ledger stands.
@@ -33,6 +34,8 @@ pub struct LedgerStatus {
     pub late_batches: u64,
     /// Its disks are nearly full, so the operator must take no more trades.
     pub short_of_room: bool,
+    /// The latest mark of its clock, from which the times of coming blocks follow.
+    pub pace: Option<ClockMark>,
 }
 
 impl LedgerStatus {
@@ -52,6 +55,7 @@ impl LedgerStatus {
             late_batches: self.late_batches,
             short_of_room: self.short_of_room,
             operator: encode(&self.operator).into(),
+            pace: encode(&self.pace).into(),
         }
     }
 
@@ -71,6 +75,7 @@ impl LedgerStatus {
             late_batches: reply.late_batches,
             short_of_room: reply.short_of_room,
             operator: borsh::from_slice(&reply.operator)?,
+            pace: borsh::from_slice(&reply.pace)?,
         })
     }
 }

@@ -27,6 +27,7 @@ pub struct Status {
     /// Whether those refusals will go on until the operator acts.
     #[serde(skip)]
     pub needs_operator: bool,
+    pub exchanges: Vec<ExchangeStatus>,
     pub batches: Batches,
     /// With no leading sequencer, only those that the ledger has included.
     pub nullifiers: Option<u64>,
@@ -51,6 +52,17 @@ pub struct NodeStatus {
     pub url: Option<NodeUrl>,
     /// The base of `health`, `ready` and `metrics`.
     pub monitor: String,
+}
+
+/// Direct swaps go on without an exchange, so one that is dead does not show in `accepting`.
+#[derive(Serialize)]
+pub struct ExchangeStatus {
+    pub name: String,
+    /// Whether a member leads, so that orders can be placed and cancelled.
+    pub trading: bool,
+    pub members: usize,
+    /// The members that are down.
+    pub down: Vec<String>,
 }
 
 /// Only a leading sequencer knows the first two counts, and only the ledger the last two.
@@ -92,6 +104,7 @@ impl Status {
             accepting: refusing.is_none(),
             refusing,
             needs_operator: remedy.is_some(),
+            exchanges: cluster.exchanges().map(|first| ExchangeStatus::of(first, &nodes)).collect(),
             batches: Batches {
                 // The ledger may have answered a moment after the sequencer.
                 sealed: leader.as_ref().and_then(|it| included.max(Some(it.batches.sealed))),
@@ -169,6 +182,34 @@ async fn builder_state(url: &NodeUrl, admin: &veil_rpc::Identity) -> (bool, Opti
     }
 }
 
+impl ExchangeStatus {
+    fn of(first: &Node, nodes: &[NodeStatus]) -> Self {
+        let is_member =
+            |it: &&NodeStatus| it.role == Role::Exchange && it.group.as_deref() == first.group();
+        let members = Vec::from_iter(nodes.iter().filter(is_member));
+        Self {
+            name: first.group().unwrap_or(&first.name).into(),
+            trading: members.iter().any(|member| member.leader),
+            members: members.len(),
+            down: members.iter().filter(|it| !it.up).map(|it| it.name.clone()).collect(),
+        }
+    }
+}
+
+impl fmt::Display for ExchangeStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, members, down, .. } = self;
+        write!(
+            f,
+            "Exchange {name} takes no orders and no cancels: none of its {members} members leads; "
+        )?;
+        match &down[..] {
+            [] => write!(f, "see what they wait for above"),
+            down => write!(f, "start {}", down.join(", ")),
+        }
+    }
+}
+
 impl NodeStatus {
     async fn of(cluster: &ClusterDir, node: &Node) -> Self {
         let pid = cluster.pid(node);
@@ -227,9 +268,12 @@ impl fmt::Display for Status {
         if let Some(page) = &self.page {
             writeln!(f, "Web page: {page}")?;
         }
+        let dead = Vec::from_iter(self.exchanges.iter().filter(|exchange| !exchange.trading));
         match &self.refusing {
-            None => write!(f, "Taking trades"),
+            None if dead.is_empty() => write!(f, "Taking trades"),
+            None => write!(f, "Taking direct swaps"),
             Some(reason) => write!(f, "Refusing trades: {reason}"),
-        }
+        }?;
+        dead.iter().try_for_each(|exchange| write!(f, "\n{exchange}"))
     }
 }

@@ -149,7 +149,7 @@ async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<()> {
         if status.accepting
             && all_joined
             && gateways_answer(cluster).await?
-            && cluster.exchanges().all(|it| cluster.members(it).any(|member| status.leads(member)))
+            && status.exchanges.iter().all(|exchange| exchange.trading)
         {
             return Ok(());
         }

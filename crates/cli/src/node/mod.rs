@@ -41,21 +41,29 @@ pub struct Command {
     config: PathBuf,
 }
 
-/// Up to release 0.2.0, gateways had the receipt key and sequencers did not.
-fn advise_upgrade(error: anyhow::Error) -> anyhow::Error {
-    if error.to_string().contains("field `receipt_key`") {
-        return error.context("an earlier release wrote it, so run `veil cluster upgrade` first");
-    }
-    error
+fn read_config(text: &str) -> anyhow::Result<NodeConfig> {
+    let tables = text.parse::<toml::Table>()?.values().filter(|it| it.is_table()).count();
+    anyhow::ensure!(
+        tables == 1,
+        "it has {tables} tables, and needs one for the node's role, such as [sequencer]; copy it \
+         again from the folder that `veil cluster init` wrote"
+    );
+    crate::settings::from_text(text).map_err(|error| {
+        let is_about = |words| error.to_string().contains(words);
+        match is_about("missing field") || is_about("unknown field") {
+            true => {
+                error.context("if an earlier release wrote it, run `veil cluster upgrade` first")
+            }
+            false => error,
+        }
+    })
 }
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         let path = std::path::absolute(&self.config)?;
-        let text = std::fs::read_to_string(&path)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        let read = crate::settings::from_text(&text).map_err(advise_upgrade);
-        let config: NodeConfig = read.with_context(|| format!("in {}", path.display()))?;
+        let text = crate::pasted::read_file(&path)?;
+        let config = read_config(&text).with_context(|| format!("in {}", path.display()))?;
         match config {
             NodeConfig::Prover(_) => reuse_memory_between_proofs(),
             NodeConfig::Sequencer(_)
@@ -142,5 +150,17 @@ fn start_logging() {
         logs.init()
     } else {
         logs.json().flatten_event(true).init()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_with_no_role_or_from_an_earlier_release_is_named_as_such() {
+        let cause = |text| read_config(text).map(drop).unwrap_err().to_string();
+        assert!(["", "version = 1"].map(cause).iter().all(|it| it.contains("the node's role")));
+        assert!(cause("[exchange]\nlisten = '127.0.0.1:1'").contains("veil cluster upgrade"));
     }
 }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use veil_api::custody::Delivery;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Decree, Refusal};
-use veil_protocol::{Approval, ChainId, Charter, Height, SigningKey};
+use veil_protocol::{Approval, ChainId, Charter, Governor, Height, SigningKey};
 use veil_rpc::keyfile;
 
 use crate::cluster::ClusterDir;
@@ -23,6 +23,8 @@ pub struct GovernorKeys {
 pub struct Quorum {
     ledger: LedgerClient,
     chain: ChainId,
+    /// Every key at hand, whether or not it governs now.
+    held: Vec<SigningKey>,
     keys: [SigningKey; 2],
 }
 
@@ -41,17 +43,21 @@ impl GovernorKeys {
         for path in self.files.iter().cloned().chain(at_hand.filter(|path| path.exists())) {
             held.extend(keyfile::read_all(&path)?.iter().map(|key| SigningKey::from_bytes(key)));
         }
-        let find = |key| held.iter().find(|held| held.public() == key).cloned();
-        let found: Vec<_> = governor.0.into_iter().filter_map(find).collect();
-        let keys = found.first_chunk().cloned().with_context(|| {
-            format!(
-                "this needs two of the governor's three keys, and has {}; name them with \
-                 --governor-key FILE",
-                found.len()
-            )
-        })?;
-        Ok(Quorum { ledger: ledger.clone(), chain: *charter.chain(), keys })
+        let keys = two_of(governor, &held)?;
+        Ok(Quorum { ledger: ledger.clone(), chain: *charter.chain(), held, keys })
     }
+}
+
+fn two_of(governor: Governor, held: &[SigningKey]) -> anyhow::Result<[SigningKey; 2]> {
+    let find = |key| held.iter().find(|held| held.public() == key).cloned();
+    let found: Vec<_> = governor.0.into_iter().filter_map(find).collect();
+    found.first_chunk().cloned().with_context(|| {
+        format!(
+            "this needs two of the governor's three keys, and has {}; name them with \
+             --governor-key FILE",
+            found.len()
+        )
+    })
 }
 
 impl Quorum {
@@ -83,6 +89,18 @@ impl Quorum {
 
     pub async fn try_to_enact(&self, decree: Decree) -> anyhow::Result<Result<Height, Refusal>> {
         eprintln!("waiting for the change to be final");
-        Ok(self.ledger.decree(decree, self.keys.each_ref()).await?)
+        let mut keys = self.keys.clone();
+        loop {
+            let outcome = self.ledger.decree(decree.clone(), keys.each_ref()).await?;
+            // A change of governor may have been on its way, as from a run that was killed.
+            let is_in_force =
+                |governor: &Governor| keys.iter().all(|key| governor.0.contains(&key.public()));
+            match self.charter().await?.governor.filter(|it| !is_in_force(it)) {
+                Some(governor) if outcome == Err(Refusal::Unapproved) => {
+                    keys = two_of(governor, &self.held)?
+                }
+                _ => return Ok(outcome),
+            }
+        }
     }
 }

@@ -1,5 +1,8 @@
 //! `veil operator` on a running chain, and what a thief with a server's keys can do with it.
 
+use std::io::{BufRead, BufReader};
+use std::process::Child;
+
 use std::fs;
 
 use crate::harness::{Cluster, await_deposits, eventually, stderr, success};
@@ -61,4 +64,23 @@ fn trades_go_on_while_the_fee_rises_and_falls_and_each_pays_what_its_wallet_expe
     assert_eq!(summary["final"], summary["receipted"]);
     assert_eq!(cluster.json("operator status")["fee"], "0.001");
     assert_eq!(cluster.json("audit")["valid"], true);
+}
+
+#[test]
+fn a_change_of_governor_that_is_killed_on_its_way_to_the_ledger_can_be_run_again_at_once() {
+    let cluster = Cluster::up("--block-time 1s");
+    cluster.json("ledger set --stalled true");
+    let await_sending = |command: &mut Child| {
+        BufReader::new(command.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        // Nothing shows that a ledger which makes no blocks has the decree.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    };
+    let mut killed = cluster.spawn("operator rotate-key governor");
+    await_sending(&mut killed);
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    let mut rerun = cluster.spawn("operator rotate-key governor");
+    await_sending(&mut rerun);
+    cluster.json("ledger set --stalled false");
+    assert!(rerun.wait().unwrap().success());
+    cluster.json("operator list-token GOLD --decimals 2");
 }

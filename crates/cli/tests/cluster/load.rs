@@ -99,3 +99,10 @@ fn the_reference_traffic_goes_through_an_exchange_whose_leader_dies() {
         trader.json("prices T0/T1")["ask"].is_null().then_some(())
     });
 }
+
+#[test]
+fn the_reference_traffic_runs_on_a_chain_with_two_tokens_of_its_own() {
+    let cluster = Cluster::up("--block-time 1s --tokens GOLD:2,OIL:0");
+    let summary = cluster.json("load --out out --rate 20 --traders 50 --seconds 3");
+    assert!(summary["final"].as_u64() > Some(0) && summary["recovered_exactly"] == 50, "{summary}");
+}

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use veil_api::ledger::{PAGE_BYTES, ScanBatch, proto};
 use veil_chain::{
-    Arrival, Block, Call, Hash, Header, Piece, Settlement, Signed, Transaction, encode,
+    Arrival, Block, Call, Hash, Header, Movement, Piece, Settlement, Signed, Transaction, encode,
 };
 use veil_disk::durable;
 use veil_protocol::{Batch, Digest, Encoded, Height, PostedBatch};
@@ -40,6 +40,8 @@ pub struct Archive {
     batches: Records,
     /// An [`Arrival`] for each final inbox entry.
     inbox: Records,
+    /// Each final [`Movement`], since the chain has kept them.
+    movements: Records,
 }
 
 /// How many records each file holds.
@@ -49,6 +51,7 @@ pub struct Extent {
     blocks: u64,
     batches: u64,
     inbox: u64,
+    movements: u64,
 }
 
 /// A header, and the record of the block's first transaction.
@@ -77,6 +80,7 @@ impl Archive {
             ids: Records::open(dir, "ids-v1", extent.blocks)?,
             batches: Records::open(dir, "batches-v1", extent.batches)?,
             inbox: Records::open(dir, "inbox-v1", extent.inbox)?,
+            movements: Records::open(dir, "movements-v1", extent.movements)?,
         })
     }
 
@@ -86,13 +90,14 @@ impl Archive {
             blocks: self.blocks.count(),
             batches: self.batches.count(),
             inbox: self.inbox.count(),
+            movements: self.movements.count(),
         }
     }
 
     /// Each file's name, with its length at this extent.
     pub fn files(&self) -> impl Iterator<Item = (String, u64)> {
-        let Self { transactions, blocks, ids, batches, inbox } = self;
-        [transactions, blocks, ids, batches, inbox].into_iter().flat_map(Records::files)
+        let Self { transactions, blocks, ids, batches, inbox, movements } = self;
+        [transactions, blocks, ids, batches, inbox, movements].into_iter().flat_map(Records::files)
     }
 
     /// Stores the transactions of a new block.
@@ -114,6 +119,24 @@ impl Archive {
         self.ids.append([encode(&ids)])?;
         self.batches.append(batches.iter().map(encode))?;
         self.inbox.append(arrivals.iter().map(encode))
+    }
+
+    /// Adds what the latest final block did to accounts.
+    pub fn record(&mut self, movements: &[Movement]) -> io::Result<()> {
+        self.movements.append(movements.iter().map(encode))
+    }
+
+    pub fn movements(&self) -> &Records {
+        &self.movements
+    }
+
+    pub fn inbox(&self) -> &Records {
+        &self.inbox
+    }
+
+    /// Of the last final block.
+    pub fn height(&self) -> Height {
+        self.blocks.count() as Height
     }
 
     /// Reads a staged or final block.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rayon::prelude::*;
-use veil_chain::{Arrival, encode};
+use veil_chain::encode;
 use veil_disk::durable;
-use veil_protocol::{Digest, Frontier, InboxEntry, RollupState};
+use veil_protocol::{DEADLINE_BLOCKS, Digest, Frontier, RollupState};
 
 use super::{Index, Tally};
 use crate::archive::{Archive, Records};
@@ -34,8 +34,15 @@ impl Index {
             }
         };
         let (genesis, damaged_from) = (Arc::new(Tally::at(genesis)), Arc::new(u64::MAX.into()));
-        let index = Self { archive, genesis, tallies, inbox: Arc::default(), damaged_from };
-        index.read_inbox()?;
+        let index = Self {
+            archive,
+            genesis,
+            tallies,
+            inbox: Arc::default(),
+            movements: Arc::default(),
+            damaged_from,
+        };
+        index.read_owners()?;
         Ok(index)
     }
 
@@ -45,13 +52,15 @@ impl Index {
     }
 
     pub fn is_abreast(&self, archive: &Archive) -> bool {
-        self.sound_batches() == self.batches() && self.batches() >= archive.batches()
+        self.sound_batches() == self.batches()
+            && self.batches() >= archive.batches()
+            && self.archive.height() >= archive.height()
     }
 
     /// With some more of the batches in `archive`.
     pub fn grown(mut self, archive: Archive) -> io::Result<Self> {
         self.archive = archive;
-        self.read_inbox()?;
+        self.read_owners()?;
         let numbers = self.batches()..self.archive.batches().min(self.batches() + BATCHES_A_STEP);
         let read = numbers.into_par_iter().map(|number| {
             let (batch, nullifier_root) = self.archive.scan_batch(number)?;
@@ -64,6 +73,9 @@ impl Index {
             tally.notes.extend(&notes);
             tally.nullifiers += (paid_exits + batch.legs().count()) as u64;
             tally.scan_bytes += borsh::object_length(&batch)? as u64;
+            if !batch.actions.is_empty() && batch.included > batch.height + DEADLINE_BLOCKS {
+                tally.last_late = Some(batch.number);
+            }
             tally = Tally {
                 last_batch: digest,
                 nullifier_root,
@@ -74,22 +86,6 @@ impl Index {
         }
         self.tallies.append(records)?;
         Ok(self)
-    }
-
-    fn read_inbox(&self) -> io::Result<()> {
-        loop {
-            let page = self.archive.inbox_page(self.inbox.read().len() as u64)?;
-            if page.is_empty() {
-                return Ok(());
-            }
-            let mut inbox = self.inbox.write();
-            for record in page {
-                inbox.push(match borsh::from_slice::<Arrival>(&record)?.entry {
-                    InboxEntry::Deposit(deposit) => (&deposit.account).into(),
-                    InboxEntry::Exit(exit) => (&exit.nullifier).into(),
-                });
-            }
-        }
     }
 }
 
@@ -103,6 +99,7 @@ impl Tally {
             nullifier_root: genesis.nullifier_root,
             inbox_cursor: genesis.inbox_cursor,
             scan_bytes: 0,
+            last_late: None,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! All of it follows from the archive. So each replica makes its own, outside the replicated log, and
 //! makes again whatever it finds missing or damaged.
 
+mod accounts;
 mod growth;
 mod paths;
 mod scans;
@@ -16,6 +17,7 @@ use parking_lot::RwLock;
 use veil_api::ledger::{Excerpt, Fingerprint, Item, Summary};
 use veil_protocol::{AccountId, Digest, Frontier};
 
+use self::accounts::Owners;
 pub use self::scans::Scans;
 use crate::archive::{Archive, Records};
 
@@ -30,7 +32,8 @@ pub struct Index {
     /// The [`Tally`] after each batch.
     tallies: Records,
     /// For each inbox entry, its account's fingerprint if it is a deposit, and else its nullifier's.
-    inbox: Arc<RwLock<Vec<Fingerprint>>>,
+    inbox: Arc<RwLock<Owners>>,
+    movements: Arc<RwLock<Owners>>,
     /// The first of `tallies` that could not be read.
     damaged_from: Arc<AtomicU64>,
 }
@@ -46,6 +49,7 @@ struct Tally {
     nullifier_root: Digest,
     inbox_cursor: u64,
     scan_bytes: u64,
+    last_late: Option<u64>,
 }
 
 impl Index {
@@ -59,14 +63,16 @@ impl Index {
     }
 
     pub fn summary(&self, batches: u64) -> io::Result<Summary> {
-        let Tally { batches, nullifiers, nullifier_root, inbox_cursor, scan_bytes, .. } =
-            self.after(batches)?;
+        let Tally {
+            batches, nullifiers, nullifier_root, inbox_cursor, scan_bytes, last_late, ..
+        } = self.after(batches)?;
         Ok(Summary {
             batch_root: batches.root(),
             nullifiers,
             nullifier_root,
             inbox_cursor,
             scan_bytes,
+            last_late,
         })
     }
 
@@ -82,7 +88,9 @@ impl Index {
         let mut excerpts = Vec::new();
         for _ in 0..DEPOSIT_BATCHES_MAX {
             let range = cursor.min(end) as usize..end as usize;
-            let Some(skipped) = self.inbox.read()[range].iter().position(|it| *it == wanted) else {
+            let Some(skipped) =
+                self.inbox.read().fingerprints()[range].iter().position(|it| *it == wanted)
+            else {
                 return Ok((excerpts, None));
             };
             let number = self.first_batch(|tally| tally.inbox_cursor > cursor + skipped as u64)?;

@@ -14,11 +14,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use veil_api::ledger::{
-    AccountStatus, LedgerStatus, NoteFate, Progress, ReorgReport, Settings, SignedAdminOrder,
+    AccountStatus, Clock, ClockMark, LedgerStatus, NoteFate, Progress, ReorgReport, Settings,
+    SignedAdminOrder,
 };
 use veil_chain::{
-    Arrival, ChainState, Effects, FINALITY_DEPTH, Hash, Header, Lookahead, OpenBlock, Refusal,
-    Settled, Signed, Transaction, Verifier,
+    Arrival, ChainState, Effects, FINALITY_DEPTH, Hash, Header, Lookahead, Movement, OpenBlock,
+    Refusal, Settled, Signed, Transaction, Verifier,
 };
 use veil_protocol::{AccountId, Genesis, Nullifier};
 
@@ -30,6 +31,7 @@ pub struct Ledger {
     genesis: Arc<Genesis>,
     verifier: Arc<Verifier>,
     controls: Controls,
+    clock: Clock,
     finalized: ChainState,
     /// The blocks on top of `finalized`, oldest first.
     recent: VecDeque<Recent>,
@@ -56,6 +58,7 @@ struct Recent {
     transactions: Vec<Signed>,
     batches: Vec<StoredBatch>,
     arrivals: Vec<Arrival>,
+    movements: Vec<Movement>,
 }
 
 impl Ledger {
@@ -65,6 +68,10 @@ impl Ledger {
 
     pub fn archive(&self) -> &Archive {
         &self.archive
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.clock
     }
 
     pub fn undoable_headers(&self) -> Vec<Header> {
@@ -86,6 +93,7 @@ impl Ledger {
             late_batches: self.finalized.late_batches(),
             // Disks are no part of the replicated state, so the service fills this in.
             short_of_room: false,
+            pace: self.clock.latest(),
         }
     }
 
@@ -152,14 +160,27 @@ impl Ledger {
         self.finish_block()
     }
 
+    pub fn make_block_at(&mut self, unix_ms: u64) -> io::Result<()> {
+        if !self.controls.settings.stalled {
+            let height = self.head().header().height + 1;
+            self.clock.note(ClockMark { height, unix_ms }, self.genesis.block_time());
+        }
+        self.make_block()
+    }
+
     /// Makes final the block that the new head has buried.
     fn finish_block(&mut self) -> io::Result<()> {
         if self.recent.len() > FINALITY_DEPTH as usize
-            && let Some(Recent { state, stored, transactions, batches, arrivals }) =
+            && let Some(Recent { state, stored, transactions, batches, arrivals, movements }) =
                 self.recent.pop_front()
         {
             let ids: Vec<_> = transactions.iter().map(|transaction| transaction.id()).collect();
             self.archive.finalize(&stored, &ids, &batches, &arrivals)?;
+            // Replicas replay the blocks of earlier releases from different snapshots, and must all
+            // write the same records.
+            if self.clock.latest().is_some() {
+                self.archive.record(&movements)?;
+            }
             self.finalized = state;
         }
         self.controls.revision += 1;
@@ -191,12 +212,12 @@ impl Ledger {
     }
 
     fn push(&mut self, state: ChainState, stored: StoredBlock, effects: Effects) {
-        let Effects { transactions, settled, arrivals } = effects;
+        let Effects { transactions, settled, arrivals, movements } = effects;
         for transaction in &transactions {
             self.included.record(state.header().height, transaction.id(), ());
         }
         let batches = settled.into_iter().map(stored_batch).collect();
-        self.recent.push_back(Recent { state, stored, transactions, batches, arrivals });
+        self.recent.push_back(Recent { state, stored, transactions, batches, arrivals, movements });
     }
 
     fn inclusion(&self, id: &Hash) -> Option<Progress> {

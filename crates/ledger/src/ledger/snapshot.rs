@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::ledger::Clock;
 use veil_chain::legacy::StoredState;
 use veil_chain::{ChainState, Lookahead, Transaction, Verifier};
 use veil_disk::durable::at;
@@ -17,7 +18,9 @@ use crate::outcomes::{Outcomes, REMEMBERED_MAX};
 use crate::pool::Pool;
 
 const FILE: &str = "ledger";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// What the third version adds at the end, as it stands for an earlier one: no movements and no marks.
+const THIRD_PARTS: [u8; 12] = [0; 12];
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;
@@ -30,6 +33,7 @@ pub struct Snapshot<State = ChainState> {
     recent: Vec<StoredBlock>,
     pool: Vec<Transaction>,
     archive: Extent,
+    clock: Clock,
 }
 
 impl Snapshot {
@@ -43,10 +47,14 @@ impl Snapshot {
     fn read(dir: &Path, genesis: &Genesis) -> io::Result<Self> {
         let path = dir.join(FILE);
         let unusable = |why: String| at(&path)(io::Error::new(ErrorKind::Unsupported, why));
+        let lengthened = |body: &[u8]| [body, &THIRD_PARTS].concat();
         let snapshot = match fs::read(&path).map_err(at(&path))?.split_first() {
             None => return Err(damaged("its snapshot is empty")),
             Some((&VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
-            Some((1, body)) => Self::migrate(borsh::from_slice(body).map_err(damaged)?, genesis),
+            Some((2, body)) => Some(Self::try_from_slice(&lengthened(body)).map_err(damaged)?),
+            Some((1, body)) => {
+                Self::migrate(borsh::from_slice(&lengthened(body)).map_err(damaged)?, genesis)
+            }
             Some((version, _)) => {
                 return Err(unusable(format!(
                     "the snapshot has format version {version}, and this release reads version {VERSION}"
@@ -61,8 +69,15 @@ impl Snapshot {
     }
 
     fn migrate(first: Snapshot<StoredState>, genesis: &Genesis) -> Option<Self> {
-        let Snapshot { controls, finalized, recent, pool, archive } = first;
-        Some(Self { controls, finalized: finalized.migrate(genesis)?, recent, pool, archive })
+        let Snapshot { controls, finalized, recent, pool, archive, clock } = first;
+        Some(Self {
+            controls,
+            finalized: finalized.migrate(genesis)?,
+            recent,
+            pool,
+            archive,
+            clock,
+        })
     }
 
     fn of_genesis(genesis: &Genesis) -> Self {
@@ -72,6 +87,7 @@ impl Snapshot {
             recent: Vec::new(),
             pool: Vec::new(),
             archive: Extent::default(),
+            clock: Clock::default(),
         }
     }
 }
@@ -85,6 +101,7 @@ impl Ledger {
             recent: self.recent.iter().map(|recent| recent.stored.clone()).collect(),
             pool: self.pool.iter().map(|signed| Transaction::clone(signed)).collect(),
             archive: self.archive.extent(),
+            clock: self.clock.clone(),
         }
     }
 
@@ -103,6 +120,7 @@ impl Ledger {
             genesis,
             verifier,
             controls: snapshot.controls,
+            clock: snapshot.clock,
             lookahead: Lookahead::new(&snapshot.finalized),
             finalized: snapshot.finalized,
             recent: Default::default(),

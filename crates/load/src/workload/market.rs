@@ -16,16 +16,14 @@ const PEER_DRAWS: usize = 200;
 pub(super) struct Portfolio(u128);
 
 impl Portfolio {
-    const EVERYTHING: Self = Self((1 << TOKENS) - 1);
-
-    fn draw(rng: &mut impl Rng, popularity: &WeightedIndex<f64>) -> Self {
+    fn draw(rng: &mut impl Rng, popularity: &WeightedIndex<f64>, tokens: usize) -> Self {
         let size = match rng.random_range(0..100) {
             0..80 => rng.random_range(2..=3),
             80..99 => rng.random_range(4..=8),
             _ => rng.random_range(30..=TOKENS),
         };
         let mut portfolio = Self(0);
-        while portfolio.len() < size {
+        while portfolio.len() < size.min(tokens) {
             portfolio.0 |= 1 << rng.sample(popularity);
         }
         portfolio
@@ -88,15 +86,15 @@ pub(super) struct Market {
 
 impl Market {
     /// `None` for fewer than two traders.
-    pub fn draw(traders: u32, rng: &mut impl Rng) -> Option<Self> {
+    pub fn draw(traders: u32, tokens: usize, rng: &mut impl Rng) -> Option<Self> {
         let makers = MAKERS.min(traders.div_ceil(2));
-        let popularity = WeightedIndex::new((0..TOKENS).map(zipf)).ok()?;
+        let popularity = WeightedIndex::new((0..tokens).map(zipf)).ok()?;
         let portfolios: Vec<_> = (0..traders)
             .map(|trader| {
                 if trader < makers {
-                    Portfolio::EVERYTHING
+                    Portfolio((1 << tokens) - 1)
                 } else {
-                    Portfolio::draw(rng, &popularity)
+                    Portfolio::draw(rng, &popularity, tokens)
                 }
             })
             .collect();

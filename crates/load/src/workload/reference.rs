@@ -55,6 +55,12 @@ pub enum ReferenceError {
 impl Reference {
     /// Draws the traders and their funds. The trades never overdraw if taken in order.
     pub fn workload(&self) -> Result<Workload, ReferenceError> {
+        self.workload_over(TOKENS)
+    }
+
+    /// [`Self::workload`] for a chain that may have fewer `tokens` than the traffic.
+    pub fn workload_over(&self, tokens: usize) -> Result<Workload, ReferenceError> {
+        let tokens = tokens.clamp(2, TOKENS);
         let rates = [Some(self.rate), self.burst.map(|burst| burst.rate)];
         if let Some(rate) = rates.into_iter().flatten().find(|&rate| !(rate > 0.0 && rate <= 1e6)) {
             return Err(ReferenceError::Rate(rate));
@@ -69,7 +75,8 @@ impl Reference {
             self.burst,
             Xoshiro256PlusPlus::from_rng(&mut rng),
         );
-        let market = Market::draw(self.traders, &mut rng).ok_or(ReferenceError::TooFewTraders)?;
+        let market =
+            Market::draw(self.traders, tokens, &mut rng).ok_or(ReferenceError::TooFewTraders)?;
         let (mut dealer, funding) = Dealer::new(market, rng);
         let trades = arrivals.zip(1..).map(move |(due, row)| {
             let [maker, taker] = dealer.deal();
@@ -77,7 +84,7 @@ impl Reference {
         });
         Ok(Workload {
             traders: (0..u64::from(self.traders)).collect(),
-            tokens: TOKENS,
+            tokens,
             funding,
             trades: Box::new(trades),
         })

@@ -33,7 +33,8 @@ impl Cell<'_> {
             Some((digits, "0" | "00")) => digits,
             _ => text,
         };
-        let digits = digits.strip_prefix('+').unwrap_or(digits);
+        let spelled_out = unscientific(digits);
+        let digits = spelled_out.as_deref().unwrap_or(digits.strip_prefix('+').unwrap_or(digits));
         if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return Err(self.expected("a whole number in plain digits"));
         }
@@ -154,6 +155,18 @@ impl<'a, const N: usize> Header<'a, N> {
     }
 }
 
+/// The digits of a whole number such as `1.5E+03`. A spreadsheet rounds one of 12 digits or more to
+/// this form, so then it must have them all.
+fn unscientific(text: &str) -> Option<String> {
+    let (mantissa, exponent) = text.split_once(['e', 'E'])?;
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let places = usize::from(exponent.parse::<u8>().ok()?);
+    let (kept, dropped) = fraction.split_at_checked(places).unwrap_or((fraction, ""));
+    let is_exact = kept.len() == places || whole.len() + places < 12;
+    let is_whole = !whole.is_empty() && dropped.bytes().all(|digit| digit == b'0');
+    (is_exact && is_whole).then(|| format!("{whole}{kept:0<places$}"))
+}
+
 /// The parser leaves the quotes on a field that starts with a space.
 fn tidy(field: &str) -> &str {
     let field = field.trim();
@@ -189,4 +202,18 @@ fn delimiter(text: &str) -> u8 {
 fn line_at(text: &str, offset: usize) -> usize {
     let start = text.len() - text[offset..].trim_start_matches(['\r', '\n']).len();
     1 + text[..start].replace("\r\n", "\n").matches(['\r', '\n']).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_with_an_exponent_is_read_unless_it_may_have_been_rounded() {
+        let read =
+            |text| Cell { column: "amount", text, points_may_group: false }.whole(u64::MAX).ok();
+        let exact = ["0E+00", "1.5E+03", "2.00E+01", "1e2", "1.23456789012E+11"];
+        assert_eq!(exact.map(read), [0, 1500, 20, 100, 123_456_789_012].map(Some));
+        assert_eq!(["1.23457E+15", "1.55E+01", "1E-02", "E5", "-1E2"].map(read), [None; 5]);
+    }
 }

@@ -51,6 +51,7 @@ impl World {
             fees_earned: 0,
             late_batches: 0,
             short_of_room: false,
+            pace: None,
             operator: genesis.operator,
         };
         let surroundings = Surroundings {

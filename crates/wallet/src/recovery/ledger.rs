@@ -1,9 +1,10 @@
-//! Feeding scanners from the ledger. No request names an owner, or a note that is not leaving by force.
+//! Feeding scanners from the ledger. No request names a note that is not leaving by force.
 
 use futures::StreamExt;
 use rayon::prelude::*;
 use veil_api::ledger::{LedgerClient, LedgerError, NoteFate};
-use veil_protocol::{InboxEntry, Nullifier, Seed};
+use veil_chain::Header;
+use veil_protocol::{AccountId, InboxEntry, Nullifier, Seed};
 
 use super::{Activity, Checkpoint, Event, Scanner};
 use crate::{Rollup, Totals, totals};
@@ -18,7 +19,7 @@ pub async fn recover_all(
     seeds: Vec<Seed>,
 ) -> Result<Vec<Totals>, LedgerError> {
     let (owners, start) = (seeds.len(), Checkpoint::at(&rollup.genesis().state));
-    let frozen = ledger.status().await?.finalized.frozen;
+    let finalized = ledger.status().await?.finalized;
     let mut batches = ledger.scan(start.cursor.batch).ready_chunks(BATCHES_A_ROUND);
 
     // Seeds are dealt out like cards, because the busiest owners tend to come first.
@@ -39,7 +40,7 @@ pub async fn recover_all(
         })
         .await;
     }
-    add_unsettled(ledger, &mut scanners, frozen, |_, _| ()).await?;
+    add_unsettled(ledger, &mut scanners, &finalized, |_, _| ()).await?;
 
     let mut notes = vec![Vec::new(); owners];
     for (share, scanner) in scanners.iter().enumerate() {
@@ -55,9 +56,10 @@ pub async fn recover_all(
 pub(crate) async fn add_unsettled(
     ledger: &LedgerClient,
     scanners: &mut [Scanner],
-    frozen: bool,
+    finalized: &Header,
     mut seen: impl FnMut(usize, Event),
 ) -> Result<(), LedgerError> {
+    let frozen = finalized.frozen;
     for scanner in scanners.iter_mut() {
         // The freeze refunded the inbox. All that is left is to claim, which shows a note anyway.
         if frozen {
@@ -78,6 +80,17 @@ pub(crate) async fn add_unsettled(
         return Ok(());
     }
     let mut cursor = scanners[0].cursor.inbox;
+    if cursor >= finalized.inbox_entries {
+        return Ok(());
+    }
+    // One owner's wallet names its accounts anyway, and need not read everyone's deposits.
+    if let [scanner] = scanners
+        && scanner.seeds.len() == 1
+        && let Ok(own) = ledger.own_inbox(&scanner.accounts(), cursor, finalized.height).await
+    {
+        own.iter().for_each(|arrival| scanner.waiting(&arrival.entry, &mut seen));
+        return Ok(());
+    }
     loop {
         let page = ledger.inbox(cursor).await?;
         if page.is_empty() {
@@ -91,6 +104,11 @@ pub(crate) async fn add_unsettled(
 }
 
 impl Scanner {
+    /// The ledger accounts whose deposits it follows.
+    pub(crate) fn accounts(&self) -> Vec<AccountId> {
+        self.accounts.keys().copied().collect()
+    }
+
     pub(super) fn waiting(&mut self, entry: &InboxEntry, seen: &mut impl FnMut(usize, Event)) {
         match entry {
             InboxEntry::Deposit(deposit) => self.deposit(deposit, None, seen),

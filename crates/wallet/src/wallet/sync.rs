@@ -248,7 +248,7 @@ impl Wallet {
         }
         let (mut ahead, mut unsettled) = ([self.settled.clone()], Vec::new());
         let seen = |_, event| unsettled.push(event);
-        add_unsettled(&self.connection.ledger, &mut ahead, frozen, seen).await?;
+        add_unsettled(&self.connection.ledger, &mut ahead, &ledger.finalized, seen).await?;
         let ([ahead], operator) = (ahead, Err(Error::NoGateway));
         let view = View { ledger, operator, ahead, unsettled, visits: Vec::new(), is_behind };
         self.follow_transactions(&view, final_nonce).await?;

@@ -119,8 +119,15 @@ impl fmt::Display for Report {
             )?;
         }
         writeln!(f, "bond          {} left, {} burned", self.bond, self.bond_burned)?;
-        let held: Vec<_> =
-            self.escrow.iter().map(|it| format!("{} {}", it.amount, it.asset)).collect();
+        const ASSETS_SHOWN: usize = 5;
+        let mut held: Vec<_> = self
+            .escrow
+            .iter()
+            .take(ASSETS_SHOWN)
+            .map(|it| format!("{} {}", it.amount, it.asset))
+            .collect();
+        let more = self.escrow.len() - held.len();
+        held.extend((more > 0).then(|| format!("and {more} more assets that --json lists")));
         writeln!(
             f,
             "escrow        {}",

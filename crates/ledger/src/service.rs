@@ -400,6 +400,18 @@ impl ledger_server::Ledger for Service {
         self.read_account_page(request, Index::statement).await
     }
 
+    async fn get_movers(
+        &self,
+        request: Request<proto::MoversRequest>,
+    ) -> Reply<proto::MoversReply> {
+        self.meter.charge(&request, PAGE)?;
+        let proto::MoversRequest { after, height } = request.into_inner();
+        let covers = |index: &Index| index.archive().height() >= height;
+        let page =
+            self.read_index_once(covers, move |index| Ok(index.movers(after, height))).await?;
+        Ok(Response::new(proto::MoversReply { blocks: encode(&page).into() }))
+    }
+
     async fn get_clock(&self, request: Request<proto::ClockRequest>) -> Reply<proto::ClockReply> {
         self.meter.charge(&request, PAGE)?;
         let marks = self.read_state(|ledger| encode(ledger.clock())).await?;

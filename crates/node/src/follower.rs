@@ -5,21 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use veil_api::ledger::{LedgerClient, LedgerStatus};
+use veil_api::ledger::{LedgerClient, LedgerStatus, trust_in};
 use veil_protocol::Charter;
-use veil_rpc::{Identity, Trust};
+use veil_rpc::Identity;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-
-/// What `charter` says about certificates.
-pub fn trust_in(charter: &Charter) -> Trust {
-    Trust {
-        revision: charter.revision,
-        authority: charter.authorities.first().copied(),
-        kept: charter.kept_certificates.clone(),
-        revoked: charter.revoked_certificates.clone(),
-    }
-}
 
 pub(crate) async fn follow(
     ledger: LedgerClient,

@@ -22,7 +22,6 @@ use veil_protocol::{Charter, UnsealingKey};
 use veil_rpc::keyfile::{self, Secret};
 use veil_rpc::{Error, Identity, NodeUrl};
 
-pub use crate::follower::trust_in;
 pub use crate::signing_keys::SigningKeys;
 
 /// Reads a node's key files. What it returns for each follows every later change.

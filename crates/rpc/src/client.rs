@@ -14,7 +14,7 @@ use veil_host::Socket;
 
 use crate::liveness::{Patience, Watched, has_moved};
 use crate::traffic::{Counted, Traffic};
-use crate::trust::Peer;
+use crate::trust::{Judge, Peer};
 use crate::{Binding, Error, Identity, LaterBinding, NodeUrl, Route, keyfile, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -89,7 +89,7 @@ async fn connect(
         binding.set(own).map_err(|_| io::Error::other("its connection has closed"))?;
     }
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let peer = own.map(|own| Peer::admit(&own, chain)).transpose()?;
+    let peer = Some(Peer::admit(own.map_or(Judge::Client(url.authority()), Judge::Node), chain)?);
     Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE).with_peer(peer).until(moves)))
 }
 

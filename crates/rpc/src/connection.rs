@@ -23,7 +23,7 @@ use crate::liveness::{Patience, TICK, Watched};
 use crate::memory::{Account, Direction, Held, hoards, meter_answer, meter_request};
 use crate::role::Certified;
 use crate::traffic::Counted;
-use crate::trust::Peer;
+use crate::trust::{Judge, Peer};
 
 /// Calls in progress on one connection. Further calls wait at the client.
 const STREAMS_MAX: u32 = 1024;
@@ -56,7 +56,9 @@ impl Server {
         let traffic = socket.traffic.clone();
         let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
         let certificates = stream.get_ref().1.peer_certificates();
-        let peer = certificates.map(|chain| Peer::admit(&self.own, chain)).transpose()?;
+        let peer = certificates
+            .map(|chain| Peer::admit(Judge::Node(Identity::clone(&self.own)), chain))
+            .transpose()?;
         let certified = peer.as_ref().map(|peer| Certified(peer.role(), peer.fingerprint()));
         let binding = crate::Binding::of(stream.get_ref().1)?;
         let public = certified.is_none();

@@ -1,15 +1,20 @@
 //! Which of the certificates that pass a handshake a node still accepts.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 
 use crate::identity::Chain;
 use crate::{AuthorityKey, Error, Identity, Role, keyfile, tls};
 
 const VERSION: u8 = 1;
+
+/// What clients with no certificate of their own go by, for the authority that their URLs name.
+static HEEDED: Mutex<BTreeMap<[u8; 32], Trust>> = Mutex::new(BTreeMap::new());
 
 /// The hash of a certificate's role and public key. Its holder cannot change either.
 pub type Fingerprint = [u8; 32];
@@ -35,12 +40,37 @@ pub(crate) struct Certificate {
 
 /// The certified other end of an open connection.
 pub(crate) struct Peer {
-    own: Identity,
+    judge: Judge,
     certificate: Certificate,
     admitted_under: Trust,
 }
 
+/// Whose list of revoked certificates a connection goes by.
+pub(crate) enum Judge {
+    Node(Identity),
+    Client(AuthorityKey),
+}
+
+impl Judge {
+    fn trust(&self) -> Result<Trust, Error> {
+        match self {
+            Self::Node(own) => own.trust(),
+            Self::Client(authority) => {
+                Ok(HEEDED.lock().get(&authority.0).cloned().unwrap_or_default())
+            }
+        }
+    }
+}
+
 impl Trust {
+    /// [`Identity::adopt`] for all of this process's anonymous calls to URLs that name `authority`.
+    pub fn heed(self, authority: AuthorityKey) {
+        let mut heeded = HEEDED.lock();
+        if heeded.get(&authority.0).is_none_or(|known| known.revision < self.revision) {
+            heeded.insert(authority.0, self);
+        }
+    }
+
     pub(crate) fn admits(&self, certificate: &Certificate) -> bool {
         let Certificate { fingerprint, chain, .. } = certificate;
         let is_issued =
@@ -88,14 +118,14 @@ impl Certificate {
 }
 
 impl Peer {
-    /// `chain` has passed a handshake with `own`.
-    pub fn admit(own: &Identity, chain: &[CertificateDer<'static>]) -> io::Result<Self> {
+    /// `chain` has passed a handshake.
+    pub fn admit(judge: Judge, chain: &[CertificateDer<'static>]) -> io::Result<Self> {
         let certificate = Certificate::of(chain).ok_or_else(revoked)?;
-        let admitted_under = own.trust().map_err(io::Error::other)?;
+        let admitted_under = judge.trust().map_err(io::Error::other)?;
         if !admitted_under.admits(&certificate) {
             return Err(revoked());
         }
-        Ok(Self { own: own.clone(), certificate, admitted_under })
+        Ok(Self { judge, certificate, admitted_under })
     }
 
     pub fn role(&self) -> Role {
@@ -109,7 +139,7 @@ impl Peer {
     /// Fails if its certificate has stopped counting. A node that is out of file descriptors keeps
     /// its connections.
     pub fn review(&mut self) -> io::Result<()> {
-        match self.own.trust() {
+        match self.judge.trust() {
             Ok(trust) if trust == self.admitted_under => {}
             Ok(trust) if !trust.admits(&self.certificate) => return Err(revoked()),
             Ok(trust) => self.admitted_under = trust,

@@ -36,7 +36,7 @@ pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
     Amount, BadRequestId, Balance, Cancel, CancelOnDisconnect, CancelledAhead, Canceller,
-    Challenged, Command, Connection, Cost, Effect, Entry, Error, Exited, Limit, News, Notice,
+    Challenged, Command, Connection, Cost, Effect, Entry, Error, Exited, Happening, Line, Selection, Limit, News, Notice,
     OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, OrderTag, Orders, Outcome,
     Quote, Quoted, Quoter, Reach, RecordedFill, ReplaceRequest, Request, RequestId, Requote,
     Requoted, RevokeRequest, StandingQuote, Status, Unfinished, Untold, Verdict, Wallet,

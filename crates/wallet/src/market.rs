@@ -1,6 +1,7 @@
 //! Markets and prices as people type and read them.
 
 use veil_api::exchange::{Market, Rate};
+use veil_protocol::Asset;
 
 use crate::{AmountError, FundsError, Rollup, format_amount, parse_amount};
 
@@ -30,6 +31,13 @@ impl Rollup {
         let (base, quote) = text.split_once(['/', '-', ':']).ok_or(MarketError::NotAPair)?;
         let market = Market { base: self.asset(base)?, quote: self.asset(quote)? };
         (market.base != market.quote).then_some(market).ok_or(MarketError::NotAPair)
+    }
+
+    /// The market of two assets, the way round that people name it: dollars price anything, and anything
+    /// else prices the tokens that were listed before it.
+    pub fn usual_market(&self, mut assets: [Asset; 2]) -> Market {
+        assets.sort_by_key(|&asset| (self.symbol(asset).to_uppercase().contains("USD"), asset));
+        Market { base: assets[0], quote: assets[1] }
     }
 
     /// Reads a decimal price, in whole quote tokens for one whole base token, exactly.

@@ -1,10 +1,11 @@
 //! What a wallet must know about the chain that it is on.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arc_swap::ArcSwap;
-use veil_api::ledger::{LedgerClient, LedgerError, LedgerStatus};
+use veil_api::ledger::{ClockMark, LedgerClient, LedgerError, LedgerStatus};
+use veil_chain::FINALITY_DEPTH;
 use veil_protocol::{
     Asset, ChainId, Charter, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, KeyKind, Nullifier,
     Receipt, SealingKey, Slot, Token,
@@ -28,6 +29,7 @@ struct Terms {
     charter: Arc<Charter>,
     fee: Fee,
     key_kind: KeyKind,
+    pace: Option<ClockMark>,
 }
 
 /// A receipt that the operator signed. Both sides of a trade can share one check.
@@ -167,6 +169,12 @@ impl Rollup {
         (u128::from(final_height) + blocks).min(u128::from(HEIGHT_LIMIT - 1)) as Height
     }
 
+    /// When what has this `expiry` will have ended, if blocks keep their pace.
+    pub fn expires_at(&self, expiry: Height) -> Option<SystemTime> {
+        let pace = self.terms.load().pace?;
+        Some(pace.time_of(expiry + 1 + FINALITY_DEPTH, self.genesis.block_time()))
+    }
+
     /// Checks the operator's signature.
     pub fn verify(&self, receipt: Receipt) -> Result<GenuineReceipt, BadAnswer> {
         let signed = self.terms.load().charter.has_signed(&receipt);
@@ -228,11 +236,16 @@ impl Rollup {
 
 impl Terms {
     fn of(status: &LedgerStatus) -> Self {
-        Self::at(status.charter.clone(), status.finalized.height)
+        Self { pace: status.pace, ..Self::at(status.charter.clone(), status.finalized.height) }
     }
 
     fn at(charter: Arc<Charter>, height: Height) -> Self {
-        Self { fee: charter.fee_at(height), key_kind: charter.key_kind_at(height), charter }
+        Self {
+            fee: charter.fee_at(height),
+            key_kind: charter.key_kind_at(height),
+            charter,
+            pace: None,
+        }
     }
 }
 

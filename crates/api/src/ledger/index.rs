@@ -7,7 +7,8 @@ use veil_chain::{Arrival, Evidence, Movement, encode};
 use veil_protocol::{AccountId, Commitment, Digest, Height, MultiProof};
 
 use super::{
-    Excerpt, LedgerClient, LedgerError, REQUEST_ITEMS_MAX, ScanBatch, decode, one_each, proto,
+    Excerpt, Fingerprint, LedgerClient, LedgerError, REQUEST_ITEMS_MAX, ScanBatch, decode,
+    one_each, proto,
 };
 use crate::guide::Attestation;
 
@@ -115,6 +116,17 @@ impl LedgerClient {
         }
         movements.sort_by_key(|movement| movement.height);
         Ok(movements)
+    }
+
+    /// A page of the blocks after `after` and up to `height` that have movements, with the
+    /// fingerprint of each movement's account. Empty if there is none.
+    pub async fn movers(
+        &self,
+        after: Height,
+        height: Height,
+    ) -> Result<Vec<(Height, Vec<Fingerprint>)>, LedgerError> {
+        let request = proto::MoversRequest { after, height };
+        decode(&self.call(|mut stub| async move { stub.get_movers(request).await }).await?.blocks)
     }
 
     /// The note at each position, and its path in the note tree of the first `batches`.

@@ -17,6 +17,7 @@ pub use admin::{AdminOrder, Fate, Reorg, ReorgReport, SettingsChange, SignedAdmi
 pub use clock::{Clock, ClockMark};
 pub use commit::Until;
 pub use excerpt::{BatchHead, Excerpt, Item, ProvenExcerpt};
+pub use governance::trust_in;
 pub use history::FinalBatch;
 pub use index::{NOTE_PATHS_MAX, Summary};
 pub use retrieval::{Choice, Filter, Fingerprint, ReplicaPair, WINDOW_BATCHES, blend};
@@ -188,7 +189,11 @@ impl LedgerClient {
     ) -> Result<LedgerStatus, LedgerError> {
         let request = proto::StatusRequest { unless_revision };
         let reply = self.call(|mut stub| async move { stub.get_status(request).await });
-        Ok(LedgerStatus::from_reply(&reply.await?)?)
+        let status = LedgerStatus::from_reply(&reply.await?)?;
+        // So no client that reads the ledger goes on calling a node whose certificate it has revoked.
+        let trust = trust_in(&status.charter);
+        self.replicas.urls().iter().for_each(|url| trust.clone().heed(url.authority()));
+        Ok(status)
     }
 
     async fn call<T, F>(&self, attempt: impl Fn(Stub) -> F) -> Result<T, LedgerError>

@@ -5,6 +5,7 @@ mod dir;
 mod governor;
 mod host;
 mod hosts;
+mod maker;
 mod node_files;
 mod process;
 mod remove;
@@ -29,6 +30,9 @@ pub use up::Up;
 use crate::Output;
 use crate::operator::GovernorKeys;
 
+/// Where commands look for a cluster if none is named.
+pub(crate) const USUAL_DIR: &str = "cluster";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create or resume a cluster on this machine, and return when it takes trades.
@@ -46,6 +50,9 @@ pub enum Command {
         /// The nodes to restart [default: all that are running].
         names: Vec<String>,
     },
+    /// Run the maker that `up --maker` starts.
+    #[command(hide = true)]
+    Maker(Dir),
     /// Stop every node, and keep the data.
     Down(Dir),
     /// Write a folder of configuration and keys for each node of a cluster on many machines.
@@ -90,7 +97,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Dir {
     /// The cluster's directory.
-    #[arg(long, alias = "cluster", env = "VEIL_CLUSTER")]
+    #[arg(long, alias = "cluster", env = "VEIL_CLUSTER", default_value = USUAL_DIR)]
     dir: PathBuf,
 }
 
@@ -112,6 +119,7 @@ impl Command {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Up(up) => print_status(&up.run(&std::env::current_exe()?).await?, output).await,
+            Self::Maker(dir) => dir.open()?.run_maker().await,
             Self::Status(dir) => print_status(&dir.open()?, output).await,
             Self::Start(NodeName { dir, name }) => {
                 let cluster = dir.open()?;

@@ -1,5 +1,6 @@
 //! Starting and stopping the nodes of a local cluster.
 
+use std::ffi::OsStr;
 use std::fs::{File, OpenOptions};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -30,13 +31,25 @@ impl ClusterDir {
     /// Runs the node with the program `veil`, unless it is running. A detached node has its own
     /// process group, so that it outlives the terminal.
     pub async fn start(&self, veil: &Path, node: &Node, detach: bool) -> anyhow::Result<()> {
+        let config = self.node_dir(node).join(CONFIG);
+        self.launch(veil, node, &["node".as_ref(), "--config".as_ref(), config.as_ref()], detach)
+            .await
+    }
+
+    pub(super) async fn launch(
+        &self,
+        veil: &Path,
+        node: &Node,
+        arguments: &[&OsStr],
+        detach: bool,
+    ) -> anyhow::Result<()> {
         self.ensure_local()?;
         if self.pid(node).is_some() {
             return Ok(());
         }
         let log: File = OpenOptions::new().create(true).append(true).open(self.log_path(node))?;
         let mut command = Command::new(veil);
-        command.args(["node", "--config"]).arg(self.node_dir(node).join(CONFIG));
+        command.args(arguments);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         if detach {
             command.process_group(0);
@@ -72,10 +85,12 @@ impl ClusterDir {
 
     /// Stops every node, and keeps the data.
     pub async fn down(&self) -> anyhow::Result<()> {
-        futures::future::join_all(self.nodes().iter().map(|node| self.stop(node)))
-            .await
-            .into_iter()
-            .collect()
+        futures::future::join_all(
+            self.nodes().iter().chain(&self.maker()).map(|node| self.stop(node)),
+        )
+        .await
+        .into_iter()
+        .collect()
     }
 
     /// Does nothing if the node is not running.

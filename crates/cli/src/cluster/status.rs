@@ -28,6 +28,8 @@ pub struct Status {
     #[serde(skip)]
     pub needs_operator: bool,
     pub exchanges: Vec<ExchangeStatus>,
+    /// `quoting`, `funding` or `down`, if the cluster has a maker.
+    pub maker: Option<&'static str>,
     pub batches: Batches,
     /// With no leading sequencer, only those that the ledger has included.
     pub nullifiers: Option<u64>,
@@ -105,6 +107,7 @@ impl Status {
             refusing,
             needs_operator: remedy.is_some(),
             exchanges: cluster.exchanges().map(|first| ExchangeStatus::of(first, &nodes)).collect(),
+            maker: cluster.maker_state(),
             batches: Batches {
                 // The ledger may have answered a moment after the sequencer.
                 sealed: leader.as_ref().and_then(|it| included.max(Some(it.batches.sealed))),
@@ -268,6 +271,7 @@ impl fmt::Display for Status {
         if let Some(page) = &self.page {
             writeln!(f, "Web page: {page}")?;
         }
+        self.maker.iter().try_for_each(|state| writeln!(f, "Maker: {state}"))?;
         let dead = Vec::from_iter(self.exchanges.iter().filter(|exchange| !exchange.trading));
         match &self.refusing {
             None if dead.is_empty() => write!(f, "Taking trades"),

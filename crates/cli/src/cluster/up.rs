@@ -24,7 +24,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 #[derive(Clone, Default, clap::Args)]
 pub struct Up {
     /// Holds all data, logs and keys.
-    #[arg(long)]
+    #[arg(long, alias = "cluster", env = "VEIL_CLUSTER", default_value = super::USUAL_DIR)]
     pub dir: PathBuf,
     /// Keep the nodes running after the terminal closes.
     #[arg(long)]
@@ -50,6 +50,9 @@ pub struct Up {
     /// Members of each exchange: 1, 3 or 5 [default: 3].
     #[arg(long, value_name = "N")]
     pub exchange_members: Option<usize>,
+    /// Also run a funded maker, which quotes ETH/USDC and BTC/USDC on both sides.
+    #[arg(long)]
+    pub maker: bool,
     #[command(flatten)]
     pub chain: ChainOptions,
 }
@@ -68,6 +71,9 @@ impl Up {
         let starts = cluster.nodes().iter().map(|node| cluster.start(veil, node, self.detach));
         futures::future::try_join_all(starts).await?;
         wait_until_accepting(&cluster).await?;
+        if self.maker || cluster.maker().is_some() {
+            cluster.start_maker(veil, self.detach).await?;
+        }
         Ok(cluster)
     }
 

@@ -60,7 +60,7 @@ impl Courier {
 
     /// Returns once the nodes judge certificates by the latest charter, and their folders do too.
     pub async fn spread_trust(&self) -> anyhow::Result<()> {
-        let trust = veil_node::trust_in(&*self.quorum.charter().await?);
+        let trust = veil_api::ledger::trust_in(&*self.quorum.charter().await?);
         self.cluster.admin_identity().adopt(&trust)?;
         let inform = async |node: &Node| {
             if let Some(client) = self.client(node)? {

@@ -5,8 +5,8 @@ use utoipa::ToSchema;
 use veil_protocol::Height;
 use veil_wallet::{Balance, Rollup, Wallet};
 
-use super::Session;
 use super::session::Funds;
+use super::{Session, times};
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -24,9 +24,17 @@ pub struct BalanceReport {
     arriving: Vec<Funds>,
     offers: Vec<OpenOffer>,
     account: String,
+    /// In that account, and in the fresh ones that withdrawals have paid.
     ledger_balances: Vec<Funds>,
+    ledger_accounts: Vec<LedgerAccount>,
     unfinished: Vec<Unfinished>,
     up_to_date: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LedgerAccount {
+    account: String,
+    balances: Vec<Funds>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -41,6 +49,8 @@ pub struct OpenOffer {
     pub give: Funds,
     pub get: Funds,
     pub expires_at_height: Height,
+    /// In RFC 3339.
+    pub expires_at: Option<String>,
 }
 
 impl Command {
@@ -79,6 +89,12 @@ impl BalanceReport {
                 .collect(),
             account: veil_protocol::Address(wallet.account()).to_string(),
             ledger_balances: list(&balance.account),
+            ledger_accounts: (balance.by_account.iter())
+                .map(|(id, held)| LedgerAccount {
+                    account: veil_protocol::Address(*id).to_string(),
+                    balances: list(held),
+                })
+                .collect(),
             unfinished: balance.unfinished.iter().map(unfinished).collect(),
             up_to_date: balance.up_to_date,
         }
@@ -109,12 +125,18 @@ impl BalanceReport {
 impl OpenOffer {
     pub fn of(rollup: &Rollup, offer: &veil_wallet::Offer) -> Self {
         let [give, get] = [offer.swap.give, offer.swap.get].map(|f| Funds::of(rollup, f));
-        Self { give, get, expires_at_height: offer.expiry }
+        Self {
+            give,
+            get,
+            expires_at_height: offer.expiry,
+            expires_at: times::expires_at(rollup, offer.expiry),
+        }
     }
 }
 
 impl std::fmt::Display for OpenOffer {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} for {}, until block {}", self.give, self.get, self.expires_at_height)
+        write!(f, "{} for {}", self.give, self.get)?;
+        self.expires_at.iter().try_for_each(|time| write!(f, ", until {time}"))
     }
 }

@@ -123,6 +123,11 @@ pub fn show(
             let text = format!("Deposited {}. It can be traded {when}.", Funds::sentence(&funds));
             Shown { value: EffectRow::Funded(Funded { funds, usable }), text }
         }
+        (Effect::Transferred(funds), Request::Transfer(request)) => {
+            let funds = Funds::list(rollup, funds);
+            let text = format!("Paid {} to {}.", Funds::sentence(&funds), Address(request.payee));
+            Shown { value: EffectRow::Funded(Funded { funds, usable }), text }
+        }
         (Effect::Withdrew(withdrawn), Request::Withdraw(request)) => {
             withdrew(rollup, request, withdrawn, usable).map(EffectRow::Withdrew)
         }
@@ -134,7 +139,7 @@ pub fn show(
         }
         (Effect::Accepted(receipt), Request::Accept(offer)) => {
             let [gave, got] = [offer.swap.get, offer.swap.give].map(|it| Funds::of(rollup, it));
-            let text = format!("Gave {gave} and got {got}.\nReceipt: {receipt}");
+            let text = format!("Gave {gave} and got {got}. The wallet has the receipt.");
             Shown {
                 value: EffectRow::Accepted(Accepted { gave, got, receipt: receipt.to_string() }),
                 text,
@@ -178,16 +183,19 @@ fn withdrew(
 ) -> Shown<Withdrew> {
     let (funds, receipts) =
         (Funds::new(rollup, request.asset, withdrawn.units), in_hex(&withdrawn.receipts));
-    let (payee, when) =
-        (Address(request.payee).to_string(), if usable { "now" } else { "once its batch settles" });
-    let mut text = format!("Withdrew {funds} to {payee}. It is on the ledger {when}.");
+    let (payee, when) = (
+        Address(*withdrawn.payees.first().unwrap_or(&request.payee)).to_string(),
+        if usable { "now" } else { "once its batch settles" },
+    );
+    let is_fresh = request.payee == veil_wallet::WithdrawRequest::FRESH_ACCOUNT;
+    let whose = if is_fresh { "this wallet's account " } else { "" };
+    let mut text = format!("Withdrew {funds} to {whose}{payee}. It is on the ledger {when}.");
     if withdrawn.left_behind > 0 {
         let left = rollup.show(request.asset, withdrawn.left_behind);
         text += &format!(
             "\n{left} stays, in open offers or orders, or in deposits that cannot be used yet."
         );
     }
-    text.extend(receipts.iter().map(|receipt| format!("\nReceipt: {receipt}")));
     Shown { value: Withdrew { funds: vec![funds], payee, receipts, usable }, text }
 }
 

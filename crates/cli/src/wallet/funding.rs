@@ -1,14 +1,40 @@
-//! Funds in and out: `faucet`, `deposit`, `withdraw` and `exit`.
+//! Funds in and out: `fund`, `faucet`, `deposit`, `withdraw`, `transfer` and `exit`.
 
 use std::collections::BTreeMap;
 
 use anyhow::{bail, ensure};
-use veil_protocol::{Address, Asset, Slot};
+use veil_protocol::{AccountId, Address, Asset, Slot};
 use veil_wallet::{Amount, Effect, Request, Rollup, Wallet, WithdrawRequest};
 
 use super::Session;
 use super::outcome::{self, Ended, Naming};
 use super::session::amount;
+
+#[derive(clap::Args)]
+pub struct Fund {
+    /// One or more amounts and symbols, as in "5000 USDC".
+    #[arg(value_names = ["AMOUNT", "ASSET"], num_args = 2.., required = true, allow_negative_numbers = true)]
+    funds: Vec<String>,
+    #[command(flatten)]
+    naming: Naming,
+}
+
+#[derive(clap::Args)]
+pub struct Transfer {
+    /// A decimal amount, or "all".
+    #[arg(allow_negative_numbers = true)]
+    amount: String,
+    /// The asset's symbol.
+    asset: String,
+    /// The ledger account to pay, which starts with `veil1`.
+    #[arg(long, value_name = "ACCOUNT")]
+    to: Address,
+    /// Return once the payment is final, and not as soon as it is in a block.
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    naming: Naming,
+}
 
 #[derive(clap::Args)]
 pub struct Faucet {
@@ -41,7 +67,8 @@ pub struct Withdraw {
     amount: String,
     /// The asset's symbol.
     asset: String,
-    /// The ledger account to pay, which starts with `veil1`. The default is the wallet's own.
+    /// The ledger account to pay, which starts with `veil1`. The default is a fresh one of
+    /// the wallet's, which nothing on the ledger ties to its deposits.
     #[arg(long, value_name = "ACCOUNT")]
     to: Option<Address>,
     /// Return once the payment is final, and not as soon as it has a receipt.
@@ -62,6 +89,23 @@ pub struct Exit {
     auditor: Option<String>,
     #[command(flatten)]
     naming: Naming,
+}
+
+impl Fund {
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "fund").await?;
+        let request = Request::Fund(minted(wallet.rollup(), &self.funds)?);
+        outcome::run(session, &mut wallet, self.naming.command(request, true)).await
+    }
+}
+
+impl Transfer {
+    pub async fn run(self, session: &Session) -> Ended {
+        let mut wallet = self.naming.open(session, "transfer").await?;
+        let request = payment(wallet.rollup(), &self.amount, &self.asset, self.to.0)?;
+        let command = self.naming.command(Request::Transfer(request), self.wait);
+        outcome::run(session, &mut wallet, command).await
+    }
 }
 
 impl Faucet {
@@ -106,11 +150,15 @@ impl Exit {
 }
 
 pub fn faucet(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
+    minted(rollup, words).map(Request::Faucet)
+}
+
+fn minted(rollup: &Rollup, words: &[String]) -> anyhow::Result<Vec<Slot>> {
     let slot = |(asset, amount)| match amount {
         Amount::Units(amount) => Ok(Slot { asset, amount }),
         Amount::All => bail!("the faucet needs an amount, as in 100 USDC"),
     };
-    read_funds(rollup, words)?.into_iter().map(slot).collect::<Result<_, _>>().map(Request::Faucet)
+    read_funds(rollup, words)?.into_iter().map(slot).collect()
 }
 
 pub fn deposit(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
@@ -126,10 +174,18 @@ pub fn withdrawal(
     symbol: &str,
     to: Option<Address>,
 ) -> anyhow::Result<Request> {
-    let asset = wallet.rollup().asset(symbol)?;
-    let amount = amount(wallet.rollup(), how_much, asset)?;
-    let payee = to.map_or(wallet.account(), |address| address.0);
-    Ok(Request::Withdraw(WithdrawRequest { asset, amount, payee }))
+    let payee = to.map_or(WithdrawRequest::FRESH_ACCOUNT, |address| address.0);
+    payment(wallet.rollup(), how_much, symbol, payee).map(Request::Withdraw)
+}
+
+fn payment(
+    rollup: &Rollup,
+    how_much: &str,
+    symbol: &str,
+    payee: AccountId,
+) -> anyhow::Result<WithdrawRequest> {
+    let asset = rollup.asset(symbol)?;
+    Ok(WithdrawRequest { asset, amount: amount(rollup, how_much, asset)?, payee })
 }
 
 /// Amounts of one asset add up, so the order of the words is no part of the terms.

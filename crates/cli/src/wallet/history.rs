@@ -1,127 +1,115 @@
-//! `history`, as a table, JSON or CSV.
+//! `history`, as a table, JSON or CSV. It is written as it is read, so a long one takes little memory.
 
-use serde::Serialize;
-use utoipa::ToSchema;
-use veil_protocol::{Address, Asset, Height, Slot};
-use veil_wallet::{Activity, Entry, Rollup, Status};
+use std::io::{BufWriter, IsTerminal, Write, stdout};
+use std::time::SystemTime;
 
-use super::Session;
+use veil_wallet::Selection;
+
+use super::history_rows::{HistoryReport, Row};
+use super::{Session, times};
+
+/// What a table shows at a terminal, unless it is asked for something else.
+const SCREENFUL: usize = 30;
+const HEADINGS: [&str; 8] =
+    ["TIME", "KIND", "GAVE", "GOT", "PRICE", "FEE", "STATUS", "ORDER OR PAYEE"];
 
 #[derive(clap::Args)]
 pub struct Command {
     /// Print CSV, with the same columns as --json.
     #[arg(long, conflicts_with = "json")]
     csv: bool,
-    /// List only the latest N entries.
+    /// List only the latest N entries [default: all, but 30 for a table at a terminal].
     #[arg(long, value_name = "N")]
     last: Option<usize>,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct HistoryReport {
-    history: Vec<Row>,
-}
-
-/// A deposit or exit of several assets takes a row for each.
-#[derive(Clone, Default, Serialize, ToSchema)]
-#[schema(as = HistoryRow)]
-struct Row {
-    kind: &'static str,
-    status: &'static str,
-    gave_amount: Option<String>,
-    gave_asset: Option<String>,
-    got_amount: Option<String>,
-    got_asset: Option<String>,
-    fee: String,
-    batch: Option<u64>,
-    block: Option<Height>,
-    deadline: Option<Height>,
-    receipt: Option<String>,
-    /// The ledger account that a withdrawal paid.
-    payee: Option<String>,
+    /// Start with this day in UTC, as in 2027-01-31, or with this time.
+    #[arg(long, value_name = "DATE", value_parser = times::start_of)]
+    since: Option<SystemTime>,
+    /// End with this day or time, and include it.
+    #[arg(long, value_name = "DATE", value_parser = times::end_of)]
+    until: Option<SystemTime>,
+    /// Also list the moves between the wallet's own notes, which only cost a fee.
+    #[arg(long)]
+    all: bool,
 }
 
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let Self { csv, since, until: before, all: moves, .. } = self;
+        anyhow::ensure!(
+            before.is_none_or(|before| since < Some(before)),
+            "--until is before --since"
+        );
+        let is_table = !csv && !session.output.json;
+        let is_cut =
+            is_table && stdout().is_terminal() && self.last.is_none() && since.or(before).is_none();
+        let last = self.last.or(is_cut.then_some(SCREENFUL));
         let mut wallet = session.open().await?;
-        let entries = wallet.latest_history(self.last.unwrap_or(usize::MAX)).await?;
-        let report = HistoryReport::new(wallet.rollup(), &entries);
-        let mut text = if self.csv { to_csv(&report.history)? } else { to_table(&report.history) };
-        if !self.csv && entries.iter().any(|entry| entry.status.can_be_challenged()) {
-            text += "\n`veil wallet challenge` holds the operator to each overdue or broken entry.";
+        let (rollup, mut out) = (wallet.rollup().clone(), BufWriter::new(stdout()));
+        let (mut lines_shown, mut is_first, mut has_grievance, mut widths) =
+            (0, true, false, [0; 8]);
+        let show = |lines: Vec<_>| {
+            if lines.is_empty() {
+                return anyhow::Ok(());
+            }
+            let rows = HistoryReport::new(&rollup, &lines).history;
+            lines_shown += lines.len();
+            has_grievance |= rows.iter().any(|row| ["overdue", "broken"].contains(&row.status));
+            let is_first = std::mem::take(&mut is_first);
+            match () {
+                () if csv => write_csv(&mut out, &rows, is_first),
+                () if is_table => write_table(&mut out, &rows, is_first, &mut widths),
+                () => write_json(&mut out, &rows, is_first),
+            }
+        };
+        wallet.statement(Selection { since, before, moves, last }, show).await?;
+        match () {
+            () if csv && is_first => write_csv(&mut out, &[], true)?,
+            () if is_table && is_first => writeln!(out, "Nothing to list.")?,
+            () if csv || is_table => {}
+            () => writeln!(out, "{}]}}", if is_first { JSON_START } else { "" })?,
         }
-        session.output.print(&report, text)
+        if is_cut && lines_shown == SCREENFUL {
+            writeln!(out, "These are the latest. --last N, --since DATE and --csv list more.")?;
+        }
+        if is_table && has_grievance {
+            writeln!(
+                out,
+                "`veil wallet challenge` holds the operator to each overdue or broken entry."
+            )?;
+        }
+        Ok(out.flush()?)
     }
 }
 
-impl HistoryReport {
-    pub fn new(rollup: &Rollup, entries: &[Entry]) -> Self {
-        Self { history: entries.iter().flat_map(|entry| rows(rollup, entry)).collect() }
+const JSON_START: &str = r#"{"history":["#;
+
+fn write_json(out: &mut impl Write, rows: &[Row], is_first: bool) -> anyhow::Result<()> {
+    for (nth, row) in rows.iter().enumerate() {
+        out.write_all(if is_first && nth == 0 { JSON_START } else { "," }.as_bytes())?;
+        serde_json::to_writer(&mut *out, row)?;
     }
+    Ok(())
 }
 
-fn rows(rollup: &Rollup, entry: &Entry) -> Vec<Row> {
-    let leaving = |slot| (Some(slot), None);
-    let (kind, flows): (_, Vec<(Option<Slot>, Option<Slot>)>) = match entry.event.activity {
-        Activity::Deposit(note) => {
-            ("deposit", note.held().map(|slot| (None, Some(slot))).collect())
-        }
-        Activity::Trade(swap) => ("trade", vec![(Some(swap.give), Some(swap.get))]),
-        Activity::Move => ("move", vec![(None, None)]),
-        Activity::Withdrawal(paid) => {
-            ("withdrawal", vec![leaving(Slot { asset: paid.asset, amount: paid.amount })])
-        }
-        Activity::Exit(note) => ("exit", note.held().map(leaving).collect()),
-        Activity::Foreign(note) => ("foreign", note.held().map(leaving).collect()),
-    };
-    let amount = |slot: Slot| rollup.decimal(slot.asset, slot.amount);
-    let sign = if entry.event.fee < 0 { "-" } else { "" };
-    let row = |(gave, got): (Option<Slot>, Option<Slot>)| Row {
-        kind,
-        status: status_name(entry.status),
-        gave_amount: gave.map(amount),
-        gave_asset: gave.map(|slot| rollup.symbol(slot.asset).into()),
-        got_amount: got.map(amount),
-        got_asset: got.map(|slot| rollup.symbol(slot.asset).into()),
-        fee: format!("{sign}{}", rollup.decimal(Asset::FEE, entry.event.fee.unsigned_abs())),
-        batch: entry.batch,
-        block: entry.block,
-        deadline: entry.receipt.as_ref().map(|receipt| receipt.promise.deadline),
-        receipt: entry.receipt.as_ref().map(ToString::to_string),
-        payee: match entry.event.activity {
-            Activity::Withdrawal(paid) => Some(Address(paid.payee).to_string()),
-            _ => None,
-        },
-    };
-    flows.into_iter().map(row).collect()
-}
-
-fn status_name(status: Status) -> &'static str {
-    match status {
-        Status::Queued => "queued",
-        Status::Receipted => "receipted",
-        Status::Overdue => "overdue",
-        Status::Final => "final",
-        Status::Late => "late",
-        Status::Broken | Status::Misplaced => "broken",
-        Status::Dropped => "dropped",
+fn write_csv(out: &mut impl Write, rows: &[Row], is_first: bool) -> anyhow::Result<()> {
+    if is_first {
+        // A writer takes its header from a row, and a history may have none.
+        let mut blank = csv::Writer::from_writer(Vec::new());
+        blank.serialize(Row::default())?;
+        writeln!(
+            out,
+            "{}",
+            String::from_utf8(blank.into_inner()?)?.lines().next().unwrap_or_default()
+        )?;
     }
-}
-
-fn to_csv(rows: &[Row]) -> anyhow::Result<String> {
-    let mut writer = csv::Writer::from_writer(Vec::new());
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(out);
     for row in rows {
-        let [gave_asset, got_asset] =
-            [&row.gave_asset, &row.got_asset].map(|it| it.as_deref().map(as_text));
-        writer.serialize(Row { gave_asset, got_asset, ..row.clone() })?;
+        let [gave_asset, got_asset, market, order] =
+            [&row.gave_asset, &row.got_asset, &row.market, &row.order]
+                .map(|it| it.as_deref().map(as_text));
+        writer.serialize(Row { gave_asset, got_asset, market, order, ..row.clone() })?;
     }
-    // The writer takes its header from the first row, so an empty history borrows a blank one.
-    if rows.is_empty() {
-        writer.serialize(Row::default())?;
-    }
-    let text = String::from_utf8(writer.into_inner()?)?;
-    let wanted = if rows.is_empty() { text.lines().next() } else { text.strip_suffix('\n') };
-    Ok(wanted.unwrap_or_default().into())
+    Ok(writer.flush()?)
 }
 
 /// The operator chooses symbols. A quote keeps a spreadsheet from running one as a formula, or from
@@ -150,39 +138,50 @@ fn as_text(symbol: &str) -> String {
     if is_changed { format!("'{symbol}") } else { symbol.into() }
 }
 
-fn to_table(rows: &[Row]) -> String {
+fn write_table(
+    out: &mut impl Write,
+    rows: &[Row],
+    is_first: bool,
+    widths: &mut [usize; 8],
+) -> anyhow::Result<()> {
     let funds = |amount: &Option<String>, asset: &Option<String>| {
         amount.as_ref().zip(asset.as_ref()).map(|(amount, asset)| format!("{amount} {asset}"))
     };
     let cells = |row: &Row| {
+        let is_paid_away = !row.own_account && row.gave_amount.is_some();
         [
-            Some(row.kind.to_owned()),
+            row.time.clone(),
+            Some(row.side.unwrap_or(row.kind).to_owned()),
             funds(&row.gave_amount, &row.gave_asset),
             funds(&row.got_amount, &row.got_asset),
+            row.price.clone(),
             Some(row.fee.clone()),
             Some(row.status.to_owned()),
-            row.batch.map(|batch| batch.to_string()),
-            row.block.map(|block| block.to_string()),
-            row.payee.clone(),
+            row.order.clone().or(row.payee.clone().filter(|_| is_paid_away)),
         ]
         .map(|cell| cell.unwrap_or_else(|| "-".into()))
     };
-    let header =
-        ["KIND", "GAVE", "GOT", "FEE", "STATUS", "BATCH", "BLOCK", "PAYEE"].map(String::from);
-    let lines: Vec<_> = [header].into_iter().chain(rows.iter().map(cells)).collect();
-    let widths: [usize; 8] = std::array::from_fn(|column| {
-        lines.iter().map(|line| line[column].len()).fold(0, usize::max)
-    });
-    let aligned = |line: &[String; 8]| {
-        let padded = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
-        padded.collect::<Vec<_>>().join("  ").trim_end().to_owned()
-    };
-    lines.iter().map(aligned).collect::<Vec<_>>().join("\n")
+    let header = is_first.then(|| HEADINGS.map(String::from));
+    let lines = Vec::from_iter(header.into_iter().chain(rows.iter().map(cells)));
+    for (column, width) in widths.iter_mut().enumerate() {
+        *width = lines.iter().map(|line| line[column].len()).fold(*width, usize::max);
+    }
+    for line in &lines {
+        let padded = line.iter().zip(*widths).map(|(cell, width)| format!("{cell:width$}"));
+        writeln!(out, "{}", Vec::from_iter(padded).join("  ").trim_end())?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn to_csv(rows: &[Row]) -> anyhow::Result<String> {
+        let mut text = Vec::new();
+        write_csv(&mut text, rows, true)?;
+        Ok(String::from_utf8(text)?)
+    }
 
     #[test]
     fn a_symbol_stays_text_in_a_spreadsheet_and_an_ordinary_one_is_left_alone() {

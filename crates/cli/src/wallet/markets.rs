@@ -4,12 +4,14 @@ use std::fmt;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::exchange::{Market, Prices, Rules};
+use veil_api::exchange::{Market, Prices, Rate, Rules};
 use veil_protocol::Token;
 use veil_wallet::Rollup;
 
 use super::Session;
 use crate::market_rules::RulesRow;
+
+const TOKENS_SHOWN: usize = 12;
 
 #[derive(clap::Args)]
 pub struct Book {
@@ -70,18 +72,35 @@ pub async fn list(session: &Session) -> anyhow::Result<()> {
         wallet.markets().await.inspect_err(|it| eprintln!("the markets are unknown: {it}"));
     let report = MarketsReport::new(wallet.rollup(), markets.ok());
     let symbols: Vec<_> = report.tokens.iter().map(|token| token.symbol.as_str()).collect();
-    let mut lines = vec![format!("Tokens: {}", symbols.join(", "))];
-    lines.extend(report.markets.iter().flatten().map(ToString::to_string));
+    let mut lines = Vec::from_iter(report.markets.iter().flatten().map(ToString::to_string));
     if report.markets.as_ref().is_some_and(Vec::is_empty) {
         lines.push("No order rests in any market. Any two tokens make one.".into());
     }
+    lines.push(match symbols.split_at_checked(TOKENS_SHOWN) {
+        Some((first, rest @ [_, ..])) => {
+            format!("Tokens: {}, and {} more that --json lists", first.join(", "), rest.len())
+        }
+        _ => format!("Tokens: {}", symbols.join(", ")),
+    });
     session.output.print(&report, lines.join("\n"))
 }
 
 impl MarketsReport {
     pub fn new(rollup: &Rollup, markets: Option<Vec<(Market, Prices)>>) -> Self {
         let token = |it: &Token| TokenRow { symbol: it.symbol.clone(), decimals: it.decimals };
-        let row = |(market, prices)| PricesRow::new(rollup, market, prices);
+        let row = |(market, prices): (Market, Prices)| {
+            let usual = rollup.usual_market([market.base, market.quote]);
+            let turn =
+                |price: Option<Rate>| Rate::new(price?.lot().into(), price?.lot_value().into());
+            match usual == market {
+                true => PricesRow::new(rollup, market, prices),
+                false => PricesRow::new(
+                    rollup,
+                    usual,
+                    Prices { bid: turn(prices.ask), ask: turn(prices.bid) },
+                ),
+            }
+        };
         let markets = markets.map(|markets| markets.into_iter().map(row).collect());
         Self { tokens: rollup.tokens().iter().map(token).collect(), markets }
     }

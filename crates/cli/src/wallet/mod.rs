@@ -5,6 +5,7 @@ mod challenge;
 mod effects;
 mod funding;
 mod history;
+mod history_rows;
 mod keys;
 mod markets;
 mod order_rows;
@@ -12,9 +13,11 @@ mod order_status;
 mod orders;
 mod outcome;
 mod phrase_prompt;
+mod remembered;
 mod serve;
 mod session;
 mod swaps;
+mod times;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -26,13 +29,15 @@ use self::session::Session;
 use crate::{Output, Target};
 
 #[derive(clap::Args)]
-#[command(after_help = "The passphrase comes from VEIL_PASSPHRASE, or else from a prompt.")]
+#[command(
+    after_help = "The passphrase comes from VEIL_PASSPHRASE, or else from a prompt. A wallet remembers the cluster that it was last given."
+)]
 pub struct Command {
     #[command(subcommand)]
     verb: Verb,
     /// The wallet's directory.
-    #[arg(long, value_name = "DIR", env = "VEIL_WALLET", global = true)]
-    wallet: Option<PathBuf>,
+    #[arg(long, value_name = "DIR", env = "VEIL_WALLET", default_value = "wallet", global = true)]
+    wallet: PathBuf,
     #[command(flatten)]
     target: Target,
 }
@@ -43,12 +48,16 @@ enum Verb {
     New,
     /// Read a recovery phrase on standard input, and rebuild the wallet from the ledger alone.
     Restore,
+    /// Get test tokens and deposit them with enough FEE. Returns when they can be traded.
+    Fund(funding::Fund),
     /// Get test tokens into the wallet's ledger account.
     Faucet(funding::Faucet),
     /// Move tokens from the ledger account into the rollup.
     Deposit(funding::Deposit),
     /// Move tokens from the rollup back to the ledger.
     Withdraw(funding::Withdraw),
+    /// Pay another ledger account from the wallet's, in public.
+    Transfer(funding::Transfer),
     /// Show what the wallet holds. Works with the operator down.
     Balance(balance::Command),
     /// Write an offer that whoever gets the file can accept.
@@ -72,7 +81,7 @@ enum Verb {
     /// Show the best prices at which a market can be traded.
     #[command(visible_alias = "prices")]
     Book(markets::Book),
-    /// List deposits, trades and withdrawals, with their receipts and status.
+    /// List every change of funds, with its time and status.
     History(history::Command),
     /// Force all funds out to the ledger account, without the operator's help.
     Exit(funding::Exit),
@@ -101,6 +110,8 @@ impl Verb {
         match self {
             Self::New => keys::new(session)?,
             Self::Restore => keys::restore(session).await?,
+            Self::Fund(command) => command.run(session).await?,
+            Self::Transfer(command) => command.run(session).await?,
             Self::Faucet(command) => command.run(session).await?,
             Self::Deposit(command) => command.run(session).await?,
             Self::Withdraw(command) => command.run(session).await?,

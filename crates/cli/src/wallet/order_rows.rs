@@ -12,6 +12,8 @@ use super::effects::Shown;
 use super::order_status::Standing;
 use super::session::Funds;
 
+const FILLS_SHOWN: usize = 10;
+
 #[derive(Serialize, ToSchema)]
 pub struct OrderRow {
     id: String,
@@ -29,6 +31,8 @@ pub struct OrderRow {
     #[serde(flatten)]
     standing: Standing,
     expires_at_height: Height,
+    /// In RFC 3339.
+    expires_at: Option<String>,
     #[serde(skip)]
     at_market: bool,
 }
@@ -66,7 +70,12 @@ pub struct OrdersReport {
 pub fn with_fills(rollup: &Rollup, order: &Order) -> Shown<OrderDetails> {
     let fills = order.fills.iter().map(|fill| FillRow::new(rollup, order.terms.market, fill));
     let (order, fills) = (OrderRow::new(rollup, order), Vec::from_iter(fills));
-    let lines: String = fills.iter().map(|fill| format!("\n  {fill}")).collect();
+    let mut lines: String =
+        fills.iter().take(FILLS_SHOWN).map(|fill| format!("\n  {fill}")).collect();
+    if fills.len() > FILLS_SHOWN {
+        lines +=
+            &format!("\n  and {} more fills; --json lists them all", fills.len() - FILLS_SHOWN);
+    }
     Shown { text: format!("{order}{lines}"), value: OrderDetails { order: order.into(), fills } }
 }
 
@@ -123,6 +132,7 @@ impl OrderRow {
             value: rollup.decimal(market.quote, order.value()),
             standing: Standing::of(&order.state),
             expires_at_height: terms.expiry,
+            expires_at: super::times::expires_at(rollup, terms.expiry),
             at_market: order.at_market,
         }
     }
@@ -152,7 +162,9 @@ impl fmt::Display for OrderRow {
             write!(f, " at {average}")?;
         }
         match &self.standing.reason {
-            None => write!(f, ": open until block {}", self.expires_at_height),
+            None => {
+                write!(f, ": open until {}", self.expires_at.as_deref().unwrap_or("it expires"))
+            }
             Some(reason) => write!(f, ": {reason}"),
         }
     }
@@ -160,7 +172,6 @@ impl fmt::Display for OrderRow {
 
 impl fmt::Display for FillRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} for {}.", self.base, self.quote)?;
-        self.receipt.iter().try_for_each(|receipt| write!(f, " Receipt: {receipt}"))
+        write!(f, "{} for {}", self.base, self.quote)
     }
 }

@@ -14,6 +14,7 @@ use veil_rpc::NodeUrl;
 use veil_wallet::{Amount, Connection, Error, Rollup, Totals, Vault, VaultError, Wallet};
 use zeroize::Zeroizing;
 
+use super::remembered;
 use crate::cluster::ClusterDir;
 use crate::{Output, Target};
 
@@ -27,6 +28,8 @@ pub struct Session {
     pub dir: PathBuf,
     pub output: Output,
     pub target: Target,
+    /// The part of it that the command line or the environment named.
+    given: Target,
     /// The URL that claims take their proofs from.
     pub auditor: OnceCell<String>,
     passphrase: OnceCell<Zeroizing<String>>,
@@ -43,12 +46,12 @@ pub struct Funds {
 }
 
 impl Session {
-    pub fn new(dir: Option<PathBuf>, target: Target, output: Output) -> anyhow::Result<Self> {
-        let dir = dir.context("give the wallet's directory with --wallet DIR")?;
+    pub fn new(dir: PathBuf, given: Target, output: Output) -> anyhow::Result<Self> {
         Ok(Self {
+            target: remembered::recall(&dir, &given)?,
             dir,
             output,
-            target,
+            given,
             auditor: OnceCell::new(),
             passphrase: OnceCell::new(),
             connection: OnceCell::new(),
@@ -58,6 +61,13 @@ impl Session {
     pub async fn open(&self) -> anyhow::Result<Wallet> {
         let vault = self.unlock()?;
         Ok(Wallet::open(vault, self.connect().await?).await?)
+    }
+
+    /// A command that cannot do so loses nothing but that.
+    fn remember_target(&self) {
+        if let Err(error) = remembered::keep(&self.dir, &self.target, &self.given) {
+            eprintln!("the wallet cannot remember its cluster: {error}");
+        }
     }
 
     pub fn unlock(&self) -> anyhow::Result<Vault> {
@@ -73,7 +83,9 @@ impl Session {
 
     pub fn create(&self, phrase: &str) -> anyhow::Result<Vault> {
         ensure!(!Vault::exists(&self.dir), VaultError::Exists(self.dir.clone()));
-        Ok(Vault::create(&self.dir, self.passphrase(true)?, phrase)?)
+        let vault = Vault::create(&self.dir, self.passphrase(true)?, phrase)?;
+        self.remember_target();
+        Ok(vault)
     }
 
     /// Connects to the ledger, and to the operator and the exchanges if they are named.
@@ -90,6 +102,9 @@ impl Session {
         let connection = exchanges.into_iter().fold(connection, Connection::with_exchange);
         let connection =
             self.auditor.get().cloned().into_iter().fold(connection, Connection::with_auditor);
+        if Vault::exists(&self.dir) {
+            self.remember_target();
+        }
         Ok(self.connection.get_or_init(|| connection).clone())
     }
 
@@ -128,7 +143,7 @@ impl Session {
 
     /// A `veil wallet` command line for the same wallet and cluster.
     pub fn command(&self, arguments: &str) -> String {
-        let Target { cluster, ledger, gateway, exchange } = &self.target;
+        let Target { cluster, ledger, gateway, exchange } = &self.given;
         let mut line = format!("veil wallet {arguments} --wallet {}", quoted(&self.dir));
         line.extend(cluster.iter().map(|dir| format!(" --cluster {}", quoted(dir))));
         line.extend(ledger.iter().map(|url| format!(" --ledger {url}")));

@@ -61,7 +61,7 @@ impl Cluster {
         self.command(line).spawn().unwrap()
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_veil"));
         command.args(line.split_whitespace()).current_dir(&self.root);
         command.env("VEIL_PASSPHRASE", PASSPHRASE).env("VEIL_CLUSTER", "cluster");
@@ -169,7 +169,7 @@ impl Trader<'_> {
 
     /// The rows of the history that are of this kind.
     pub fn history(&self, kind: &str) -> Vec<Value> {
-        let rows = self.json("history")["history"].as_array().unwrap().clone();
+        let rows = self.json("history --all")["history"].as_array().unwrap().clone();
         rows.into_iter().filter(|row| row["kind"] == kind).collect()
     }
 
@@ -180,7 +180,7 @@ impl Trader<'_> {
     /// Waits until each row of the history has one of these statuses.
     pub fn await_all_rows(&self, statuses: &[&str]) {
         eventually("finality", || {
-            let history = self.json("history");
+            let history = self.json("history --all");
             let mut rows = history["history"].as_array().unwrap().iter();
             rows.all(|row| statuses.iter().any(|status| row["status"] == *status)).then_some(())
         });

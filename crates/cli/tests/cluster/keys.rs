@@ -179,3 +179,19 @@ fn a_retired_node_is_shut_out_for_good_and_only_the_governor_hands_out_keys() {
             > Some(0)
     );
 }
+
+#[test]
+fn a_wallet_refuses_a_gateway_whose_certificate_is_revoked() {
+    let (cluster, runtime) =
+        (Cluster::up("--block-time 1s"), tokio::runtime::Runtime::new().unwrap());
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    let keys = cluster.path("cluster/keys/gateway-0");
+    crate::harness::copy_dir(&keys, &cluster.path("stolen"));
+    cluster.json("cluster remove gateway-0");
+    crate::harness::copy_dir(&cluster.path("stolen"), &keys);
+    // It shows the certificate of gateway-0, and passes calls on to gateway-1 as any client may.
+    let thief = runtime.block_on(crate::liar::serve_lies(&cluster, crate::liar::TRUTH));
+    alice.ends(&format!("withdraw 1 USDC --gateway {thief}"), "failed");
+    assert_eq!(alice.holds(), "1 FEE, 100 USDC");
+}

@@ -14,15 +14,15 @@ use crate::liar::{Lies, TRUTH, serve_lies};
 
 /// What a wallet made of the chain.
 #[derive(Debug, PartialEq)]
-struct Picture {
-    total: Totals,
-    history: Vec<(Event, Option<u64>)>,
+pub struct Picture {
+    pub total: Totals,
+    pub history: Vec<(Event, Option<u64>)>,
     caught: Vec<BadAnswer>,
     read_whole_batches: bool,
 }
 
 /// Opens the directory `name`, which is made from `phrase` if it is new, and catches up.
-fn look(cluster: &Cluster, name: &str, phrase: &str, gateway: Option<&NodeUrl>) -> Picture {
+pub fn look(cluster: &Cluster, name: &str, phrase: &str, gateway: Option<&NodeUrl>) -> Picture {
     let (dir, notices) = (cluster.path(name), Arc::new(Mutex::new(Vec::new())));
     let vault = match dir.exists() {
         true => Vault::open(&dir, PASSPHRASE),

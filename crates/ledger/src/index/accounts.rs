@@ -6,7 +6,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use veil_api::ledger::{Fingerprint, PAGE_BYTES, REQUEST_ITEMS_MAX, proto};
 use veil_chain::{Arrival, Movement};
-use veil_protocol::{AccountId, InboxEntry};
+use veil_protocol::{AccountId, Height, InboxEntry};
 
 use super::Index;
 use crate::archive::Records;
@@ -17,22 +17,34 @@ pub(super) struct Owners {
     fingerprints: Vec<Fingerprint>,
     /// The numbers of the records that are for everyone, in order.
     public: Vec<u64>,
+    /// Each block that has records, with the number of its first.
+    blocks: Vec<(Height, usize)>,
 }
 
 /// A kind of record that belongs to one account, or else is for everyone.
 pub(super) trait Owned: BorshDeserialize {
     fn owner(&self) -> Option<AccountId>;
+
+    fn height(&self) -> Height;
 }
 
 impl Owned for Movement {
     fn owner(&self) -> Option<AccountId> {
         Some(self.account)
     }
+
+    fn height(&self) -> Height {
+        self.height
+    }
 }
 
 impl Owned for Arrival {
     fn owner(&self) -> Option<AccountId> {
         self.entry.deposit().map(|deposit| deposit.account)
+    }
+
+    fn height(&self) -> Height {
+        self.height
     }
 }
 
@@ -52,6 +64,18 @@ impl Index {
         cursor: u64,
     ) -> io::Result<proto::AccountPageReply> {
         self.movements.read().page::<Movement>(self.archive.movements(), accounts, cursor)
+    }
+
+    /// A page of [`veil_api::ledger::LedgerClient::movers`].
+    pub fn movers(&self, after: Height, last: Height) -> Vec<(Height, Vec<Fingerprint>)> {
+        let Owners { fingerprints, blocks, .. } = &*self.movements.read();
+        let blocks = &blocks[blocks.partition_point(|(height, _)| *height <= after)..];
+        let ends = blocks.iter().skip(1).map(|(_, start)| *start).chain([fingerprints.len()]);
+        let fits = |&&(height, start): &&(Height, usize)| {
+            height <= last && start - blocks[0].1 < PAGE_BYTES / 16
+        };
+        let page = blocks.iter().take_while(fits).zip(ends);
+        page.map(|(&(height, start), end)| (height, fingerprints[start..end].into())).collect()
     }
 
     /// Takes in the archive's new inbox entries and movements.
@@ -82,6 +106,9 @@ impl Owners {
         let page = records.read(first..records.count(), PAGE_BYTES as u64)?;
         for (record, number) in page.iter().zip(first..) {
             let record = T::try_from_slice(record)?;
+            if self.blocks.last().is_none_or(|(height, _)| *height != record.height()) {
+                self.blocks.push((record.height(), number as usize));
+            }
             self.fingerprints.push(fingerprint(&record));
             self.public.extend(record.owner().is_none().then_some(number));
         }

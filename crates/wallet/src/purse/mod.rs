@@ -189,20 +189,27 @@ impl Purse {
         if withdrawal.amount == 0 {
             return Err(PurseError::ZeroAmount);
         }
-        let exact = Exact {
-            give: Some(Slot { asset: withdrawal.asset, amount: withdrawal.amount }),
-            get: None,
-            fee: rollup.flat_fee(),
-            expiry,
-            counterparty: None,
-            withdrawal: Some(withdrawal),
-            mark: None,
-        };
-        Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, draft, _)| {
-            let spends = vec![draft.order.head.nullifier()];
-            let leg = draft.sign(rollup.chain()).into();
-            Outgoing { ticket, submission: Action::Withdrawal { leg, withdrawal }, spends }
-        }))
+        let need = need_of(&withdrawal_leg(rollup, withdrawal, expiry));
+        self.prepare(rollup, need, expiry, |purse, index| {
+            purse.withdraw_from(rollup, &purse.notes()[index].nullifier(), withdrawal, expiry)
+        })
+    }
+
+    /// [`Self::withdraw`] from a note that holds enough.
+    pub(crate) fn withdraw_from(
+        &mut self,
+        rollup: &Rollup,
+        note: &Nullifier,
+        withdrawal: Withdrawal,
+        expiry: Height,
+    ) -> Result<Outgoing, PurseError> {
+        let (spends, mut notes) = (vec![*note], self.notes().iter());
+        let note = notes.find(|held| held.nullifier() == *note).ok_or(PurseError::NoSuchNote)?;
+        let Drafted { draft, successor, .. } =
+            withdrawal_leg(rollup, withdrawal, expiry).draft(&self.seed, rollup, note)?;
+        let ticket = self.ahead.spend([(note.key(), successor)]);
+        let leg = draft.sign(rollup.chain()).into();
+        Ok(Outgoing { ticket, submission: Action::Withdrawal { leg, withdrawal }, spends })
     }
 
     /// Accepts `receipt` for `ticket`, if it promises exactly the notes that the purse expects.
@@ -360,6 +367,18 @@ fn swap_leg(Swap { give, get }: Swap, fee: Fee, expiry: Height) -> Result<Exact,
         withdrawal: None,
         mark: None,
     })
+}
+
+fn withdrawal_leg(rollup: &Rollup, withdrawal: Withdrawal, expiry: Height) -> Exact {
+    Exact {
+        give: Some(Slot { asset: withdrawal.asset, amount: withdrawal.amount }),
+        get: None,
+        fee: rollup.flat_fee(),
+        expiry,
+        counterparty: None,
+        withdrawal: Some(withdrawal),
+        mark: None,
+    }
 }
 
 fn need_of(exact: &Exact) -> Need {

@@ -50,15 +50,19 @@ pub(crate) struct Inquiry<'a, G> {
 struct Findings(BTreeMap<u64, (BatchHead, BTreeMap<u32, Item>)>);
 
 impl<G: Guide> Inquiry<'_, G> {
-    /// The owner's `deposits`, and all that came of them and of `notes`, in order.
-    pub async fn follow(
+    /// The owner's `deposits`, and all that came of them and of `notes`, in order. Withdrawals make
+    /// accounts, so `more_deposits` is shown what has been found whenever the trail ends.
+    pub async fn follow<F: Future<Output = Result<Vec<Excerpt>, Unguided>>>(
         &self,
         notes: Vec<Nullifier>,
         deposits: Vec<Excerpt>,
+        more_deposits: impl Fn(Vec<Excerpt>) -> F,
     ) -> Result<Vec<Excerpt>, Unguided> {
         let (mut findings, mut asked, mut items) = (Findings::default(), HashSet::new(), 0);
         let (mut to_ask, mut news) = (notes, deposits);
+        let mut unshown = Vec::new();
         loop {
+            unshown.extend(news.iter().cloned());
             for excerpt in news {
                 let made = |(_, item): &(_, Item)| self.notes_made_by(item, &asked);
                 to_ask.extend(excerpt.items.iter().flat_map(made));
@@ -67,7 +71,11 @@ impl<G: Guide> Inquiry<'_, G> {
             }
             to_ask.retain(|nullifier| asked.insert(*nullifier));
             if to_ask.is_empty() {
-                return Ok(findings.into_excerpts());
+                news = more_deposits(std::mem::take(&mut unshown)).await?;
+                if news.is_empty() {
+                    return Ok(findings.into_excerpts());
+                }
+                continue;
             }
             if is_busy(items, findings.span()) {
                 return Err(Unguided::Busy);

@@ -40,7 +40,7 @@ pub async fn recover_all(
         })
         .await;
     }
-    add_unsettled(ledger, &mut scanners, &finalized, |_, _| ()).await?;
+    add_unsettled(ledger, &mut scanners, &finalized, None, |_, _| ()).await?;
 
     let mut notes = vec![Vec::new(); owners];
     for (share, scanner) in scanners.iter().enumerate() {
@@ -53,10 +53,12 @@ pub async fn recover_all(
 /// the waiting inbox, and the notes that are parked or claimed. They can take no more batches afterwards.
 ///
 /// A waiting exit is shown to `seen`, but its note stays, since the exit may yet turn out void.
+/// A wallet gives the accounts that it has `named` to the ledger anyway, and then reads no other deposits.
 pub(crate) async fn add_unsettled(
     ledger: &LedgerClient,
     scanners: &mut [Scanner],
     finalized: &Header,
+    named: Option<&[AccountId]>,
     mut seen: impl FnMut(usize, Event),
 ) -> Result<(), LedgerError> {
     let frozen = finalized.frozen;
@@ -83,10 +85,8 @@ pub(crate) async fn add_unsettled(
     if cursor >= finalized.inbox_entries {
         return Ok(());
     }
-    // One owner's wallet names its accounts anyway, and need not read everyone's deposits.
-    if let [scanner] = scanners
-        && scanner.seeds.len() == 1
-        && let Ok(own) = ledger.own_inbox(&scanner.accounts(), cursor, finalized.height).await
+    if let ([scanner], Some(accounts)) = (&mut *scanners, named)
+        && let Ok(own) = ledger.own_inbox(accounts, cursor, finalized.height).await
     {
         own.iter().for_each(|arrival| scanner.waiting(&arrival.entry, &mut seen));
         return Ok(());
@@ -104,11 +104,6 @@ pub(crate) async fn add_unsettled(
 }
 
 impl Scanner {
-    /// The ledger accounts whose deposits it follows.
-    pub(crate) fn accounts(&self) -> Vec<AccountId> {
-        self.accounts.keys().copied().collect()
-    }
-
     pub(super) fn waiting(&mut self, entry: &InboxEntry, seen: &mut impl FnMut(usize, Event)) {
         match entry {
             InboxEntry::Deposit(deposit) => self.deposit(deposit, None, seen),

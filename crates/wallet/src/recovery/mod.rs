@@ -16,7 +16,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::{BatchHead, Excerpt, Item, ScanAction, ScanBatch, ScanLeg};
 use veil_protocol::{
-    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, Withdrawal,
+    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, SigningKey,
+    Withdrawal, hash_of,
 };
 
 pub use self::event::{Activity, Event};
@@ -69,6 +70,8 @@ pub struct Scanner {
     cursor: Cursor,
     seeds: Vec<Seed>,
     accounts: HashMap<AccountId, usize>,
+    /// For those that a withdrawal has made, the first position at which a deposit would be news.
+    payouts: HashMap<AccountId, u64>,
     notes: HashMap<PublicKey, Box<Found>>,
     /// An exit shows a nullifier and not a key.
     keys: HashMap<Nullifier, PublicKey>,
@@ -78,6 +81,12 @@ pub struct Scanner {
     revoking: HashSet<Nullifier>,
     /// The legs followed since it was last taken, if anyone has asked for them.
     trail: Option<Vec<Succession>>,
+}
+
+/// The key of the fresh ledger account that a withdrawal from `note` pays by default. It follows from
+/// what the withdrawal posts, so there is nothing to count, and no two devices pick the same.
+pub(crate) fn payout_key(seed: &Seed, note: &Nullifier) -> SigningKey {
+    SigningKey::from_bytes(&hash_of("veil/payout-account", &(seed, note)))
 }
 
 impl Checkpoint {
@@ -99,6 +108,7 @@ impl Scanner {
             cursor,
             seeds,
             accounts,
+            payouts: HashMap::new(),
             notes,
             keys,
             doubted,
@@ -170,7 +180,7 @@ impl Scanner {
         self.doubted.extend(notes.into_iter().filter(|note| self.keys.contains_key(note)));
     }
 
-    /// A batch may come again, to be searched for spends that were missed. Its deposits never are.
+    /// A batch may come again, to be searched for spends that were missed.
     fn scan_items(
         &mut self,
         head: &BatchHead,
@@ -180,7 +190,8 @@ impl Scanner {
         let (is_new, mut void) = (head.number >= self.cursor.batch, HashSet::new());
         for item in items {
             match item {
-                Item::Deposit { position, deposit } if is_new => {
+                Item::Deposit { position, deposit } if self.is_news(&deposit, position, is_new) => {
+                    self.payouts.entry(deposit.account).and_modify(|next| *next = position + 1);
                     self.deposit(&deposit, Some(position), &mut seen)
                 }
                 Item::Deposit { .. } => {}
@@ -212,6 +223,13 @@ impl Scanner {
         let Some(some_owner) = inputs.iter().flatten().map(|input| input.owner).next() else {
             return;
         };
+        if let Some(Withdrawal { payee, .. }) = withdrawal
+            && *payee
+                == payout_key(&self.seeds[some_owner], &Nullifier::of_key(&legs[0].key)).public()
+        {
+            self.accounts.insert(*payee, some_owner);
+            self.payouts.entry(*payee).or_insert(0);
+        }
         let sides = [0, 1].map(|side| {
             let (leg, input) = (legs.get(side)?, inputs[side].as_ref());
             // An unknown leg beside a known one may be the empty note of that owner's split.
@@ -228,6 +246,22 @@ impl Scanner {
             }
             sides => sides.into_iter().flatten().for_each(|(owner, event)| seen(owner, event)),
         }
+    }
+
+    /// Also follows the deposits of the first owner's `account` from this position on.
+    pub(crate) fn watch_payout(&mut self, account: AccountId, from: u64) {
+        self.accounts.insert(account, 0);
+        self.payouts.insert(account, from);
+    }
+
+    /// What [`Self::watch_payout`] needs to go on from here.
+    pub(crate) fn watched_from(&self, account: &AccountId) -> u64 {
+        self.payouts.get(account).map_or(0, |from| *from)
+    }
+
+    /// A batch that comes again has no new deposit, but from an account whose withdrawal was missed.
+    fn is_news(&self, deposit: &Deposit, position: u64, is_new_batch: bool) -> bool {
+        self.payouts.get(&deposit.account).map_or(is_new_batch, |next| position >= *next)
     }
 
     fn deposit(

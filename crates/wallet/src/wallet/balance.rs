@@ -1,5 +1,8 @@
 //! What a wallet holds.
 
+use veil_protocol::AccountId;
+
+use super::transactions::staying_in;
 use super::{Error, Unfinished, Wallet};
 use crate::{Offer, Totals, totals};
 
@@ -15,8 +18,10 @@ pub struct Balance {
     pub exiting: Totals,
     /// Deposits that are not final yet. They are in neither the total nor the account.
     pub arriving: Totals,
-    /// What the ledger account holds.
+    /// What the wallet's ledger accounts hold: its own, and the fresh ones that withdrawals paid.
     pub account: Totals,
+    /// The same for each that holds anything.
+    pub by_account: Vec<(AccountId, Totals)>,
     /// The offers that this directory made and that can still be taken.
     pub offers: Vec<Offer>,
     /// Commands that have or may have taken effect, and were interrupted before they said so.
@@ -33,13 +38,16 @@ impl Wallet {
         let (notes, ordered) = (self.sort(&view), self.notes_in_orders(&view));
         let (in_orders, in_offers): (Vec<_>, Vec<_>) =
             notes.set_aside.iter().partition(|note| ordered.contains(&note.nullifier()));
+        let accounts = self.accounts_ahead().await?;
+        let held = accounts.iter().map(|account| (account.id, account.staying()));
         Ok(Balance {
             total: totals(view.notes()),
             in_offers: totals(in_offers),
             in_orders: totals(in_orders.into_iter().chain(&notes.maybe_ordered)),
             exiting: totals(&notes.exiting),
             arriving: totals(&notes.arriving),
-            account: self.account_ahead().await?.staying(),
+            account: staying_in(&accounts),
+            by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),
             offers: self.state.offers.iter().map(|open| open.offer.clone()).collect(),
             unfinished: self.unfinished(),
             up_to_date: view.operator.is_ok()

@@ -138,7 +138,7 @@ pub enum Error {
     TooManyCommands,
 
     /// The ledger account lacks this many base units, gas included.
-    #[error("the ledger account holds too little for this deposit and its gas")]
+    #[error("the ledger account holds too little for this and its gas")]
     AccountShort { asset: Asset, missing: u128 },
     #[error("the ledger account holds none of that beyond its gas; see `veil wallet balance`")]
     NothingToDeposit,

@@ -12,9 +12,9 @@ use super::awaiting::Goal;
 use super::exposure::Exposure;
 use super::signed::SHORT_LIFETIME;
 use super::sync::View;
-use super::transactions::{CALL_OVERHEAD_BYTES, add, cost_of};
+use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, staying_in};
 use super::{Error, Exited, Wallet};
-use crate::{Mark, OwnedNote, Totals, totals};
+use crate::{Mark, OwnedNote, totals};
 
 /// The keys that one round revokes ahead of the funds. The next round goes on with any others.
 const ROUND_REVOCATIONS: usize = 4 * BLOCK_REVOCATIONS_MAX as usize;
@@ -126,12 +126,11 @@ impl Wallet {
 
     async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
         let frozen = view.ledger.finalized.frozen;
-        let mut demanded = Totals::new();
-        self.intent().calls.iter().flatten().for_each(|funds| add(&mut demanded, funds.clone()));
+        let demanded = self.intent().moved();
         // A receipted withdrawal of everything empties the view, and may still never settle.
         let settled_out = frozen || self.settled.notes().next().is_none();
         let finished = settled_out && view.notes().next().is_none() && self.depositing().is_empty();
-        let account = self.account_ahead().await?.staying();
+        let account = staying_in(&self.accounts_ahead().await?);
         Ok(Exited { demanded, frozen, finished, left: totals(view.notes()), account })
     }
 
@@ -193,13 +192,14 @@ impl Wallet {
 
     /// An empty ledger account must not keep an owner in, so the faucet's allowance pays if need be.
     async fn transact_with_gas(&mut self, view: &View, mut calls: Vec<Call>) -> Result<(), Error> {
-        let account = self.account_ahead().await?.available();
+        let account = self.accounts_ahead().await?[0].available();
         let cost: u64 = calls.iter().map(|call| cost_of(call, &view.ledger.settings.limits)).sum();
         // Twice, because the inbox's price rises as it fills.
         if account.get(&Asset::FEE).is_none_or(|&held| held < 2 * u128::from(cost)) {
             calls.insert(0, Call::Faucet(vec![(Asset::FEE, 2 * cost)]));
         }
-        self.transact(view, calls).await
+        let sender = self.account();
+        self.transact(view, calls.into_iter().map(|call| (sender, call)).collect()).await
     }
 }
 

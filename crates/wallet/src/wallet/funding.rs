@@ -3,14 +3,22 @@
 use std::collections::BTreeMap;
 
 use veil_api::ledger::Settings;
-use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote};
-use veil_protocol::{Asset, Balances, Digest, Lock, SLOTS, Slot};
+use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote, gas};
+use veil_protocol::{AccountId, Asset, Balances, Digest, Lock, SLOTS, Slot};
 
 use super::awaiting::Goal;
-use super::transactions::{CALL_OVERHEAD_BYTES, Sending, cost_of, deposit_call, funds_of};
-use super::{Amount, Error, Wallet};
+use super::sync::View;
+use super::transactions::{
+    AccountAhead, CALL_OVERHEAD_BYTES, Sending, add, cost_of, deposit_call, funds_of,
+};
+use super::{Amount, Error, Wallet, WithdrawRequest};
 use crate::Totals;
 use crate::planner::deposit_layout_within;
+
+/// `fund` brings the fee tokens for this many actions.
+const FUNDED_ACTIONS: u64 = 5000;
+
+type Wanted = BTreeMap<Asset, Amount>;
 
 impl Wallet {
     /// Returns once the ledger has the call.
@@ -18,7 +26,7 @@ impl Wallet {
         let view = self.glance_at_ledger().await?;
         if self.intent().calls.is_empty() {
             let call = Call::Faucet(funds.iter().map(|slot| (slot.asset, slot.amount)).collect());
-            self.transact(&view, vec![call]).await?;
+            self.transact(&view, vec![(self.account(), call)]).await?;
         }
         if self.state.transactions.iter().any(|sending| sending.refusal.is_some()) {
             self.await_inclusion().await?;
@@ -26,36 +34,97 @@ impl Wallet {
         Ok(self.intent().calls[0].clone()?)
     }
 
-    /// Returns once the deposit is in a block. It is one transaction, so it happens whole or not at all.
+    /// Mints `funds`, with fee tokens unless they name some, and deposits them in the same block.
+    pub(super) async fn fund(&mut self, funds: &[Slot]) -> Result<Totals, Error> {
+        if self.intent().calls.is_empty() {
+            let view = self.sync_to_deposit().await?;
+            let mut funds = Vec::from_iter(funds.iter().map(|slot| (slot.asset, slot.amount)));
+            if funds.iter().all(|(asset, _)| *asset != Asset::FEE) {
+                funds.push((Asset::FEE, FUNDED_ACTIONS * self.rollup().fee().max(1)));
+            }
+            let calls = [Call::Faucet(funds.clone()), layout(&funds, &view.ledger.settings)?];
+            self.transact(&view, calls.map(|call| (self.account(), call)).into()).await?;
+        }
+        self.moved_once_included().await
+    }
+
+    /// Returns once the deposit is in a block. Each account's part is one transaction, which happens
+    /// whole or not at all.
     pub(super) async fn deposit(
         &mut self,
         funds: Option<&BTreeMap<Asset, Amount>>,
     ) -> Result<Totals, Error> {
         if self.intent().calls.is_empty() {
-            let view = self.sync_with_ledger().await?;
-            if view.ledger.head.frozen {
-                return Err(Error::Frozen);
-            }
-            let account = self.account_ahead().await?.available();
-            let everything = || account.keys().map(|&asset| (asset, Amount::All)).collect();
-            let funds = funds.cloned().unwrap_or_else(everything);
-            let call = affordable_deposit(&funds, &account, &view.ledger.settings)?;
-            self.transact(&view, vec![call]).await?;
+            let view = self.sync_to_deposit().await?;
+            let settings = &view.ledger.settings;
+            let deposit = |funds: &Wanted, held: &Totals| affordable_deposit(funds, held, settings);
+            let calls = self.draw(funds, deposit).await?;
+            self.transact(&view, calls).await?;
         }
+        self.moved_once_included().await
+    }
+
+    /// Pays another account from the wallet's, and returns once that is in a block.
+    pub(super) async fn transfer(&mut self, request: WithdrawRequest) -> Result<Totals, Error> {
+        if self.intent().calls.is_empty() {
+            let view = self.sync_with_ledger().await?;
+            let WithdrawRequest { asset, amount, payee: to } = request;
+            let transfer = |funds: &Wanted, held: &Totals| {
+                let gas = if asset == Asset::FEE { gas::cost(gas::TRANSACTION).into() } else { 0 };
+                let amount = match funds[&asset] {
+                    Amount::Units(units) => units.into(),
+                    Amount::All => units_of(held, asset).saturating_sub(gas),
+                };
+                let call = Some(Call::Transfer { to, asset, amount }).filter(|_| amount > 0);
+                affordable(call.ok_or(Error::NothingToDeposit)?, held, &view.ledger.settings)
+            };
+            let calls = self.draw(Some(&[(asset, amount)].into()), transfer).await?;
+            self.transact(&view, calls).await?;
+        }
+        self.moved_once_included().await
+    }
+
+    async fn sync_to_deposit(&mut self) -> Result<View, Error> {
+        let view = self.sync_with_ledger().await?;
+        if view.ledger.head.frozen { Err(Error::Frozen) } else { Ok(view) }
+    }
+
+    async fn moved_once_included(&mut self) -> Result<Totals, Error> {
         self.await_inclusion().await?;
-        Ok(self.intent().calls[0].clone()?)
+        self.intent().refusal().map_or(Ok(self.intent().moved()), |refusal| Err(refusal.into()))
+    }
+
+    /// The calls that take `funds`, or else everything, out of the wallet's accounts. A fresh account
+    /// gets its gas from the faucet, as gas from another would show that they have one owner.
+    async fn draw(
+        &mut self,
+        funds: Option<&Wanted>,
+        call: impl Fn(&Wanted, &Totals) -> Result<Call, Error>,
+    ) -> Result<Vec<(AccountId, Call)>, Error> {
+        let accounts = self.accounts_ahead().await?;
+        let held = Vec::from_iter(accounts.iter().map(AccountAhead::available));
+        let mut calls = Vec::new();
+        for (index, share) in shares(funds, &held) {
+            let (sender, mut held) = (accounts[index].id, held[index].clone());
+            let mut made = call(&share, &held);
+            if index > 0 && matches!(made, Err(Error::AccountShort { asset: Asset::FEE, .. })) {
+                add(&mut held, [(Asset::FEE, gas::FAUCET_ALLOWANCE.into())]);
+                calls.push((sender, Call::Faucet(Vec::new())));
+                made = call(&share, &held);
+            }
+            match made {
+                Err(Error::NothingToDeposit) => {}
+                made => calls.push((sender, made?)),
+            }
+        }
+        if calls.is_empty() { Err(Error::NothingToDeposit) } else { Ok(calls) }
     }
 
     /// Returns when every deposit so far can be traded, or has come to nothing.
     pub async fn await_usable_deposits(&mut self) -> Result<(), Error> {
         let mut view = self.sync_with_ledger().await?;
-        // Deposits that other commands make from now on must not keep this one waiting.
-        let awaited: Vec<_> = self.state.transactions.iter().map(|it| it.intent.clone()).collect();
-        let has_deposits = self.state.transactions.iter().any(Sending::is_deposit);
-        while has_deposits && self.state.transactions.iter().any(|it| awaited.contains(&it.intent))
-        {
-            self.wait_for(Goal::Finality(view.ledger.into())).await?;
-            view = self.glance_at_ledger().await?;
+        if self.state.transactions.iter().any(Sending::is_deposit) {
+            view = self.await_final_transactions().await?;
         }
         let queued: Vec<_> = view.notes().filter(|note| view.is_queued(note)).cloned().collect();
         if queued.is_empty() || self.connection.gateway().is_err() {
@@ -65,13 +134,49 @@ impl Wallet {
     }
 }
 
+/// What to take from each of the accounts that hold `held`, by their numbers. It uses one alone if it
+/// can, since payments that are made together suggest one owner. The first answers for any shortfall.
+fn shares(funds: Option<&Wanted>, held: &[Totals]) -> BTreeMap<usize, Wanted> {
+    let everything =
+        || held.iter().flat_map(Totals::keys).map(|&asset| (asset, Amount::All)).collect();
+    let funds: Wanted = funds.cloned().unwrap_or_else(everything);
+    let has = |account: &Totals, (&asset, &amount): (&Asset, &Amount)| matches!(amount, Amount::Units(units) if units_of(account, asset) >= units.into());
+    if let Some(index) = held.iter().position(|account| funds.iter().all(|it| has(account, it))) {
+        return [(index, funds)].into();
+    }
+    let mut shares = BTreeMap::<_, Wanted>::new();
+    for (&asset, &amount) in &funds {
+        let mut take = |index, amount| shares.entry(index).or_default().insert(asset, amount);
+        let holders = (0..held.len()).filter(|&index| units_of(&held[index], asset) > 0);
+        let Amount::Units(mut left) = amount else {
+            holders.for_each(|index| _ = take(index, Amount::All));
+            continue;
+        };
+        if let Some(index) = held.iter().position(|account| has(account, (&asset, &amount))) {
+            take(index, amount);
+            continue;
+        }
+        for index in holders.filter(|&index| index > 0) {
+            let part = units_of(&held[index], asset).min(left.into()) as u64;
+            (part > 0).then(|| take(index, Amount::Units(part)));
+            left -= part;
+        }
+        (left > 0).then(|| take(0, Amount::Units(left)));
+    }
+    shares
+}
+
+fn units_of(account: &Totals, asset: Asset) -> u128 {
+    account.get(&asset).map_or(0, |units| *units)
+}
+
 /// The call that deposits `funds`, without its locks, if `account` can pay for it.
 fn affordable_deposit(
     funds: &BTreeMap<Asset, Amount>,
     account: &Totals,
     settings: &Settings,
 ) -> Result<Call, Error> {
-    let held = |asset| account.get(&asset).map_or(0, |units| *units);
+    let held = |asset| units_of(account, asset);
     let call_leaving = |gas: u64| {
         let units = |(&asset, &amount): (&Asset, &Amount)| match amount {
             Amount::Units(units) => (asset, units),
@@ -83,7 +188,11 @@ fn affordable_deposit(
         layout(&funds.iter().map(units).collect::<Vec<_>>(), settings)
     };
     // Twice, because the inbox's price rises as it fills.
-    let call = call_leaving(2 * cost_of(&call_leaving(0)?, &settings.limits))?;
+    affordable(call_leaving(2 * cost_of(&call_leaving(0)?, &settings.limits))?, account, settings)
+}
+
+fn affordable(call: Call, account: &Totals, settings: &Settings) -> Result<Call, Error> {
+    let held = |asset| units_of(account, asset);
     let mut cost = funds_of(&call);
     *cost.entry(Asset::FEE).or_default() += u128::from(cost_of(&call, &settings.limits));
     // The fee token last, because any call to the faucet brings some.
@@ -122,6 +231,23 @@ mod tests {
         let account: Totals = (0..=assets).map(|asset| (Asset(asset), 1_000_000)).collect();
         let funds = account.keys().map(|&asset| (asset, Amount::All)).collect();
         affordable_deposit(&funds, &account, &Settings::default())
+    }
+
+    #[test]
+    fn funds_come_from_one_account_if_they_can_and_the_first_answers_for_a_shortfall() {
+        let held = [5, 10, 20].map(|units| Totals::from([(Asset(1), units)]));
+        let drawn = |amount| {
+            let units = |(index, share): (usize, Wanted)| match share[&Asset(1)] {
+                Amount::Units(units) => (index, Some(units)),
+                Amount::All => (index, None),
+            };
+            Vec::from_iter(shares(Some(&[(Asset(1), amount)].into()), &held).into_iter().map(units))
+        };
+        assert_eq!(drawn(Amount::Units(5)), [(0, Some(5))]);
+        assert_eq!(drawn(Amount::Units(11)), [(2, Some(11))]);
+        assert_eq!(drawn(Amount::Units(25)), [(1, Some(10)), (2, Some(15))]);
+        assert_eq!(drawn(Amount::Units(40)), [(0, Some(10)), (1, Some(10)), (2, Some(20))]);
+        assert_eq!(drawn(Amount::All), [(0, None), (1, None), (2, None)]);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use veil_protocol::{Height, Nullifier, Receipt, ReceiptLeg};
 
 use super::connection::ask;
 use super::receipts::Receipted;
+use super::sync::View;
 use super::{Error, State, Wallet, state_file};
 use crate::recovery::Succession;
 use crate::vault::Stored;
@@ -141,6 +142,11 @@ impl History {
         self.recent.push(Entry::new(event, Status::Dropped));
     }
 
+    /// The number of files that hold the older entries.
+    pub fn segments(&self) -> u32 {
+        self.segments
+    }
+
     /// The entries that are in memory.
     pub fn recent(&self) -> &[Entry] {
         &self.recent
@@ -187,53 +193,58 @@ impl History {
         Ok(())
     }
 
-    /// The latest entries, oldest first. It reads one more file at a time, until it `has_enough` of
-    /// the number of entries so far and the oldest that has settled.
+    /// The latest entries, oldest first. It reads one more file at a time, until the oldest entry
+    /// that has settled `is_too_old`.
     fn latest(
         &self,
         vault: &Vault,
         state_file: &str,
-        has_enough: impl Fn(usize, Option<&Entry>) -> bool,
+        is_too_old: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<Entry>, VaultError> {
-        let (mut count, mut parts) = (self.recent.len(), vec![self.recent.clone()]);
+        let mut parts = vec![self.recent.clone()];
         for segment in (0..self.segments).rev() {
-            if has_enough(count, parts[parts.len() - 1].iter().find(|entry| entry.block.is_some()))
+            if parts[parts.len() - 1].iter().find(|it| it.block.is_some()).is_some_and(&is_too_old)
             {
                 break;
             }
-            count += parts.push_mut(read_segment(vault, state_file, segment)?).len();
+            parts.push(read_segment(vault, state_file, segment)?);
         }
         Ok(parts.into_iter().rev().flatten().collect())
     }
 }
 
 impl Wallet {
-    /// Catches up, and lists everything, oldest first.
+    /// Catches up, and lists all that has happened in the rollup, oldest first.
     pub async fn history(&mut self) -> Result<Vec<Entry>, Error> {
-        self.latest_history(usize::MAX).await
+        let view = self.sync_for_history().await?;
+        Ok([self.closed_since(|_| false)?, self.open_entries(&view)].concat())
     }
 
-    /// The last `count` entries of [`Self::history`], at a cost that does not grow with the rest.
-    pub async fn latest_history(&mut self, count: usize) -> Result<Vec<Entry>, Error> {
+    pub(super) async fn sync_for_history(&mut self) -> Result<View, Error> {
         let view = self.sync_to_read().await?;
         if view.operator.is_ok() {
             self.fetch_receipts().await?;
         }
-        let name = state_file(self.rollup());
-        let mut entries = self.state.history.latest(&self.vault, &name, |read, _| read >= count)?;
+        Ok(view)
+    }
+
+    /// The entries that come after the history's own, as their status may still change.
+    pub(super) fn open_entries(&self, view: &View) -> Vec<Entry> {
         let status = if view.ledger.finalized.frozen { Status::Final } else { Status::Queued };
-        let unsettled = |&event| Entry::new(event, status);
-        entries.extend(view.unsettled.iter().map(unsettled));
-        entries.extend(self.state.receipted.iter().map(|held| {
+        let receipted = self.state.receipted.iter().map(|held| {
             let status = match held.disowned {
                 true => Status::Broken,
                 false if view.is_overdue(&held.receipt) => Status::Overdue,
                 false => Status::Receipted,
             };
             Entry::promised(held, status)
-        }));
-        entries.drain(..entries.len().saturating_sub(count));
-        Ok(entries)
+        });
+        view.unsettled.iter().map(|&event| Entry::new(event, status)).chain(receipted).collect()
+    }
+
+    /// The entries of one of the history's files.
+    pub(super) fn history_segment(&self, segment: u32) -> Result<Vec<Entry>, VaultError> {
+        read_segment(&self.vault, &state_file(self.rollup()), segment)
     }
 
     /// Records which order each trade filled, for those of `orders` by the note that it spent.
@@ -264,8 +275,7 @@ impl Wallet {
         &self,
         is_too_old: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<Entry>, VaultError> {
-        let has_enough = |_, oldest: Option<&Entry>| oldest.is_some_and(&is_too_old);
-        self.state.history.latest(&self.vault, &state_file(self.rollup()), has_enough)
+        self.state.history.latest(&self.vault, &state_file(self.rollup()), is_too_old)
     }
 
     /// Gets receipts for actions that the wallet first saw on the ledger, the newest first.
@@ -370,11 +380,11 @@ mod tests {
 
         history.spill(&vault, "chain").unwrap();
         assert_eq!((history.segments, history.recent.len()), (3, 7));
-        assert_eq!(events(&history.latest(&vault, "chain", |_, _| false).unwrap()), before);
+        assert_eq!(events(&history.latest(&vault, "chain", |_| false).unwrap()), before);
 
         // A question about a recent batch opens no older file.
         std::fs::remove_file(dir.path().join(segment_file("chain", 1))).unwrap();
-        let is_enough = |_, oldest: Option<&Entry>| oldest.is_some_and(|it| it.batch < Some(12));
+        let is_enough = |oldest: &Entry| oldest.batch < Some(12);
         assert_eq!(events(&history.latest(&vault, "chain", is_enough).unwrap()), before[8..]);
     }
 }

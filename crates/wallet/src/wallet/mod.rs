@@ -22,11 +22,13 @@ mod notes;
 mod offers;
 mod openings;
 mod orders;
+mod payouts;
 mod quoter;
 mod receipts;
 mod revoke;
 mod scanning;
 mod signed;
+mod statement;
 mod sync;
 mod transactions;
 mod withdraw;
@@ -57,6 +59,7 @@ use self::orders::Tracked;
 pub use self::orders::{
     Cancel, CancelledAhead, Canceller, Order, OrderFill, OrderName, OrderState, Orders,
 };
+use self::payouts::Payout;
 use self::quoter::Behind;
 pub use self::quoter::{
     CancelOnDisconnect, News, Quote, Quoted, Quoter, Reach, RecordedFill, Requote, Requoted,
@@ -65,6 +68,7 @@ pub use self::quoter::{
 use self::receipts::Receipted;
 use self::scanning::Unconfirmed;
 use self::signed::Signatures;
+pub use self::statement::{Happening, Line, Selection};
 use self::sync::Landmark;
 use self::transactions::Sending;
 use self::withdraw::Reservation;
@@ -103,7 +107,7 @@ struct State {
     receipted: Vec<Receipted>,
     /// Actions that may have been sent, and have no answer yet.
     flight: Option<Flight>,
-    /// Ledger transactions whose nonces are not final, in nonce order. A reorg may drop them.
+    /// Ledger transactions whose nonces are not final, each account's in order. A reorg may drop them.
     transactions: Vec<Sending>,
     /// Offers whose notes are set aside.
     offers: Vec<OpenOffer>,
@@ -118,6 +122,8 @@ struct State {
     /// Payments that a gateway has refused, and that could still settle.
     doubts: Vec<Doubt>,
     reservations: Vec<Reservation>,
+    /// Oldest first.
+    payouts: Vec<Payout>,
 }
 
 impl Wallet {
@@ -144,7 +150,7 @@ impl Wallet {
         self.connection.rollup()
     }
 
-    /// The owner's ledger account, which pays for deposits and receives withdrawals.
+    /// The owner's ledger account, which pays for deposits and receives exits.
     pub fn account(&self) -> AccountId {
         self.seed.account_key().public()
     }
@@ -160,6 +166,9 @@ impl Wallet {
 
     fn save(&mut self) -> Result<(), Error> {
         let name = state_file(self.rollup());
+        for payout in &mut self.state.payouts {
+            payout.watched_from = self.settled.watched_from(&payout.account());
+        }
         self.state.history.spill(&self.vault, &name)?;
         Ok(self.vault.save(&name, &(self.settled.checkpoint(), &self.state))?)
     }
@@ -189,6 +198,7 @@ async fn load(
         None => (first_checkpoint(connection, seed).await?, State::default()),
     };
     let mut settled = Scanner::new(rollup, vec![seed.clone()], checkpoint);
+    state.payouts.iter().for_each(|it| settled.watch_payout(it.account(), it.watched_from));
     settled.take_trail();
     Ok((settled, state))
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tokio::time::timeout;
 use tonic::Status;
 use veil_api::gateway::GatewayClient;
@@ -17,6 +17,7 @@ use veil_protocol::{DEADLINE_BLOCKS, Height, Nullifier};
 
 use super::awaiting::Goal;
 use super::connection::OPERATOR_PATIENCE;
+use super::payouts::Payout;
 use super::receipts::{is_due, keeps};
 use super::{Error, Notice, Wallet};
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
@@ -114,14 +115,14 @@ impl Wallet {
             (self.settled.cursor(), finalized.rollup.batches);
         let due =
             self.state.receipted.iter().filter(|held| is_due(&held.receipt, &finalized.rollup));
-        let account = self.account();
-        let Ok(guide) = self.connection.gateway() else { return Ok(false) };
-        if is_busy(due.count(), batches - from) {
+        if self.connection.gateway().is_err() || is_busy(due.count(), batches - from) {
             return Ok(false);
         }
+        self.review_payouts(finalized.height).await?;
+        let guide = self.connection.gateway()?;
         // The status steers the client to a gateway that answers.
         let (deposits, status) = tokio::join!(
-            self.connection.ledger.deposits(&account, inbox, batches),
+            self.deposits_by(self.named_accounts(), (inbox, batches)),
             self.connection.operator_status(OPERATOR_PATIENCE)
         );
         if status.is_err() {
@@ -159,7 +160,11 @@ impl Wallet {
         deposits: Vec<Excerpt>,
         finalized: &Header,
     ) -> Result<(Vec<Excerpt>, Vec<Attestation>), Unguided> {
-        let excerpts = inquiry.follow(self.settled.nullifiers().collect(), deposits).await?;
+        let span = (self.settled.cursor().inbox, inquiry.batches);
+        let more = |found| {
+            self.deposits_after(found, span, finalized.height).map_err(|_| Unguided::Silent)
+        };
+        let excerpts = inquiry.follow(self.settled.nullifiers().collect(), deposits, more).await?;
         // Only the ledger may say that a receipt is broken.
         let receipts = self.state.receipted.iter().map(|held| &held.receipt);
         let mut due = receipts.filter(|receipt| is_due(receipt, &finalized.rollup));
@@ -232,6 +237,13 @@ impl Wallet {
             return;
         }
         events.iter().for_each(|&event| self.state.history.settled(event, &excerpt.head));
+        if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {
+            let is_new = |payout: &Payout| {
+                self.state.payouts.iter().all(|it| it.account() != payout.account())
+            };
+            let payouts = Vec::from_iter(self.payouts_in(excerpt).filter(is_new));
+            self.state.payouts.extend(payouts);
+        }
         // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(excerpt, &events);
         let trail = self.settled.take_trail();

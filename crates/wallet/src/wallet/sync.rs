@@ -11,6 +11,7 @@ use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::connection::OPERATOR_PATIENCE;
 use super::orders::Visit;
+use super::transactions::FinalNonces;
 use super::{Error, Notice, OrderTag, Wallet};
 use crate::recovery::{Succession, add_unsettled};
 use crate::{Activity, Event, Mark, OwnedNote, Scanner};
@@ -194,7 +195,7 @@ impl Wallet {
     /// Catches up with the ledger alone. The view lacks the actions that are not final.
     pub(super) async fn sync_with_ledger(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        let final_nonce = self.final_nonce().await?;
+        let final_nonces = self.final_nonces().await?;
         let mut ledger = self.connection.ledger.status().await?;
         loop {
             self.check_landmark(&ledger.finalized).await?;
@@ -212,23 +213,16 @@ impl Wallet {
                 break;
             }
         }
-        self.view_of(ledger, final_nonce).await
+        self.view_of(ledger, final_nonces).await
     }
 
     /// [`Self::sync_with_ledger`] without the scan, for a command that only follows its transactions.
     pub(super) async fn glance_at_ledger(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        let final_nonce = self.final_nonce().await?;
+        let final_nonces = self.final_nonces().await?;
         match self.connection.ledger.status().await? {
             ledger if ledger.finalized.frozen => self.sync_with_ledger().await,
-            ledger => self.view_of(ledger, final_nonce).await,
-        }
-    }
-
-    async fn final_nonce(&self) -> Result<u64, Error> {
-        match self.state.transactions.is_empty() {
-            true => Ok(0),
-            false => Ok(self.connection.ledger.final_nonce(&self.account()).await?),
+            ledger => self.view_of(ledger, final_nonces).await,
         }
     }
 
@@ -236,7 +230,11 @@ impl Wallet {
         ledger.finalized.rollup.batches.saturating_sub(self.settled.cursor().batch)
     }
 
-    async fn view_of(&mut self, ledger: LedgerStatus, final_nonce: u64) -> Result<View, Error> {
+    async fn view_of(
+        &mut self,
+        ledger: LedgerStatus,
+        final_nonces: FinalNonces,
+    ) -> Result<View, Error> {
         self.connection.follow(&ledger);
         let history = &mut self.state.history;
         self.settled
@@ -247,11 +245,14 @@ impl Wallet {
             flight.actions.iter().for_each(|action| self.doubt(&flight, action));
         }
         let (mut ahead, mut unsettled) = ([self.settled.clone()], Vec::new());
+        self.review_payouts(ledger.finalized.height).await?;
+        let named = self.named_accounts();
         let seen = |_, event| unsettled.push(event);
-        add_unsettled(&self.connection.ledger, &mut ahead, &ledger.finalized, seen).await?;
+        add_unsettled(&self.connection.ledger, &mut ahead, &ledger.finalized, Some(&named), seen)
+            .await?;
         let ([ahead], operator) = (ahead, Err(Error::NoGateway));
         let view = View { ledger, operator, ahead, unsettled, visits: Vec::new(), is_behind };
-        self.follow_transactions(&view, final_nonce).await?;
+        self.follow_transactions(&view, &final_nonces).await?;
         Ok(view)
     }
 

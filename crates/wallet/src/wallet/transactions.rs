@@ -3,9 +3,11 @@
 //! A refused or dropped transaction can still be included, until another takes its nonce. So its fate
 //! is known only when that nonce is final, and the wallet gives the nonce of a refused one to a blank.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use veil_api::ledger::{AccountStatus, Progress};
 use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
-use veil_protocol::{Asset, Balances, Height, Nullifier};
+use veil_protocol::{AccountId, Asset, Balances, Height, Nullifier};
 
 use super::awaiting::Goal;
 use super::sync::View;
@@ -17,6 +19,8 @@ const REMEMBERED_BLOCKS: Height = 7200;
 
 /// More than a transaction takes beside its call's list.
 pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
+
+pub(super) type FinalNonces = BTreeMap<AccountId, u64>;
 
 /// A transaction whose nonce is not final.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -34,21 +38,35 @@ pub(super) struct Sending {
 }
 
 impl Wallet {
-    /// Signs `calls` for the running intent, saves them and sends them.
-    pub(super) async fn transact(&mut self, view: &View, calls: Vec<Call>) -> Result<(), Error> {
-        let account = self.connection.ledger.account(&self.account()).await?;
+    /// Signs `calls` for the running intent, each by the account beside it, saves them and sends them.
+    pub(super) async fn transact(
+        &mut self,
+        view: &View,
+        calls: Vec<(AccountId, Call)>,
+    ) -> Result<(), Error> {
+        let senders = Vec::from_iter(calls.iter().map(|(sender, _)| *sender));
+        let accounts = self.connection.ledger.accounts(&senders).await?;
         self.begin_afresh();
-        for call in calls {
+        for ((sender, call), account) in calls.into_iter().zip(accounts) {
             let intent = self.intent_mut();
             let (name, part) = (intent.name.clone(), intent.calls.len());
-            // A faucet call that only brings gas is no part of what was asked for.
+            // A faucet call that only prepares for another is no part of what was asked for.
             let is_gas =
                 matches!(call, Call::Faucet(_)) && !matches!(intent.request, Request::Faucet(_));
             intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(&call) }));
-            self.enqueue(view, &account, &call, Some(name), part);
+            self.enqueue(view, (sender, &account), &call, Some(name), part);
         }
         self.save()?;
         self.send_transactions().await
+    }
+
+    /// For each account with a transaction on its way, the number of its final ones.
+    pub(super) async fn final_nonces(&self) -> Result<FinalNonces, Error> {
+        let mut nonces = FinalNonces::new();
+        for sender in self.senders() {
+            nonces.insert(sender, self.connection.ledger.final_nonce(&sender).await?);
+        }
+        Ok(nonces)
     }
 
     /// Returns once each of the running intent's transactions is in a block, or has come to nothing.
@@ -64,30 +82,49 @@ impl Wallet {
         }
     }
 
-    /// Closes the transactions below `final_nonce`, and sends again whichever others need it.
-    /// `view` must be no older than `final_nonce`.
+    /// Returns once the transactions so far are final. Those of later commands do not keep it waiting.
+    pub(super) async fn await_final_transactions(&mut self) -> Result<View, Error> {
+        let awaited: Vec<_> = self.state.transactions.iter().map(|it| it.intent.clone()).collect();
+        loop {
+            let view = self.glance_at_ledger().await?;
+            if !self.state.transactions.iter().any(|it| awaited.contains(&it.intent)) {
+                return Ok(view);
+            }
+            self.wait_for(Goal::Finality(view.ledger.into())).await?;
+        }
+    }
+
+    /// Closes the transactions below `final_nonces`, and sends again whichever others need it.
+    /// `view` must be no older than those.
     pub(super) async fn follow_transactions(
         &mut self,
         view: &View,
-        final_nonce: u64,
+        final_nonces: &FinalNonces,
     ) -> Result<(), Error> {
-        let count = self.state.transactions.partition_point(|it| it.nonce() < final_nonce);
-        if count > 0 {
-            let progress = self.progress().await?;
-            let account = self.connection.ledger.account(&self.account()).await?;
-            let mut took_effect = Vec::new();
-            for (sending, progress) in self.state.transactions[..count].iter().zip(progress) {
-                let is_final = matches!(progress, Progress::Final { .. });
-                took_effect.push(is_final || self.has_left_traces(view, sending)?);
+        let is_closed =
+            |it: &Sending| final_nonces.get(&it.sender()).is_some_and(|next| it.nonce() < *next);
+        if self.state.transactions.iter().any(is_closed) {
+            let (progress, mut fates) = (self.progress().await?, Vec::new());
+            for (sending, progress) in self.state.transactions.iter().zip(progress) {
+                if is_closed(sending) {
+                    let is_done = matches!(progress, Progress::Final { .. })
+                        || self.has_left_traces(view, sending)?;
+                    fates.push(match is_done {
+                        true => None,
+                        false => Some(self.connection.ledger.account(&sending.sender()).await?),
+                    });
+                }
             }
-            let closed: Vec<_> = self.state.transactions.drain(..count).collect();
-            for (sending, _) in closed.into_iter().zip(took_effect).filter(|(_, done)| !done) {
-                match sending.refusal.clone() {
-                    Some(refusal) => self.drop_transaction(&sending, refusal),
+            let closed = Vec::from_iter(self.state.transactions.extract_if(.., |it| is_closed(it)));
+            for (sending, account) in closed.into_iter().zip(fates) {
+                match (account, sending.refusal.clone()) {
+                    (None, _) => {}
+                    (_, Some(refusal)) => self.drop_transaction(&sending, refusal),
                     // Another device has taken its nonce.
-                    None => {
+                    (Some(account), None) => {
                         let Sending { transaction, intent, part, .. } = sending;
-                        self.enqueue(view, &account, transaction.call(), intent, part);
+                        let sender = (transaction.sender(), &account);
+                        self.enqueue(view, sender, transaction.call(), intent, part);
                     }
                 }
             }
@@ -96,60 +133,63 @@ impl Wallet {
         self.send_transactions().await
     }
 
-    /// The ledger account, less the deposits and with the faucet calls that are in no block yet.
-    pub(super) async fn account_ahead(&mut self) -> Result<AccountAhead, Error> {
+    /// The wallet's ledger accounts, its own first, with its transactions that are in no block yet.
+    pub(super) async fn accounts_ahead(&mut self) -> Result<Vec<AccountAhead>, Error> {
         let in_blocks = |progress: Vec<_>| progress.iter().map(is_included).collect::<Vec<_>>();
-        let mut included = in_blocks(self.progress().await?);
-        let account = loop {
-            let account = self.connection.ledger.account(&self.account()).await?;
+        let (named, mut included) = (self.named_accounts(), in_blocks(self.progress().await?));
+        let statuses = loop {
+            let statuses = self.connection.ledger.accounts(&named).await?;
             let since = in_blocks(self.progress().await?);
-            // Otherwise a block came in between, and the account may or may not show it.
+            // Otherwise a block came in between, and the accounts may or may not show it.
             if std::mem::replace(&mut included, since) == included {
-                break account;
+                break statuses;
             }
         };
-        let held: Totals = account.balances.into_iter().collect();
-        let mut ahead = AccountAhead { held, coming: Totals::new(), going: Totals::new() };
-        let waiting = self.state.transactions.iter().zip(included);
-        for (sending, _) in waiting.filter(|(it, included)| !included && it.refusal.is_none()) {
-            let call = sending.transaction.call();
-            add(&mut ahead.going, [(Asset::FEE, cost_of(call, &self.connection.limits).into())]);
-            match call {
-                Call::Faucet(_) => {
-                    add(&mut ahead.coming, funds_of(call));
-                    add(&mut ahead.coming, [(Asset::FEE, gas::FAUCET_ALLOWANCE.into())]);
+        let untouched =
+            self.state.payouts.iter().filter(|it| it.is_untouched()).map(|it| it.withdrawal);
+        let held = named.into_iter().zip(statuses.into_iter().map(|status| status.balances));
+        let held =
+            held.chain(untouched.map(|paid| (paid.payee, vec![(paid.asset, paid.amount.into())])));
+        let ahead = |(id, held): (_, Vec<_>)| {
+            let (held, coming, going) = (held.into_iter().collect(), Totals::new(), Totals::new());
+            let mut ahead = AccountAhead { id, held, coming, going };
+            for (sending, included) in self.state.transactions.iter().zip(&included) {
+                if sending.sender() == id && !included && sending.refusal.is_none() {
+                    ahead.expect(sending.transaction.call(), &self.connection.limits);
                 }
-                _ if sending.is_deposit() => add(&mut ahead.going, funds_of(call)),
-                _ => {}
             }
-        }
-        Ok(ahead)
+            ahead
+        };
+        Ok(held.map(ahead).collect())
     }
 
     /// The notes of deposits that are not final yet.
     pub(super) fn depositing(&self) -> Vec<OwnedNote> {
         let standing =
             self.state.transactions.iter().filter(|it| it.refusal.is_none() || it.included);
-        standing.flat_map(|it| self.deposit_notes(it.nonce(), it.transaction.call())).collect()
+        standing.flat_map(|it| self.notes_of(it)).collect()
     }
 
     /// Signs `call` with the next free nonce. A deposit's locks depend on that, so they are set here.
     fn enqueue(
         &mut self,
         view: &View,
-        account: &AccountStatus,
+        (sender, account): (AccountId, &AccountStatus),
         call: &Call,
         intent: Option<String>,
         part: usize,
     ) {
-        let last = self.state.transactions.last().map(Sending::nonce);
+        let last = self.last_nonce(sender);
         let nonce = last.map_or(0, |last| last + 1).max(account.next_nonce);
         let new = |note: &OwnedNote| NewNote { lock: note.keys.lock(), balances: note.balances };
         let call = match deposited(call) {
-            Some(_) => deposit_call(self.deposit_notes(nonce, call).iter().map(new).collect()),
+            Some(_) => {
+                deposit_call(self.deposit_notes(sender, nonce, call).iter().map(new).collect())
+            }
             None => call.clone(),
         };
-        let (transaction, signed_at) = (self.sign_call(nonce, call), view.ledger.head.height);
+        let (transaction, signed_at) =
+            (self.sign_call(sender, nonce, call), view.ledger.head.height);
         let sending =
             Sending { transaction, intent, part, signed_at, refusal: None, included: false };
         self.state.transactions.push(sending);
@@ -158,22 +198,28 @@ impl Wallet {
     /// Sends what the ledger does not have. A blank goes in the place of each refused transaction,
     /// and of each that another device has lost, as nothing after a missing nonce can be included.
     async fn send_transactions(&mut self) -> Result<(), Error> {
-        let Some(last) = self.state.transactions.last().map(Sending::nonce) else { return Ok(()) };
-        let progress = self.progress().await?;
-        let account = self.connection.ledger.account(&self.account()).await?;
+        if self.state.transactions.is_empty() {
+            return Ok(());
+        }
+        let (progress, senders) = (self.progress().await?, Vec::from_iter(self.senders()));
+        let accounts = self.connection.ledger.accounts(&senders).await?;
         self.note_progress(&progress)?;
         let is_lost =
             |progress: &Progress| matches!(progress, Progress::Unknown | Progress::Refused(_));
-        let own = |nonce| self.state.transactions.iter().position(|it| it.nonce() == nonce);
         let mut outgoing = Vec::new();
-        for nonce in account.next_nonce..=last {
-            outgoing.push(
-                match own(nonce).map(|at| (&self.state.transactions[at], &progress[at])) {
-                    Some((_, progress)) if !is_lost(progress) => continue,
-                    Some((sending, _)) if sending.refusal.is_none() => sending.transaction.clone(),
-                    _ => self.sign_call(nonce, self.blank_call(&account)),
-                },
-            );
+        for (sender, account) in senders.into_iter().zip(accounts) {
+            for nonce in account.next_nonce..=self.last_nonce(sender).unwrap_or(0) {
+                let mut own = self.state.transactions.iter().zip(&progress);
+                outgoing.push(
+                    match own.find(|(it, _)| (it.sender(), it.nonce()) == (sender, nonce)) {
+                        Some((_, progress)) if !is_lost(progress) => continue,
+                        Some((sending, _)) if sending.refusal.is_none() => {
+                            sending.transaction.clone()
+                        }
+                        _ => self.sign_call(sender, nonce, self.blank_call(sender, &account)),
+                    },
+                );
+            }
         }
         let answers = self.connection.ledger.submit(&outgoing).await?;
         let answer = |sending: &Sending| {
@@ -205,7 +251,7 @@ impl Wallet {
     /// Whether a transaction that the ledger does not call final is only too old to be remembered.
     fn has_left_traces(&self, view: &View, sending: &Sending) -> Result<bool, Error> {
         let call = sending.transaction.call();
-        if let Some(note) = self.deposit_notes(sending.nonce(), call).first() {
+        if let Some(note) = self.notes_of(sending).first() {
             let closed = self.closed_since(|entry| entry.block < Some(sending.signed_at))?;
             let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
             let mut events = settled.chain(&view.unsettled);
@@ -231,7 +277,7 @@ impl Wallet {
             self.state.signatures.doubt_revocations();
         }
         if was_done {
-            for note in self.deposit_notes(sending.nonce(), sending.transaction.call()) {
+            for note in self.notes_of(sending) {
                 self.state.history.dropped(&note);
             }
         }
@@ -246,19 +292,31 @@ impl Wallet {
     }
 
     /// The cheapest call that `account` can make.
-    fn blank_call(&self, account: &AccountStatus) -> Call {
-        let blank = Call::Transfer { to: self.account(), asset: Asset::FEE, amount: 0 };
+    fn blank_call(&self, sender: AccountId, account: &AccountStatus) -> Call {
+        let blank = Call::Transfer { to: sender, asset: Asset::FEE, amount: 0 };
         let can_pay =
             account.balance(Asset::FEE) >= cost_of(&blank, &self.connection.limits).into();
         if can_pay { blank } else { Call::Faucet(Vec::new()) }
     }
 
-    fn sign_call(&self, nonce: u64, call: Call) -> Transaction {
-        Transaction::sign(&self.seed.account_key(), self.rollup().chain(), nonce, call)
+    fn senders(&self) -> BTreeSet<AccountId> {
+        self.state.transactions.iter().map(Sending::sender).collect()
     }
 
-    fn deposit_notes(&self, nonce: u64, call: &Call) -> Vec<OwnedNote> {
-        let account = self.account();
+    fn last_nonce(&self, sender: AccountId) -> Option<u64> {
+        self.state.transactions.iter().rfind(|it| it.sender() == sender).map(Sending::nonce)
+    }
+
+    fn notes_of(&self, sending: &Sending) -> Vec<OwnedNote> {
+        self.deposit_notes(sending.sender(), sending.nonce(), sending.transaction.call())
+    }
+
+    fn sign_call(&mut self, sender: AccountId, nonce: u64, call: Call) -> Transaction {
+        let key = self.use_account(sender);
+        Transaction::sign(&key, self.rollup().chain(), nonce, call)
+    }
+
+    fn deposit_notes(&self, account: AccountId, nonce: u64, call: &Call) -> Vec<OwnedNote> {
         let note = |(note, index): (&NewNote, _)| {
             OwnedNote::to_deposit(
                 &self.seed,
@@ -273,12 +331,25 @@ impl Wallet {
 
 /// A ledger account, and what this wallet's transactions that are in no block will do to it.
 pub(super) struct AccountAhead {
+    pub id: AccountId,
     held: Totals,
     coming: Totals,
     going: Totals,
 }
 
 impl AccountAhead {
+    fn expect(&mut self, call: &Call, limits: &Limits) {
+        add(&mut self.going, [(Asset::FEE, cost_of(call, limits).into())]);
+        match call {
+            Call::Faucet(_) => {
+                add(&mut self.coming, funds_of(call));
+                add(&mut self.coming, [(Asset::FEE, gas::FAUCET_ALLOWANCE.into())]);
+            }
+            Call::Deposit(_) | Call::Transfer { .. } => add(&mut self.going, funds_of(call)),
+            _ => {}
+        }
+    }
+
     /// What is in the account and will stay.
     pub fn staying(&self) -> Totals {
         less(self.held.clone(), &self.going)
@@ -295,6 +366,10 @@ impl AccountAhead {
 impl Sending {
     pub fn is_deposit(&self) -> bool {
         deposited(self.transaction.call()).is_some()
+    }
+
+    fn sender(&self) -> AccountId {
+        self.transaction.sender()
     }
 
     fn nonce(&self) -> u64 {
@@ -331,8 +406,18 @@ pub(super) fn demanded(call: &Call) -> Option<Nullifier> {
     }
 }
 
-/// What `call` mints, deposits or demands.
+/// What is in all of `accounts`, and will stay.
+pub(super) fn staying_in(accounts: &[AccountAhead]) -> Totals {
+    let mut totals = Totals::new();
+    accounts.iter().for_each(|account| add(&mut totals, account.staying()));
+    totals
+}
+
+/// What `call` mints, pays, deposits or demands.
 pub(super) fn funds_of(call: &Call) -> Totals {
+    if let &Call::Transfer { asset, amount, .. } = call {
+        return [(asset, amount)].into();
+    }
     let held = |balances: &Balances| -> Vec<_> {
         balances.held().map(|slot| (slot.asset, slot.amount)).collect()
     };

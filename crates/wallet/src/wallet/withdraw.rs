@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Asset, Height, Nullifier, Withdrawal};
+use veil_protocol::{AccountId, Asset, Height, Nullifier, Withdrawal};
 
 use super::awaiting::Goal;
 use super::flight::{explain_own, withdrawal_in};
@@ -11,6 +11,7 @@ use super::notes::Notes;
 use super::sync::View;
 use super::{Amount, Error, Notice, Wallet, WithdrawRequest, Withdrawn};
 use crate::planner::{Need, Shortfall};
+use crate::recovery::payout_key;
 use crate::{Outgoing, OwnedNote, Purse, PurseError, Rollup, totals};
 
 /// Longer than the wait for a later batch. A withdrawal that is killed holds its notes no longer.
@@ -76,7 +77,17 @@ impl Wallet {
             Amount::All => self.left_behind(&view, request.asset),
             Amount::Units(_) => 0,
         };
-        Ok(Withdrawn { units: amounts.into_iter().sum(), receipts, left_behind })
+        Ok(Withdrawn {
+            units: amounts.into_iter().sum(),
+            receipts,
+            left_behind,
+            payees: self.payees(),
+        })
+    }
+
+    /// The accounts that the running intent has paid.
+    pub(super) fn payees(&self) -> Vec<AccountId> {
+        self.intent().payments.iter().filter_map(|(_, paid)| Some(paid.as_ref()?.payee)).collect()
     }
 
     pub(super) fn is_reserved_by_another(&self, note: &Nullifier) -> bool {
@@ -205,7 +216,15 @@ impl WithdrawRequest {
             Amount::Units(units) => Some(units),
         };
         while let Some(amount) = next {
-            let signed = purse.withdraw(rollup, Withdrawal { asset, amount, payee }, expiry)?;
+            let mut signed = purse.withdraw(rollup, Withdrawal { asset, amount, payee }, expiry)?;
+            // A fresh account follows from the note that pays, which is known only now.
+            if payee == Self::FRESH_ACCOUNT {
+                let note = signed.then.spends[0];
+                purse.refuse(signed.then.ticket).expect("nothing builds on it");
+                let payee = payout_key(purse.seed(), &note).public();
+                let withdrawal = Withdrawal { asset, amount, payee };
+                signed.then = purse.withdraw_from(rollup, &note, withdrawal, expiry)?;
+            }
             actions.extend(signed.into_actions());
             next = most(purse, asset, rollup.fee()).filter(|_| self.amount == Amount::All);
         }

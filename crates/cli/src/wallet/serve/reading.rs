@@ -4,11 +4,11 @@ use axum::Json;
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use veil_wallet::{OrderName, Quoter};
+use veil_wallet::{OrderName, Quoter, Selection};
 
 use super::answers::{Answer, Problems, Query};
 use crate::wallet::balance::BalanceReport;
-use crate::wallet::history::HistoryReport;
+use crate::wallet::history_rows::HistoryReport;
 use crate::wallet::markets::{BookReport, MarketsReport};
 use crate::wallet::order_rows::{self, OrderDetails, OrdersReport};
 
@@ -61,9 +61,16 @@ pub async fn history(
     Query(latest): Query<Latest>,
 ) -> Answer<HistoryReport> {
     let count = latest.last.map_or(USUAL_ENTRIES, |last| last as usize);
-    let entries =
-        quoter.with_wallet(async move |wallet| wallet.latest_history(count).await).await??;
-    Ok(Json(HistoryReport::new(&quoter.rollup(), &entries)))
+    let selection = Selection { moves: true, last: Some(count), ..Selection::default() };
+    let read = quoter.with_wallet(async move |wallet| {
+        let mut lines = Vec::new();
+        let keep = |part| {
+            lines = part;
+            Ok::<_, veil_wallet::Error>(())
+        };
+        wallet.statement(selection, keep).await.map(|()| lines)
+    });
+    Ok(Json(HistoryReport::new(&quoter.rollup(), &read.await??)))
 }
 
 /// The tokens, and the markets that have resting orders.

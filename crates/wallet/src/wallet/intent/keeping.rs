@@ -71,7 +71,10 @@ impl Wallet {
         let (name, claim, repeated) = match &id {
             Some(id) => {
                 let earlier = self.intent_of(id)?;
-                if earlier.as_ref().is_some_and(|earlier| earlier.request != request) {
+                if earlier
+                    .as_ref()
+                    .is_some_and(|earlier| !request.repeats(&earlier.request, self.account()))
+                {
                     return Err(Error::OtherTerms);
                 }
                 (self.request_name(id), None, earlier.is_some())
@@ -186,7 +189,7 @@ impl Wallet {
         matches!(intent.conclusion, Some(Ok(_)))
             || intent.cancelling
             || !intent.payments.is_empty()
-            || intent.calls.iter().any(Result::is_ok)
+            || (intent.refusal().is_none() && intent.calls.iter().any(Result::is_ok))
             || intent.attempts.iter().any(|id| self.tracked(*id).is_some_and(Tracked::was_placed))
     }
 
@@ -235,7 +238,9 @@ impl Wallet {
     }
 
     fn abandoned(&self, request: &Request) -> Result<Option<(String, Claim)>, VaultError> {
-        let equal = |intent: &&Intent| intent.id.is_none() && intent.request == *request;
+        let equal = |intent: &&Intent| {
+            intent.id.is_none() && request.repeats(&intent.request, self.account())
+        };
         for intent in self.state.intents.iter().filter(equal) {
             if let Standing::Abandoned(claim) = Claim::take(&self.vault.dir().join(&intent.name))? {
                 return Ok(Some((intent.name.clone(), claim)));

@@ -22,6 +22,7 @@ pub use self::request::{
     Amount, BadRequestId, Command, Limit, OfferRequest, OrderRequest, ReplaceRequest, Request,
     RequestId, RevokeRequest, WithdrawRequest,
 };
+use crate::wallet::transactions::add;
 use crate::{Offer, Totals};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -80,6 +81,18 @@ impl Intent {
             cancelling: false,
             conclusion: None,
         }
+    }
+
+    /// What its ledger transactions move in all.
+    pub fn moved(&self) -> Totals {
+        let mut moved = Totals::new();
+        self.calls.iter().flatten().for_each(|funds| add(&mut moved, funds.clone()));
+        moved
+    }
+
+    /// Why none of its ledger transactions has moved anything, if the ledger refused one.
+    pub fn refusal(&self) -> Option<veil_chain::Refusal> {
+        self.calls.iter().find_map(|call| call.clone().err()).filter(|_| self.moved().is_empty())
     }
 
     /// Whether one of its own moves spent `note`.

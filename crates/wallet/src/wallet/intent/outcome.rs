@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::OrderId;
-use veil_protocol::Receipt;
+use veil_protocol::{AccountId, Receipt};
 
 use super::claim::Claim;
 use crate::wallet::Error;
@@ -76,6 +76,8 @@ pub enum Effect {
     Cancelled { orders: Vec<Order>, hard: bool },
     /// The demands are in a block.
     Exited(Exited),
+    /// The payment is in a block.
+    Transferred(Totals),
 }
 
 /// A withdrawal that has its receipts.
@@ -87,6 +89,9 @@ pub struct Withdrawn {
     pub receipts: Vec<Receipt>,
     /// Base units of the asset that offers, orders and unfinished deposits kept out of "all".
     pub left_behind: u128,
+    /// The account that each receipt pays.
+    #[borsh(skip)]
+    pub payees: Vec<AccountId>,
 }
 
 /// How far a forced exit has come.

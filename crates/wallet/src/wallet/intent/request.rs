@@ -51,6 +51,10 @@ pub enum Request {
     Exit,
     /// Take every open order of one market off its book.
     CancelIn(Market),
+    /// Mint test tokens and deposit them, with enough fee tokens to trade.
+    Fund(Vec<Slot>),
+    /// Pay a ledger account from the wallet's ledger accounts.
+    Transfer(WithdrawRequest),
 }
 
 /// How much of an asset.
@@ -69,7 +73,7 @@ pub struct WithdrawRequest {
     pub asset: Asset,
     /// How much of it.
     pub amount: Amount,
-    /// The ledger account to pay.
+    /// The ledger account to pay, or [`Self::FRESH_ACCOUNT`].
     pub payee: AccountId,
 }
 
@@ -160,6 +164,20 @@ impl Request {
             Self::Replace(_) => "replace",
             Self::Cancel { .. } | Self::CancelIn(_) => "cancel",
             Self::Exit => "exit",
+            Self::Fund(_) => "fund",
+            Self::Transfer(_) => "transfer",
+        }
+    }
+
+    /// Whether it is a rerun of `earlier`. Up to release 0.3.0, withdrawals paid `own_account` by default.
+    pub(super) fn repeats(&self, earlier: &Self, own_account: AccountId) -> bool {
+        match (self, earlier) {
+            (Self::Withdraw(this), Self::Withdraw(that))
+                if this.payee == WithdrawRequest::FRESH_ACCOUNT =>
+            {
+                this == that || WithdrawRequest { payee: own_account, ..*this } == *that
+            }
+            _ => self == earlier,
         }
     }
 
@@ -173,6 +191,11 @@ impl Request {
                 | Self::Exit
         )
     }
+}
+
+impl WithdrawRequest {
+    /// Stands for a new account of the wallet's, which nothing ties to its others. No wallet can own it.
+    pub const FRESH_ACCOUNT: AccountId = veil_protocol::PublicKey([0; 32]);
 }
 
 impl OrderRequest {

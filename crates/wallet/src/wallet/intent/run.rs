@@ -2,7 +2,9 @@
 
 use veil_protocol::Receipt;
 
-use super::{Command, Cost, Effect, Outcome, Request, SavedRefusal, Untold, Verdict, may_have_run};
+use super::{
+    Command, Cost, Effect, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn, may_have_run,
+};
 use crate::wallet::awaiting::Goal;
 use crate::wallet::{Error, OrderState, Wallet};
 
@@ -75,6 +77,8 @@ impl Wallet {
             Request::Replace(request) => Effect::Placed(self.replace(request).await?),
             Request::Cancel { order, hard } => self.cancel(order, None, hard).await?,
             Request::CancelIn(market) => self.cancel(None, Some(market), false).await?,
+            Request::Fund(funds) => Effect::Deposited(self.fund(&funds).await?),
+            Request::Transfer(request) => Effect::Transferred(self.transfer(request).await?),
             Request::Exit => Effect::Exited(self.exit(wait).await?),
         })
     }
@@ -82,6 +86,9 @@ impl Wallet {
     /// A request id gets the first outcome again, unless a fill has been undone since. Without an id,
     /// nobody has seen that outcome yet.
     fn brought_up_to_date(&self, effect: Effect) -> Effect {
+        if let Effect::Withdrew(withdrawn) = effect {
+            return Effect::Withdrew(Withdrawn { payees: self.payees(), ..withdrawn });
+        }
         let Effect::Placed(mut order) = effect else { return effect };
         let fills = order.fills.len();
         let is_undone = |receipt: &_| self.is_undone(receipt);
@@ -101,6 +108,7 @@ impl Wallet {
     async fn await_funds(&mut self, effect: &Effect) -> Result<(), Error> {
         match effect {
             Effect::Minted(_) => self.await_inclusion().await,
+            Effect::Transferred(_) => self.await_final_transactions().await.map(drop),
             Effect::Deposited(_) => self.await_usable_deposits().await,
             Effect::Withdrew(withdrawn) => {
                 for receipt in &withdrawn.receipts {
@@ -118,10 +126,10 @@ impl Wallet {
 
     /// An effect may be old, and must not be reported if it has since been undone.
     async fn check_standing(&mut self, effect: &Effect) -> Result<(), Error> {
-        if let (Effect::Minted(_) | Effect::Deposited(_), [Err(refusal)]) =
-            (effect, &self.intent().calls[..])
+        if let (Effect::Minted(_) | Effect::Deposited(_) | Effect::Transferred(_), Some(refusal)) =
+            (effect, self.intent().refusal())
         {
-            return Err(Error::Dropped(refusal.clone()));
+            return Err(Error::Dropped(refusal));
         }
         if matches!(self.check_receipts_stand(&effect.receipts()), Err(Error::BrokenReceipt)) {
             self.void_broken().await?;

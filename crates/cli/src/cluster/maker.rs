@@ -1,0 +1,154 @@
+//! The maker of `veil cluster up --maker`, which gives a newcomer something to trade against.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use veil_api::exchange::{Kind, Side};
+use veil_api::gateway::GatewayClient;
+use veil_api::ledger::LedgerClient;
+use veil_rpc::{Role, keyfile};
+use veil_wallet::{
+    Amount, Command, Connection, Error, Limit, OrderRequest, Phrase, Request, Rollup, Vault, Wallet,
+};
+
+use super::dir::{ClusterDir, Node};
+use super::up::POLL;
+use crate::node::pid_file;
+
+/// Each market, the size of its orders, and its bid and ask.
+const QUOTES: [(&str, &str, [&str; 2]); 2] =
+    [("ETH/USDC", "100", ["1990", "2010"]), ("BTC/USDC", "10", ["59700", "60300"])];
+const FUNDS: [(&str, &str); 4] =
+    [("100000000", "USDC"), ("10000", "ETH"), ("1000", "BTC"), ("1000", "FEE")];
+const ROUND: Duration = Duration::from_secs(1);
+/// A file in its folder that holds one of the two words below.
+const PROGRESS: &str = "progress";
+const DEPOSITED: &str = "deposited";
+const QUOTING: &str = "quoting";
+/// With longer blocks, `up` returns once the maker's deposit is in one. A deposit that comes later
+/// cannot be traded before the maker's, so a newcomer waits only once.
+const SHORT_BLOCK_TIME: Duration = Duration::from_secs(4);
+
+impl ClusterDir {
+    /// It is no node, but has a folder, a process and a log like one.
+    pub(super) fn maker(&self) -> Option<Node> {
+        Some(as_node()).filter(|maker| self.node_dir(maker).is_dir())
+    }
+
+    /// What it is doing, if the cluster has one.
+    pub(super) fn maker_state(&self) -> Option<&'static str> {
+        Some(match (self.pid(&self.maker()?), fs::read_to_string(self.maker_progress())) {
+            (None, _) => "down",
+            (_, Ok(progress)) if progress == QUOTING => QUOTING,
+            _ => "funding",
+        })
+    }
+
+    pub(super) async fn start_maker(&self, veil: &Path, detach: bool) -> anyhow::Result<()> {
+        let (maker, rollup) = (as_node(), Rollup::new(self.genesis()?));
+        let has_markets = QUOTES.iter().all(|(market, ..)| rollup.market(market).is_ok());
+        ensure!(
+            has_markets && self.exchanges().next().is_some(),
+            "--maker needs an exchange, and the tokens ETH, BTC and USDC"
+        );
+        veil_disk::durable::create_dir(&self.node_dir(&maker))?;
+        if self.pid(&maker).is_none() {
+            fs::write(self.maker_progress(), "")?;
+        }
+        let arguments =
+            ["cluster".as_ref(), "maker".as_ref(), "--dir".as_ref(), self.path().as_os_str()];
+        self.launch(veil, &maker, &arguments, detach).await?;
+        let is_quick = rollup.genesis().block_time() <= SHORT_BLOCK_TIME;
+        loop {
+            let progress = fs::read_to_string(self.maker_progress())?;
+            if progress == QUOTING || (progress == DEPOSITED && !is_quick) {
+                return Ok(());
+            }
+            ensure!(self.pid(&maker).is_some(), self.stopped(&maker));
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    /// Quotes until the process is stopped. Its orders stay on the book.
+    pub(super) async fn run_maker(&self) -> anyhow::Result<()> {
+        pid_file::hold(&self.node_dir(&as_node())).await?;
+        let mut wallet = self.makers_wallet().await?;
+        let funds = FUNDS.iter().map(|(amount, symbol)| wallet.rollup().funds(amount, symbol));
+        let fund = Request::Fund(funds.collect::<Result<_, _>>()?);
+        let first = Command { request: fund.clone(), id: Some("start".parse()?), wait: false };
+        wallet.run(first).await.into_result()?;
+        if wallet.balance().await?.total.is_empty() {
+            fs::write(self.maker_progress(), DEPOSITED)?;
+        }
+        wallet.await_usable_deposits().await?;
+        loop {
+            match quote(&mut wallet).await.map_err(anyhow::Error::downcast) {
+                Ok(()) => fs::write(self.maker_progress(), QUOTING)?,
+                Err(Ok(Error::NoFunds | Error::NoFeeTokens | Error::SetAside)) => {
+                    let more = Command { wait: true, ..fund.clone().into() };
+                    wallet
+                        .run(more)
+                        .await
+                        .into_result()
+                        .err()
+                        .inspect(|error| eprintln!("{error}"));
+                }
+                Err(Ok(error)) => eprintln!("{error}"),
+                Err(Err(error)) => return Err(error),
+            }
+            tokio::time::sleep(ROUND).await;
+        }
+    }
+
+    async fn makers_wallet(&self) -> anyhow::Result<Wallet> {
+        let (dir, key) =
+            (self.node_dir(&as_node()).join("wallet"), self.keys_dir().join("maker.key"));
+        if !key.exists() {
+            keyfile::add(&key, &keyfile::Secret::new(rand::random()), true)?;
+        }
+        let passphrase = hex::encode(*keyfile::read(&key)?);
+        let vault = match Vault::exists(&dir) {
+            true => Vault::open(&dir, &passphrase)?,
+            false => Vault::create(&dir, &passphrase, &Phrase::generate().to_string())?,
+        };
+        let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
+        let gateway = GatewayClient::new(&self.urls(Role::Gateway))?;
+        let connection = Connection::open(ledger, Some(gateway), |it| eprintln!("{it}")).await?;
+        let exchange = self.exchanges().next().context("the cluster has no exchange")?;
+        Ok(Wallet::open(vault, connection.with_exchange(self.member_urls(exchange))).await?)
+    }
+
+    fn maker_progress(&self) -> PathBuf {
+        self.node_dir(&as_node()).join(PROGRESS)
+    }
+}
+
+fn as_node() -> Node {
+    Node { name: "maker".into(), role: Role::Admin, url: None, monitor: String::new(), joins: None }
+}
+
+/// Places each order that has filled, expired or never been there.
+async fn quote(wallet: &mut Wallet) -> anyhow::Result<()> {
+    let (open, rollup) = (wallet.orders(false).await?.orders, wallet.rollup().clone());
+    for (market, size, prices) in QUOTES {
+        let market = rollup.market(market)?;
+        for (side, price) in [Side::Buy, Side::Sell].into_iter().zip(prices) {
+            if open.iter().any(|order| (order.terms.market, order.terms.side) == (market, side)) {
+                continue;
+            }
+            let request = OrderRequest {
+                market,
+                side,
+                size: Amount::Units(rollup.funds(size, rollup.symbol(market.base))?.amount),
+                limit: Limit::Price(rollup.price(price, market)?),
+                kind: Kind::GoodTillTime,
+                lifetime_ms: OrderRequest::USUAL_LIFETIME_MS,
+                fills: None,
+            };
+            wallet.run(Request::Place(request)).await.into_result()?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,58 @@
+//! Dates and times as people type and read them.
+
+use std::time::SystemTime;
+
+use anyhow::Context;
+use jiff::civil::{Date, DateTime};
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp};
+use veil_protocol::Height;
+use veil_wallet::Rollup;
+
+/// In RFC 3339, to the second.
+pub fn shown(time: SystemTime) -> String {
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// `None` only while the ledger has made no block.
+pub fn expires_at(rollup: &Rollup, expiry: Height) -> Option<String> {
+    rollup.expires_at(expiry).map(shown)
+}
+
+/// When the day or the second in `text` starts.
+pub fn start_of(text: &str) -> anyhow::Result<SystemTime> {
+    Ok(period(text)?.0.into())
+}
+
+/// When the day or the second in `text` is over.
+pub fn end_of(text: &str) -> anyhow::Result<SystemTime> {
+    let (start, length) = period(text)?;
+    Ok(start.checked_add(length)?.into())
+}
+
+fn period(text: &str) -> anyhow::Result<(Timestamp, SignedDuration)> {
+    let (text, second) = (text.trim(), SignedDuration::from_secs(1));
+    let in_utc = |time: DateTime| TimeZone::UTC.to_timestamp(time).ok();
+    let period = match text.contains(':') {
+        true => text.parse().ok().or_else(|| in_utc(text.parse().ok()?)).map(|it| (it, second)),
+        false => {
+            text.parse::<Date>().ok().and_then(|day| Some((in_utc(day.into())?, 86_400 * second)))
+        }
+    };
+    period.context("write a day in UTC as 2027-01-31, or a time as 2027-01-31T14:30:00+01:00")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_is_included_whole_and_one_that_could_be_read_two_ways_is_refused() {
+        let span = |text| [start_of(text), end_of(text)].map(|time| shown(time.unwrap()));
+        assert_eq!(span(" 2027-01-31"), ["2027-01-31T00:00:00Z", "2027-02-01T00:00:00Z"]);
+        for text in ["2027-01-31T14:30:00+01:00", "2027-01-31 13:30", "2027-01-31T13:30:00Z"] {
+            assert_eq!(span(text), ["2027-01-31T13:30:00Z", "2027-01-31T13:30:01Z"]);
+        }
+        assert!(["01/02/2027", "2027-02-30", ""].iter().all(|text| start_of(text).is_err()));
+    }
+}

@@ -1,0 +1,262 @@
+//! The history as its owner reads it: the rollup's entries and the ledger accounts' movements, by time.
+//!
+//! A time is that of a block by the ledger's clock, so every device shows the same.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::time::SystemTime;
+
+use veil_api::ledger::Clock;
+use veil_chain::{Cause, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, Movement};
+use veil_protocol::{AccountId, Asset, Height, Nullifier};
+
+use super::{Entry, Error, Status, Wallet};
+use crate::Activity;
+use crate::recovery::payout_key;
+
+/// Which lines to list. The default is all but moves.
+#[derive(Clone, Copy, Default)]
+pub struct Selection {
+    /// The earliest time.
+    pub since: Option<SystemTime>,
+    /// The first time that is too late.
+    pub before: Option<SystemTime>,
+    /// Also the moves between the wallet's own notes.
+    pub moves: bool,
+    /// Only the latest so many.
+    pub last: Option<usize>,
+}
+
+/// One change of the wallet's funds.
+#[derive(Clone)]
+pub struct Line {
+    /// `None` for what happened under a release before 0.4.0, or in no block.
+    pub time: Option<SystemTime>,
+    /// What it was.
+    pub happening: Happening,
+}
+
+/// Where funds changed.
+#[derive(Clone)]
+pub enum Happening {
+    /// In the rollup, or on the way into or out of it.
+    Rollup {
+        /// What happened.
+        entry: Box<Entry>,
+        /// What a deposit cost its ledger account, in base units of the fee token.
+        gas: u64,
+        /// The account of the wallet's own that a withdrawal or an exit paid.
+        own_payee: Option<AccountId>,
+    },
+    /// In a ledger account, and no entry tells of it.
+    Ledger(Movement),
+}
+
+/// Puts entries and movements together, a part of the history at a time.
+struct Collator<'a> {
+    wallet: &'a Wallet,
+    clock: Clock,
+    /// Those that have not been listed, oldest first.
+    movements: VecDeque<Movement>,
+    /// The block and the gas of each deposit, by the origins that its notes could have. Only the first has gas.
+    deposits: HashMap<Nullifier, (Height, u64)>,
+    /// The payments to own accounts that entries tell of, and whose movements are yet to come.
+    explained: HashMap<Payment, usize>,
+    /// When the last entry happened.
+    block: Height,
+}
+
+/// The account, the block unless a claim paid, and the funds.
+type Payment = (AccountId, Option<Height>, Asset, u128);
+
+impl Wallet {
+    /// Catches up, and shows `each` the chosen lines, oldest first and a few thousand at a time.
+    pub async fn statement<E: From<Error>>(
+        &mut self,
+        selection: Selection,
+        mut each: impl FnMut(Vec<Line>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let view = self.sync_for_history().await?;
+        let (ledger, accounts) = (&self.connection.ledger, self.named_accounts());
+        let asked = tokio::try_join!(ledger.clock(), ledger.statement(&accounts, view.height()));
+        let (clock, mut movements) = asked.map_err(Error::from)?;
+        // The scan has yet to say which of these are the wallet's own withdrawals.
+        movements.retain(|it| {
+            it.height <= view.height() && !(view.is_behind && it.cause == Cause::Payout)
+        });
+        let mut collator = Collator::new(self, clock, movements);
+        let (first, segments) =
+            (collator.skip_segments(&selection)?, self.state.history.segments());
+        let mut latest = Vec::new();
+        for segment in first..=segments {
+            let mut lines = match segment < segments {
+                true => {
+                    collator.collate(self.history_segment(segment).map_err(Error::from)?, false)
+                }
+                false => collator.collate(
+                    [self.state.history.recent(), &self.open_entries(&view)].concat(),
+                    true,
+                ),
+            };
+            lines.retain(|line| selection.has(line));
+            match selection.last {
+                None => each(lines)?,
+                Some(last) => {
+                    latest.append(&mut lines);
+                    latest.drain(..latest.len().saturating_sub(last));
+                }
+            }
+        }
+        selection.last.map_or(Ok(()), |_| each(latest))
+    }
+}
+
+impl Selection {
+    fn has(&self, line: &Line) -> bool {
+        let is_move = matches!(&line.happening, Happening::Rollup { entry, .. } if entry.event.activity == Activity::Move);
+        (self.moves || !is_move) && self.covers(line.time)
+    }
+
+    /// A line with no time counts as older than any other.
+    fn covers(&self, time: Option<SystemTime>) -> bool {
+        time >= self.since && self.before.is_none_or(|before| time < Some(before))
+    }
+}
+
+impl<'a> Collator<'a> {
+    fn new(wallet: &'a Wallet, clock: Clock, movements: Vec<Movement>) -> Self {
+        let mut deposits = HashMap::new();
+        for Movement { account, height, cause, fee, .. } in &movements {
+            let Cause::Deposit { nonce } = *cause else { continue };
+            deposits.extend((0..DEPOSIT_NOTES_MAX as u32).map(|index| {
+                let gas = if index == 0 { *fee } else { 0 };
+                (Nullifier::of_deposit(account, nonce, index), (*height, gas))
+            }));
+        }
+        Self {
+            wallet,
+            clock,
+            movements: movements.into(),
+            deposits,
+            explained: HashMap::new(),
+            block: 0,
+        }
+    }
+
+    /// Passes over the files that `selection` cannot need, and returns the number of the first that it may.
+    fn skip_segments(&mut self, selection: &Selection) -> Result<u32, Error> {
+        if selection.last.is_none() && selection.since.is_none() {
+            return Ok(0);
+        }
+        let history = &self.wallet.state.history;
+        let (mut entries, mut wanted) =
+            (history.recent().to_vec(), selection.last.unwrap_or(usize::MAX));
+        for segment in (1..=history.segments()).rev() {
+            // An earlier file's withdrawal may have been paid as late as this.
+            let start = entries.iter().find_map(|entry| entry.block).unwrap_or(Height::MAX);
+            let is_later = |entry: &&Entry| happened_in(entry) > Some(start);
+            let is_chosen = |entry: &&Entry| {
+                (selection.moves || entry.event.activity != Activity::Move)
+                    && selection.covers(self.time_of(happened_in(entry)))
+            };
+            wanted =
+                wanted.saturating_sub(entries.iter().filter(is_later).filter(is_chosen).count());
+            if wanted == 0 || self.time_of(Some(start)) < selection.since {
+                self.movements.retain(|movement| movement.height > start);
+                return Ok(segment);
+            }
+            entries = self.wallet.history_segment(segment - 1)?;
+        }
+        Ok(0)
+    }
+
+    fn collate(&mut self, entries: Vec<Entry>, is_last: bool) -> Vec<Line> {
+        let deposited: HashSet<_> = entries.iter().map(|entry| entry.event.id).collect();
+        let mut lines = Vec::from_iter(entries.into_iter().map(|entry| self.of_entry(entry)));
+        // A deposit's entry may be in the next part, but never in one after the last.
+        let refunded = self.movements.iter().any(|movement| movement.cause == Cause::Refund);
+        let end = if is_last { Height::MAX } else { self.block };
+        while let Some(mut movement) =
+            self.movements.pop_front_if(|movement| movement.height <= end)
+        {
+            let is_shown = match movement.cause {
+                Cause::Deposit { nonce } => {
+                    movement.funds.clear();
+                    is_last
+                        && refunded
+                        && !deposited.contains(&Nullifier::of_deposit(&movement.account, nonce, 0))
+                }
+                Cause::Refund => false,
+                Cause::Payout | Cause::Claim => !self.is_explained(&movement),
+                _ => true,
+            };
+            let (block, time) = (movement.height, self.time_of(Some(movement.height)));
+            lines.extend(
+                is_shown
+                    .then_some(((block, 0), Line { time, happening: Happening::Ledger(movement) })),
+            );
+        }
+        lines.sort_by_key(|(place, _)| *place);
+        lines.into_iter().map(|(_, line)| line).collect()
+    }
+
+    /// With its place: within a block, movements come first.
+    fn of_entry(&mut self, entry: Entry) -> ((Height, u8), Line) {
+        let (wallet, id) = (self.wallet, entry.event.id);
+        let (mut block, mut gas) = (happened_in(&entry), 0);
+        let (own_payee, paid) = match entry.event.activity {
+            Activity::Withdrawal(paid) => {
+                let is_own = paid.payee == wallet.account()
+                    || paid.payee == payout_key(&wallet.seed, &id).public();
+                (is_own.then_some(paid.payee), vec![(paid.asset, paid.amount)])
+            }
+            Activity::Exit(note) => {
+                (Some(wallet.account()), note.held().map(|it| (it.asset, it.amount)).collect())
+            }
+            _ => (None, Vec::new()),
+        };
+        if let Some(&(height, fee)) =
+            self.deposits.get(&id).filter(|_| entry.status != Status::Dropped)
+        {
+            (block, gas) = (Some(height), fee);
+        }
+        if let Some(payee) =
+            own_payee.filter(|_| matches!(entry.status, Status::Final | Status::Late))
+        {
+            let payments = Vec::from_iter(
+                paid.into_iter().map(|(asset, units)| (payee, entry.block, asset, units.into())),
+            );
+            let claim =
+                || self.movements.iter().find(|it| payments.first().copied() == payment_in(it));
+            block = block.or_else(|| claim().map(|movement| movement.height));
+            payments
+                .into_iter()
+                .for_each(|payment| *self.explained.entry(payment).or_default() += 1);
+        }
+        self.block = self.block.max(block.or(entry.block).unwrap_or(0));
+        let happening = Happening::Rollup { entry: entry.into(), gas, own_payee };
+        ((block.unwrap_or(self.block), 1), Line { time: self.time_of(block), happening })
+    }
+
+    fn is_explained(&mut self, movement: &Movement) -> bool {
+        let count = payment_in(movement).and_then(|payment| self.explained.get_mut(&payment));
+        count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
+
+    fn time_of(&self, block: Option<Height>) -> Option<SystemTime> {
+        self.clock.time_of(block?, self.wallet.rollup().genesis().block_time())
+    }
+}
+
+/// The ledger's head when the entry's batch was opened.
+fn happened_in(entry: &Entry) -> Option<Height> {
+    entry.height.map(|height| height.saturating_add(FINALITY_DEPTH))
+}
+
+fn payment_in(movement: &Movement) -> Option<Payment> {
+    let block = match movement.cause {
+        Cause::Payout => Some(movement.height),
+        Cause::Claim => None,
+        _ => return None,
+    };
+    movement.funds.first().map(|&(asset, units)| (movement.account, block, asset, units))
+}

@@ -68,7 +68,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
     let replica = Replica::start(replication, &config.identity, &name, machine).await?;
     replica.report_to(&monitor);
-    metrics::report_to(&monitor, shared.clone(), &group.exchange);
+    metrics::report_to(&monitor, shared.clone(), &group.borrow().exchange);
     tracing::info!(listen = %config.listen, %chain, "exchange started");
 
     let (lead, leads) = watch::channel(None);

@@ -173,6 +173,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.peer.as_mut().map_or(Ok(()), Peer::review_after_news)?;
         (self.spoke, self.between_frames) = (true, false);
         self.writing(cx, |stream, cx| stream.poll_write_vectored(cx, slices))
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -15,6 +16,9 @@ const VERSION: u8 = 1;
 
 /// What clients with no certificate of their own go by, for the authority that their URLs name.
 static HEEDED: Mutex<BTreeMap<[u8; 32], Trust>> = Mutex::new(BTreeMap::new());
+
+/// Counts the changes to [`HEEDED`].
+static HEEDINGS: AtomicU64 = AtomicU64::new(0);
 
 /// The hash of a certificate's role and public key. Its holder cannot change either.
 pub type Fingerprint = [u8; 32];
@@ -43,6 +47,7 @@ pub(crate) struct Peer {
     judge: Judge,
     certificate: Certificate,
     admitted_under: Trust,
+    heedings: u64,
 }
 
 /// Whose list of revoked certificates a connection goes by.
@@ -68,6 +73,7 @@ impl Trust {
         let mut heeded = HEEDED.lock();
         if heeded.get(&authority.0).is_none_or(|known| known.revision < self.revision) {
             heeded.insert(authority.0, self);
+            HEEDINGS.fetch_add(1, SeqCst);
         }
     }
 
@@ -121,11 +127,12 @@ impl Peer {
     /// `chain` has passed a handshake.
     pub fn admit(judge: Judge, chain: &[CertificateDer<'static>]) -> io::Result<Self> {
         let certificate = Certificate::of(chain).ok_or_else(revoked)?;
+        let heedings = HEEDINGS.load(SeqCst);
         let admitted_under = judge.trust().map_err(io::Error::other)?;
         if !admitted_under.admits(&certificate) {
             return Err(revoked());
         }
-        Ok(Self { judge, certificate, admitted_under })
+        Ok(Self { judge, certificate, admitted_under, heedings })
     }
 
     pub fn role(&self) -> Role {
@@ -134,6 +141,16 @@ impl Peer {
 
     pub fn fingerprint(&self) -> Fingerprint {
         self.certificate.fingerprint
+    }
+
+    /// [`Self::review`], if a client has heard news since. It may have connected before it read the ledger.
+    pub fn review_after_news(&mut self) -> io::Result<()> {
+        let heedings = HEEDINGS.load(SeqCst);
+        if heedings != self.heedings && matches!(self.judge, Judge::Client(_)) {
+            self.review()?;
+        }
+        self.heedings = heedings;
+        Ok(())
     }
 
     /// Fails if its certificate has stopped counting. A node that is out of file descriptors keeps

@@ -8,8 +8,8 @@ use tonic::Status;
 use veil_api::limits::PARCEL_ACTIONS_MAX;
 use veil_api::sequencer::proto;
 use veil_protocol::{
-    Action, Breach, CheckedAction, Commitment, Encoded, Height, Nullifier, PostedAction, Rules,
-    Submission, hash_of,
+    Action, Breach, CheckedAction, Commitment, Encoded, Height, Lapse, Nullifier, PostedAction,
+    Rules, Submission, hash_of,
 };
 
 use crate::history::{History, Probe};
@@ -43,6 +43,7 @@ pub struct Prepared {
     pub checked: Arc<CheckedAction>,
     pub id: ActionId,
     pub expiry: Height,
+    pub lapses: [Option<Lapse>; 2],
     legs: [LegHeader; 2],
     leg_count: usize,
 }
@@ -141,6 +142,7 @@ impl Prepared {
             leg_count: checked.spends().len(),
             id: action_id(checked.posted()),
             expiry: checked.action().expiry(),
+            lapses: checked.action().lapses(),
             checked: Arc::new(checked),
         }
     }

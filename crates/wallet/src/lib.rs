@@ -36,9 +36,9 @@ pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
     Amount, BadRequestId, Balance, Cancel, CancelOnDisconnect, CancelledAhead, Canceller,
-    Challenged, Command, Connection, Cost, Effect, Entry, Error, Exited, Happening, Line, Selection, Limit, News, Notice,
-    OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, OrderTag, Orders, Outcome,
-    Quote, Quoted, Quoter, Reach, RecordedFill, ReplaceRequest, Request, RequestId, Requote,
-    Requoted, RevokeRequest, StandingQuote, Status, Unfinished, Untold, Verdict, Wallet,
-    WithdrawRequest, Withdrawn, may_have_run,
+    Challenged, Command, Connection, Cost, Effect, Entry, Error, Exited, Happening, Limit, Line,
+    News, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, OrderTag,
+    Orders, Outcome, Quote, Quoted, Quoter, Reach, RecordedFill, ReplaceRequest, Request,
+    RequestId, Requote, Requoted, RevokeRequest, Selection, StandingQuote, Status, Unfinished,
+    Untold, Verdict, Wallet, WithdrawRequest, Withdrawn, may_have_run,
 };

@@ -45,8 +45,8 @@ fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
         ports.0.entry(port.unwrap_or_default()).or_default().push(host);
     }
     let mut lines = Vec::new();
-    for (line, number) in text.replace("\r\n", "\n").split(['\n', '\r']).zip(1..) {
-        lines.extend(parse_line(line, &mut ports).with_context(|| format!("line {number}"))?);
+    for (line, number) in plain_lines(text)? {
+        lines.extend(parse_line(&line, &mut ports).with_context(|| format!("line {number}"))?);
     }
     ensure!(
         !lines.is_empty(),
@@ -71,11 +71,75 @@ fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
     lines.into_iter().map(place).collect()
 }
 
+/// Each line with its number. Of a table under a header, only the role, the host and the port.
+fn plain_lines(text: &str) -> anyhow::Result<Vec<(String, usize)>> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let lines = Vec::from_iter(text.split('\n'));
+    let words = |line: &str| {
+        let content = line.split('#').next().unwrap_or_default().to_lowercase();
+        Vec::from_iter(
+            content
+                .split(|c: char| !c.is_alphanumeric())
+                .filter(|it| !it.is_empty())
+                .map(String::from),
+        )
+    };
+    let is_node = |line: &str| words(line).first().is_some_and(|word| word.parse::<Role>().is_ok());
+    let mut above = lines.iter().take_while(|line| !is_node(line));
+    let Some(start) = above.position(|line| words(line).iter().any(|word| word == "role")) else {
+        return Ok(lines.into_iter().map(String::from).zip(1..).collect());
+    };
+    let Some(delimiter) = b",;\t|".iter().find(|it| lines[start].as_bytes().contains(it)) else {
+        return Ok(lines.into_iter().map(String::from).zip(1..).skip(start + 1).collect());
+    };
+    let (table, mut reader) = (lines[start..].join("\n"), csv::ReaderBuilder::new());
+    let mut reader = reader
+        .delimiter(*delimiter)
+        .flexible(true)
+        .comment(Some(b'#'))
+        .from_reader(table.as_bytes());
+    let names = Vec::from_iter(reader.headers()?.iter().map(|name| words(name).concat()));
+    let column = |wanted: &[&str]| {
+        let found =
+            Vec::from_iter((0..names.len()).filter(|&at| wanted.contains(&names[at].as_str())));
+        ensure!(
+            found.len() < 2,
+            "line {}: several columns could be the {}; keep one",
+            start + 1,
+            wanted[0]
+        );
+        Ok(found.first().copied())
+    };
+    let columns = [
+        column(&["role"])?,
+        column(&["host", "hosts", "hostname", "address", "hostport"])?,
+        column(&["port"])?,
+    ];
+    ensure!(
+        columns[..2].iter().all(Option::is_some),
+        "line {}: the header needs a role and a host",
+        start + 1
+    );
+    let plain = |record: csv::Result<csv::StringRecord>| {
+        let record = record?;
+        // Cells past the header are further hosts of an exchange.
+        let cells =
+            columns.iter().flat_map(|at| record.get((*at)?)).chain(record.iter().skip(names.len()));
+        let before = record.position().map_or(0, |it| it.byte() as usize);
+        let skipped = table[before..].len() - table[before..].trim_start_matches('\n').len();
+        Ok((
+            Vec::from_iter(cells).join(" "),
+            start + 1 + table[..before + skipped].matches('\n').count(),
+        ))
+    };
+    reader.records().map(plain).collect()
+}
+
 fn parse_line(line: &str, ports: &mut Ports) -> anyhow::Result<Vec<Line>> {
     let content = line.split('#').next().unwrap_or_default().to_lowercase();
     let words = content.split(|c: char| c.is_whitespace() || SEPARATORS.contains(c));
     let (role, addresses) = match words.filter(|word| !word.is_empty()).collect::<Vec<_>>()[..] {
-        [] | ["role", _] | ["role", _, "port"] => return Ok(Vec::new()),
+        [] => return Ok(Vec::new()),
         [role, address] => (role, vec![address.to_owned()]),
         [role, host, port] if port.parse::<u16>().is_ok() => (role, vec![format!("{host}:{port}")]),
         ["exchange", ref members @ ..] => {
@@ -144,6 +208,10 @@ mod tests {
         let sheet =
             "Role;Host;Port\nledger;a;\n\"gateway\";\"a\";7100\n;;\nprover;b;\nsequencer;[0::1];";
         assert_eq!(addresses(sheet), clean);
+        let table = "Our machines\n\nnote,Port, Host ,role\n\"rack 1, top\",,a,ledger\n,7100,a,gateway\n\n,,b,prover\n,,[::1],sequencer";
+        assert_eq!(addresses(table), clean);
+        let error = parse(&table.replace("prover", "king"), HashSet::new()).err().unwrap();
+        assert!(format!("{error:#}").starts_with("line 7: "), "{error:#}");
     }
 
     #[test]

@@ -2,12 +2,11 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::exchange::{Rate, Side};
+use veil_api::exchange::Rate;
 use veil_chain::{Cause, Movement};
 use veil_protocol::{AccountId, Address, Asset, Height, Slot};
 use veil_wallet::{Activity, Entry, Happening, Line, Rollup, Status, Swap};
 
-use super::order_rows::side_name;
 use super::times;
 
 #[derive(Serialize, ToSchema)]
@@ -114,11 +113,11 @@ fn of_trade(rollup: &Rollup, entry: &Entry, Swap { give, get }: Swap) -> Row {
     let market =
         entry.order.map_or_else(|| rollup.usual_market([give.asset, get.asset]), |it| it.market);
     let (side, base, quote) =
-        if get.asset == market.base { (Side::Buy, get, give) } else { (Side::Sell, give, get) };
+        if get.asset == market.base { ("buy", get, give) } else { ("sell", give, get) };
     let price = Rate::new(quote.amount.into(), base.amount.into());
     Row {
         market: Some(rollup.show_market(market)),
-        side: Some(side_name(side)),
+        side: Some(side),
         price: price.map(|price| rollup.show_price(price, market)),
         order: entry.order.map(|order| order.id.to_string()),
         ..Row::default()

@@ -50,15 +50,15 @@ fn a_wallet_refuses_a_receipt_that_is_false_on_arrival_and_is_paid_for_it() {
 fn a_payment_that_settled_is_done_whatever_place_its_receipt_named() {
     let cluster = Cluster::up("--block-time 500ms");
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let lies: [(&str, Lie); 4] = [
-        ("final", |promise| promise.index += 1),
-        ("final", |promise| promise.batch += 1000),
-        ("final", |promise| promise.batch -= 1),
-        ("broken", |promise| promise.legs[0].position += 1),
+    let lies: [(bool, Lie); 4] = [
+        (true, |promise| promise.index += 1),
+        (true, |promise| promise.batch += 1000),
+        (true, |promise| promise.batch -= 1),
+        (false, |promise| promise.legs[0].position += 1),
     ];
     let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
     await_deposits(&[&alice]);
-    for (nth, (status, lie)) in lies.into_iter().enumerate() {
+    for (nth, (is_kept, lie)) in lies.into_iter().enumerate() {
         alice.await_all_rows(&["final", "late"]);
         let gateway = runtime.block_on(serve_lies(&cluster, Lies { promise: lie, ..TRUTH }));
         let line = format!("withdraw 1 USDC --request-id {nth}");
@@ -68,11 +68,10 @@ fn a_payment_that_settled_is_done_whatever_place_its_receipt_named() {
         assert_eq!(alice.json(&format!("{line} --wait"))["receipts"], paid["receipts"]);
 
         let (rows, receipt) = (alice.history("withdrawal"), paid["receipts"][0].as_str().unwrap());
-        assert_eq!(rows.iter().find(|row| row["receipt"] == receipt).unwrap()["status"], status);
-        assert_eq!(
-            cluster.json(&format!("receipt {receipt}"))["status"] == "final",
-            status == "final"
-        );
+        let row = rows.iter().find(|row| row["receipt"] == receipt).unwrap();
+        for shown in [row, &cluster.json(&format!("receipt {receipt}"))] {
+            assert_eq!(shown["status"] == "final" || shown["status"] == "late", is_kept, "{shown}");
+        }
     }
     assert!(alice.holds().ends_with("FEE, 96 USDC"));
 }

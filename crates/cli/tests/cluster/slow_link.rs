@@ -12,9 +12,9 @@ const BYTES_A_SECOND: u32 = 20_000;
 #[test]
 fn a_balance_and_an_exit_end_though_the_wallet_can_never_catch_up() {
     let cluster = Cluster::up("--block-time 2s");
-    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
-    await_deposits(&[&alice]);
-    alice.await_final();
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.trader(name, "100 USDC 1 FEE").0);
+    await_deposits(&[&alice, &bob]);
+    bob.await_final();
     let mut load = cluster
         .spawn(&format!("load --out load --rate {TRADES_A_SECOND} --traders 50 --seconds 230"));
     let settled =
@@ -26,8 +26,13 @@ fn a_balance_and_an_exit_end_though_the_wallet_can_never_catch_up() {
     link.throttle(BYTES_A_SECOND);
     let ledger =
         NodeUrl::new(Role::Ledger, &link.address.to_string(), replica.authority()).unwrap();
-    let [balance, exit] =
-        ["balance", "exit"].map(|line| alice.json_from(std::slice::from_ref(&ledger), line));
+    let run = |trader: &crate::harness::Trader, line| {
+        trader.json_from(std::slice::from_ref(&ledger), line)
+    };
+    let (exit, balance) = std::thread::scope(|scope| {
+        let balance = scope.spawn(|| run(&alice, "balance"));
+        (run(&bob, "exit"), balance.join().unwrap())
+    });
     let has_ended = load.try_wait().unwrap().is_some();
     load.kill().and_then(|()| load.wait()).unwrap();
     assert!(!has_ended, "the chain had stopped growing");

@@ -44,18 +44,8 @@ impl Offer<Draft> {
     ///
     /// It fails only on a chain whose sealing key is unusable. Refuse the offer's ticket then.
     pub fn seal(self, rollup: &Rollup) -> Result<Offer<SealedLeg>, PurseError> {
-        self.seal_until(rollup, None)
-    }
-
-    /// With `until`, in Unix seconds, the offer also ends by the operator's clock.
-    pub fn seal_until(
-        self,
-        rollup: &Rollup,
-        until: Option<u64>,
-    ) -> Result<Offer<SealedLeg>, PurseError> {
         let Self { chain, swap, expiry, nullifier, leg } = self;
-        let (key, leg) = (rollup.sealing_key(), leg.sign(&chain));
-        let leg = until.map_or_else(|| key.seal(&leg), |until| key.seal_until(&leg, until));
+        let leg = rollup.sealing_key().seal(&leg.sign(&chain));
         Ok(Offer { chain, swap, expiry, nullifier, leg: leg.ok_or(Breach::BadSeal)? })
     }
 }

@@ -1,8 +1,8 @@
 //! Orders that leave the operator no choice of amounts.
 
 use veil_protocol::{
-    Asset, Balances, Breach, Fee, Fill, Height, Nullifier, Price, Salt, Seed, Slot, SlotIndex,
-    Terms, Withdrawal,
+    Asset, Balances, Breach, Fee, Fill, Height, Lapse, Nullifier, Price, Salt, Seed, Slot,
+    SlotIndex, Terms, Withdrawal,
 };
 
 use super::Draft;
@@ -18,6 +18,7 @@ pub(super) struct Exact {
     pub counterparty: Option<Nullifier>,
     pub withdrawal: Option<Withdrawal>,
     pub mark: Option<Mark>,
+    pub lapse: Option<Lapse>,
 }
 
 /// A leg, and the note that it will make.
@@ -42,8 +43,9 @@ impl Exact {
         let (_, balances) = terms.fill(&note.balances, fill)?;
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
         let salt = self.mark.map_or_else(|| Salt(rand::random()), |it| it.salt(seed, &note.key()));
-        let (order, keys) =
-            seed.order(rollup.chain(), rollup.key_kind(), note.keys.head(note.origin), terms, salt);
+        let head = note.keys.head(note.origin);
+        let salt = self.lapse.map_or(salt, |lapse| lapse.salt(&head, &terms));
+        let (order, keys) = seed.order(rollup.chain(), rollup.key_kind(), head, terms, salt);
         let draft = Draft {
             keys: note.keys.clone(),
             order,

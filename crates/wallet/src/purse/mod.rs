@@ -10,8 +10,8 @@ mod tests;
 
 use veil_api::exchange::Flaw;
 use veil_protocol::{
-    Action, Balances, Breach, Fee, Fill, Height, NoteKeys, Nullifier, PostedAction, PublicKey,
-    Seed, Slot, Submission, Withdrawal,
+    Action, Balances, Breach, Fee, Fill, Height, Lapse, NoteKeys, Nullifier, PostedAction,
+    PublicKey, Seed, Slot, Submission, Withdrawal,
 };
 
 pub use self::draft::{Acceptance, Draft};
@@ -134,7 +134,18 @@ impl Purse {
         swap: Swap,
         expiry: Height,
     ) -> Result<Prepared<(Ticket, Offer<Draft>)>, PurseError> {
-        let exact = swap_leg(swap, rollup.maker_fee(), expiry)?;
+        self.draft_lapsing_offer(rollup, swap, expiry, None)
+    }
+
+    /// [`Self::draft_offer`] for one that also ends by the operator's clock.
+    pub fn draft_lapsing_offer(
+        &mut self,
+        rollup: &Rollup,
+        swap: Swap,
+        expiry: Height,
+        lapse: Option<Lapse>,
+    ) -> Result<Prepared<(Ticket, Offer<Draft>)>, PurseError> {
+        let exact = Exact { lapse, ..swap_leg(swap, rollup.maker_fee(), expiry)? };
         Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, leg, _)| {
             let nullifier = leg.order.head.nullifier();
             (ticket, Offer { chain: *rollup.chain(), swap, expiry, nullifier, leg })
@@ -307,7 +318,8 @@ impl Purse {
         // Each leg names the other, or anyone could take what it gives for nothing.
         let draft = |note, give, get, fee, other: &OwnedNote, mark| {
             let counterparty = Some(other.nullifier());
-            let exact = Exact { give, get, fee, expiry, counterparty, withdrawal: None, mark };
+            let exact =
+                Exact { give, get, fee, expiry, counterparty, withdrawal: None, mark, lapse: None };
             exact.draft(&self.seed, rollup, note)
         };
         let first = draft(from, send, None, from_pays, to, marks[0])?;
@@ -366,6 +378,7 @@ fn swap_leg(Swap { give, get }: Swap, fee: Fee, expiry: Height) -> Result<Exact,
         counterparty: None,
         withdrawal: None,
         mark: None,
+        lapse: None,
     })
 }
 
@@ -378,6 +391,7 @@ fn withdrawal_leg(rollup: &Rollup, withdrawal: Withdrawal, expiry: Height) -> Ex
         counterparty: None,
         withdrawal: Some(withdrawal),
         mark: None,
+        lapse: None,
     }
 }
 

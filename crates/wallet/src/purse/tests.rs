@@ -248,3 +248,15 @@ fn refusals_tell_a_taker_nothing_about_the_makers_balances() {
     };
     assert_eq!(refusals(100, 100, 100), refusals(1_000, 1_000, 1_000));
 }
+
+#[test]
+fn an_offers_time_is_in_what_its_maker_signs_and_other_legs_have_none() {
+    let mut operator = Operator::new();
+    let mut maker = operator.purse(1, 100, &[(1, 500)]);
+    for lapse in [None, veil_protocol::Lapse::new(1060, 1000)] {
+        let drafted =
+            maker.draft_lapsing_offer(&operator.rollup, swap((1, 5), (2, 7)), EXPIRY, lapse);
+        let signed = drafted.unwrap().then.1.leg.sign(operator.rollup.chain()).signed;
+        assert!(signed.is_signed(operator.rollup.chain()) && signed.order.lapse() == lapse);
+    }
+}

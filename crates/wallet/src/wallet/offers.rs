@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::gateway::Spend;
-use veil_protocol::{Breach, PostedLeg, Receipt, Refusal};
+use veil_protocol::{Breach, Lapse, PostedLeg, Receipt, Refusal};
 
 use super::connection::ask;
 use super::exposure::Exposure;
@@ -58,12 +58,14 @@ impl Wallet {
         let note = view.notes().filter(|note| note.key() == isolated.then).cloned();
         let lifetime = Duration::from_millis(request.lifetime_ms);
         let expiry = rollup.expiry(view.height(), lifetime);
-        let until = view.now().map(|now| now.saturating_add(request.lifetime_ms.div_ceil(1000)));
-        let drafted =
-            Purse::new(self.seed.clone(), note).draft_offer(&rollup, request.swap, expiry);
-        let drafted = drafted?.then.1;
+        let timed = view.now().and_then(|now| {
+            let until = now.saturating_add(request.lifetime_ms.div_ceil(1000));
+            Some((until, Lapse::new(until, now)?))
+        });
+        let ((until, lapse), mut purse) = (timed.unzip(), Purse::new(self.seed.clone(), note));
+        let drafted = purse.draft_lapsing_offer(&rollup, request.swap, expiry, lapse)?.then.1;
         let salt = drafted.leg.salt();
-        let offer = drafted.seal_until(&rollup, until)?;
+        let offer = drafted.seal(&rollup)?;
         self.state.signatures.add_leg(isolated.then, salt, expiry);
         self.begin_afresh();
         self.state.exposures.show(offer.nullifier);

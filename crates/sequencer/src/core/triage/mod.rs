@@ -151,7 +151,9 @@ impl Triage {
                     Stage::Parked.record(now - parked_at, 1);
                     self.parked_by_stream.entry(next.ticket.stream).and_modify(|it| *it -= 1);
                 }
-                if next.until.is_some_and(|until| unix_seconds > until) {
+                let mut signed = next.ticket.action.lapses.iter().flatten();
+                let has_lapsed = signed.any(|lapse| lapse.has_passed(unix_seconds));
+                if has_lapsed || next.until.is_some_and(|until| unix_seconds > until) {
                     next.decline = Some(Refusal::Lapsed);
                 }
                 self.sort_one(ordering, admit, next, now)?;

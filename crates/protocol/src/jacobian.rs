@@ -1,4 +1,6 @@
 //! Sums of points that need no inversion until the end.
+//!
+//! A product prepares its second factor, so a value that is used again goes second.
 
 use p3_field::PrimeCharacteristicRing;
 
@@ -51,12 +53,12 @@ impl<C: Coordinates> Jacobian<C> {
         for left in (0..count).rev() {
             let (xx, yy) = (x.squared(), y.squared().twice());
             let rise = xx.twice().plus(&xx).plus(&linear);
-            let (old_x, old_y) = (x.times(&yy).twice(), yy.squared().twice());
-            z = y.times(&z).twice();
+            let (old_x, old_y) = (yy.times(&x).twice(), yy.squared().twice());
+            z = z.times(&y).twice();
             x = rise.squared().minus(&old_x.twice());
-            y = rise.times(&old_x.minus(&x)).minus(&old_y);
+            y = old_x.minus(&x).times(&rise).minus(&old_y);
             if left > 0 {
-                linear = linear.times(&old_y).twice();
+                linear = old_y.times(&linear).twice();
             }
         }
         Self { x, y, z }
@@ -75,9 +77,9 @@ impl<C: Coordinates> Jacobian<C> {
     fn plus_alike(&self, other: &Affine<C>) -> Self {
         let (run, rise) = (other.x.minus(&self.x), other.y.minus(&self.y));
         let square = run.squared();
-        let (cube, old_x) = (square.times(&run), square.times(&self.x));
+        let (cube, old_x) = (square.times(&run), self.x.times(&square));
         let x = rise.squared().minus(&cube).minus(&old_x.twice());
-        let y = rise.times(&old_x.minus(&x)).minus(&self.y.times(&cube));
+        let y = old_x.minus(&x).times(&rise).minus(&cube.times(&self.y));
         Self { x, y, z: self.z.times(&run) }
     }
 
@@ -114,5 +116,5 @@ impl Point {
 #[inline]
 fn scaled<C: Coordinates>(x: &C, y: &C, by: &C) -> Affine<C> {
     let square = by.squared();
-    Affine { x: x.times(&square), y: y.times(&square.times(by)) }
+    Affine { x: square.times(x), y: square.times(by).times(y) }
 }

@@ -57,6 +57,13 @@ The short ciphertext has no spare bits, so every pad gives one. Catching up woul
 - The marks in a salt have 16 to 24 bits, and other clients need not write them.
 - An unknown leg matters only when both legs are one owner's. Their changes then mirror each other, which tests 128 bits for nothing. We chose this.
 
+## What running it found
+
+- An exchange took requests of 320 KiB, and the longest chain of orders grew to 392.
+- The exchange also refused any key that was not a strong Ed25519 one, just after a check that already covered that.
+- A gateway's refusal is final, because every copy of an action breaks the same rule. A new fee has 50 blocks of notice, and the decree has
+  none, so a gateway that had not heard of it could have refused a resend that had a receipt. It now leaves any short leg to the leader.
+
 ## Checking signatures natively
 
 `cargo run --release -p veil-protocol --example signatures` gives microseconds a leg, as the best of 60 rounds. These are from a

@@ -107,15 +107,15 @@ mod tests {
 
     use super::*;
 
-    /// Two orders with a price, neither of which gives anything.
-    fn sold_out_fill(rules: &Rules) -> Submission {
+    /// Two orders at `price`, neither of which gives anything.
+    fn empty_fill(rules: &Rules, price: Price) -> Submission {
         let terms = veil_protocol::Terms {
             from_empty: true,
             give_slot: SlotIndex::FEE,
             give_asset: Asset::FEE,
             get_slot: SlotIndex::all().last().unwrap(),
             get_asset: Asset(1),
-            price: Price { give: 1, get: 1 },
+            price,
             least_get: 0,
             floor: 0,
             ceiling: u64::MAX,
@@ -124,7 +124,8 @@ mod tests {
             counterparty: None,
         };
         let legs = [1, 2].map(|owner| {
-            let (seed, keys) = (Seed::from_entropy(&[owner]), NoteKeys::from_material([owner; 32]));
+            let (seed, keys) =
+                (Seed::from_entropy(&[owner]), NoteKeys::new(rules.key_kind(), [owner; 32]));
             let (order, _) = seed.order(
                 &rules.chain,
                 rules.key_kind(),
@@ -138,29 +139,39 @@ mod tests {
         Action::Swap { legs, first: Fill { give: 0, get: 0, fee: rules.fee } }
     }
 
+    fn second_rules() -> Genesis {
+        Genesis { fee: Fee::ZERO, third_rules: false, ..veil_testkit::chain::genesis() }
+    }
+
+    /// The rules under which a resent `action` goes to the leader, and why it is to be declined.
+    fn forwarded(charter: Charter, action: Submission) -> Option<(RulesVersion, Refusal)> {
+        let terms = LeaderTerms { charter: charter.into(), height: 9 };
+        let (stream, _) = tokio::sync::mpsc::unbounded_channel();
+        let reply_to = ReplyTo::new(0, Instant::now(), stream);
+        let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
+        let parcel = checker.check(vec![Arrival { action, resend: true, reply_to }]).pop()?;
+        let rules: Rules = borsh::from_slice(&parcel.contents.rules).unwrap();
+        let (request, _) = parcel.requests[0].as_ref().unwrap();
+        Some((rules.version, Refusal::decode(&request.decline).unwrap()))
+    }
+
     #[test]
     fn a_fill_that_only_the_first_rules_allow_goes_to_the_leader_in_case_it_has_a_receipt() {
-        let genesis = Genesis {
-            fee: Fee::new(0).unwrap(),
-            third_rules: false,
-            ..veil_testkit::chain::genesis()
-        };
+        let genesis = second_rules();
         let check = |since| {
             let charter = Charter { since: Some(since), ..Charter::at_genesis(&genesis) };
-            let terms = LeaderTerms { charter: charter.into(), height: 10 };
-            let (stream, _) = tokio::sync::mpsc::unbounded_channel();
-            let reply_to = ReplyTo::new(0, Instant::now(), stream);
-            let arrival =
-                Arrival { action: sold_out_fill(&genesis.rules()), resend: true, reply_to };
-            Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms).check(vec![arrival]).pop()
+            forwarded(charter, empty_fill(&genesis.rules(), Price { give: 1, get: 1 }))
         };
-        assert!(check(0).is_none());
+        assert_eq!(check(0), None);
+        assert_eq!(check(9), Some((RulesVersion::First, Breach::GivesNothing.into())));
+    }
 
-        let Parcel { contents, requests, .. } =
-            check(10).expect("the chain has had the first rules");
-        let rules: Rules = borsh::from_slice(&contents.rules).unwrap();
-        assert_eq!(rules.version, RulesVersion::First);
-        let (request, _) = requests[0].as_ref().unwrap();
-        assert_eq!(request.decline, Refusal::from(Breach::GivesNothing).encode());
+    #[test]
+    fn a_gateway_that_has_not_heard_of_the_third_rules_leaves_a_short_leg_to_the_leader() {
+        let genesis = second_rules();
+        let third = Rules { version: RulesVersion::Third, ..genesis.rules() };
+        let action = empty_fill(&third, Price { give: 0, get: 0 });
+        let verdict = forwarded(Charter::at_genesis(&genesis), action);
+        assert_eq!(verdict, Some((RulesVersion::Third, Breach::KeyTooNew.into())));
     }
 }

@@ -100,13 +100,16 @@ impl Charter {
         self.rules_at(height.saturating_sub(KEY_KIND_NOTICE_BLOCKS)).key_kind()
     }
 
-    /// All the rules that batches have had or are announced to have, the newest first.
+    /// All the rules that batches have had or are announced to have, the newest first. The third
+    /// come with no notice, so they are always among them: a later charter may have them already.
     pub fn all_rules(&self) -> Vec<Rules> {
         let changes = self.fee_changes.iter().rev().map(|(from, _)| *from);
         let upgrades = self.third.iter().map(|third| third.since).chain(self.since);
         let mut heights = Vec::from_iter(changes.chain(upgrades).chain([0]));
         heights.sort_unstable_by_key(|height| std::cmp::Reverse(*height));
-        let mut rules: Vec<_> = heights.into_iter().map(|height| self.rules_at(height)).collect();
+        let third = Rules { version: RulesVersion::Third, ..self.rules_at(heights[0]) };
+        let known = heights.into_iter().map(|height| self.rules_at(height));
+        let mut rules = Vec::from_iter([third].into_iter().chain(known));
         rules.dedup();
         rules
     }

@@ -130,6 +130,21 @@ fn the_third_releases_receipt_orders_offer_and_waiting_exit_outlive_its_rules() 
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 
+#[test]
+fn trades_go_on_while_the_third_rules_begin() {
+    let cluster = unpack("0.3.0");
+    cluster.json("cluster up --dir cluster --detach");
+    let load = cluster.spawn("load --out out --rate 30 --traders 100 --seconds 20 --json");
+    eventually("the load", || cluster.path("out/started").exists().then_some(()));
+    cluster.json("operator upgrade");
+    let load = load.wait_with_output().unwrap();
+    let summary = success(&load).unwrap_or_else(|| panic!("{}", stderr(&load)));
+    assert!(!fs::read_to_string(cluster.path("out/history.jsonl")).unwrap().contains("invalid"));
+    assert_eq!(summary["final"], summary["receipted"]);
+    assert!(has_short_legs(&cluster));
+    assert_eq!(cluster.json("audit")["valid"], true);
+}
+
 fn trade_on_the_third_release(cluster: &Cluster) {
     let [alice, carol, dave] = ["alice", "carol", "dave"].map(|name| Trader { cluster, name });
     assert_eq!(alice.json("prices ETH/USDC")["bid"], "100");

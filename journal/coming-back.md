@@ -64,4 +64,20 @@ It checked every proof and signature again, both in the three blocks of its snap
 
 The cost is a snapshot of all accounts every 12 s at peak, where it was every 30 to 45 s.
 
-LEDGER_FIGURES
+These figures are from one run of `cargo run --release -p veil-ledger --example peak -- 50000 5 50000` under `perf`, on a 32-core machine
+with a load above 100. So trust the CPU times, and not the wall time.
+
+| Measured | |
+|---|---|
+| At 50,000 trades a second, in blocks of 111 MB | 2.2 cores, the client included. Checking proofs took 1.8, and the state machine's thread 0.1 |
+| A start straight after that | 14.7 CPU-seconds and 8.8 s: 9.6 for the proofs since the snapshot, and 3.7 on the state machine's thread |
+
+That thread decoded the snapshot's three blocks twice, once only to start checks that it no longer needs. It now does so once, which
+was not measured again. By calculation, each block that a replica has missed adds 2.7 s on 8 cores. So it serves within 10 s only if it
+was away for less than about 15 s.
+
+## Left as it is
+
+openraft drops a heartbeat whose answer takes longer than the interval, which is 50 ms. On a link slower than that, the lease rests on the
+appends, and one large entry can let it lapse. Passing a late answer off as that of a later heartbeat would cure this, but
+would overstate when a majority last confirmed the leader.

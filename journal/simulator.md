@@ -41,3 +41,13 @@ One was in a check: a refusal counted as slow although the trade had waited thro
 A later seed showed a flaw of the simulator. A task that syncs several times in one step is charged for all at once, so a slow disk can outlast
 its fault by seconds. Ending the fault only when that time has passed left another seed too little healthy trading, so the traffic must be
 extended too. That is not done.
+
+## What a seed costs
+
+A seed took 3.7 CPU-seconds, averaged over 28 on a busy machine. A profile was flat but for TLS handshakes, at about 15%, and the allocator,
+at about 6%. mimalloc overflowed the stack, because it asks for random bytes while it starts and the simulator's answer allocates.
+Replicas no longer poll every 10 ms for whether a snapshot is due, and ledgers no longer look ahead with no threads to do so. Any gain
+from those was within the noise.
+
+A slow disk's syncs were charged in one lump, which could end long after the fault and fail four known seeds. The part of that wait which
+the fault added now ends with it.

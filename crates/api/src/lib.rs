@@ -2,6 +2,8 @@
 //!
 //! Each service is one file in `proto/veil/v1` and one module here, which includes the generated code.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod building;
 pub mod custody;
 pub mod exchange;

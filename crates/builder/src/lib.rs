@@ -11,6 +11,8 @@
 //! are public and can be made again from the ledger. Witnesses are kept in memory until they are proven.
 //! It runs as a node of its own, or inside a sequencer.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod builder;
 mod config;
 mod feed;

@@ -3,6 +3,8 @@
 //! The ledger's replicas and the auditor both run this code. It has no clock, disk or network, so
 //! the same blocks give the same [`ChainState`] everywhere.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod accounts;
 mod block;
 mod bond;

@@ -1,5 +1,7 @@
 //! Files that are durable, encrypted or kept out of the page cache, and what the machine has room for.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod background;
 mod data_key;
 pub mod durable;

@@ -11,6 +11,8 @@
 //! majority has it on disk. So a new leader finds the very same matches unanswered and sends them
 //! again, and the sequencer answers each with the receipt that it gave before.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod config;
 mod engine;
 mod leader;

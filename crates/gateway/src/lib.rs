@@ -8,6 +8,8 @@
 //!
 //! A gateway is trusted with nothing that could stop settlement or cost the bond.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod broadcast;
 mod checker;
 mod config;

@@ -1,5 +1,3 @@
-#![allow(clippy::disallowed_methods, reason = "this is where threads are started")]
-
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};

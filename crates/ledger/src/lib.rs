@@ -4,6 +4,8 @@
 //! admin's orders. Every replica builds the same blocks from it with `veil_chain`, and so verifies
 //! every batch itself. `docs/spec/ledger.md` has the rules.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod archive;
 mod clock;
 mod index;

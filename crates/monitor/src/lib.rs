@@ -4,6 +4,8 @@
 //! are [sampled](Monitor::sample) from the node's state when they are scraped, and cost nothing
 //! in between.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod client;
 mod disks;
 mod samples;

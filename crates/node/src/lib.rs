@@ -4,6 +4,8 @@
 //! the chain's charter. So a node holds several keys of a kind, and the charter says which is in force.
 //! The charter also says which certificates no longer count.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod follower;
 mod service;
 mod signing_keys;

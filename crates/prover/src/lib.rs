@@ -3,6 +3,8 @@
 //! It stores nothing, and checks in with every builder, so its work survives the loss of any.
 //! Witnesses are only ever in memory.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod attend;
 mod builder;
 mod builders;

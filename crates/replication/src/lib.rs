@@ -8,6 +8,8 @@
 //! takes part again. So no acknowledged command is lost while at most a minority of the disks is
 //! emptied, damaged or replaced by an old copy.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod append;
 mod applier;
 mod claim;

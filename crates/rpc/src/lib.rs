@@ -3,6 +3,8 @@
 //! A [`NodeUrl`] carries the authority's public key, so a URL is all that a client needs to know that it has
 //! reached the right cluster. Nodes also present a certificate, which names their [`Role`].
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod accept;
 mod authority;
 mod binding;

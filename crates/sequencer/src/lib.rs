@@ -12,6 +12,8 @@
 //! shells that feed it, and that do whatever can be done on many cores at once. Every replica runs
 //! the core and the keeper, so any of them can take over or feed a builder.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod archive;
 mod batch_files;
 mod builders;

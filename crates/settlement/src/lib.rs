@@ -8,6 +8,8 @@
 //!
 //! The decisions are made in modules with no clock or I/O. `pipeline`, `service` and `poster` feed them.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod admission;
 mod batches;
 mod building;

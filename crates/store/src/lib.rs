@@ -4,6 +4,8 @@
 //! [`NullifierSet`], which is that with its Merkle tree. A builder has [`Trees`], which add the
 //! [`NoteTree`], and turn inbox entries and actions into provable batches.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod aged;
 mod digest_bytes;
 mod error;

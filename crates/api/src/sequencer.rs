@@ -129,6 +129,19 @@ impl TryFrom<SequencerStatusReply> for SequencerStatus {
     }
 }
 
+/// The leader's answer to an order to rebuild from the ledger.
+#[derive(Debug, Clone, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub enum RebuildStep {
+    /// The sequencers have all that is on the ledger.
+    NotNeeded,
+    /// They have not, but the order was not confirmed.
+    Needed,
+    /// For this. Ask again.
+    Waiting(String),
+    /// No sequencer answers as the leader until it is done.
+    Begun,
+}
+
 /// Queries a sequencer group.
 #[derive(Clone)]
 pub struct SequencerClient {
@@ -200,6 +213,16 @@ impl SequencerClient {
         let request = &GuideRequest::new(nullifiers, batches);
         let ask = |mut replica: Stub| async move { replica.open_leaves(request.clone()).await };
         self.replicas.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
+    }
+
+    /// Asks each replica once, until the leader answers.
+    pub async fn rebuild(&self, is_confirmed: bool) -> Result<RebuildStep, Status> {
+        let ask = |mut replica: Stub| async move {
+            let reply =
+                timeout(STATUS_TIMEOUT, replica.rebuild(proto::RebuildRequest { is_confirmed }));
+            reply.await.map_err(|_| Status::unavailable("the sequencer does not answer"))?
+        };
+        Ok(borsh::from_slice(&self.replicas.call(Duration::ZERO, ask).await?.get_ref().step)?)
     }
 
     /// Whether each note exists and is unspent.

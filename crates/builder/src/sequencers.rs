@@ -1,5 +1,6 @@
 //! Reports to every sequencer, so that a new leader can admit trades at once, and keeps their answers.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -24,6 +25,8 @@ pub struct Sequencers {
     /// Each one's answer to the last report.
     heard: watch::Sender<Vec<Option<ReportReply>>>,
     leads_until: watch::Sender<Option<Instant>>,
+    /// The sequencers' last rebuild before this builder took its batches.
+    rebuilt_at: AtomicU64,
 }
 
 impl Sequencers {
@@ -46,6 +49,7 @@ impl Sequencers {
             favourite: rand::random_range(0..urls.len()),
             heard: watch::Sender::new(vec![None; urls.len()]),
             leads_until: watch::Sender::new(None),
+            rebuilt_at: AtomicU64::new(0),
         })
     }
 
@@ -67,6 +71,18 @@ impl Sequencers {
     /// Waits until one of them has batch `number`.
     pub async fn has_stored(&self, number: u64) {
         let _ = self.heard.subscribe().wait_for(|heard| most_stored(heard) > number).await;
+    }
+
+    /// For a builder that holds no batch. Ends when the sequencers are next rebuilt from the ledger, as
+    /// the batches that it has by then are void. Until the next call, it is not to post.
+    pub fn until_rebuilt(&self) -> impl Future<Output = ()> + use<> {
+        let latest = |heard: &[Option<ReportReply>]| {
+            heard.iter().flatten().map(|reply| reply.rebuilt_at).max().unwrap_or(0)
+        };
+        let mut heard = self.heard.subscribe();
+        let known = latest(&heard.borrow()).max(self.rebuilt_at.load(Relaxed));
+        self.rebuilt_at.store(known, Relaxed);
+        async move { drop(heard.wait_for(|heard| latest(heard) > known).await) }
     }
 
     /// Where to take batches from: one that has `failed` least, and not the leader, whose cores and link
@@ -96,6 +112,8 @@ impl Sequencers {
                     sleep(FOLLOWER_INTERVAL).await;
                     continue;
                 };
+                let posts =
+                    posts && reply.is_some_and(|it| it.rebuilt_at <= self.rebuilt_at.load(Relaxed));
                 let before = self.leads_until.send_replace(posts.then_some(asked_at + LEASE));
                 if before.is_some() != posts {
                     tracing::info!(posts, "the lead among the builders has changed");

@@ -81,6 +81,7 @@ impl Stages {
     ) -> io::Result<()> {
         let batches = trees.state().batches;
         self.pipeline.resume(batches);
+        let rebuilt = self.sequencers.until_rebuilt();
         let (pipeline, ended) = (self.pipeline.clone(), stop.child_token());
         let feed =
             Feed::new(self.sequencers.clone(), pipeline.clone(), self.statuses.clone(), batches);
@@ -93,11 +94,16 @@ impl Stages {
         let publishing = veil_host::thread("publisher", publish(to_publish, pipeline))?;
 
         self.has_trees.send_replace(true);
-        let changed = stop.run_until_cancelled(self.change(trees, pool, to_build, built)).await;
+        let changed = tokio::select! {
+            biased;
+            () = stop.cancelled() => Ok(()),
+            () = rebuilt => Err(io::Error::other("the sequencers have been rebuilt")),
+            changed = self.change(trees, pool, to_build, built) => changed,
+        };
         self.has_trees.send_replace(false);
         ended.cancel();
         let (fetched, ()) = (fetching.await?, publishing.await?);
-        if let Some(error) = changed.and_then(Result::err).or(fetched.and_then(Result::err)) {
+        if let Some(error) = changed.err().or(fetched.and_then(Result::err)) {
             tracing::warn!(%error, "the builder starts again from the ledger");
         }
         Ok(())

@@ -32,7 +32,7 @@ pub struct Archive {
 
 /// It stays locked while a batch is read, so that a flood of retries reads one at a time.
 #[derive(Default)]
-struct Cache(Mutex<VecDeque<(u64, PostedBatch)>>);
+struct Cache(Mutex<VecDeque<((u64, u64), PostedBatch)>>);
 
 impl Archive {
     pub fn new(files: Arc<BatchFiles>, ledger: LedgerClient) -> Self {
@@ -46,11 +46,12 @@ impl Archive {
             Spender::Stored(place) => place,
         };
         if self.files.stored().contains(&place.batch)
-            && let Some(found) = self.from_files.find(place, self.read(place.batch)).await?
+            && let Some(found) =
+                self.from_files.find(self.files.rebuilt_at(), place, self.read(place.batch)).await?
         {
             return Ok(found);
         }
-        let found = self.from_ledger.find(place, self.fetch(place.batch));
+        let found = self.from_ledger.find(0, place, self.fetch(place.batch));
         let found = tokio::time::timeout(LEDGER_PATIENCE, found).await;
         let found = found.map_err(|_| unavailable("the ledger is slow to return a batch"))??;
         found.ok_or_else(|| unavailable("the ledger does not have a settled batch yet"))
@@ -79,19 +80,22 @@ impl Archive {
 }
 
 impl Cache {
-    /// `None` if the batch is not here, and `load` does not find it either.
+    /// `None` if the batch is not here, and `load` does not find it either. A number names one
+    /// batch only for one [`BatchFiles::rebuilt_at`], or on the ledger.
     async fn find(
         &self,
+        rebuilt_at: u64,
         place: SpentIn,
         load: impl Future<Output = Result<Option<PostedBatch>, Status>>,
     ) -> Result<Option<Found>, Status> {
         let mut cached = self.0.lock().await;
-        if let Some((_, batch)) = cached.iter().find(|(number, _)| *number == place.batch) {
+        if let Some((_, batch)) = cached.iter().find(|(name, _)| *name == (rebuilt_at, place.batch))
+        {
             return Ok(Some(place.spender(batch)));
         }
         let Some(batch) = load.await? else { return Ok(None) };
         cached.truncate(CACHED_BATCHES - 1);
-        cached.push_front((place.batch, batch));
+        cached.push_front(((rebuilt_at, place.batch), batch));
         Ok(Some(place.spender(&cached[0].1)))
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -26,17 +27,34 @@ pub struct BatchFiles {
     dir: PathBuf,
     key: DataKey,
     stored: watch::Sender<Range<u64>>,
+    rebuilt_at: AtomicU64,
     /// Taken as each is written, so that no snapshot has to read it back.
     hashes: Mutex<BTreeMap<u64, HashedFile>>,
 }
 
 impl BatchFiles {
     pub fn new(dir: PathBuf, key: DataKey) -> Self {
-        Self { dir, key, stored: watch::Sender::new(0..0), hashes: Mutex::default() }
+        Self {
+            dir,
+            key,
+            stored: watch::Sender::new(0..0),
+            rebuilt_at: 0.into(),
+            hashes: Mutex::default(),
+        }
     }
 
     pub fn stored(&self) -> Range<u64> {
         self.stored.borrow().clone()
+    }
+
+    /// The final batches that the state was last rebuilt from, or zero. A rebuild gives the later
+    /// numbers to other batches.
+    pub fn rebuilt_at(&self) -> u64 {
+        self.rebuilt_at.load(Relaxed)
+    }
+
+    pub fn set_rebuilt_at(&self, batches: u64) {
+        self.rebuilt_at.store(batches, Relaxed);
     }
 
     /// Adds the next batch. `buffer` is scratch space, which is worth keeping from one to the next.

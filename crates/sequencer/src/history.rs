@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use veil_protocol::Nullifier;
+use veil_protocol::{Commitment, Nullifier, hash_of};
 use veil_store::NullifierReader;
 
 /// Can be read from any thread, and never waits for the keeper. Clones are cheap.
@@ -14,6 +14,8 @@ pub struct History {
     set: NullifierReader,
     /// `set` has this many nullifiers, and may have later ones.
     length: Arc<AtomicU64>,
+    /// After a rebuild from the ledger: the first position after genesis, and every note from there.
+    old_notes: Option<(u64, NullifierReader)>,
 }
 
 /// What the history said of a nullifier. It stays true, as the history only grows.
@@ -32,9 +34,25 @@ impl Default for Probe {
     }
 }
 
+/// Old notes are kept as nullifiers are, by a hash of the same length.
+pub fn old_note_key(note: &Commitment) -> Nullifier {
+    let hash = hash_of("veil/old-note", note);
+    Nullifier(std::array::from_fn(|at| hash[at]))
+}
+
 impl History {
     pub fn new(set: NullifierReader, length: u64) -> Self {
-        Self { set, length: Arc::new(length.into()) }
+        Self { set, length: Arc::new(length.into()), old_notes: None }
+    }
+
+    pub fn with_old_notes(self, first_position: u64, notes: Option<NullifierReader>) -> Self {
+        Self { old_notes: notes.map(|notes| (first_position, notes)), ..self }
+    }
+
+    /// Where `note` is, if it was made before the last rebuild. It may have been spent.
+    pub fn position_of_old(&self, note: &Commitment) -> io::Result<Option<u64>> {
+        let Some((first, notes)) = &self.old_notes else { return Ok(None) };
+        Ok(notes.index_of(&old_note_key(note))?.map(|index| first + index))
     }
 
     /// A look-up that fails claims nothing, so the core meets the failure and stops the replica.

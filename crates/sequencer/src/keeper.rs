@@ -15,7 +15,7 @@ use veil_store::{Checkpoint, Seal, SpentSet};
 
 use crate::batch_files::BatchFiles;
 use crate::history::History;
-use crate::ordering::{Draft, LiveNote};
+use crate::ordering::{Draft, Frontiers, LiveNote};
 
 /// A final batch's file stays for this many blocks more, so that a builder that starts from the
 /// ledger's final batch has time to get ahead of it.
@@ -32,6 +32,7 @@ pub enum Job {
 /// What a snapshot holds of the sealed batches' effects.
 pub struct Kept {
     pub live: Vec<LiveNote>,
+    pub frontiers: Frontiers,
     pub seal: Seal,
     pub nullifiers: GrowingFile,
     pub checkpoint: Checkpoint,
@@ -45,6 +46,7 @@ pub struct Keeper {
     /// By position. Those in `gone` are taken out at the next snapshot.
     live: Vec<LiveNote>,
     gone: Vec<u64>,
+    frontiers: Frontiers,
     /// The final batches at each of the last few blocks.
     finals: VecDeque<u64>,
     buffer: Vec<u8>,
@@ -66,6 +68,7 @@ impl Keeper {
         history: History,
         files: Arc<BatchFiles>,
         live: Vec<LiveNote>,
+        frontiers: Frontiers,
     ) -> Self {
         Self {
             spent,
@@ -73,13 +76,17 @@ impl Keeper {
             files,
             live,
             gone: Vec::new(),
+            frontiers,
             finals: VecDeque::new(),
             buffer: Vec::new(),
         }
     }
 
     /// `stored` is awaited after each batch.
-    pub fn start<F>(mut self, stored: impl Fn() -> F + Send + 'static) -> io::Result<RunningKeeper>
+    pub fn start<F>(
+        mut self,
+        stored: impl Fn(Frontiers) -> F + Send + 'static,
+    ) -> io::Result<RunningKeeper>
     where
         F: Future<Output = ()> + Send,
     {
@@ -90,7 +97,7 @@ impl Keeper {
                 match job {
                     Job::Store(draft, rules) => {
                         pool.install(|| self.store(&draft, rules))?;
-                        stored().await;
+                        stored(self.frontiers.clone()).await;
                     }
                     Job::Final(batches) => pool.install(|| self.forget(batches))?,
                     Job::Save(to) => drop(to.send(pool.install(|| self.save()))),
@@ -113,12 +120,14 @@ impl Keeper {
         self.files.write(&draft.sealed(rules), &mut self.buffer)?;
         self.spent.append(&effects.nullifiers)?;
         self.history.grow_to(self.spent.count());
+        self.frontiers.add_batch(&Vec::from_iter(effects.created.iter().map(|(_, note)| *note)));
         self.live.extend(&effects.created);
         self.gone.extend(effects.inputs.iter().chain(&effects.dropped));
         Ok(())
     }
 
     fn forget(&mut self, final_batches: u64) -> io::Result<()> {
+        self.frontiers.forget(final_batches);
         self.finals.push_back(final_batches);
         let due = self.finals.len().saturating_sub(GRACE_BLOCKS);
         self.finals.drain(..due).try_for_each(|batches| self.files.forget(batches))
@@ -127,16 +136,25 @@ impl Keeper {
     fn save(&mut self) -> Kept {
         self.gone.sort_unstable();
         let mut gone = self.gone.drain(..).peekable();
-        self.live.retain(|(position, _)| gone.next_if_eq(position).is_none());
-        let (path, length) = self.spent.key_file();
-        let name = path.file_name().expect("the key file has a name").to_string_lossy().into();
+        self.live.retain(|(position, _)| {
+            // Notes from before a rebuild are not in the list.
+            while gone.next_if(|gone| gone < position).is_some() {}
+            gone.next_if_eq(position).is_none()
+        });
         Kept {
             live: self.live.clone(),
+            frontiers: self.frontiers.clone(),
             seal: self.spent.seal(),
-            nullifiers: GrowingFile { name, length },
+            nullifiers: key_file(&self.spent),
             checkpoint: self.spent.checkpoint(),
         }
     }
+}
+
+pub fn key_file(set: &SpentSet) -> GrowingFile {
+    let (path, length) = set.key_file();
+    let name = path.file_name().expect("the key file has a name").to_string_lossy().into();
+    GrowingFile { name, length }
 }
 
 impl RunningKeeper {

@@ -33,6 +33,7 @@ mod node;
 mod ordering;
 mod parcel;
 mod parcel_cache;
+mod rebuild;
 mod receipt_signer;
 mod resources;
 mod second_check;

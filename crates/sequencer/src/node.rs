@@ -16,6 +16,7 @@ use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::io_requests::unix_time;
 use crate::ledger_tip::LedgerTip;
+use crate::log::Codec;
 use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;
 
@@ -24,6 +25,7 @@ const LOADING_WAIT: Duration = Duration::from_secs(1);
 pub struct Node {
     pub chain: ChainId,
     pub block_time: Duration,
+    pub codec: Codec,
     pub core: CoreHandle,
     pub replica: Replica<()>,
     pub builders: Arc<Builders>,

@@ -46,6 +46,11 @@ impl ParcelCache {
         Self { held: Mutex::default(), holders: Holders::default(), workers, history }
     }
 
+    /// For when the history is replaced, as their probes may be false of the next.
+    pub fn clear(&self) {
+        *self.held.lock() = Held::default();
+    }
+
     /// Returns the parcel that is there already, if there is one.
     pub fn put(&self, contents: Contents, now: Instant) -> Arc<Shelved> {
         let mut held = self.held.lock();

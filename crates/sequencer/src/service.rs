@@ -20,7 +20,7 @@ use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
     Answers, CommitmentsRequest, Nothing, OverviewReply, OverviewRequest, Parcel, ParcelCopy,
-    Reports, ReportsRequest,
+    RebuildReply, RebuildRequest, Reports, ReportsRequest,
 };
 use veil_protocol::{Encoded, Nullifier};
 use veil_rpc::{Role, require_role};
@@ -157,7 +157,7 @@ impl Sequencer for Service {
                         .status_of(&nullifier, probe)
                         .map(|it| matches!(it, NullifierStatus::Unspent))
                 };
-                Ok(ordering.is_live(&note) && is_unspent()?)
+                Ok(ordering.position_of(&note)?.is_some() && is_unspent()?)
             };
             probed.map(is_live).collect::<std::io::Result<_>>()
         };
@@ -188,6 +188,15 @@ impl Sequencer for Service {
     ) -> Result<Response<SequencerStatusReply>, Status> {
         require_role(&request, CALLERS)?;
         Ok(Response::new(self.node.status().into()))
+    }
+
+    async fn rebuild(
+        &self,
+        request: Request<RebuildRequest>,
+    ) -> Result<Response<RebuildReply>, Status> {
+        require_role(&request, &[Role::Admin])?;
+        let step = self.node.rebuild(request.get_ref().is_confirmed)?;
+        Ok(Response::new(RebuildReply { step: borsh::to_vec(&step)?.into() }))
     }
 
     async fn get_overview(

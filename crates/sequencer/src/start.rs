@@ -102,6 +102,9 @@ pub async fn start(
         unstored_batches_max: unstored_batches_max(),
         history: loaded,
         keeper: None,
+        ledger: ledger.clone(),
+        old_notes: None,
+        snapshot_rebuilt_at: 0,
     };
     durable::create_dir(&machine.nullifiers.dir)?;
     let group = format!("chain {}", genesis_rules.chain);
@@ -125,7 +128,13 @@ pub async fn start(
     let senses =
         Senses { leadership, ledger: ledger_tip, builders: builders.clone(), short_of_room };
     shells.spawn(senses.tick(core.clone()));
-    shells.spawn(io_requests::run(to_run, core.clone(), codec, replica.clone(), ledger.clone()));
+    shells.spawn(io_requests::run(
+        to_run,
+        core.clone(),
+        codec.clone(),
+        replica.clone(),
+        ledger.clone(),
+    ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
 
     let own = config.replication.member;
@@ -135,6 +144,7 @@ pub async fn start(
         archive: Archive::new(files.clone(), ledger),
         bad_parcels: Default::default(),
         block_time,
+        codec,
         core,
         replica,
         builders,

@@ -11,7 +11,7 @@ use veil_sample::{Held, Owner, genesis};
 use veil_store::{Location, Trees};
 
 use crate::history::History;
-use crate::ordering::{Chore, Command, Entry, OrderingState, State, Verdict};
+use crate::ordering::{Chore, Command, Entry, Frontiers, OrderingState, State, Verdict};
 use crate::parcel::{ActionRef, Contents, Parcel};
 
 pub const AGED: Aged = Aged { seed: [7; 32], count: 100 };
@@ -58,7 +58,13 @@ impl Bench {
     }
 
     pub fn empty_book(genesis: &Genesis, history: &History) -> OrderingState {
-        OrderingState::new(State::at_genesis(genesis), history.clone(), &[]).unwrap()
+        OrderingState::new(
+            State::at_genesis(genesis),
+            history.clone(),
+            &[],
+            Frontiers::starting_at(&genesis.state),
+        )
+        .unwrap()
     }
 
     pub fn apply(&mut self, command: Command) -> Vec<Verdict> {
@@ -133,7 +139,7 @@ impl Bench {
                 .unwrap();
             let statement = Arc::new(witness.statement);
             self.history.grow_to(statement.next.nullifiers);
-            self.ordering.mark_stored(now);
+            self.ordering.mark_stored(Frontiers::starting_at(&statement.next), now);
             assert_eq!(draft.effects.nullifiers, statement.inserted);
             self.sealed.push(draft.sealed(rules));
             built.push(statement);
@@ -143,6 +149,6 @@ impl Bench {
     }
 
     pub fn is_live(&self, held: &Held) -> bool {
-        self.ordering.is_live(&held.note.commitment())
+        self.ordering.position_of(&held.note.commitment()).unwrap().is_some()
     }
 }

@@ -8,6 +8,7 @@ mod hosts;
 mod maker;
 mod node_files;
 mod process;
+mod rebuild;
 mod remove;
 mod replace;
 mod restart;
@@ -74,6 +75,15 @@ pub enum Command {
         node: NodeName,
         /// The new HOST[:PORT].
         host: String,
+    },
+    /// Make sequencers that have lost their data, or that the ledger has left behind, go on from the
+    /// ledger. It says what that gives up.
+    Rebuild {
+        #[command(flatten)]
+        dir: Dir,
+        /// Go ahead. Without this, nothing is changed.
+        #[arg(long)]
+        yes: bool,
     },
     /// Write folders for more provers, gateways or exchanges, which can join while the cluster runs.
     Add {
@@ -176,6 +186,9 @@ impl Command {
                     true => print_status(&cluster, output).await,
                     false => print_folders(&cluster, &[node], output),
                 }
+            }
+            Self::Rebuild { dir, yes } => {
+                rebuild::rebuild(&dir.open()?, &std::env::current_exe()?, yes, output).await
             }
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;

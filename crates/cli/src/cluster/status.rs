@@ -154,9 +154,8 @@ fn lasting_cause(refusal: &Refusal, ledger: Option<&LedgerStatus>) -> Option<Str
         Unavailable::NoFundsForPosts => "add to its account with `veil ledger fund AMOUNT`",
         Unavailable::NoRoom => "the leader's log says which, so free some",
         Unavailable::LedgerFull => "free space on the disks of its replicas",
-        Unavailable::BehindLedger | Unavailable::LedgerRolledBack => {
-            "bring back the latest data, as in docs/operations.md"
-        }
+        Unavailable::BehindLedger => "bring back the latest data, or run `veil cluster rebuild`",
+        Unavailable::LedgerRolledBack => "bring back the latest data, as in docs/operations.md",
         _ => return None,
     };
     Some(format!("{cause}; {remedy}"))

@@ -143,11 +143,13 @@ impl Up {
     }
 }
 
-async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<()> {
+pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<()> {
     let started = Instant::now();
     let (mut last_hopeful, mut last_progress) = (started, started);
     loop {
-        if let Some(node) = cluster.nodes().iter().find(|node| cluster.pid(node).is_none()) {
+        if let Some(node) =
+            cluster.nodes().iter().find(|node| cluster.is_local() && cluster.pid(node).is_none())
+        {
             return Err(cluster.stopped(node));
         }
         let status = Status::of(cluster).await?;

@@ -32,6 +32,7 @@ mod outcomes;
 mod outrunning;
 mod privacy;
 mod processes;
+mod rebuilding;
 mod serve;
 mod shipping;
 mod slow_link;

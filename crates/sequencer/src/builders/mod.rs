@@ -46,6 +46,11 @@ impl Builders {
         self.roster.lock().outlook()
     }
 
+    /// The most batches that any has built. `None` if none is working.
+    pub fn most_built(&self) -> Option<u64> {
+        self.roster.lock().most_built()
+    }
+
     /// How many could settle now.
     pub fn working(&self) -> usize {
         self.roster.lock().by_fitness(Instant::now()).count()

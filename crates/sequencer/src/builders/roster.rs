@@ -92,6 +92,10 @@ impl<Way> Roster<Way> {
         self.builders.get(&self.chosen?)?.outlook
     }
 
+    pub fn most_built(&self) -> Option<u64> {
+        self.builders.values().filter_map(|heard| Some(heard.outlook?.built)).max()
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Way> {
         self.builders.values().map(|heard| &heard.way)
     }

@@ -73,7 +73,8 @@ impl Feed for Service {
     ) -> Result<Response<ReportReply>, Status> {
         require_role(&request, BUILDERS)?;
         let posts = self.builders.take_report(request.into_inner())?;
-        Ok(Response::new(ReportReply { stored_batches: self.files.stored().end, posts }))
+        let (stored_batches, rebuilt_at) = (self.files.stored().end, self.files.rebuilt_at());
+        Ok(Response::new(ReportReply { stored_batches, posts, rebuilt_at }))
     }
 
     async fn list_builders(

@@ -48,10 +48,8 @@ impl Admission {
     /// Which of the log and the ledger has gone back to an earlier copy of its data, if either has.
     pub(super) fn mismatch(&self, ordering: &OrderingState, now: Instant) -> Option<Unavailable> {
         let (tip, logged) = (self.ledger()?, ordering.state());
-        // Only what the log has sealed is ever posted. An old copy may have sealed as many batches,
-        // but with fewer actions.
         let included = &tip.status.head.rollup;
-        if included.batches > logged.open.number || included.nullifiers > logged.nullifiers {
+        if !ordering.leads_to(included) {
             return Some(Unavailable::BehindLedger);
         }
         // The leader may have seen a few blocks more than this replica has.

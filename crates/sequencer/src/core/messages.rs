@@ -8,20 +8,19 @@ use veil_protocol::{Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, 
 use veil_settlement::Outlook;
 
 use crate::ledger_tip::LedgerTip;
-use crate::ordering::{Command, Draft, Placement, Spender};
+use crate::ordering::{Command, Draft, Frontiers, Placement, Spender};
 use crate::parcel::{ActionId, ActionRef};
 
 /// Names one gateway's stream to this replica.
 pub type StreamId = u64;
 
-#[expect(clippy::large_enum_variant, reason = "a box would cost each tick an allocation")]
 pub enum Input {
     /// Comes every few milliseconds, and whenever the lead or the ledger changes.
     Tick(Surroundings),
     /// The next command of the log.
     Committed(Command),
     /// The keeper has stored the next batch.
-    Stored,
+    Stored(Frontiers),
     /// The reply to [`Output::ReadInbox`]. It is empty after a failure.
     InboxRead {
         from: u64,

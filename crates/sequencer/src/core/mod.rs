@@ -61,7 +61,7 @@ impl Core {
         match (input, &mut self.leader) {
             (Input::Tick(surroundings), _) => self.tick(now, surroundings, outputs),
             (Input::Committed(command), _) => self.apply(command, now, outputs)?,
-            (Input::Stored, _) => self.ordering.mark_stored(now),
+            (Input::Stored(frontiers), _) => self.ordering.mark_stored(frontiers, now),
             (Input::Joined { stream, epoch }, Some(leader)) if epoch == leader.epoch => {
                 leader.join(stream, now);
             }

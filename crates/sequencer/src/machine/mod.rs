@@ -1,6 +1,7 @@
 //! Joins the core and the keeper to the replicated log, and saves and restores them.
 
 mod legacy;
+mod rebuilt;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -11,19 +12,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::watch;
+use veil_api::ledger::LedgerClient;
 use veil_disk::background;
-use veil_protocol::Genesis;
+use veil_protocol::{Genesis, Height, RollupState};
 use veil_replication::{EntryShortener, Saved, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, SpentSet};
 
+use self::rebuilt::{Rebuilt, Sets};
 use self::snapshot::Loaded;
 use crate::batch_files::{self, BatchFiles};
 use crate::core::{Admission, Core, Input, Summary};
 use crate::driver::CoreHandle;
 use crate::history::History;
-use crate::keeper::{Keeper, RunningKeeper};
+use crate::keeper::{Keeper, RunningKeeper, key_file};
 use crate::log::{ActionRefs, Codec};
-use crate::ordering::{Command, OrderingState, State};
+use crate::ordering::{Chore, Command, Frontiers, OrderingState, State};
 use crate::parcel_cache::ParcelCache;
 use crate::shortener::Outlines;
 
@@ -39,6 +42,10 @@ pub struct Machine {
     /// These two are `None` while no state is loaded.
     pub history: watch::Sender<Option<History>>,
     pub keeper: Option<RunningKeeper>,
+    /// These three are for rebuilds. See [`Sets::old_notes`] and [`BatchFiles::rebuilt_at`].
+    pub ledger: LedgerClient,
+    pub old_notes: Option<(u64, SpentSet)>,
+    pub snapshot_rebuilt_at: u64,
 }
 
 impl Machine {
@@ -72,8 +79,61 @@ impl Machine {
             return snapshot::read(dir, &codec.key, genesis, nullifiers, files);
         }
         files.clear(0)?;
-        let spent = SpentSet::at_genesis(nullifiers, &genesis.aged)?;
-        Ok(Loaded { state: State::at_genesis(genesis), spent, live: Vec::new() })
+        let sets = SpentSet::at_genesis(nullifiers, &genesis.aged)?.into();
+        let (live, frontiers) = (Vec::new(), Frontiers::starting_at(&genesis.state));
+        Ok(Loaded { state: State::at_genesis(genesis), sets, live, frontiers })
+    }
+
+    async fn rebuild(
+        &mut self,
+        sealed: u64,
+        height: Height,
+        rollup: &RollupState,
+    ) -> io::Result<()> {
+        let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
+        // A snapshot may be waiting for the keeper, which is about to be stopped.
+        drop(kept.await);
+        let is_repeat = self.files.rebuilt_at() >= rollup.batches;
+        if is_repeat || state.open.number != sealed {
+            return Ok(());
+        }
+        tracing::warn!(batches = rollup.batches, "rebuilding the state from the ledger");
+        self.close().await;
+        self.files.clear(rollup.batches)?;
+        let Self { ledger, genesis, nullifiers, .. } = &*self;
+        let (state, sets) =
+            rebuilt::from_ledger(ledger, genesis, nullifiers, height, rollup).await?;
+        let (live, frontiers) = (Vec::new(), Frontiers::starting_at(rollup));
+        self.start(Loaded { state, sets, live, frontiers }).await
+    }
+
+    async fn start(&mut self, loaded: Loaded) -> io::Result<()> {
+        let Loaded { state, sets, live, frontiers } = loaded;
+        let (batches, nullifiers) = (state.open.number, state.nullifiers);
+        tracing::info!(batches, nullifiers, "loaded the state");
+
+        let Sets { spent, old_notes } = sets;
+        let history = History::new(spent.reader(), state.sealed_nullifiers()).with_old_notes(
+            self.genesis.state.notes.leaves(),
+            old_notes.as_ref().map(|(_, set)| set.reader()),
+        );
+        self.files.set_rebuilt_at(old_notes.as_ref().map_or(0, |(batches, _)| *batches));
+        self.old_notes = old_notes;
+        self.parcel_cache.clear();
+        let ordering = OrderingState::new(state, history.clone(), &live, frontiers.clone())?;
+        let admission = Admission::new(self.genesis.block_time(), self.unstored_batches_max);
+        self.history.send_replace(Some(history.clone()));
+
+        let core = self.core.clone();
+        let keeper = Keeper::new(spent, history, self.files.clone(), live, frontiers).start(
+            move |frontiers| {
+                let core = core.clone();
+                async move { core.send(Input::Stored(frontiers)).await }
+            },
+        )?;
+        self.core.load(Core::new(ordering, admission), keeper.jobs.clone()).await;
+        self.keeper = Some(keeper);
+        Ok(())
     }
 }
 
@@ -85,7 +145,12 @@ impl StateMachine for Machine {
     async fn apply(&mut self, _index: u64, entry: Bytes) -> io::Result<()> {
         self.wait_for_keeper().await?;
         for command in self.commands_in(&entry).await? {
-            self.core.send(Input::Committed(command)).await;
+            match command {
+                Command::Chore(Chore::Rebuild { sealed, height, rollup }) => {
+                    self.rebuild(sealed, height, &rollup).await?;
+                }
+                command => self.core.send(Input::Committed(command)).await,
+            }
         }
         Ok(())
     }
@@ -94,36 +159,31 @@ impl StateMachine for Machine {
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
         let (key, files) = (self.codec.key.clone(), self.files.clone());
+        let old_notes = self.old_notes.as_ref();
+        let rebuilt =
+            old_notes.map(|(batches, set)| Rebuilt { batches: *batches, old_notes: set.seal() });
+        let old_notes = old_notes.map(|(_, set)| key_file(set));
+        // The last snapshot is whole by now, so the files of the ones before it can go.
+        let last = std::mem::replace(&mut self.snapshot_rebuilt_at, files.rebuilt_at());
+        rebuilt::keep_only(&self.nullifiers, &[last, files.rebuilt_at()])?;
         Ok(snapshot_job(move |dir| async move {
             let kept = kept.await.map_err(|_| keeper_failed())?;
             kept.checkpoint.save()?;
             let sealed = state.open.number;
             let hashed = files.save(state.final_batches.min(sealed)..sealed, &dir)?;
-            let write = || snapshot::write(&dir, &key, state, kept.seal, kept.live);
+            let write = || {
+                snapshot::write(&dir, &key, state, kept.seal, rebuilt, kept.frontiers, kept.live)
+            };
             background::pool("snapshot", 1)?.install(write)?;
-            Ok(Saved { growing: vec![kept.nullifiers], hashed })
+            Ok(Saved { growing: [kept.nullifiers].into_iter().chain(old_notes).collect(), hashed })
         }))
     }
 
     async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         self.close().await;
-        let Loaded { state, spent, live } = self.load(snapshot)?;
-        let (batches, nullifiers) = (state.open.number, state.nullifiers);
-        tracing::info!(batches, nullifiers, "loaded the state");
-
-        let history = History::new(spent.reader(), state.sealed_nullifiers());
-        let ordering = OrderingState::new(state, history.clone(), &live)?;
-        let admission = Admission::new(self.genesis.block_time(), self.unstored_batches_max);
-        self.history.send_replace(Some(history.clone()));
-
-        let core = self.core.clone();
-        let keeper = Keeper::new(spent, history, self.files.clone(), live).start(move || {
-            let core = core.clone();
-            async move { core.send(Input::Stored).await }
-        })?;
-        self.core.load(Core::new(ordering, admission), keeper.jobs.clone()).await;
-        self.keeper = Some(keeper);
-        Ok(())
+        self.start(self.load(snapshot)?).await?;
+        self.snapshot_rebuilt_at = self.files.rebuilt_at();
+        rebuilt::keep_only(&self.nullifiers, &[self.snapshot_rebuilt_at])
     }
 
     fn shortener(&self) -> Option<Arc<dyn EntryShortener>> {
@@ -149,6 +209,7 @@ impl StateMachine for Machine {
         {
             tracing::warn!("a sealed batch could not be stored: {error}");
         }
+        self.old_notes = None;
         self.history.send_replace(None);
         self.core.unload().await;
     }

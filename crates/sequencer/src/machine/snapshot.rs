@@ -9,8 +9,9 @@ use veil_protocol::{ChainId, Encoded, Format, Genesis};
 use veil_store::{Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
+use super::rebuilt::{Rebuilt, Sets};
 use crate::batch_files::BatchFiles;
-use crate::ordering::{Backlog, LiveNote, State};
+use crate::ordering::{Backlog, Frontiers, LiveNote, State};
 
 const BOOK_FILE: &str = "book";
 const LIVE_FILE: &str = "live";
@@ -20,6 +21,8 @@ struct SavedBook {
     chain: ChainId,
     /// Of the nullifier set after the last sealed batch.
     seal: Seal,
+    rebuilt: Option<Rebuilt>,
+    frontiers: Frontiers,
     backlog: Backlog,
     state: State,
 }
@@ -39,8 +42,9 @@ impl Encoded for LiveNotes {
 /// A replica's state, with the nullifiers and the live notes after exactly its sealed batches.
 pub struct Loaded {
     pub state: State,
-    pub spent: SpentSet,
+    pub sets: Sets,
     pub live: Vec<LiveNote>,
+    pub frontiers: Frontiers,
 }
 
 pub fn write(
@@ -48,10 +52,12 @@ pub fn write(
     key: &DataKey,
     mut state: State,
     seal: Seal,
+    rebuilt: Option<Rebuilt>,
+    frontiers: Frontiers,
     live: Vec<LiveNote>,
 ) -> io::Result<()> {
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
-    write_file(dir, key, BOOK_FILE, SavedBook { chain, seal, backlog, state })?;
+    write_file(dir, key, BOOK_FILE, SavedBook { chain, seal, rebuilt, frontiers, backlog, state })?;
     write_file(dir, key, LIVE_FILE, LiveNotes(live))
 }
 
@@ -78,17 +84,17 @@ pub fn read(
     if let Some(SecondSavedBook { chain, sealed, state }) = legacy::book(&plain, genesis)? {
         check_chain(chain, genesis)?;
         let backlog = legacy::restore_batches(dir, key, state.open.number, files)?;
-        let spent = SpentSet::upgrade(nullifiers, &genesis.aged, &sealed)?;
-        let live = legacy::live_notes(dir, key)?;
-        return Ok(Loaded { state: State { backlog, ..state }, spent, live });
+        let sets = SpentSet::upgrade(nullifiers, &genesis.aged, &sealed)?.into();
+        let (live, frontiers) = (legacy::live_notes(dir, key)?, Frontiers::starting_at(&sealed));
+        return Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers });
     }
-    let SavedBook { chain, seal, backlog, state } =
+    let SavedBook { chain, seal, rebuilt, frontiers, backlog, state } =
         SavedBook::decode(&plain).map_err(io::Error::other)?;
     check_chain(chain, genesis)?;
     files.restore(dir, state.open.number)?;
     let LiveNotes(live) = LiveNotes::decode(&read(LIVE_FILE)?).map_err(io::Error::other)?;
-    let spent = SpentSet::open(nullifiers, &genesis.aged, &seal)?;
-    Ok(Loaded { state: State { backlog, ..state }, spent, live })
+    let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
+    Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers })
 }
 
 fn check_chain(chain: ChainId, genesis: &Genesis) -> io::Result<()> {

@@ -24,6 +24,8 @@ impl Replica {
         let (bench, key) = (Bench::new(), DataKey::new([1; 32]));
         let ((driver, core, _), (history, loaded)) = (Driver::new(), watch::channel(None));
         tokio::spawn(driver.run());
+        // Nothing here asks the ledger.
+        let nowhere = format!("veil://ledger@127.0.0.1:1/{}", "0".repeat(64)).parse().unwrap();
         let mut machine = Machine {
             genesis: bench.genesis.clone(),
             nullifiers: Location::new(bench.dir.path().join("nullifiers")),
@@ -32,6 +34,9 @@ impl Replica {
             parcel_cache: Arc::new(ParcelCache::new(Workers::new(), loaded)),
             unstored_batches_max: 64,
             keeper: None,
+            ledger: LedgerClient::new(&[nowhere], None).unwrap(),
+            old_notes: None,
+            snapshot_rebuilt_at: 0,
             core,
             history,
         };
@@ -73,7 +78,10 @@ impl Replica {
             let (state, rules) = (ordering.state(), *ordering.rules());
             let open = (&state.open.positions, state.open.sealed(rules));
             let state = borsh::to_vec(&(state, open, ordering.load_after(0))).unwrap();
-            (state, notes.iter().map(|note| ordering.is_live(note)).collect())
+            (
+                state,
+                notes.iter().map(|note| ordering.position_of(note).unwrap().is_some()).collect(),
+            )
         };
         self.machine.core.read(look).await.unwrap()
     }

@@ -21,7 +21,7 @@ impl OrderingState {
         open.actions.push(action.checked.clone());
         let placement = open.placement(open.actions.len() - 1);
         for leg in action.legs() {
-            self.spend(leg.nullifier, leg.input);
+            self.spend(leg.nullifier, leg.input)?;
             self.create(leg.successor);
         }
         if self.state.open.actions.len() == BATCH_ACTIONS_MAX {
@@ -45,7 +45,8 @@ impl OrderingState {
             Chore::Seal { batch } if batch == self.state.open.number => {
                 if self.state.open.is_empty() { Ok(()) } else { self.next_batch() }
             }
-            Chore::Seal { .. } => Ok(()),
+            // The state machine carries out a rebuild.
+            Chore::Seal { .. } | Chore::Rebuild { .. } => Ok(()),
         }
     }
 
@@ -66,7 +67,7 @@ impl OrderingState {
         for action in &open.actions {
             open.positions.push(self.state.notes);
             for (spend, leg) in action.spends().iter().zip(action.posted().legs()) {
-                self.spend(spend.nullifier, spend.input);
+                self.spend(spend.nullifier, spend.input)?;
                 self.create(leg.commitment);
             }
         }
@@ -75,12 +76,16 @@ impl OrderingState {
         Ok(())
     }
 
-    fn spend(&mut self, nullifier: Nullifier, note: Option<Commitment>) {
+    fn spend(&mut self, nullifier: Nullifier, note: Option<Commitment>) -> io::Result<()> {
         self.spent.insert(nullifier, self.state.nullifiers);
         self.state.nullifiers += 1;
         let effects = &mut self.state.open.effects;
         effects.nullifiers.push(nullifier);
-        effects.inputs.extend(note.and_then(|note| self.live.remove(&note)));
+        if let Some(note) = note {
+            let old = || self.spent.history.position_of_old(&note).transpose();
+            effects.inputs.extend(self.live.remove(&note).map(Ok).or_else(old).transpose()?);
+        }
+        Ok(())
     }
 
     fn create(&mut self, note: Commitment) {
@@ -96,7 +101,7 @@ impl OrderingState {
         self.state.open.effects.dropped.extend(self.live.remove(&exit.commitment));
         let earlier = self.spent.index_of(&exit.nullifier, Probe::default())?;
         if earlier.is_none() {
-            self.spend(exit.nullifier, None);
+            self.spend(exit.nullifier, None)?;
         }
         Ok(earlier)
     }

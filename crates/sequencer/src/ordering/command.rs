@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Charter, Height, InboxEntry, Refusal};
+use veil_protocol::{Charter, Height, InboxEntry, Refusal, RollupState};
 
 use crate::parcel::ActionRef;
 
@@ -38,4 +38,7 @@ pub enum Chore {
     Inbox { from: u64, entries: Vec<InboxEntry> },
     /// Closes this batch, if it is still open and holds anything.
     Seal { batch: u64 },
+    /// Replaces the whole state by that of the ledger's final block at `height`, if exactly
+    /// `sealed` batches are sealed. A leader that saw fewer had only fallen behind in applying the log.
+    Rebuild { sealed: u64, height: Height, rollup: RollupState },
 }

@@ -6,6 +6,7 @@ mod backlog;
 mod batching;
 mod command;
 mod draft;
+mod frontiers;
 mod spent;
 mod state;
 mod table;
@@ -18,11 +19,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use veil_protocol::{CheckedAction, Commitment, Nullifier, Refusal, Rules};
+use veil_protocol::{CheckedAction, Commitment, Nullifier, Refusal, RollupState, Rules};
 
 pub use self::backlog::Backlog;
 pub use self::command::{Chore, Command, Entry};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
+pub use self::frontiers::Frontiers;
 use self::spent::Spent;
 pub use self::spent::{NullifierStatus, PostedBatch, SpentIn};
 pub use self::state::{State, Tombstone};
@@ -71,20 +73,28 @@ pub struct OrderingState {
     /// The latest sealed batches, and when the keeper stored each of the oldest among them.
     recent: VecDeque<Arc<Draft>>,
     stored_at: VecDeque<Instant>,
+    /// Of the batches that the keeper has stored.
+    frontiers: Frontiers,
     /// Sealed, and not yet taken for the keeper.
     newly_sealed: Vec<(Arc<Draft>, Rules)>,
     tombstones_max: usize,
 }
 
 impl OrderingState {
-    /// `history` and `live` must be those after exactly the sealed batches of `state`.
-    pub fn new(state: State, history: History, live: &[LiveNote]) -> io::Result<Self> {
+    /// All the rest must be those after exactly the sealed batches of `state`.
+    pub fn new(
+        state: State,
+        history: History,
+        live: &[LiveNote],
+        frontiers: Frontiers,
+    ) -> io::Result<Self> {
         let mut ordering = Self {
             rules: state.charter.rules_at(state.height),
             live: Table::default(),
             spent: Spent::new(history, state.sealed_nullifiers()),
             recent: VecDeque::new(),
             stored_at: VecDeque::new(),
+            frontiers,
             newly_sealed: Vec::new(),
             tombstones_max: TOMBSTONES_MAX,
             state,
@@ -104,8 +114,12 @@ impl OrderingState {
         &self.rules
     }
 
-    pub fn is_live(&self, note: &Commitment) -> bool {
-        self.live.contains(note)
+    /// Where `note` is, if it may be live. Of one from before a rebuild, only its nullifier can tell.
+    pub fn position_of(&self, note: &Commitment) -> io::Result<Option<u64>> {
+        match self.live.get(note) {
+            Some(position) => Ok(Some(position)),
+            None => self.spent.history.position_of_old(note),
+        }
     }
 
     /// All that is in the log and in none of the first `batches`, as far as it is not final.
@@ -113,6 +127,13 @@ impl OrderingState {
         let State { backlog, open, inbox, .. } = &self.state;
         let waiting = Load { actions: 0, inbox_entries: inbox.len() };
         backlog.load(open.number.saturating_sub(batches)) + open.load() + waiting
+    }
+
+    /// Whether the log has sealed the batches that came to `rollup`. An old copy of it may have sealed
+    /// as many, and so may someone else.
+    pub fn leads_to(&self, rollup: &RollupState) -> bool {
+        self.state.nullifiers_before.get(rollup.batches as usize) == Some(&rollup.nullifiers)
+            && !self.frontiers.contradict(rollup)
     }
 
     /// The sealed batches that wait for the keeper.
@@ -142,7 +163,8 @@ impl OrderingState {
     }
 
     /// Takes note that the next batch is in a file, and its nullifiers are in the history.
-    pub fn mark_stored(&mut self, now: Instant) {
+    pub fn mark_stored(&mut self, frontiers: Frontiers, now: Instant) {
+        self.frontiers = frontiers;
         self.stored_at.push_back(now);
     }
 
@@ -199,9 +221,14 @@ impl OrderingState {
         &self,
         action: &Prepared,
         expected: impl Fn(&Commitment) -> bool,
-    ) -> Option<(u8, Commitment)> {
-        let mut inputs = (0..).zip(action.legs()).filter_map(|(at, leg)| Some((at, leg.input?)));
-        inputs.find(|(_, input)| !expected(input) && !self.live.contains(input))
+    ) -> io::Result<Option<(u8, Commitment)>> {
+        for (leg, input) in (0..).zip(action.legs()).filter_map(|(at, leg)| Some((at, leg.input?)))
+        {
+            if !expected(&input) && self.position_of(&input)?.is_none() {
+                return Ok(Some((leg, input)));
+            }
+        }
+        Ok(None)
     }
 
     pub fn has_room_for_tombstone(&self) -> bool {
@@ -240,9 +267,9 @@ impl OrderingState {
         if decline.is_none() && action.parcel.rules != self.rules {
             return Ok(Verdict::Undecided);
         }
-        let missing = || self.missing_input(action, |_| false);
-        let unknown_note = || missing().map(|(leg, _)| Refusal::UnknownNote { leg });
-        let Some(refusal) = decline.clone().or_else(unknown_note) else {
+        let missing = self.missing_input(action, |_| false)?;
+        let unknown_note = missing.map(|(leg, _)| Refusal::UnknownNote { leg });
+        let Some(refusal) = decline.clone().or(unknown_note) else {
             return self.accept(action).map(Verdict::Placed);
         };
         if *resend {

@@ -11,7 +11,7 @@ use crate::history::{History, Probe};
 /// The whole set: the history, and the latest nullifiers in a table. The two overlap, so no verdict
 /// depends on how far the keeper has come.
 pub struct Spent {
-    history: History,
+    pub history: History,
     /// The index of each nullifier from number `recent_from` on.
     recent: Table<Nullifier, u64>,
     recent_from: u64,

@@ -66,14 +66,14 @@ impl State {
     }
 }
 
-fn write_items<'a, T: BorshSerialize + 'a>(
+pub(super) fn write_items<'a, T: BorshSerialize + 'a>(
     items: impl IntoIterator<Item = &'a T>,
     writer: &mut impl Write,
 ) -> Result<()> {
     items.into_iter().collect::<Vec<_>>().serialize(writer)
 }
 
-fn read_items<T: BorshDeserialize, C: FromIterator<T> + IntoIterator<Item = T>>(
+pub(super) fn read_items<T: BorshDeserialize, C: FromIterator<T> + IntoIterator<Item = T>>(
     reader: &mut impl Read,
 ) -> Result<C> {
     Ok(Vec::deserialize_reader(reader)?.into_iter().collect())

@@ -174,7 +174,7 @@ impl Triage {
             return Ok(());
         }
         let is_expected = |note: &Commitment| self.expected.contains_key(note);
-        let missing = ordering.missing_input(&request.ticket.action, is_expected);
+        let missing = ordering.missing_input(&request.ticket.action, is_expected)?;
         match (request.decline.take().map_or_else(|| admit(self.admitted), Err), missing) {
             (Err(refusal), _) => self.decline(ordering, request, refusal),
             (Ok(()), None) => self.admit(request),

@@ -1,0 +1,104 @@
+//! `veil cluster rebuild`: has sequencers that the ledger has left behind go on from its final state.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use veil_api::ledger::LedgerClient;
+use veil_api::sequencer::{RebuildStep, SequencerClient};
+use veil_rpc::Role;
+
+use super::dir::ClusterDir;
+use super::status::Status;
+use super::up::POLL;
+use crate::Output;
+
+/// How long the sequencers get to choose a leader, unless they are rebuilding.
+const LEADER_PATIENCE: Duration = Duration::from_secs(60);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
+
+const GIVEN_UP: &str = "\
+A rebuild gives up every action that has a receipt and is not on the ledger. Its notes stay with their
+owners as they were before, and each such receipt can be challenged, which costs part of the bond.
+The ledger does not show how many there are. Deposits and exits are not lost.
+If you have the sequencers' latest data anywhere, start them on that instead.";
+
+/// A local cluster's stopped nodes are started first, with the program `veil`.
+pub async fn rebuild(
+    cluster: &ClusterDir,
+    veil: &Path,
+    is_confirmed: bool,
+    output: Output,
+) -> anyhow::Result<()> {
+    if cluster.is_local() {
+        cluster.upgrade()?;
+        let starts = cluster.nodes().iter().map(|node| cluster.start(veil, node, true));
+        futures::future::try_join_all(starts).await?;
+    }
+    let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
+    let last = ledger.status().await?.finalized;
+    ensure!(!last.frozen, "the rollup is frozen for good; owners leave with `veil wallet exit`");
+    let sequencers =
+        SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
+
+    let mut progress = Progress(Instant::now());
+    if !is_needed(&sequencers, &mut progress).await? {
+        let text = "The sequencers have all that is on the ledger, so nothing was rebuilt.";
+        return output.print(&serde_json::json!({"rebuilt": false}), text);
+    }
+    let (batches, actions) = (last.rollup.batches, last.rollup.actions);
+    eprintln!("The ledger has {batches} final batches, with {actions} actions.\n{GIVEN_UP}");
+    ensure!(is_confirmed, "nothing was rebuilt; to go ahead, add --yes");
+    let mut has_begun = false;
+    loop {
+        match sequencers.rebuild(true).await {
+            Ok(RebuildStep::NotNeeded) => break,
+            Ok(RebuildStep::Waiting(what)) => progress.wait(&format!("waiting for {what}")).await,
+            Ok(RebuildStep::Needed | RebuildStep::Begun) => {
+                has_begun = true;
+                progress.wait("starting the rebuild").await;
+            }
+            Err(_) if has_begun => progress.wait("the sequencers are reading the ledger").await,
+            Err(status) => progress.wait(status.message()).await,
+        }
+        let mut nodes = cluster.with_role(Role::Sequencer).filter(|_| cluster.is_local());
+        if let Some(node) = nodes.find(|node| cluster.pid(node).is_none()) {
+            return Err(cluster.stopped(node));
+        }
+    }
+    super::up::wait_until_accepting(cluster).await?;
+    let status = Status::of(cluster).await?;
+    let text = format!("The sequencers go on from the ledger, and take trades again.\n\n{status}");
+    output.print(&serde_json::json!({"rebuilt": true, "status": status}), text)
+}
+
+async fn is_needed(sequencers: &SequencerClient, progress: &mut Progress) -> anyhow::Result<bool> {
+    let started = Instant::now();
+    loop {
+        match sequencers.rebuild(false).await {
+            Ok(RebuildStep::Waiting(what)) => progress.wait(&format!("waiting for {what}")).await,
+            Ok(step) => return Ok(step != RebuildStep::NotNeeded),
+            Err(_) if started.elapsed() < LEADER_PATIENCE => {
+                progress.wait("waiting for a sequencer to lead").await;
+            }
+            Err(status) => bail!(
+                "no sequencer leads ({}); `veil cluster status` says what each waits for. Start them \
+                 all, on whatever data is left or on empty disks, and run this again",
+                status.message()
+            ),
+        }
+    }
+}
+
+/// When it last said what it waits for.
+struct Progress(Instant);
+
+impl Progress {
+    async fn wait(&mut self, reason: &str) {
+        if self.0.elapsed() >= PROGRESS_INTERVAL {
+            self.0 = Instant::now();
+            eprintln!("{reason}");
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}

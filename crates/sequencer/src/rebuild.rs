@@ -1,0 +1,52 @@
+//! An administrator's order to give up the log's state, and go on from the ledger's.
+
+use tonic::Status;
+use veil_api::sequencer::RebuildStep;
+use veil_protocol::Unavailable;
+
+use crate::node::Node;
+use crate::ordering::{Chore, Command};
+
+impl Node {
+    /// Only sequencers that could never settle another batch take the order, so it loses nothing that
+    /// could be saved. Giving it twice does no harm.
+    pub fn rebuild(&self, is_confirmed: bool) -> Result<RebuildStep, Status> {
+        let summary = self.core.summary.borrow().clone();
+        let Some((epoch, summary)) = summary.and_then(|it| Some((it.leading?, it))) else {
+            return Err(Status::unavailable("this sequencer does not lead"));
+        };
+        let Some(ledger) = self.ledger.borrow().as_ref().map(|tip| tip.status.clone()) else {
+            return Ok(RebuildStep::Waiting("the ledger to answer".into()));
+        };
+        let (head, last) = (&ledger.head, &ledger.finalized);
+        match summary.mismatch {
+            Some(Unavailable::BehindLedger) => {}
+            // The core may not have heard from the ledger yet.
+            _ if summary.deadline_used.is_none() => {
+                return Ok(RebuildStep::Waiting("the ledger to answer".into()));
+            }
+            _ => return Ok(RebuildStep::NotNeeded),
+        }
+        if !is_confirmed {
+            return Ok(RebuildStep::Needed);
+        }
+        let waiting_for = match self.builders.most_built() {
+            None => "a builder",
+            Some(built) if built > head.rollup.batches => {
+                "a builder to settle the batches that it still holds"
+            }
+            Some(_) if head.rollup != last.rollup => "the ledger's last batches to be final",
+            Some(_) => {
+                let chore = Chore::Rebuild {
+                    sealed: summary.sealed_batches,
+                    height: last.height,
+                    rollup: last.rollup.clone(),
+                };
+                // The answer would come only when it is done.
+                drop(self.replica.propose_in(epoch, self.codec.encode(&Command::Chore(chore))));
+                return Ok(RebuildStep::Begun);
+            }
+        };
+        Ok(RebuildStep::Waiting(waiting_for.into()))
+    }
+}

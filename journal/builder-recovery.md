@@ -1,0 +1,44 @@
+# A builder's trees, from the ledger alone
+
+## The problem
+
+Once building left the sequencers, their snapshots no longer carried the trees. A builder that is new, wiped or far behind has to get
+them from somewhere, even when every other builder is gone too, and within the 10 minutes that a receipt allows.
+
+The nullifier tree is public. The note tree was not: it was pruned to the paths of the live notes, and which notes are live shows which were spent.
+
+## Options for the note tree
+
+None of the rejected ones was built. Their figures are calculated.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Ask the ledger for the live notes' paths | Grows only with the live notes | It tells a ledger replica which notes are spent |
+| Sequencers keep the pruned tree | 230 bytes a live note in every snapshot, which is 460 MB for 2 million | It is the work that was being moved out |
+| Copy from another builder | As above | There may be none |
+| Sequencers list the live notes, and the builder prunes all leaves as they stream past | A second protocol, and encrypted checkpoints of 460 MB that may be written only once their batch is final | This was the first plan |
+| **Keep every leaf, and let sequencers give each input's position** | 34 bytes a note on disk, and 8 more for each live note in a sequencer | Chosen |
+
+With every leaf, a builder's disk is a function of public data. It needs no data key and no snapshot: the ledger's final state says what
+the files should lead to, and going back is cutting three files. A restart, a stale disk, an empty one and damage all take one path.
+It also serves a [rebuild of the sequencers](rebuilding-sequencers.md), after which any old note may be live. The pruned tree could not have held that.
+
+A variant gave the builder an index from commitments to positions, so that sealed batches would not change. It would cost 37 more bytes a note,
+and by estimate 12 CPU-ms a batch, for something that the sequencer's table of live notes has in the same cache line.
+
+## The layout
+
+Storing every level takes 64 bytes a note, and nothing would check what is read. We store levels 0, 4 and 8, and hash tiles of 16
+back up to the levels in memory. Opening a leaf is two reads of 512 bytes and 30 hashes. Only the frontier of an aged chain's leaves is needed,
+since none can be spent, so 200 million of them cost nothing.
+
+## Going back
+
+Witnesses are only in memory, so a restarted builder must go back to the final batch, which is 100 s behind at peak. The nullifier tree
+could already go back to its *floor*, the checkpoint before the last. The floor is now also held at the ledger's final count. Changes
+wait in memory that much longer: 780 MB at 50,000 trades a second, by calculation. An undo log would save that, and add a second way to crash.
+
+## What it downloads
+
+A recovery scan has 100 bytes a leg, of which 60 are needed. Nullifiers alone are 28, so no design is sublinear for an empty disk. A leaner call to the ledger
+would save 40%, and taking the keys from a sequencer would add a second source to check. We kept the scan, which wallets already use.

@@ -132,9 +132,9 @@ impl Builder {
     }
 
     fn report(&self, builder: u64, url: &str) -> BuilderReport {
-        let pipeline = &self.service.pipeline;
+        let (rebuilt_at, pipeline) = (self.sequencers.rebuilt_at(), &self.service.pipeline);
         let outlook = self.service.waiting_for().is_none().then(|| pipeline.outlook().encode());
         let (url, outlook) = (url.into(), outlook.unwrap_or_default().into());
-        BuilderReport { builder, url, outlook, posts: pipeline.leads() }
+        BuilderReport { builder, url, outlook, posts: pipeline.leads(), rebuilt_at }
     }
 }

@@ -1,6 +1,9 @@
 //! Reports to every sequencer, so that a new leader can admit trades at once, and keeps their answers.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Acquire, Release},
+};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -73,15 +76,19 @@ impl Sequencers {
         let _ = self.heard.subscribe().wait_for(|heard| most_stored(heard) > number).await;
     }
 
+    pub fn rebuilt_at(&self) -> u64 {
+        self.rebuilt_at.load(Acquire)
+    }
+
     /// For a builder that holds no batch. Ends when the sequencers are next rebuilt from the ledger, as
-    /// the batches that it has by then are void. Until the next call, it is not to post.
+    /// the batches that it has by then are void. Until the next call, they do not count on it.
     pub fn until_rebuilt(&self) -> impl Future<Output = ()> + use<> {
         let latest = |heard: &[Option<ReportReply>]| {
             heard.iter().flatten().map(|reply| reply.rebuilt_at).max().unwrap_or(0)
         };
         let mut heard = self.heard.subscribe();
-        let known = latest(&heard.borrow()).max(self.rebuilt_at.load(Relaxed));
-        self.rebuilt_at.store(known, Relaxed);
+        let known = latest(&heard.borrow()).max(self.rebuilt_at());
+        self.rebuilt_at.store(known, Release);
         async move { drop(heard.wait_for(|heard| latest(heard) > known).await) }
     }
 
@@ -112,8 +119,6 @@ impl Sequencers {
                     sleep(FOLLOWER_INTERVAL).await;
                     continue;
                 };
-                let posts =
-                    posts && reply.is_some_and(|it| it.rebuilt_at <= self.rebuilt_at.load(Relaxed));
                 let before = self.leads_until.send_replace(posts.then_some(asked_at + LEASE));
                 if before.is_some() != posts {
                     tracing::info!(posts, "the lead among the builders has changed");

@@ -9,8 +9,7 @@ use veil_api::sequencer::{RebuildStep, SequencerClient};
 use veil_rpc::Role;
 
 use super::dir::ClusterDir;
-use super::status::Status;
-use super::up::POLL;
+use super::up::{POLL, wait_until_accepting};
 use crate::Output;
 
 /// How long the sequencers get to choose a leader, unless they are rebuilding.
@@ -66,8 +65,7 @@ pub async fn rebuild(
             return Err(cluster.stopped(node));
         }
     }
-    super::up::wait_until_accepting(cluster).await?;
-    let status = Status::of(cluster).await?;
+    let status = wait_until_accepting(cluster).await?;
     let text = format!("The sequencers go on from the ledger, and take trades again.\n\n{status}");
     output.print(&serde_json::json!({"rebuilt": true, "status": status}), text)
 }

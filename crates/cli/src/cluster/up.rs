@@ -143,7 +143,7 @@ impl Up {
     }
 }
 
-pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<()> {
+pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<Status> {
     let started = Instant::now();
     let (mut last_hopeful, mut last_progress) = (started, started);
     loop {
@@ -159,7 +159,7 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
             && gateways_answer(cluster).await?
             && status.exchanges.iter().all(|exchange| exchange.trading)
         {
-            return Ok(());
+            return Ok(status);
         }
         if !status.needs_operator {
             last_hopeful = Instant::now();

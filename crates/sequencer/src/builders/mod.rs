@@ -84,7 +84,7 @@ impl Builders {
 
     /// Returns whether the builder is to post, if this sequencer leads.
     fn take_report(&self, report: BuilderReport) -> Result<Option<bool>, Status> {
-        let BuilderReport { builder, url, outlook, posts } = report;
+        let BuilderReport { builder, url, outlook, posts, .. } = report;
         let malformed = || Status::invalid_argument("the report is malformed");
         let outlook =
             (!outlook.is_empty()).then(|| Outlook::decode(&outlook).ok_or_else(malformed));

@@ -72,8 +72,13 @@ impl Feed for Service {
         request: Request<BuilderReport>,
     ) -> Result<Response<ReportReply>, Status> {
         require_role(&request, BUILDERS)?;
-        let posts = self.builders.take_report(request.into_inner())?;
         let (stored_batches, rebuilt_at) = (self.files.stored().end, self.files.rebuilt_at());
+        let mut report = request.into_inner();
+        // Its batches are void, and it is about to drop them.
+        if report.rebuilt_at < rebuilt_at {
+            report.outlook.clear();
+        }
+        let posts = self.builders.take_report(report)?;
         Ok(Response::new(ReportReply { stored_batches, posts, rebuilt_at }))
     }
 

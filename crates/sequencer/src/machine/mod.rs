@@ -100,6 +100,8 @@ impl Machine {
         tracing::warn!(batches = rollup.batches, "rebuilding the state from the ledger");
         self.close().await;
         self.files.clear(rollup.batches)?;
+        // The builders start again meanwhile.
+        self.files.set_rebuilt_at(rollup.batches);
         let Self { ledger, genesis, nullifiers, .. } = &*self;
         let (state, sets) =
             rebuilt::from_ledger(ledger, genesis, nullifiers, height, rollup).await?;

@@ -6,7 +6,7 @@ use serde_json::Value;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::{LedgerStatus, Until};
 use veil_chain::Transaction;
-use veil_protocol::{Action, Receipt, Refusal, SigningKey};
+use veil_protocol::{Action, PostedGroup, Receipt, Refusal, SigningKey};
 use veil_rpc::keyfile;
 use veil_sample::Held;
 use veil_testkit::chain::{TestRollup, prove};
@@ -155,8 +155,8 @@ fn sequencers_on_an_old_backup_go_on_twice_and_a_builder_first_settles_what_it_h
         eventually("the builder to hold it", || {
             let sealed = cluster.json("cluster status")["batches"]["sealed"].as_u64()?;
             let (_, metrics) = ask(&builder, "/metrics")?;
-            let is_built = !metrics.contains("veil_witness_bytes 0\n");
-            (sealed > batches && is_built).then_some(())
+            let held = metrics.lines().find_map(|it| it.strip_prefix("veil_unsettled_bytes "));
+            (sealed > batches && held.unwrap() != "0").then_some(())
         });
         copy("backup", "data");
         rebuild(&cluster);
@@ -193,12 +193,16 @@ fn sequencers_that_meet_a_batch_that_they_did_not_make_go_on() {
         let sealed = cluster.json("cluster status")["batches"]["sealed"].as_u64();
         (sealed > Some(settled.rollup.batches)).then_some(())
     });
-    let key = keyfile::read(&cluster.path("cluster/keys/operator.key")).unwrap();
-    let (key, chain, batch) =
-        (SigningKey::from_bytes(&key), thief.trees.rules().chain, &group.batches[0]);
+    let [key, receipt_key] = ["operator", "receipt"].map(|name| {
+        let path = cluster.path(&format!("cluster/keys/{name}.key"));
+        SigningKey::from_bytes(&keyfile::read(&path).unwrap())
+    });
+    let (chain, batch) = (thief.trees.rules().chain, &group.batches[0]);
+    let endorsements = vec![batch.outline().endorse(&chain, &receipt_key)];
+    let proof = PostedGroup { endorsements, ..group.posted(&chain) };
     let pieces = [
         Transaction::data_pieces(&key, &chain, batch, 1 << 20),
-        Transaction::group_pieces(&key, &chain, batch.number, &group.posted(), 1 << 20),
+        Transaction::group_pieces(&key, &chain, batch.number, &proof, 1 << 20),
     ];
     let posted = block_on(async { cluster.ledger().commit(&pieces.concat(), Until::Final).await });
     assert!(posted.unwrap().iter().all(Result::is_ok));

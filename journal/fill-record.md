@@ -27,7 +27,10 @@ These were reasoned, and only the last was built.
   grow with the record. An index would fix that, and nobody has needed one yet.
 - **`after` beyond the last fill is an error.** The bot has another directory's numbers, and would silently skip fills.
 
-## What is still missing
+## When the exchange has forgotten
 
-If a quote fills while its daemon is down, and the exchange has forgotten the order before the daemon is back, the trade is in the
-history and not in the record. Only the exchange knows which order it was.
+At peak an exchange forgets an order in 100 s, so a daemon that is down for longer would lose its last fills. The log of calls therefore keeps
+the notes of each signed quote, and a start claims the fills of each name's last two. That comes after the exchange has been asked, because two
+orders on one note share their first link's nullifier, and only it knows for certain which filled.
+
+Another device's fill that the exchange has forgotten is in the history, and not in this directory's record.

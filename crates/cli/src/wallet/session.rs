@@ -20,7 +20,7 @@ use crate::{Output, Target};
 
 const PASSPHRASE_VARIABLE: &str = "VEIL_PASSPHRASE";
 /// Outlasts a change of leader, without keeping a person long at a ledger that is down.
-const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+pub const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
 /// The actions that the suggested deposit of fee tokens pays for.
 const SUGGESTED_ACTIONS: u64 = 1000;
 

@@ -282,7 +282,12 @@ pub async fn cancel(State(quoter): State<Quoter>, Body(call): Body<CancelCall>) 
         let command = cancel.request(ahead.order).into();
         return Ok(Json(judge(&rollup, &command, outcome, |_, _| Ok(()))?.0.value));
     }
+    let quotes = (call.all && !ahead.is_whole).then(|| quoter.clone());
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
+        // The wallet leaves quotes alone, and a repeat must leave those that have come since.
+        if let Some(quoter) = quotes.filter(|_| !wallet.has_outcome(id).unwrap_or(false)) {
+            quoter.cancel_quotes(market).await?;
+        }
         Ok(wallet.finish_cancel(&cancel, &ahead, Some(id)).await?)
     };
     run(&quoter, &call.request_id, false, request).await

@@ -10,7 +10,9 @@ mod fills;
 mod quotes;
 mod reading;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::extract::DefaultBodyLimit;
@@ -21,6 +23,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+use veil_api::ledger::LedgerClient;
 use veil_wallet::Quoter;
 
 use self::access::Token;
@@ -28,6 +31,7 @@ use super::Session;
 
 /// Far more than 64 quotes, or an offer, take.
 const BODY_BYTES_MAX: usize = 256 << 10;
+const CLUSTER_POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "The token is new at each start, unless VEIL_TOKEN gives one.")]
@@ -69,7 +73,11 @@ impl Command {
         let text = format!("Serving {url}\nToken: {}", token.as_str());
         session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
         let routes = self.routes(quoter.clone(), notices, token)?;
-        stopped.run_until_cancelled(connections::serve(listener, routes)).await;
+        tokio::select! {
+            () = stopped.cancelled() => {}
+            never = connections::serve(listener, routes) => match never {},
+            never = follow_cluster(session, &quoter) => match never {},
+        }
         let cancelled = quoter.close().await;
         ensure!(
             cancelled.is_ok(),
@@ -122,5 +130,25 @@ impl Command {
             .layer(middleware::from_fn(access::refuse_other_origins))
             .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
             .with_state(quoter))
+    }
+}
+
+/// Nodes tell a client of their moves. One that has missed them all finds them in the cluster's directory.
+async fn follow_cluster(session: &Session, quoter: &Quoter) -> Infallible {
+    let (mut ledgers, mut exchanges) =
+        (session.target.ledger_urls().ok(), session.exchanges().ok());
+    loop {
+        tokio::time::sleep(CLUSTER_POLL).await;
+        if let Some(now) = session.exchanges().ok().filter(|now| Some(now) != exchanges.as_ref()) {
+            quoter.find_exchanges_at(now.clone());
+            exchanges = Some(now);
+        }
+        if let Some(now) =
+            session.target.ledger_urls().ok().filter(|now| Some(now) != ledgers.as_ref())
+            && let Ok(ledger) = LedgerClient::new(&now, None)
+        {
+            quoter.find_ledger_at(ledger.with_patience(super::session::LEDGER_PATIENCE));
+            ledgers = Some(now);
+        }
     }
 }

@@ -273,3 +273,16 @@ fn repeating_a_call_that_timed_out_leaves_a_newer_quote_and_says_what_happened()
     assert_eq!((&again["outcome"], &again["id"]), (&"done".into(), &id));
     assert_eq!(book(&taker).unwrap(), "none 103");
 }
+
+#[test]
+fn asks_that_are_set_one_at_a_time_can_offer_all_that_the_wallet_has() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, _] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    for level in 0..10 {
+        let mut ask = quote("sell", 1000, 101 + level);
+        ask["name"] = level.to_string().into();
+        daemon.set(&[ask]);
+    }
+    assert_eq!(daemon.get("/quotes")["quotes"].as_array().unwrap().len(), 10);
+}

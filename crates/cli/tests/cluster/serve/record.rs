@@ -124,3 +124,18 @@ fn small_fills_end_a_quote_only_if_it_says_how_many_it_takes() {
     feed.find("quote", |news| news["cause"] == "out_of_fills");
     assert_eq!(book(&taker).unwrap(), "none none");
 }
+
+#[test]
+fn a_fill_that_the_exchange_has_forgotten_is_recorded_all_the_same() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let id = Daemon::start(&maker, "").set(&[lasting("sell", 101)])["results"][0]["id"].clone();
+    let receipt = take(&taker);
+    cluster.json("cluster stop exchange-0");
+    std::fs::remove_dir_all(cluster.path("cluster/exchange-0/data")).unwrap();
+    cluster.json("cluster start exchange-0");
+
+    let daemon = Daemon::start(&maker, "");
+    let fill = daemon.feed("after=0").find("fill", |_| true);
+    assert_eq!([&fill["order"], &fill["name"], &fill["receipt"]], [&id, &json!("sell"), &receipt]);
+}

@@ -166,10 +166,15 @@ fn a_cancel_needs_only_the_exchange_and_takes_effect_once() {
 }
 
 #[test]
-fn a_daemon_follows_an_exchange_whose_members_all_move() {
+fn a_daemon_follows_an_exchange_whose_members_all_move_even_if_it_sleeps_through_it() {
     let cluster = Cluster::up_with("--sequencers 1 --gateways 1", "--block-time 1s");
     let [maker, taker] = traders(&cluster);
-    let daemon = Daemon::start(&maker, "");
+    let urls =
+        Vec::from_iter(cluster.target().exchange_urls().unwrap().iter().map(ToString::to_string));
+    // The first has only the members' word, and the second only the cluster's directory.
+    let daemon = Daemon::start(&maker, &format!("--exchange {}", urls.join(",")));
+    let sleeper = Daemon::start(&taker, "");
+    sleeper.signal("STOP");
     daemon.set(&[lasting("sell", 101)]);
     let mut members =
         Vec::from_iter(cluster.nodes().into_iter().filter(|node| node["role"] == "exchange"));
@@ -187,5 +192,9 @@ fn a_daemon_follows_an_exchange_whose_members_all_move() {
         (daemon.call("POST /orders", &order("moved", 100)).0 == 200).then_some(())
     });
     daemon.done("POST /cancel", json!({ "request_id": "all", "all": true }));
-    assert_eq!(book(&taker).unwrap(), "none none");
+    sleeper.signal("CONT");
+    let shown = eventually("prices", || {
+        Some(sleeper.call("GET /book?market=T0/T1", &Value::Null)).filter(|it| it.0 == 200)
+    });
+    assert_eq!(shown.1["ask"], Value::Null);
 }

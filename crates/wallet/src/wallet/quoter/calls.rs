@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{BATCH_ITEMS_MAX, OrderId};
-use veil_protocol::hash_of;
+use veil_api::exchange::{BATCH_ITEMS_MAX, LimitOrder, OrderId};
+use veil_protocol::{Nullifier, hash_of};
 
 use super::{Requote, Requoted};
 use crate::vault::Log;
@@ -47,6 +47,17 @@ enum Fact {
     Names(Vec<String>),
     /// Of one change, which a later call may follow before this one has ended.
     Result(u8, Requoted),
+    /// An order that it is about to send.
+    Signed(Signed),
+}
+
+/// What it takes to tell an order's fills among the owner's trades, without its exchange.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Signed {
+    pub id: OrderId,
+    pub terms: LimitOrder,
+    /// The note that each link spends.
+    pub notes: Vec<Nullifier>,
 }
 
 /// What one file says of one call.
@@ -90,13 +101,28 @@ impl CallKey {
 }
 
 impl Calls {
-    pub fn open(vault: &Vault, name: &str, calls_a_file: usize) -> Result<Self, VaultError> {
+    /// Also returns the orders that may have stood when the last quoter stopped, each name's newest first.
+    pub fn open(
+        vault: &Vault,
+        name: &str,
+        calls_a_file: usize,
+    ) -> Result<(Self, Vec<Signed>), VaultError> {
         let ((log, files), (kept, names)) = (vault.log::<Record>(name)?, Default::default());
         let mut calls = Self { log, salt: vault.identity(), kept, calls_a_file, names };
+        let mut last = HashMap::new();
         for (file, records) in files.into_iter().enumerate() {
-            records.into_iter().for_each(|record| calls.remember(file, record));
+            for record in records {
+                let Fact::Signed(signed) = record.fact else {
+                    calls.remember(file, record);
+                    continue;
+                };
+                let orders: &mut Vec<_> = last.entry(calls.name_of(signed.id)).or_default();
+                orders.insert(0, signed);
+                // One may have been replacing the other.
+                orders.truncate(2);
+            }
         }
-        Ok(calls)
+        Ok((calls, last.into_values().flatten().collect()))
     }
 
     pub fn identify(&self, id: &RequestId, changes: &[Requote]) -> Call {
@@ -140,6 +166,10 @@ impl Calls {
         self.note(call, Fact::Result(index as u8, result))
     }
 
+    pub fn note_signed(&mut self, call: &Call, signed: Signed) -> io::Result<()> {
+        self.note(call, Fact::Signed(signed))
+    }
+
     pub fn end(&mut self, call: &Call, results: Vec<Requoted>, fee: u64) -> io::Result<()> {
         self.note(call, Fact::Ended { results, fee })
     }
@@ -179,6 +209,7 @@ impl Calls {
             Fact::Begun(before) => known.progress = Some(Progress::Begun(before)),
             Fact::Ended { results, fee } => known.progress = Some(Progress::Ended { results, fee }),
             Fact::Result(index, result) => known.results.push((index, result)),
+            Fact::Signed(_) => {}
             Fact::Names(names) => {
                 let names = self.names.get(&names[..]).cloned().unwrap_or_else(|| names.into());
                 self.names.insert(names.clone());
@@ -196,7 +227,7 @@ mod tests {
     fn the_latest_calls_outlive_the_quoter_and_bind_their_terms() {
         let dir = tempfile::tempdir().unwrap();
         let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
-        let mut calls = Calls::open(&vault, "quotes", 2).unwrap();
+        let mut calls = Calls::open(&vault, "quotes", 2).unwrap().0;
         let call = |calls: &Calls, id: u8, name: &str| {
             calls.identify(
                 &id.to_string().parse().unwrap(),
@@ -209,7 +240,7 @@ mod tests {
             calls.end(&call, Vec::new(), id.into()).unwrap();
         }
 
-        let calls = Calls::open(&vault, "quotes", 2).unwrap();
+        let calls = Calls::open(&vault, "quotes", 2).unwrap().0;
         let fee = |id| match calls.earlier(&call(&calls, id, "bid")).unwrap()? {
             Progress::Ended { fee, .. } => Some(fee),
             Progress::Begun(_) => panic!("it had ended"),

@@ -3,7 +3,7 @@
 //! The board checks a fill of its own quotes at once. Any other, and any that it cannot check yet,
 //! is held until the wallet has found the trade among its own.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -13,9 +13,11 @@ use tokio::time::sleep;
 use veil_api::exchange::{ExchangeClient, ExchangeError, Fill, LimitOrder, OrderId, Rejection};
 use veil_protocol::{Height, Nullifier, Receipt};
 
+use super::calls::Signed;
 use super::{News, Quoter, RecordedFill, Shared};
 use crate::recovery::off_thread;
 use crate::wallet::orders::within;
+use crate::wallet::sync::View;
 use crate::wallet::{Notice, OrderTag};
 use crate::{Activity, Error, OrderFill, VaultError, Wallet};
 
@@ -30,6 +32,8 @@ pub(super) struct Held {
     pub orders: BTreeMap<OrderId, BTreeMap<u32, u64>>,
     /// Events have been missed, so any order may have.
     pub is_any: bool,
+    /// Quotes whose ends were not heard of. The exchange may have forgotten them and their fills.
+    pub unwatched: Vec<Signed>,
 }
 
 /// Somebody's word that a trade filled an order.
@@ -37,6 +41,8 @@ pub(super) struct Claim {
     pub order: OrderId,
     terms: LimitOrder,
     spent: Nullifier,
+    /// If nobody has vouched for it, the note that it must have made.
+    successor: Option<Nullifier>,
     receipt: Option<Receipt>,
     heard_ms: Option<u64>,
 }
@@ -64,7 +70,11 @@ impl Quoter {
     pub fn has_every_fill(&self) -> bool {
         let is_told = self.last_fill() == self.shared.record.lock().last();
         let held = self.shared.held.lock();
-        is_told && self.reach().exchange && !held.is_any && held.orders.is_empty()
+        is_told
+            && self.reach().exchange
+            && !held.is_any
+            && held.orders.is_empty()
+            && held.unwatched.is_empty()
     }
 }
 
@@ -146,6 +156,7 @@ impl Shared {
                 order,
                 terms: report.order,
                 spent: fill.leg.nullifier(),
+                successor: None,
                 heard_ms: heard.get(&fill.index).copied(),
                 receipt: Some(fill.receipt),
             })),
@@ -163,20 +174,45 @@ impl Shared {
         &self,
         wallet: &mut Wallet,
         mut claims: Vec<Claim>,
-        height: Height,
+        view: &View,
     ) -> Result<(), Error> {
+        let mut held = self.held.lock();
+        // Last of all, as only the exchange can tell which of two orders on one note has filled.
+        if !held.is_any && held.orders.is_empty() && view.operator.is_ok() {
+            for Signed { id: order, terms, notes } in held.unwatched.drain(..) {
+                for (link, &spent) in notes.iter().enumerate() {
+                    let successor = notes.get(link + 1).copied();
+                    claims.push(Claim {
+                        order,
+                        terms,
+                        spent,
+                        successor,
+                        receipt: None,
+                        heard_ms: None,
+                    });
+                }
+            }
+        }
+        drop(held);
         let has_fetched = !claims.is_empty();
         for order in &wallet.state.orders {
             let unrecorded = order.fills.iter().filter(|fill| !self.record.lock().has(&fill.spent));
             claims.extend(unrecorded.map(|fill| {
                 let (spent, receipt) = (fill.spent, fill.receipt.clone());
-                Claim { order: order.id, terms: order.terms, spent, receipt, heard_ms: None }
+                Claim {
+                    order: order.id,
+                    terms: order.terms,
+                    spent,
+                    successor: None,
+                    receipt,
+                    heard_ms: None,
+                }
             }));
         }
+        claims.retain(|claim| !self.record.lock().has(&claim.spent));
         let batch = |claim: &Claim| claim.receipt.as_ref().map_or(0, |it| it.promise.batch);
         let Some(earliest) = claims.iter().map(batch).min() else { return Ok(()) };
-        let (mut found, mut tags) =
-            (wallet.check_claims(claims, earliest, height)?, HashMap::new());
+        let (mut found, mut tags) = (wallet.check_claims(claims, earliest, view)?, HashMap::new());
         found.sort_by_key(|it| {
             it.fill.receipt.as_ref().map(|it| (it.promise.batch, it.promise.index))
         });
@@ -201,25 +237,37 @@ impl Wallet {
         &self,
         claims: Vec<Claim>,
         earliest: u64,
-        now: Height,
+        view: &View,
     ) -> Result<Vec<RecordedFill>, Error> {
         let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
-        let settled = closed.iter().filter(|it| it.block.is_some()).map(|it| (it.event, it.height));
+        let settled = closed
+            .iter()
+            .filter(|it| it.block.is_some())
+            .map(|it| (it.event, it.height, it.receipt.as_ref()));
         let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
-        let receipted = receipted.map(|held| (held.event, Some(held.receipt.promise.height())));
+        let receipted = receipted
+            .map(|held| (held.event, Some(held.receipt.promise.height()), Some(&held.receipt)));
         let own: HashMap<_, _> = settled.chain(receipted).map(|it| (it.0.id, it)).collect();
+        let legs = own.values().flat_map(|it| it.2).flat_map(|receipt| &receipt.promise.legs);
+        let ever_spent: HashSet<_> =
+            legs.map(|leg| leg.nullifier).chain(own.keys().copied()).collect();
+        let now = view.height();
         let block_ms = self.rollup().genesis().block_time().as_millis() as u64;
         let age_ms =
             |then: Option<Height>| u64::from(now.saturating_sub(then.unwrap_or(now))) * block_ms;
-        let check = |Claim { order, terms, spent, receipt, heard_ms }| {
-            let (event, height) = own.get(&spent)?;
+        let check = |Claim { order, terms, spent, successor, receipt, heard_ms }| {
+            if successor.is_some_and(|it| !view.holds(&it) && !ever_spent.contains(&it)) {
+                return None;
+            }
+            let (event, height, own_receipt) = own.get(&spent)?;
             let Activity::Trade(swap) = event.activity else { return None };
             let is_its = |it: &Receipt| {
                 it.promise.legs.iter().any(|leg| leg.nullifier == spent)
                     && self.rollup().verify(it.clone()).is_ok()
             };
             let (size, value) = terms.side.give_and_get(swap.give.amount, swap.get.amount);
-            let fill = OrderFill { size, value, receipt: receipt.filter(is_its), spent };
+            let receipt = receipt.filter(is_its).or_else(|| own_receipt.cloned());
+            let fill = OrderFill { size, value, receipt, spent };
             let unix_ms = heard_ms.unwrap_or_else(|| unix_ms().saturating_sub(age_ms(*height)));
             let (LimitOrder { market, side, .. }, fee) = (terms, event.fee);
             ((swap.give.asset, swap.get.asset) == terms.assets()).then_some(RecordedFill {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use veil_api::exchange::{
-    ExchangeClient, ExchangeError, LINKS_MAX, LimitOrder, Market, OrderId, fee_share,
+    ExchangeClient, ExchangeError, LINKS_MAX, LimitOrder, Market, OrderId, Side, fee_share,
 };
 use veil_protocol::{Asset, Nullifier};
 
@@ -154,6 +154,8 @@ fn with_room(rollup: &Rollup, wanted: &[Wanted], free: &Totals) -> Vec<(LimitOrd
         let spare = held(give).saturating_sub(needed[&give]);
         let share = size.saturating_mul(spare) / needed[&give].max(1);
         let more = (share / parts).max(share.min(size) / 4).min((TIMES_MAX - 1) * size);
+        // An ask gives the same at any price, and the next may need all that is left.
+        let more = if order.side == Side::Sell && !is_refill { 0 } else { more };
         let affordable = held(Asset::FEE) / wanted.len() as u128 / fill_cost;
         let more_links = (affordable / parts).max((affordable / 8).min(LINKS_FEW.into()));
         let size = (size + more).try_into().unwrap_or(u64::MAX);

@@ -7,17 +7,28 @@ use futures::future::try_join_all;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use veil_api::exchange::{
-    Event, ExchangeClient, ExchangeError, Market, OrderId, Rejection, Report,
+    Ending, Event, ExchangeClient, ExchangeError, Market, OrderId, Rejection, Report,
 };
 use veil_protocol::Asset;
+use veil_rpc::NodeUrl;
 
-use super::{News, Reach, Shared};
+use super::calls::Signed;
+use super::{News, Quoter, Reach, Shared};
 use crate::wallet::orders::within;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PULSE: Duration = Duration::from_millis(500);
 /// Outlasts a change of leader.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+impl Quoter {
+    /// Takes new addresses for the members of the connection's exchanges, for its next sign-in.
+    pub fn find_exchanges_at(&self, exchanges: Vec<Vec<NodeUrl>>) {
+        if !exchanges.is_empty() {
+            self.shared.terms.send_modify(|terms| terms.connection.exchanges = exchanges);
+        }
+    }
+}
 
 impl Shared {
     /// `tried` is dropped once the first attempt has succeeded or failed.
@@ -72,7 +83,11 @@ impl Shared {
             () = self.take_pulse(&client) => {}
         }
         // The next sign-in starts from where the members are now.
-        self.terms.send_modify(|terms| terms.connection.exchanges[0] = client.members());
+        self.terms.send_modify(|terms| {
+            if terms.connection.exchanges[0] == *members {
+                terms.connection.exchanges[0] = client.members();
+            }
+        });
         Ok(())
     }
 
@@ -110,7 +125,12 @@ impl Shared {
                 self.take_fill(*fill);
             }
             Event::Ended(report) => {
-                self.leave_to_wallet(report.id);
+                // Another daemon may replace thousands a second.
+                if report.fills > 0 || report.ending != Some(Ending::Replaced) {
+                    self.leave_to_wallet(report.id);
+                } else if !self.board.lock().is_quote(report.id) {
+                    self.look_again.notify_one();
+                }
                 // Its fills came before it, so they are on the board or held.
                 self.take_ending(&report);
             }
@@ -158,7 +178,14 @@ impl Shared {
         match answer {
             Ok(report) => self.hear(client, &report).await.map(|()| Some(report)),
             Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => {
-                self.board.lock().remove(order);
+                let forgotten = self.board.lock().remove(order);
+                let signed = forgotten.map(|(_, it)| Signed {
+                    id: it.id,
+                    terms: it.signed,
+                    notes: it.notes,
+                });
+                self.held.lock().unwatched.extend(signed);
+                self.look_again.notify_one();
                 Ok(None)
             }
             Err(error) => Err(error),

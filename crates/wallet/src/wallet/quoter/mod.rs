@@ -106,7 +106,7 @@ impl Quoter {
     pub async fn open(vault: Vault, connection: Connection) -> Result<Self, Error> {
         let tag = chain_tag(connection.rollup());
         let only_quoter = vault.lock_alone(&format!("quotes-{tag}-lock"))?;
-        let board = Board::new(calls::Calls::open(&vault, &format!("quotes-{tag}"), calls::KEPT)?);
+        let (calls, unwatched) = calls::Calls::open(&vault, &format!("quotes-{tag}"), calls::KEPT)?;
         let record = Record::open(&vault, &format!("fills-{tag}"), Record::FILE_FILLS)?;
         record.sync().await.map_err(crate::VaultError::from)?;
         let mut wallet = Wallet::open(vault, connection).await?;
@@ -122,10 +122,10 @@ impl Quoter {
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
-            board: Arc::new(board.into()),
+            board: Arc::new(Board::new(calls).into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
-            held: Mutex::default(),
+            held: Held { unwatched, ..Held::default() }.into(),
             untold,
             news: broadcast::Sender::new(NEWS_QUEUED),
             watched: Mutex::default(),

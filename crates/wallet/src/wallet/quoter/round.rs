@@ -11,7 +11,7 @@ use veil_api::exchange::{
 use super::board::{Board, Live};
 use super::doubts::was_turned_away;
 use super::requote::Requoting;
-use super::{Placing, Quote, Requote, Requoted};
+use super::{Placing, Quote, Requote, Requoted, calls};
 use crate::recovery::off_thread;
 use crate::wallet::orders::within;
 use crate::{Error, OwnedNote, PurseError, sign_chain};
@@ -191,7 +191,12 @@ impl Requoting<'_> {
             }
         };
         let (id, signed, signed_at) = (self.call.order(index), chain.order, Instant::now());
-        let notes = (0..chain.links.len()).filter_map(|link| chain.nullifier(link)).collect();
+        let notes: Vec<_> =
+            (0..chain.links.len()).filter_map(|link| chain.nullifier(link)).collect();
+        // A log that fails makes the whole call unknown at its end.
+        let _ = board
+            .calls
+            .note_signed(&self.call, calls::Signed { id, terms: signed, notes: notes.clone() });
         let (revision, fills, filled, is_behind, is_superseded) = Default::default();
         board.add(
             name,

@@ -6,13 +6,16 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 use veil_api::exchange::OrderId;
+use veil_api::ledger::LedgerClient;
 use veil_protocol::Height;
 
-use super::{Arrival, News, Shared};
+use super::{Arrival, News, Quoter, Shared};
 use crate::wallet::orders::Tracked;
 use crate::{Error, Order, OrderState};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Of other devices' orders that came and went between two looks. Their fills are recorded in any case.
+const LOOKUPS_MAX: usize = 256;
 /// Outlasts a change of leader.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -21,6 +24,13 @@ pub(super) struct Survey {
     orders: Vec<Order>,
     height: Height,
     batches: u64,
+}
+
+impl Quoter {
+    /// Takes a client for the same ledger at other addresses.
+    pub fn find_ledger_at(&self, ledger: LedgerClient) {
+        self.shared.terms.send_modify(|terms| terms.connection.ledger = ledger);
+    }
 }
 
 impl Shared {
@@ -81,14 +91,17 @@ impl Shared {
         let survey = async move |wallet: &mut crate::Wallet| {
             let mut view = wallet.sync().await?;
             // Another device's order may have come and gone since the last look.
-            let changed = std::mem::take(&mut *shared.changed.lock());
-            for order in changed {
-                if wallet.tracked(order).is_none() {
-                    wallet.look_up(&mut view, order).await?;
-                    wallet.save()?;
+            let mut changed = std::mem::take(&mut *shared.changed.lock());
+            changed.retain(|order| wallet.tracked(*order).is_none());
+            for order in changed.iter().take(LOOKUPS_MAX) {
+                if wallet.look_up(&mut view, *order).await?.is_some() {
+                    break;
                 }
             }
-            shared.record_claims(wallet, claims, view.height())?;
+            if !changed.is_empty() {
+                wallet.save()?;
+            }
+            shared.record_claims(wallet, claims, &view)?;
             *shared.has_other_venues.lock() = view.visits.len() > wallet.connection.exchanges.len();
             let orders = wallet.state.orders.iter().filter(|order| !wallet.is_quote(order.id));
             let orders: Vec<_> = orders.map(Tracked::shown).collect();

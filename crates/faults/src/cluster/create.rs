@@ -51,7 +51,14 @@ impl Cluster {
             nodes.push(Node { name, role, url, dir, veil, env, process: Default::default() });
         }
         let genesis = veil_api::read_genesis(&dir.join("genesis.bin"))?;
-        let mut cluster = Self { nodes, links: Vec::new(), disks: Vec::new(), dir, genesis };
+        let mut cluster = Self {
+            nodes,
+            links: Vec::new(),
+            disks: Vec::new(),
+            dir,
+            genesis,
+            operators_turn: Default::default(),
+        };
         cluster.links = cluster.open_links(ip, schedule)?;
         for node in &cluster.nodes {
             cluster.configure(node, schedule)?;

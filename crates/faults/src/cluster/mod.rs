@@ -35,6 +35,8 @@ pub(crate) struct Cluster {
     disks: Vec<SmallDisk>,
     dir: PathBuf,
     pub genesis: Genesis,
+    /// The operator's commands refuse to run side by side.
+    pub operators_turn: tokio::sync::Mutex<()>,
 }
 
 /// A fault that lasts until this is dropped.

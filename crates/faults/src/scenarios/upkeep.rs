@@ -60,6 +60,7 @@ impl Stage<'_> {
     async fn run_on_cluster(&self, words: &[&str]) -> Result<()> {
         let dir =
             self.cluster.nodes[0].dir.parent().context("a node's folder is in the cluster's")?;
+        let _turn = self.cluster.operators_turn.lock().await;
         let output = self.cluster.veil().args(words).arg(dir).output().await?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())

@@ -1,6 +1,7 @@
 //! The way from the leader to one trader's stream.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,6 +15,8 @@ use veil_rpc::Unsent;
 
 use crate::lookup_allowance::LookupAllowance;
 
+/// A new order that has stood in one queue for this long is rejected, so that the queue clears.
+const WAIT_MAX: Duration = Duration::from_secs(1);
 /// What an item takes in memory beside its bytes.
 const ITEM_BYTES: usize = 128;
 
@@ -43,6 +46,7 @@ pub struct ReplyTo {
     /// The one that the request was sent under.
     pub lease: Option<LeaseId>,
     asker: Asker,
+    waiting_since: Instant,
 }
 
 enum Asker {
@@ -110,18 +114,34 @@ impl ReplyTo {
         room: Option<OwnedSemaphorePermit>,
     ) -> Self {
         let lease = (lease != 0).then_some(LeaseId(lease));
-        Self { trader, outbox, lease, asker: Asker::Request { tag, room } }
+        Self {
+            trader,
+            outbox,
+            lease,
+            asker: Asker::Request { tag, room },
+            waiting_since: Instant::now(),
+        }
     }
 
     /// One for each change of a batch. The last to be answered answers this one.
     pub fn split(self, changes: usize) -> impl Iterator<Item = Self> {
-        let (trader, outbox, lease) = (self.trader, self.outbox.clone(), self.lease);
+        let Self { trader, lease, waiting_since, .. } = self;
+        let outbox = self.outbox.clone();
         let batch = Batch { results: vec![Ok(None); changes], missing: changes, whole: Some(self) };
         let batch = Arc::new(Mutex::new(batch));
         (0..changes).map(move |index| {
             let asker = Asker::Change { batch: batch.clone(), index };
-            Self { trader, outbox: outbox.clone(), lease, asker }
+            Self { trader, outbox: outbox.clone(), lease, asker, waiting_since }
         })
+    }
+
+    /// It joins the next queue.
+    pub fn start_waiting(&mut self) {
+        self.waiting_since = Instant::now();
+    }
+
+    pub fn has_waited_too_long(&self) -> bool {
+        self.waiting_since.elapsed() > WAIT_MAX
     }
 
     pub fn answer(self, result: Result<Reply, Rejection>) {

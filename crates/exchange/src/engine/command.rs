@@ -157,6 +157,15 @@ impl Swap {
 }
 
 impl Command {
+    /// The new order that it brings, if any.
+    pub fn placed(&self) -> Option<OrderId> {
+        match self {
+            Self::Place { placement, .. } => Some(placement.id),
+            Self::Under { command, .. } => command.placed(),
+            _ => None,
+        }
+    }
+
     /// The order that a trader's command is about.
     pub fn order(&self) -> Option<OrderKey> {
         match self {

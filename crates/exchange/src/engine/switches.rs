@@ -75,7 +75,7 @@ impl Engine {
     ) -> Result<(), Rejection> {
         // The repeat of a placement gets the first one's report, whatever has happened since.
         let order = command.order();
-        if !(matches!(command, Command::Place { .. }) && order.is_some_and(|it| self.knows(&it))) {
+        if !(command.placed().is_some() && order.is_some_and(|it| self.knows(&it))) {
             self.leases.check((trader, lease))?;
             self.apply(command)?;
             order.into_iter().for_each(|order| self.cover(order, LeaseId(lease)));

@@ -7,7 +7,7 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
-use veil_api::exchange::{LeaseId, LeaseStep, Market, Reply, Rules};
+use veil_api::exchange::{LeaseId, LeaseStep, Market, Rejection, Reply, Rules};
 use veil_api::gateways::Gateways;
 use veil_replication::Replica;
 
@@ -179,6 +179,13 @@ impl<'a> Proposer<'a> {
             Task::Read(query) => return self.next.waiting.queries.push((to, query)),
             Task::Change(command) => command,
         };
+        if let Some(id) = command.placed().filter(|_| to.has_waited_too_long()) {
+            return self
+                .next
+                .waiting
+                .queries
+                .push((to, Query::PlacedOr(id, Rejection::Overloaded)));
+        }
         if let Command::Lease { id, step: LeaseStep::Open | LeaseStep::Renew { .. }, .. } = command
         {
             self.audience.tie(&to, id);

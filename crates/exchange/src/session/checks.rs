@@ -7,7 +7,7 @@ use tokio::sync::Semaphore;
 use veil_api::exchange::{
     Chain, Conditions, Flaw, LeaseId, LeaseStep, Placement, Rejection, Request,
 };
-use veil_protocol::{Breach, ChainId, Fee, Note};
+use veil_protocol::{Breach, ChainId, Fee, Note, SignedOrder};
 
 use crate::engine::{Command, OrderKey};
 use crate::machine::Shared;
@@ -31,21 +31,37 @@ impl Checker {
     }
 
     pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Input {
-        let (chain, fee) = (self.shared.chain, *self.shared.fee.lock());
         let any_signed = requests.iter().any(|(_, request)| chain_of(request).is_some());
-        let check = |(reply_to, request)| {
-            let under = |fee| note_to_look_up(&request, &chain, fee).map(|note| (note, fee));
-            let sound = under(fee).or_else(|flaw| {
-                self.operator.fees_around(fee).into_iter().find_map(|it| under(it).ok()).ok_or(flaw)
-            });
-            let fee = sound.as_ref().map_or(fee, |(_, fee)| *fee);
-            (reply_to, request, sound.map(|(note, _)| note), fee)
-        };
         // In place, because handing one signature to another thread and back costs as much again.
         let turn = if any_signed { self.threads.acquire().await.ok() } else { None };
-        let sound: Vec<_> = requests.into_iter().map(check).collect();
+        let fee = *self.shared.fee.lock();
+        let is_stale = requests.first().is_some_and(|(to, _)| to.has_waited_too_long());
+        let chains = requests.iter().map(|(_, request)| chain_of(request));
+        let notes = match is_stale {
+            true => {
+                chains.map(|chain| chain.map_or(Ok(None), |_| Err(Rejection::Overloaded))).collect()
+            }
+            false => notes_to_look_up(&Vec::from_iter(chains), &self.shared.chain, fee),
+        };
+        let with_its_fee = |((to, request), note): ((ReplyTo, Request), Result<_, _>)| {
+            let under = |fee| {
+                Some((
+                    notes_to_look_up(&[chain_of(&request)], &self.shared.chain, fee).pop()?.ok()?,
+                    fee,
+                ))
+            };
+            let others =
+                matches!(note, Err(Rejection::Flawed(_))).then(|| self.operator.fees_around(fee));
+            let (note, fee) = others
+                .into_iter()
+                .flatten()
+                .find_map(under)
+                .map_or((note, fee), |(note, fee)| (Ok(note), fee));
+            (to, request, note, fee)
+        };
+        let sound: Vec<_> = requests.into_iter().zip(notes).map(with_its_fee).collect();
         drop(turn);
-        let tasks = sound.into_iter().map(async |(reply_to, request, note, fee)| {
+        let tasks = sound.into_iter().map(async |(mut reply_to, request, note, fee)| {
             let checked = match note {
                 Ok(Some(_)) if reply_to.outbox.lookup_allowance.spend() => Ok(()),
                 Ok(Some(note)) => match self.operator.is_live(note).await {
@@ -54,6 +70,7 @@ impl Checker {
                 },
                 other => other.map(drop),
             };
+            reply_to.start_waiting();
             let task = task_for(&reply_to, request, checked, fee);
             (reply_to, task)
         });
@@ -74,13 +91,28 @@ pub fn chain_of(request: &Request) -> Option<(&Chain, bool)> {
     }
 }
 
-/// A requote brings no new note onto the book, so the operator is not asked about it.
-fn note_to_look_up(request: &Request, id: &ChainId, fee: Fee) -> Result<Option<Note>, Rejection> {
-    let Some((chain, is_on_book)) = chain_of(request) else { return Ok(None) };
-    chain.check(fee)?;
-    let first = chain.signed(0, fee).filter(|first| first.is_signed(id));
-    let first = first.ok_or(Flaw::Invalid(Breach::Unsigned))?;
-    Ok((!is_on_book).then_some(Note { head: first.order.head, balances: chain.balances }))
+/// Checks their first signatures together. A requote brings no new note onto the book, so the
+/// operator is not asked about it.
+fn notes_to_look_up(
+    chains: &[Option<(&Chain, bool)>],
+    id: &ChainId,
+    fee: Fee,
+) -> Vec<Result<Option<Note>, Rejection>> {
+    let first =
+        |chain: &Chain| chain.check(fee).and_then(|()| chain.signed(0, fee).ok_or(Flaw::Links));
+    let firsts: Vec<_> = chains.iter().map(|it| it.map(|(chain, _)| first(chain))).collect();
+    let mut signed =
+        SignedOrder::each_is_signed(&Vec::from_iter(firsts.iter().flatten().flatten()), id)
+            .into_iter();
+    let note = |(chain, first): (&Option<(&Chain, bool)>, Option<Result<SignedOrder, _>>)| {
+        let Some(((chain, is_on_book), first)) = chain.zip(first) else { return Ok(None) };
+        let head = first?.order.head;
+        if signed.next() != Some(true) {
+            return Err(Rejection::from(Flaw::Invalid(Breach::Unsigned)));
+        }
+        Ok((!is_on_book).then_some(Note { head, balances: chain.balances }))
+    };
+    chains.iter().zip(firsts).map(note).collect()
 }
 
 pub fn task_for(to: &ReplyTo, request: Request, checked: Result<(), Rejection>, fee: Fee) -> Task {

@@ -21,6 +21,8 @@ use crate::{Mark, OwnedNote, Purse, PurseError, Rollup, sign_chain};
 
 /// An exchange could hold even an immediate order back for as long as its signatures are good.
 const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
+/// Signing is most of what an order costs, and few immediate ones need more. Those are renewed.
+const IMMEDIATE_LINKS: usize = 16;
 const MILLION: u128 = 1_000_000;
 
 /// An order, and the note and number of links that it is to be signed for.
@@ -119,7 +121,10 @@ impl Wallet {
                 {
                     rules.check(&order).map_err(|it| ExchangeError::Rejected(it.into()))?;
                 }
-                self.back(view, &notes, order, fills.map(usize::from)).await?
+                let backed = self.back(view, &notes, order, fills.map(usize::from)).await?;
+                let most =
+                    if is_immediate && fills.is_none() { IMMEDIATE_LINKS } else { backed.links };
+                Backed { links: backed.links.min(most), ..backed }
             }
         };
         let conditions = Conditions { lifetime_ms: Some(lifetime_ms), ..Conditions::default() };

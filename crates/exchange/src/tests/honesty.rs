@@ -172,5 +172,5 @@ fn a_higher_fee_ends_the_orders_that_cannot_pay_it_and_a_lower_one_is_charged() 
     set_fee(&mut world, 1000);
     assert_eq!((world.ending(short), world.shown()), (Some(Ending::FeeRaised), [None; 2]));
     let stale = world.sign(1, sell(5, 10), 1);
-    assert!(matches!(world.hand_in(1, stale), Err(Rejection::Flawed(_))));
+    assert_eq!(world.hand_in(1, stale).err(), Some(Rejection::FeeRaised));
 }

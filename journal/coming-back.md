@@ -78,6 +78,6 @@ was away for less than about 15 s.
 
 ## Left as it is
 
-openraft drops a heartbeat whose answer takes longer than the interval, which is 50 ms. On a link slower than that, the lease rests on the
-appends, and one large entry can let it lapse. Passing a late answer off as that of a later heartbeat would cure this, but
-would overstate when a majority last confirmed the leader.
+Simulator seeds 124 and 186 overload links of 0.5 Mbit/s. In each, the leader's lease lapses once, within its term, and some trades are
+refused for lack of a quorum. We first believed that openraft drops late heartbeats, but it keeps them. It sends one at a time and dates
+each from its sending, so the lease lapses when two in a row take over 400 ms together. What queued in front of them was not traced.

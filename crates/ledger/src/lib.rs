@@ -17,6 +17,7 @@ mod metrics;
 mod outcomes;
 mod peers;
 mod pool;
+mod reads;
 mod room;
 mod saving;
 mod service;
@@ -128,15 +129,9 @@ pub async fn run_with(
     metrics::report_to(&monitor, shared.clone(), replica.leadership(), room.clone());
     let meter = limits::Meter::new(config.limits, &monitor);
     let (report_flaw, flaws) = tokio::sync::mpsc::channel(1);
-    let service = service::Service::new(
-        &genesis,
-        replica.clone(),
-        shared.clone(),
-        meter,
-        report_flaw.clone(),
-        peers.clone(),
-        room.clone(),
-    );
+    let reads = reads::Reads::new(replica.clone(), shared.clone(), report_flaw.clone());
+    let service =
+        service::Service::new(&genesis, replica.clone(), reads, meter, peers.clone(), room.clone());
     let routes = custody.serve(replica.add_routes(Routes::new(service.into_server())), &shutdown);
 
     // The server outlives the replica, which needs it to hand over leadership.

@@ -1,16 +1,11 @@
-//! The gRPC service.
-//!
-//! An answer about the present waits at a read barrier first. Final history needs none, except to
-//! say that there is no more of it.
+//! The gRPC service: what each call costs, and how it is decoded and answered.
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use tokio::sync::{Semaphore, mpsc};
 use tonic::{Request, Response, Status};
 use veil_api::ledger::proto::ledger_server::{self, LedgerServer};
 use veil_api::ledger::{
@@ -21,35 +16,24 @@ use veil_chain::{Hash, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Nullifier};
 use veil_replication::Replica;
 
-use crate::archive::{Archive, Flaw};
 use crate::index::{Index, Scans};
-use crate::ledger::{AdminError, Ledger};
+use crate::ledger::AdminError;
 use crate::limits::{BATCH, Meter, PAGE, cost_of, items_in};
-use crate::machine::{Command, Output, Shared, View};
+use crate::machine::{Command, Output};
 use crate::peers::Peers;
+use crate::reads::{Reads, blocking, unavailable};
 use crate::room::Room;
 
 /// How long a status request is held while nothing changes.
 const STATUS_HOLD: Duration = Duration::from_secs(2);
-
-/// How long a request waits for the index to take in a new block.
-const INDEX_WAIT: Duration = Duration::from_secs(1);
-
-/// Reads of each kind that run at once. Others wait their turn, holding only their small requests.
-const READS_MAX: usize = 16;
 
 type Reply<T> = Result<Response<T>, Status>;
 
 pub struct Service {
     genesis: Bytes,
     replica: Replica<Output>,
-    shared: Shared,
+    reads: Reads,
     meter: Meter,
-    state_reads: Arc<Semaphore>,
-    /// Apart from the others, so that recovery scans cannot hold up the settler.
-    archive_reads: Arc<Semaphore>,
-    scans: Arc<Scans>,
-    flaws: mpsc::Sender<Flaw>,
     peers: Peers,
     room: Room,
 }
@@ -58,67 +42,16 @@ impl Service {
     pub fn new(
         genesis: &Genesis,
         replica: Replica<Output>,
-        shared: Shared,
+        reads: Reads,
         meter: Meter,
-        flaws: mpsc::Sender<Flaw>,
         peers: Peers,
         room: Room,
     ) -> Self {
-        let permits = || Arc::new(Semaphore::new(READS_MAX));
-        Self {
-            genesis: genesis.encode().into(),
-            replica,
-            shared,
-            meter,
-            state_reads: permits(),
-            archive_reads: permits(),
-            scans: Arc::new(Scans::new()),
-            flaws,
-            peers,
-            room,
-        }
+        Self { genesis: genesis.encode().into(), replica, reads, meter, peers, room }
     }
 
     pub fn into_server(self) -> LedgerServer<Self> {
         LedgerServer::new(self).max_decoding_message_size(SUBMIT_BYTES_MAX + 1024)
-    }
-
-    async fn current_view(&self) -> Result<Arc<View>, Status> {
-        self.replica.read_barrier().await.map_err(unavailable)?;
-        self.shared.view().ok_or_else(restoring)
-    }
-
-    async fn read_state<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&Ledger) -> T + Send + 'static,
-    ) -> Result<T, Status> {
-        self.current_view().await?;
-        let ledger = self.shared.ledger.clone();
-        blocking(&self.state_reads, move || ledger.read().as_ref().map(read))
-            .await?
-            .ok_or_else(restoring)
-    }
-
-    /// `read` gives nothing past the end of the archive, and only that answer can be out of date.
-    async fn read_archive<T: Send + 'static>(
-        &self,
-        read: impl Fn(&Archive) -> io::Result<Vec<T>> + Copy + Send + 'static,
-    ) -> Result<Vec<T>, Status> {
-        let read_in = async |view: Arc<View>| {
-            let page = blocking(&self.archive_reads, move || read(&view.archive)).await?;
-            page.map_err(|error| self.unreadable(error))
-        };
-        let page = read_in(self.shared.view().ok_or_else(restoring)?).await?;
-        if page.is_empty() { read_in(self.current_view().await?).await } else { Ok(page) }
-    }
-
-    /// Reads the index once it covers `batches`.
-    async fn read_index<T: Send + 'static>(
-        &self,
-        batches: u64,
-        read: impl FnOnce(&Index) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Status> {
-        self.read_index_once(|index| index.batches() >= batches, read).await
     }
 
     async fn read_account_page(
@@ -135,50 +68,10 @@ impl Service {
             )));
         }
         let covers = |index: &Index| index.archive().height() >= height;
-        self.read_index_once(covers, move |index| read(index, &accounts, cursor))
+        self.reads
+            .index_once(covers, move |index| read(index, &accounts, cursor))
             .await
             .map(Response::new)
-    }
-
-    async fn read_index_once<T: Send + 'static>(
-        &self,
-        covers: impl Fn(&Index) -> bool + Sync,
-        read: impl FnOnce(&Index) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Status> {
-        let mut indexes = self.shared.indexes.subscribe();
-        let covers = indexes.wait_for(|index| index.as_ref().is_some_and(&covers));
-        let index =
-            tokio::time::timeout(INDEX_WAIT, covers).await.ok().and_then(|it| it.ok()?.clone());
-        let index =
-            index.ok_or_else(|| unavailable("this replica has not indexed so many batches"))?;
-        blocking(&self.archive_reads, move || read(&index)).await?.map_err(|error| {
-            match error.kind() {
-                io::ErrorKind::InvalidInput => Status::invalid_argument(error.to_string()),
-                _ => self.unreadable(error),
-            }
-        })
-    }
-
-    async fn read_window<T: Send + 'static>(
-        &self,
-        window: Range<u64>,
-        read: impl FnOnce(&Scans, &Archive, Range<u64>) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Status> {
-        let (view, scans) = (self.current_view().await?, self.scans.clone());
-        if window.end > view.archive.batches() {
-            return Err(Status::invalid_argument("the window has a batch that is not final"));
-        }
-        let read = blocking(&self.archive_reads, move || read(&scans, &view.archive, window));
-        read.await?.map_err(|error| self.unreadable(error))
-    }
-
-    /// Another replica's copy may be whole, so the client should move on while this one is mended.
-    fn unreadable(&self, error: io::Error) -> Status {
-        tracing::error!(%error, "cannot read the archive");
-        if let Ok(flaw) = error.downcast() {
-            let _ = self.flaws.try_send(flaw);
-        }
-        unavailable("this replica cannot read its archive")
     }
 
     async fn propose(&self, command: Command) -> Result<Output, Status> {
@@ -202,12 +95,12 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::StatusReply> {
         self.meter.charge(&request, 0)?;
         if let Some(seen) = request.into_inner().unless_revision {
-            let mut views = self.shared.views.subscribe();
+            let mut views = self.reads.shared.views.subscribe();
             let later =
                 views.wait_for(|view| view.as_ref().is_none_or(|view| view.status.revision > seen));
             let _ = tokio::time::timeout(STATUS_HOLD, later).await;
         }
-        let reply = self.current_view().await?.status.to_reply();
+        let reply = self.reads.current_view().await?.status.to_reply();
         Ok(Response::new(proto::StatusReply { short_of_room: self.room.is_short(), ..reply }))
     }
 
@@ -221,8 +114,8 @@ impl ledger_server::Ledger for Service {
         request: Request<proto::LatestHeadersRequest>,
     ) -> Reply<proto::LatestHeadersReply> {
         self.meter.charge(&request, LATEST_HEADERS)?;
-        let view = self.current_view().await?;
-        let headers = blocking(&self.state_reads, move || {
+        let view = self.reads.current_view().await?;
+        let headers = blocking(&self.reads.state_reads, move || {
             let older = view.archive.last_headers(LATEST_HEADERS - view.undoable.len());
             older.map(|older| [older, view.undoable.clone()].concat())
         });
@@ -236,7 +129,7 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::AccountsReply> {
         self.meter.charge(&request, cost_of(&request.get_ref().accounts))?;
         let ids: Vec<AccountId> = decode_list(&request.into_inner().accounts)?;
-        let page = self.read_state(move |ledger| {
+        let page = self.reads.state(move |ledger| {
             let mut bytes = 0;
             let fitting = ids.iter().map(|id| ledger.account(id)).take_while(|account| {
                 bytes += size_of_val(account.balances.as_slice());
@@ -254,7 +147,7 @@ impl ledger_server::Ledger for Service {
         self.meter.charge(&request, 1)?;
         let account: AccountId = borsh::from_slice(&request.get_ref().account)
             .map_err(|error| Status::invalid_argument(error.to_string()))?;
-        let nonce = self.read_state(move |ledger| ledger.final_nonce(&account)).await?;
+        let nonce = self.reads.state(move |ledger| ledger.final_nonce(&account)).await?;
         Ok(Response::new(proto::FinalNonceReply { nonce }))
     }
 
@@ -264,7 +157,7 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::ClaimedReply> {
         self.meter.charge(&request, cost_of(&request.get_ref().nullifiers))?;
         let nullifiers: Vec<Nullifier> = decode_list(&request.into_inner().nullifiers)?;
-        let reply = self.read_state(move |ledger| proto::ClaimedReply {
+        let reply = self.reads.state(move |ledger| proto::ClaimedReply {
             claimed: nullifiers.iter().map(|each| ledger.head().is_claimed(each)).collect(),
             fates: encode(&Vec::from_iter(nullifiers.iter().map(|each| ledger.fate(each)))).into(),
             compensation: nullifiers.iter().map(|each| ledger.head().compensation(each)).collect(),
@@ -296,7 +189,8 @@ impl ledger_server::Ledger for Service {
         self.meter.charge(&request, cost_of(&request.get_ref().ids))?;
         let ids: Vec<Hash> = decode_list(&request.into_inner().ids)?;
         let progress = self
-            .read_state(move |ledger| ids.iter().map(|id| ledger.progress(id)).collect::<Vec<_>>());
+            .reads
+            .state(move |ledger| ids.iter().map(|id| ledger.progress(id)).collect::<Vec<_>>());
         Ok(Response::new(proto::ProgressReply { progress: encode(&progress.await?).into() }))
     }
 
@@ -307,7 +201,7 @@ impl ledger_server::Ledger for Service {
         self.meter.charge(&request, PAGE)?;
         let proto::BlocksRequest { height, skip_transactions } = request.into_inner();
         let parts =
-            self.read_archive(move |archive| archive.blocks_page(height, skip_transactions));
+            self.reads.archive(move |archive| archive.blocks_page(height, skip_transactions));
         Ok(Response::new(proto::BlocksReply { parts: parts.await? }))
     }
 
@@ -317,7 +211,7 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::HeaderReply> {
         self.meter.charge(&request, 0)?;
         let height = request.into_inner().height;
-        let found = self.read_archive(move |archive| Ok(Vec::from_iter(archive.header(height)?)));
+        let found = self.reads.archive(move |archive| Ok(Vec::from_iter(archive.header(height)?)));
         let header = found.await?.first().map(encode).unwrap_or_default();
         Ok(Response::new(proto::HeaderReply { header: header.into() }))
     }
@@ -325,7 +219,7 @@ impl ledger_server::Ledger for Service {
     async fn get_inbox(&self, request: Request<proto::InboxRequest>) -> Reply<proto::InboxReply> {
         self.meter.charge(&request, PAGE)?;
         let cursor = request.into_inner().cursor;
-        let entries = self.read_archive(move |archive| archive.inbox_page(cursor)).await?;
+        let entries = self.reads.archive(move |archive| archive.inbox_page(cursor)).await?;
         Ok(Response::new(proto::InboxReply { entries }))
     }
 
@@ -333,7 +227,8 @@ impl ledger_server::Ledger for Service {
         self.meter.charge(&request, PAGE)?;
         let number = request.into_inner().number;
         let found = self
-            .read_archive(move |archive| Ok(Vec::from_iter(archive.batch(number)?)))
+            .reads
+            .archive(move |archive| Ok(Vec::from_iter(archive.batch(number)?)))
             .await?
             .pop();
         let reply = found.map(|(settlement, batch)| proto::BatchReply {
@@ -346,7 +241,7 @@ impl ledger_server::Ledger for Service {
     async fn scan(&self, request: Request<proto::ScanRequest>) -> Reply<proto::ScanReply> {
         self.meter.charge(&request, PAGE)?;
         let first = request.into_inner().batch;
-        let batches = self.read_archive(move |archive| archive.scan_page(first)).await?;
+        let batches = self.reads.archive(move |archive| archive.scan_page(first)).await?;
         Ok(Response::new(proto::ScanReply { batches }))
     }
 
@@ -356,7 +251,7 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::SummaryReply> {
         self.meter.charge(&request, 0)?;
         let batches = request.into_inner().batches;
-        let summary = self.read_index(batches, move |index| index.summary(batches)).await?;
+        let summary = self.reads.index(batches, move |index| index.summary(batches)).await?;
         Ok(Response::new(proto::SummaryReply { summary: encode(&summary).into() }))
     }
 
@@ -366,8 +261,8 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::IndexedBatchReply> {
         self.meter.charge(&request, BATCH)?;
         let (proto::IndexedBatchRequest { number, batches }, scans) =
-            (request.into_inner(), self.scans.clone());
-        let reply = self.read_index(batches, move |index| {
+            (request.into_inner(), self.reads.scans.clone());
+        let reply = self.reads.index(batches, move |index| {
             let path = encode(&index.batch_path(number, batches)?).into();
             Ok(proto::IndexedBatchReply { batch: scans.batch(index.archive(), number)?, path })
         });
@@ -381,7 +276,8 @@ impl ledger_server::Ledger for Service {
         self.meter.charge(&request, PAGE)?;
         let proto::DepositsRequest { account, cursor, batches } = request.into_inner();
         let account: AccountId = decode(&account)?;
-        let page = self.read_index(batches, move |index| index.deposits(&account, cursor, batches));
+        let page =
+            self.reads.index(batches, move |index| index.deposits(&account, cursor, batches));
         let (excerpts, next_cursor) = page.await?;
         Ok(Response::new(proto::DepositsReply { excerpts: encode(&excerpts).into(), next_cursor }))
     }
@@ -408,13 +304,13 @@ impl ledger_server::Ledger for Service {
         let proto::MoversRequest { after, height } = request.into_inner();
         let covers = |index: &Index| index.archive().height() >= height;
         let page =
-            self.read_index_once(covers, move |index| Ok(index.movers(after, height))).await?;
+            self.reads.index_once(covers, move |index| Ok(index.movers(after, height))).await?;
         Ok(Response::new(proto::MoversReply { blocks: encode(&page).into() }))
     }
 
     async fn get_clock(&self, request: Request<proto::ClockRequest>) -> Reply<proto::ClockReply> {
         self.meter.charge(&request, PAGE)?;
-        let marks = self.read_state(|ledger| encode(ledger.clock())).await?;
+        let marks = self.reads.state(|ledger| encode(ledger.clock())).await?;
         Ok(Response::new(proto::ClockReply { marks: marks.into() }))
     }
 
@@ -430,7 +326,7 @@ impl ledger_server::Ledger for Service {
             )));
         }
         let proto::NotePathsRequest { positions, batches } = request.into_inner();
-        let paths = self.read_index(batches, move |index| index.note_paths(&positions, batches));
+        let paths = self.reads.index(batches, move |index| index.note_paths(&positions, batches));
         Ok(Response::new(proto::NotePathsReply { paths: encode(&paths.await?).into() }))
     }
 
@@ -440,7 +336,7 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::FiltersReply> {
         let window = window(request.get_ref().first, request.get_ref().end)?;
         self.meter.charge(&request, BATCH * window.clone().count())?;
-        let filters = self.read_window(window, Scans::filters).await?;
+        let filters = self.reads.window(window, Scans::filters).await?;
         Ok(Response::new(proto::FiltersReply { filters }))
     }
 
@@ -448,9 +344,9 @@ impl ledger_server::Ledger for Service {
         let proto::BlendRequest { first, end, ref choice } = *request.get_ref();
         let (window, choice) = (window(first, end)?, Choice(decode(choice)?));
         self.meter.charge(&request, BATCH * choice.of(window.clone()).count())?;
-        let blend = self.read_window(window, move |scans, archive, window| {
-            scans.blend(archive, window, choice)
-        });
+        let blend = self
+            .reads
+            .window(window, move |scans, archive, window| scans.blend(archive, window, choice));
         Ok(Response::new(proto::BlendReply {
             blend: blend.await?.into(),
             member: self.peers.own() as u32,
@@ -479,16 +375,6 @@ impl ledger_server::Ledger for Service {
     }
 }
 
-/// The permit goes with the work, which runs on even if the caller hangs up.
-async fn blocking<T: Send + 'static>(
-    permits: &Arc<Semaphore>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Status> {
-    let permit = permits.clone().acquire_owned().await.map_err(unavailable)?;
-    let done = veil_host::blocking(move || (work(), permit).0);
-    done.await.map_err(unavailable)
-}
-
 fn window(first: u64, end: u64) -> Result<Range<u64>, Status> {
     let fits = end.checked_sub(first).is_some_and(|count| count <= WINDOW_BATCHES as u64);
     let refusal =
@@ -508,14 +394,6 @@ fn decode_list<T: BorshDeserialize>(bytes: &[u8]) -> Result<Vec<T>, Status> {
         )));
     }
     decode(bytes)
-}
-
-fn unavailable(cause: impl ToString) -> Status {
-    Status::unavailable(cause.to_string())
-}
-
-fn restoring() -> Status {
-    unavailable("this replica is restoring its state")
 }
 
 fn mismatched() -> Status {

@@ -84,3 +84,26 @@ a cell in each lane. We expected 10 ns a product from its 90 instructions, and g
 
 Making a key first took 32 µs against Ed25519's 9. The compiler had turned the masked read of the table into gathers. Multiplying each entry by zero
 or one, in the field's own vector code, brought a key to 14.5 µs and a signed order to 25, against 14.
+
+Putting each reused value second in its products, so that its shuffles are shared, took a lone swap from 1.27 to 1.21 times Ed25519's cost.
+Built for AVX2 alone, in one run, a leg took 38 µs in a lone swap against Ed25519's 48, and 22 against 19 to 24 in bulk.
+
+## In a cluster
+
+These are CPU microseconds a trade, over 5 s of `veil load --rate 1200 --traders 2000`, on one machine at a load average of 90 to 180. At
+that rate most swaps are checked alone, which is the worst case. Runs alternated. The new build also has other changes to the receipt
+path, and a builder of its own, which took 65 to 153 more.
+
+| | 0.3.0 | Third rules |
+|---|---|---|
+| Gateways | 318, 320, 288 | 302, 285, 297 |
+| Three sequencers | 1,115, 1,102, 1,075 | 865, 765, 853 |
+| The load tool | 333, 325, 288 | 357, 290, 293 |
+
+An earlier build ran both rules at 1,500 a second, which shows the keys' cost alone. The third took its gateways from 285 to 291 and
+from 287 to 324, and its sequencers from 949 to 988 and from 883 to 1,069. The second pair ran at a load average of 240. At 5,000 a
+second the machine refused most trades under both builds, so those runs say nothing.
+
+**The fee.** A lone batch costs about 8.2 million gas, and each action 2,576 more, so at 8,000 gas it breaks even at 1,510 actions. A quiet
+batch stays open for at least 105 s, which is 1,575 at 15 a second. In a run at that rate, the first three batches had 4,573 actions, earned
+36.6 million gas and cost 36.1. The machine then starved its provers, and the run was stopped. The margin is thin.

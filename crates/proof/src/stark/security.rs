@@ -14,6 +14,9 @@ use super::{CHALLENGE_DEGREE, Scheme, Table};
 /// The challenge field has 2^123.95 elements.
 const CHALLENGE_BITS: usize = 123;
 
+/// No list is longer than 64 at the distances that our grinding allows.
+const LIST_BITS: usize = 6;
+
 /// Bits of security: those of the weakest step, as each hash that a forger tries attacks one step.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Security {
@@ -66,12 +69,16 @@ pub fn security<S: Scheme, T: Table>(scheme: &S, tables: &[T]) -> Security {
         num_interactions: messages.clone().count(),
         max_message_width: messages.max().unwrap_or_default(),
     };
-    let extras = Vec::from_iter(logup::security_term(&buses, &instance, &grinding));
+    let lookup_term = |grinding| Vec::from_iter(logup::security_term(&buses, &instance, grinding));
+    // The library counts one trace. Within the Johnson bound, a prover may choose among a list.
+    let lookup_challenge = grinding.lookup_challenge - LIST_BITS;
+    let for_list = GrindingSites { lookup_challenge, ..grinding };
+    let (extras, list_extras) = (lookup_term(&grinding), lookup_term(&for_list));
     let regime = fri.security_regime();
     Security {
         conjectured_bits: conjectured_security_report(&regime, &air, &instance, &extras, &grinding)
             .security_bits(),
-        proven_bits: proven_security_report(&regime, &air, &instance, &extras, &grinding)
+        proven_bits: proven_security_report(&regime, &air, &instance, &list_extras, &grinding)
             .security_bits(),
     }
 }

@@ -48,7 +48,11 @@ fn main() -> Result<()> {
         Command::Write { file, aged, batches, groups_per_block } => {
             write(&file, Aged { seed: rand::random(), count: aged }, batches, groups_per_block)
         }
-        Command::Check { file } => replay(&file).and_then(|()| audit(&file)),
+        Command::Check { file } => {
+            // A virtual machine is slow to touch memory for the first time, which a node does once.
+            replay(&file, "ledger, cold")?;
+            replay(&file, "ledger").and_then(|()| audit(&file))
+        }
     }
 }
 
@@ -85,26 +89,28 @@ fn write(file: &Path, aged: Aged, batches: usize, groups_per_block: usize) -> Re
     Ok(writer.finish().map(drop)?)
 }
 
-fn replay(file: &Path) -> Result<()> {
+fn replay(file: &Path, name: &str) -> Result<()> {
     let (genesis, blocks) = export::Reader::new(BufReader::new(File::open(file)?))?;
     let (mut state, verifier) =
         (ChainState::genesis(&genesis), Verifier::new(veil_proof::verify_posted)?);
-    let clock = Clock::start();
+    let clock = Clock::now();
     for block in blocks {
         state.replay(&block?, &verifier)?;
     }
-    clock.print("ledger", state.header().rollup.actions);
+    clock.print(name, &Clock::now(), state.header().rollup.actions);
     Ok(())
 }
 
-/// The time to expand an aged genesis is left out.
+/// The time to expand an aged genesis, and to delete it again, is left out.
 fn audit(file: &Path) -> Result<()> {
-    let (source, mut clock) = (BufReader::new(File::open(file)?), None);
+    let (source, mut clocks) = (BufReader::new(File::open(file)?), Vec::new());
     let report = audit_export(source, &Location::new(std::env::temp_dir()), |_| {
-        clock.get_or_insert_with(Clock::start);
+        clocks.push(Clock::now());
     })?;
     ensure!(report.valid, "{report}");
-    clock.inspect(|clock| clock.print("audit", report.actions));
+    if let [first, .., last] = &clocks[..] {
+        first.print("audit", last, report.actions);
+    }
     Ok(())
 }
 
@@ -114,15 +120,15 @@ struct Clock {
 }
 
 impl Clock {
-    fn start() -> Self {
+    fn now() -> Self {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         Self { wall: Instant::now(), cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9 }
     }
 
-    fn print(&self, what: &str, actions: u64) {
-        let rate = actions as f64 / self.wall.elapsed().as_secs_f64();
+    fn print(&self, what: &str, end: &Self, actions: u64) {
+        let rate = actions as f64 / (end.wall - self.wall).as_secs_f64();
         let full_batches = actions as f64 / BATCH_ACTIONS_MAX as f64;
-        let cpu_ms = (Self::start().cpu_seconds - self.cpu_seconds) * 1e3 / full_batches;
+        let cpu_ms = (end.cpu_seconds - self.cpu_seconds) * 1e3 / full_batches;
         println!("{what}: {rate:.0} actions/s, {cpu_ms:.0} CPU-ms for each 2,000");
     }
 }

@@ -9,7 +9,7 @@ use p3_field::{BasedVectorSpace, PrimeCharacteristicRing};
 use crate::deferred::{Link, Obligation, Step};
 use crate::stark::field_hash::{Digest, RATE, State};
 use crate::stark::{
-    Builder, CHALLENGE_DEGREE, Challenge, F, Table, Trace, log_height_for, poseidon,
+    Builder, CHALLENGE_DEGREE, Challenge, F, MIN_LOG_HEIGHT, Table, Trace, log_height_for, poseidon,
 };
 
 /// Where the permutation's output, the saved digest and the sum begin. Its input begins the row.
@@ -34,28 +34,35 @@ pub struct Steps {
     columns: Vec<Vec<F>>,
 }
 
-/// What the verifier knows of a row.
-struct Row<'a> {
-    step: Step<'a>,
-    begins_obligation: bool,
-    /// On a path's last row: its root, and the constant if the obligation ends too.
-    end: Option<(Digest, Challenge)>,
-}
+/// The public cells of one row.
+type Row = [F; PUBLIC_WIDTH];
 
-fn rows<'a>(obligations: &[&'a Obligation]) -> Vec<Row<'a>> {
-    let mut rows = Vec::new();
-    for obligation in obligations {
-        let first = rows.len();
-        for (index, path) in obligation.paths.iter().enumerate() {
-            let is_last = index + 1 == obligation.paths.len();
-            let constant = if is_last { obligation.constant } else { Challenge::ZERO };
-            let row = |step| Row { step, begins_obligation: false, end: None };
-            rows.extend(path.steps().into_iter().map(row));
-            rows.last_mut().expect("a path has steps").end = Some((path.root, constant));
-        }
-        rows[first].begins_obligation = true;
-    }
-    rows
+/// Rows are turned into columns this many at a time. They fit the cache, and divide any height.
+const TILE_ROWS: usize = 1 << MIN_LOG_HEIGHT;
+
+/// The rows of `obligation`, each with its own link. That belongs in the row before.
+fn rows(obligation: &Obligation) -> impl Iterator<Item = (Link, Row)> {
+    obligation.paths.iter().enumerate().flat_map(move |(index, path)| {
+        let steps = path.steps();
+        let last = steps.len() - 1;
+        steps.into_iter().enumerate().map(move |(at, Step { link, weights })| {
+            let mut row = [F::ZERO; PUBLIC_WIDTH];
+            let mut set = |first: usize, values: &[F]| {
+                row[first..][..values.len()].copy_from_slice(values);
+            };
+            for (cell, weight) in weights.iter().enumerate() {
+                set(WEIGHTS + cell * CHALLENGE_DEGREE, cells(weight));
+            }
+            if at == last {
+                let is_last = index + 1 == obligation.paths.len();
+                set(ROOT, &path.root);
+                set(CONSTANT, cells(if is_last { &obligation.constant } else { &Challenge::ZERO }));
+                set(ENDS_PATH, &[F::ONE]);
+            }
+            set(BEGINS_OBLIGATION, &[F::from_bool(index == 0 && at == 0)]);
+            (link, row)
+        })
+    })
 }
 
 fn cells(value: &Challenge) -> &[F] {
@@ -72,25 +79,22 @@ impl Steps {
 
     /// The steps of `obligations` in order, and then rows that do nothing.
     pub fn new(obligations: &[&Obligation]) -> Self {
-        let rows = rows(obligations);
-        let Self { log_height, mut columns } = Self::blank(rows.len());
-        let height = 1 << log_height;
-        for (index, row) in rows.iter().enumerate() {
-            let mut set = |first: usize, values: &[F]| {
-                columns[first..].iter_mut().zip(values).for_each(|(it, value)| it[index] = *value);
-            };
-            for (cell, weight) in row.step.weights.iter().enumerate() {
-                set(WEIGHTS + cell * CHALLENGE_DEGREE, cells(weight));
+        let log_height = log_height_for(obligations.iter().map(|it| it.rows()).sum());
+        let mut columns = [(); PUBLIC_WIDTH].map(|()| Vec::with_capacity(1 << log_height));
+        let mut rows = obligations.iter().flat_map(|it| rows(it)).peekable();
+        while rows.peek().is_some() {
+            let mut tile = [[F::ZERO; PUBLIC_WIDTH]; TILE_ROWS];
+            for (cells, (link, row)) in tile.iter_mut().zip(&mut rows) {
+                *cells = row;
+                cells[NEXT_LINK + link as usize] = F::ONE;
             }
-            if let Some((root, constant)) = &row.end {
-                set(ROOT, root);
-                set(CONSTANT, cells(constant));
-                set(ENDS_PATH, &[F::ONE]);
+            for (index, column) in columns.iter_mut().enumerate() {
+                column.extend(tile.iter().map(|row| row[index]));
             }
-            set(BEGINS_OBLIGATION, &[F::from_bool(row.begins_obligation)]);
-            columns[NEXT_LINK + row.step.link as usize][(index + height - 1) % height] = F::ONE;
         }
-        Self { log_height, columns }
+        columns.iter_mut().for_each(|column| column.resize(1 << log_height, F::ZERO));
+        columns[NEXT_LINK..ENDS_PATH].iter_mut().for_each(|column| column.rotate_left(1));
+        Self { log_height, columns: columns.into() }
     }
 
     /// The trace in which the steps have these inputs.

@@ -5,7 +5,6 @@
 
 use p3_blake3::Blake3;
 use p3_symmetric::CryptographicHasher;
-use p3_symmetric_next::CryptographicHasher as _;
 
 pub const DIGEST_BYTES: usize = 26;
 
@@ -15,21 +14,19 @@ pub type Digest = [u8; DIGEST_BYTES];
 pub struct ByteHash;
 
 impl CryptographicHasher<u8, Digest> for ByteHash {
-    const LANES: usize = p3_blake3_next::LANES;
+    const LANES: usize = <Blake3 as CryptographicHasher<u8, [u8; 32]>>::LANES;
 
     fn hash_iter<I: IntoIterator<Item = u8>>(&self, input: I) -> Digest {
         shorten(&Blake3.hash_iter(input))
     }
 
-    /// Only the prover calls this. Plonky3 0.8 would hash each message's last, partial block without
-    /// vectors, and a tree node has no other block.
     fn hash_many(&self, input: &[u8], digests: &mut [Digest]) {
         const GROUP: usize = 64;
         let length = input.len() / digests.len().max(1);
         let mut full = [[0; 32]; GROUP];
         for (index, group) in digests.chunks_mut(GROUP).enumerate() {
             let messages = &input[index * GROUP * length..][..group.len() * length];
-            p3_blake3_next::Blake3.hash_many(messages, &mut full[..group.len()]);
+            Blake3.hash_many(messages, &mut full[..group.len()]);
             for (digest, full) in group.iter_mut().zip(&full) {
                 *digest = shorten(full);
             }

@@ -1,5 +1,7 @@
 //! What one STARK commits to, and in which order. It follows from the tables alone.
 
+use std::sync::Arc;
+
 use p3_challenger::CanObserve;
 use p3_fri::{FriShape, PcsShape};
 
@@ -7,7 +9,8 @@ use super::obligation::path_rows;
 use super::schemes::Deferrable;
 use crate::stark::parameters::LowDegreeTest;
 use crate::stark::scheme::{Heights, MASK_COLUMNS, SALT_CELLS};
-use crate::stark::shape::{Shape, shapes};
+use crate::stark::shape::Shape;
+use crate::stark::system::shapes_under;
 use crate::stark::{CHALLENGE_DEGREE, Challenge, F, Table};
 
 /// What a Merkle tree holds. Plonky3 opens the trees in this order.
@@ -62,9 +65,9 @@ impl Layout {
 
     /// Predicts the layout of any proof of `tables`.
     pub fn of<S: Deferrable, T: Table>(scheme: &S, tables: &[T]) -> Self {
-        let shapes = shapes(scheme, tables);
+        let shapes = shapes_under(scheme, tables);
         let tree = |&kind| {
-            let matrix = |(table, shape): (&T, &Shape)| {
+            let matrix = |(table, shape): (&T, &Arc<Shape>)| {
                 let (width, points) = match kind {
                     Kind::Masks => (CHALLENGE_DEGREE, 1),
                     Kind::Trace => (table.width(), 1),

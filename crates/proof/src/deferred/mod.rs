@@ -24,11 +24,15 @@ use self::schemes::Deferrable;
 pub use self::schemes::{Hiding, Plain};
 use crate::stark::field_hash::{FieldHash, Record};
 use crate::stark::scheme::{Config, Heights};
+use crate::stark::system::verify_decoded;
 use crate::stark::{self, InvalidProof, Security, Table, encoding};
 
 /// Some tables under some scheme, as a verifier sees them.
 pub trait Stark {
-    /// Runs Plonky3's verifier on a whole proof.
+    /// Runs Plonky3's verifier on a whole proof, which must be one that a head can be cut from.
+    fn verify(&self, proof: &[u8]) -> Result<(), InvalidProof>;
+
+    /// The same, and keeps all that an aggregator needs.
     fn read(&self, proof: &[u8]) -> Result<Reading, InvalidProof>;
 
     /// Rules G1 to G5. The head proves nothing until its obligation is met.
@@ -49,7 +53,7 @@ pub struct Reading {
 
 /// A [`Stark`] whose proofs come from [`stark::prove`] with this scheme, this context and these tables. Each
 /// table must use a bus, and must not read its next row.
-pub fn stark<S: Deferrable + 'static, T: Table + 'static>(
+pub fn stark<S: Deferrable + 'static, T: Table>(
     scheme: S,
     context: [u8; 32],
     tables: Vec<T>,
@@ -64,12 +68,17 @@ struct Tables<S, T> {
 }
 
 impl<S: Deferrable, T: Table> Stark for Tables<S, T> {
+    fn verify(&self, proof: &[u8]) -> Result<(), InvalidProof> {
+        let proof: BatchProof<Config<S>> = encoding::decode(proof)?;
+        Head::of::<S>(&proof, Default::default()).ok_or(InvalidProof::Malformed)?;
+        verify_decoded(&self.scheme, &self.context, &self.tables, &proof)
+    }
+
     fn read(&self, proof: &[u8]) -> Result<Reading, InvalidProof> {
-        let hash = FieldHash::recording();
-        let verdict =
-            stark::verify(&self.scheme.with_hash(hash.clone()), &self.context, &self.tables, proof);
-        let (proof, record) =
-            (encoding::decode::<BatchProof<Config<S>>>(proof)?, hash.take_record());
+        let (hash, proof) = (FieldHash::recording(), encoding::decode(proof)?);
+        let scheme = self.scheme.with_hash(hash.clone());
+        let verdict = verify_decoded(&scheme, &self.context, &self.tables, &proof);
+        let record = hash.take_record();
         let head = Head::of::<S>(&proof, record.seal).and_then(|head| encoding::encode(&head).ok());
         Ok(Reading { verdict, head: head.ok_or(InvalidProof::Malformed)?, record })
     }

@@ -1,15 +1,22 @@
 //! How hard a proof is to forge, as `p3-security` reckons it, with the lookup term added.
 
+use std::sync::Arc;
+
+use p3_air::symbolic::AirLayout;
 use p3_batch_stark::num_batched_openings;
+use p3_batch_stark::symbolic::{get_max_constraint_degree, get_symbolic_constraints};
+use p3_lookup::LogUpGadget;
 use p3_security::logup::{self, LogUpAir};
 use p3_security::stark::{conjectured_security_report, proven_security_report};
 use p3_security::{GrindingSites, InstanceShape, StarkAirParams};
 use p3_uni_stark::OpeningShape;
 
 use super::scheme::{Heights, MASK_COLUMNS};
-use super::shape::{Shape, shapes};
+use super::shape::Shape;
+use super::system::shapes_under;
+use super::table::TableAir;
 use super::transcript::Root;
-use super::{CHALLENGE_DEGREE, Scheme, Table};
+use super::{CHALLENGE_DEGREE, Challenge, F, Scheme, Table};
 
 /// The challenge field has 2^123.95 elements.
 const CHALLENGE_BITS: usize = 123;
@@ -42,12 +49,12 @@ impl Security {
 
 /// The security of a proof of `tables`, counted as if all were as tall as the tallest.
 pub fn security<S: Scheme, T: Table>(scheme: &S, tables: &[T]) -> Security {
-    let (heights, shapes) = (Heights::of(tables), shapes(scheme, tables));
-    let greatest = |of: fn(&Shape) -> usize| shapes.iter().map(of).max().unwrap_or_default();
+    let (heights, shapes) = (Heights::of(tables), shapes_under(scheme, tables));
+    let (counts, degrees): (Vec<_>, Vec<_>) = tables.iter().zip(&shapes).map(constraints).unzip();
     let air = StarkAirParams {
-        num_constraints: shapes.iter().map(|shape| shape.constraints).sum(),
-        max_constraint_degree: greatest(|shape| shape.degree),
-        num_quotient_chunks: greatest(|shape| shape.quotient_chunks),
+        num_constraints: counts.into_iter().sum(),
+        max_constraint_degree: degrees.into_iter().max().unwrap_or_default(),
+        num_quotient_chunks: shapes.iter().map(|it| it.quotient_chunks).max().unwrap_or_default(),
         max_combo: 2,
     };
     let instance = InstanceShape {
@@ -83,8 +90,19 @@ pub fn security<S: Scheme, T: Table>(scheme: &S, tables: &[T]) -> Security {
     }
 }
 
+/// How many constraints a table has, and their greatest degree.
+fn constraints<T: Table>((table, shape): (&T, &Arc<Shape>)) -> (usize, usize) {
+    let (air, height, gadget) = (TableAir(table), 1 << table.log_height(), LogUpGadget::new());
+    let (layout, lookups) = (AirLayout::from_air(&air), &shape.lookups);
+    let (base, extension) =
+        get_symbolic_constraints::<F, Challenge, _, _>(&air, layout, lookups, &gadget);
+    let degree =
+        get_max_constraint_degree::<F, Challenge, _, _>(&air, layout, height, lookups, &gadget);
+    (base.len() + extension.len(), degree)
+}
+
 /// How many of a table's values the low-degree test combines.
-fn openings<S: Scheme, T: Table>((table, shape): (&T, &Shape)) -> usize {
+fn openings<S: Scheme, T: Table>((table, shape): (&T, &Arc<Shape>)) -> usize {
     num_batched_openings(
         table.width(),
         table.reads_next_row(),

@@ -2,8 +2,11 @@
 
 use std::fmt::Debug;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
-use p3_batch_stark::{BatchProof, ProverData, StarkInstance, prove_batch, verify_batch};
+use p3_batch_stark::{
+    BatchProof, CommonData, ProverData, StarkInstance, prove_batch, verify_batch,
+};
 use p3_challenger::CanObserve;
 use p3_commit::UnivariateStarkPcs;
 use p3_field::PrimeField32;
@@ -12,7 +15,8 @@ use p3_uni_stark::StarkConfig;
 use rand::SeedableRng;
 use rand::rngs::{StdRng, SysRng};
 
-use super::scheme::config;
+use super::scheme::{Config, config};
+use super::shape::{Shape, shapes};
 use super::table::TableAir;
 use super::transcript::Transcript;
 use super::{Challenge, Domain, MAX_PROOF_BYTES, Scheme, Table, Trace, encoding};
@@ -97,8 +101,22 @@ pub fn verify<S: Scheme, T: Table>(
     tables: &[T],
     proof: &[u8],
 ) -> Result<(), InvalidProof> {
+    verify_decoded(scheme, context, tables, &encoding::decode(proof)?)
+}
+
+pub fn verify_decoded<S: Scheme, T: Table>(
+    scheme: &S,
+    context: &[u8],
+    tables: &[T],
+    proof: &BatchProof<Config<S>>,
+) -> Result<(), InvalidProof> {
     let config = config(scheme, seed::<S, _>(context, tables), tables, no_masks());
-    verify_with::<S, _, _>(&config, tables, &encoding::decode(proof)?)
+    verify_with::<S, _, _>(&config, tables, proof)
+}
+
+/// The shape of each of `tables` in a proof under `scheme`.
+pub fn shapes_under<S: Scheme, T: Table>(scheme: &S, tables: &[T]) -> Vec<Arc<Shape>> {
+    shapes(&config(scheme, [0; 32], tables, no_masks()), tables)
 }
 
 /// Runs Plonky3's verifier with the commitment scheme of `config`, which stands for `S`.
@@ -120,11 +138,11 @@ where
     let airs: Vec<_> = tables.iter().map(TableAir).collect();
     let values: Vec<_> = tables.iter().map(|table| table.public_values().to_vec()).collect();
     let verify = || {
-        let data = ProverData::from_airs_and_degrees(config, &airs, &proof.degree_bits)
-            .map_err(InvalidProof::rejected)?;
+        let lookups = shapes(config, tables).into_iter().map(|shape| shape.lookups.clone());
+        let common = CommonData::new(None, lookups.collect());
         // A short message would pass for a longer one with leading zeros.
-        check_bus_widths(&data.common.lookups).map_err(InvalidProof::rejected)?;
-        verify_batch(config, &airs, proof, &values, &data.common).map_err(InvalidProof::rejected)
+        check_bus_widths(&common.lookups).map_err(InvalidProof::rejected)?;
+        verify_batch(config, &airs, proof, &values, &common).map_err(InvalidProof::rejected)
     };
     // Plonky3 does not promise to survive a malformed proof.
     catch_unwind(AssertUnwindSafe(verify))
@@ -132,7 +150,7 @@ where
 }
 
 /// Fills the place of the generator for callers that make no proof, and so never draw from it.
-pub fn no_masks() -> StdRng {
+fn no_masks() -> StdRng {
     StdRng::from_seed([0; 32])
 }
 

@@ -39,8 +39,9 @@ impl<C: StarkGenericConfig> Builder for VerifierConstraintFolderWithLookups<'_, 
 
 /// One table of a circuit. Everything here must follow from public data.
 ///
-/// Constraints may have degree 4 in a hiding proof and 3 in a plain one.
-pub trait Table: Sync {
+/// Constraints may have degree 4 in a hiding proof and 3 in a plain one. Tables of one type, width and
+/// height must have the same bus messages and greatest degree, since a verifier remembers those.
+pub trait Table: Sync + 'static {
     /// How many columns the prover commits to.
     fn width(&self) -> usize;
 

@@ -50,7 +50,15 @@ Lag is judged in time, and not in batches. A count that suits 25 batches a secon
 the pace. Load figures in check-ins are up to 400 ms old, and would send all provers to the same one. Each prover draws a builder in
 proportion to its own last speed from it, which needs nothing on the wire.
 
-**Vouchers went.** They kept proof checks off the leader's cores. Now every builder verifies every proof, at 70 ms each, or 1.8 cores.
+**Who verifies a batch's proof.** Vouchers had kept proof checks off the leader's cores, so they were first removed (df79e37), at a reckoned
+70 ms a proof, or 1.8 cores on each builder. That was wrong under the third rules. At 30,000 trades a second on 8-core machines, a check took
+about 210 CPU-ms, and each of three builders spent 3.2 of its 6.5 busy cores on them. So vouchers are back, and the builders take the batches in turn.
+
+Checking no batch's proof until its group fails would save the rest. It was not built. A prover that returns rubbish at once would then count as
+fast capacity for admission, and witnesses would have to stay in memory until their groups were on the ledger.
+
+**Which sequencer feeds which builder.** Each first drew a follower at random, and in that run all three drew the same one, which sent 74 MB/s.
+Now the sequencers tell each builder its place, and the builders take the followers in turn.
 
 **Finding the builders.** Provers ask the sequencers, so their settings did not change, and a builder can join at any time. Wallets' look-ups
 of leaves go through a follower, so gateways did not change either.
@@ -61,6 +69,9 @@ of leaves go through a follower, so gateways did not change either.
   could have chased finality for ever. They stay for three more blocks.
 - A builder inside a sequencer first took batches from another sequencer when its own lagged. Its own lags just when the links between
   them are full, so it now keeps to its own.
+- Admission first ignored the builder's disk, which the sequencer's own reserve used to cover. A lone builder could have filled it with receipts outstanding.
+- A report first counted as new when it arrived. In the simulator's seed 477, one sat in a socket through a partition, and two trades got receipts
+  8 s after the last prover had died. A report now repeats the clock of the last reply, and counts as made at most a second after it.
 - The age of the oldest batch was first reported by builders, so the alert on it would have been silent with all of them down.
 - Knowing provers by certificate alone would break two copies of one folder, and timing everything from a certificate's first grant would make a pool
   that restarts look stuck. Only the right to a second worker counts from the first grant. One prover's claimed cost could also make every job

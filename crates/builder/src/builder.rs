@@ -21,7 +21,7 @@ use veil_store::Location;
 use crate::sequencers::Sequencers;
 use crate::service::Service;
 use crate::stages::Stages;
-use crate::{Error, leaves, metrics};
+use crate::{Error, leaves, metrics, room};
 
 /// Witnesses, statements and proofs may take this much of the machine's memory. Later batches wait on
 /// the sequencers' disks. A full batch takes 6.5 MB until it is proven and 2 MB until it is final, so
@@ -47,6 +47,8 @@ pub struct Setup<'a> {
     pub sequencers: &'a [NodeUrl],
     pub placement: Placement,
     pub trees: Location,
+    /// What must stay free on the trees' disks.
+    pub reserve_mib: u64,
     pub verifier: ProofCheck,
 }
 
@@ -55,6 +57,7 @@ pub struct Setup<'a> {
 pub struct Builder {
     service: Service,
     sequencers: Arc<Sequencers>,
+    disk_room: watch::Receiver<usize>,
 }
 
 impl Builder {
@@ -70,9 +73,11 @@ impl Builder {
         // A key file keeps its first key for ever, so that tells which chain it is for.
         operator_keys.get(&genesis.operator).ok_or_else(|| Error::WrongKey(operator_key.into()))?;
         let owner = format!("a builder of chain {}", genesis.rules().chain);
-        for dir in [&setup.trees.dir, &setup.trees.cache_dir] {
-            owner::claim(dir, &owner)?;
-        }
+        let dirs = [setup.trees.dir.clone(), setup.trees.cache_dir.clone()];
+        dirs.iter().try_for_each(|dir| owner::claim(dir, &owner))?;
+        let (measured, disk_room) = watch::channel(usize::MAX);
+        let measuring = room::watch(dirs, setup.reserve_mib.saturating_mul(1 << 20), measured);
+        tokio::spawn(stop.clone().run_until_cancelled_owned(measuring));
         let (url, own) = match setup.placement {
             Placement::At(url) => (url.to_string(), None),
             Placement::Inside(member) => (String::new(), Some(member)),
@@ -107,7 +112,7 @@ impl Builder {
         let working = veil_host::thread("trees", stages.run(stop.clone()))?;
 
         let service = Service { pipeline, opener, has_trees, statuses, operator_keys };
-        let builder = Self { service, sequencers };
+        let builder = Self { service, sequencers, disk_room };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
             reporter.sequencers.keep_reporting(|| reporter.report(id, &url)).await
@@ -133,8 +138,9 @@ impl Builder {
 
     fn report(&self, builder: u64, url: &str) -> BuilderReport {
         let (rebuilt_at, pipeline) = (self.sequencers.rebuilt_at(), &self.service.pipeline);
-        let outlook = self.service.waiting_for().is_none().then(|| pipeline.outlook().encode());
+        let outlook = || pipeline.outlook().within(*self.disk_room.borrow()).encode();
+        let outlook = self.service.waiting_for().is_none().then(outlook);
         let (url, outlook) = (url.into(), outlook.unwrap_or_default().into());
-        BuilderReport { builder, url, outlook, posts: pipeline.leads(), rebuilt_at }
+        BuilderReport { builder, url, outlook, posts: pipeline.leads(), rebuilt_at, stamp: None }
     }
 }

@@ -30,6 +30,8 @@ pub struct Config {
     /// Where the nullifier set's index and tree are kept. If they are lost, a start rebuilds them.
     #[serde(default)]
     pub cache: Cache,
+    /// No trades are admitted on this builder's word while less of its disks is free. The default is 1024.
+    pub reserve_mib: Option<u64>,
     /// Health checks and metrics.
     pub monitor: Option<veil_monitor::Config>,
 }

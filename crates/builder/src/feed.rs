@@ -19,7 +19,7 @@ use crate::sequencers::Sequencers;
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A source that is no longer the best, as when it has become the leader, is left after this long.
-const SOURCE_TERM: Duration = Duration::from_secs(30);
+const SOURCE_TERM: Duration = Duration::from_secs(10);
 /// More than there are sequencers, so that each is tried in turn.
 const FAILURES_KEPT: usize = 8;
 

@@ -19,6 +19,7 @@ mod feed;
 mod leaves;
 mod metrics;
 pub mod recovery;
+mod room;
 mod sequencers;
 mod service;
 mod stages;
@@ -34,6 +35,8 @@ use veil_settlement::ProofCheck;
 
 pub use crate::builder::{Builder, Building, Placement, Setup};
 pub use crate::config::{Cache, Config};
+
+const RESERVE_MIB: u64 = 1024;
 
 /// Why a builder cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +80,7 @@ pub async fn run_with(
         sequencers: &config.sequencers,
         placement: Placement::At(config.url),
         trees: config.cache.location(&config.data_dir, &own_name),
+        reserve_mib: config.reserve_mib.unwrap_or(RESERVE_MIB),
         verifier,
     };
     let (builder, working) = Builder::start(setup, &mut custody, &stop)?;

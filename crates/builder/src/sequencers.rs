@@ -23,8 +23,6 @@ pub struct Sequencers {
     bulk: Vec<FeedStub>,
     /// The one that this builder runs inside.
     own: Option<usize>,
-    /// Spreads the builders over the followers.
-    favourite: usize,
     /// Each one's answer to the last report.
     heard: watch::Sender<Vec<Option<ReportReply>>>,
     leads_until: watch::Sender<Option<Instant>>,
@@ -49,7 +47,6 @@ impl Sequencers {
             bulk: connect_all()?,
             _directory: directory,
             own,
-            favourite: rand::random_range(0..urls.len()),
             heard: watch::Sender::new(vec![None; urls.len()]),
             leads_until: watch::Sender::new(None),
             rebuilt_at: AtomicU64::new(0),
@@ -95,14 +92,7 @@ impl Sequencers {
     /// Where to take batches from: one that has `failed` least, and not the leader, whose cores and link
     /// are for receipts. A builder inside a sequencer keeps to that one, and off the links of the log.
     pub fn source(&self, failed: &[usize]) -> (usize, FeedStub) {
-        let heard = self.heard.borrow();
-        let rank = |&member: &usize| {
-            let failures = failed.iter().filter(|it| **it == member).count();
-            let leads = heard[member].is_some_and(|reply| reply.posts.is_some());
-            (failures, heard[member].is_none(), leads, (member + self.favourite) % heard.len())
-        };
-        let member =
-            self.own.or_else(|| (0..heard.len()).min_by_key(rank)).expect("there is a sequencer");
+        let member = self.own.unwrap_or_else(|| best_source(&self.heard.borrow(), failed));
         (member, self.bulk[member].clone())
     }
 
@@ -110,11 +100,17 @@ impl Sequencers {
     pub async fn keep_reporting(&self, report: impl Fn() -> BuilderReport) {
         let report = &report;
         join_all(self.control.iter().cloned().enumerate().map(|(member, mut stub)| async move {
+            let mut stamp = None;
             loop {
                 let asked_at = Instant::now();
-                let reply = timeout(LEASE, stub.report(report())).await;
+                let reply = timeout(LEASE, stub.report(BuilderReport { stamp, ..report() })).await;
                 let reply = reply.ok().and_then(Result::ok).map(|reply| reply.into_inner());
                 self.heard.send_modify(|heard| heard[member] = reply);
+                let repeated = std::mem::replace(&mut stamp, reply.map(|reply| reply.stamp));
+                // A report with no stamp has not counted.
+                if repeated.is_none() && reply.is_some() {
+                    continue;
+                }
                 let Some(posts) = reply.and_then(|reply| reply.posts) else {
                     sleep(FOLLOWER_INTERVAL).await;
                     continue;
@@ -130,6 +126,33 @@ impl Sequencers {
     }
 }
 
+fn best_source(heard: &[Option<ReportReply>], failed: &[usize]) -> usize {
+    let follows = |member: &usize| heard[*member].is_some_and(|reply| reply.posts.is_none());
+    let followers = Vec::from_iter((0..heard.len()).filter(follows));
+    let place = heard.iter().flatten().map(|reply| reply.place as usize).max().unwrap_or(0);
+    let own_follower = followers.get(place % followers.len().max(1));
+    let rank = |member: &usize| {
+        let failures = failed.iter().filter(|it| *it == member).count();
+        (failures, Some(member) != own_follower, !follows(member), heard[*member].is_none())
+    };
+    (0..heard.len()).min_by_key(rank).expect("there is a sequencer")
+}
+
 fn most_stored(heard: &[Option<ReportReply>]) -> u64 {
     heard.iter().flatten().map(|reply| reply.stored_batches).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builders_take_the_followers_in_turn_and_the_leader_last() {
+        let source = |place, failed: &[usize]| {
+            let reply = |posts| Some(ReportReply { place, posts, ..ReportReply::default() });
+            best_source(&[reply(Some(false)), reply(None), reply(None)], failed)
+        };
+        assert_eq!([0, 1, 2, 3].map(|place| source(place, &[])), [1, 2, 1, 2]);
+        assert_eq!([source(1, &[2]), source(1, &[1, 2])], [1, 0]);
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::{Code, Status};
@@ -57,19 +58,29 @@ async fn deliver(builder: &Builder, worker: &Worker, wanted: &watch::Sender<BTre
     let mut asked = wanted.subscribe();
     let mut last_taken = None;
     while asked.changed().await.is_ok() {
+        let is_due = |job: &JobId| !worker.awaits_voucher(*job, builder.ahead_for(*job));
         // A check-in that crossed the last delivery still asks for it.
-        let job = asked.borrow_and_update().iter().copied().find(|job| Some(*job) != last_taken);
+        let job = asked
+            .borrow_and_update()
+            .iter()
+            .copied()
+            .filter(is_due)
+            .find(|job| Some(*job) != last_taken);
         last_taken = None;
         let Some((job, delivery)) = job.and_then(|job| Some((job, worker.delivery(job)?))) else {
             continue;
         };
         match builder.deliver(delivery).await {
-            Ok(()) => last_taken = Some(job),
+            Ok(voucher) => {
+                worker.keep_voucher(job, voucher);
+                last_taken = Some(job);
+            }
             Err(status) if status.code() == Code::InvalidArgument => {
                 let (batch, reason) = (job.first, status.message());
                 tracing::error!(batch, reason, "a proof was rejected; check this machine");
                 worker.failures.inc();
                 // The leader must see it too, or it would go on counting on this machine.
+                worker.keep_voucher(job, Bytes::new());
                 worker.discard(|held| *held == job && builder.is_leading());
             }
             Err(_) => continue,

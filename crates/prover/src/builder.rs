@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::Status;
@@ -30,6 +31,8 @@ pub struct Builder {
     heard: Mutex<Option<Heard>>,
     /// The bytes a second of the last download from it, if there has been one.
     speed: Mutex<Option<f64>>,
+    /// Its place among the builders that answer, and their number.
+    place: Mutex<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -48,6 +51,7 @@ impl Builder {
             bulk: connect()?,
             heard: Mutex::default(),
             speed: Mutex::default(),
+            place: Mutex::new((0, 1)),
         })
     }
 
@@ -96,8 +100,19 @@ impl Builder {
         Ok(input)
     }
 
-    pub async fn deliver(&self, delivery: proto::Delivery) -> Result<(), Status> {
-        self.bulk.clone().deliver(delivery).await.map(drop)
+    /// Returns the builder's voucher, which may be empty.
+    pub async fn deliver(&self, delivery: proto::Delivery) -> Result<Bytes, Status> {
+        Ok(self.bulk.clone().deliver(delivery).await?.into_inner().voucher)
+    }
+
+    pub(crate) fn set_place(&self, place: usize, builders: usize) {
+        *self.place.lock() = (place as u64, builders as u64);
+    }
+
+    /// How many builders come before this one to verify the proof of `job`. They take the batches in turn.
+    pub(crate) fn ahead_for(&self, job: JobId) -> u32 {
+        let (place, builders) = *self.place.lock();
+        ((job.first + place) % builders) as u32
     }
 }
 

@@ -100,6 +100,10 @@ impl Builders {
                 Err(error) => tracing::error!(%error, "cannot connect to a builder"),
             }
         }
+        let answering = Vec::from_iter(attended.values().filter(|it| it.builder.is_answering()));
+        for (place, it) in answering.iter().enumerate() {
+            it.builder.set_place(place, answering.len());
+        }
     }
 
     fn attend(&self, route: &Route, listed_by: usize) -> Result<Attended, veil_rpc::Error> {

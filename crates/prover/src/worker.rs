@@ -16,6 +16,8 @@ use crate::slots::Link;
 
 const PROOF_SECONDS: [f64; 9] = [1.0, 5.0, 15.0, 25.0, 35.0, 45.0, 60.0, 120.0, 300.0];
 const GROUP_SECONDS: [f64; 7] = [0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 60.0];
+/// Each builder has this long to verify a proof, before the next in turn is given it too.
+const VOUCHER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Jobs {
@@ -31,6 +33,9 @@ struct Jobs {
 struct Finished {
     proof: Bytes,
     took: Duration,
+    at: Instant,
+    /// From the first builder that checked the proof. It is empty if that one rejected it.
+    voucher: Option<Bytes>,
 }
 
 pub(crate) struct Worker {
@@ -151,13 +156,27 @@ impl Worker {
     }
 
     pub fn delivery(&self, job: JobId) -> Option<proto::Delivery> {
-        let Finished { proof, took } = self.jobs.lock().finished.get(&job)?.clone();
+        let Finished { proof, took, voucher, .. } = self.jobs.lock().finished.get(&job)?.clone();
         Some(proto::Delivery {
             worker: self.id,
             job: Some(job.into()),
             proof,
             took_ms: millis(took),
+            voucher: voucher.unwrap_or_default(),
         })
+    }
+
+    /// Whether the proof is of a batch, and is still left to the builders `ahead` in turn to verify.
+    pub fn awaits_voucher(&self, job: JobId, ahead: u32) -> bool {
+        let awaits =
+            |it: &Finished| it.voucher.is_none() && it.at.elapsed() < VOUCHER_PATIENCE * ahead;
+        job.task == Task::Prove && self.jobs.lock().finished.get(&job).is_some_and(awaits)
+    }
+
+    pub fn keep_voucher(&self, job: JobId, voucher: Bytes) {
+        if let Some(finished) = self.jobs.lock().finished.get_mut(&job) {
+            finished.voucher.get_or_insert(voucher);
+        }
     }
 
     /// Drops the proofs that `unwanted` picks.
@@ -180,7 +199,10 @@ impl Slot {
         match outcome {
             Ok(proof) => {
                 let mut jobs = worker.jobs.lock();
-                jobs.finished.insert(job, Finished { proof: proof.into(), took });
+                jobs.finished.insert(
+                    job,
+                    Finished { proof: proof.into(), took, at: Instant::now(), voucher: None },
+                );
                 if job.task == Task::Prove {
                     jobs.link.record(self.download.unwrap_or_default(), took);
                     worker.proof_seconds.observe(took.as_secs_f64());

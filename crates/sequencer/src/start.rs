@@ -58,6 +58,7 @@ pub fn start_builder(
         sequencers: &config.replication.members,
         placement: Placement::Inside(config.replication.member),
         trees: config.builder_location(),
+        reserve_mib: config.reserves.disk_mib,
         verifier,
     };
     Ok(Some(Builder::start(setup, custody, stop)?))

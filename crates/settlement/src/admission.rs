@@ -69,7 +69,7 @@ impl Gate {
                 cause: Unavailable::Overloaded,
             },
         ];
-        queues.iter().try_fold(usize::MAX, |room, queue| {
+        queues.iter().try_fold(outlook.disk_room as usize - unbuilt, |room, queue| {
             Ok(room.min(Self::room_in(queue, outlook, unbuilt, shut_for)?))
         })
     }
@@ -111,6 +111,7 @@ fn check_health(outlook: &Outlook, unbuilt: usize) -> Result<Posting, Refusal> {
         None => Unavailable::LedgerStalled,
         Some(posting) if posting.winding_down => Unavailable::WindingDown,
         Some(posting) if posting.funded_batches < to_pay_for => Unavailable::NoFundsForPosts,
+        Some(_) if outlook.disk_room as usize <= unbuilt => Unavailable::NoRoom,
         Some(_) if outlook.pool.trusted_slots == 0 => Unavailable::NoProvers,
         Some(posting) if posting.next_waited > block * POSTING_PATIENCE_BLOCKS => {
             Unavailable::PostingBacklog
@@ -120,4 +121,18 @@ fn check_health(outlook: &Outlook, unbuilt: usize) -> Result<Posting, Refusal> {
         Some(posting) => return Ok(posting),
     };
     Err(cause.retry_after(block))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_more_is_admitted_than_the_builders_disk_has_room_for() {
+        let block_time = Duration::from_secs(12);
+        let outlook = Outlook::at_rest(block_time, 8).within(500);
+        let room = |unbuilt| Gate::default().room(Instant::now(), &outlook, unbuilt);
+        assert_eq!([room(0), room(499)], [Ok(500), Ok(1)]);
+        assert_eq!(room(500), Err(Unavailable::NoRoom.retry_after(block_time)));
+    }
 }

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use veil_api::proving::JobId;
 use veil_proof::GroupProof;
-use veil_protocol::{Statement, Violation};
+use veil_protocol::{SigningKey, Statement, Violation};
+
+use crate::voucher;
 
 /// The checks on what provers return. Only a simulator has any but [`ProofCheck::REAL`], and the
 /// ledger makes its own.
@@ -25,18 +28,24 @@ impl ProofCheck {
 }
 
 pub(crate) enum Checked {
-    Batch(Bytes),
+    Batch { proof: Bytes, voucher: Bytes },
     Group(GroupProof),
 }
 
 pub(crate) fn check_batch(
     verifier: ProofCheck,
+    operator: Option<&SigningKey>,
+    job: &JobId,
     statement: &Statement,
     proof: &[u8],
+    voucher: &[u8],
 ) -> Result<Checked, Violation> {
-    (verifier.batch)(statement, proof)?;
+    if !operator.is_some_and(|operator| voucher::fits(voucher, operator, job, proof)) {
+        (verifier.batch)(statement, proof)?;
+    }
+    let voucher = operator.map(|operator| voucher::issue(operator, job, proof)).unwrap_or_default();
     // A copy, or the proof would keep its request's whole buffer until it is final.
-    Ok(Checked::Batch(Bytes::copy_from_slice(proof)))
+    Ok(Checked::Batch { proof: Bytes::copy_from_slice(proof), voucher })
 }
 
 pub(crate) fn check_group(
@@ -47,4 +56,38 @@ pub(crate) fn check_group(
     let proof = borsh::from_slice(proof).map_err(|error| Violation::BadProof(error.to_string()))?;
     (verifier.group)(&Vec::from_iter(statements.iter().map(Arc::as_ref)), &proof)?;
     Ok(Checked::Group(proof))
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_sample::{Mix, Sample};
+
+    use super::*;
+
+    const REJECTING: ProofCheck =
+        ProofCheck { batch: |_, _| Err(Violation::BadProof(String::new())), ..ProofCheck::REAL };
+
+    #[test]
+    fn a_voucher_spares_the_check_only_of_the_very_proof_that_a_builder_verified() {
+        let witness = Sample::new(1, 0, 2).unwrap().batch(Mix::swaps(1)).unwrap();
+        let (statement, proof) = (&witness.statement, veil_proof::prove_batch(&witness, || false));
+        let (job, proof) = (JobId::of_batch(0, statement.digest()), proof.unwrap());
+        let [operator, stranger] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+        let real =
+            |proof| check_batch(ProofCheck::REAL, Some(&operator), &job, statement, proof, &[]);
+        assert!(real(&proof[1..]).is_err());
+        let Ok(Checked::Batch { voucher, .. }) = real(&proof) else { panic!("it is valid") };
+
+        let spares = |key, job, proof, voucher| {
+            check_batch(REJECTING, key, job, statement, proof, voucher).is_ok()
+        };
+        let (other_job, forged) =
+            (JobId::of_batch(0, [0; 32]), voucher::issue(&stranger, &job, &proof));
+        assert!(spares(Some(&operator), &job, &proof, &voucher));
+        assert!(!spares(Some(&operator), &job, &proof[1..], &voucher));
+        assert!(!spares(Some(&operator), &other_job, &proof, &voucher));
+        assert!(!spares(Some(&operator), &job, &proof, &forged));
+        assert!(!spares(Some(&operator), &job, &proof, &[]));
+        assert!(!spares(None, &job, &proof, &voucher));
+    }
 }

@@ -31,6 +31,7 @@ mod shared;
 mod simulation;
 mod speed;
 mod tracker;
+mod voucher;
 mod workers;
 
 pub use admission::Gate;

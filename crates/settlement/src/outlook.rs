@@ -23,6 +23,10 @@ pub struct Outlook {
     /// The batches that it counts. Whoever admits must add the later ones.
     pub built: u64,
     pub proven: u64,
+    /// The further actions that the builder's disks have room for. Its size on the wire is fixed, so that
+    /// it has no bearing on a simulator's run.
+    #[serde(with = "postcard::fixint::le")]
+    pub disk_room: u32,
     pub(crate) block_time: Duration,
     /// The blocks for which an inbox entry may wait before the rollup freezes.
     pub(crate) exit_delay: Height,
@@ -61,6 +65,7 @@ impl Outlook {
         Self {
             built: 0,
             proven: 0,
+            disk_room: u32::MAX,
             block_time,
             exit_delay: Height::MAX,
             build_pace: Pace::default(),
@@ -69,6 +74,11 @@ impl Outlook {
             aggregating: Duration::ZERO,
             posting: Some(Posting { funded_batches: u64::MAX, ..Posting::default() }),
         }
+    }
+
+    /// For a builder whose disks have room for this many more `actions`.
+    pub fn within(self, actions: usize) -> Self {
+        Self { disk_room: actions.try_into().unwrap_or(u32::MAX), ..self }
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -9,12 +9,13 @@ use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
 use veil_api::proving::proto::proving_server::Proving;
 use veil_api::proving::{CHUNK_BYTES, JobId, SLOTS_MAX, Task, proto};
+use veil_protocol::SigningKey;
 use veil_rpc::{Role, caller_certificate, require_role};
 
 use crate::checks::{Checked, check_batch, check_group};
 use crate::dispatch::Report;
 use crate::provers::{Claims, WorkerId};
-use crate::shared::{Shared, State};
+use crate::shared::{Setup, Shared, State};
 
 /// Jobs in one report. It is above the batches that can be unsettled within the deadline.
 const REPORTED_JOBS_MAX: usize = 16_384;
@@ -31,6 +32,11 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self { shared }
+    }
+
+    fn operator_key(&self) -> Option<Arc<SigningKey>> {
+        let Setup { statuses, operator_keys, .. } = &self.shared.setup;
+        operator_keys.get(&statuses.borrow().as_ref()?.operator)
     }
 
     async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T, Status> {
@@ -106,16 +112,18 @@ impl Proving for Service {
         request: Request<proto::Delivery>,
     ) -> Result<Response<proto::Delivered>, Status> {
         let worker = worker_of(&request, request.get_ref().worker)?;
-        let proto::Delivery { job, proof, took_ms, .. } = request.into_inner();
+        let proto::Delivery { job, proof, took_ms, voucher, .. } = request.into_inner();
         let job = JobId::try_from(job.unwrap_or_default())?;
         let statements = {
             let State { tracker, pending_proofs } = &*self.shared.state.lock();
             pending_proofs.statements_of(&job).filter(|_| tracker.takes(worker, &job))
         };
         let Some(statements) = statements else { return Ok(Response::new(Default::default())) };
-        let verifier = self.shared.setup.verifier;
+        let (verifier, operator) = (self.shared.setup.verifier, self.operator_key());
         let checking = move || match job.task {
-            Task::Prove => check_batch(verifier, &statements[0], &proof),
+            Task::Prove => {
+                check_batch(verifier, operator.as_deref(), &job, &statements[0], &proof, &voucher)
+            }
             Task::Aggregate => check_group(verifier, &statements, &proof),
         };
         let checked = self.shared.checks.clone().run(checking).await?;
@@ -127,11 +135,15 @@ impl Proving for Service {
             tracker.dispatcher.bar(Instant::now(), worker);
             Status::invalid_argument(violation.to_string())
         })?;
+        let voucher = match &checked {
+            Checked::Batch { voucher, .. } => voucher.clone(),
+            Checked::Group(_) => Bytes::new(),
+        };
         if tracker.knows(&job)
             && tracker.proven(Instant::now(), worker, &job, Duration::from_millis(took_ms.into()))
         {
             match checked {
-                Checked::Batch(proof) => {
+                Checked::Batch { proof, .. } => {
                     tracing::info!(batch, worker = worker.run, took_ms, "proven");
                     pending_proofs.proofs.insert(batch, proof);
                     pending_proofs.witnesses.retain(|batch, _| tracker.needs_witness(*batch));
@@ -143,7 +155,7 @@ impl Proving for Service {
             }
             self.shared.news.notify_one();
         }
-        Ok(Response::new(proto::Delivered {}))
+        Ok(Response::new(proto::Delivered { voucher }))
     }
 }
 

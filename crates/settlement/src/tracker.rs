@@ -213,6 +213,7 @@ impl Tracker {
         let so_far = in_hand.map_or(Duration::ZERO, |group| now - group.closed_at);
         Outlook {
             built: self.building.built,
+            disk_room: u32::MAX,
             proven: included + self.waiting().filter(|batch| batch.proven).count() as u64,
             block_time: self.rhythm.block_time,
             exit_delay: self.exit_delay,

@@ -45,6 +45,11 @@ fn no_trade_is_refused_when_one_of_two_builders_is_lost_or_slow_or_both_post() {
 }
 
 #[test]
+fn a_report_that_a_partition_held_up_opens_no_admission() {
+    passes("play 477");
+}
+
+#[test]
 fn no_receipt_is_late_when_every_builder_loses_its_disk_beside_a_sequencer_and_a_reorg() {
     passes("run --seeds 0..8 -- --faults damage-builders,wipe-disk,reorgs --builders 2");
 }

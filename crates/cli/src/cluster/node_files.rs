@@ -92,6 +92,7 @@ impl NodeFiles<'_> {
                 ledgers: self.cluster.urls(Role::Ledger),
                 identity,
                 cache: Default::default(),
+                reserve_mib: None,
                 monitor,
             }),
             Role::Gateway => NodeConfig::Gateway(veil_gateway::Config {

@@ -33,6 +33,8 @@ pub(super) struct MockProver {
     /// Its earlier names, each of which goes on reporting a group that it will never finish.
     stalled: Vec<Report>,
     last_group: Vec<u8>,
+    /// The last that it got, which it shows with whatever it delivers next.
+    voucher: Vec<u8>,
     /// Those of the kind that it misbehaves on.
     pub jobs: u32,
     pub delivered: u32,
@@ -54,6 +56,7 @@ impl MockProver {
             report: Report { worker: seed, slots, room: slots, ..Report::default() },
             stalled: Vec::new(),
             last_group: Vec::new(),
+            voucher: Vec::new(),
             jobs: 0,
             delivered: 0,
         })
@@ -181,12 +184,16 @@ impl MockProver {
     /// The replies do not matter: the ledger shows whether a wrong proof held anything up.
     async fn deliver(&mut self, job: JobId, proof: &[u8], builders: Range<usize>) {
         let (worker, job, proof) = (self.report.worker, Some(job.into()), proof.to_vec().into());
-        let delivery = Delivery { worker, job, proof, took_ms: 1 };
+        let delivery =
+            Delivery { worker, job, proof, took_ms: 1, voucher: self.voucher.clone().into() };
         // The leader goes last, so that this prover's next check-in is the first that it hears.
         let mut builders = Vec::from_iter(&self.builders[builders]);
         builders.sort_by_key(|builder| builder.is_leading());
         for builder in builders {
-            let _ = timeout(CALL_PATIENCE, builder.deliver(delivery.clone())).await;
+            if let Ok(Ok(voucher)) = timeout(CALL_PATIENCE, builder.deliver(delivery.clone())).await
+            {
+                self.voucher = voucher.into();
+            }
         }
         self.delivered += 1;
     }

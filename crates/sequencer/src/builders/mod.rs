@@ -2,6 +2,7 @@
 
 mod roster;
 mod service;
+mod stamps;
 
 use std::time::{Duration, Instant};
 
@@ -14,12 +15,14 @@ use veil_settlement::Outlook;
 
 use self::roster::Roster;
 pub use self::service::add_routes;
+use self::stamps::Stamps;
 
 /// A builder answers a wallet between two batches.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Builders {
     identity: Identity,
+    stamps: Stamps,
     /// The one that runs inside this sequencer.
     own: Option<BuilderStub>,
     /// Each with the way to it, unless it runs inside a sequencer.
@@ -30,7 +33,7 @@ impl Builders {
     /// `own` is this sequencer's URL, if it runs a builder.
     pub fn new(identity: Identity, own: Option<&NodeUrl>) -> Result<Self, veil_rpc::Error> {
         let own = own.map(|url| connect(url, &identity)).transpose()?;
-        Ok(Self { identity, own, roster: Mutex::default() })
+        Ok(Self { identity, stamps: Stamps::new(Instant::now()), own, roster: Mutex::default() })
     }
 
     /// Looks again at which builder should post, and returns its outlook. Only the choice of a
@@ -84,7 +87,9 @@ impl Builders {
 
     /// Returns whether the builder is to post, if this sequencer leads.
     fn take_report(&self, report: BuilderReport) -> Result<Option<bool>, Status> {
-        let BuilderReport { builder, url, outlook, posts, .. } = report;
+        let BuilderReport { builder, url, outlook, posts, stamp, .. } = report;
+        let at = stamp.and_then(|stamp| self.stamps.date_report(Instant::now(), stamp));
+        let Some(at) = at else { return Ok(None) };
         let malformed = || Status::invalid_argument("the report is malformed");
         let outlook =
             (!outlook.is_empty()).then(|| Outlook::decode(&outlook).ok_or_else(malformed));
@@ -96,7 +101,11 @@ impl Builders {
             let stub = url.parse().and_then(|url| connect(&url, &self.identity));
             Some((url, stub.map_err(|_| malformed())?))
         };
-        Ok(roster.take_report(Instant::now(), builder, way, outlook, posts))
+        Ok(roster.take_report(at, builder, way, outlook, posts))
+    }
+
+    fn place_of(&self, builder: u64) -> u32 {
+        self.roster.lock().place_of(builder) as u32
     }
 
     fn list(&self) -> BuilderList {

@@ -13,6 +13,8 @@ use veil_settlement::Outlook;
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// So does one that takes this long to reach a batch or a block that another has reached.
 const LAG_MAX: Duration = Duration::from_secs(2);
+/// And one that has disk for fewer actions, which is more than a busy second brings.
+const DISK_ROOM_MIN: u32 = 1 << 20;
 
 pub struct Roster<Way> {
     builders: BTreeMap<u64, Heard<Way>>,
@@ -53,6 +55,11 @@ impl<Way> Default for Roster<Way> {
 impl<Way> Roster<Way> {
     pub fn knows(&self, builder: u64) -> bool {
         self.builders.contains_key(&builder)
+    }
+
+    /// It is the same on every sequencer that hears from the same builders.
+    pub fn place_of(&self, builder: u64) -> usize {
+        self.builders.range(..builder).count()
     }
 
     /// `way` counts only for a builder that is new. Returns whether it is to post, on the leader.
@@ -116,6 +123,7 @@ impl<Way> Roster<Way> {
                 heard.in_blocks.is_short(now),
                 2 * outlook.slots() > most_slots,
                 heard.in_batches.is_short(now),
+                outlook.disk_room >= DISK_ROOM_MIN,
             ];
             Reverse((fitness, self.chosen == Some(*id), heard.posts, outlook.built))
         });
@@ -176,8 +184,10 @@ mod tests {
     }
 
     #[test]
-    fn a_builder_that_is_silent_or_lacks_its_trees_or_most_provers_loses_the_lead() {
-        for first in [None, Some(None), Some(outlook(0, 4))] {
+    fn a_builder_that_is_silent_or_lacks_its_trees_or_disk_or_most_provers_loses_the_lead() {
+        for first in
+            [None, Some(None), Some(outlook(0, 4)), Some(outlook(0, 8).map(|it| it.within(9)))]
+        {
             let reports =
                 |_| first.map(|it| (1, it)).into_iter().chain([(2, outlook(0, 8))]).collect();
             assert_eq!(World::new().run(11, reports), Some(2));

@@ -78,8 +78,10 @@ impl Feed for Service {
         if report.rebuilt_at < rebuilt_at {
             report.outlook.clear();
         }
+        let place = self.builders.place_of(report.builder);
         let posts = self.builders.take_report(report)?;
-        Ok(Response::new(ReportReply { stored_batches, posts, rebuilt_at }))
+        let stamp = self.builders.stamps.at(std::time::Instant::now());
+        Ok(Response::new(ReportReply { stamp, stored_batches, posts, rebuilt_at, place }))
     }
 
     async fn list_builders(

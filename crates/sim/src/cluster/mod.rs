@@ -185,6 +185,7 @@ impl Plan<'_> {
                     ledgers: self.urls(Role::Ledger),
                     identity,
                     cache: veil_builder::Cache { memory_mib: Some(256), dir: None },
+                    reserve_mib: Some(0),
                     monitor: None,
                 };
                 Config::Builder(config, proofs.by_builders)

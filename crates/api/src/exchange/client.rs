@@ -239,20 +239,27 @@ impl ExchangeClient {
 
     /// Whether an order is open. Unlike [`Self::order`], it does not wait for fills that are under way.
     pub async fn is_open(&self, order: OrderId) -> Result<bool, ExchangeError> {
-        match self.ask(Request::Orders { ended: false, from: order }).await? {
-            Reply::Orders(page) => Ok(page.first().is_some_and(|first| first.id == order)),
-            _ => Err(wrong_reply()),
-        }
+        let (page, _) = self.page(Request::Orders { ended: false, from: order }).await?;
+        Ok(page.first().is_some_and(|first| first.id == order))
     }
 
     /// The trader's open orders, or else those that ended lately.
     pub async fn orders(&self, ended: bool) -> Result<Vec<Report>, ExchangeError> {
-        self.pages(|from| Request::Orders { ended, from }).await
+        let (mut all, mut next) = (Vec::new(), Some(OrderId(0)));
+        while let Some(from) = next {
+            let page;
+            (page, next) = self.page(Request::Orders { ended, from }).await?;
+            all.extend(page);
+        }
+        Ok(all)
     }
 
-    /// Those that ended lately, and have fills.
-    pub async fn traded(&self) -> Result<Vec<Report>, ExchangeError> {
-        self.pages(|from| Request::Traded { from }).await
+    /// A page of those that ended lately and have fills, and where the next page starts.
+    pub async fn traded(
+        &self,
+        from: OrderId,
+    ) -> Result<(Vec<Report>, Option<OrderId>), ExchangeError> {
+        self.page(Request::Traded { from }).await
     }
 
     /// What `market` asks of an order.
@@ -263,16 +270,13 @@ impl ExchangeClient {
         }
     }
 
-    async fn pages(&self, page: impl Fn(OrderId) -> Request) -> Result<Vec<Report>, ExchangeError> {
-        let (mut all, mut next) = (Vec::new(), Some(0));
-        while let Some(from) = next.map(OrderId) {
-            let Reply::Orders(page) = self.ask(page(from)).await? else {
-                return Err(wrong_reply());
-            };
-            next = page.get(PAGE_ITEMS - 1).and_then(|last| last.id.0.checked_add(1));
-            all.extend(page);
-        }
-        Ok(all)
+    async fn page(
+        &self,
+        request: Request,
+    ) -> Result<(Vec<Report>, Option<OrderId>), ExchangeError> {
+        let Reply::Orders(page) = self.ask(request).await? else { return Err(wrong_reply()) };
+        let next = page.get(PAGE_ITEMS - 1).and_then(|last| last.id.0.checked_add(1));
+        Ok((page, next.map(OrderId)))
     }
 
     /// An order's fills with their receipts, from the one with index `from`.

@@ -6,10 +6,10 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use veil_api::exchange::{
     BATCH_ITEMS_MAX, CancelOnDisconnect, Change, Conditions, Ending, Event, Events, ExchangeClient,
-    ExchangeError, Kind, LEASE, LimitOrder, Market, OrderId, Placement, Rate, Rejection, Repricing,
-    Side,
+    ExchangeError, Flaw, Kind, LEASE, LimitOrder, Market, OrderId, Placement, Rate, Rejection,
+    Repricing, Side,
 };
-use veil_protocol::{Balances, Seed};
+use veil_protocol::{Balances, Breach, Seed};
 use veil_wallet::{OwnedNote, Phrase, Rollup, sign_chain};
 
 use crate::exchange_group::{kill, leader};
@@ -143,4 +143,26 @@ fn orders_end_when_their_maker_falls_silent_or_disconnects_but_not_with_a_leader
     cluster.json("ledger set --stalled true");
     maker.place(&onlooker, 4, Conditions { lifetime_ms: Some(2000), ..Conditions::default() });
     assert_eq!(await_end(4), Ending::Expired);
+}
+
+#[test]
+fn each_order_of_a_batch_is_judged_by_its_own_signature_and_by_the_fee_that_it_was_signed_for() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let maker = Maker::new(&cluster);
+    let (client, _) = maker.connect(&maker.seed);
+    let results = |placements: Vec<Placement>| {
+        let changes =
+            placements.into_iter().map(|it| Change::Place(it.into(), Conditions::default()));
+        let results = maker.runtime.block_on(client.batch(changes.collect())).unwrap();
+        Vec::from_iter(results.into_iter().map(Result::err))
+    };
+    let [mut empty, mut forged, good] = [1, 2, 3].map(|id| maker.placement(id, 7));
+    empty.chain.links.clear();
+    forged.chain.order.size = 9;
+    let flaws = [Some(Flaw::Links.into()), Some(Flaw::Invalid(Breach::Unsigned).into()), None];
+    assert_eq!(results(vec![empty, forged, good]), flaws);
+
+    cluster.json("operator set-fee 0.0051");
+    assert_eq!(eventually("the new fee", || maker.ending(&client, 3)), Ending::FeeRaised);
+    assert_eq!(results(vec![maker.placement(4, 7)]), [Some(Rejection::FeeRaised)]);
 }

@@ -42,6 +42,9 @@ pub struct Ended {
     fills: usize,
     #[borsh(skip)]
     places: ByKey<(usize, Turn)>,
+    /// Those of them that have fills, which may be few among a maker's.
+    #[borsh(skip)]
+    traded: ByKey<Turn>,
     #[borsh(skip)]
     barred_keys: ByKey<()>,
 }
@@ -81,6 +84,9 @@ impl Ended {
         let list = usize::from(!order.fills.is_empty());
         self.orders[list].insert(self.turns, (key, order.into()));
         self.places.insert(key, (list, self.turns));
+        if list == 1 {
+            self.traded.insert(key, self.turns);
+        }
         while let Some(oldest) = self.first_excess() {
             self.take(&oldest);
         }
@@ -132,19 +138,20 @@ impl Ended {
 
     /// Those of them that have fills.
     pub fn traded_from(&self, from: OrderKey) -> impl Iterator<Item = &EndedOrder> {
-        let traded = self.places.onwards(from).filter(|(list, _)| *list == 1);
-        traded.map(|(list, turn)| &*self.orders[list][&turn].1)
+        self.traded.onwards(from).map(|turn| &*self.orders[1][&turn].1)
     }
 
     fn rebuild(&mut self) {
         for (list, orders) in self.orders.iter().enumerate() {
             orders.iter().for_each(|(turn, (key, _))| self.places.insert(*key, (list, *turn)));
         }
+        self.orders[1].iter().for_each(|(turn, (key, _))| self.traded.insert(*key, *turn));
         self.barred.values().for_each(|key| self.barred_keys.insert(*key, ()));
     }
 
     fn take(&mut self, key: &OrderKey) -> Option<Arc<EndedOrder>> {
         let (list, turn) = self.places.remove(key)?;
+        self.traded.remove(key);
         let (_, order) = self.orders[list].remove(&turn)?;
         self.fills -= order.fills.len();
         Some(order)

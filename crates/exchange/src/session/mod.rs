@@ -36,7 +36,7 @@ const WINDOW: usize = 16_384;
 /// One task checks about a millisecond of signatures. A batch is never divided.
 const CHUNK_SIGNATURES: usize = 16;
 const CHUNK_REQUESTS: usize = 256;
-/// Past its limits a stream's cancels are not rejected, but each takes this long.
+/// Past its limits a stream's cancels are not rejected, but each unit of their cost takes this long.
 const CANCEL_PAUSE: Duration = Duration::from_millis(2);
 
 type Checking = AbortOnDropHandle<Input>;
@@ -177,7 +177,7 @@ impl Session {
         let request = match decode(&tagged) {
             Ok((request, cost)) => {
                 if self.client.charge(cost, Instant::now()).is_err() {
-                    sleep(CANCEL_PAUSE).await;
+                    sleep(CANCEL_PAUSE * cost as u32).await;
                 }
                 request
             }
@@ -222,8 +222,10 @@ fn decode(Tagged { body, ahead, .. }: &Tagged) -> Result<(Request, usize), Rejec
         }
         Request::Batch(changes) => changes.len(),
         Request::CancelOnDisconnect(LeaseStep::Cover(_, orders)) => 1 + orders.len() / 8,
-        Request::Orders { .. } | Request::Fills { .. } | Request::Markets { .. } => PAGE_ITEMS / 4,
-        Request::Traded { .. } => PAGE_ITEMS * 4,
+        Request::Orders { .. }
+        | Request::Traded { .. }
+        | Request::Fills { .. }
+        | Request::Markets { .. } => PAGE_ITEMS / 4,
         _ => 1,
     };
     Ok((request, cost + body.len() / 1024))

@@ -62,7 +62,7 @@ pub struct FillsReport {
     get, path = "/fills", params(Page),
     responses((status = 200, description = "Done", body = FillsReport), Problems)
 )]
-pub async fn list(State(quoter): State<Quoter>, Query(page): Query<Page>) -> Answer<FillsReport> {
+pub async fn fills(State(quoter): State<Quoter>, Query(page): Query<Page>) -> Answer<FillsReport> {
     check_after(&quoter, page.after)?;
     let (up_to_date, last) = (quoter.has_every_fill(), quoter.last_fill());
     let fills =

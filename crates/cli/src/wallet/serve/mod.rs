@@ -113,7 +113,7 @@ impl Command {
             .routes(routes!(commands::revoke))
             .routes(routes!(quotes::list, quotes::set, quotes::cancel_all))
             .routes(routes!(quotes::cancel_after))
-            .routes(routes!(fills::list))
+            .routes(routes!(fills::fills))
             .routes(routes!(feed::open))
             .merge(beyond_trading)
             .split_for_parts();

@@ -35,10 +35,11 @@ fn only_a_program_with_the_token_is_served_and_a_trade_only_token_moves_nothing_
 
     // Every call that the document lists is there, and needs the token.
     let (_, document) = daemon.call_with("GET /openapi.json", &host, "");
-    let mut forbidden = Vec::new();
+    let (mut forbidden, mut names) = (Vec::new(), std::collections::HashSet::new());
     for (path, methods) in document["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let call = format!("{} {}", method.to_uppercase(), path.replace("{id}", "0"));
+            assert!(names.insert(methods[method]["operationId"].as_str()), "{call}");
             assert_eq!(daemon.call_with(&call, &host, "{}").0, 401, "{call}");
             let (status, _) = daemon.call(&call, &json!({}));
             assert_ne!(status, 404, "{call}");

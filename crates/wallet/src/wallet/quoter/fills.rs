@@ -10,7 +10,10 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
-use veil_api::exchange::{ExchangeClient, ExchangeError, Fill, LimitOrder, OrderId, Rejection};
+use veil_api::exchange::{
+    ExchangeClient, ExchangeError, Fill, LimitOrder, OrderId, Rejection, Report,
+};
+use veil_chain::FINALITY_DEPTH;
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::calls::Signed;
@@ -45,6 +48,15 @@ pub(super) struct Claim {
     successor: Option<Nullifier>,
     receipt: Option<Receipt>,
     heard_ms: Option<u64>,
+}
+
+impl Claim {
+    fn each_link(Signed { id, terms, notes }: &Signed) -> impl Iterator<Item = Self> {
+        notes.iter().enumerate().map(|(link, &spent)| {
+            let successor = notes.get(link + 1).copied();
+            Self { order: *id, terms: *terms, spent, successor, receipt: None, heard_ms: None }
+        })
+    }
 }
 
 impl Quoter {
@@ -124,21 +136,31 @@ impl Shared {
         if is_any {
             let streams = *self.streams.lock();
             // In this order, so that an order which ends meanwhile is in one of them.
-            let mut reports = within(client.orders(false)).await?;
-            reports.extend(within(client.traded()).await?);
-            reports.retain(|report| report.fills > self.record.lock().fills_of(report.id));
+            let (mut reports, mut next) = (within(client.orders(false)).await?, Some(OrderId(0)));
+            self.hold_unrecorded(&reports);
+            while let Some(from) = next {
+                (reports, next) = within(client.traded(from)).await?;
+                self.hold_unrecorded(&reports);
+            }
             let mut held = self.held.lock();
-            reports.iter().for_each(|report| _ = held.orders.entry(report.id).or_default());
             held.is_any = *self.streams.lock() != streams;
         }
         let held = self.held.lock().orders.clone();
         let fetches = held.into_iter().map(|(order, heard)| self.claims_of(&client, order, heard));
         let (mut fetches, mut claims) =
             (stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE), Vec::new());
-        while let Some(fetched) = fetches.next().await {
-            claims.extend(fetched.unwrap_or_default());
+        // Past a silence or a rate limit, the rest wait for the next look.
+        while let Some(Ok(fetched)) = fetches.next().await {
+            claims.extend(fetched);
         }
         Ok(claims)
+    }
+
+    fn hold_unrecorded(&self, reports: &[Report]) {
+        let record = self.record.lock();
+        for report in reports.iter().filter(|report| report.fills > record.fills_of(report.id)) {
+            self.held.lock().orders.entry(report.id).or_default();
+        }
     }
 
     async fn claims_of(
@@ -170,30 +192,19 @@ impl Shared {
     }
 
     /// Adds the fills of the wallet's own orders to `claims`, and records all that it has traded.
-    pub(super) fn record_claims(
+    pub(super) async fn record_claims(
         &self,
         wallet: &mut Wallet,
         mut claims: Vec<Claim>,
         view: &View,
     ) -> Result<(), Error> {
-        let mut held = self.held.lock();
-        // Last of all, as only the exchange can tell which of two orders on one note has filled.
-        if !held.is_any && held.orders.is_empty() && view.operator.is_ok() {
-            for Signed { id: order, terms, notes } in held.unwatched.drain(..) {
-                for (link, &spent) in notes.iter().enumerate() {
-                    let successor = notes.get(link + 1).copied();
-                    claims.push(Claim {
-                        order,
-                        terms,
-                        spent,
-                        successor,
-                        receipt: None,
-                        heard_ms: None,
-                    });
-                }
-            }
-        }
-        drop(held);
+        // Last of all, as only the exchange can tell for certain which order on a note has filled.
+        let unwatched = {
+            let held = self.held.lock();
+            let is_due = !held.is_any && held.orders.is_empty() && view.operator.is_ok();
+            claims.extend(held.unwatched.iter().filter(|_| is_due).flat_map(Claim::each_link));
+            if is_due { held.unwatched.len() } else { 0 }
+        };
         let has_fetched = !claims.is_empty();
         for order in &wallet.state.orders {
             let unrecorded = order.fills.iter().filter(|fill| !self.record.lock().has(&fill.spent));
@@ -211,8 +222,12 @@ impl Shared {
         }
         claims.retain(|claim| !self.record.lock().has(&claim.spent));
         let batch = |claim: &Claim| claim.receipt.as_ref().map_or(0, |it| it.promise.batch);
-        let Some(earliest) = claims.iter().map(batch).min() else { return Ok(()) };
-        let (mut found, mut tags) = (wallet.check_claims(claims, earliest, view)?, HashMap::new());
+        let Some(earliest) = claims.iter().map(batch).min() else {
+            self.held.lock().unwatched.drain(..unwatched);
+            return Ok(());
+        };
+        let (mut found, mut tags) =
+            (wallet.check_claims(claims, earliest, view).await?, HashMap::new());
         found.sort_by_key(|it| {
             it.fill.receipt.as_ref().map(|it| (it.promise.batch, it.promise.index))
         });
@@ -221,6 +236,7 @@ impl Shared {
             let quote = self.board.lock().calls.name_of(fill.order);
             self.add_fill(RecordedFill { quote, ..fill })?;
         }
+        self.held.lock().unwatched.drain(..unwatched);
         if has_fetched && !tags.is_empty() {
             wallet.attribute(&tags);
             wallet.save()?;
@@ -233,12 +249,16 @@ impl Shared {
 
 impl Wallet {
     /// Those of `claims` that are trades of the owner's, with the amounts that its notes show.
-    fn check_claims(
+    async fn check_claims(
         &self,
         claims: Vec<Claim>,
         earliest: u64,
         view: &View,
     ) -> Result<Vec<RecordedFill>, Error> {
+        let clock = match claims.iter().all(|claim| claim.heard_ms.is_some()) {
+            true => None,
+            false => Some(self.connection.ledger.clock().await?),
+        };
         let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
         let settled = closed
             .iter()
@@ -251,10 +271,10 @@ impl Wallet {
         let legs = own.values().flat_map(|it| it.2).flat_map(|receipt| &receipt.promise.legs);
         let ever_spent: HashSet<_> =
             legs.map(|leg| leg.nullifier).chain(own.keys().copied()).collect();
-        let now = view.height();
-        let block_ms = self.rollup().genesis().block_time().as_millis() as u64;
-        let age_ms =
-            |then: Option<Height>| u64::from(now.saturating_sub(then.unwrap_or(now))) * block_ms;
+        // As in the history: the ledger's head when the fill's batch was opened.
+        let block_time = self.rollup().genesis().block_time();
+        let time_of =
+            |height: Option<Height>| clock.as_ref()?.time_of(height? + FINALITY_DEPTH, block_time);
         let check = |Claim { order, terms, spent, successor, receipt, heard_ms }| {
             if successor.is_some_and(|it| !view.holds(&it) && !ever_spent.contains(&it)) {
                 return None;
@@ -268,7 +288,8 @@ impl Wallet {
             let (size, value) = terms.side.give_and_get(swap.give.amount, swap.get.amount);
             let receipt = receipt.filter(is_its).or_else(|| own_receipt.cloned());
             let fill = OrderFill { size, value, receipt, spent };
-            let unix_ms = heard_ms.unwrap_or_else(|| unix_ms().saturating_sub(age_ms(*height)));
+            let unix_ms =
+                heard_ms.unwrap_or_else(|| time_of(*height).map_or(u64::MAX, in_ms).min(unix_ms()));
             let (LimitOrder { market, side, .. }, fee) = (terms, event.fee);
             ((swap.give.asset, swap.get.asset) == terms.assets()).then_some(RecordedFill {
                 sequence: 0,
@@ -286,5 +307,9 @@ impl Wallet {
 }
 
 fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+    in_ms(SystemTime::now())
+}
+
+fn in_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
 }

@@ -101,7 +101,7 @@ impl Shared {
             if !changed.is_empty() {
                 wallet.save()?;
             }
-            shared.record_claims(wallet, claims, &view)?;
+            shared.record_claims(wallet, claims, &view).await?;
             *shared.has_other_venues.lock() = view.visits.len() > wallet.connection.exchanges.len();
             let orders = wallet.state.orders.iter().filter(|order| !wallet.is_quote(order.id));
             let orders: Vec<_> = orders.map(Tracked::shown).collect();

@@ -36,3 +36,33 @@ memory. The thread that matches is 30% busy, which by calculation limits one exc
 
 `veil bench exchange --cluster DIR --rate 20000 --fills 1000` tries the hardest case instead: every quote is newly signed,
 and every taker meets one resting order.
+
+## Immediate orders through the daemon
+
+A hedger got 5 to 10 orders a second. A profile of the daemon showed about two fifths of its time in signing: every immediate order was signed
+for 256 fills, and the 257 nullifiers of each then stayed in the state file. An immediate order now starts with 16 links. The renewal that
+already existed for an order that runs out on arrival covers the rest, so a deep sweep costs one more round.
+
+One caller sent 100 orders from a new wallet, with `fills` at 256 and at the default in turn. The machine's load was 94 to 123 on 32 cores, so
+only the CPU time means much.
+
+| Links | Daemon's CPU an order | Orders a second |
+|---|---|---|
+| 256 | 30.0, 27.1 and 29.1 ms | 10.1, 15.4 and 17.8 |
+| 16 | 20.3, 17.8 and 16.9 ms | 11.7, 27.8 and 22.6 |
+
+The aim of 1,000 a second needs a path that does not open the wallet, as quotes have. It was designed and not built, for three reasons:
+
+- A request id is a file, kept for ever and shared with the command line. At that rate it must be a log with an index, which both can read.
+- A quote's note is safe from other commands because the exchange lists its order. An immediate order is listed for milliseconds, so a withdrawal
+  from the command line would keep picking a note that the daemon is about to spend.
+- The wallet keeps every unsettled receipt in its state file, and searches that list for each new one. That would be 100,000 receipts.
+
+## At the exchange
+
+Two changes were made by reasoning, and neither was measured by itself. The first signatures of a message's orders are checked together, which
+matters for Schnorr keys. A new order that has stood in one queue for a second is rejected, where a starved leader once kept orders for 81 s.
+Cancels and repricings are never rejected in that way, since that would leave old prices standing.
+
+Answering before the second commit would save one commit, or 7 to 10 ms by calculation. It was not built. The leader would have to work out the
+order's report ahead of the engine, and after a failover a trader could hold a report of a fill that the new leader does not list yet.

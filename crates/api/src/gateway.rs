@@ -16,8 +16,8 @@ use veil_rpc::{Failover, NodeUrl};
 use self::proto::GuideRequest;
 use crate::guide::Leaves;
 use crate::ledger::ProvenExcerpt;
-use crate::limits::BEAT;
 pub use crate::limits::MESSAGE_ITEMS_MAX;
+use crate::limits::PERIOD;
 pub use crate::outcome::Outcome;
 use crate::query;
 use crate::relay::Relay;
@@ -162,7 +162,7 @@ impl GatewayClient {
                 match outcome {
                     Outcome::Receipted(receipt) => return Ok(receipt),
                     Outcome::Refused(refusal) => return Err(refusal),
-                    Outcome::Unknown => sleep(BEAT).await,
+                    Outcome::Unknown => sleep(PERIOD).await,
                 }
                 outcome = relay.send(action.clone(), true).await;
             }

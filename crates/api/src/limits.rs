@@ -35,12 +35,13 @@ pub const HEAVY_ACTIONS_PER_S: usize = 12_000;
 pub const DIAL_PAUSE: Duration = ms(20);
 /// How much later than the leader a follower may be with a parcel, and still be waited for.
 pub const FOLLOWER_PATIENCE: Duration = ms(40);
-/// The period over which a rate or a line's growth is judged. Overloaded gateways refuse once in each.
-pub const BEAT: Duration = ms(50);
+/// The period over which a rate or a line's growth is judged, and at which a client resends.
+pub const PERIOD: Duration = ms(50);
 /// A gateway or leader that owes answers speaks at least this often, so that silence means a hang.
 pub const PULSE: Duration = ms(125);
-/// A growing line is an overload only once it has waited this long.
-pub const OVERLOAD_ONSET: Duration = ms(200);
+/// A growing line is an overload once it has waited this long, and is then refused once in each such
+/// time. What clients sign before a refusal reaches them is doomed, so it must be several round trips.
+pub const BEAT: Duration = ms(200);
 /// A gateway's credit is what was answered in about this time, which so bounds the leader's queue.
 pub const CREDIT_TIME: Duration = ms(250);
 /// A client leaves a gateway that has owed answers in silence for this long.
@@ -74,7 +75,7 @@ const _: () = {
     assert!(PARCEL_ACTIONS_MAX <= ENTRY_ACTIONS_MAX && PARCEL_ACTIONS_MAX <= u8::MAX as usize);
     assert!(8 * CREDIT_MAX <= HELD_ACTIONS_MAX, "eight gateways must not overflow the leader");
     assert!(fits(4, FOLLOWER_PATIENCE, CREDIT_TIME), "a late follower must not use up the credit");
-    assert!(fits(4, BEAT, OVERLOAD_ONSET) && fits(4, OVERLOAD_ONSET, OUTAGE));
+    assert!(fits(4, PERIOD, BEAT) && fits(4, BEAT, OVERLOAD_MEMORY));
     assert!(fits(4, PULSE, HUNG_AFTER), "a late pulse must not look like a hang");
     assert!(fits(2, HUNG_AFTER, PARKING_TIME), "a child must outwait its parent's hung gateway");
     assert!(fits(2, PARKING_TIME, CACHED_FOR), "a parked action's parcel must stay cached");

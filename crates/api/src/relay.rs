@@ -18,8 +18,8 @@ use veil_rpc::Failover;
 
 use crate::gateway::{Stub, proto};
 use crate::limits::{
-    BEAT, CLIENT_ACTIONS_MAX, CLIENT_MESSAGE_ACTIONS, DIAL_PAUSE, HUNG_AFTER, MESSAGE_ITEMS_MAX,
-    OUTAGE, SILENCE_MAX,
+    CLIENT_ACTIONS_MAX, CLIENT_MESSAGE_ACTIONS, DIAL_PAUSE, HUNG_AFTER, MESSAGE_ITEMS_MAX, OUTAGE,
+    PERIOD, SILENCE_MAX,
 };
 use crate::outcome::Outcome;
 
@@ -123,7 +123,7 @@ impl Task {
     async fn run(mut self, mut entries: mpsc::UnboundedReceiver<Entry>, gateways: Failover<Stub>) {
         let (offers, mut links) = mpsc::channel(1);
         let _dialling = AbortOnDropHandle::new(tokio::spawn(keep_linked(gateways, offers)));
-        let mut sweeps = tokio::time::interval(BEAT);
+        let mut sweeps = tokio::time::interval(PERIOD);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut arrived = Vec::new();
         let mut open = true;

@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use veil_api::limits::{ANSWER_TIME_MAX, BEAT, LINE_MAX, OUTAGE, OVERLOAD_MEMORY, OVERLOAD_ONSET};
+use veil_api::limits::{ANSWER_TIME_MAX, BEAT, LINE_MAX, OUTAGE, OVERLOAD_MEMORY, PERIOD};
 
 /// A stall makes a line grow in the period that it falls in, and while credit is earned back.
 const GROWING_PERIODS: u32 = 4;
@@ -29,7 +29,7 @@ struct Waiting<T> {
     action: T,
 }
 
-/// Notices a line that grows although it moves. A period lasts a beat, or until the line has moved.
+/// Notices a line that grows although it moves. A period goes on until the line has moved.
 struct Growth {
     /// The periods in a row in which it grew.
     periods: u32,
@@ -67,9 +67,9 @@ impl<T> WaitingLine<T> {
     pub fn turn_away(&mut self, beat: u128, now: Instant) -> Vec<T> {
         let on_beat = std::mem::replace(&mut self.beat, beat) != beat;
         let waited = self.line.front().map_or(Duration::ZERO, |first| now - first.since);
-        let is_outgrown = self.growth.judge(self.line.len(), now) && waited >= OVERLOAD_ONSET;
+        let is_outgrown = self.growth.judge(self.line.len(), now) && waited >= BEAT;
         let is_due = match now < self.overloaded_until {
-            true => on_beat && waited >= BEAT / 2,
+            true => on_beat && waited >= PERIOD,
             false => is_outgrown || waited >= OUTAGE,
         };
         if !is_due {
@@ -86,7 +86,7 @@ impl<T> WaitingLine<T> {
 impl Growth {
     /// Whether it has for several periods.
     fn judge(&mut self, length: usize, now: Instant) -> bool {
-        if now >= self.start + BEAT && (self.has_moved || length == 0) {
+        if now >= self.start + PERIOD && (self.has_moved || length == 0) {
             self.periods = if length > self.length_at_start { self.periods + 1 } else { 0 };
             (self.start, self.length_at_start, self.has_moved) = (now, length, false);
         }
@@ -119,7 +119,7 @@ mod tests {
                     .extend(waiting_line.admit(count).iter().map(|since| milli - since));
             }
             run.refused_after.extend(
-                waiting_line.turn_away((milli / 50).into(), now).iter().map(|since| milli - since),
+                waiting_line.turn_away((milli / 200).into(), now).iter().map(|since| milli - since),
             );
         }
         run
@@ -153,7 +153,7 @@ mod tests {
             for waits in [&run.admitted_after, &run.refused_after] {
                 let (at_onset, later) =
                     (waits.iter().max().unwrap(), p99(&waits[waits.len() / 2..]));
-                assert!(*at_onset <= 220 && later <= 75, "{at_onset}, then {later} at {offered}");
+                assert!(*at_onset <= 250 && later <= 200, "{at_onset}, then {later} at {offered}");
             }
         }
     }
@@ -172,7 +172,7 @@ mod tests {
     fn a_line_that_moves_in_rare_lumps_is_found_out_within_the_patience() {
         let run = run(10_000, |_| 1, |milli| usize::from(milli % 400 < 32));
         assert!(run.refused_after.iter().all(|wait| *wait <= OUTAGE.as_millis() as u64));
-        assert!(run.admitted_after.iter().rev().take(100).all(|wait| *wait <= 70));
+        assert!(run.admitted_after.iter().rev().take(100).all(|wait| *wait <= 200));
     }
 
     #[test]

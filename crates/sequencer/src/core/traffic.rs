@@ -5,9 +5,9 @@
 
 use std::time::Instant;
 
-use veil_api::limits::{BEAT, HEAVY_ACTIONS_PER_S, OVERLOAD_MEMORY};
+use veil_api::limits::{HEAVY_ACTIONS_PER_S, OVERLOAD_MEMORY, PERIOD};
 
-const HEAVY_ACTIONS: usize = HEAVY_ACTIONS_PER_S * BEAT.as_millis() as usize / 1000;
+const HEAVY_ACTIONS: usize = HEAVY_ACTIONS_PER_S * PERIOD.as_millis() as usize / 1000;
 
 pub struct Traffic {
     period_start: Instant,
@@ -21,7 +21,7 @@ impl Traffic {
     }
 
     pub fn count(&mut self, actions: usize, now: Instant) {
-        if now >= self.period_start + BEAT {
+        if now >= self.period_start + PERIOD {
             (self.period_start, self.actions) = (now, 0);
         }
         self.actions += actions;

@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use veil_protocol::{CheckedAction, Commitment, Nullifier, Refusal, RollupState, Rules};
+use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Refusal, RollupState, Rules};
 
 pub use self::backlog::Backlog;
 pub use self::command::{Chore, Command, Entry};
@@ -34,6 +34,8 @@ use crate::parcel::Prepared;
 
 /// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
 const TOMBSTONES_MAX: usize = 1 << 20;
+/// An hour. Later expiries get only half of the room, or free resends could take all of it for years.
+const NEAR_EXPIRY_BLOCKS: Height = 300;
 
 /// A stored batch and its nullifiers stay in memory for this long, which is longer than nearly any
 /// action takes from its probes to its verdict.
@@ -231,8 +233,16 @@ impl OrderingState {
         Ok(None)
     }
 
-    pub fn has_room_for_tombstone(&self) -> bool {
-        self.state.tombstones.len() < self.tombstones_max
+    /// Whether a leader may ask for a tombstone with this `expiry`. The log itself knows only the
+    /// whole limit, so that old entries keep their verdicts.
+    pub fn has_room_for_tombstone(&self, expiry: Height) -> bool {
+        let is_far = expiry > self.state.height + NEAR_EXPIRY_BLOCKS;
+        self.state.tombstones.len() < self.tombstones_max >> u8::from(is_far)
+    }
+
+    #[cfg(test)]
+    pub fn limit_tombstones(&mut self, most: usize) {
+        self.tombstones_max = most;
     }
 
     pub fn status_of(&self, nullifier: &Nullifier, probe: Probe) -> io::Result<NullifierStatus> {
@@ -273,7 +283,7 @@ impl OrderingState {
             return self.accept(action).map(Verdict::Placed);
         };
         if *resend {
-            if !self.has_room_for_tombstone() {
+            if self.state.tombstones.len() >= self.tombstones_max {
                 return Ok(Verdict::Undecided);
             }
             self.state.tombstones.insert((action.expiry, action.id));

@@ -33,6 +33,8 @@ pub struct Logged {
     pub ticket: Ticket,
     /// The action's id, and what the entry asks for it.
     entry: (ActionId, bool, Option<Refusal>),
+    /// It is a resend, but had no room for a tombstone. So a refusal would not cover its other copies.
+    lacks_tombstone: bool,
 }
 
 struct Unsorted {
@@ -114,7 +116,11 @@ impl Triage {
     }
 
     /// Takes back an action with the verdict of the log.
-    pub fn logged(&mut self, Logged { ticket, entry: (_, _, decline) }: Logged, verdict: Verdict) {
+    pub fn logged(&mut self, logged: Logged, mut verdict: Verdict) {
+        let Logged { ticket, entry: (_, _, decline), lacks_tombstone } = logged;
+        if lacks_tombstone && matches!(verdict, Verdict::Refused(Refusal::UnknownNote { .. })) {
+            verdict = Verdict::Undecided;
+        }
         self.declined -= usize::from(decline.is_some());
         if decline.is_none() {
             self.admitted -= 1;
@@ -177,7 +183,7 @@ impl Triage {
         let missing = ordering.missing_input(&request.ticket.action, is_expected)?;
         match (request.decline.take().map_or_else(|| admit(self.admitted), Err), missing) {
             (Err(refusal), _) => self.decline(ordering, request, refusal),
-            (Ok(()), None) => self.admit(request),
+            (Ok(()), None) => self.admit(ordering, request),
             (Ok(()), Some((leg, note))) => match (self.doom_of(&note), request.deadline.0 > now) {
                 (Some(Some(inherited)), _) => self.decline(ordering, request, inherited),
                 (Some(None), _) | (_, false) => {
@@ -200,13 +206,13 @@ impl Triage {
         Ok(())
     }
 
-    fn admit(&mut self, request: Unsorted) {
+    fn admit(&mut self, ordering: &OrderingState, request: Unsorted) {
         self.admitted += 1;
         for leg in request.ticket.action.legs() {
             *self.expected.entry(leg.successor).or_default() += 1;
             self.wake(&leg.successor);
         }
-        self.log(request, None);
+        self.log(ordering, request, None);
     }
 
     /// Refuses for a cause that may pass. Only the log can do that to an action with other copies.
@@ -215,17 +221,22 @@ impl Triage {
         request.resend |= legs.iter().any(|leg| self.expected.contains_key(&leg.successor));
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
-        } else if ordering.has_room_for_tombstone() && self.declined < LOGGED_REFUSALS_MAX {
+        } else if ordering.has_room_for_tombstone(request.ticket.action.expiry)
+            && self.declined < LOGGED_REFUSALS_MAX
+        {
             self.declined += 1;
-            self.log(request, Some(refusal));
+            self.log(ordering, request, Some(refusal));
         } else {
             self.decide(request.ticket, Verdict::Undecided);
         }
     }
 
-    fn log(&mut self, Unsorted { ticket, resend, .. }: Unsorted, decline: Option<Refusal>) {
+    fn log(&mut self, ordering: &OrderingState, request: Unsorted, decline: Option<Refusal>) {
+        let Unsorted { ticket, resend, .. } = request;
+        let lacks_tombstone = resend && !ordering.has_room_for_tombstone(ticket.action.expiry);
+        let resend = resend && !lacks_tombstone;
         let entry = Entry { action: ticket.action.clone(), resend, decline: decline.clone() };
-        let logged = Logged { entry: (ticket.action.id, resend, decline), ticket };
+        let logged = Logged { entry: (ticket.action.id, resend, decline), ticket, lacks_tombstone };
         self.for_log.push_back((entry, logged));
     }
 

@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use veil_protocol::HEIGHT_LIMIT;
+
 use super::*;
 use crate::ordering::Command;
 use crate::testing::Bench;
@@ -139,6 +141,37 @@ fn a_resend_is_refused_only_through_the_log() {
     leader.admission = Ok(());
     leader.send(1, &chain[0], false);
     assert_eq!(leader.answers(), [(1, Verdict::Refused(Refusal::RefusedBefore))]);
+}
+
+#[test]
+fn resends_that_never_expire_leave_half_of_the_tombstones_to_those_that_do() {
+    let mut leader = Leader::new();
+    leader.bench.ordering.limit_tombstones(64);
+    let [a, b, c] = leader.bench.deposit();
+    let invented = [(); 2].map(|()| leader.bench.owner.deposit().1);
+    let refused = |leader: &mut Leader, expiry, resends| {
+        leader.bench.owner.expiry = expiry;
+        let mut resend = || {
+            let (action, _) = leader.bench.swap(&invented[0], &invented[1]);
+            leader.send(0, &action, true);
+            leader.wait(PARKING_TIME);
+            leader.commit();
+            leader.answers() == [(0, unknown_note())]
+        };
+        (0..resends).filter(|_| resend()).count()
+    };
+    assert_eq!(refused(&mut leader, HEIGHT_LIMIT - 1, 100), 32);
+
+    // The child of a double spend passes triage, and only the log can refuse it.
+    let (first, _) = leader.bench.swap(&a, &b);
+    let (second, [a, c]) = leader.bench.swap(&a, &c);
+    let (child, _) = leader.bench.swap(&a, &c);
+    [first, second, child].iter().zip(0..).for_each(|(action, n)| leader.send(n, action, true));
+    leader.commit();
+    let answers = leader.answers();
+    assert!(matches!(answers[0], (0, Verdict::Placed(_))) && answers[2] == (2, Verdict::Undecided));
+
+    assert_eq!(refused(&mut leader, 300, 100), 32);
 }
 
 #[test]

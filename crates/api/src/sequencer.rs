@@ -75,7 +75,7 @@ pub struct SequencerStatus {
     pub refusing: Option<Refusal>,
     /// The progress of settlement.
     pub batches: BatchCounts,
-    /// The spent nullifiers, those of unsettled actions included.
+    /// The spent nullifiers, as of the last sealed batch.
     pub nullifiers: u64,
     /// The ledger height that a new batch would get. Orders must not expire before it.
     pub height: Height,

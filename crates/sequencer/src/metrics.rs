@@ -37,7 +37,7 @@ fn report_status(status: &SequencerStatus, samples: &mut Samples) {
     let stages =
         [("sealed", sealed), ("proven", proven), ("included", included), ("final", finalized)];
     samples.gauges("batches", "Batches that have reached each stage", "stage", stages);
-    samples.gauge("nullifiers", "Spent nullifiers, settled or not", status.nullifiers);
+    samples.gauge("nullifiers", "Nullifiers spent by sealed batches", status.nullifiers);
     samples.flag("accepting", "Whether this replica takes trades", status.refusing.is_none());
     let cause = status.refusing.iter().filter(|_| status.leader).map(|it| (it.kind(), 1));
     samples.gauges("refusing", "Why the leader refuses trades, while it does", "reason", cause);

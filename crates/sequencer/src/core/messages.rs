@@ -133,5 +133,6 @@ pub struct Summary {
     /// The blocks that the oldest sealed receipt that is in no block has used of its deadline.
     pub deadline_used: Option<Height>,
     pub unstored_batches: usize,
+    /// Of the sealed batches. A live count would tell anyone when each trade was made.
     pub nullifiers: u64,
 }

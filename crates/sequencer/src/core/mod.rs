@@ -99,7 +99,7 @@ impl Core {
                 state.backlog.oldest_receipt(waiting).map_or(0, |it| head.height.saturating_sub(it))
             }),
             unstored_batches: ordering.unstored_batches(),
-            nullifiers: state.nullifiers,
+            nullifiers: state.sealed_nullifiers(),
         }
     }
 

@@ -8,6 +8,7 @@ use veil_settlement::Outlook;
 
 use super::*;
 use crate::ledger_tip::LedgerTip;
+use crate::ordering::Chore;
 use crate::parcel::ActionRef;
 use crate::testing::Bench;
 
@@ -150,6 +151,21 @@ fn a_gateway_hears_from_a_leader_whose_log_is_slow() {
     world.send(0, 0, &chain);
     world.wait(Duration::from_secs(2));
     assert!(world.told[0].len() > 12 && world.decisions.is_empty());
+}
+
+#[test]
+fn the_status_shows_nothing_of_a_trade_until_its_batch_is_sealed() {
+    let (mut world, chain) = World::new(1);
+    let shown = |world: &mut World| {
+        let Summary { nullifiers, sealed_batches, .. } = world.core.summary(world.now);
+        (nullifiers, sealed_batches)
+    };
+    let (nullifiers, batch) = shown(&mut world);
+    world.send(0, 0, &chain);
+    world.commit();
+    assert_eq!((world.placed(), shown(&mut world)), (1, (nullifiers, batch)));
+    world.step(Input::Committed(Command::Chore(Chore::Seal { batch })));
+    assert_eq!(shown(&mut world), (nullifiers + 2, batch + 1));
 }
 
 #[test]

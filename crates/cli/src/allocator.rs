@@ -15,6 +15,13 @@ pub fn keep_freed_memory(delay: Duration) {
     restart_with(&[(PURGE_DELAY_MS, &delay.as_millis().to_string())]);
 }
 
+/// Touches a part of the machine's memory and frees it, for an allocator that keeps it. A virtual
+/// machine takes milliseconds over each new huge page, and receipts would wait for those in the first burst.
+pub fn touch_ahead() {
+    let mib = Memory::now().map_or(0, |memory| (memory.total_bytes / 64) >> 20).min(512);
+    drop(std::hint::black_box(Vec::from_iter((0..mib).map(|_| vec![1u8; 1 << 20]))));
+}
+
 /// Starts this program afresh with the allocator told to reuse one proof's memory for the next.
 /// Otherwise each spends seconds faulting gigabytes back in. A group's table is larger than a default
 /// arena, so it would be mapped beside the memory that is kept, and add a gigabyte to the peak.

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
 use crate::allocator::{
-    keep_freed_memory, release_freed_memory_below, reuse_memory_between_proofs,
+    keep_freed_memory, release_freed_memory_below, reuse_memory_between_proofs, touch_ahead,
 };
 
 /// The name of the configuration file in a node's folder.
@@ -73,6 +73,13 @@ impl Command {
                 keep_freed_memory(Duration::from_hours(1));
             }
             NodeConfig::Ledger(_) => {}
+        }
+        // On loopback, the nodes of a cluster share one machine's memory.
+        if let NodeConfig::Sequencer(veil_sequencer::Config { listen, .. })
+        | NodeConfig::Gateway(veil_gateway::Config { listen, .. }) = &config
+            && !listen.ip().is_loopback()
+        {
+            std::thread::spawn(touch_ahead);
         }
         let reserve_mib = match &config {
             NodeConfig::Sequencer(config) => config.reserves.memory_mib,

@@ -16,12 +16,12 @@ use veil_api::gateway::proto::ActionAnswer;
 use veil_api::limits::CREDIT_MAX;
 use veil_api::sequencer::proto::{self, Answers};
 use veil_monitor::Stage;
-use veil_protocol::{CheckedAction, Encoded, Refusal};
+use veil_protocol::{Encoded, Refusal};
 
 use crate::core::{Decision, Input, Reply, Request, StreamId, StreamStanding};
 use crate::node::Node;
 use crate::ordering::{Placement, Spender};
-use crate::parcel::{ActionId, BadParcel, Contents, Parcel, action_id};
+use crate::parcel::{ActionId, ActionRef, BadParcel, Contents, Parcel, action_id};
 use crate::second_check::Punctual;
 
 /// The parcels being checked at once, and likewise the replies being signed.
@@ -186,10 +186,10 @@ struct Signed {
     made_at: Instant,
 }
 
-fn receipts(node: &Node, placed: Vec<(u64, Placement, Arc<CheckedAction>)>) -> Vec<ActionAnswer> {
+fn receipts(node: &Node, placed: Vec<(u64, Placement, ActionRef)>) -> Vec<ActionAnswer> {
     let mut receipt = node.receipt_signer.signing();
-    let sign = |(id, placement, action): (_, _, Arc<CheckedAction>)| {
-        Outcome::Receipted(receipt(placement, action.posted())).to_answer(id)
+    let sign = |(id, placement, action): (_, _, ActionRef)| {
+        Outcome::Receipted(receipt(placement, action.checked.posted())).to_answer(id)
     };
     placed.into_iter().map(sign).collect()
 }

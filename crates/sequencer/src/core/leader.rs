@@ -188,7 +188,7 @@ impl Leader {
 
 fn decision(ordering: &OrderingState, ticket: Ticket, verdict: Verdict) -> Decision {
     match verdict {
-        Verdict::Placed(placement) => Decision::Placed(placement, ticket.action.checked.clone()),
+        Verdict::Placed(placement) => Decision::Placed(placement, ticket.action),
         Verdict::Refused(refusal) => Decision::Refused(refusal),
         Verdict::SpentTogether(place) => Decision::Retry(ticket.action.id, ordering.spender(place)),
         Verdict::Undecided => Decision::Unknown,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use veil_api::sequencer::LeaderTerms;
-use veil_protocol::{Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, Unavailable};
+use veil_protocol::{Charter, Height, InboxEntry, Refusal, Rules, Unavailable};
 use veil_settlement::Outlook;
 
 use crate::ledger_tip::LedgerTip;
@@ -103,7 +103,7 @@ pub struct Reply {
 }
 
 pub enum Decision {
-    Placed(Placement, Arc<CheckedAction>),
+    Placed(Placement, ActionRef),
     Refused(Refusal),
     /// If the spender is this very action it gets that receipt, and otherwise a refusal.
     Retry(ActionId, Spender),

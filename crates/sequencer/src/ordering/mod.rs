@@ -30,7 +30,7 @@ pub use self::spent::{NullifierStatus, PostedBatch, SpentIn};
 pub use self::state::{State, Tombstone};
 use self::table::Table;
 use crate::history::{History, Probe};
-use crate::parcel::Prepared;
+use crate::parcel::{LegHeader, Prepared};
 
 /// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
 const TOMBSTONES_MAX: usize = 1 << 20;
@@ -181,11 +181,17 @@ impl OrderingState {
 
     /// Brings what the next few verdicts need into the processor's cache. Here the misses overlap,
     /// while each verdict would wait for its own.
-    pub fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a Prepared> + Clone) {
+    fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a Prepared> + Clone) {
         let legs = actions.take(PREFETCHED_ACTIONS).flat_map(Prepared::legs);
         black_box(legs.clone().filter(|leg| self.spent.is_recent(&leg.nullifier)).count());
         let notes = legs.flat_map(|leg| leg.input.iter().chain([&leg.successor]));
         black_box(notes.filter(|note| self.live.contains(note)).count());
+    }
+
+    /// The same for [`Self::missing_input`] alone.
+    pub fn prefetch_inputs<'a>(&self, actions: impl Iterator<Item = &'a Prepared>) {
+        let legs = actions.take(PREFETCHED_ACTIONS).flat_map(Prepared::legs);
+        black_box(legs.flat_map(|leg| &leg.input).filter(|note| self.live.contains(note)).count());
     }
 
     /// The verdict that `action` will get whatever is logged from now on, if there is one. It can be
@@ -202,20 +208,29 @@ impl OrderingState {
         {
             return Ok(Some(Verdict::SpentTogether(place)));
         }
+        let spent =
+            spent.iter().position(Option::is_some).map(|leg| Refusal::Spent { leg: leg as u8 });
+        Ok(spent.or_else(|| self.bar(action)).map(Verdict::Refused))
+    }
+
+    /// Whether `action` is likely to have no lasting verdict, given that its inputs are live. It is
+    /// far quicker to tell, and wrong only for a note that has just been revoked.
+    pub fn looks_fresh(&self, action: &Prepared) -> bool {
+        let is_new =
+            |leg: &LegHeader| leg.input.is_some() && matches!(leg.probe, Probe::NotAmong(_));
+        action.legs().iter().all(is_new) && self.bar(action).is_none()
+    }
+
+    /// The lasting refusal of an action whose notes are not spent.
+    fn bar(&self, action: &Prepared) -> Option<Refusal> {
         let State { height, tombstones, first_tombstones, .. } = &self.state;
-        let refusal = if let Some(leg) = spent.iter().position(Option::is_some) {
-            Refusal::Spent { leg: leg as u8 }
-        } else if action.expiry < *height {
-            Refusal::Expired { height: *height }
-        } else if tombstones.contains(&(action.expiry, action.id))
+        if action.expiry < *height {
+            return Some(Refusal::Expired { height: *height });
+        }
+        let is_buried = tombstones.contains(&(action.expiry, action.id))
             || (!first_tombstones.is_empty()
-                && first_tombstones.contains(&(action.expiry, action.checked.posted().id())))
-        {
-            Refusal::RefusedBefore
-        } else {
-            return Ok(None);
-        };
-        Ok(Some(Verdict::Refused(refusal)))
+                && first_tombstones.contains(&(action.expiry, action.checked.posted().id())));
+        is_buried.then_some(Refusal::RefusedBefore)
     }
 
     /// The first leg whose input is neither live nor `expected`, and that input.

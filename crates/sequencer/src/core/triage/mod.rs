@@ -125,9 +125,8 @@ impl Triage {
         if decline.is_none() {
             self.admitted -= 1;
             for leg in ticket.action.legs() {
-                match self.expected.get_mut(&leg.successor) {
-                    Some(copies) if *copies > 1 => *copies -= 1,
-                    _ => drop(self.expected.remove(&leg.successor)),
+                if let Some(copies @ 2..) = self.expected.remove(&leg.successor) {
+                    self.expected.insert(leg.successor, copies - 1);
                 }
             }
         }
@@ -149,7 +148,7 @@ impl Triage {
             self.parked_by_stream.retain(|_, parked| *parked > 0);
         }
         loop {
-            ordering.prefetch(self.to_sort.iter().map(|it| &*it.ticket.action));
+            ordering.prefetch_inputs(self.to_sort.iter().map(|it| &*it.ticket.action));
             for _ in 0..self.to_sort.len().clamp(1, PREFETCHED_ACTIONS) {
                 let next = self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now));
                 let Some(mut next) = next else { return Ok(()) };
@@ -174,14 +173,18 @@ impl Triage {
         mut request: Unsorted,
         now: Instant,
     ) -> io::Result<()> {
-        // This comes before admission, so that a retry gets its receipt even while all else is refused.
-        if let Some(verdict) = ordering.lasting_verdict(&request.ticket.action)? {
+        let (action, is_expected) =
+            (&request.ticket.action, |it: &_| self.expected.contains_key(it));
+        let missing = ordering.missing_input(action, is_expected)?;
+        let admitted = request.decline.take().map_or_else(|| admit(self.admitted), Err);
+        // Nearly every action goes straight to the log, which looks its nullifiers up anyway.
+        let is_plain = admitted.is_ok() && missing.is_none() && ordering.looks_fresh(action);
+        // A retry gets its receipt even while all else is refused.
+        if !is_plain && let Some(verdict) = ordering.lasting_verdict(action)? {
             self.decide(request.ticket, verdict);
             return Ok(());
         }
-        let is_expected = |note: &Commitment| self.expected.contains_key(note);
-        let missing = ordering.missing_input(&request.ticket.action, is_expected)?;
-        match (request.decline.take().map_or_else(|| admit(self.admitted), Err), missing) {
+        match (admitted, missing) {
             (Err(refusal), _) => self.decline(ordering, request, refusal),
             (Ok(()), None) => self.admit(ordering, request),
             (Ok(()), Some((leg, note))) => match (self.doom_of(&note), request.deadline.0 > now) {

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Instant;
 
 use veil_api::limits::{
-    ENTRY_ACTIONS_MAX, HELD_ACTIONS_MAX, OVERLOAD_MEMORY, PULSE, worth_sending,
+    ENTRY_ACTIONS_MAX, HELD_ACTIONS_MAX, OVERLOAD_MEMORY, PULSE, SMALL_ENTRY_ACTIONS, worth_sending,
 };
 use veil_api::sequencer::LeaderTerms;
 use veil_monitor::Stage;
@@ -65,7 +65,6 @@ impl Leader {
 
     pub fn take(&mut self, id: StreamId, requests: Vec<Request>, now: Instant) {
         if self.streams.contains_key(&id) {
-            self.traffic.count(requests.len(), now);
             requests.into_iter().for_each(|request| self.triage.arrive(id, request, now));
         }
     }
@@ -85,6 +84,7 @@ impl Leader {
         };
         let (proposed_at, group) = self.in_log.pop_front_if(is_it)?;
         Stage::Log.record(now - proposed_at, group.len());
+        self.traffic.count(group.len(), now);
         Some(group)
     }
 
@@ -148,8 +148,13 @@ impl Leader {
 
     fn propose(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         loop {
-            let count = self.triage.for_log.len().min(ENTRY_ACTIONS_MAX);
             let gathered = worth_sending(self.actions_in_log).min(ENTRY_ACTIONS_MAX);
+            // A follower acknowledges only whole entries, and the leader's lease depends on that. So
+            // on a slow link they must be small.
+            let most = (self.traffic.lately() / 2)
+                .max(gathered)
+                .clamp(SMALL_ENTRY_ACTIONS, ENTRY_ACTIONS_MAX);
+            let count = self.triage.for_log.len().min(most);
             if count < gathered {
                 return;
             }

@@ -1,4 +1,4 @@
-//! Whether so many actions are arriving that the leader should not pass them on by itself.
+//! How many actions the log is taking, and so whether the leader should not pass them on by itself.
 //!
 //! Broadcasting triples what a gateway sends, and makes a commit depend on more links. So it is
 //! asked for only where the leader's own links and cores would soon be the limit.
@@ -28,6 +28,11 @@ impl Traffic {
         if self.actions >= HEAVY_ACTIONS {
             self.heavy_until = now + OVERLOAD_MEMORY;
         }
+    }
+
+    /// The count of the latest period that has one.
+    pub fn lately(&self) -> usize {
+        self.actions
     }
 
     pub fn is_heavy(&self, now: Instant) -> bool {

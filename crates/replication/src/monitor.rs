@@ -107,11 +107,12 @@ impl<'a> Monitor<'a> {
         });
     }
 
-    /// An append is acknowledged only as a whole, so a large one would make a slow link commit in lumps.
+    /// An append is acknowledged only as a whole, and on a slow link the lease rests on those answers
+    /// alone, because heartbeats come back too late to count. So several must fit in the window.
     fn size_appends(&self) -> Result<(), Error> {
         let fed = self.node.peers.iter().filter(|peer| peer.is_being_fed());
         let widest = fed.map(|peer| peer.window_bytes.load(Relaxed)).max();
-        self.node.disk.log()?.limit_appends(widest.unwrap_or(0));
+        self.node.disk.log()?.limit_appends(widest.unwrap_or(0) / 4);
         Ok(())
     }
 

@@ -41,7 +41,7 @@ use crate::wire::APPEND_BYTES;
 const CACHED_FILES: u64 = 2;
 /// What is read at once for the state machine.
 pub(crate) const READ_BYTES: u64 = 2 << 20;
-const APPEND_BYTES_MIN: u64 = 4 << 10;
+const APPEND_BYTES_MIN: u64 = 1 << 10;
 
 /// A handle on the log. Clones share it.
 #[derive(Clone)]

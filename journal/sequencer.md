@@ -46,7 +46,7 @@ exact. But only about 2,400 of 5,000 trades a second got through, and waits grew
 The gateway's queue (below) and the load generator's locks, on a machine with no idle core, are the suspects. The
 state machine, the builder and their helper threads used 0.48 cores at that rate: 10 cores at 50,000/s, if it scales.
 
-`cargo run --release -p veil-sequencer --example receipts` times the path alone, with actions signed beforehand. At
+In 2d6e81e, `cargo run --release -p veil-sequencer --example receipts` times the path alone, with actions signed beforehand. At
 5,000/s from 1,000 nullifiers, before the gateway's queue was changed:
 
 | Run | Load average | p50 | p99 |

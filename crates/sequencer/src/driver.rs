@@ -1,5 +1,5 @@
 //! The thread that owns the core: it feeds it the inputs that have come, and posts each output to the
-//! shell that carries it out. It waits for nothing but its inbox, so no shell can hold it up.
+//! shell that carries it out. It waits only for its inbox and for the log's next actions.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,6 +10,7 @@ use veil_monitor::Stage;
 
 use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
 use crate::keeper::{Job, Kept};
+use crate::log::Executing;
 use crate::ordering::{Command, OrderingState, State};
 
 /// Each holds up to a few hundred actions.
@@ -26,6 +27,7 @@ pub enum IoRequest {
 #[expect(clippy::large_enum_variant, reason = "nearly every message is an input")]
 enum Message {
     Input(Input, Instant),
+    Committed(Executing),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
     Save(oneshot::Sender<State>, oneshot::Sender<Kept>),
@@ -62,6 +64,11 @@ impl CoreHandle {
     /// Waits while the inbox is full. Without a state, the core ignores it.
     pub async fn send(&self, input: Input) {
         self.post(Message::Input(input, Instant::now())).await;
+    }
+
+    /// Like [`Self::send`], for committed actions that are still on a worker.
+    pub async fn commit(&self, actions: Executing) {
+        self.post(Message::Committed(actions)).await;
     }
 
     /// The replies for a new stream. They end when `epoch` does.
@@ -125,17 +132,17 @@ impl Driver {
         let (mut messages, mut inputs) = (Vec::new(), Vec::new());
         while self.inbox.recv_many(&mut messages, STEP_MESSAGES_MAX).await > 0 {
             for message in messages.drain(..) {
-                if !matches!(message, Message::Input(..)) {
+                if !matches!(message, Message::Input(..) | Message::Committed(_)) {
                     self.step(&mut inputs)?;
                 }
-                self.take(message, &mut inputs);
+                self.take(message, &mut inputs).await?;
             }
             self.step(&mut inputs)?;
         }
         Ok(())
     }
 
-    fn take(&mut self, message: Message, inputs: &mut Vec<Input>) {
+    async fn take(&mut self, message: Message, inputs: &mut Vec<Input>) -> io::Result<()> {
         match (message, &self.loaded) {
             (Message::Load(loaded), _) => {
                 self.loaded = loaded;
@@ -149,6 +156,7 @@ impl Driver {
                 }
                 inputs.push(input);
             }
+            (Message::Committed(actions), _) => inputs.push(Input::Committed(actions.await?)),
             (Message::Join { stream, epoch, replies }, _) => {
                 self.streams.retain(|_, replies| !replies.is_closed());
                 self.streams.insert(stream, replies);
@@ -160,6 +168,7 @@ impl Driver {
                 let _ = loaded.keeper.send(Job::Save(kept));
             }
         }
+        Ok(())
     }
 
     fn step(&mut self, inputs: &mut Vec<Input>) -> io::Result<()> {

@@ -23,7 +23,7 @@ use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
 pub struct ParcelCache {
     held: Mutex<Held>,
     pub holders: Holders,
-    workers: Workers,
+    pub workers: Workers,
     history: watch::Receiver<Option<History>>,
 }
 

@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
 use veil_disk::DataKey;
+use veil_host::Workers;
 use veil_protocol::{Action, Encoded, Format, Rules};
 
 pub use self::action_refs::ActionRefs;
@@ -25,6 +27,16 @@ impl Encoded for Chore {
     const FORMAT: Format =
         Format { name: "log entry", version: 2, bytes_max: veil_replication::COMMAND_BYTES_MAX };
 }
+
+/// What an entry says.
+pub enum Decoded {
+    Ready(Vec<Command>),
+    /// The next entry can be read meanwhile, so that a replay uses every core.
+    Executing(Executing),
+}
+
+/// A group of actions that is on a worker.
+pub type Executing = BoxFuture<'static, io::Result<Command>>;
 
 /// Writes and reads entries under one data key.
 #[derive(Clone)]
@@ -59,30 +71,18 @@ impl Codec {
         Some([head, body].concat().into())
     }
 
-    /// Decrypts `entry`, and executes its actions again.
-    pub fn decode(&self, entry: &[u8], history: &History) -> io::Result<Vec<Command>> {
+    /// Decrypts `entry`, and starts to execute its actions again on `workers`.
+    pub fn decode(&self, entry: &[u8], history: History, workers: &Workers) -> io::Result<Decoded> {
         let Some((head, body)) = ActionRefs::split(entry) else {
             let plain = self.decrypt(CHORE_CONTEXT, entry)?;
-            if plain.first() == Some(&1) {
-                return legacy::decode(&plain, self.genesis_rules, history);
-            }
-            return Ok(vec![Command::Chore(Chore::decode(&plain).map_err(io::Error::other)?)]);
+            let commands = match plain.first() {
+                Some(1) => legacy::decode(&plain, self.genesis_rules, &history)?,
+                _ => vec![Command::Chore(Chore::decode(&plain).map_err(io::Error::other)?)],
+            };
+            return Ok(Decoded::Ready(commands));
         };
         let (action_refs, plain) = (ActionRefs::of_head(head)?, self.decrypt(head, body)?);
-        let mut plain = &plain[..];
-        let rules = action_refs.parcels().iter().map(|_| Rules::deserialize(&mut plain));
-        let rules = rules.collect::<io::Result<Vec<_>>>()?;
-        let rules_of = |(parcel, _)| rules.get(parcel).ok_or_else(malformed);
-        let rules = action_refs.picks().map(rules_of).collect::<io::Result<Vec<_>>>()?;
-
-        let mut actions = Vec::with_capacity(rules.len());
-        for run in rules.chunk_by(|a, b| a == b) {
-            let read = run.iter().map(|_| Action::deserialize(&mut plain));
-            let parcel = Parcel::execute(*run[0], read.collect::<io::Result<_>>()?, Some(history));
-            let parcel = Arc::new(parcel.map_err(io::Error::other)?);
-            actions.extend((0..run.len()).map(|index| parcel.action(index)));
-        }
-        Ok(vec![action_refs.command(actions)])
+        Ok(Decoded::Executing(workers.run(move || execute(action_refs, &plain, &history)).boxed()))
     }
 
     fn decrypt(&self, context: &[u8], encrypted: &[u8]) -> io::Result<Vec<u8>> {
@@ -90,6 +90,22 @@ impl Codec {
             io::Error::other(format!("a log entry's {error}; all replicas need the same data key"))
         })
     }
+}
+
+fn execute(action_refs: ActionRefs, mut plain: &[u8], history: &History) -> io::Result<Command> {
+    let rules = action_refs.parcels().iter().map(|_| Rules::deserialize(&mut plain));
+    let rules = rules.collect::<io::Result<Vec<_>>>()?;
+    let rules_of = |(parcel, _)| rules.get(parcel).ok_or_else(malformed);
+    let rules = action_refs.picks().map(rules_of).collect::<io::Result<Vec<_>>>()?;
+
+    let mut actions = Vec::with_capacity(rules.len());
+    for run in rules.chunk_by(|a, b| a == b) {
+        let read = run.iter().map(|_| Action::deserialize(&mut plain));
+        let parcel = Parcel::execute(*run[0], read.collect::<io::Result<_>>()?, Some(history));
+        let parcel = Arc::new(parcel.map_err(io::Error::other)?);
+        actions.extend((0..run.len()).map(|index| parcel.action(index)));
+    }
+    Ok(action_refs.command(actions))
 }
 
 fn malformed() -> io::Error {

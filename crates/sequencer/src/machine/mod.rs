@@ -25,7 +25,7 @@ use crate::core::{Admission, Core, Input, Summary};
 use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::keeper::{Keeper, RunningKeeper, key_file};
-use crate::log::{ActionRefs, Codec};
+use crate::log::{ActionRefs, Codec, Decoded};
 use crate::ordering::{Chore, Command, Frontiers, OrderingState, State};
 use crate::parcel_cache::ParcelCache;
 use crate::shortener::Outlines;
@@ -49,14 +49,14 @@ pub struct Machine {
 }
 
 impl Machine {
-    async fn commands_in(&self, entry: &[u8]) -> io::Result<Vec<Command>> {
+    async fn commands_in(&self, entry: &[u8]) -> io::Result<Decoded> {
         if let Some((head, _)) = ActionRefs::split(entry)
             && let Some(command) = self.parcel_cache.take(ActionRefs::of_head(head)?).await
         {
-            return Ok(vec![command]);
+            return Ok(Decoded::Ready(vec![command]));
         }
         let history = self.history.borrow().clone().ok_or_else(not_restored)?;
-        self.codec.decode(entry, &history)
+        self.codec.decode(entry, history, &self.parcel_cache.workers)
     }
 
     /// Fails if the keeper has. Its queue may be longer than the leader lets it grow, so only a
@@ -146,7 +146,14 @@ impl StateMachine for Machine {
     /// The core takes its messages in order, so whatever asks it later finds this applied.
     async fn apply(&mut self, _index: u64, entry: Bytes) -> io::Result<()> {
         self.wait_for_keeper().await?;
-        for command in self.commands_in(&entry).await? {
+        let commands = match self.commands_in(&entry).await? {
+            Decoded::Ready(commands) => commands,
+            Decoded::Executing(actions) => {
+                self.core.commit(actions).await;
+                return Ok(());
+            }
+        };
+        for command in commands {
             match command {
                 Command::Chore(Chore::Rebuild { sealed, height, rollup }) => {
                     self.rebuild(sealed, height, &rollup).await?;

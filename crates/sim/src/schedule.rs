@@ -63,6 +63,7 @@ pub enum Fault {
     DamageBuilders,
     RivalBuilders,
     SlowBuilder,
+    HangGateway,
 }
 
 /// A mistake that the checks must notice.

@@ -59,6 +59,8 @@ fn a_burst_on_a_slow_link_is_served_at_its_pace_whatever_else_fails() {
     for other in ["kill-leader", "power-cut-all", "reset-connections"] {
         passes(&format!("run --seeds 0..2 -- --faults burst,{other}"));
     }
+    passes("run --seeds 0..2 -- --faults burst");
+    passes("play 9 --faults burst,power-cut-all");
     passes("run --seeds 36,50 -- --faults burst,reset-connections");
 }
 
@@ -98,8 +100,10 @@ fn each_planted_defect_breaks_the_promise_that_it_should() {
 }
 
 #[test]
-fn no_trade_is_refused_or_waits_long_when_the_leader_dies_or_falls_silent() {
-    for (fault, wait_ms_max) in [("kill-leader", 300), ("silence-leader", 1000)] {
+fn no_trade_is_refused_or_waits_long_when_the_leader_dies_or_it_or_a_gateway_falls_silent() {
+    for (fault, wait_ms_max) in
+        [("kill-leader", 300), ("silence-leader", 1000), ("hang-gateway", 1000)]
+    {
         for seed in 0..4 {
             let verdict = passes(&format!("play {seed} --faults {fault} --rate 30"));
             let wait_ms: u32 = after("longest wait", &verdict).parse().unwrap();

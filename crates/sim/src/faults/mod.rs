@@ -75,7 +75,14 @@ impl<'a> Stage<'a> {
             Fault::Kill => self.stop_in_turn(Stop::Kill).await,
             Fault::Restart => self.stop_in_turn(Stop::Shutdown).await,
             Fault::PowerCut => self.stop_in_turn(Stop::PowerCut).await,
-            Fault::Pause => self.pause().await,
+            Fault::Pause => {
+                let victim = self.victim().await;
+                self.pause(victim).await
+            }
+            Fault::HangGateway => {
+                let victim = self.any(Role::Gateway);
+                self.pause(victim).await
+            }
             Fault::KillAll => self.stop_all(Stop::Kill).await,
             Fault::PowerCutAll => self.stop_all(Stop::PowerCut).await,
             Fault::ClockJump => self.jump_clocks().await,

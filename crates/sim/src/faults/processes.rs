@@ -9,7 +9,7 @@ use veil_faults::record::FaultKind;
 use veil_rpc::Role;
 
 use super::Stage;
-use crate::cluster::{Config, Stop};
+use crate::cluster::{Config, Node, Stop};
 use crate::proofs::Proofs;
 
 const DAY_S: i64 = 24 * 3600;
@@ -43,8 +43,7 @@ impl Stage<'_> {
         Ok(())
     }
 
-    pub(super) async fn pause(&mut self) -> Result<()> {
-        let victim = self.victim().await;
+    pub(super) async fn pause(&mut self, victim: &Node) -> Result<()> {
         self.flurry().await?;
         victim.set_paused(true).await;
         let share = self.rng.random_range(0.05..1.0);

@@ -38,7 +38,8 @@ A log whose commits take over 250 ms now carries only 32 actions for each gatewa
 - **A beat of 50 ms let in mostly doomed trades.** What a client signs before a refusal reaches it is built on the refused trades, and stands at the front of the next line. At five times the capacity and a
   round trip of 20 ms, the front was all that got in. Seed 9 of `burst,power-cut-all` gave 12 receipts a second on a link that carries 50. Real clients are further away than that, so the beat is now 200 ms.
 - **The longer beat then cost the leader its lease.** Parcels and entries became larger. On a slow link every heartbeat comes back too late to count, so the lease rests on appends, and two of 12 KB took over
-  400 ms. Keeping entries small was not enough. An append is now a quarter of the follower's window.
+  400 ms. Entries now hold eight actions until the log has shown that it is quick, and an append is a quarter of the follower's window. The first
+  alone still failed 5 seeds of 16.
 - **We could not make seed 222 fail again** with 0.3.0, in one try. So its cause is inferred: each new stream put the gateway's whole backlog into the leader again. Both seeds now pass, with sequencers of up to 737 MiB.
 
 ## Tombstones

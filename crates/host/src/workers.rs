@@ -11,9 +11,6 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// The workers count as idle while fewer than one in this many is busy.
-const IDLE_SHARE: usize = 8;
-
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Runs one job on each core, in the order asked. Clones share the threads, which end with the last.
@@ -41,12 +38,6 @@ impl Workers {
     pub fn new() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self { cores, pool: Arc::default() }
-    }
-
-    /// Whether nearly all of the cores are free.
-    pub fn are_idle(&self) -> bool {
-        let pool = self.pool.lock();
-        (pool.threads - pool.resting.len()) * IDLE_SHARE < self.cores
     }
 
     /// How many jobs can run at once.

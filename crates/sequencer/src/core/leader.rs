@@ -148,14 +148,11 @@ impl Leader {
 
     fn propose(&mut self, now: Instant, outputs: &mut Vec<Output>) {
         loop {
-            let gathered = worth_sending(self.actions_in_log).min(ENTRY_ACTIONS_MAX);
             // A follower acknowledges only whole entries, and the leader's lease depends on that. So
             // on a slow link they must be small.
-            let most = (self.traffic.lately() / 2)
-                .max(gathered)
-                .clamp(SMALL_ENTRY_ACTIONS, ENTRY_ACTIONS_MAX);
+            let most = (self.traffic.lately() / 2).clamp(SMALL_ENTRY_ACTIONS, ENTRY_ACTIONS_MAX);
             let count = self.triage.for_log.len().min(most);
-            if count < gathered {
+            if count < worth_sending(self.actions_in_log).min(most) {
                 return;
             }
             let (entries, group): (_, Vec<_>) = self.triage.for_log.drain(..count).unzip();

@@ -30,7 +30,7 @@ impl Traffic {
         }
     }
 
-    /// The count of the latest period that has one.
+    /// The actions applied in the latest period that had any.
     pub fn lately(&self) -> usize {
         self.actions
     }

@@ -28,7 +28,7 @@ hold on first copies, and the follower's wait for parcels. The stream of reports
 
 ## What it costs
 
-In a lasting overload a receipt now waits for 250 ms of credit and part of a 200 ms beat. Before, it was 60 ms and part of 50. The unit tests' bounds were moved to match. In return, a second that
+In a lasting overload a receipt now waits for 250 ms of credit and part of a 400 ms beat. Before, it was 60 ms and part of 50. The unit tests' bounds were moved to match. In return, a second that
 is a quarter over capacity is admitted whole. Provers limit a lasting overload long before the receipt path does.
 
 A log whose commits take over 250 ms now carries only 32 actions for each gateway and commit. The old limit for that was 500 ms. A client that marks everything as a resend goes ahead of first copies in an overload.
@@ -36,7 +36,8 @@ A log whose commits take over 250 ms now carries only 32 actions for each gatewa
 ## What went wrong
 
 - **A beat of 50 ms let in mostly doomed trades.** What a client signs before a refusal reaches it is built on the refused trades, and stands at the front of the next line. At five times the capacity and a
-  round trip of 20 ms, the front was all that got in. Seed 9 of `burst,power-cut-all` gave 12 receipts a second on a link that carries 50. Real clients are further away than that, so the beat is now 200 ms.
+  round trip of 20 ms, the front was all that got in. Seed 9 of `burst,power-cut-all` gave 12 receipts a second on a link that carries 50. Real clients are further away than that, so the beat is now 400 ms.
+  We tried 200 ms first. Seeds 9 and 50 still failed with it, probably as both clients end up at one gateway there.
 - **The longer beat then cost the leader its lease.** Parcels and entries became larger. On a slow link every heartbeat comes back too late to count, so the lease rests on appends, and two of 12 KB took over
   400 ms. Entries now hold eight actions until the log has shown that it is quick, and an append is a quarter of the follower's window. The first
   alone still failed 5 seeds of 16.

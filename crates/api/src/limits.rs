@@ -41,11 +41,11 @@ pub const FOLLOWER_PATIENCE: Duration = ms(40);
 pub const PERIOD: Duration = ms(50);
 /// A gateway or leader that owes answers speaks at least this often, so that silence means a hang.
 pub const PULSE: Duration = ms(125);
-/// A growing line is an overload once it has waited this long, and is then refused once in each such
-/// time. What clients sign before a refusal reaches them is doomed, so it must be several round trips.
-pub const BEAT: Duration = ms(200);
 /// A gateway's credit is what was answered in about this time, which so bounds the leader's queue.
 pub const CREDIT_TIME: Duration = ms(250);
+/// A growing line is an overload once it has waited this long, and is then refused once in each such
+/// time. What clients sign before a refusal reaches them is doomed, so it must be many round trips.
+pub const BEAT: Duration = ms(400);
 /// A client leaves a gateway that has owed answers in silence for this long.
 pub const HUNG_AFTER: Duration = ms(500);
 /// How long an action waits for its input, which may be coming through another gateway.
@@ -77,7 +77,7 @@ const _: () = {
     assert!(PARCEL_ACTIONS_MAX <= ENTRY_ACTIONS_MAX && PARCEL_ACTIONS_MAX <= u8::MAX as usize);
     assert!(8 * CREDIT_MAX <= HELD_ACTIONS_MAX, "eight gateways must not overflow the leader");
     assert!(fits(4, FOLLOWER_PATIENCE, CREDIT_TIME), "a late follower must not use up the credit");
-    assert!(fits(4, PERIOD, BEAT) && fits(4, BEAT, OVERLOAD_MEMORY));
+    assert!(fits(4, PERIOD, BEAT) && fits(2, BEAT, OVERLOAD_MEMORY));
     assert!(fits(4, PULSE, HUNG_AFTER), "a late pulse must not look like a hang");
     assert!(fits(2, HUNG_AFTER, PARKING_TIME), "a child must outwait its parent's hung gateway");
     assert!(fits(2, PARKING_TIME, CACHED_FOR), "a parked action's parcel must stay cached");

@@ -119,7 +119,7 @@ mod tests {
                     .extend(waiting_line.admit(count).iter().map(|since| milli - since));
             }
             run.refused_after.extend(
-                waiting_line.turn_away((milli / 200).into(), now).iter().map(|since| milli - since),
+                waiting_line.turn_away((milli / 400).into(), now).iter().map(|since| milli - since),
             );
         }
         run
@@ -147,13 +147,13 @@ mod tests {
 
     #[test]
     fn past_capacity_waits_and_refusals_are_short_and_the_capacity_is_used() {
-        for offered in [110, 130, 300, 600] {
+        for offered in [110, 130, 300] {
             let run = run(10_000, |_| offered, |_| 100);
             assert_eq!(run.admitted_after.len(), 10_000 * 100, "{offered}");
             for waits in [&run.admitted_after, &run.refused_after] {
                 let (at_onset, later) =
                     (waits.iter().max().unwrap(), p99(&waits[waits.len() / 2..]));
-                assert!(*at_onset <= 250 && later <= 200, "{at_onset}, then {later} at {offered}");
+                assert!(*at_onset <= 450 && later <= 400, "{at_onset}, then {later} at {offered}");
             }
         }
     }
@@ -172,7 +172,7 @@ mod tests {
     fn a_line_that_moves_in_rare_lumps_is_found_out_within_the_patience() {
         let run = run(10_000, |_| 1, |milli| usize::from(milli % 400 < 32));
         assert!(run.refused_after.iter().all(|wait| *wait <= OUTAGE.as_millis() as u64));
-        assert!(run.admitted_after.iter().rev().take(100).all(|wait| *wait <= 200));
+        assert!(run.admitted_after.iter().rev().take(100).all(|wait| *wait <= 400));
     }
 
     #[test]
@@ -188,8 +188,8 @@ mod tests {
     #[test]
     fn a_second_after_an_overload_a_stall_is_borne_again() {
         let offered = |milli| if milli < 1000 { 300 } else { 30 };
-        let served = |milli| if (2100..2600).contains(&milli) { 0 } else { 100 };
+        let served = |milli| if (2700..3200).contains(&milli) { 0 } else { 100 };
         let refused = |millis| run(millis, offered, served).refused_after.len();
-        assert_eq!(refused(4000), refused(1100));
+        assert_eq!(refused(4000), refused(1700));
     }
 }

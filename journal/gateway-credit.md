@@ -39,8 +39,9 @@ A log whose commits take over 250 ms now carries only 32 actions for each gatewa
   round trip of 20 ms, the front was all that got in. Seed 9 of `burst,power-cut-all` gave 12 receipts a second on a link that carries 50. Real clients are further away than that, so the beat is now 400 ms.
   We tried 200 ms first. Seeds 9 and 50 still failed with it, probably as both clients end up at one gateway there.
 - **The longer beat then cost the leader its lease.** Parcels and entries became larger. On a slow link every heartbeat comes back too late to count, so the lease rests on appends, and two of 12 KB took over
-  400 ms. Entries now hold eight actions until the log has shown that it is quick, and an append is a quarter of the follower's window. The first
-  alone still failed 5 seeds of 16.
+  400 ms. Entries now hold four actions until the log has shown that it is quick, and an append is a quarter of the follower's window. With eight
+  actions, 5 seeds of 16 failed, and 2 of 6 even with the smaller appends.
+- **Resends that keep their place also kept it after their stream had ended**, and took the link from their own next copies. They are now dropped when they reach the front.
 - **We could not make seed 222 fail again** with 0.3.0, in one try. So its cause is inferred: each new stream put the gateway's whole backlog into the leader again. Both seeds now pass, with sequencers of up to 737 MiB.
 
 ## Tombstones

@@ -23,8 +23,8 @@ pub const CREDIT_MAX: usize = 8192;
 pub const PARCEL_ACTIONS_MAX: usize = 64;
 /// About 100 KB, so that encrypting, sending, syncing and applying overlap.
 pub const ENTRY_ACTIONS_MAX: usize = 128;
-/// An entry may always hold this many. They cross a link of 0.5 Mbit/s in a tenth of a second.
-pub const SMALL_ENTRY_ACTIONS: usize = 8;
+/// An entry may always hold this many. They cross a link of 0.5 Mbit/s in an eighth of the lease.
+pub const SMALL_ENTRY_ACTIONS: usize = 4;
 /// The most actions that a sequencer holds for each cause: waiting for their inputs, waiting for the
 /// log, or cached in parcels. They take about 160 MB.
 pub const HELD_ACTIONS_MAX: usize = 1 << 16;

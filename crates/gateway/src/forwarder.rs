@@ -132,7 +132,9 @@ impl Forwarder {
             let most =
                 share.next_multiple_of(VECTOR_ACTIONS).min(available).min(PARCEL_ACTIONS_MAX);
             let count = if most < VECTOR_ACTIONS { most } else { most - most % VECTOR_ACTIONS };
-            let (arrivals, checker) = (self.waiting_line.admit(count), checker.clone());
+            let (mut arrivals, checker) = (self.waiting_line.admit(count), checker.clone());
+            arrivals.retain(|it| it.reply_to.is_awaited());
+            let count = arrivals.len();
             arrivals.iter().for_each(|it| Stage::Line.record(now - it.reply_to.arrived, 1));
             let job = self.workers.run(move || (count, now, checker.check(arrivals)));
             self.checking.push_back(job.boxed());

@@ -24,6 +24,11 @@ impl ReplyTo {
         Self { arrived, answer: ActionAnswer { id, outcome: None }, stream }
     }
 
+    /// False once the client's stream has ended. The client then resends what it has no answer for.
+    pub fn is_awaited(&self) -> bool {
+        !self.stream.is_closed()
+    }
+
     pub fn refuse(self, refusal: Refusal) {
         self.answer(&Outcome::Refused(refusal));
     }

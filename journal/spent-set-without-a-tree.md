@@ -47,6 +47,9 @@ This run had 100 million nullifiers, on a machine with a load of 76 on 32 cores 
 The checkpoints took 6 to 44 ms, on their own thread. A trade took 2.2 µs of the appending thread, against 30 CPU-µs with the tree.
 A restart took 0.2 s. This shows that the new checkpoints do not stall the log. It does not show that the old ones caused the stalls.
 
+On 8 cores of an idle machine, at 200 million, one run gave 0.65 µs a trade and checkpoints of 3 ms. The log's p99 went from 1.2 ms to 2.0, and
+its longest sync from 4.8 to 4.3. A restart from the page cache took 0.05 s, deriving the index 5.8 s, and an aged genesis 10 s.
+
 ## Old snapshots
 
 They have a root and no seal. So the first start after an upgrade builds the tree once in scratch space, checks the root, and

@@ -63,6 +63,8 @@ pub async fn each_final_batch<E>(
         while let Ok(Some(batch)) = scan.try_next().await.inspect_err(report) {
             take(batch)?;
             batches.start += 1;
+            // The request for the next page leaves only once this thread lets it.
+            tokio::task::yield_now().await;
         }
         if !batches.is_empty() {
             tokio::time::sleep(RETRY_PAUSE).await;

@@ -208,3 +208,16 @@ fn a_checkpoint_of_a_set_that_was_closed_is_not_saved() {
     late.save().unwrap();
     assert!(fs::read(fixture.path("checkpoint")).unwrap() == saved);
 }
+
+#[test]
+fn a_start_goes_back_to_the_final_state_with_no_rebuild_however_many_checkpoints_followed() {
+    let (mut fixture, settled) = worn(0);
+    for _ in 0..6 {
+        fixture.grow(5);
+        let checkpoint = fixture.set.checkpoint().reaching_back_to(settled.nullifiers);
+        let (saved, wait) = std::sync::mpsc::channel();
+        fixture.set.in_background(move || checkpoint.save().inspect(|()| saved.send(()).unwrap()));
+        wait.recv().unwrap();
+    }
+    assert!(!fixture.restart(&settled));
+}

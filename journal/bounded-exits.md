@@ -63,3 +63,7 @@ within `D`, whatever the operator will pay. [binding-receipts.md](binding-receip
 
 Orders that 0.2.0 signed have a random salt on every link, and its wallet kept only their nullifiers. They can still
 cost a round each until they expire.
+
+Quotes are not recorded either, so a wallet that has quoted has the phrase's bound. Giving every quote on a note the same salts would put them on one ladder of keys, which could be recorded once. That was
+rejected: today a fill kills every older signature on its note, and on one ladder each cancelled price would stay good after it. The sound way derives a quote's successor key from the seed and the spent key alone, and
+keeps its secret salted. A note's key and secret now come from the same 32 bytes, so that changes what wallets store. It is not built.

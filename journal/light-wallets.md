@@ -98,3 +98,12 @@ A claim needs a path in the nullifier tree, and 0.2.0 rebuilt the whole set for 
 | A gRPC service on the auditor | It would need a role, a certificate and limits of its own, for a proof that the wallet checks |
 | **A page on the auditor's HTTP port** | That port already limits its clients. It answers only after a freeze, when the set no longer changes |
 | **With no auditor, the store's set with a budget of 512 MiB** | No second implementation of the tree. It still takes a sequencer's disk, and its peak memory has not been measured |
+
+## Fewer round trips, and a hung gateway
+
+A note's successor follows from the salt of the leg that spent it, so a wallet learns its trades one round trip after another. The links of an order after the first have salts that follow from
+the seed, so the wallet now asks for 32 of their notes at once. That does nothing for direct swaps, or for orders that fill once. Predictable salts would, but a salt that is used twice repeats a pad.
+The cure for those is an operator that follows the chain itself, which is not built.
+
+With the first of two gateways paused, a quiet wallet read 21 to 24 MB from the ledger in place of 21 KB, and said nothing. Its first question went out before the hedged status call had found a live gateway.
+It now waits for that call, asks a second time after a silence, and says so when it does fall back.

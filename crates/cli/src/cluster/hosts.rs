@@ -140,8 +140,14 @@ fn parse_line(line: &str, ports: &mut Ports) -> anyhow::Result<Vec<Line>> {
     let words = content.split(|c: char| c.is_whitespace() || SEPARATORS.contains(c));
     let (role, addresses) = match words.filter(|word| !word.is_empty()).collect::<Vec<_>>()[..] {
         [] => return Ok(Vec::new()),
+        [fence] if fence.starts_with("```") => return Ok(Vec::new()),
         [role, address] => (role, vec![address.to_owned()]),
-        [role, host, port] if port.parse::<u16>().is_ok() => (role, vec![format!("{host}:{port}")]),
+        // A data frame writes a column with gaps as decimals.
+        [role, host, port]
+            if let Ok(port) = port.strip_suffix(".0").unwrap_or(port).parse::<u16>() =>
+        {
+            (role, vec![format!("{host}:{port}")])
+        }
         ["exchange", ref members @ ..] => {
             let count = members.len();
             ensure!([3, 5].contains(&count), "an exchange has 1, 3 or 5 hosts, not {count}");
@@ -208,7 +214,7 @@ mod tests {
         let sheet =
             "Role;Host;Port\nledger;a;\n\"gateway\";\"a\";7100\n;;\nprover;b;\nsequencer;[0::1];";
         assert_eq!(addresses(sheet), clean);
-        let table = "Our machines\n\nnote,Port, Host ,role\n\"rack 1, top\",,a,ledger\n,7100,a,gateway\n\n,,b,prover\n,,[::1],sequencer";
+        let table = "Our machines\n\nnote,Port, Host ,role\n\"rack 1, top\",,a,ledger\n,7100.0,a,gateway\n\n,,b,prover\n,,[::1],sequencer";
         assert_eq!(addresses(table), clean);
         let error = parse(&table.replace("prover", "king"), HashSet::new()).err().unwrap();
         assert!(format!("{error:#}").starts_with("line 7: "), "{error:#}");

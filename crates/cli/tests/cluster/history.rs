@@ -142,3 +142,20 @@ fn a_wallet_remembers_its_cluster_through_a_look_at_the_ledger_alone() {
     command.env_remove("VEIL_CLUSTER").env("VEIL_WALLET", cluster.path("alice")).current_dir("/");
     assert_eq!(crate::harness::success(&command.output().unwrap()).unwrap()["up_to_date"], true);
 }
+
+#[test]
+fn a_replica_gives_a_wallet_its_own_waiting_deposits_and_everyones_exits() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [(alice, phrase), (bob, _)] = ["alice", "bob"].map(|name| cluster.trader(name, "1 FEE"));
+    await_deposits(&[&alice, &bob]);
+    bob.json("exit --wait");
+    let account = phrase.parse::<veil_wallet::Phrase>().unwrap().seed().account_key().public();
+    let (mut expected, own) = block_on(async {
+        let (ledger, all) = (cluster.ledger(), cluster.ledger().inbox(0).await.unwrap());
+        let height = ledger.status().await.unwrap().finalized.height;
+        (all, ledger.own_inbox(&[account], 0, height).await.unwrap())
+    });
+    let everyones = expected.len();
+    expected.retain(|it| it.entry.deposit().is_none_or(|deposit| deposit.account == account));
+    assert!(own == expected && (2..everyones).contains(&own.len()), "{own:?}");
+}

@@ -1,5 +1,6 @@
 //! Wallets that catch up through the operator, which may lie to them.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use veil_api::gateway::GatewayClient;
@@ -23,6 +24,15 @@ pub struct Picture {
 
 /// Opens the directory `name`, which is made from `phrase` if it is new, and catches up.
 pub fn look(cluster: &Cluster, name: &str, phrase: &str, gateway: Option<&NodeUrl>) -> Picture {
+    look_through(cluster, name, phrase, gateway.map(std::slice::from_ref))
+}
+
+fn look_through(
+    cluster: &Cluster,
+    name: &str,
+    phrase: &str,
+    gateways: Option<&[NodeUrl]>,
+) -> Picture {
     let (dir, notices) = (cluster.path(name), Arc::new(Mutex::new(Vec::new())));
     let vault = match dir.exists() {
         true => Vault::open(&dir, PASSPHRASE),
@@ -30,7 +40,7 @@ pub fn look(cluster: &Cluster, name: &str, phrase: &str, gateway: Option<&NodeUr
     };
     let heard = notices.clone();
     let (total, history) = block_on(async {
-        let gateway = gateway.map(|url| GatewayClient::new(std::slice::from_ref(url)).unwrap());
+        let gateway = gateways.map(|urls| GatewayClient::new(urls).unwrap());
         let listener = move |notice| heard.lock().unwrap().push(notice);
         let connection = Connection::open(cluster.ledger(), gateway, listener).await.unwrap();
         let connection =
@@ -166,4 +176,29 @@ fn a_gateways_unconfirmed_word_is_not_up_to_date_and_decides_no_exit() {
         assert_eq!(exited.demanded, truth);
     });
     eventually("the exits", || alice.holds().is_empty().then_some(()));
+}
+
+#[test]
+fn the_fills_of_an_order_are_fetched_side_by_side_and_a_hung_gateway_is_passed_over() {
+    const FILLS: usize = 24;
+    static QUESTIONS: AtomicUsize = AtomicUsize::new(0);
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, phrase) = cluster.trader("alice", "100 T0 1 FEE");
+    let (bob, _) = cluster.trader("bob", "100 T1 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    alice.json("sell 50 T0/T1 --price 1 --fills 32");
+    (0..FILLS).for_each(|_| drop(bob.json("buy 1 T0/T1 --price 1 --ioc")));
+    alice.await_final();
+    let expected = Picture { read_whole_batches: false, ..look(&cluster, "alone", &phrase, None) };
+    assert!(expected.history.len() > FILLS);
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let counting = Lies { spends: |_| _ = QUESTIONS.fetch_add(1, Relaxed), ..TRUTH };
+    let counting = runtime.block_on(serve_lies(&cluster, counting));
+    assert_eq!(look(&cluster, "guided", &phrase, Some(&counting)), expected);
+    assert!(QUESTIONS.load(Relaxed) < FILLS / 3, "{QUESTIONS:?}");
+
+    cluster.signal("gateway-0", "STOP");
+    let gateways = cluster.target().gateway_urls().unwrap();
+    assert_eq!(look_through(&cluster, "past-a-hung-one", &phrase, Some(&gateways)), expected);
 }

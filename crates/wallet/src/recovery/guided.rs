@@ -1,15 +1,16 @@
 //! Finding one owner's final items by asking the operator, and believing only what the ledger backs.
 
 use std::collections::{BTreeMap, HashSet};
+use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use veil_api::guide::{Attestation, GUIDED_NULLIFIERS_MAX, Leaves};
-use veil_api::ledger::{BatchHead, Excerpt, Item, ProvenExcerpt, Summary};
-use veil_protocol::{ChainId, Nullifier, Seed};
+use veil_api::ledger::{BatchHead, Excerpt, Item, ProvenExcerpt, ScanLeg, Summary};
+use veil_protocol::{ChainId, NoteKeys, Nullifier, PublicKey, Seed};
 
 use crate::note::are_both_own;
-use crate::{BadAnswer, OwnedNote};
+use crate::{BadAnswer, Mark, OwnedNote};
 
 /// An owner with more items than this, and [`ITEMS_A_BATCH`] more for each batch that they span, is
 /// quicker to read whole batches.
@@ -118,11 +119,26 @@ impl<G: Guide> Inquiry<'_, G> {
                 let both = are_both_own(seed, chain, action.legs());
                 (action.legs().iter())
                     .filter(|leg| both || own.contains(&Nullifier::of_key(&leg.key)))
-                    .flat_map(|leg| seed.possible_successors(chain, &leg.key, &leg.salt))
-                    .map(|keys| Nullifier::of_key(&keys.key()))
+                    .flat_map(|leg| self.notes_after(leg, own))
                     .collect()
             }
         }
+    }
+
+    /// The successor of an own leg. If the leg is a link of an order, also those of the next links,
+    /// which follow from the seed. So an order's fills are fetched side by side.
+    fn notes_after(&self, leg: &ScanLeg, asked: &HashSet<Nullifier>) -> Vec<Nullifier> {
+        let Self { seed, chain, .. } = *self;
+        let mut marks = [Mark::Order, Mark::Immediate].into_iter();
+        let mark = marks.find(|mark| leg.salt == mark.link_salt(seed, &leg.key));
+        let next = |key: &PublicKey| {
+            Some(seed.successor_keys(chain, key.kind(), key, &mark?.link_salt(seed, key)).key())
+        };
+        let ladder = |first: NoteKeys| {
+            let notes = successors(Some(first.key()), next).map(|key| Nullifier::of_key(&key));
+            notes.take_while(|note| !asked.contains(note)).take(GUIDED_NULLIFIERS_MAX)
+        };
+        seed.possible_successors(chain, &leg.key, &leg.salt).flat_map(ladder).collect()
     }
 
     /// The number of legs in `excerpts` that a scan must follow. Each action has one or two.

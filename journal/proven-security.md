@@ -68,10 +68,14 @@ Two processes of each ran side by side on that machine.
 
 ## Verifying
 
-The aim was 100,000 trades a second on 8 cores, for the ledger and for the auditor. That is 160 CPU-ms a batch. The signatures' 50 ms left the ledger, and twice the rows came in.
+The aim was 100,000 trades a second on 8 cores, for the ledger and for the auditor. That is 160 CPU-ms a batch. The Ed25519 checks left the ledger, and twice the rows came in.
 
 The first measurement said 65,700 and 21,800. We guessed that the auditor's nullifier set was to blame, and most of it was the measuring example: it timed the deletion of 13 GB of
 scratch files, and a first touch of all its memory, over only two blocks. One real cost was laying out the group's 39 public columns a cell at a time, at 9 ms a batch. They are written by tiles now.
+
+On a real cluster at 30,000 trades a second, builders spent 3.2 cores on checking whole proofs. That check did all of an aggregator's reading: it recorded every hash, checked the head
+and answered its queries. It now runs only Plonky3's verifier, since rule G4 says that the rest then passes. What Plonky3 makes of a table's constraints is also worked out once for each kind of table.
+Together they took one check from 107 CPU-ms to 56, in one run side by side. Checking a group did not change measurably, at 46 ms a batch.
 
 These are for 150 batches from 200 million nullifiers, in blocks of 15, on 8 cores of the Zen 3 machine.
 

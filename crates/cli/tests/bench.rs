@@ -17,7 +17,9 @@ fn it_proves_tops_up_and_verifies_a_batch() {
     let report = report(&["--trades", "20", "--aged", "5000", "--proof-cost", "200s"]);
     let figure = |name: &str| report[name].as_f64().unwrap();
     assert!(figure("total_cpu_s") >= figure("real_cpu_s").max(1.98));
-    assert!(figure("posted_bytes") > figure("proof_bytes") + 20.0 * 2.0 * 152.0);
+    assert!(figure("posted_bytes") > figure("proof_bytes") + 20.0 * 161.0);
+    assert!(figure("posted_bytes") < figure("proof_bytes") + 20.0 * 305.0, "its legs are short");
+    assert!(figure("proven_bits") >= 100.0);
     assert!(figure("verify_ms") > 0.0);
     assert_eq!(report["peak_bytes"].is_u64(), cfg!(target_os = "linux"));
 }

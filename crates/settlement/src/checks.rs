@@ -42,6 +42,7 @@ pub(crate) fn check_batch(
 ) -> Result<Checked, Violation> {
     if !operator.is_some_and(|operator| voucher::fits(voucher, operator, job, proof)) {
         (verifier.batch)(statement, proof)?;
+        tracing::debug!(batch = job.first, "verified a proof");
     }
     let voucher = operator.map(|operator| voucher::issue(operator, job, proof)).unwrap_or_default();
     // A copy, or the proof would keep its request's whole buffer until it is final.

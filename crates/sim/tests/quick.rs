@@ -1,5 +1,6 @@
 //! The simulator's quick set. All times here are virtual, so no result depends on the machine.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 fn simulator(line: &str) -> Command {
@@ -42,6 +43,20 @@ fn no_trade_is_refused_when_one_of_two_builders_is_lost_or_slow_or_both_post() {
             assert_eq!(after("ms,", &verdict), "0", "{fault}, seed {seed}: {verdict}");
         }
     }
+}
+
+#[test]
+fn builders_take_turns_to_verify_and_each_proof_is_verified_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut play = simulator("play 0 --faults small-posts --builders 3");
+    play.arg("--keep").arg(dir.path().join("run")).env("RUST_LOG", "veil_settlement=debug");
+    assert!(output(&mut play).0);
+    let log = std::fs::read_to_string(dir.path().join("run/nodes.log")).unwrap();
+    let checks = Vec::from_iter(log.lines().filter(|line| line.contains("verified a proof")));
+    let batches = BTreeSet::from_iter(checks.iter().map(|line| after("batch=", line)));
+    let builders = BTreeSet::from_iter(checks.iter().map(|line| after("builder-", line)));
+    // A new prover proves one batch again, to show that it delivers.
+    assert!(checks.len() <= batches.len() + 2 && builders.len() == 3, "{checks:#?}");
 }
 
 #[test]

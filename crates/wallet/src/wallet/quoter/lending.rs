@@ -153,9 +153,12 @@ fn with_room(rollup: &Rollup, wanted: &[Wanted], free: &Totals) -> Vec<(LimitOrd
             (order.assets().0, u128::from(order.size), if is_refill { 4 } else { 256 });
         let spare = held(give).saturating_sub(needed[&give]);
         let share = size.saturating_mul(spare) / needed[&give].max(1);
-        let more = (share / parts).max(share.min(size) / 4).min((TIMES_MAX - 1) * size);
-        // An ask gives the same at any price, and the next may need all that is left.
-        let more = if order.side == Side::Sell && !is_refill { 0 } else { more };
+        let more = match order.side {
+            // An ask gives the same at any price, so only room for a whole second one is of use.
+            Side::Sell if !is_refill => share / parts / size.max(1) * size,
+            _ => (share / parts).max(share.min(size) / 4),
+        };
+        let more = more.min((TIMES_MAX - 1) * size);
         let affordable = held(Asset::FEE) / wanted.len() as u128 / fill_cost;
         let more_links = (affordable / parts).max((affordable / 8).min(LINKS_FEW.into()));
         let size = (size + more).try_into().unwrap_or(u64::MAX);

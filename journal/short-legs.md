@@ -63,6 +63,9 @@ The short ciphertext has no spare bits, so every pad gives one. Catching up woul
 - The exchange also refused any key that was not a strong Ed25519 one, just after a check that already covered that.
 - A gateway's refusal is final, because every copy of an action breaks the same rule. A new fee has 50 blocks of notice, and the decree has
   none, so a gateway that had not heard of it could have refused a resend that had a receipt. It now leaves any short leg to the leader.
+- A review found the worst. Filling a leg gained two ways to fail, a wide pad and a signature of the other kind. The exchange took it
+  that a matched deal always fills, so one such resting order would have made every leader panic. We had checked each call that the
+  new types broke, and not each that a new error could reach.
 
 ## Checking signatures natively
 

@@ -19,6 +19,9 @@ The review measured these on the old circuit, on a busy Zen 5 machine.
 
 We took the third. The public STARK must then go from blow-up 2 to 4: at 2 it would need about 186 queries, and by calculation only three batches would share a group.
 
+The figure rests on the bound that `p3-security` takes from Dao, Kominers and Thaler (ePrint 2026/2056), which we have not read. A review by a language model estimated about 96 bits under
+the bound of 2025, from its memory of that one.
+
 The library's lookup term counts one trace, though within the Johnson bound a prover can choose among a list. We take 6 more bits off for that, and grind for them.
 
 ## Bytes against time
@@ -51,6 +54,9 @@ Zen 3 machine, which has only AVX2, the second proof of each process took:
 
 So the slowest core takes 29.4 to 29.7 s, which fits with almost nothing to spare. A process's first proof touches its memory for the first time. The slowest of those took 29.2 s, and 38.9 on a machine
 whose memory had never been used.
+
+On the real trees, `veil bench proof --aged 200000000 --batches 5` gave 14.0 CPU-s a batch on a busy Zen 5 machine, 30.05 with the top-up, 2.45 GB and 187 bytes a trade. The largest batch, on trees of depth 40, took
+2.8 GiB, and 36 to 39 CPU-s there with a group of its own and a first touch of its memory.
 
 Half of the time is the permutation. What is left is flat: with AVX-512, our Fourier transform is 13%, the library's row-by-row products when it opens are 8%, and copies are 4%. The large saving that remains is
 that Plonky3 hides a trace by doubling its height, where a few hundred random rows would do. That would halve the legs' 9 s. It changes the argument for zero knowledge, so we did not try it.

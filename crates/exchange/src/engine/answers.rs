@@ -1,7 +1,7 @@
 //! Taking the operator's answers for matches.
 
 use veil_api::exchange::{Ending, Event, Fill};
-use veil_protocol::{Breach, Change, Refusal};
+use veil_protocol::{Breach, Change, KeyKind, Refusal};
 
 use super::Engine;
 use super::command::{MatchId, Receipted};
@@ -76,7 +76,9 @@ impl Engine {
             Refusal::Expired { height } => self.expire(height),
             Refusal::Unavailable { .. } => self.flow(pair).paused = Some(refusal),
             Refusal::RefusedBefore if made.first == 0 => self.book[taker].refused_before = true,
-            Refusal::Invalid(Breach::Unsigned | Breach::WeakKey) => self.blame_link(made, refusal),
+            Refusal::Invalid(
+                Breach::Unsigned | Breach::WeakKey | Breach::WidePad | Breach::KeyTooNew,
+            ) => self.blame_link(made, refusal),
             _ => self.end(taker, Ending::Refused(refusal)),
         }
     }
@@ -86,8 +88,13 @@ impl Engine {
     fn blame_link(&mut self, made: &Match, refusal: Refusal) {
         // One order's many bad links are not each worth a check.
         if made.orders.iter().all(|serial| self.book[*serial].ending.is_none()) {
-            let makers = &made.legs[MAKER].signed;
-            let is_good = makers.is_signed(&self.chain);
+            let (makers, fill) = (&made.legs[MAKER], made.deal.fills[MAKER]);
+            let is_good = match refusal {
+                Refusal::Invalid(Breach::KeyTooNew) => {
+                    makers.signed.order.head.key.kind() == KeyKind::Ed25519
+                }
+                _ => makers.fill(fill).is_ok() && makers.signed.is_signed(&self.chain),
+            };
             self.end(made.orders[if is_good { TAKER } else { MAKER }], Ending::Refused(refusal));
         }
     }

@@ -6,10 +6,9 @@ use veil_api::exchange::{
     RuleChange,
 };
 use veil_protocol::{
-    Action, Fee, Fill, Height, Leg, Nullifier, PostedLeg, PublicKey, Receipt, Refusal,
+    Action, Breach, Fee, Fill, Height, Leg, Nullifier, PostedLeg, PublicKey, Receipt, Refusal,
 };
 
-use super::deal::posted_leg;
 use super::queue::Pair;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -150,9 +149,11 @@ impl Swap {
         Action::Swap { legs: self.legs.clone(), first: self.fills[0] }
     }
 
-    /// What the ledger will show of it, unless the flat fee changes on the way.
-    pub fn posted(&self) -> [PostedLeg; 2] {
-        [0, 1].map(|leg| posted_leg(&self.legs[leg], self.fills[leg]))
+    /// What the ledger will show of it, unless the flat fee changes on the way. A deal keeps
+    /// to its terms, but a link's pad or signature may be unfit for its key.
+    pub fn posted(&self) -> Result<[PostedLeg; 2], Breach> {
+        let posted = |leg: usize| self.legs[leg].fill(self.fills[leg]).map(|it| it.posted);
+        Ok([posted(0)?, posted(1)?])
     }
 }
 

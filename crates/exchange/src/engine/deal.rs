@@ -77,7 +77,7 @@ pub fn balances_after(terms: &Terms, balances: &Balances, fill: Fill) -> Result<
     terms.fill(balances, fill).map(|(_, after)| after)
 }
 
-/// What the ledger will show of one side of a deal.
+/// What the ledger will show of one side of a deal that has a receipt.
 pub fn posted_leg(leg: &Leg, fill: Fill) -> PostedLeg {
     leg.fill(fill).expect("a deal keeps to its terms").posted
 }

@@ -26,9 +26,10 @@ pub fn resubmit(gateways: &Gateways, swap: Swap) -> BoxFuture<'static, Command> 
 async fn answer(pending: Pending, gateway: GatewayClient, swap: Swap) -> Command {
     // While the match is on its way.
     let legs = swap.posted();
-    let answer = match pending.await {
-        Ok(receipt) => Ok(as_promised(&gateway, receipt, legs).await.into()),
-        Err(refusal) => Err(refusal),
+    let answer = match (pending.await, legs) {
+        (Ok(receipt), Ok(legs)) => Ok(as_promised(&gateway, receipt, legs).await.into()),
+        (Err(refusal), _) => Err(refusal),
+        (_, Err(breach)) => Err(breach.into()),
     };
     Command::Answer(swap.id, answer)
 }

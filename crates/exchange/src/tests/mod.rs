@@ -61,6 +61,8 @@ fn turned_round(order: LimitOrder, size: u64) -> LimitOrder {
 }
 
 fn sent(swap: Swap) -> (MatchId, Action) {
+    // The leader works this out before any answer, so no link may make it panic.
+    let _ = swap.posted();
     (swap.id, swap.action())
 }
 
@@ -180,7 +182,11 @@ impl World {
     fn execute(&mut self, action: Action) -> Result<Box<Receipted>, Refusal> {
         assert!(matches!(&action, Action::Swap { first, .. } if first.give > 0 && first.get > 0));
         let checked = match action.check(&self.rules) {
-            Err(breach @ Breach::Unsigned) if self.has_forgeries => return Err(breach.into()),
+            Err(breach @ (Breach::Unsigned | Breach::WidePad | Breach::KeyTooNew))
+                if self.has_forgeries =>
+            {
+                return Err(breach.into());
+            }
             checked => checked.unwrap(),
         };
         let posted = *checked.posted();

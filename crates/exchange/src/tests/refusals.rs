@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use veil_protocol::Unavailable;
+use veil_protocol::{Element, KeyKind, NoteKeys, RulesVersion, Unavailable};
 
 use super::*;
 
@@ -86,6 +86,39 @@ fn a_badly_signed_later_link_ends_only_its_own_order() {
     let takers = [3, 4].map(|trader| world.trade(trader, buy(2, 10)));
     assert_eq!(world.ending(forged), Some(Ending::Refused(Breach::Unsigned.into())));
     assert_eq!(takers.map(|key| world.fills(key)), [[(2, 18)], [(2, 20)]]);
+}
+
+#[test]
+fn a_link_that_no_operator_could_fill_ends_only_its_own_order() {
+    for breach in [Breach::WidePad, Breach::Unsigned] {
+        let mut world = World::new();
+        world.has_forgeries = true;
+        let mut placement = world.sign(1, sell(10, 9), 4);
+        if breach == Breach::WidePad {
+            placement.chain.links[0].pad.0.0[0] = Element::new(1 << 26);
+        }
+        let order = placement.chain.signed(0, world.rules.fee).unwrap().order;
+        let other_kind = NoteKeys::new(KeyKind::Ed25519, [1; 32]);
+        let keys = if breach == Breach::WidePad { &world.notes[0].keys } else { &other_kind };
+        placement.chain.links[0].signature = keys.sign(&world.rules.chain, order, None).signature;
+        let spoiled = world.hand_in(1, placement).unwrap();
+        world.trade(2, sell(10, 10));
+        let taker = world.trade(3, buy(2, 10));
+        assert_eq!(world.ending(spoiled), Some(Ending::Refused(breach.into())));
+        assert_eq!(world.fills(taker), [(2, 20)]);
+    }
+}
+
+#[test]
+fn a_schnorr_key_ends_only_its_own_order_before_the_upgrade() {
+    let mut world = World::new();
+    let early = world.trade(1, sell(10, 9));
+    let genesis = veil_protocol::Genesis { third_rules: false, ..veil_testkit::chain::genesis() };
+    (world.rollup, world.has_forgeries) = (Rollup::new(genesis), true);
+    world.rules.version = RulesVersion::Second;
+    let taker = world.trade(2, buy(2, 10));
+    assert_eq!(world.ending(early), Some(Ending::Refused(Breach::KeyTooNew.into())));
+    assert_eq!(world.ending(taker), None);
 }
 
 #[test]

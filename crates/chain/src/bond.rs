@@ -12,6 +12,8 @@ const PENALTIES_IN_BOND: u64 = 1000;
 const PENALTIES_FOR_A_KEY: u64 = PENALTIES_IN_BOND / 4;
 /// Rule D10. A replaced key is liable for an exit delay and this long, a day of 12-second blocks.
 const BLOCKS_TO_CHALLENGE: Height = 7200;
+/// Rule D10. Stands for all replaced keys together. It is of small order, so it is nobody's key.
+const REPLACED_KEYS: PublicKey = PublicKey([0; 32]);
 
 fn penalty(ledger: &LedgerParams) -> u64 {
     ledger.bond.div_ceil(PENALTIES_IN_BOND)
@@ -30,10 +32,11 @@ pub fn full_compensation(ledger: &LedgerParams) -> u64 {
 /// What a challenge can take from the bond.
 #[derive(Clone, Copy)]
 pub(crate) struct Liability {
-    /// The key that it is counted under.
-    key: PublicKey,
-    /// `None` for no limit.
-    left: Option<u64>,
+    signer: PublicKey,
+    /// What the signer can still cost. `None` for no limit.
+    own: Option<u64>,
+    /// What all replaced keys can still cost, if it is one of them.
+    shared: Option<u64>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -53,7 +56,7 @@ pub(crate) struct Bond {
     /// What challenges have taken for lateness that no batch has been charged for yet. They do not
     /// move `charged_to`, or the operator could skip old blocks by challenging a recent receipt.
     prepaid: u64,
-    /// What each receipt key can still cost. Under the third rules, the last to be replaced stands for them all.
+    /// What each receipt key can still cost, and [`REPLACED_KEYS`].
     liabilities: Map<PublicKey, u64>,
 }
 
@@ -96,10 +99,21 @@ impl Bond {
 
     /// Rules D6 and D10, for the receipt key that `charter` has just replaced.
     pub fn retire(&mut self, charter: &Charter) {
-        let mut retired = charter.retired_receipt_keys.iter().rev().map(|(key, _)| key).peekable();
-        let key = **retired.peek().expect("a key was replaced");
-        let shared = retired.take(2).map(|key| self.left_for(key)).max();
-        self.liabilities.insert(key, charter.third.as_ref().and(shared).unwrap_or(self.left));
+        let ((key, _), earlier) =
+            charter.retired_receipt_keys.split_last().expect("a key was replaced");
+        match charter.third {
+            None => self.liabilities.insert(*key, self.left),
+            Some(_) => {
+                let shared = self.left_for(key).max(self.left_for_all(earlier));
+                self.liabilities.insert(REPLACED_KEYS, shared)
+            }
+        };
+    }
+
+    /// Rule D10. For keys that were replaced before the third rules, it starts as that of the last.
+    fn left_for_all(&self, replaced: &[(PublicKey, Height)]) -> u64 {
+        let of_last = || replaced.last().map_or(0, |(key, _)| self.left_for(key));
+        self.liabilities.get(&REPLACED_KEYS).copied().unwrap_or_else(of_last)
     }
 
     /// Rule D9.
@@ -116,25 +130,25 @@ impl Bond {
         height: Height,
         exit_delay: Height,
     ) -> Liability {
+        let signer = *signer;
         let Some(third) = &charter.third else {
-            return Liability { key: *signer, left: self.liabilities.get(signer).copied() };
+            return Liability { signer, own: self.liabilities.get(&signer).copied(), shared: None };
         };
-        let Some((replaced, (key, _))) =
-            charter.replaced_at(signer).zip(charter.retired_receipt_keys.last())
-        else {
-            return Liability { key: *signer, left: Some(self.left_for(signer)) };
-        };
-        let blocks = height.saturating_sub(replaced.max(third.since));
-        let has_lapsed = blocks > exit_delay.saturating_add(BLOCKS_TO_CHALLENGE);
-        Liability { key: *key, left: Some(if has_lapsed { 0 } else { self.left_for(key) }) }
+        let shared = charter.replaced_at(&signer).map(|replaced| {
+            let blocks = height.saturating_sub(replaced.max(third.since));
+            let has_lapsed = blocks > exit_delay.saturating_add(BLOCKS_TO_CHALLENGE);
+            if has_lapsed { 0 } else { self.left_for_all(&charter.retired_receipt_keys) }
+        });
+        Liability { signer, own: Some(self.left_for(&signer)), shared }
     }
 
     /// As [`Self::take`], within `liability`. Refused if there is nothing to take.
     pub fn take_for(&mut self, liability: Liability, amount: u64) -> Result<u64, Refusal> {
-        let taken = self.take(amount.min(liability.left.unwrap_or(u64::MAX)));
+        let Liability { signer, own, shared } = liability;
+        let taken = self.take(own.into_iter().chain(shared).fold(amount, u64::min));
         ensure(taken > 0, Refusal::NoBond)?;
-        if let Some(left) = liability.left {
-            self.liabilities.insert(liability.key, left - taken);
+        for (key, left) in [(signer, own), (REPLACED_KEYS, shared)] {
+            self.liabilities.extend(left.map(|left| (key, left - taken)));
         }
         Ok(taken)
     }

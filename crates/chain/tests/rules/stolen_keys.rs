@@ -97,6 +97,17 @@ fn d10_replacing_a_spent_key_takes_nothing_from_the_receipts_of_the_one_before()
 }
 
 #[test]
+fn d9_a_spent_key_gains_nothing_from_the_keys_that_are_replaced_before_or_after_it() {
+    let mut theft = Theft::new(true);
+    theft.replace_key("second");
+    assert_eq!(theft.drain("second"), BOND / 4);
+    for next in ["third", "fourth"] {
+        theft.replace_key(next);
+        assert_eq!(theft.drain("second"), 0);
+    }
+}
+
+#[test]
 fn d10_a_replaced_keys_liability_ends_an_exit_delay_and_a_day_later() {
     let mut theft = Theft::new(true);
     theft.replace_key("second");

@@ -27,10 +27,11 @@ Each has a test that failed before its fix.
 
 - **A spent receipt key is believed again when it is replaced.** `Charter::trusts` then counts 50 blocks from the replacement, and not from when the
   key was spent. The operator also resumes at once, and signs with the spent key until the new one's notice of two blocks ends. Those receipts have
-  no cover. A fix needs the charter to remember which replaced keys were spent.
+  no cover. A fix needs the charter to remember which replaced keys were spent, which changes its format, and the gate to stay shut until the
+  new key signs.
 - **The third rules bind only once a batch under them has settled.** A batch may have any height from its parent's on. On a chain that stays idle
   after the decree, a thief of the operator's key can still post under the second rules, with no endorsement and with the weaker proof. A replaced
-  receipt key can likewise endorse old heights. One deposit after the decree ends both, once it has settled.
+  receipt key can likewise endorse old heights. One deposit after the decree ends both, once it has settled, and `docs/governing.md` says to make one.
 - **The view key is as dangerous as the phrase once any one note's key is known,** since a note's key is the spending key plus a number that the view key
   gives. Nothing exports either today. A command that exports the view key must say so, and no note key may then ever be handed out.
 - **The 100 proven bits rest on a recent theorem.** For the step that batches columns, `p3-security` 0.8 uses a bound of 2026 (its "DKT26",

@@ -127,6 +127,8 @@ pub async fn open(
     let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
     Ok(upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX).on_upgrade(async move |mut socket| {
         if let Ok(reason) = feed.run(&mut socket, first).await {
+            // Many libraries hide why a connection was closed.
+            let _ = tell(&mut socket, &Message::Notice { message: reason.into() }).await;
             let frame = CloseFrame { code: close_code::AGAIN, reason: reason.into() };
             let _ = send(&mut socket, ws::Message::Close(Some(frame))).await;
         }
@@ -144,7 +146,7 @@ impl Feed {
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             for message in unsent {
-                send(socket, ws::Message::text(serde_json::to_string(&message)?)).await?;
+                tell(socket, &message).await?;
             }
             let (rollup, is_live) = (self.quoter.rollup(), self.last_fill >= self.last_past_fill);
             let next = tokio::select! {
@@ -204,6 +206,10 @@ fn status(Reach { exchange, ledger }: Reach) -> Vec<Message> {
     let notices =
         lost.map(|(_, node)| Message::Notice { message: format!("the {node} is out of reach") });
     [Message::Status { exchange, ledger }].into_iter().chain(notices).collect()
+}
+
+async fn tell(socket: &mut WebSocket, message: &Message) -> anyhow::Result<()> {
+    send(socket, ws::Message::text(serde_json::to_string(message)?)).await
 }
 
 async fn send(socket: &mut WebSocket, message: ws::Message) -> anyhow::Result<()> {

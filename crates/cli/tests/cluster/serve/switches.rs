@@ -62,8 +62,12 @@ fn quotes_go_when_the_bot_hangs_the_daemon_hangs_or_the_exchange_is_lost() {
         assert_eq!(book(&taker).unwrap(), "none none");
     };
     daemon.set(&[lasting("sell", 101)]);
-    let _hung = daemon.unread_feed(ARMED);
+    let mut hung = daemon.unread_feed(ARMED);
     await_lapse();
+    // As bytes, because a WebSocket would answer the pings first.
+    let mut unread = Vec::new();
+    let _ = std::io::Read::read_to_end(hung.get_mut(), &mut unread);
+    assert!(String::from_utf8_lossy(&unread).contains(r#""message":"no pong came in time"#));
 
     let feed = daemon.feed(ARMED);
     daemon.set(&[lasting("sell", 101)]);

@@ -65,3 +65,19 @@ command's work grows with that number, other than listing a directory that has o
 What is not solved is a long *unsettled* past. Each command loads and replays every receipt that is not final, and saves them
 all again. A maker with 200 fills a second has tens of thousands. They belong in a log, with the notes that they lead to saved
 beside them.
+
+## Requotes in release 0.3.0
+
+```sh
+pip install -r examples/python/requirements.txt
+benches/one-machine.sh quotes 2000 10 20 --block-time 4s --proof-cost 0s
+```
+
+A Python client keeps 40 quotes and sends 2,000 a second in calls of 10, while a taker makes about 9 fills a second. Each call is timed
+from when it was due until three members have saved it and the answer is back. The figures are the range of three runs of release 0.3.0
+on an idle 32-core AMD EPYC machine, which also ran the cluster.
+
+| Each requote changes | p50 | p99 |
+|---|---|---|
+| The price, within `limit` | 3.7 to 4.1 ms | 7.7 to 8.5 ms |
+| The size too, so it is signed anew | 5.9 to 6.8 ms | 15.2 to 15.9 ms |

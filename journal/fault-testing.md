@@ -163,7 +163,7 @@ We have not fixed it, because we found no small change that does:
 
 A full fix probably also bounds what a gateway admits while nothing is answered: the valve judges only when answers
 come. The links were some 70 times too slow for 10,000 trades a second, and no answer was wrong, so for now it is a
-[documented limit](../docs/operations.md#slow-links).
+[documented limit](../docs/operations.md#when-trades-are-refused).
 
 ## Can a trade that is signed again be made twice?
 
@@ -209,3 +209,19 @@ them as the docs advise. Its checker does not ask the wallet what happened. It a
 
 To see that it can fail, it was first run against release 0.2.0, with the request ids left out. Seed 300 made 617 commands, and the ledger accounts did not add up 15 times.
 The other breaches of that first run were mostly faults of the checker, which were then fixed.
+
+## Results before release 0.4.0
+
+**Seeds 0 to 239** all pass, with no scenario skipped, 13 at a time on 26 cores, in 37 minutes. They gave 1,181,037
+receipts, and the slowest was final in 30.2 of its 50 blocks. That run lifted the throttle early and judged no burst beside a second fault.
+Without those allowances, seeds 200, 201, 203, 204, 206, 207, 209, 210, 212, 213 and 233 pass.
+
+**Twenty minutes on 14 separate machines** passed a second checker. A model wrote it from the requirements and the manual,
+without reading the code. It has its own export parser and recovery scan, and relies on `veil audit` for the proofs. It
+is not in this repository. Blocks took 12 s and proofs 30 s, under 250 trades/s and 21 wallets that used the command line.
+
+| Faults | Result |
+|---|---|
+| Paused leaders; power cuts that dropped unsynced writes, on each sequencer and then on all 13 servers; two-way and one-way partitions; clocks a day out; an old disk and an empty one; a destroyed machine; no ledger; no provers; three 3-block reorgs; six times the provers' capacity, and then half of them lost | All 383,456 receipts were final, the slowest in 444 s of 600. All 46,308 trades sent to a healthy cluster got one. Refusals took 0.05 s at p99, and none settled. All 6,021 owners recovered exactly, and no private value was found in posts, logs or files |
+
+The 13 servers were cut off from each other at one instant, and lost power over the next five seconds.

@@ -50,3 +50,17 @@ full load has not been measured.
 A test that waited for the log to shrink failed on a crowded machine. It wrote as fast as it could meanwhile, and the log hovered at
 48 to 54 MiB against its limit of 50, since the log is kept for two snapshots and those take time. It now writes only while no
 snapshot is due, and its limit is 30 MiB.
+
+## The log's figures in release 0.3.0
+
+`cargo run --release -p veil-replication --example bench -- SCENARIO`. Three members in one process share one
+virtual disk, on an idle 32-core AMD EPYC. Each figure is the worst of three runs.
+
+| Scenario | Result |
+|---|---|
+| `commit` (1,000 commands/s of 5 KB) | p50 1.6 ms, p99 2.1 ms |
+| `commit --rate 20 --bytes 1048576` | p50 7.4 ms, p99 16.5 ms |
+| `commit --rate 50000 --bytes 100` | p50 1.9 ms, p99 3.0 ms |
+| `commit --bytes 30000 --snapshot-every-bytes 100000000`, with a snapshot every 3 s on each member | p99 6.5 ms, slowest 12.8 ms |
+| `kill` | Writes pause 31 ms |
+| `hand-over` | Writes pause 17 ms |

@@ -78,3 +78,7 @@ the retries that are looked up after a broken stream.
 
 Also, when broken connections leave every client on one gateway whose link carries 25 trades a second, it gives as few as 12 receipts a second.
 That is just under what `CapacityIsUsed` asks, and failed 1 of 12 seeds of `burst,reset-connections`.
+
+## Wallets and auditors
+
+At 0.5 Mbit/s, a `restore` that read 4.6 MB took 96 s, and an `audit` of 8.0 MB took 131 s.

@@ -171,3 +171,15 @@ shared machine.
 - One `veil load` still tops out near 30,000 trades/s, by the figure in [load-tool.md](load-tool.md).
 - The slowest commands all build the 200-million set (first start, restart, audit), or wait for the inbox's limit on
   deposits.
+
+## Vector instructions in release 0.1.0
+
+| Build | Vector instructions | CPU seconds to prove 2,000 trades |
+|---|---|---|
+| `cargo install` without the flag | none | 17.7, 17.9 |
+| The archive | AVX2 | 7.3, 8.5 |
+| `RUSTFLAGS=-Ctarget-cpu=native` | AVX-512, on this CPU | 6.6, 7.6 |
+
+Two runs each of `veil bench proof --proof-cost 0s` with release 0.1.0, on a busy 32-core machine (load average near 90).
+
+A first build then took about 12 CPU-minutes. On two cores of a shared AMD EPYC machine that was 7 to 12 minutes, and the tests took 33 more, half of it to compile them.

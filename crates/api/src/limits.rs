@@ -1,4 +1,4 @@
-//! The sizes and times of the receipt path, from a client to the log. `docs/sequencer.md` explains
+//! The sizes and times of the receipt path, from a client to the log. `docs/spec/limits.md` explains
 //! the rules that use them, and the end of this file asserts how they depend on each other.
 
 use std::time::Duration;

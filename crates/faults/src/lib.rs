@@ -2,7 +2,7 @@
 //!
 //! [`run`] plays a seeded [`Schedule`] on real `veil` processes and leaves files. [`Record::read`]
 //! turns those files, or those of a run made elsewhere, into plain facts, and [`check`] judges them.
-//! `docs/testing.md` lists the promises and the scenarios.
+//! `docs/spec/checks.md` lists the promises and the scenarios.
 
 pub mod campaign;
 mod check;

@@ -95,7 +95,7 @@ const MAKER_PARTNERS: [&[Scenario]; 12] = {
 const DISK_FAULTS: [Scenario; 4] =
     [Scenario::WipeDisk, Scenario::OldDisk, Scenario::FlipBit, Scenario::FullDisk];
 
-/// One way to break a cluster. `docs/testing.md` describes each.
+/// One way to break a cluster. `docs/spec/checks.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Scenario {
     KillLeader,

@@ -2,7 +2,7 @@
 //!
 //! [`run`] funds the traders of a [`workload`], sends each trade when it is due through the wallet
 //! library, checks each receipt against the ledger, and rebuilds every trader's balances from their
-//! phrase to compare with a plain model. `docs/load.md` describes the files that it writes.
+//! phrase to compare with a plain model. `docs/spec/traffic.md` describes the files that it writes.
 
 mod checks;
 mod error;

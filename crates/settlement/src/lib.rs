@@ -4,7 +4,7 @@
 //! batches; the one that leads also grants leases, forms groups and posts. Nothing here is stored:
 //! after a restart the batches are built again, the provers hand their proofs over again, and the
 //! ledger says what is next. The sequencers admit by a [`Gate`], from that builder's [`Outlook`].
-//! `docs/settlement.md` has the rules.
+//! `docs/architecture.md` has the rules, and `docs/spec/limits.md` their values.
 //!
 //! The decisions are made in modules with no clock or I/O. `pipeline`, `service` and `poster` feed them.
 

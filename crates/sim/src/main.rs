@@ -1,7 +1,7 @@
 //! Runs a whole cluster on virtual time, network and disks, so that any failure replays from a seed.
 //!
 //! The nodes are the product's own code. `world` takes the place of their operating system, and the
-//! checks are those of `veil-faults`. `docs/simulator.md` has the manual.
+//! checks are those of `veil-faults`. `docs/testing.md` has the manual.
 
 mod campaign;
 mod cluster;

@@ -26,7 +26,7 @@ const FAULTS_MAX: usize = 5;
 /// From this seed on, every other one has builders on their own, and most of those a fault of theirs.
 const FIRST_SEED_WITH_BUILDERS: u64 = 100;
 
-/// One way to break a cluster. `docs/simulator.md` describes each.
+/// One way to break a cluster. `docs/spec/checks.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
     KillLeader,

@@ -14,7 +14,7 @@ use std::fmt;
 
 use crate::record::{Action, Answer, FaultKind, Record};
 
-/// What the product promises. `docs/testing.md` says where, and how each is checked.
+/// What the product promises. `docs/spec/checks.md` says where, and how each is checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     ReceiptsSettle,

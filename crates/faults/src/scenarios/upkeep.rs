@@ -31,7 +31,7 @@ impl Stage<'_> {
         sleep(Duration::from_millis(SWITCH_MS + self.rng.random_range(0..3000))).await;
     }
 
-    /// Each member in turn gets a new port, as `docs/operations.md` says to move one.
+    /// Each member in turn gets a new port, as `docs/deployment.md` says to move one.
     pub(super) async fn move_exchange(&mut self) -> Result<()> {
         for member in self.cluster.with_role(Role::Exchange) {
             self.cluster.wait_for_replicas().await;

@@ -47,7 +47,7 @@ role. We measured the most that it could give, with a build in which sequencers 
 
 | | The leader's cores | The core's thread, µs a trade | p99 in ms |
 |---|---|---|---|
-| Followers check, and the leader signs (daca58b) | 5.5 to 7.1 | 4.8 to 5.8 | 103, 216, 363, and one refused in part |
+| Followers check, and the leader signs (daca58b) | 5.5 to 7.1 | 4.8 to 5.8 | 103, 216, 363, and at least one refused in part |
 | The same, with nobody checking or signing | 4.8 and 5.6 | 5.6 and 6.3 | 256, 440 |
 | Fewer look-ups in the core | 6.2 to 6.8 | 4.4 to 5.6 | 204, 259, 293 |
 | That, with nobody checking or signing | 5.1 | 5.0 | 283 |
@@ -70,7 +70,7 @@ better twice and worse once, so we left it. A parcel now holds a multiple of eig
 
 We suspected TCP's slow start on idle links. It was page faults.
 
-- Switching off slow start after idleness changed little: the p99 of a first second at 50,000 was 125 ms, against 228 and 236. But a second burst on
+- With CUBIC and no slow start after idleness, the p99 of a first second at 50,000 was still 125 ms, against 228 and 236. And a second burst on
   the same processes, after three quiet seconds and with slow start on, had 66 ms where the first had 265.
 - A profile of the first 0.3 s had the kernel's clearing of new pages in second place on the leader. These are huge pages that the host must supply too, so there are few faults, and each is long.
 

@@ -42,7 +42,7 @@ A log whose commits take over 250 ms now carries only 32 actions for each gatewa
   400 ms. Entries now hold four actions until the log has shown that it is quick, and an append is a quarter of the follower's window. With eight
   actions, 5 seeds of 16 failed, and 2 of 6 even with the smaller appends.
 - **Resends that keep their place also kept it after their stream had ended**, and took the link from their own next copies. They are now dropped when they reach the front.
-- **We could not make seed 222 fail again** with 0.3.0, in one try. So its cause is inferred: each new stream put the gateway's whole backlog into the leader again. Both seeds now pass, with sequencers of up to 737 MiB.
+- **We could not make seed 222 fail again** with 0.3.0, in one try. So its cause is inferred: each new stream put the gateway's whole backlog into the leader again. Both seeds now pass, with sequencers of up to 823 MiB on a machine of 32 cores.
 
 ## Tombstones
 

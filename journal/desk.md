@@ -39,7 +39,7 @@ line works beside the daemon with no further code.
 
 ## What was measured
 
-[The API's page](../docs/serve.md#speed) has the figures. Repricing meets the aim with and without a taker. Signing every
+[The last section](#requotes-in-release-030) has the figures. Repricing meets the aim with and without a taker. Signing every
 requote met it in two runs of three without a taker, and misses it with one, at a p99 of 15 to 16 ms. A replacement that
 meets a fill under way has to wait for that fill's receipt and be signed again on the next note, which is three round trips
 in place of one. We believe that this is the tail, but did not trace it. Signing costs the daemon about 0.23 ms of CPU time a

@@ -42,3 +42,6 @@ wait in memory that much longer: 780 MB at 50,000 trades a second, by calculatio
 
 A recovery scan has 100 bytes a leg, of which 60 are needed. Nullifiers alone are 28, so no design is sublinear for an empty disk. A leaner call to the ledger
 would save 40%, and taking the keys from a sequencer would add a second source to check. We kept the scan, which wallets already use.
+
+On separate machines under 30,000 trades a second, a wiped builder's one scan gave only 37 MB/s, on 0.7 cores. We had assumed that it would fill the link. It waited for the ledger,
+the link and its own decoding in turn. Four threads now each scan a stretch of up to 128 batches. That has not been timed yet.

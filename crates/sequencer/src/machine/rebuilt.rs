@@ -6,7 +6,7 @@
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::ledger::{LedgerClient, ScanBatch};
+use veil_api::ledger::LedgerClient;
 use veil_builder::recovery::each_final_batch;
 use veil_disk::durable::{self, at};
 use veil_protocol::{Aged, Genesis, Height, RollupState};
@@ -69,12 +69,11 @@ pub async fn from_ledger(
     let mut spent = Filling::new(&spent_at, &genesis.aged)?;
     let mut old_notes = Filling::new(&old_notes_at, &Aged::default())?;
     let (mut state, mut frontier) = (State::at_genesis(genesis), genesis.state.notes.clone());
-    let take = |batch: ScanBatch| {
-        let (nullifiers, notes) = (batch.new_nullifiers(), batch.new_notes());
+    let take = |nullifiers: &[_], notes: &[_]| {
         state.nullifiers += nullifiers.len() as u64;
         state.nullifiers_before.push_back(state.nullifiers);
-        frontier.extend(&notes);
-        spent.add(&nullifiers)?;
+        frontier.extend(notes);
+        spent.add(nullifiers)?;
         old_notes.add(&Vec::from_iter(notes.iter().map(old_note_key)))
     };
     each_final_batch(ledger, 0..rollup.batches, take).await?;

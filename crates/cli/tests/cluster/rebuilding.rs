@@ -12,7 +12,7 @@ use veil_sample::Held;
 use veil_testkit::chain::{TestRollup, prove};
 
 use crate::harness::{
-    Cluster, Trader, ask, await_deposits, block_on, copy_dir, eventually, stderr,
+    Cluster, Trader, ask, await_deposits, block_on, copy_dir, eventually, stderr, success,
 };
 
 const THREE: &str = "--sequencers 3 --gateways 1 --exchanges 0";
@@ -35,8 +35,10 @@ fn rebuild(cluster: &Cluster) {
     let message = stderr(&unconfirmed);
     assert!(message.contains("can be challenged") && message.contains("add --yes"), "{message}");
     assert_eq!(cluster.json("cluster status")["accepting"], false);
-    let report = cluster.json("cluster rebuild --yes");
-    assert_eq!((&report["rebuilt"], &report["status"]["accepting"]), (&true.into(), &true.into()));
+    // `json` would run it again if its progress quoted a refusal.
+    let output = cluster.run("cluster rebuild --yes --json", "");
+    let report = success(&output).unwrap_or_else(|| panic!("{}", stderr(&output)));
+    assert!(report["rebuilt"] == true && report["status"]["accepting"] == true, "{report}");
 }
 
 fn submit(cluster: &Cluster, action: &Action) -> Result<Receipt, Refusal> {

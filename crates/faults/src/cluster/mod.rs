@@ -186,7 +186,7 @@ impl Cluster {
         all_joined
     }
 
-    async fn status(&self, node: &Node) -> Option<Status> {
+    pub async fn status(&self, node: &Node) -> Option<Status> {
         veil_replication::status_of(&node.url_now()?, &self.admin()).await.ok()
     }
 

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use veil_rpc::{NodeUrl, Role};
 
 use super::Stage;
-use crate::cluster::{Held, Node};
+use crate::cluster::{Held, Node, POLL};
 use crate::files::now_ms;
 use crate::record::{Making, SWITCH_MS};
 
@@ -34,7 +34,7 @@ impl Stage<'_> {
     /// Each member in turn gets a new port, as `docs/deployment.md` says to move one.
     pub(super) async fn move_exchange(&mut self) -> Result<()> {
         for member in self.cluster.with_role(Role::Exchange) {
-            self.cluster.wait_for_replicas().await;
+            self.await_members().await;
             let old = member.url_now().context("a member has an address")?;
             let (host, _) = old.address().rsplit_once(':').context("an address has a port")?;
             let mut ports =
@@ -46,7 +46,7 @@ impl Stage<'_> {
             member.move_to(NodeUrl::new(old.role(), &address, old.authority())?);
             self.note(format!("{} moves to {address}", member.name));
         }
-        self.cluster.wait_for_replicas().await;
+        self.await_members().await;
         Ok(())
     }
 
@@ -54,6 +54,15 @@ impl Stage<'_> {
         self.run_on_cluster(&["operator", "rotate-key", "receipt", "--cluster"]).await?;
         self.note("the receipt key is replaced");
         Ok(())
+    }
+
+    /// Another scenario may be holding one down, so whether each comes back is judged at the run's end.
+    async fn await_members(&self) {
+        for member in self.cluster.with_role(Role::Exchange) {
+            while self.cluster.status(member).await.is_none_or(|it| it.waiting_for.is_some()) {
+                sleep(POLL).await;
+            }
+        }
     }
 
     /// The last of `words` is the flag that takes the cluster's directory.

@@ -1,0 +1,78 @@
+"""Fails one thing at a time, and waits for the cluster to recover before the next."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+
+from cluster import Cluster
+
+OUTAGE_SECONDS = 7
+CALM_SECONDS = 8
+
+
+@contextlib.contextmanager
+def frozen(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+async def pause(cluster: Cluster, role: str) -> None:
+    with frozen((await cluster.nodes(role))[0]["pid"]):
+        await asyncio.sleep(OUTAGE_SECONDS)
+
+
+async def kill(cluster: Cluster, role: str, count: int = 1, wipe: bool = False) -> None:
+    nodes = (await cluster.nodes(role))[:count]
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    await asyncio.sleep(OUTAGE_SECONDS)
+    for node in nodes:
+        if wipe:
+            shutil.rmtree(node["data_dir"])
+        await cluster.must("cluster", "start", "--dir", cluster.dir, node["name"])
+
+
+async def reorganize(cluster: Cluster) -> None:
+    """Undoes three blocks, when they hold a batch if one comes within 15 blocks."""
+    for _ in range(15 * cluster.block_seconds):
+        ledger = await cluster.must("ledger", "status", "--cluster", cluster.dir)
+        if ledger["included_batches"] > ledger["final_batches"]:
+            break
+        await asyncio.sleep(1)
+    await cluster.must("ledger", "reorg", "--cluster", cluster.dir, "--depth", 3)
+    cluster.record.add("reorg", batches=ledger["included_batches"] - ledger["final_batches"])
+
+
+async def inject(cluster: Cluster) -> None:
+    faults: dict[str, Callable[[], Awaitable[object]]] = {}
+    for role in ("sequencer", "exchange", "ledger"):
+        faults[f"kill the leading {role}"] = partial(kill, cluster, role)
+        faults[f"pause the leading {role}"] = partial(pause, cluster, role)
+    faults |= {
+        "pause the posting builder": partial(pause, cluster, "builder"),
+        "wipe the posting builder": partial(kill, cluster, "builder", wipe=True),
+        "pause a gateway": partial(pause, cluster, "gateway"),
+        "undo three blocks": partial(reorganize, cluster),
+        "replace the receipt key": partial(
+            cluster.must, "operator", "rotate-key", "receipt", "--cluster", cluster.dir
+        ),
+        "wipe the leading sequencer": partial(kill, cluster, "sequencer", wipe=True),
+        "wipe both builders": partial(kill, cluster, "builder", count=2, wipe=True),
+    }
+    for name, fault in faults.items():
+        await asyncio.sleep(CALM_SECONDS)
+        print(name, flush=True)
+        cluster.record.add("fault", name=name)
+        await fault()
+        recovered = await cluster.recovers()
+        cluster.record.add("recovery", name=name, recovered=recovered)
+        if not recovered:
+            return
+    await asyncio.sleep(CALM_SECONDS)

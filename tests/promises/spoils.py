@@ -1,0 +1,73 @@
+"""Spoils a record in one way for each check, to show that the check can fail."""
+
+import copy
+from collections.abc import Callable, Iterator
+
+import checks
+from record import Event, of_type
+
+Spoil = Callable[[list[Event]], object]
+
+
+def runs_of(events: list[Event], verb: str, outcome: str) -> list[Event]:
+    """Every run of the first command with this verb that had this outcome."""
+    return next(
+        runs
+        for runs in checks.attempts(events).values()
+        if runs[0]["request"]["words"][0] == verb and runs[-1]["outcome"] == outcome
+    )
+
+
+def report_as(verb: str, outcome: str, instead: str) -> Spoil:
+    return lambda events: [it.update(outcome=instead) for it in runs_of(events, verb, outcome)]
+
+
+def change(event_type: str, **fields: object) -> Spoil:
+    return lambda events: of_type(events, event_type)[0].update(fields)
+
+
+def shift(event_type: str, seconds: int) -> Spoil:
+    return lambda events: [it.update(at=it["at"] + seconds) for it in of_type(events, event_type)]
+
+
+def add_a_token(events: list[Event]) -> None:
+    extra = {"asset": "T999", "amount": "1", "units": "1"}
+    of_type(events, "restored")[0]["balance"]["balances"].append(extra)
+
+
+SPOILS: list[tuple[Callable[[list[Event]], Iterator[str]], Spoil]] = [
+    (checks.every_receipt_is_final_in_time, change("receipt", status="late")),
+    (checks.every_receipt_is_final_in_time, shift("ledger", 600)),
+    (checks.what_is_done_settles, report_as("accept", "refused", "done")),
+    (checks.nothing_refused_or_repeated_settles, report_as("withdraw", "done", "refused")),
+    (checks.a_revoked_offer_is_never_taken, report_as("accept", "refused", "done")),
+    (checks.every_unknown_is_resolved, report_as("offer", "done", "unknown")),
+    (
+        checks.a_rerun_repeats_its_outcome,
+        lambda events: runs_of(events, "accept", "done")[-1]["answer"].update(receipt="00"),
+    ),
+    (checks.no_quote_outlives_its_switch, shift("switch", -6)),
+    (checks.each_feed_holds_every_fill_once, lambda it: it.remove(of_type(it, "fill")[-1])),
+    (checks.each_feed_holds_every_fill_once, lambda it: it.append(of_type(it, "fill")[0])),
+    (
+        checks.times_are_right_to_two_blocks,
+        lambda events: of_type(events, "fill")[0]["fill"].update(time="2020-01-01T00:00:00Z"),
+    ),
+    (checks.restored_balances_add_up, add_a_token),
+    (checks.the_audit_is_valid_and_nothing_is_minted, add_a_token),
+    (
+        checks.the_audit_is_valid_and_nothing_is_minted,
+        lambda events: of_type(events, "audit")[0]["report"].update(valid=False),
+    ),
+    (checks.nothing_planted_is_readable, change("searched", found=["00"])),
+    (checks.the_load_tool_finds_nothing, change("load", exit_status=1)),
+    (checks.trading_reopens_by_itself, change("recovery", recovered=False)),
+]
+
+
+def unnoticed(events: list[Event]) -> Iterator[str]:
+    for check, spoil in SPOILS:
+        spoiled = copy.deepcopy(events)
+        spoil(spoiled)
+        if not set(check(spoiled)) - set(check(events)):
+            yield check.__name__

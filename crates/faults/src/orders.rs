@@ -16,7 +16,7 @@ use veil_protocol::{Asset, Height, SigningKey};
 use veil_rpc::NodeUrl;
 use veil_wallet::{OwnedNote, Rollup, sign_chain};
 
-use crate::cluster::POLL;
+use crate::cluster::{Cluster, POLL};
 use crate::files::now_ms;
 use crate::probes::{Holder, Probes};
 use crate::record::{Fill, Order};
@@ -29,6 +29,13 @@ const SIZE_MAX: u64 = 20;
 /// One for each unit, so that an order can fill in pieces of any size.
 const LINKS: usize = SIZE_MAX as usize;
 const REST_MS_MAX: u64 = 400;
+
+/// The orders are of a few base units, far below a market's default least value.
+pub(crate) async fn allow_small_orders(cluster: &Cluster, rollup: &Rollup) -> Result<()> {
+    let market = [MARKET.base, MARKET.quote].map(|asset| rollup.symbol(asset)).join("/");
+    let least = rollup.decimal(MARKET.quote, 1u64);
+    cluster.operate(&["operator", "market", &market, "--least", &least, "--cluster"]).await
+}
 
 /// Order flow that crosses all the time, in pieces.
 pub(crate) struct Flow<'a> {

@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, Held, Node, POLL, list};
 use crate::customers::{self, Customers};
 use crate::files::{now_ms, write_csv, write_lines};
 use crate::makers::{self, Makers};
-use crate::orders::{Flow, MARKET};
+use crate::orders::{self, Flow, MARKET};
 use crate::probes::Probes;
 use crate::record::{Fault, FaultKind, Order};
 use crate::schedule::STORM;
@@ -116,6 +116,9 @@ struct Run<'a> {
 impl Run<'_> {
     async fn play(&self) -> Result<()> {
         ensure!(self.cluster.wait_for_replicas().await, "the cluster did not start");
+        if self.has_order_flow() {
+            orders::allow_small_orders(self.cluster, &self.probes.rollup).await?;
+        }
         let mut customers = None;
         if self.schedule.has(Scenario::KillWallets) {
             let Self { cluster, probes, dir, commands, schedule, .. } = *self;
@@ -167,12 +170,16 @@ impl Run<'_> {
         Ok(())
     }
 
+    fn has_order_flow(&self) -> bool {
+        self.schedule.has_exchange() && !self.schedule.has(Scenario::KillMakers)
+    }
+
     /// If there is an exchange with no makers, for as long as the load trades.
     async fn send_orders(&self, first_trade: Instant) -> Result<()> {
-        let exchange = self.cluster.public_urls(Role::Exchange);
-        if exchange.is_empty() || self.schedule.has(Scenario::KillMakers) {
+        if !self.has_order_flow() {
             return Ok(());
         }
+        let exchange = self.cluster.public_urls(Role::Exchange);
         let until = first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks());
         let (probes, patience, orders) = (self.probes, self.cluster.patience(), self.orders);
         Flow { exchange, probes, patience, until, orders }.run(self.schedule.seed).await

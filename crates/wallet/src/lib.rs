@@ -31,7 +31,7 @@ pub use offer::{Offer, Swap};
 pub use offer_file::OfferFileError;
 pub use phrase::{Phrase, PhraseError};
 pub use purse::{Acceptance, Draft, Outgoing, Prepared, Purse, PurseError, Ticket, slot_for};
-pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, recover_all};
+pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, payout_key, recover_all};
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
 pub use wallet::{

@@ -37,8 +37,8 @@ pub(super) fn never_ended(record: &Record) -> Vec<String> {
     stuck.chain(too_few).collect()
 }
 
-/// Each account holds what the commands that were done add up to, so none ran twice, none was lost,
-/// and none that was refused ran later.
+/// Each owner's accounts hold what the commands that were done add up to, so none ran twice, none was
+/// lost, and none that was refused ran later.
 pub(super) fn wrong_accounts(record: &Record) -> Vec<String> {
     let (mut expected, leavers) = (BTreeMap::new(), leavers(record));
     for command in record.commands.iter().filter(|command| command.is_done()) {
@@ -55,7 +55,7 @@ pub(super) fn wrong_accounts(record: &Record) -> Vec<String> {
     let breach = |(holding @ (owner, asset), due): ((Owner, Asset), i128)| {
         let held = record.chain.accounts.get(&holding).copied().unwrap_or(0);
         (held != due).then(|| {
-            format!("the account of trader {owner} holds {held} of asset {asset}, not {due}")
+            format!("the accounts of trader {owner} hold {held} of asset {asset}, not {due}")
         })
     };
     expected.into_iter().filter_map(breach).collect()

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tokio::process::Command;
 use veil_api::ledger::LedgerClient;
@@ -137,6 +137,14 @@ impl Cluster {
         command.args(words).args(["--ledger", &list(&self.direct_urls(Role::Ledger))]);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
+    }
+
+    /// Runs an operator's command. The last of `words` is the flag that takes the cluster's directory.
+    pub async fn operate(&self, words: &[&str]) -> Result<()> {
+        let _turn = self.operators_turn.lock().await;
+        let output = self.veil().args(words).arg(&self.dir).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
     }
 
     pub fn key(&self, name: &str) -> Result<SigningKey> {

@@ -7,13 +7,14 @@ use veil_api::ledger::ScanBatch;
 use veil_chain::{Block, Call, ChainState, Verifier, export};
 use veil_protocol::{AccountId, Genesis, Seed};
 use veil_store::aged;
-use veil_wallet::{Activity, Checkpoint, Rollup, Scanner};
+use veil_wallet::{Activity, Checkpoint, Rollup, Scanner, payout_key};
 
 use super::{Batch, Chain, Leg, Owner, Parties, Secrets, Settled};
 
 struct Reading<'a> {
     chain: Chain,
     owners: &'a [(Owner, Seed)],
+    /// Each owner's first account, and the fresh ones that their withdrawals paid.
     accounts: HashMap<AccountId, Owner>,
     scanner: Scanner,
 }
@@ -73,12 +74,22 @@ impl<'a> Reading<'a> {
 
     fn add_batch(&mut self, veil_chain::Settled { statement, settlement }: &veil_chain::Settled) {
         let (batch, mut spenders) = (&statement.batch, HashMap::new());
+        let payees = batch.actions.iter().filter_map(|action| {
+            Some((action.legs().first()?.nullifier(), action.withdrawal()?.payee))
+        });
+        let payees: HashMap<_, _> = payees.collect();
         self.scanner.scan(&ScanBatch::new(batch, settlement, &statement.inbox), |at, event| {
             let parties = match event.activity {
                 Activity::Deposit(_) => return,
                 Activity::Move => Parties::Alone(self.owners[at].0),
                 _ => Parties::Traders,
             };
+            if let Some(&payee) = payees.get(&event.id) {
+                let (owner, seed) = &self.owners[at];
+                if payee == payout_key(seed, &event.id).public() {
+                    self.accounts.insert(payee, *owner);
+                }
+            }
             spenders.insert(event.id.0, parties);
         });
         let mut positions = settlement.first_leg_position..;
@@ -108,9 +119,9 @@ impl<'a> Reading<'a> {
         for (id, &owner) in &self.accounts {
             let held =
                 state.account(id).into_iter().flat_map(|account| account.holdings.as_slice());
-            self.chain
-                .accounts
-                .extend(held.map(|&(asset, amount)| ((owner, asset.0), amount as i128)));
+            for &(asset, amount) in held {
+                *self.chain.accounts.entry((owner, asset.0)).or_default() += amount as i128;
+            }
         }
         for found in self.scanner.notes().filter(|it| !state.is_claimed(&it.note.nullifier())) {
             for slot in found.note.balances.held() {

@@ -150,7 +150,7 @@ pub struct Chain {
     pub rejected: Option<String>,
     /// Every amount that the ledger was paid for notes. The owner is `None` for a stranger.
     pub deposits: Vec<(Option<Owner>, Asset, u64)>,
-    /// What the owners' ledger accounts hold in the end.
+    /// What each owner's ledger accounts hold together in the end.
     pub accounts: BTreeMap<(Owner, Asset), i128>,
     pub recovered: BTreeMap<(Owner, Asset), i128>,
 }

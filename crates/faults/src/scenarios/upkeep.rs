@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::RngExt;
 use tokio::time::sleep;
 use veil_rpc::{NodeUrl, Role};
@@ -41,7 +41,7 @@ impl Stage<'_> {
                 std::iter::repeat_with(|| format!("{host}:{}", rand::random_range(20_000..32_000)));
             let address =
                 ports.find(|address| TcpListener::bind(address).is_ok()).expect("it is endless");
-            self.run_on_cluster(&["cluster", "replace", &member.name, &address, "--dir"]).await?;
+            self.cluster.operate(&["cluster", "replace", &member.name, &address, "--dir"]).await?;
             let _restarted = member.kill();
             member.move_to(NodeUrl::new(old.role(), &address, old.authority())?);
             self.note(format!("{} moves to {address}", member.name));
@@ -51,7 +51,7 @@ impl Stage<'_> {
     }
 
     pub(super) async fn rotate_receipt_key(&mut self) -> Result<()> {
-        self.run_on_cluster(&["operator", "rotate-key", "receipt", "--cluster"]).await?;
+        self.cluster.operate(&["operator", "rotate-key", "receipt", "--cluster"]).await?;
         self.note("the receipt key is replaced");
         Ok(())
     }
@@ -63,15 +63,5 @@ impl Stage<'_> {
                 sleep(POLL).await;
             }
         }
-    }
-
-    /// The last of `words` is the flag that takes the cluster's directory.
-    async fn run_on_cluster(&self, words: &[&str]) -> Result<()> {
-        let dir =
-            self.cluster.nodes[0].dir.parent().context("a node's folder is in the cluster's")?;
-        let _turn = self.cluster.operators_turn.lock().await;
-        let output = self.cluster.veil().args(words).arg(dir).output().await?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
     }
 }

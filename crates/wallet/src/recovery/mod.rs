@@ -85,7 +85,7 @@ pub struct Scanner {
 
 /// The key of the fresh ledger account that a withdrawal from `note` pays by default. It follows from
 /// what the withdrawal posts, so there is nothing to count, and no two devices pick the same.
-pub(crate) fn payout_key(seed: &Seed, note: &Nullifier) -> SigningKey {
+pub fn payout_key(seed: &Seed, note: &Nullifier) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/payout-account", &(seed, note)))
 }
 

@@ -51,6 +51,8 @@ impl<T> WaitingLine<T> {
     /// Gives `action` back if the line is full.
     pub fn join(&mut self, is_resend: bool, action: T, now: Instant) -> Option<T> {
         if self.line.len() >= LINE_MAX {
+            // A full line cannot get longer, so a period in which it overflows counts as growth.
+            self.growth.length_at_start = 0;
             return Some(action);
         }
         self.line.push_back(Waiting { since: now, is_resend, action });
@@ -111,8 +113,8 @@ mod tests {
         let (mut waiting_line, mut run) = (WaitingLine::new(start), Run::default());
         for milli in 0..millis {
             let now = start + Duration::from_millis(milli);
-            (0..offered(milli))
-                .for_each(|_| assert!(waiting_line.join(false, milli, now).is_none()));
+            let no_room = (0..offered(milli)).filter_map(|_| waiting_line.join(false, milli, now));
+            run.refused_after.extend(no_room.map(|_| 0));
             let count = served(milli).min(waiting_line.len());
             if count > 0 {
                 run.admitted_after
@@ -147,7 +149,7 @@ mod tests {
 
     #[test]
     fn past_capacity_waits_and_refusals_are_short_and_the_capacity_is_used() {
-        for offered in [110, 130, 300] {
+        for offered in [110, 130, 300, 1000] {
             let run = run(10_000, |_| offered, |_| 100);
             assert_eq!(run.admitted_after.len(), 10_000 * 100, "{offered}");
             for waits in [&run.admitted_after, &run.refused_after] {

@@ -230,8 +230,9 @@ fn a_group_of_any_batches_has_100_bits_and_room_for_each() {
 
 #[test]
 fn five_full_batches_at_200_million_nullifiers_share_a_group() {
-    let full = sized(RulesVersion::Third, BATCH_ACTIONS_MAX, 0, 200_000_000);
-    assert!(5 * group_rows(&full) <= GROUP_ROWS_MAX);
+    let rows = |version| 5 * group_rows(&sized(version, BATCH_ACTIONS_MAX, 0, 200_000_000));
+    assert!(rows(RulesVersion::Second) <= GROUP_ROWS_MAX / 2);
+    assert!(rows(RulesVersion::Third) <= GROUP_ROWS_MAX);
 }
 
 /// The batches from before an upgrade keep their circuit, and may share a group with later ones.

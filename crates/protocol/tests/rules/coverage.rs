@@ -48,9 +48,9 @@ fn rules_tested(path: &Path) -> BTreeSet<String> {
 }
 
 #[track_caller]
-fn assert_tested(document: &str, folders: &[&str]) {
+fn assert_tested(document: &str, more_than: usize, folders: &[&str]) {
     let rules = rules_in(document);
-    assert!(rules.len() > 10, "{document} numbers its rules in another way now");
+    assert!(rules.len() > more_than, "{document} numbers its rules in another way now");
     let tested = folders.iter().flat_map(|folder| rules_tested(&repository().join(folder)));
     assert_eq!(&rules - &tested.collect(), BTreeSet::new(), "these have no test in {folders:?}");
 }
@@ -58,15 +58,15 @@ fn assert_tested(document: &str, folders: &[&str]) {
 /// The tests in these two crates put a dishonest operator's work before the ledger and the auditor.
 #[test]
 fn every_rule_of_the_protocol_is_tested_against_a_dishonest_operator() {
-    assert_tested("protocol.md", &["crates/proof", "crates/auditor"]);
+    assert_tested("protocol.md", 20, &["crates/proof", "crates/auditor"]);
 }
 
 #[test]
 fn every_rule_of_the_signatures_is_tested() {
-    assert_tested("signatures.md", &["crates/protocol"]);
+    assert_tested("signatures.md", 10, &["crates/protocol"]);
 }
 
 #[test]
 fn every_rule_of_the_ledger_is_tested() {
-    assert_tested("ledger.md", &["crates/chain", "crates/ledger"]);
+    assert_tested("ledger.md", 20, &["crates/chain", "crates/ledger"]);
 }

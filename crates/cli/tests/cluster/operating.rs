@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, ask, await_ready, eventually, stderr};
+use crate::harness::{Cluster, ask, await_deposits, await_ready, eventually, stderr};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
@@ -123,4 +123,49 @@ fn every_sequencer_and_a_ledger_move_under_load_and_the_gateway_and_provers_foll
     let refused = |line: &str| stderr(&cluster.run(&format!("cluster replace {line}"), ""));
     assert!(refused(&format!("ledger-0 {}", old.address())).contains("another member"));
     assert!(refused("gateway-0 127.0.0.1:1").contains("not a replica"));
+}
+
+#[test]
+fn members_whose_moves_were_undone_rejoin_with_no_restart_and_make_the_majority() {
+    let cluster = Cluster::up_with("--sequencers 3 --gateways 1", "--block-time 1s");
+    let (roles, before) = (["ledger", "sequencer", "exchange"], cluster.nodes());
+    before.iter().for_each(await_ready);
+    let node = |role| before.iter().find(|node| node["name"] == format!("{role}-1")).unwrap();
+
+    // As on separate machines, where the command only changes files.
+    let manifest = cluster.path("cluster/cluster.toml");
+    let local = std::fs::read_to_string(&manifest).unwrap();
+    std::fs::write(&manifest, local.replace("local = true", "local = false")).unwrap();
+    let (mistyped, _claim) = veil_rpc::free_ports().next().unwrap();
+    for (role, host) in roles.into_iter().zip(2..) {
+        let home: veil_rpc::NodeUrl = node(role)["url"].as_str().unwrap().parse().unwrap();
+        for address in [&format!("127.0.0.{host}:{mistyped}"), home.address()] {
+            cluster.json(&format!("cluster replace {role}-1 {address}"));
+        }
+    }
+    std::fs::write(&manifest, local).unwrap();
+
+    for role in roles {
+        cluster.json(&format!("cluster restart {role}-0"));
+        await_ready(node(role));
+    }
+    for role in roles {
+        cluster.json(&format!("cluster stop {role}-2"));
+    }
+    let (alice, _) = cluster.trader("alice", "10 ETH 1 FEE");
+    let (bob, _) = cluster.trader("bob", "1000 USDC 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    alice.json("sell 1 ETH/USDC --price 100");
+    assert_eq!(bob.json("buy 1 ETH/USDC --price 100")["filled"], "1");
+    let after = cluster.nodes();
+    assert!(roles.iter().all(|role| after.iter().any(|it| it["pid"] == node(role)["pid"])));
+}
+
+#[test]
+fn a_build_with_unreleased_changes_does_not_pass_for_a_release() {
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let output = Cluster::empty().run("--version", "").stdout;
+    let version = str::from_utf8(&output).unwrap().split_whitespace().nth(1).unwrap();
+    let releases = changelog.lines().filter_map(|line| line.strip_prefix("## "));
+    assert!(releases.skip(1).all(|release| release != version), "{version}");
 }

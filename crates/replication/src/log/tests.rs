@@ -152,3 +152,24 @@ async fn after_a_failed_write_every_write_fails() {
     fs::remove_file(squatter).unwrap();
     assert!(log.append_synced(entries(1, 2..3, 8)).await.is_err());
 }
+
+/// After a failed sync the page cache keeps bytes that the disk lacks, so a start must not read them.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_start_reads_the_log_from_the_disk_though_the_page_cache_holds_it() {
+    let read_from_disk = || -> u64 {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    };
+    // The usual temporary folder may have no disk behind it.
+    let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    let path = write_log(dir.path(), LARGE_FILES, 10_000).await.remove(0);
+    // Dirty pages cannot be dropped until they are synced.
+    let bytes = fs::read(&path).unwrap();
+    let mut file = OpenOptions::new().write(true).open(&path).unwrap();
+    io::Write::write_all(&mut file, &bytes).unwrap();
+
+    let before = read_from_disk();
+    assert_eq!(last_index(dir.path()).unwrap(), 9_999);
+    assert!(read_from_disk() - before >= bytes.len() as u64);
+}

@@ -1,5 +1,6 @@
 //! `veil wallet serve`: who may call it, and the wallet's commands through it.
 
+mod answers;
 mod daemon;
 mod quotes;
 mod record;

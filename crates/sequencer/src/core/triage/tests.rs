@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use veil_protocol::HEIGHT_LIMIT;
+use veil_protocol::{Action, HEIGHT_LIMIT, Lapse};
 
 use super::*;
 use crate::ordering::Command;
@@ -244,4 +244,27 @@ fn an_offer_lapses_by_the_clock_unless_it_has_a_receipt() {
     };
     leader.commit();
     assert_eq!(leader.answers(), [(3, Verdict::Refused(Refusal::Lapsed))]);
+}
+
+#[test]
+fn an_offer_lapses_by_its_signed_time_though_a_gateway_drops_or_extends_the_stated_one() {
+    for (side, stated) in [(0, None), (1, None), (0, Some(u64::MAX))] {
+        let mut leader = Leader::new();
+        let chain = leader.bench.genesis.rules().chain;
+        let notes: [_; 2] = leader.bench.deposit();
+        let [lapsed, in_time] = [UNIX_SECONDS - 1, UNIX_SECONDS].map(|until| {
+            let (mut action, _) = leader.bench.owner.swap(&notes[0], &notes[1]);
+            let Action::Swap { legs, .. } = &mut action else { unreachable!() };
+            let mut order = legs[side].signed.order.clone();
+            order.salt = Lapse::new(until, 0).unwrap().salt(&order.head, &order.terms);
+            legs[side].signed = notes[side].keys.sign(&chain, order, None);
+            leader.bench.check(action)
+        });
+        leader.arrive(0, &lapsed, false, stated);
+        leader.wait(Duration::ZERO);
+        assert_eq!(leader.answers(), [(0, Verdict::Refused(Refusal::Lapsed))]);
+        leader.send(1, &in_time, false);
+        leader.commit();
+        assert_eq!(leader.placed(), [1]);
+    }
 }

@@ -122,3 +122,4 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [group-proofs-review](group-proofs-review.md) | The group proofs |
 | [rules-review](rules-review.md) | The second rules |
 | [short-legs-review](short-legs-review.md) | Short legs and the third rules |
+| [changed-tests-review](changed-tests-review.md) | The tests that changed after 0.3.0 |

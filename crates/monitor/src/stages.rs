@@ -66,10 +66,9 @@ fn bucket_of(time: Duration) -> usize {
     (steps.ceil() as usize).min(BUCKETS - 1)
 }
 
-/// The library writes the greatest number as `+Inf`.
 fn end_of(bucket: usize) -> f64 {
     let seconds = FIRST_BUCKET_SECONDS * (bucket as f64 / STEPS_PER_DOUBLING).exp2();
-    if bucket == BUCKETS - 1 { f64::MAX } else { (seconds * 1e6).round() / 1e6 }
+    if bucket == BUCKETS - 1 { f64::INFINITY } else { (seconds * 1e6).round() / 1e6 }
 }
 
 /// Reports the stages that any action has passed on this node.

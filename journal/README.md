@@ -109,7 +109,9 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [load-tool](load-tool.md) | How does the load go on through refusals? | Doomed trades are undone at once | Measured | |
 | [baseline](baseline.md) | What did the first whole version do? | None: it is the point of comparison | Measured | [speed-on-one-machine](speed-on-one-machine.md) |
 | [speed-on-one-machine](speed-on-one-machine.md) | Where does proving spend its time? | BLAKE3 in place of Keccak | Measured | [proven-security](proven-security.md) |
-| [scale](scale.md) | What limited the first large runs? | The load tool, and then snapshots | Measured | |
+| [scale](scale.md) | What limited the first large runs? | The load tool, and then snapshots | Measured | [fifty-thousand](fifty-thousand.md) |
+| [earlier-figures](earlier-figures.md) | What did releases 0.2.0 and 0.3.0 measure? | | Measured | [fifty-thousand](fifty-thousand.md) |
+| [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' checks of proofs, and then the sequencers' cores in a busy second | Measured | |
 | [exchange-speed](exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | |
 
 ## Reviews

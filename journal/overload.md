@@ -101,7 +101,7 @@ Three of `veil load --rate 1667 --burst 16667`, with one `--start-at`, through t
 **The burst misses its targets:** by 10 points of the share and 37 ms in the first column. The waits are one load's, and the
 others' were within 2%. Receipts were back to a median of 10 ms a second after the burst.
 
-![Rate, latency and lag in the burst](../docs/burst.png)
+![Rate, latency and lag in the burst](burst.png)
 
 ### The next bottleneck
 

@@ -64,7 +64,7 @@ It checked every proof and signature again, both in the three blocks of its snap
 
 The cost is a snapshot of all accounts every 12 s at peak, where it was every 30 to 45 s.
 
-These figures are from one run of `cargo run --release -p veil-ledger --example peak -- 50000 5 50000` under `perf`, on a 32-core machine
+These figures are from one run of `cargo run --release -p veil-ledger --example peak -- 50000 5 50000` (at 73aa626; it was removed because it stood in for the verifier) under `perf`, on a 32-core machine
 with a load above 100. So trust the CPU times, and not the wall time.
 
 | Measured | |

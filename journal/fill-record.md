@@ -34,3 +34,19 @@ the notes of each signed quote, and a start claims the fills of each name's last
 orders on one note share their first link's nullifier, and only it knows for certain which filled.
 
 Another device's fill that the exchange has forgotten is in the history, and not in this directory's record.
+
+## Times
+
+A fill took the time at which its event came, looked up in a copy made before the wallet's catch-up. A fill that the wallet found first, or whose event came
+after the copy, counted as missed and got the time at which its batch opened. With two daemons on one phrase, that was one fill in five, up to 42 s early.
+History gave every row that time. We had guessed that a batch is open for a block or two, but on a quiet chain it is about 12.
+
+The exchange could stamp each fill, which would also date missed ones. That changes its replicated state and its messages, and helps no direct swap or
+withdrawal, so it was not built. Instead:
+
+- The daemon looks the event up when it records the fill. With no event, a fill is new if the stream has had no gap since the last full catch-up.
+  Otherwise it is no older than the last answer before the gap. A new fill that overtakes its event during that catch-up is dated like a missed one.
+- The wallet dates an action that turns up within 5 s of a look at the operator which lacked it. That one rule covers what it sends and what fills at once,
+  and leaves out an action that is sent again after a crash. The daemon gives it the times of fills.
+
+The price is that two devices may show different times for one row.

@@ -39,7 +39,13 @@ pub enum Command {
     /// Create or resume a cluster on this machine, and return when it takes trades.
     Up(Up),
     /// Show each node, and how far batches have come.
-    Status(Dir),
+    Status {
+        #[command(flatten)]
+        dir: Dir,
+        /// Exit with status 1 unless the sequencers take trades and every exchange takes orders.
+        #[arg(long)]
+        check: bool,
+    },
     /// Start one node, without waiting for it to catch up.
     Start(NodeName),
     /// Stop one node.
@@ -130,7 +136,12 @@ impl Command {
         match self {
             Self::Up(up) => print_status(&up.run(&std::env::current_exe()?).await?, output).await,
             Self::Maker(dir) => dir.open()?.run_maker().await,
-            Self::Status(dir) => print_status(&dir.open()?, output).await,
+            Self::Status { dir, check } => {
+                let status = Status::of(&dir.open()?).await?;
+                output.print(&status, &status)?;
+                ensure!(status.trading || !check, "the cluster is not taking every kind of trade");
+                Ok(())
+            }
             Self::Start(NodeName { dir, name }) => {
                 let cluster = dir.open()?;
                 let node = cluster.node(&name)?;

@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Serialize)]
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
+    /// Whether it is `accepting`, and every exchange is `trading` too.
+    pub trading: bool,
     pub accepting: bool,
     /// Why trades are being refused.
     pub refusing: Option<String>,
@@ -102,11 +104,14 @@ impl Status {
         };
         let head = ledger.as_ref().map(|ledger| &ledger.head);
         let included = head.map(|head| head.rollup.batches);
+        let exchanges =
+            Vec::from_iter(cluster.exchanges().map(|first| ExchangeStatus::of(first, &nodes)));
         Ok(Self {
+            trading: refusing.is_none() && exchanges.iter().all(|exchange| exchange.trading),
             accepting: refusing.is_none(),
             refusing,
             needs_operator: remedy.is_some(),
-            exchanges: cluster.exchanges().map(|first| ExchangeStatus::of(first, &nodes)).collect(),
+            exchanges,
             maker: cluster.maker_state(),
             batches: Batches {
                 // The ledger may have answered a moment after the sequencer.

@@ -74,16 +74,44 @@ fn a_trade_has_its_time_and_terms_on_every_device_and_can_be_found_by_date() {
     let (phone, _) = cluster.restore("phone", &phrase);
     let without_order = |trader| {
         let mut rows = rows(trader, "");
-        rows.iter_mut().for_each(|row| row["order"] = Value::Null);
+        for row in rows.iter_mut().filter(|row| row["kind"] == "trade") {
+            (row["order"], row["time"]) = (Value::Null, Value::Null);
+        }
         rows
     };
     assert_eq!(without_order(&phone), without_order(&alice));
+    assert!(window.contains(&time(&phone.history("trade")[0]["time"])));
     let at = trade["time"].as_str().unwrap();
     let kinds =
         |flags: String| Vec::from_iter(rows(&alice, &flags).iter().map(|row| row["kind"].clone()));
     assert_eq!(kinds(format!("--since {at} --until {}", &at[..10])), ["trade"]);
     assert_eq!(kinds(format!("--until {at} --last 1")), ["trade"]);
     assert!(kinds("--until 2001-01-01".into()).is_empty());
+}
+
+#[test]
+fn a_directory_keeps_the_moment_of_what_it_did_late_in_a_batch() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "10 ETH 1 FEE");
+    let (bob, _) = cluster.trader("bob", "9000 USDC 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    alice.json("sell 1 ETH/USDC --price 2000");
+    let height = || cluster.json("cluster status")["height"].as_u64();
+    let late = eventually("the height", height) + 4;
+    eventually("an older batch", || (height()? >= late).then_some(()));
+
+    // Times are cut to whole seconds.
+    let before = SystemTime::now() - Duration::from_secs(1);
+    bob.json("buy 0.5 ETH/USDC --price 2000");
+    alice.json("withdraw 1 ETH");
+    let window = before..SystemTime::now();
+    for _ in ["receipted", "final"] {
+        for row in [&bob.history("trade")[0], &alice.history("withdrawal")[0]] {
+            let time = humantime::parse_rfc3339(row["time"].as_str().unwrap()).unwrap();
+            assert!(window.contains(&time), "{row} is not in {window:?}");
+        }
+        [&alice, &bob].into_iter().for_each(Trader::await_final);
+    }
 }
 
 #[test]

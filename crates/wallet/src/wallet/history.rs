@@ -62,6 +62,8 @@ pub struct Entry {
     pub height: Option<Height>,
     /// The order that a trade filled, if this directory knew it.
     pub order: Option<OrderTag>,
+    /// When it happened by this machine's clock, if this directory was there to see it.
+    pub unix_ms: Option<u64>,
 }
 
 /// An order on an exchange.
@@ -99,7 +101,7 @@ impl From<History<UndatedEntry>> for History {
 impl From<UndatedEntry> for Entry {
     fn from(UndatedEntry(event, status, batch, block, receipt): UndatedEntry) -> Self {
         let height = receipt.as_ref().map(|receipt| receipt.promise.height());
-        Self { event, status, batch, block, receipt, height, order: None }
+        Self { event, status, batch, block, receipt, height, order: None, unix_ms: None }
     }
 }
 
@@ -112,13 +114,23 @@ impl Status {
 
 impl Entry {
     fn new(event: Event, status: Status) -> Self {
-        Self { event, status, batch: None, block: None, receipt: None, height: None, order: None }
+        Self {
+            event,
+            status,
+            batch: None,
+            block: None,
+            receipt: None,
+            height: None,
+            order: None,
+            unix_ms: None,
+        }
     }
 
     fn promised(held: &Receipted, status: Status) -> Self {
         let (promise, receipt) = (&held.receipt.promise, Some(held.receipt.clone()));
         let (batch, height) = (Some(promise.batch), Some(promise.height()));
-        Self { batch, height, receipt, order: held.order, ..Self::new(held.event, status) }
+        let Receipted { order, unix_ms, .. } = *held;
+        Self { batch, height, receipt, order, unix_ms, ..Self::new(held.event, status) }
     }
 }
 
@@ -170,12 +182,13 @@ impl History {
     }
 
     /// Gives `receipt` to the settled action that it is for, if that is recent.
-    pub fn attach(&mut self, receipt: &Receipt, order: Option<OrderTag>) {
+    pub fn attach(&mut self, receipt: &Receipt, order: Option<OrderTag>, unix_ms: Option<u64>) {
         let promise = &receipt.promise;
         let named = |entry: &&mut Entry| promise.legs.iter().any(|l| l.nullifier == entry.event.id);
         let mut settled = self.recent.iter_mut().rev().filter(|entry| entry.block.is_some());
         if let Some(entry) = settled.find(named) {
             (entry.receipt, entry.order) = (Some(receipt.clone()), order.or(entry.order));
+            entry.unix_ms = entry.unix_ms.or(unix_ms);
             if entry.block > Some(promise.deadline) {
                 entry.status = Status::Late;
             }
@@ -257,6 +270,16 @@ impl Wallet {
         }
     }
 
+    /// Records when each of `times` happened, by the note that it spent, unless that is known.
+    pub(super) fn date(&mut self, times: &HashMap<Nullifier, u64>) {
+        let State { receipted, history, .. } = &mut self.state;
+        let receipted = receipted.iter_mut().map(|held| (&held.event, &mut held.unix_ms));
+        let closed = history.recent.iter_mut().map(|entry| (&entry.event, &mut entry.unix_ms));
+        for (event, unix_ms) in receipted.chain(closed).filter(|(_, unix_ms)| unix_ms.is_none()) {
+            *unix_ms = times.get(&event.id).copied();
+        }
+    }
+
     /// This wallet's side of each trade that stands, by the note that it spent. Those before
     /// `batch` may be left out.
     pub(super) fn own_trades_since(&self, batch: u64) -> Result<HashMap<Nullifier, Swap>, Error> {
@@ -292,7 +315,11 @@ impl Wallet {
             let Ok(spends) = ask(self.connection.gateway()?.lookup(some)).await else { break };
             for spend in spends.into_iter().flatten() {
                 if let Spend::Action { receipt, .. } = spend {
-                    self.state.history.attach(&*self.connection.rollup.verify(receipt)?, None);
+                    self.state.history.attach(
+                        &*self.connection.rollup.verify(receipt)?,
+                        None,
+                        None,
+                    );
                 }
             }
             if started.elapsed() > FETCH_RECEIPTS_FOR {
@@ -363,7 +390,7 @@ mod tests {
         operator.batches[2].included = receipts[0].promise.deadline;
         operator.batches[3].included = receipts[1].promise.deadline + 1;
         let mut history = history_of_maker(&operator);
-        receipts.iter().for_each(|receipt| history.attach(receipt, None));
+        receipts.iter().for_each(|receipt| history.attach(receipt, None, None));
 
         let statuses: Vec<_> = history.recent.iter().map(|entry| entry.status).collect();
         assert_eq!(statuses, [Status::Final, Status::Final, Status::Late]);

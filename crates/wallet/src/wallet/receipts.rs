@@ -1,7 +1,7 @@
 //! Actions between their receipts and their settlement, whoever sent them.
 
 use std::collections::{BTreeMap, HashSet};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::timeout;
@@ -22,6 +22,8 @@ use crate::{BadAnswer, Event, OwnedNote};
 const FOLLOW_FOR: Duration = Duration::from_secs(20);
 /// A ledger that is down must not hold up a receipt for long.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
+/// An action that turns up this soon after a look which lacked it counts as happening now.
+const FRESH_FOR: Duration = Duration::from_secs(5);
 
 /// An action with a receipt, which the scan has not reached.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -36,6 +38,8 @@ pub(super) struct Receipted {
     /// The operator says that its note is unspent, as it would after going back to a backup.
     pub disowned: bool,
     pub order: Option<OrderTag>,
+    /// As in [`super::Entry`].
+    pub unix_ms: Option<u64>,
 }
 
 impl Wallet {
@@ -54,6 +58,8 @@ impl Wallet {
         }
         let spent = legs.iter().filter_map(|leg| view.note(&Nullifier::of_key(&leg.key)));
         let (spent, disowned, order) = (Vec::from_iter(spent.cloned()), false, None);
+        let is_fresh = view.followed_at.is_some_and(|at| at.elapsed() < FRESH_FOR);
+        let unix_ms = (is_fresh && !view.is_behind).then(unix_ms);
         let promise = &receipt.promise;
         let is_early = final_height.is_some_and(|height| promise.height() > height);
         let is_passed = !view.is_behind && is_due(&receipt, &view.ledger.finalized.rollup);
@@ -76,6 +82,7 @@ impl Wallet {
                     spent,
                     disowned,
                     order,
+                    unix_ms,
                 });
                 self.warn(Notice::Broken);
                 self.save()?;
@@ -86,10 +93,11 @@ impl Wallet {
         match news {
             Some(event) => {
                 self.state.receipted.retain(|held| held.receipt != receipt);
-                let held = Receipted { receipt, event, legs, withdrawal, spent, disowned, order };
+                let held =
+                    Receipted { receipt, event, legs, withdrawal, spent, disowned, order, unix_ms };
                 self.state.receipted.push(held);
             }
-            None => self.state.history.attach(&receipt, None),
+            None => self.state.history.attach(&receipt, None, None),
         }
         Ok(news)
     }
@@ -168,7 +176,7 @@ impl Wallet {
         let due = self.state.receipted.extract_if(.., |held| spent.contains(&held.event.id));
         for held in Vec::from_iter(due) {
             if keeps(batch, &held.receipt) {
-                self.state.history.attach(&held.receipt, held.order);
+                self.state.history.attach(&held.receipt, held.order, held.unix_ms);
             } else {
                 self.note_broken(held);
                 self.warn(Notice::Broken);
@@ -190,8 +198,10 @@ impl Wallet {
     pub(super) async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
         let started = Instant::now();
         while started.elapsed() < FOLLOW_FOR {
+            let asked = Instant::now();
             let spends = self.next_spends(view).await?;
             if spends.is_empty() {
+                view.followed_at = Some(asked);
                 return Ok(());
             }
             for (receipt, posted) in spends {
@@ -251,6 +261,14 @@ impl Wallet {
         let clear = actions.filter(|(_, posted)| !has_unfound(posted));
         Ok(earliest.into_iter().chain(clear).collect())
     }
+}
+
+pub(super) fn unix_ms() -> u64 {
+    in_ms(SystemTime::now())
+}
+
+pub(super) fn in_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
 }
 
 /// Whether the last block that could have kept `receipt` has been made without it.

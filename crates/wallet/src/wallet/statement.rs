@@ -1,9 +1,9 @@
 //! The history as its owner reads it: the rollup's entries and the ledger accounts' movements, by time.
 //!
-//! A time is that of a block by the ledger's clock, so every device shows the same.
+//! An action that this directory saw happen has that moment. Any other time is a block's, by the ledger's clock.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use veil_api::ledger::Clock;
 use veil_chain::{Cause, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, Movement};
@@ -153,13 +153,13 @@ impl<'a> Collator<'a> {
         for segment in (1..=history.segments()).rev() {
             // An earlier file's withdrawal may have been paid as late as this.
             let start = entries.iter().find_map(|entry| entry.block).unwrap_or(Height::MAX);
-            let is_later = |entry: &&Entry| happened_in(entry) > Some(start);
-            let is_chosen = |entry: &&Entry| {
-                (selection.moves || entry.event.activity != Activity::Move)
-                    && selection.covers(self.time_of(happened_in(entry)))
+            let is_chosen = |(entry, seen): &(&Entry, Option<SystemTime>)| {
+                happened_in(entry) > Some(start)
+                    && (selection.moves || entry.event.activity != Activity::Move)
+                    && selection.covers(seen.or(self.time_of(happened_in(entry))))
             };
-            wanted =
-                wanted.saturating_sub(entries.iter().filter(is_later).filter(is_chosen).count());
+            let chosen = entries.iter().zip(self.seen_times(&entries)).filter(is_chosen);
+            wanted = wanted.saturating_sub(chosen.count());
             if wanted == 0 || self.time_of(Some(start)) < selection.since {
                 self.movements.retain(|movement| movement.height > start);
                 return Ok(segment);
@@ -171,7 +171,9 @@ impl<'a> Collator<'a> {
 
     fn collate(&mut self, entries: Vec<Entry>, is_last: bool) -> Vec<Line> {
         let deposited: HashSet<_> = entries.iter().map(|entry| entry.event.id).collect();
-        let mut lines = Vec::from_iter(entries.into_iter().map(|entry| self.of_entry(entry)));
+        let seen = self.seen_times(&entries);
+        let mut lines =
+            Vec::from_iter(entries.into_iter().zip(seen).map(|(it, seen)| self.of_entry(it, seen)));
         // A deposit's entry may be in the next part, but never in one after the last.
         let refunded = self.movements.iter().any(|movement| movement.cause == Cause::Refund);
         let end = if is_last { Height::MAX } else { self.block };
@@ -199,8 +201,24 @@ impl<'a> Collator<'a> {
         lines.into_iter().map(|(_, line)| line).collect()
     }
 
+    /// When each entry was seen to happen. One that was not is no older than those before it in its batch.
+    fn seen_times(&self, entries: &[Entry]) -> Vec<Option<SystemTime>> {
+        let mut last = None;
+        let seen_time = |entry: &Entry| {
+            let earlier = last.filter(|(batch, _)| *batch == entry.batch).map(|(_, time)| time);
+            let own = entry.unix_ms.map(|ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
+            // A time outside the life of its batch is that of a wrong clock.
+            let (from, until) = (self.time_of(entry.height), self.time_of(entry.block));
+            let own = own.filter(|&it| Some(it) >= from && until.is_none_or(|until| it <= until));
+            let time = own.or(earlier)?;
+            last = Some((entry.batch, time));
+            Some(time)
+        };
+        entries.iter().map(seen_time).collect()
+    }
+
     /// With its place: within a block, movements come first.
-    fn of_entry(&mut self, entry: Entry) -> ((Height, u8), Line) {
+    fn of_entry(&mut self, entry: Entry, mut seen: Option<SystemTime>) -> ((Height, u8), Line) {
         let (wallet, id) = (self.wallet, entry.event.id);
         let (mut block, mut gas) = (happened_in(&entry), 0);
         let (own_payee, paid) = match entry.event.activity {
@@ -217,7 +235,7 @@ impl<'a> Collator<'a> {
         if let Some(&(height, fee)) =
             self.deposits.get(&id).filter(|_| entry.status != Status::Dropped)
         {
-            (block, gas) = (Some(height), fee);
+            (block, gas, seen) = (Some(height), fee, None);
         }
         if let Some(payee) =
             own_payee.filter(|_| matches!(entry.status, Status::Final | Status::Late))
@@ -234,7 +252,7 @@ impl<'a> Collator<'a> {
         }
         self.block = self.block.max(block.or(entry.block).unwrap_or(0));
         let happening = Happening::Rollup { entry: entry.into(), gas, own_payee };
-        ((block.unwrap_or(self.block), 1), Line { time: self.time_of(block), happening })
+        ((block.unwrap_or(self.block), 1), Line { time: seen.or(self.time_of(block)), happening })
     }
 
     fn is_explained(&mut self, movement: &Movement) -> bool {

@@ -34,6 +34,8 @@ pub(super) struct View {
     pub visits: Vec<Visit>,
     /// The scan has not reached the last final batch of `ledger`.
     pub is_behind: bool,
+    /// When the view was found to have every action that the operator had taken.
+    pub followed_at: Option<Instant>,
 }
 
 /// A final block.
@@ -251,7 +253,8 @@ impl Wallet {
         add_unsettled(&self.connection.ledger, &mut ahead, &ledger.finalized, Some(&named), seen)
             .await?;
         let ([ahead], operator) = (ahead, Err(Error::NoGateway));
-        let view = View { ledger, operator, ahead, unsettled, visits: Vec::new(), is_behind };
+        let (visits, followed_at) = (Vec::new(), None);
+        let view = View { ledger, operator, ahead, unsettled, visits, is_behind, followed_at };
         self.follow_transactions(&view, &final_nonces).await?;
         Ok(view)
     }

@@ -1,11 +1,13 @@
 //! The record of fills, and markets' rules.
 
+use std::time::{Duration, SystemTime};
+
 use serde_json::{Value, json};
 
 use super::daemon::Daemon;
 use super::quotes::{book, quote, traders};
 use super::switches::lasting;
-use crate::harness::{Cluster, Trader, eventually};
+use crate::harness::{Cluster, Trader, await_deposits, eventually};
 
 /// Returns the receipt.
 fn take(taker: &Trader) -> Value {
@@ -138,4 +140,32 @@ fn a_fill_that_the_exchange_has_forgotten_is_recorded_all_the_same() {
     let daemon = Daemon::start(&maker, "");
     let fill = daemon.feed("after=0").find("fill", |_| true);
     assert_eq!([&fill["order"], &fill["name"], &fill["receipt"]], [&id, &json!("sell"), &receipt]);
+}
+
+#[test]
+fn a_running_daemon_dates_another_devices_fills_by_when_they_happened() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (maker, phrase) = cluster.trader("maker", "100 T0 5 FEE");
+    let (taker, _) = cluster.trader("taker", "100000 T1 5 FEE");
+    await_deposits(&[&maker, &taker]);
+    let (phone, _) = cluster.restore("phone", &phrase);
+    let (quoting, watching) = (Daemon::start(&maker, ""), Daemon::start(&phone, ""));
+    let mut feed = watching.feed("");
+    for _ in 0..20 {
+        quoting.set(&[lasting("sell", 101)]);
+        // Times are cut to whole milliseconds.
+        let before = SystemTime::now() - Duration::from_millis(1);
+        let receipt = take(&taker);
+        let fill = feed.find("fill", |_| true);
+        let time = humantime::parse_rfc3339(fill["time"].as_str().unwrap()).unwrap();
+        assert_eq!(fill["receipt"], receipt);
+        assert!((before..SystemTime::now()).contains(&time), "{fill} is not after {before:?}");
+    }
+    for (daemon, device) in [(&quoting, &maker), (&watching, &phone)] {
+        let last =
+            eventually("the fills", || column(&daemon.get("/fills"), "time").get(19).cloned());
+        let rows = daemon.get("/history?last=1");
+        let seconds = |time: &Value| time.as_str().unwrap()[..19].to_owned();
+        assert_eq!(seconds(&rows["history"][0]["time"]), seconds(&last), "{}", device.name);
+    }
 }

@@ -100,6 +100,7 @@ pub(super) fn migrate(
             spent,
             disowned,
             order: None,
+            unix_ms: None,
         });
     }
     for transaction in first.transactions {

@@ -69,6 +69,6 @@ impl From<State> for wallet::State {
 
 impl From<Receipted> for receipts::Receipted {
     fn from(Receipted { receipt, event, legs, withdrawal, spent, disowned }: Receipted) -> Self {
-        Self { receipt, event, legs, withdrawal, spent, disowned, order: None }
+        Self { receipt, event, legs, withdrawal, spent, disowned, order: None, unix_ms: None }
     }
 }

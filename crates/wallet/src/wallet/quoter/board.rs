@@ -29,7 +29,7 @@ pub(super) struct Board {
     slots: BTreeMap<String, Slot>,
     names: BTreeMap<OrderId, String>,
     /// Checked, in order, and not yet given to the wallet.
-    fills: Vec<(Receipt, ScanLeg, OrderTag)>,
+    fills: Vec<(Receipt, ScanLeg, OrderTag, u64)>,
     /// The other orders that have gone through the quoter, and are not known to have ended.
     pub orders: BTreeMap<OrderId, Market>,
 }
@@ -100,7 +100,7 @@ impl Board {
         reserved
     }
 
-    pub fn take_fills(&mut self) -> Vec<(Receipt, ScanLeg, OrderTag)> {
+    pub fn take_fills(&mut self) -> Vec<(Receipt, ScanLeg, OrderTag, u64)> {
         std::mem::take(&mut self.fills)
     }
 
@@ -210,7 +210,7 @@ impl Board {
         slot.spent.push_front(spent);
         slot.spent.truncate(SPENT_KEPT);
         if self.fills.len() < FILLS_KEPT {
-            self.fills.push(((*receipt).clone(), leg, OrderTag { id: order.id, market }));
+            self.fills.push(((*receipt).clone(), leg, OrderTag { id: order.id, market }, unix_ms));
         }
         let fill = OrderFill { size, value, receipt: Some((*receipt).clone()), spent };
         let (order, quote, fee) = (order.id, Some(name.clone()), change.fee.units());

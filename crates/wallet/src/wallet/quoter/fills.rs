@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
@@ -20,6 +20,7 @@ use super::calls::Signed;
 use super::{News, Quoter, RecordedFill, Shared};
 use crate::recovery::off_thread;
 use crate::wallet::orders::within;
+use crate::wallet::receipts::{in_ms, unix_ms};
 use crate::wallet::sync::View;
 use crate::wallet::{Notice, OrderTag};
 use crate::{Activity, Error, OrderFill, VaultError, Wallet};
@@ -31,12 +32,52 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The orders that may have fills which the record lacks.
 #[derive(Default)]
 pub(super) struct Held {
-    /// With the time at which the quoter heard of each, by its index.
-    pub orders: BTreeMap<OrderId, BTreeMap<u32, u64>>,
+    /// With the time at which the quoter heard of each, by the note that it spent.
+    pub orders: BTreeMap<OrderId, HashMap<Nullifier, u64>>,
+    /// Those of `orders` that may have traded while events were missed.
+    missed: HashSet<OrderId>,
+    /// Every fill from before the stream began is in the record.
+    is_caught_up: bool,
+    /// When the stream last answered while that was so. No missed fill is older.
+    watched_until_ms: u64,
     /// Events have been missed, so any order may have.
     pub is_any: bool,
     /// Quotes whose ends were not heard of. The exchange may have forgotten them and their fills.
     pub unwatched: Vec<Signed>,
+}
+
+impl Held {
+    pub fn new(unwatched: Vec<Signed>) -> Self {
+        Self { unwatched, ..Self::default() }
+    }
+
+    /// A new stream has begun, and the events before it are lost.
+    pub fn note_gap(&mut self) {
+        (self.is_any, self.is_caught_up) = (true, false);
+    }
+
+    /// The exchange has answered a question that was asked at `asked_ms`.
+    pub fn note_pulse(&mut self, asked_ms: u64) {
+        if self.is_caught_up {
+            self.watched_until_ms = asked_ms;
+        }
+    }
+
+    /// When the fill of `claim` happened. `opened_ms` is when its batch opened, which can be minutes earlier.
+    fn date(&self, claim: &Claim, opened_ms: Option<u64>, is_linked: bool, now_ms: u64) -> u64 {
+        let earliest = match self.heard_ms(claim) {
+            Some(heard_ms) => return heard_ms,
+            None if claim.is_unwatched => 0,
+            // The wallet has seen it at the operator before the exchange's event has come.
+            None if self.is_caught_up && is_linked => now_ms,
+            None => self.watched_until_ms,
+        };
+        opened_ms.unwrap_or(now_ms).max(earliest).min(now_ms)
+    }
+
+    fn heard_ms(&self, claim: &Claim) -> Option<u64> {
+        self.orders.get(&claim.order)?.get(&claim.spent).copied()
+    }
 }
 
 /// Somebody's word that a trade filled an order.
@@ -47,14 +88,14 @@ pub(super) struct Claim {
     /// If nobody has vouched for it, the note that it must have made.
     successor: Option<Nullifier>,
     receipt: Option<Receipt>,
-    heard_ms: Option<u64>,
+    is_unwatched: bool,
 }
 
 impl Claim {
     fn each_link(Signed { id, terms, notes }: &Signed) -> impl Iterator<Item = Self> {
         notes.iter().enumerate().map(|(link, &spent)| {
             let successor = notes.get(link + 1).copied();
-            Self { order: *id, terms: *terms, spent, successor, receipt: None, heard_ms: None }
+            Self { order: *id, terms: *terms, spent, successor, receipt: None, is_unwatched: true }
         })
     }
 }
@@ -110,15 +151,14 @@ impl Shared {
 
     /// Gives the board a fill, and holds it if the board cannot check it.
     pub(super) fn take_fill(&self, fill: Fill) {
-        let (order, index, spent, rollup) =
-            (fill.order, fill.index, fill.leg.nullifier(), self.rollup());
+        let (order, spent, rollup) = (fill.order, fill.leg.nullifier(), self.rollup());
         // Under the board's lock, so that a quote's fill is told before its end.
         let mut board = self.board.lock();
         let checked = board.fill(&self.seed, &rollup, fill, unix_ms());
         if checked.is_none_or(|fill| self.add_fill(fill).is_err())
             && !self.record.lock().has(&spent)
         {
-            self.held.lock().orders.entry(order).or_default().entry(index).or_insert_with(unix_ms);
+            self.held.lock().orders.entry(order).or_default().entry(spent).or_insert_with(unix_ms);
             self.look_again.notify_one();
         }
     }
@@ -159,7 +199,9 @@ impl Shared {
     fn hold_unrecorded(&self, reports: &[Report]) {
         let record = self.record.lock();
         for report in reports.iter().filter(|report| report.fills > record.fills_of(report.id)) {
-            self.held.lock().orders.entry(report.id).or_default();
+            let mut held = self.held.lock();
+            held.orders.entry(report.id).or_default();
+            held.missed.insert(report.id);
         }
     }
 
@@ -167,7 +209,7 @@ impl Shared {
         &self,
         client: &ExchangeClient,
         order: OrderId,
-        heard: BTreeMap<u32, u64>,
+        heard: HashMap<Nullifier, u64>,
     ) -> Result<Vec<Claim>, ExchangeError> {
         let fetched =
             within(async { tokio::try_join!(client.order(order), client.fills(order, 0)) });
@@ -179,12 +221,15 @@ impl Shared {
                 terms: report.order,
                 spent: fill.leg.nullifier(),
                 successor: None,
-                heard_ms: heard.get(&fill.index).copied(),
+                is_unwatched: false,
                 receipt: Some(fill.receipt),
             })),
         };
         claims.retain(|claim| !self.record.lock().has(&claim.spent));
         let mut held = self.held.lock();
+        if claims.iter().all(|claim| heard.contains_key(&claim.spent)) {
+            held.missed.remove(&order);
+        }
         if claims.is_empty() && held.orders.get(&order) == Some(&heard) {
             held.orders.remove(&order);
         }
@@ -216,49 +261,69 @@ impl Shared {
                     spent,
                     successor: None,
                     receipt,
-                    heard_ms: None,
+                    is_unwatched: false,
                 }
             }));
         }
         claims.retain(|claim| !self.record.lock().has(&claim.spent));
         let batch = |claim: &Claim| claim.receipt.as_ref().map_or(0, |it| it.promise.batch);
         let Some(earliest) = claims.iter().map(batch).min() else {
-            self.held.lock().unwatched.drain(..unwatched);
+            self.end_look(unwatched, view);
             return Ok(());
         };
+        let clock = match claims.iter().all(|claim| self.held.lock().heard_ms(claim).is_some()) {
+            true => None,
+            false => Some(wallet.connection.ledger.clock().await?),
+        };
+        let block_time = wallet.rollup().genesis().block_time();
+        let date = |claim: &Claim, height: Option<Height>| {
+            let opened = clock.as_ref().zip(height);
+            let opened = opened.and_then(|(it, at)| it.time_of(at + FINALITY_DEPTH, block_time));
+            let is_linked = self.reach.borrow().exchange;
+            self.held.lock().date(claim, opened.map(in_ms), is_linked, unix_ms())
+        };
         let (mut found, mut tags) =
-            (wallet.check_claims(claims, earliest, view).await?, HashMap::new());
+            (wallet.check_claims(claims, earliest, view, date)?, HashMap::new());
         found.sort_by_key(|it| {
             it.fill.receipt.as_ref().map(|it| (it.promise.batch, it.promise.index))
         });
+        let times = HashMap::from_iter(found.iter().map(|it| (it.fill.spent, it.unix_ms)));
         for fill in found {
             tags.insert(fill.fill.spent, OrderTag { id: fill.order, market: fill.market });
             let quote = self.board.lock().calls.name_of(fill.order);
             self.add_fill(RecordedFill { quote, ..fill })?;
         }
-        self.held.lock().unwatched.drain(..unwatched);
-        if has_fetched && !tags.is_empty() {
+        self.end_look(unwatched, view);
+        if !tags.is_empty() {
             wallet.attribute(&tags);
+            wallet.date(&times);
             wallet.save()?;
+        }
+        if has_fetched && !tags.is_empty() {
             // To let go of their orders.
             self.look_again.notify_one();
         }
         Ok(())
     }
+
+    /// The record has all the trades in `view`, and those of the first `unwatched` quotes.
+    fn end_look(&self, unwatched: usize, view: &View) {
+        let has_seen_all = self.reach.borrow().exchange && view.operator.is_ok() && !view.is_behind;
+        let mut held = self.held.lock();
+        held.unwatched.drain(..unwatched);
+        held.is_caught_up |= has_seen_all && !held.is_any && held.missed.is_empty();
+    }
 }
 
 impl Wallet {
     /// Those of `claims` that are trades of the owner's, with the amounts that its notes show.
-    async fn check_claims(
+    fn check_claims(
         &self,
         claims: Vec<Claim>,
         earliest: u64,
         view: &View,
+        date: impl Fn(&Claim, Option<Height>) -> u64,
     ) -> Result<Vec<RecordedFill>, Error> {
-        let clock = match claims.iter().all(|claim| claim.heard_ms.is_some()) {
-            true => None,
-            false => Some(self.connection.ledger.clock().await?),
-        };
         let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
         let settled = closed
             .iter()
@@ -271,15 +336,13 @@ impl Wallet {
         let legs = own.values().flat_map(|it| it.2).flat_map(|receipt| &receipt.promise.legs);
         let ever_spent: HashSet<_> =
             legs.map(|leg| leg.nullifier).chain(own.keys().copied()).collect();
-        // As in the history: the ledger's head when the fill's batch was opened.
-        let block_time = self.rollup().genesis().block_time();
-        let time_of =
-            |height: Option<Height>| clock.as_ref()?.time_of(height? + FINALITY_DEPTH, block_time);
-        let check = |Claim { order, terms, spent, successor, receipt, heard_ms }| {
+        let check = |claim: Claim| {
+            let (event, height, own_receipt) = own.get(&claim.spent)?;
+            let unix_ms = date(&claim, *height);
+            let Claim { order, terms, spent, successor, receipt, .. } = claim;
             if successor.is_some_and(|it| !view.holds(&it) && !ever_spent.contains(&it)) {
                 return None;
             }
-            let (event, height, own_receipt) = own.get(&spent)?;
             let Activity::Trade(swap) = event.activity else { return None };
             let is_its = |it: &Receipt| {
                 it.promise.legs.iter().any(|leg| leg.nullifier == spent)
@@ -288,8 +351,6 @@ impl Wallet {
             let (size, value) = terms.side.give_and_get(swap.give.amount, swap.get.amount);
             let receipt = receipt.filter(is_its).or_else(|| own_receipt.cloned());
             let fill = OrderFill { size, value, receipt, spent };
-            let unix_ms =
-                heard_ms.unwrap_or_else(|| time_of(*height).map_or(u64::MAX, in_ms).min(unix_ms()));
             let (LimitOrder { market, side, .. }, fee) = (terms, event.fee);
             ((swap.give.asset, swap.get.asset) == terms.assets()).then_some(RecordedFill {
                 sequence: 0,
@@ -304,12 +365,4 @@ impl Wallet {
         };
         Ok(claims.into_iter().filter_map(check).collect())
     }
-}
-
-fn unix_ms() -> u64 {
-    in_ms(SystemTime::now())
-}
-
-fn in_ms(time: SystemTime) -> u64 {
-    time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
 }

@@ -90,12 +90,16 @@ impl Wallet {
     pub(in crate::wallet) async fn take_quoters_fills(&mut self, view: &mut View) {
         let (fills, mut tags) =
             (self.quoter.as_ref().map(|it| it.board.lock().take_fills()), HashMap::new());
-        for (receipt, leg, tag) in fills.into_iter().flatten() {
-            tags.insert(Nullifier::of_key(&leg.key), tag);
+        let mut times = HashMap::new();
+        for (receipt, leg, tag, unix_ms) in fills.into_iter().flatten() {
+            let spent = Nullifier::of_key(&leg.key);
+            tags.insert(spent, tag);
+            times.insert(spent, unix_ms);
             // A false receipt is noted where it is found.
             let _ = self.record(view, receipt, vec![leg], None).await;
         }
         self.attribute(&tags);
+        self.date(&times);
     }
 
     /// The quoter's stream, which the wallet uses in place of one of its own to the first exchange.

@@ -15,6 +15,7 @@ use veil_rpc::NodeUrl;
 use super::calls::Signed;
 use super::{News, Quoter, Reach, Shared};
 use crate::wallet::orders::within;
+use crate::wallet::receipts::unix_ms;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PULSE: Duration = Duration::from_millis(500);
@@ -96,7 +97,7 @@ impl Shared {
         let (client, market) = (client.ahead(), Market { base: Asset::FEE, quote: Asset::FEE });
         while !client.is_closed() {
             sleep(PULSE).await;
-            let since = std::time::Instant::now();
+            let (since, asked_ms) = (std::time::Instant::now(), unix_ms());
             let mut asked = std::pin::pin!(client.prices(market));
             let mut answer = timeout(SILENCE_MAX, &mut asked).await.ok();
             if answer.is_none() {
@@ -104,7 +105,11 @@ impl Shared {
                 answer = Some(asked.await);
             }
             *self.last_pulse.lock() = since;
-            self.note_reach(|reach| reach.exchange = answer.is_some_and(|it| it.is_ok()));
+            let is_answered = answer.is_some_and(|it| it.is_ok());
+            if is_answered {
+                self.held.lock().note_pulse(asked_ms);
+            }
+            self.note_reach(|reach| reach.exchange = is_answered);
         }
     }
 
@@ -137,7 +142,7 @@ impl Shared {
             Event::Prices(market, prices) => self.tell([News::Prices(market, prices)]),
             Event::Reconnected => {
                 *self.streams.lock() += 1;
-                self.held.lock().is_any = true;
+                self.held.lock().note_gap();
                 self.look_again.notify_one();
                 let names = self.board.lock().used_names();
                 self.settle_in_turn(client, names);

@@ -125,7 +125,7 @@ impl Quoter {
             board: Arc::new(Board::new(calls).into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
-            held: Held { unwatched, ..Held::default() }.into(),
+            held: Held::new(unwatched).into(),
             untold,
             news: broadcast::Sender::new(NEWS_QUEUED),
             watched: Mutex::default(),

@@ -51,3 +51,14 @@ from those was within the noise.
 
 A slow disk's syncs were charged in one lump, which could end long after the fault and fail four known seeds. The part of that wait which
 the fault added now ends with it.
+
+## The host's free disk leaked into the trace
+
+Once builders had a role of their own, every run of a seed gave another trace, with or without logging. Threads, core counts and lazy
+statics were suspected, wrongly. Two runs left equal files and logged the same events at the same virtual times, so only the value of some
+bytes sent could differ. A builder's outlook carries `disk_room`, which came from the real free space of the directory that the run shares
+with everything else on the machine. Until then, free space had only been compared with a reserve.
+
+The simulator could not replace `statvfs` as it does the clock, because Rustix makes the system call itself. Rounding or capping the figure
+would have hidden the leak only on roomy disks. So `Host` now gives the size of a disk. Memory sizes are still the real machine's: they set
+budgets and thresholds, and are not sent.

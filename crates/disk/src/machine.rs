@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 
+use rustix::fs::{StatVfs, statvfs};
 use sysinfo::{CGroupLimits, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::durable;
@@ -50,14 +51,16 @@ fn own_group(system: &mut System) -> Option<CGroupLimits> {
 
 /// The size of the disk that holds `dir`.
 pub fn total_disk_bytes(dir: &Path) -> io::Result<u64> {
-    statvfs(dir).map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize))
+    disk_bytes(dir, |disk| disk.f_blocks)
 }
 
 /// What can still be written to the disk that holds `dir`.
 pub fn free_disk_bytes(dir: &Path) -> io::Result<u64> {
-    statvfs(dir).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    disk_bytes(dir, |disk| disk.f_bavail)
 }
 
-fn statvfs(dir: &Path) -> io::Result<rustix::fs::StatVfs> {
-    rustix::fs::statvfs(dir).map_err(io::Error::from).map_err(durable::at(dir))
+fn disk_bytes(dir: &Path, blocks: fn(&StatVfs) -> u64) -> io::Result<u64> {
+    let disk = statvfs(dir).map_err(io::Error::from).map_err(durable::at(dir))?;
+    // Rustix bypasses the C library, so the simulator cannot replace the call there.
+    Ok(veil_host::simulated_disk_bytes().unwrap_or(blocks(&disk).saturating_mul(disk.f_frsize)))
 }

@@ -20,7 +20,7 @@ pub use socket::{Accept, Listener, Socket, connect, listen};
 pub use thread::{Thread, blocking, give_way, thread, threads};
 pub use workers::Workers;
 
-/// What takes the place of the operating system's threads and sockets.
+/// What takes the place of the operating system's threads, sockets and disk sizes.
 pub trait Host: Sync {
     /// Turns work that would have a thread of its own into a task for the current runtime.
     fn as_task(&self, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()>;
@@ -30,6 +30,9 @@ pub trait Host: Sync {
 
     /// See [`listen`].
     fn listen(&self, address: SocketAddr) -> io::Result<Listener>;
+
+    /// The size of every disk, all of which counts as free.
+    fn disk_bytes(&self) -> u64;
 }
 
 static HOST: OnceLock<&'static dyn Host> = OnceLock::new();
@@ -37,6 +40,11 @@ static HOST: OnceLock<&'static dyn Host> = OnceLock::new();
 /// Whether a [`Host`] has been installed.
 pub fn is_simulated() -> bool {
     HOST.get().is_some()
+}
+
+/// See [`Host::disk_bytes`]. `None` where the disks are real.
+pub fn simulated_disk_bytes() -> Option<u64> {
+    HOST.get().map(|host| host.disk_bytes())
 }
 
 /// Replaces the operating system for the rest of this process.

@@ -1,4 +1,4 @@
-//! Stands in for the operating system's threads and sockets.
+//! Stands in for the operating system's threads, sockets and disk sizes.
 //!
 //! Work that would have a thread becomes a task. When it sleeps or syncs a file, the call returns at
 //! once, and the task is held back for that long at its next `await`.
@@ -18,6 +18,8 @@ use super::{clock, machine, socket};
 /// One wake-up in this many finds no free core, so that threads overtake each other.
 const DELAYED_ONE_IN: u32 = 8;
 const DELAY_MAX: Duration = Duration::from_millis(2);
+/// The real disk's free space changes from run to run, and builders send theirs to the sequencers.
+const DISK_BYTES: u64 = 100 << 30;
 
 static SPENT_NS: AtomicU64 = AtomicU64::new(0);
 /// What a slow disk has added to that.
@@ -73,5 +75,9 @@ impl Host for SimulatedHost {
 
     fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
         socket::listen(address)
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        DISK_BYTES
     }
 }

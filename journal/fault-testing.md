@@ -225,3 +225,17 @@ is not in this repository. Blocks took 12 s and proofs 30 s, under 250 trades/s 
 | Paused leaders; power cuts that dropped unsynced writes, on each sequencer and then on all 13 servers; two-way and one-way partitions; clocks a day out; an old disk and an empty one; a destroyed machine; no ledger; no provers; three 3-block reorgs; six times the provers' capacity, and then half of them lost | All 383,456 receipts were final, the slowest in 444 s of 600. All 46,308 trades sent to a healthy cluster got one. Refusals took 0.05 s at p99, and none settled. All 6,021 owners recovered exactly, and no private value was found in posts, logs or files |
 
 The 13 servers were cut off from each other at one instant, and lost power over the next five seconds.
+
+## After the third rules, markets' rules and fresh accounts
+
+Six of the nine quick schedules failed at once, for four reasons.
+
+- The harness's orders were below the new least value. It now lowers that with `veil operator market`, and its orders are the same.
+- Withdrawals pay fresh accounts. The check now adds up an owner's first account and those that their own seed derives for their withdrawals.
+- With that put right, seed 300 found a real fault. Two devices called the faucet with one nonce, and the loser reported success, because its call is sent
+  again by a later command. No later command came after that nonce was final. `faucet` now waits for a block whenever the ledger does not have its call.
+- The refusals with `proving_backlog`, also those after the burst of seed 222, came from a busy machine. Beside compilers a prover got under half a core.
+  Every node has a session of its own, so raising the harness's priority does not reach them.
+
+Nine schedules at once keep 32 cores over 95% busy for 40 s. Seed 2 then has the least room: it refused trades into second 52, and must take them from second 53.
+The first group after the outage took 3.4 CPU-seconds and about 5 s. We left admission's estimates alone, as that refusal went by the oldest receipt's age.

@@ -28,7 +28,7 @@ impl Wallet {
             let call = Call::Faucet(funds.iter().map(|slot| (slot.asset, slot.amount)).collect());
             self.transact(&view, vec![(self.account(), call)]).await?;
         }
-        if self.state.transactions.iter().any(|sending| sending.refusal.is_some()) {
+        if !self.ledger_has_transactions().await? {
             self.await_inclusion().await?;
         }
         Ok(self.intent().calls[0].clone()?)

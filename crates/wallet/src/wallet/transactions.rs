@@ -82,6 +82,12 @@ impl Wallet {
         }
     }
 
+    /// False if one was refused, or another device took its nonce. Only a running wallet can put that right.
+    pub(super) async fn ledger_has_transactions(&self) -> Result<bool, Error> {
+        let is_any_refused = self.state.transactions.iter().any(|it| it.refusal.is_some());
+        Ok(!is_any_refused && !self.progress().await?.iter().any(is_lost))
+    }
+
     /// Returns once the transactions so far are final. Those of later commands do not keep it waiting.
     pub(super) async fn await_final_transactions(&mut self) -> Result<View, Error> {
         let awaited: Vec<_> = self.state.transactions.iter().map(|it| it.intent.clone()).collect();
@@ -204,8 +210,6 @@ impl Wallet {
         let (progress, senders) = (self.progress().await?, Vec::from_iter(self.senders()));
         let accounts = self.connection.ledger.accounts(&senders).await?;
         self.note_progress(&progress)?;
-        let is_lost =
-            |progress: &Progress| matches!(progress, Progress::Unknown | Progress::Refused(_));
         let mut outgoing = Vec::new();
         for (sender, account) in senders.into_iter().zip(accounts) {
             for nonce in account.next_nonce..=self.last_nonce(sender).unwrap_or(0) {
@@ -443,6 +447,10 @@ fn less(mut totals: Totals, taken: &Totals) -> Totals {
         *units > 0
     });
     totals
+}
+
+fn is_lost(progress: &Progress) -> bool {
+    matches!(progress, Progress::Unknown | Progress::Refused(_))
 }
 
 fn is_included(progress: &Progress) -> bool {

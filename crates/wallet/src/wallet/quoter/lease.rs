@@ -24,7 +24,11 @@ impl Quoter {
         self.shared.board.lock().switches.add_holder();
         let held = CancelOnDisconnect(self.shared.clone());
         held.renew();
-        self.shared.ensure_lease().await.map(|()| held)
+        self.shared.ensure_lease().await?;
+        // Otherwise the new session's first call would be refused as one of the last.
+        let backlog = self.shared.board.lock().switches.backlog_left();
+        sleep(backlog).await;
+        Ok(held)
     }
 
     /// Gives the connection of a program that has just died the time to close, so that its server

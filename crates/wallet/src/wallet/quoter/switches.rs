@@ -129,6 +129,11 @@ impl Switches {
         self.lease.as_ref()
     }
 
+    /// How much longer calls count as sent before the process woke.
+    pub fn backlog_left(&self) -> Duration {
+        self.last_lapse.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()))
+    }
+
     /// When the last session ended, if no other has begun.
     pub fn left_unguarded(&self) -> Option<Instant> {
         self.last_lapse.filter(|_| self.holders == 0)

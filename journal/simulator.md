@@ -62,3 +62,6 @@ with everything else on the machine. Until then, free space had only been compar
 The simulator could not replace `statvfs` as it does the clock, because Rustix makes the system call itself. Rounding or capping the figure
 would have hidden the leak only on roomy disks. So `Host` now gives the size of a disk. Memory sizes are still the real machine's: they set
 budgets and thresholds, and are not sent.
+
+Playing 30 seeds twice then showed a second leak, in seed 7, which has a failing disk. Its errors name a file, and the run's directory had a
+random name. The simulator now enters that directory and gives nodes relative paths, and the seed has one trace.

@@ -65,6 +65,9 @@ fn play(schedule: Schedule, keep: Option<PathBuf>) -> Result<bool> {
     let scratch = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
     let dir = keep.unwrap_or_else(|| scratch.path().join("run"));
     std::fs::create_dir(&dir)?;
+    // A disk's errors name their file and may be sent to a peer, so paths must not depend on the run.
+    std::env::set_current_dir(&dir)?;
+    let dir = PathBuf::from(".");
     logging::start(&dir.join("nodes.log"))?;
     let (seed, faults) = (schedule.seed, schedule.to_string());
     let (passed, summary) = match world::simulate(seed, || run::run(schedule, dir)) {

@@ -237,5 +237,6 @@ Six of the nine quick schedules failed at once, for four reasons.
 - The refusals with `proving_backlog`, also those after the burst of seed 222, came from a busy machine. Beside compilers a prover got under half a core.
   Every node has a session of its own, so raising the harness's priority does not reach them.
 
-Nine schedules at once keep 32 cores over 95% busy for 40 s. Seed 2 then has the least room: it refused trades into second 52, and must take them from second 53.
-The first group after the outage took 3.4 CPU-seconds and about 5 s. We left admission's estimates alone, as that refusal went by the oldest receipt's age.
+Seed 2 is not mended. After its outage, admission stays shut until the oldest batch is in a block, and it must take trades from second 53. Alone it refused into second 49.
+Nine schedules at once keep 32 cores over 95% busy for 40 s, and it then refused into second 52 in one run, which passed, and into second 54 in another, which failed.
+Three provers proved the oldest batch side by side, and its group also held the next batch, which took about 3 CPU-seconds and 5 s. Neither has been changed.

@@ -240,3 +240,8 @@ Six of the nine quick schedules failed at once, for four reasons.
 Seed 2 is not mended. After its outage, admission stays shut until the oldest batch is in a block, and it must take trades from second 53. Alone it refused into second 49.
 Nine schedules at once keep 32 cores over 95% busy for 40 s, and it then refused into second 52 in one run, which passed, and into second 54 in another, which failed.
 Three provers proved the oldest batch side by side, and its group also held the next batch, which took about 3 CPU-seconds and 5 s. Neither has been changed.
+
+In the run that failed, the oldest batch's proof took 2.7 CPU-seconds in 4.3 s, and its group 2.8 in 5.2 s. So the provers had half of the cores that they claimed,
+which the checks on time rule out by assumption. The quick set had grown from seven schedules to nine, and small proofs cost twice what they did. It now runs one
+schedule for each six cores, with the same seeds, limits and traffic. That is a change to the test's conditions and no fix: reopening after an outage is slower than
+in 0.3.0, and the duplicated proofs are still waste.

@@ -110,3 +110,43 @@ second the machine refused most trades under both builds, so those runs say noth
 **The fee.** A lone batch costs about 8.2 million gas, and each action 2,576 more, so at 8,000 gas it breaks even at 1,510 actions. A quiet
 batch stays open for at least 105 s, which is 1,575 at 15 a second. In a run at that rate, the first three batches had 4,573 actions, earned
 36.6 million gas and cost 36.1. The machine then starved its provers, and the run was stopped. The margin is thin.
+
+## On an idle machine
+
+Release builds of 0.3.0 and of 659925f ran alternately on an otherwise idle 32-core machine (AMD EPYC, Zen 3, AVX2 only). Each cell lists
+the runs in order.
+
+**A trade costs more CPU than in 0.3.0, so that target is missed.** In the three pairs, gateways took 12, 5 and 7% more. Sequencers took 12, 1
+and 4% more, or 15, 4 and 8% with the builder. The busy machine above had suggested a gain. We have not profiled the difference, and the builds differ
+in more than their signatures.
+
+```sh
+veil cluster up --dir c --detach --proof-cost 0s --block-time 4s --provers 2 --prover-slots 8 --builders 1
+veil load --cluster c --out o --rate 3000 --traders 20000 --seconds 15 --seed 73411
+```
+
+Each run had a new cluster, and the later pairs had seeds 73412 and 73413. 0.3.0 has no `--builders`, and builds inside each sequencer. CPU time is
+the user and system time in `/proc/PID/stat`, over the 15.5 s from `o/started`, divided by the receipts. In every run, all of about 45,000 trades
+were final in time, and no promise was broken.
+
+| | 0.3.0 | Third rules |
+|---|---|---|
+| Two gateways, µs a trade | 479, 516, 512 | 537, 544, 546 |
+| Three sequencers | 1,464, 1,673, 1,637 | 1,632, 1,695, 1,710 |
+| The builder | | 51, 50, 51 |
+| Sequencers and builder | 1,464, 1,673, 1,637 | 1,683, 1,745, 1,761 |
+| Receipt p50, ms | 6.5, 4.9, 5.1 | 6.0, 5.6, 5.5 |
+| Receipt p99, ms | 26.2, 14.0, 14.0 | 13.7, 11.6, 11.5 |
+
+**Real proving stays under 30 CPU-seconds with every core proving.** The command was
+`veil bench proof --aged 200000000 --proof-cost 0s --batches 5 --at-once 32`, which reports the slowest core. The median is that of the 31 threads
+that it starts, from `/proc/PID/task`. Both are a mean of five batches, with the group's share and the first touch of memory. 0.3.0 ran only twice.
+
+| | 0.3.0 | Third rules |
+|---|---|---|
+| The median, CPU-s a batch | 20.6, 18.6 | 25.8, 25.0, 25.4 |
+| The slowest | 21.8, 20.4 | 27.3, 26.3, 26.8 |
+| Its share of the group | 0.7, 0.7 | 1.1, 1.1, 1.6 |
+| The process's peak memory over 32, GB | 1.83, 1.71 | 2.17, 2.21, 2.14 |
+
+The last row understates one proof's peak, since the 32 need not peak together. A proof alone was not measured here.

@@ -237,11 +237,13 @@ Six of the nine quick schedules failed at once, for four reasons.
 - The refusals with `proving_backlog`, also those after the burst of seed 222, came from a busy machine. Beside compilers a prover got under half a core.
   Every node has a session of its own, so raising the harness's priority does not reach them.
 
-Seed 2 is not mended. After its outage, admission stays shut until the oldest batch is in a block, and it must take trades from second 53. Alone it refused into second 49.
+Seed 2 stayed marginal. After its outage, admission stayed shut until the oldest batch is in a block, and it must take trades from second 53. Alone it refused into second 49.
 Nine schedules at once keep 32 cores over 95% busy for 40 s, and it then refused into second 52 in one run, which passed, and into second 54 in another, which failed.
-Three provers proved the oldest batch side by side, and its group also held the next batch, which took about 3 CPU-seconds and 5 s. Neither has been changed.
+Three provers proved the oldest batch side by side, and its group also held the next batch, which took about 3 CPU-seconds and 5 s.
 
-In the run that failed, the oldest batch's proof took 2.7 CPU-seconds in 4.3 s, and its group 2.8 in 5.2 s. So the provers had half of the cores that they claimed,
-which the checks on time rule out by assumption. The quick set had grown from seven schedules to nine, and small proofs cost twice what they did. It now runs one
-schedule for each six cores, with the same seeds, limits and traffic. That is a change to the test's conditions and no fix: reopening after an outage is slower than
-in 0.3.0, and the duplicated proofs are still waste.
+In the run that failed, the oldest batch's proof took 2.7 CPU-seconds in 4.3 s, and its group 2.8 in 5.2 s, so the machine was crowded. Our first answer was to run
+fewer schedules at once (2e985ed). A second reader ruled that a loosening, since the harness asks for only two cores a schedule, and it was reverted.
+
+The fix is in admission. The oldest batches were proven by second 47, and it stayed shut for seven more seconds only because they were in no block yet. A proven batch now
+does not count as old while the next group is under five blocks old. Aggregators that hang still shut it, through their pace and at the latest after those five blocks.
+The duplicated proofs are still waste.

@@ -8,7 +8,7 @@ use crate::outlook::{BUDGET_BLOCKS, Outlook, Posting};
 use crate::speed::Work;
 
 /// A group that is ready gets into the next block. After this many, posting has failed.
-const POSTING_PATIENCE_BLOCKS: u32 = 5;
+pub const POSTING_PATIENCE_BLOCKS: u32 = 5;
 /// Fee tokens must cover this many more batches than are sealed, so that refusals start in time.
 const SPARE_BATCHES: u64 = 32;
 

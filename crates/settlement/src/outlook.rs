@@ -54,7 +54,7 @@ pub struct Posting {
     pub per_batch: Duration,
     /// How long the next group for the ledger has been ready without getting in.
     pub next_waited: Duration,
-    /// The age of the oldest batch that is not in a block.
+    /// The age of the oldest batch that is neither in a block nor on its way into one.
     pub oldest_age: Duration,
 }
 

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use veil_api::proving::{JobId, Task};
 use veil_protocol::{BATCH_ACTIONS_MAX, DEADLINE_BLOCKS, Height, RulesVersion};
 
+use crate::admission::POSTING_PATIENCE_BLOCKS;
 use crate::batches::{Batches, Built, Unsettled};
 use crate::building::Building;
 use crate::dispatch::{Dispatcher, Report};
-use crate::grouping::{Groups, Rhythm};
+use crate::grouping::{Group, Groups, Rhythm};
 use crate::outbox::Post;
 use crate::outlook::{Outlook, Posting};
 use crate::posting_cost::PostingCost;
@@ -129,7 +130,7 @@ impl Tracker {
             return Instructions { deliver, ..Instructions::default() };
         }
         let included = self.ledger().included;
-        self.rhythm.oldest_age = self.oldest_age(now);
+        self.rhythm.oldest_age = self.age_of(now, self.ledger().included);
         let Dispatcher { batches, groups, .. } = &mut self.dispatcher;
         self.groups.close_ready(now, included, self.rhythm, &self.batches, (batches, groups));
 
@@ -249,10 +250,19 @@ impl Tracker {
         self.rhythm.block_time * blocks
     }
 
-    /// The age of the oldest batch that is in no block: by ledger height, which survives a restart, and by
-    /// the clock, which runs while the ledger stalls.
+    /// The age of the oldest batch that is held up. After an outage the first batches are old, but once
+    /// they are proven and their group is new, they tell nothing of how long a new trade would wait.
     fn oldest_age(&self, now: Instant) -> Duration {
-        let first = self.ledger().included;
+        let included = self.ledger().included;
+        let patience = self.rhythm.block_time * POSTING_PATIENCE_BLOCKS;
+        let is_new = |group: &Group| now - group.closed_at < patience;
+        let is_moving = self.groups.line(included).next().is_some_and(is_new);
+        let on_their_way = self.waiting().take_while(|batch| is_moving && batch.proven).count();
+        self.age_of(now, included + on_their_way as u64)
+    }
+
+    /// By ledger height, which survives a restart, and by the clock, which runs while the ledger stalls.
+    fn age_of(&self, now: Instant, first: u64) -> Duration {
         let Some((_, oldest)) = self.batches.range(first..).next() else {
             return self.building.in_hand(now);
         };

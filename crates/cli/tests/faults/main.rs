@@ -3,25 +3,22 @@
 mod defects;
 
 use std::path::Path;
-use std::sync::LazyLock;
+use std::sync::{Mutex, PoisonError};
 
 use tempfile::TempDir;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use veil_faults::Scenario::*;
 use veil_faults::campaign::Outcome;
 use veil_faults::{Options, RunDir, Scenario, Schedule};
 
-/// The checks on time assume that provers have the cores that they claim, so schedules take turns.
-const CORES_FOR_EACH: usize = 6;
-static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((cores / CORES_FOR_EACH).max(1))
-});
+/// With fewer cores than this, schedules take turns.
+const CORES_FOR_ALL: usize = 8;
+static TURN: Mutex<()> = Mutex::new(());
 
 /// Fails unless every promise is kept, and then leaves the run's files in place.
 fn play(seed: u64, scenarios: &[Scenario]) -> TempDir {
-    let _turn = futures::executor::block_on(TURNS.acquire()).unwrap();
+    let crowded = std::thread::available_parallelism().map_or(1, usize::from) < CORES_FOR_ALL;
+    let _turn = crowded.then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner));
     let (options, dir) =
         (Options::new(Path::new(env!("CARGO_BIN_EXE_veil"))), TempDir::new().unwrap());
     let (schedule, run) = (Schedule::with(seed, scenarios), RunDir(dir.path().into()));

@@ -12,12 +12,19 @@ from traders import attempt
 # The load tool checks all of its own receipts and traders. These samples check the tool.
 LOAD_RECEIPT_STEP = 20
 LOAD_TRADERS = 5
+LOOKUPS = 4
 
 
 async def rerun_commands(cluster: Cluster) -> None:
     commands = [it for it in of_type(cluster.record.events, "command") if "exit_status" in it]
-    for request in {it["request"]["id"]: it["request"] for it in commands}.values():
-        await attempt(cluster, request)
+    requests = {it["request"]["id"]: it["request"] for it in commands}.values()
+
+    async def rerun(wallet: str) -> None:
+        for request in requests:
+            if request["wallet"] == wallet:
+                await attempt(cluster, request)
+
+    await asyncio.gather(*map(rerun, {request["wallet"] for request in requests}))
 
 
 async def look_up(cluster: Cluster, receipts: list[str]) -> None:
@@ -66,7 +73,8 @@ async def gather(cluster: Cluster) -> None:
     trades = [json.loads(line) for line in (load / "history.jsonl").read_text().splitlines()]
     sample = [it["receipt"] for it in trades if it["outcome"] == "receipt"][::LOAD_RECEIPT_STEP]
     record.add("load trades", trades=[it | {"receipt": None} for it in trades])
-    await look_up(cluster, [*first_seen(record.events), *sample])
+    receipts = [*first_seen(record.events), *sample]
+    await asyncio.gather(*(look_up(cluster, receipts[n::LOOKUPS]) for n in range(LOOKUPS)))
 
     with (load / "phrases.csv").open() as file:
         for row in list(csv.DictReader(file))[:LOAD_TRADERS]:

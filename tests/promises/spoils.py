@@ -30,6 +30,13 @@ def shift(event_type: str, seconds: int) -> Spoil:
     return lambda events: [it.update(at=it["at"] + seconds) for it in of_type(events, event_type)]
 
 
+def take_a_revoked_offer(events: list[Event]) -> None:
+    file = runs_of(events, "revoke", "done")[0]["request"]["words"][1]
+    for command in of_type(events, "command"):
+        if command["request"]["words"] == ["accept", file]:
+            command["outcome"] = "done"
+
+
 def add_a_token(events: list[Event]) -> None:
     extra = {"asset": "T999", "amount": "1", "units": "1"}
     of_type(events, "restored")[0]["balance"]["balances"].append(extra)
@@ -40,7 +47,7 @@ SPOILS: list[tuple[Callable[[list[Event]], Iterator[str]], Spoil]] = [
     (checks.every_receipt_is_final_in_time, shift("ledger", 600)),
     (checks.what_is_done_settles, report_as("accept", "refused", "done")),
     (checks.nothing_refused_or_repeated_settles, report_as("withdraw", "done", "refused")),
-    (checks.a_revoked_offer_is_never_taken, report_as("accept", "refused", "done")),
+    (checks.a_revoked_offer_is_never_taken, take_a_revoked_offer),
     (checks.every_unknown_is_resolved, report_as("offer", "done", "unknown")),
     (
         checks.a_rerun_repeats_its_outcome,

@@ -9,6 +9,35 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 
 ## Open
 
+### Wrong answers, losses and leaks
+
+- A ledger replica can match a wallet's batches by time, because the operator fetches them by number for its look-ups ([builder-role](builder-role.md)).
+- A receipt key that is spent and then replaced is believed for 50 more blocks with no cover, and a replaced one can state an old height on an idle chain. A chain that has been idle since its
+  upgrade takes one batch with no endorsement ([stolen-keys](stolen-keys.md), [short-legs-review](short-legs-review.md)). With no separate builders, one machine holds both keys.
+- A quoting wallet's exit can take three exit delays ([bounded-exits](bounded-exits.md)). `exit` pays the wallet's first account, and does not try a withdrawal first.
+- `restore` can show a lying gateway's balance, though never as up to date. An offer that a higher fee has ended can be taken if the fee falls again.
+- A fill that a dead daemon missed is dated up to 12 blocks early, so `tests/promises` fails its check of times ([independent-check](independent-check.md)). `GET /orders?all=true` leaves quotes out.
+- A backup from before `cluster rebuild` could outvote the rebuilt group ([rebuilding-sequencers](rebuilding-sequencers.md)).
+- `cluster init` serves metrics, with live counts of trades, on all interfaces.
+
+### Speed
+
+- A second of 150,000 trades waits 500 to 900 ms or is partly refused, where the aim is 100 ms. At 5,000 a second, p99 is 33 ms and the aim 15 ([fifty-thousand](fifty-thousand.md)).
+- At 50,000 a second the wait for finality grew after seven minutes, and a restarted sequencer took up to 43 s, where the aim is 20. Builders need a run on disks that hold their files.
+- A wiped builder takes over four minutes, and derives its tree again each time that the ledger has moved on. Wiping every builder has not been timed at size, nor has a ledger replica's start.
+- A trade costs gateways and sequencers 1 to 12% more CPU than in 0.3.0 ([short-legs](short-legs.md)). The audit checks 67,000 to 93,000 trades a second, where the aim is 100,000.
+- The exchange is no faster: the daemon sends 12 to 28 immediate orders a second, and the load tool still has trading engines of its own ([exchange-speed](exchange-speed.md)).
+- `restore` still takes a round trip for each direct swap. The proceeds of a quote are locked until it ends.
+
+### Checks and the release
+
+- About 600 simulator seeds have run, over several builds, of the 10,000 that are wanted. Power cuts on real machines, and an upgrade on several, have not been repeated.
+- Some checks are looser than in 0.3.0, above all the gateway's waits in an overload ([changed-tests-review](changed-tests-review.md)). Other devices' withdrawal times are no longer compared, and
+  the builder's bound on memory has no test. The quick fault schedules fill 32 cores, and fail if anything else runs beside them.
+- The signature scheme has had one short reading by a model. Its 100 proven bits rest on a recent theorem, with under a bit to spare ([proven-security](proven-security.md)).
+- The tree has grown from 108,000 lines to 130,000, and `docs/spec` to 28,000 words. The nodes' shutdown order and the query clients are still repeated, and import cycles have not been counted again.
+- 0.4.0 is not released: it has no fixtures, and `cargo install` and the archive have not been tried. Security advisories have not been checked.
+
 ## Protocol and proofs
 
 | Entry | Question | Decision | Basis | Successor |
@@ -125,3 +154,4 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [rules-review](rules-review.md) | The second rules |
 | [short-legs-review](short-legs-review.md) | Short legs and the third rules |
 | [changed-tests-review](changed-tests-review.md) | The tests that changed after 0.3.0 |
+| [independent-check](independent-check.md) | Every promise, from outside, while nodes fail |

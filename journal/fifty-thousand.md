@@ -58,3 +58,19 @@ These were not built:
 | Storing and sending batches waits while the receipt path has a queue | 0.3 cores on the leader, and more on followers, for the second that matters |
 | The log holds only what ordering needs, and builders get the actions from gateways | Most of the executing, encrypting and copying on every sequencer. It changes what a receipt rests on |
 
+## The third run: 50,000 a second for 760 s
+
+It had the same machines, 2 million traders and commit 659925f. Every promise held, and three things were worse than in the second run.
+
+- **Busy seconds were partly refused.** The leader used 5.8 cores where it had used 4.8, perhaps because of five times as many live notes. That was not profiled.
+- **The wait for finality was flat at 90 s for only about seven minutes.** It had reached 125 s for the trades of second 525, before any fault could touch them. The builders were later seen
+  1,000 batches behind, with under 1 GB of memory free and batches taking 58 to 84 ms. Their disks were too small, so 10 GB of each one's files were in memory, beside 7 to 10 GB of
+  witnesses and proofs. We think that this left too little page cache for the trees. It was not confirmed on a larger disk.
+- **A restarted sequencer was ready after 43 s.** It took the log again after 19 s, and replayed for 24 more. The follower was wiped four seconds before that ended, so receipts paused for 4.1 s.
+
+In its first 12 s, 185,000 trades were refused for want of provers, which were still being started and had not yet earned admission's trust.
+
+## The audit
+
+`veil audit` of the second run's chain, on one 8-core machine and over the network, had checked 11 million actions 164 s after it had set up the aged history. That is 67,000 a second,
+on about six cores. It was stopped there, so no run's chain was audited to its end.

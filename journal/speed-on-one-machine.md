@@ -110,7 +110,7 @@ extending the result would save an estimated 0.6 s, but it means replacing the h
 ## The baseline against the final build
 
 The baseline (`9a6f84d`) and `4a163fc` ran alternately on the idle Zen 3, with equal seeds in each pair. The wallet rows
-are from `bb7ad18`, on a second such machine. [performance.md](../docs/performance.md#one-machine) has the commands.
+are from `bb7ad18`, on a second such machine. [performance.md](earlier-figures.md#one-machine) has the commands.
 
 | | Baseline | Final |
 |---|---|---|

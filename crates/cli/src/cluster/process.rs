@@ -44,7 +44,8 @@ impl ClusterDir {
         detach: bool,
     ) -> anyhow::Result<()> {
         self.ensure_local()?;
-        if self.pid(node).is_some() {
+        // A killed process keeps its lock until its memory is freed, and the new one waits for that.
+        if self.pid(node).is_some_and(|pid| !is_killed(pid)) {
             return Ok(());
         }
         let log: File = OpenOptions::new().create(true).append(true).open(self.log_path(node))?;
@@ -132,4 +133,12 @@ impl ClusterDir {
         );
         Ok(())
     }
+}
+
+/// Whether the process has been sent `SIGKILL`, or has gone.
+fn is_killed(pid: u32) -> bool {
+    const SIGKILL_BIT: u64 = 1 << 8;
+    let Ok(status) = std::fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
+    let mut pending = status.lines().filter_map(|line| line.strip_prefix("ShdPnd:"));
+    pending.any(|mask| u64::from_str_radix(mask.trim(), 16).is_ok_and(|it| it & SIGKILL_BIT != 0))
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures a local cluster, and prints one line for each figure. docs/performance.md explains them.
-set -euo pipefail
+set -Eeuo pipefail
 trap 'echo "failed at line $LINENO: $(tail -n 2 "$work/log")" >&2' ERR
 
 usage() {
@@ -16,16 +16,19 @@ Usage: benches/one-machine.sh traffic RATE TRADERS SECONDS [FLAGS]
        benches/one-machine.sh wallet RATE LOTS SECONDS [FLAGS]
          One trader is in every trade, and owns only enough for LOTS of them.
        benches/one-machine.sh maker RATE LOTS SECONDS [FLAGS]
-         The same traffic, and then times that trader's commands.
+         The same traffic, and then times every command of that trader (0) and of a taker (1).
+         It also needs the example `guiding` to have been built.
        benches/one-machine.sh quotes RATE LEVELS SECONDS [FLAGS]
          Requotes through `veil wallet serve`. PYTHON names an interpreter that has aiohttp.
+       benches/one-machine.sh orders RATE BATCH SECONDS [FLAGS]
+         Sends immediate orders through it, singly and then in batches, and times its other calls.
 FLAGS go to `veil cluster up`. Needs jq and GNU time. VEIL names the program to measure,
 and SEED repeats the traffic of another run.
 END
   exit 2
 }
 
-[[ $# -ge 4 && $1 =~ ^(traffic|receipts|exchange|wide|wallet|maker|quotes)$ ]] || usage
+[[ $# -ge 4 && $1 =~ ^(traffic|receipts|exchange|wide|wallet|maker|quotes|orders)$ ]] || usage
 veil=${VEIL:-target/release/veil}
 seed=${SEED:-$RANDOM}
 work=$(mktemp -d)
@@ -149,22 +152,59 @@ wallet() {
 # as OWNER COMMAND...
 as() { timed "$2, $1" "$veil" wallet --wallet "$work/$1" --cluster "$cluster" "${@:2}"; }
 
+# guiding CALLERS NULLIFIERS_A_CALL: the operator's nodes prove old actions, on 8 cores between them.
+guiding() {
+  local status pids rate
+  status=$("$veil" cluster status --dir "$cluster" --json)
+  first() { jq -r --arg role "$1" 'first(.nodes[] | select(.role == $role).url)' <<<"$status"; }
+  pids=$(jq '.nodes[] | select(.role | test("gateway|sequencer|builder")).pid' <<<"$status")
+  xargs -n 1 taskset -apc 0-7 <<<"$pids" >/dev/null
+  node_ticks >"$work/before"
+  rate=$("${veil%/*}/examples/guiding" "$(first ledger)" "$(first gateway)" "$1" "$2" 10)
+  node_ticks | paste "$work/before" - |
+    awk -v hz="$(getconf CLK_TCK)" -v rate="$rate" -v label="guiding $1 x $2" '
+      /gateway|sequencer|builder/ { used[$1] += ($4 - $2) / hz }
+      END {
+        printf "%s: %s; CPU-us each:", label, rate
+        for (role in used) printf " %s %.0f", role, used[role] * 1e5 / rate
+        print ""
+      }'
+  xargs -n 1 taskset -apc "0-$(($(nproc) - 1))" <<<"$pids" >/dev/null
+}
+
 maker() {
   one_trader "$@"
   restore "restore, maker" 0
-  restore "restore, taker" 1
-  for _ in 1 2 3; do
-    as 0 balance
-    as 0 sell 100 T0/T1 --price 1
-    as 1 buy 50 T0/T1 --price 1
-    as 0 orders
-    as 0 history --last 100
-    as 0 cancel --all
-  done
+  for taker in 1 2 3; do restore "restore, taker" $taker; done
+  for _ in 1 2 3; do guiding 64 1 && guiding 4 32; done
   du -sh "$work/0"
+  local owner other account
+  for owner in 0 1; do as $owner fund 1000 T0 1000 T1; done
+  for owner in 0 1 0 1; do
+    other=$((1 - owner))
+    as $owner balance --json
+    account=$(jq -r .account "$work/stdout")
+    as $owner sell 100 T0/T1 --price 1
+    as $other buy 50 T0/T1 --price 1
+    as $owner orders
+    as $owner book T0/T1
+    as $owner cancel --all
+    as $owner offer --give 5 T0 --get 5 T1 --out "$work/offer"
+    as $other accept "$work/offer" && rm "$work/offer"
+    as $owner offer --give 5 T0 --get 5 T1 --out "$work/offer"
+    as $owner revoke "$work/offer" && rm "$work/offer"
+    as $owner history --last 100
+    as $owner history --csv
+    as $owner challenge
+    as $owner withdraw 10 T0
+    as $owner faucet 10 T0
+    as $owner transfer 1 T0 --to "$account"
+    as $owner deposit 5 T0
+  done
+  for owner in 0 1; do as $owner revoke --all && as $owner exit; done
 }
 
-quotes() {
+serve_two() {
   local owner funds=(100000000 T0 100000000 T1 1000000000000 T2 1000 FEE)
   export VEIL_TOKEN=$seed-benchmark-benchmark-benchmark-benchmark
   for owner in maker taker; do
@@ -173,6 +213,30 @@ quotes() {
       >"$work/$owner.json" &
     while [[ ! -s $work/$owner.json && -e /proc/$! ]]; do sleep 0.1; done
   done
+}
+
+# Prints the seconds that each reading call of the taker's daemon takes.
+time_calls() {
+  local path
+  for path in balance history?last=100 orders orders?all=true quotes fills markets book?market=T0/T2; do
+    curl -sf -o /dev/null -w " $path %{time_total}" -H "Authorization: Bearer $VEIL_TOKEN" \
+      "$(jq -r .url "$work/taker.json")/$path"
+  done
+}
+
+orders() {
+  serve_two
+  local batch run=("${PYTHON:-python3}" "$(dirname "$0")/../examples/python/take_rate.py")
+  run+=("$(jq -r .url "$work/taker.json")" --maker "$(jq -r .url "$work/maker.json")")
+  echo "calls, new wallet:$(time_calls)"
+  for batch in 1 "$2"; do
+    echo "batches of $batch: $("${run[@]}" --rate "$1" --seconds "$3" --batch "$batch")"
+  done
+  echo "calls afterwards:$(time_calls)"
+}
+
+quotes() {
+  serve_two
   local run=("${PYTHON:-python3}" "$(dirname "$0")/../examples/python/quote_rate.py")
   run+=("$(jq -r .url "$work/maker.json")" --rate "$1" --levels "$2" --seconds "$3")
   local taker

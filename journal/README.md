@@ -11,32 +11,34 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 
 ### Wrong answers, losses and leaks
 
-- A ledger replica can match a wallet's batches by time, because the operator fetches them by number for its look-ups ([builder-role](builder-role.md)).
-- A receipt key that is spent and then replaced is believed for 50 more blocks with no cover, and a replaced one can state an old height on an idle chain. A chain that has been idle since its
-  upgrade takes one batch with no endorsement ([stolen-keys](stolen-keys.md), [short-legs-review](short-legs-review.md)). With no separate builders, one machine holds both keys.
-- A quoting wallet's exit can take three exit delays ([bounded-exits](bounded-exits.md)). `exit` pays the wallet's first account, and does not try a withdrawal first.
-- `restore` can show a lying gateway's balance, though never as up to date. An offer that a higher fee has ended can be taken if the fee falls again.
-- A fill that a dead daemon missed is dated up to 12 blocks early, so `tests/promises` fails its check of times ([independent-check](independent-check.md)). `GET /orders?all=true` leaves quotes out.
-- A backup from before `cluster rebuild` could outvote the rebuilt group ([rebuilding-sequencers](rebuilding-sequencers.md)).
-- `cluster init` serves metrics, with live counts of trades, on all interfaces.
+- `tests/promises` keeps 19 of its 20 checks, and fails that of times. A wrong clock at the ledger misdates rows of history, and a few fills are just over two blocks early. One cause was mended after
+  the last run. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
+- Six of 10,000 simulator seeds fail: 1467, 2527, 3486, 4674, 4739 and 5488. None loses a receipt. In the worst, two followers on slow links never get their snapshots ([simulator](simulator.md)).
+- A builder that is short of disk drops its copy of old batches. A look-up then shows a ledger replica a window of 256 batches ([operators-own-history](operators-own-history.md)).
+- With no separate builders, one machine holds both keys, and its thief can stop settlement until they are replaced ([stolen-keys](stolen-keys.md)).
+- A sequencer whose key file has a flipped bit in its version stays down until that data is removed.
 
 ### Speed
 
-- A second of 150,000 trades waits 500 to 900 ms or is partly refused, where the aim is 100 ms. At 5,000 a second, p99 is 33 ms and the aim 15 ([fifty-thousand](fifty-thousand.md)).
-- At 50,000 a second the wait for finality grew after seven minutes, and a restarted sequencer took up to 43 s, where the aim is 20. Builders need a run on disks that hold their files.
-- A wiped builder takes over four minutes, and derives its tree again each time that the ledger has moved on. Wiping every builder has not been timed at size, nor has a ledger replica's start.
-- A trade costs gateways and sequencers 1 to 12% more CPU than in 0.3.0 ([short-legs](short-legs.md)). The audit checks 67,000 to 93,000 trades a second, where the aim is 100,000.
-- The exchange is no faster: the daemon sends 12 to 28 immediate orders a second, and the load tool still has trading engines of its own ([exchange-speed](exchange-speed.md)).
-- `restore` still takes a round trip for each direct swap. The proceeds of a quote are locked until it ends.
+- At 50,000 trades a second, the wait for finality grows: from 95 to 166 s in ten minutes. The builders are full, and keep taking the posting from each other. Receipt p99 is 122 ms, where the
+  aim is 100 ([fifty-thousand](fifty-thousand.md), which has the next steps). 30,000 has not been run again on the release.
+- A wiped sequencer did not come back at 50,000 on a 25 GB disk, and a ledger replica took 45 s to restart, where the aim is 10.
+- A second of 150,000 trades has a p99 of 76 to 240 ms, and one gateway on a starved host can get part of it refused. At 5,000 a second, p99 is 17 ms and the aim 15 ([cheaper-receipts](cheaper-receipts.md)).
+- On one shared machine, the median wait for a receipt is 1.5 to 3.5 ms longer than in 0.3.0.
+- The audit checks 59,000 to 84,000 trades a second and the ledger 89,000 to 99,000, where the aim is 100,000 ([verifying-speed](verifying-speed.md)).
+- An exchange at 5,000 fills a second has a p99 of 299 ms, where the aim is 50 ([exchange-path](exchange-path.md)). Immediate orders have 30 to 290 ms against 15, and signed quotes beside a taker 18 against 10.
+  Calls that open the wallet slow down with its unsettled fills ([immediate-orders](immediate-orders.md)).
+- `restore` takes a round trip for each direct swap, and waits for a final root on a busy chain. It was not timed on 10 million trades, nor one node at 20,000 look-ups a second.
+- Provers that start on an idle chain are not trusted until they have proven something ([builders-at-peak](builders-at-peak.md)).
 
-### Checks and the release
+### Checks and the code
 
-- About 600 simulator seeds have run, over several builds, of the 10,000 that are wanted. Power cuts on real machines, and an upgrade on several, have not been repeated.
-- Some checks are looser than in 0.3.0, above all the gateway's waits in an overload ([changed-tests-review](changed-tests-review.md)). Other devices' withdrawal times are no longer compared, and
-  the builder's bound on memory has no test. The quick fault schedules fill 32 cores, and fail if anything else runs beside them.
-- The signature scheme has had one short reading by a model. Its 100 proven bits rest on a recent theorem, with under a bit to spare ([proven-security](proven-security.md)).
-- The tree has grown from 108,000 lines to 130,000, and `docs/spec` to 28,000 words. The nodes' shutdown order and the query clients are still repeated, and import cycles have not been counted again.
-- 0.4.0 is not released: it has no fixtures, and `cargo install` and the archive have not been tried. Security advisories have not been checked.
+- The gateway's waits in an overload are looser than in 0.3.0, and the two goals conflict ([gateway-credit](gateway-credit.md)). [changed-tests-review](changed-tests-review.md) lists the other looser checks.
+  The cluster test of a stolen prover certificate passes without its fix, which only unit tests guard. The quick fault schedules fill 32 cores, and fail if anything else runs beside them.
+- The signature scheme has had two readings by models. Its 100 proven bits rest on a recent theorem, with about a bit to spare ([proven-security](proven-security.md)).
+- The tree has grown from 108,000 lines to 135,000, and `docs/spec` has 24,000 words against a budget of 15,000 ([one-home](one-home.md)).
+- `cargo install` and the archive were last tried at 6178051. The systemd units have never been run, and security advisories have not been checked.
+- `veil cluster status` blames a missing key when a trader runs it with only `cluster.toml`.
 
 ## Protocol and proofs
 
@@ -52,6 +54,7 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [short-legs](short-legs.md) | How does a trade post fewer bytes? | Notes get Schnorr keys, which the proof checks | Partly | |
 | [signature-circuit](signature-circuit.md) | How does a proof check 4,000 signatures? | On a curve over the proof's own field | Measured | |
 | [proven-security](proven-security.md) | What do 100 proven bits cost? | CPU time that was only top-up, and smaller groups | Measured | |
+| [verifying-speed](verifying-speed.md) | How are 100,000 trades verified in a second? | A replay does not wait for each proof. The aim is missed | Partly | |
 
 ## The ledger's rules
 
@@ -72,7 +75,8 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [overload](overload.md) | How is excess load shed? | Early, and at all gateways together | Partly | [core](core.md), [gateway-credit](gateway-credit.md) |
 | [core](core.md) | How is the path made fast and replayable? | One core thread, credit and parcels | Measured | [gateway-credit](gateway-credit.md), [busy-seconds](busy-seconds.md) |
 | [gateway-credit](gateway-credit.md) | Can fewer limits handle overload? | Each gateway works out its own credit | Measured | |
-| [busy-seconds](busy-seconds.md) | What limits a busy second? | The core's thread, so signing stays on the leader | Measured | |
+| [busy-seconds](busy-seconds.md) | What limits a busy second? | The core's thread, so signing stays on the leader | Measured | [cheaper-receipts](cheaper-receipts.md) |
+| [cheaper-receipts](cheaper-receipts.md) | How does a busy second cost less? | Tables that one read searches, and storing waits | Measured | |
 | [slow-links](slow-links.md) | How is a slow peer told from a dead one? | By the bytes that arrive | Partly | |
 | [client-memory](client-memory.md) | What may a client make a node hold? | A share, counted in one place | Reasoned | |
 
@@ -85,6 +89,7 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [builder-role](builder-role.md) | How does building keep up under load? | It gets machines of its own | Partly | |
 | [builder-recovery](builder-recovery.md) | How does a builder get its trees back? | From the ledger alone, with a whole note tree | Partly | |
 | [builder-speed](builder-speed.md) | Can a batch be built in 20 ms? | Yes, with less on the path that each batch waits for | Measured | |
+| [builders-at-peak](builders-at-peak.md) | How do builders and returning replicas keep up at 50,000? | Builders relay batches, and a follower keeps its parcels | Measured | |
 | [settling-in-groups](settling-in-groups.md) | When does a group close? | When it is full, or would miss a block | Partly | [builder-role](builder-role.md) |
 | [note-tree](note-tree.md) | How much of the note tree is kept? | Only the live notes' paths | Measured | [builder-recovery](builder-recovery.md) |
 | [nullifier-store](nullifier-store.md) | Where do 200 million nullifiers live? | In paged files | Measured | [nullifiers-beyond-memory](nullifiers-beyond-memory.md) |
@@ -99,7 +104,7 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [replication](replication.md) | Which replicated log? | openraft | Partly | [log-and-failover](log-and-failover.md) |
 | [log-and-failover](log-and-failover.md) | How does a slow disk or a dead leader cost less? | A log of our own, and a quick takeover | Partly | [slow-leaders](slow-leaders.md) |
 | [safe-rejoin](safe-rejoin.md) | How does an empty or old disk rejoin? | It catches up before it votes | Reasoned | [coming-back](coming-back.md) |
-| [coming-back](coming-back.md) | How does a replica return at peak load? | It votes while it replays, and copies long files first | Reasoned | |
+| [coming-back](coming-back.md) | How does a replica return at peak load? | It votes while it replays, and copies long files first | Reasoned | [builders-at-peak](builders-at-peak.md) |
 | [slow-leaders](slow-leaders.md) | When does a slow or silent leader go? | By the delay that it adds, and within its lease | Partly | |
 | [moving-replicas](moving-replicas.md) | How does a replica change its address? | The group tells its clients | Reasoned | [whose-data](whose-data.md) |
 | [ledger](ledger.md) | How is the base ledger built? | Transactions in the log, and blocks as small entries | Partly | |
@@ -116,7 +121,8 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [checked-input](checked-input.md) | How are typing mistakes caught? | Checksummed accounts, and a careful prompt | Reasoned | |
 | [history-and-fresh-accounts](history-and-fresh-accounts.md) | What does a trader need for taxes and privacy? | Times from the ledger, and a fresh account for each payout | Reasoned | |
 | [recovery](recovery.md) | How does an owner find its notes? | By following its keys | Partly | [light-wallets](light-wallets.md) |
-| [light-wallets](light-wallets.md) | How does it do so without reading every trade? | From excerpts that it checks | Measured | |
+| [light-wallets](light-wallets.md) | How does it do so without reading every trade? | From excerpts that it checks | Measured | [operators-own-history](operators-own-history.md) |
+| [operators-own-history](operators-own-history.md) | Where does the operator get a wallet's final actions? | From a copy on each builder | Partly | |
 | [cheap-trades](cheap-trades.md) | What does a trade cost a wallet? | A faster curve library, and keys made ahead | Measured | |
 | [exchange](exchange.md) | How does one order fill many times? | It is a chain of signed links | Partly | [replicated-exchange](replicated-exchange.md) |
 | [replicated-exchange](replicated-exchange.md) | How does a book survive a lost disk? | It is replicated, as the sequencer is | Reasoned | |
@@ -124,6 +130,7 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [desk](desk.md) | How does a bot quote 2,000 times a second? | Through a quoter beside the wallet | Partly | [fill-record](fill-record.md) |
 | [leases](leases.md) | How does cancel on disconnect fail safe? | It is a lease | Reasoned | |
 | [fill-record](fill-record.md) | How does a bot miss no fill? | The daemon keeps a numbered log | Reasoned | |
+| [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter takes the usual course, and a command every other | Partly | |
 | [market-rules](market-rules.md) | What stops dust and a book filled for free? | Ticks, least values and shorter chains | Reasoned | |
 
 ## Operating, testing and measuring
@@ -132,7 +139,9 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 |---|---|---|---|---|
 | [monitoring](monitoring.md) | How is a cluster watched? | Metrics read at the scrape, and a page on each gateway | Partly | [true-status](true-status.md) |
 | [true-status](true-status.md) | Who says that a batch was late? | The ledger | Reasoned | |
+| [live-counts](live-counts.md) | Who may see live counts of trades? | Only listed addresses | Reasoned | |
 | [crate-boundaries](crate-boundaries.md) | What does each program compile? | Clients leave out the prover | Reasoned | |
+| [one-home](one-home.md) | What was solved twice, and which files imported each other? | One ledger follower and one shutdown order, and no circles | Reasoned | |
 | [fault-testing](fault-testing.md) | How are the promises checked under faults? | Real processes, and a record that is judged afterwards | Partly | |
 | [simulator](simulator.md) | How does a failure replay? | The real nodes run on virtual time | Reasoned | |
 | [load-tool](load-tool.md) | How does the load go on through refusals? | Doomed trades are undone at once | Measured | |
@@ -140,8 +149,9 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [speed-on-one-machine](speed-on-one-machine.md) | Where does proving spend its time? | BLAKE3 in place of Keccak | Measured | [proven-security](proven-security.md) |
 | [scale](scale.md) | What limited the first large runs? | The load tool, and then snapshots | Measured | [fifty-thousand](fifty-thousand.md) |
 | [earlier-figures](earlier-figures.md) | What did releases 0.2.0 and 0.3.0 measure? | | Measured | [fifty-thousand](fifty-thousand.md) |
-| [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' checks of proofs, and then the sequencers' cores in a busy second | Measured | |
-| [exchange-speed](exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | |
+| [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' cores, and the sequencers' in a busy second | Measured | |
+| [exchange-speed](exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
+| [exchange-path](exchange-path.md) | How is an exchange's path to a receipt shortened? | Early fills, small entries and fewer checks of signatures | Measured | |
 
 ## Reviews
 

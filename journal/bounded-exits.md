@@ -64,6 +64,24 @@ within `D`, whatever the operator will pay. [binding-receipts.md](binding-receip
 Orders that 0.2.0 signed have a random salt on every link, and its wallet kept only their nullifiers. They can still
 cost a round each until they expire.
 
-Quotes are not recorded either, so a wallet that has quoted has the phrase's bound. Giving every quote on a note the same salts would put them on one ladder of keys, which could be recorded once. That was
-rejected: today a fill kills every older signature on its note, and on one ladder each cancelled price would stay good after it. The sound way derives a quote's successor key from the seed and the spent key alone, and
-keeps its secret salted. A note's key and secret now come from the same 32 bytes, so that changes what wallets store. It is not built.
+## Quotes
+
+A maker signs 2,000 quotes a second, which is too many to record, so a wallet that had quoted had only the phrase's bound.
+
+| Option | Judgement |
+|---|---|
+| The same salts for every quote on a note | One list of keys, but each cancelled price would stay good after a fill |
+| Every successor's key follows from the spent key alone | The phrase alone would get `D`. But an exchange that saw one chain could follow that note through its next 256 actions, withdrawals included |
+| The wallet grants the quoter so many steps, and renews the grant | A busy quote would wait for the wallet, and stop when the ledger is down |
+| **Only a quote's salts lead to the shared keys, and the wallet reads the quoter's record of fills** | Chosen |
+
+A keyed stamp in the salt puts a leg on its note's *ladder*. The successor's key then ignores the salt, while its secret and pad do not. A signature covers the secret,
+so a fill still kills every other quote's links. That needs a fresh salt on every link: with an order's fixed later salts, two quotes would meet on one note after two fills.
+
+The wallet records a ladder once, as it lends the note, with the most links that the quoter may sign there. Each fill that it learns of moves the record a step up.
+The quoter writes a fill to its record before it signs on the successor, and every command now reads that record from the disk. So an exit knows how far the quotes have
+come even if the daemon was killed and the operator hides the fills. That also replaced the handing over of fills in memory.
+
+It costs three things. Ed25519 notes keep key and secret in the same bytes, so a chain that has not started the third rules keeps the old bound. A loss of power can take the last
+milliseconds of the record, and that note then has the phrase's bound. And if the daemon dies in the middle of a replacement and the exchange forgets both orders,
+their fill is credited to the newer one, as their notes no longer tell them apart.

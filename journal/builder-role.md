@@ -81,7 +81,7 @@ of leaves go through a follower, so gateways did not change either.
 
 A gateway and a sequencer still fetch final batches from the ledger by number, for a wallet that catches up or retries. A ledger replica that
 also serves that wallet can match them by time. Keeping a copy of every final batch costs 34 GB an hour at this rate, and the two-replica
-fetch reads 128 batches on each replica for one.
+fetch reads 128 batches on each replica for one. [Builders now keep that copy](operators-own-history.md), as far as their disks have room.
 
 ## Settlement in release 0.3.0
 

@@ -172,3 +172,25 @@ Timed by the two `traffic` runs above.
 The large restore reads 2.1 million legs and every deposit over loopback TLS. By the clock, unlocking included, that is
 1.7 million legs a second for the quiet trader and 1.3 million for the maker, against a target of 1 million. Its peak
 memory is within 6 MB of that on a chain a twentieth as long.
+
+## The ledger under the first rules
+
+The example that measured this was last in 57400c7.
+
+`cargo run --release -p veil-ledger --example throughput` runs three replicas in one process. On a 32-vCPU AMD EPYC
+(Zen 3), with a proof for each batch as the first rules had it, 139 MB of posts were replicated in 2.9 s, and a full block
+held up reads for 0.7 s.
+
+With `-- 400000 110 8`, on all 32 cores at a load average of 60 to 100, a faucet and a deposit from each
+of 400,000 traders were final in 110 s.
+
+## Bytes to catch up in release 0.3.0
+
+These are the bytes that one command received under release 0.3.0, on a chain of 63,264 trades and 50,000 traders' deposits. Each is one run.
+`benches/catching-up.sh` measures the same on any cluster.
+
+| Command | Through the operator | From two replicas | From one replica |
+|---|---|---|---|
+| `restore`, a trader with 2 events | 20 KB | 10.8 MB | 26.1 MB |
+| `restore`, a trader with 13 events in 11 batches | 29 KB | 38.0 MB | 26.1 MB |
+| `exit` from an up-to-date wallet | | 25 KB | |

@@ -71,3 +71,5 @@ order's report ahead of the engine, and after a failover a trader could hold a r
 
 One exchange carried 3,333 fills a second of the reference traffic, with ten requotes a fill. From order to receipt took 45 ms at p50 and 185 ms at p99.
 The method is `veil load --through exchange`, as above.
+
+[A later entry](exchange-path.md) shortens this path, and measures each change.

@@ -247,3 +247,6 @@ fewer schedules at once (2e985ed). A second reader ruled that a loosening, since
 The fix is in admission. The oldest batches were proven by second 47, and it stayed shut for seven more seconds only because they were in no block yet. A proven batch now
 does not count as old while the next group is under five blocks old. Aggregators that hang still shut it, through their pace and at the latest after those five blocks.
 The duplicated proofs are still waste.
+
+A second reading found a hole in that. Each new poster closes the groups anew, so with aggregators that hang and a poster that keeps changing, the next group was always young.
+The five blocks now count from the first batch's own proof, which a change of poster does not renew. A unit test plays that case.

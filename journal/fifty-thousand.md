@@ -74,3 +74,86 @@ In its first 12 s, 185,000 trades were refused for want of provers, which were s
 
 `veil audit` of the second run's chain, on one 8-core machine and over the network, had checked 11 million actions 164 s after it had set up the aged history. That is 67,000 a second,
 on about six cores. It was stopped there, so no run's chain was audited to its end.
+
+## Those runs side by side
+
+| Trades offered a second | 5,000 | 30,000 | 50,000 | 50,000 |
+|---|---|---|---|---|
+| Seconds counted | 150 | 600 | 270 | 600 |
+| Traders | 100,000 | 1 million | 400,000 | 2 million |
+| Builders; gateways; prover cores | 5; 8; 96 | 3; 6; 536 | 5; 8; 848 | 5; 8; 848 |
+| Trades receipted | 769,801 | 18,584,840 | 13,885,744 | 30,581,041 |
+| Refused | None | None | None | **1.1%** |
+| Wait for a receipt, p50 | 10 ms | 19 ms | 29 ms | 39 ms |
+| Its p99, with a refusal as an infinite wait | 33 ms | 83 ms | **530 ms** | **Refused** |
+| Receipt to final, p99 | 89 s | 109 s | 95 s | **186 s** |
+| Posted bytes an action | 188 | 187 | 187 | 187 |
+| Gas a trade | 6,146 | 6,063 | 6,086 | 6,076 |
+| Commit | 7ca4960 | afedcc2, with endorsements | 7ca4960 | 659925f |
+
+These failures came at 50,000 a second. The first row is from the run of 270 s, and the others followed the longer one, in whose last 100 s 4.7% were refused.
+
+| Failure | Result |
+|---|---|
+| The leader is killed | Receipts paused for at most 148 ms, and none was refused |
+| It restarts | Ready after 43 s, and after 19 s in the third run |
+| A follower is wiped before that has ended | Receipts paused for 4.1 s. It was ready after 211 s, mostly with the load over |
+| A builder is wiped | Others went on. It was ready after 259 s, mostly with the load over |
+| A quarter of the provers stop for 2 minutes, and 3 blocks are reorganized | The slowest receipt was final in 189 s |
+
+## The release's run: 50,000 a second for 840 s
+
+It followed [cheaper receipts](cheaper-receipts.md) and [builders at peak](builders-at-peak.md). [The manual](../docs/performance.md) has its layout and totals. Of 47 machines, a test of random
+reads took from 5.1 to 9.8 s, and the sequencers and gateways were given the quickest. Nothing was refused in 43.4 million trades, through the failures too. Two aims were missed.
+
+**Receipt p99 was 122 ms, where the aim is 100.** The busy seconds are 5% of all trades, so they alone set it. Each had a p99 of 76 to 240 ms, and the other seconds had 49. No trade waited over 290 ms.
+
+**The wait for finality was flat for only three minutes.**
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Median, s | 95 | 96 | 93 | 95 | 110 | 106 | 130 | 146 | 141 | 166 | 159 | 168 | 177 | 172 |
+
+We had expected four builders to be enough, as they had been with stand-in proofs, and had blamed the earlier growth on their memory. Two things were seen, and neither was tried apart.
+
+- **The builders were full.** Each used 6 to 7 of 8 cores: 3.1 for the trees, 1.2 for checking proofs, and most of the rest for sending witnesses and taking proofs. They were 150 to 300 batches behind
+  after the first minute, and 400 to 450 after the eighth. That is 18 s of the 50 that the wait had grown by then.
+- **The posting builder changed about 55 times.** One gives way when it is 2 s behind another, and builders that are all behind take turns at that. Each change wastes the groups that are being
+  aggregated, and the ledger's blocks have only 15% to spare for catching up. We think that this is the rest.
+
+The next steps are to let a posting builder lag for a block's time before it gives way, and to run six builders, which would take a third of the checking and serving off each.
+
+**The wiped sequencer did not come back under load.** It installed a snapshot after 139 s. The leader had cut its log by then, probably for want of disk, so a second snapshot followed. Deriving the index
+for that one filled the 8 GB disk on which we had put the cache, and the node stopped. Started again with the load over, it was ready in 91 s.
+
+**A ledger replica that was away for 2 s took 45 s to be ready,** 40 s after the reorganization and with real proofs. With stand-ins and no reorganization it had taken 5 to 17 s.
+
+An auditor followed the chain on one machine, whose host took up to three of its cores. It accepted all 43.9 million actions.
+
+## The release at 5,000 a second
+
+It ran on the same chain and machines, seven minutes after the large load had ended. The p50, p99 and p99.9 were 9, 17 and 26 ms, where the aims for the last two are 15 and 25. For its last 130 s, all that the followers sent was
+delayed by 18 ms, and they were 31, 39 and 48. The leader's machine used 4.1 cores even at this rate, and the followers' 1.3 and 1.9. That was not profiled.
+
+## The release against 0.3.0
+
+The two ran alternately on one 32-core machine with no AVX-512, with seeds 916041 to 916043. Nothing was refused or late, and every trader recovered exactly.
+
+```sh
+veil cluster up --dir DIR --detach --proof-cost 0s --block-time 4s --provers 2 --prover-slots 10
+veil load --cluster DIR --out OUT --rate 3000 --traders 20000 --seconds 20 --seed SEED
+```
+
+| | 2d6e81e | fb266c3 |
+|---|---|---|
+| Receipt p50, ms | 5.8, 5.2, 8.2 | **7.3, 8.7, 11.4** |
+| Receipt p99, ms | 127, 20, 27 | 43, **32, 36** |
+| Gateways, CPU-µs a trade | 475, 455, 425 | 414, 399, 381 |
+| Sequencers, with builders inside | 1,461, 1,420, 1,240 | 1,437, 1,368, 1,234 |
+| Ledger | 550, 367, 404 | 326, 318, 373 |
+| Provers, with no top-up | 9,074, 7,065, 7,763 | **10,566, 10,979, 11,671** |
+| Posted bytes a trade | 341, 337, 338 | 199, 203, 198 |
+| Gas a trade | 14,909, 14,839, 14,845 | 6,378, 6,437, 6,339 |
+| The machine's wait for its host, s | 3.7, 0.8, 26.2 | 17.4, 27.5, 62.5 |
+
+So on one shared machine, the release's median wait was longer in every pair. Its provers do more real work, and its machine also waited longer for its host. We did not tell those causes apart.

@@ -50,3 +50,9 @@ withdrawal, so it was not built. Instead:
   and leaves out an action that is sent again after a crash. The daemon gives it the times of fills.
 
 The price is that two devices may show different times for one row.
+
+That left the fills that a dead daemon had missed, up to 34 s early, and those of a frozen one, up to 8 s late. The independent check failed on them. The exchange now does keep
+each fill's time, to a second, and gives it on request. The daemon asks for it when it fetches missed fills, and for any event that comes while its own pulse is over 2 s old. Taking
+the exchange's time for every fill would have been simpler, but the fill's message is a released format and a request for each would add a round trip.
+
+A run with power cuts then found a daemon that thawed while the exchange was down, and gave its backlog the present time. Such a fill is now held until the exchange answers.

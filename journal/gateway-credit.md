@@ -48,3 +48,28 @@ A log whose commits take over 250 ms now carries only 32 actions for each gatewa
 
 Free resends with the last possible expiry filled the table of refused resends for years. Expiries over 300 blocks away now get half of it. Only the leader applies that rule, because a rule in the log would
 change the verdicts on old entries. A flood of near expiries can still fill the rest, but only until an hour after it ends. A table that is full already stays so.
+
+## Can the waits of 0.3.0 come back?
+
+[A review](changed-tests-review.md) found that an overload's waits had gone from 220, 75, 70 and 100 ms to 450, 400, 400 and 700. All four follow from the beat. We did not restore them, because a short beat wastes the capacity.
+
+After each refusal, whatever its client signs in the next round trip is doomed, and stands first in the next line. At `k` times the capacity, only the first `1/k` of each beat's arrivals get in. So about
+`k` times the round trip, over the beat, is wasted. We measured that in a model of one gateway that serves 10,000 a second, with twenty makers who each sign one chain. Each cell has the share of the capacity that gave receipts, and the p99 of the wait in line.
+
+| Client's round trip | Offered | Beat of 50 ms | 100 ms | 200 ms | 400 ms |
+|---|---|---|---|---|---|
+| 3 ms | 2 times | 92%, 25 ms | 96%, 50 ms | 98%, 99 ms | 99%, 198 ms |
+| 3 ms | 5 times | 80%, 40 ms | 90%, 80 ms | 95%, 159 ms | 97%, 317 ms |
+| 20 ms | 1.3 times | 50%, 12 ms | 75%, 23 ms | 87%, 46 ms | 93%, 91 ms |
+| 20 ms | 2 times | 24%, 25 ms | 62%, 50 ms | 81%, 99 ms | 90%, 198 ms |
+| 20 ms | 5 times | 0%, 40 ms | 5%, 80 ms | 52%, 159 ms | 76%, 317 ms |
+
+No beat keeps a p99 of 75 ms and serves a client 20 ms away at five times the capacity, which the simulator's bursts demand. The old test passed because its actions had no chains. A beat that adapts to the waste
+would pass that test too, and would be as long as today's whenever there are chains, so we did not build it.
+
+The old bounds also gave a busy second about 360 ms before a refusal: 143 at the leader and 220 in line. In [the latest measurements](cheaper-receipts.md) several busy seconds of 150,000 waited longer than that on shared hosts. They would have been partly refused.
+
+Of the credit's bounds, one is back. An answer within 50 ms earns a quarter more, so a leader that keeps up leaves over 3,000 again. Two are not:
+
+- **256 actions for a quiet gateway** take 5 s on the slow link of the simulator's bursts, which is all the time that a gateway has to answer.
+- **A queue of 143 ms** needs an estimate of what a commit takes with no queue. The leader could leave parking out of that, and a gateway cannot. We did not try it.

@@ -18,6 +18,11 @@ The leader puts its time in the logged call for a block. A replica keeps a mark 
 of the ledger's head when its batch opened, which both its receipt and its settled batch give. So it is the same from the first second, and after a restore. The block that included the batch needed no new field, but
 comes one to three minutes late, and is not known at first. The price is precision: a time is early by up to a block and the time that its batch stayed open.
 
+Each directory then kept the moment of what it saw happen. That was precise, but two devices disagreed on one withdrawal, and two tests stopped comparing times.
+The moment of signing is now in the first three bytes of the leg's salt, masked under the seed, so the ledger keeps it for every device. A tick is 250 µs, and the count wraps after
+70 minutes, which the batch's height resolves. Whole seconds in two bytes were the first design. They left an acceptance one random byte, so one retry in 256 would have had the first
+try's successor, and revived whatever was signed on that. An offer or an order is signed long before it fills, so a fill's time still depends on who saw it.
+
 ## The ledger account
 
 Working the account's side out in the wallet fails for payments from others and after a restore. Working it out in the replica's index would have covered old blocks, but postage, the inbox's price and compensation depend on
@@ -37,7 +42,14 @@ these accounts too. Gas comes from the faucet, as it does for an exit. A real le
 Asking a replica for these balances would show it whose each withdrawal was. Counting them locally is wrong once another device spends from one, or someone pays it. The wallet does both in turn. It counts locally, and reads 4 bytes
 for each of everyone's movements to learn when an account has been touched. Only then does it name it. Its first read starts at a multiple of 7,200 blocks.
 
-An exit still pays the first account. Its transaction is signed by that account, so another payee would hide nothing.
+An exit at first still paid the first account. Its transaction was signed by that account, so another payee would have hidden nothing. Now one *exit account* sends it and is paid.
+One for each note was the other choice. A wallet's notes leave in one block anyway, and claims and revocations are in no batch, so a restore would have had no way to find those accounts.
+
+The ledger lets a valid exit past a flood only if its sender can pay, and the exit account is empty until the faucet's call is in. So the wallet tries that call first, and if the pool is
+full, the first account sends the exit as before. Getting out matters more than the name.
+
+`exit` also withdraws first. Demanding the rest at once, as it does after any receipt, would have revoked the withdrawn notes' keys in public, and so tied the payouts to each other and to
+old offers. So it waits for the receipts' deadline. That and a minute of patience are all that a dishonest operator gains, on an exit delay of three days.
 
 ## One wait
 

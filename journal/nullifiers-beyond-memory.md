@@ -170,3 +170,18 @@ run at full rate on an idle machine is needed to measure a slope as small as 15 
 One ledger replica moved 268 MB to a second directory meanwhile. At the end, a killed follower loaded its state from the
 checkpoint in 3.2 s, and was ready after 21 s, once it had applied the log since its snapshot. A follower on an empty disk was ready
 after 63 s, under load. Both were at a load average of over 400.
+
+## The figures of 0.3.0, and their commands
+
+With more nullifiers than memory, the disk sets the pace. At a billion in 7.3 GiB, release 0.3.0 made 45,000 to 50,000 insertions a
+second into the tree, with about 2.6 random reads each, and restarted in 3.3 s. That was 90% of what the disk gave. Deriving the tree of 200 million anew took 26 s.
+
+Pin each to 8 cores with `taskset`.
+
+```sh
+cargo run --release -p veil-store --example nullifiers -- --aged 200000000 --batches 4000 DIR
+cargo run --release -p veil-store --example nullifiers -- --aged 1000000000 --memory-mib 2730 --batches 6000 DIR
+```
+
+To limit the memory, use `systemd-run --scope -p MemoryMax=8G`. The disk's figure is from
+`fio --rw=randread --bs=4k --direct=1 --ioengine=libaio --iodepth=64 --numjobs=4` on a file of 6 GiB.

@@ -45,3 +45,17 @@ Looking up the nullifiers of the ledger's last batch would miss one in the middl
 ## What is not kept
 
 Refusals of resends are forgotten, so an action that was refused for a passing cause can be accepted until its order expires. A group that lost every disk starts its terms again, so backups from before must be deleted.
+
+
+## A backup that comes back later
+
+The last sentence above was a hole, and it was wider than it says. A group that goes back to one backup also reuses terms, so a later backup outranks it.
+
+| Option | Why not, or why |
+|---|---|
+| Start terms from the clock whenever the whole group starts | The old disk would then lose the vote, but keep its snapshot. Raft never undoes what it has applied, so that member would differ in silence |
+| Also discard each disk from before the last such start | A member that is merely slow after a power cut would throw its data away |
+| **An era, which is the ledger's height at the last rebuild** | Chosen. It needs no clock. A starting member of an earlier era counts as lost, and the survey already handles those |
+
+The era has its own file, because the last snapshot may be older than the rebuild. It is written once the rebuild is applied. If every member loses power
+when only one has got that far, the group waits for `trust_disk` on that one. Two old disks of three wait for the operator likewise.

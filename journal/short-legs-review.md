@@ -63,3 +63,84 @@ Each has a test that failed before its fix.
 - The sizes of the largest proof, head and group, which were taken from `circuit.md`.
 - Constant time in the compiled code, the circuit's older constraints, the group's STARK, and Plonky3 itself.
 - No cheating prover was written, and no fuzzer or cell search was run.
+
+# A second reading
+
+This too is by a language model that wrote none of the code, and it is no audit. It followed each constraint and bus message of the signature
+tables and of the link, and all of the native code. Unlike the first, it also ran the upgrade, traced the compiled signer and worked out the proven bits again.
+
+It found no way to spend a note without its key or to spend it twice, and no signature that is admitted and cannot be proven. Its two serious
+faults are both in the upgrade.
+
+## Faults that were confirmed and fixed
+
+The first two come from one wrong step in the design. Keys and signatures say their kind in their own bytes, because no *valid* Ed25519 value has those
+bytes. But 0.3.0 also stored values that it had not checked, and anyone could choose them. Each fault was shown on a cluster of the released 0.3.0, which was
+then stopped and started with the new program. The same cluster with no such input upgraded well.
+
+1. **One bad signature, sent before the upgrade, stopped the ledger or an exchange after it.** The ledger logs a transaction before it checks it, and an
+   exchange checks only the first link of an order. An exit from an account with no funds, or an order's second link, could have a signature that ends in
+   `schnorr1`. The new decoder read it as a Schnorr signature, found the log malformed, and no replica could start.
+2. **One bad key made the ledger replay its log into another block.** 0.3.0 put an exit whose key ends in `veil/schnorr` in its pool, and so refused a
+   faucet with the same nonce. The new rule U4 refused the exit on arrival, so the replay took the faucet, and the replica stopped at a block that was not
+   the leader's. Our first idea for the fault above, to blank such signatures when a log is read, would have failed in the same way.
+3. **A note's secret went through a division.** `Elements::from_stream` used Plonky3's `from_u64`, which compiles to a 128-bit remainder with a branch.
+   The branch shows only about the top bit of a word before it is reduced, so this leaked next to nothing. No signing key or nonce went that way.
+
+Old formats are now decoded under `before_schnorr`, where a signature is always 64 bytes and a transaction keeps its hash. Rule U4 goes by a call's signature and not by its key, so the pool
+fills as it did. Such a signature is written out again as another invalid one, which changes its transaction's hash, so a replica now trusts the signatures in its own snapshot's pool.
+New tags for the calls that carry a Schnorr signature would have been plainer for the ledger, but change the wire and do nothing for the exchange.
+
+## What is left
+
+- **The circuit accepts a little more than rule V7.** It takes any `s` below 2^217, the second spelling of a challenge, and any signature at all for a key
+  such as `O`. None helps a forger against an honest key. What matters is the other direction, that all that is admitted can be proven.
+- **One logarithm opens every note.** Whoever knows that of `O` can prove any signature. It costs the same 2^108 steps as one key's.
+- **Just after an upgrade, a split stands out.** Its empty note has a Schnorr key while nearly all real notes do not, so a swap with one leg of each kind is
+  probably a move. Giving the empty note its parent's kind would only move the leak to later, when two long legs are the rare case.
+- **The 100 bits rest on more than the cited theorem.** That is stated for a line, and a comment in `p3-security` extends it to the powers of one
+  challenge, which is how columns are batched. The table below shows what is left without it.
+
+## What was measured
+
+**The curve,** with PARI/GP 2.17. The field's polynomial is irreducible. The order and the twist's order are proven prime, and the order is within Hasse's
+bound and takes random points to the neutral one. Rho takes 2^108.3 steps. The embedding degree is `n − 1`, the trace is not a multiple of `p`, `j` has degree 7, and the
+discriminant has 218 bits, so the curve has no cheap endomorphism. A prime order also rules out an isogeny to a curve over the base field.
+
+The curves of degree 7 that are known to descend to genus 7 have points of order 2, and nothing isogenous to this one does. By hand, plain Weil descent gives genus 577
+here, and Gaudry's index calculus needs about 2^53 polynomial systems of degree 2^42. Both costs, and that class of weak curves, are from memory of the papers.
+
+**The proven bits,** from a separate Python program over the 40 shapes that the tests try, with the true size of the field. It has terms for the queries, batching, folding,
+the constraints, the out-of-domain point and the buses. The two older bounds are from memory.
+
+| Bound on proximity gaps | Private | Public | Group |
+|---|---|---|---|
+| 2026, as `p3-security` states it | 101.0 | 101.5 | 101.3 |
+| 2025 | 97.8 | 98.3 | 98.7 |
+| 2020 | 79.7 | 79.5 | 77.4 |
+
+**Constant time,** by single-stepping a build for AVX-512 through making a key, signing, and deriving a deposit's keys. For 12 secrets, among them 1 and
+`n − 1`, all 360,000 instructions and the addresses that they use were the same, but for the division above. The one gather has fixed indexes.
+
+**The field's products,** for 3 million pairs whose cells are at the edges of Montgomery form, where a lazy reduction would overflow. Single cells, a value in each lane and a
+cell in each lane all agreed with plain integers. A difference there would let admission and the prover disagree.
+
+## What was read, and holds
+
+| Part | Why |
+|---|---|
+| One nullifier for a note | It hashes the name, which covers both coordinates, has one encoding, and is in the lock |
+| Ladder | Each sum's multiple of `O` is positive and far below `n` until the last term. A rung needs a term with its own count, so no path passes 31 or closes on itself |
+| Padding | An idle rung sends nothing. An idle signer takes only its own leaf of the link, which no leg reads |
+| Hash bus | A place's path is two field elements, so a node can be given a second parent. The argument only ever descends from known places, so that gains nothing |
+| Challenge | Each try of the last hash is for one `R` and one key, so many victims make a forgery no cheaper |
+| Bulk checks | Verdicts stay in step with their legs when kinds are mixed, no lane reads another, and a sequencer checks each signature again after the gateway |
+| Posted bytes | Names, commitments and ciphertexts are uniform to anyone without the view key. The bit that tells a leg's kind is all that is new |
+| Old notes | An Ed25519 key has no name, so its leg is always long and is checked by the ledger. Only the third rules take a short one |
+
+## What was not checked
+
+- Poseidon2, Plonky3's own verifier and LogUp, and the proofs of any theorem above.
+- Constant time in a build for AVX2, which is what is released, or for any other processor. Hashing an order was not traced.
+- The constraints on amounts, prices and limits, which short legs did not change, and the argument for zero knowledge beyond counting its masks.
+- No cheating prover was written, and no fuzzer or cell search was run.

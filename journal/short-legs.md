@@ -109,7 +109,8 @@ second the machine refused most trades under both builds, so those runs say noth
 
 **The fee.** A lone batch costs about 8.2 million gas, and each action 2,576 more, so at 8,000 gas it breaks even at 1,510 actions. A quiet
 batch stays open for at least 105 s, which is 1,575 at 15 a second. In a run at that rate, the first three batches had 4,573 actions, earned
-36.6 million gas and cost 36.1. The machine then starved its provers, and the run was stopped. The margin is thin.
+36.6 million gas and cost 36.1. The machine then starved its provers, and the run was stopped. The margin is thin. In the simulation of settlement, batches
+at that rate gather about 1,700 actions, and earn 6% more than they cost with a proof each. A test holds that above zero.
 
 ## On an idle machine
 

@@ -65,3 +65,29 @@ budgets and thresholds, and are not sent.
 
 Playing 30 seeds twice then showed a second leak, in seed 7, which has a failing disk. Its errors name a file, and the run's directory had a
 random name. The simulator now enters that directory and gives nodes relative paths, and the seed has one trace.
+
+## Ten thousand seeds
+
+The first 1,500 seeds from 1,000 on had three failures, all in bursts.
+
+- **Seeds 1035 and 1124 gave the wrong reason for a refusal.** In one, a trade overtook its parent, which a gateway had turned away as a resend, and
+  was told that its note did not exist. In the other, the answer to a resend was lost, and the next copy was told only that it had been refused before.
+  The leader cannot know better, since it never sees what gateways turn away. We weighed keeping the reason in each tombstone, which mends only the
+  second and changes a stored format. A gateway that is refusing its line now gives the overload as the reason for both. It could have refused either action for that anyway.
+- **Seed 1460 never judged its burst.** The call that ends a ledger's stall took 4 s on a forgotten connection, so the fault outlasted the storm. A burst now goes on
+  for 12 s after the last fault has really ended. It is never shorter than it was, and no limit moved.
+- **Seed 3335 could not restart a killed sequencer,** whose directory was still locked. A simulated kill drops the node's tasks, and something that they shared
+  kept the lock's file open, where a kernel would have closed it. We did not find which references form that cycle. The simulator now grants every file lock, since a machine has only one process.
+- **Seed 5739 flipped a bit in the version of a builder's key file,** and the builder never came back. We first took an unknown version for damage on every node. That broke
+  the rule that a later release's data is named and left alone, and a fixtures test said so. Now only a builder, whose files can all be made again, discards such a file.
+
+Seeds 0 to 9,999 then ran on 1c766de, and **six failed**. None lost a receipt or gave a wrong answer, and none is mended. Five have a burst on a link of 0.5 Mbit/s beside other faults.
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 1467, 5488 | Service returns after a burst | In 5488, an outage turned 1,400 trades into resends, and both clients were on one gateway. A resend must cross the link whole even to be refused, so they took 45 s. 1467 looks alike, and was not traced |
+| 2527, 4739 | A deposit becomes usable | In 2527, both followers needed a snapshot at once. Its chunks delayed the heartbeats, the leader lost its quorum and broke both transfers off, and so on for good. 4739 was not traced |
+| 4674 | Capacity is used in a burst | Not traced |
+| 3486 | Trades are refused with no provers | Seven got receipts. We think that a builder woke from a pause, and took check-ins that had waited in its sockets for new ones |
+
+An earlier build gave 24 of the resends in 5488 no answer within the deadline.

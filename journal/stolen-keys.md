@@ -48,3 +48,32 @@ So a whole key file, with the key in force and all earlier ones, takes at most h
 - A wallet judges a replaced key's receipt by the height that the receipt states. On a chain where nothing has settled since the
   replacement, a thief who also runs a gateway can state an old height, and the wallet then takes a receipt that may have no cover.
 - Challenges for real lateness count against the key too. After an outage of more than half an exit delay, the key must be replaced.
+
+## Old heights
+
+A review found three holes, and all had one root: a batch or a receipt may state any height from the last settled one on, and an idle chain
+never raises that. Working out what a thief of both keys can do gave a fourth. Lateness is charged from a batch's stated height, and is not
+counted against a key. So one batch with an action, on a chain that had been idle for six days, burned the whole bond.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse old heights some blocks after a decree | An outage would then void honest receipts |
+| Count lateness against the receipt key, or cap it for a batch | It makes holding back the height cheaper for a dishonest operator, at the traders' cost. Refusing such a batch would make a long outage wait for the governor |
+| Tell the operator to make a deposit | That was the first answer. It is a line in the manual, and does nothing for lateness |
+| **Endorse every batch once the charter has the third rules** | Chosen. Sequencers already endorsed those of earlier rules, so only the ledger changed |
+| **Settle an empty batch** | Chosen. One follows an upgrade, a new receipt key, or 1,200 idle blocks. That is about 4 FEE a day, and leaves 2.8% of the bond within a thief's reach |
+
+Wallets do not rely on the empty batch, which needs a working operator. They take a replaced key's receipt only until its deadline, and a
+spent key's not at all, unless the final state has passed it. Such a receipt is then judged against the batches. The cost is that an honest receipt in
+flight is refused, until it settles, if its key is spent or is replaced during an outage.
+
+The charter now lists every spent key, and not only the one in force. The check that shuts admission moved from the builder to the leader, because
+only the log knows which height, and so which key, the next receipt gets.
+
+### What remains with both keys on one machine
+
+The thief can settle batches of his own, and no rule can tell those from the operator's. So he stops settlement until the governor replaces
+both keys and the sequencers are rebuilt. He takes a quarter of the bond for the key in force, a quarter for recently replaced keys, 2.8% for old heights, and 0.7% for
+each hour that he holds the height back. Only separate builders prevent it.
+
+A replacement refills what the replaced keys share. So a thief of three keys that were all replaced within four days can take a quarter after each.

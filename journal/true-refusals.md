@@ -53,6 +53,22 @@ keeps no old tree, so it would have meant a search of the ledger or a wait of a 
 An exit does need certainty. It searches the ledger for all that it skipped. If that is more than 64 MiB of batches, it first waits for the root to be confirmed, which a liar can stretch to 100 blocks
 and no further. It calls no exchange at all: one that listed 20,000 orders and took 3 s over each had kept an exit from starting, and the keys that an exit revokes cover any fill that it does not hear of.
 
+**A restore now does the same.** `up_to_date: false` was true of nearly every restore on a busy chain, so it warned nobody, and a restored directory has no
+earlier facts to limit the lie. It returns once all that was final at its start is borne out. On a chain whose batches are all final that costs nothing, and on a long one
+that is trading it costs the wait for finality. A later root can hide only what was unsettled when the restore began, as any gateway can.
+
+| Way to spare that wait | Why not |
+|---|---|
+| Have the builder sign its root | It stops a stolen gateway, and not the operator |
+| Keep a second, final nullifier tree | One more copy of the whole set on each builder |
+| Keep the tree's top levels for each unsettled batch, and hash the 4,096 leaves around a nullifier again | By calculation 3 ms a note and 200 MB. It is the best of these, and is not built |
+
+## An offer and a higher fee
+
+The manual once said that a rise in the fee ends an offer. It does not: the signature is good again when the fee falls. Only spending the note ends it, which an
+offline maker cannot do, and the operator cannot tell it from an offer made after the fall. So the maker's wallet keeps it listed and set aside, and the taker is told
+that it is held up.
+
 ## Catching up on a slow link
 
 The wallet scanned again until one pass took under 5 s, which never happens while the chain outgrows the link. It now scans again only while each pass is at most half of the last, so the whole takes at most

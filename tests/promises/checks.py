@@ -1,15 +1,17 @@
 """Holds a record against each promise. A check yields a line for each breach."""
 
+import itertools
 import json
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from datetime import datetime
 from decimal import Decimal
 
-from record import Event, first_seen, of_type
+from record import RECOVERY_SECONDS, Event, first_seen, of_type
 
 DEADLINE_BLOCKS = 50
 SWITCH_SECONDS = 5
+REFUSED_SHARE = 0.001
 EXIT_STATUS = {"done": 0, "refused": 1, "failed": 1, "unknown": 3}
 FEES = {"trade": Decimal("0.0004"), "move": Decimal("0.0008"), "withdrawal": Decimal("0.0008")}
 
@@ -65,7 +67,15 @@ def reported_changes(events: list[Event]) -> Counter[Change]:
 
 
 def restored_traders(events: list[Event]) -> list[Event]:
-    return [it for it in of_type(events, "restored") if not it["wallet"].startswith("load-")]
+    funded = {it["wallet"] for it in of_type(events, "funded")}
+    return [it for it in of_type(events, "restored") if it["wallet"] in funded]
+
+
+def load_trades(events: list[Event]) -> Iterator[Event]:
+    for load in of_type(events, "load trades"):
+        for it in load["trades"]:
+            due = load["started"] + it["due_ms"] / 1000
+            yield it | {"load": load["name"], "due": due, "receipt": None}
 
 
 def settled_changes(events: list[Event]) -> Counter[Change]:
@@ -102,7 +112,7 @@ def every_receipt_is_final_in_time(events: list[Event]) -> Iterator[str]:
     for receipt, wait in waits_for_finality(events).items():
         if wait > limit:
             yield f"{receipt[:16]} took {wait:.0f} s"
-    for trade in of_type(events, "load trades")[0]["trades"]:
+    for trade in load_trades(events):
         final_ms = trade["final_ms"] or float("inf")
         if trade["outcome"] == "receipt" and final_ms - trade["answered_ms"] > limit * 1000:
             yield f"the load's {trade}"
@@ -121,11 +131,58 @@ def a_revoked_offer_is_never_taken(events: list[Event]) -> Iterator[str]:
     yield from (it[1] for it in commands if it[0] == "revoke" and ("accept", it[1]) in commands)
 
 
+def an_offer_is_taken_once(events: list[Event]) -> Iterator[str]:
+    commands = Counter(tuple(it["request"]["words"]) for it in done(events))
+    yield from (it[1] for it, count in commands.items() if it[0] == "accept" and count > 1)
+
+
+def the_book_keeps_its_orders_and_cancels(events: list[Event]) -> Iterator[str]:
+    """Each order that was not cancelled still rests, and fills at its price, the best first."""
+    for book in of_type(events, "book"):
+        resting = {}
+        for it in done(events):
+            if it["request"]["wallet"] == book["wallet"]:
+                match it["request"]["words"]:
+                    case ["sell", _, _, "--price", price]:
+                        resting[it["answer"]["id"]] = Decimal(price)
+                    case ["cancel", order]:
+                        del resting[order]
+        listed = {it["id"] for it in book["orders"] if it["status"] == "open"}
+        yield from (f"order {it} is not listed as open" for it in resting.keys() - listed)
+        yield from (f"order {it} is listed as open" for it in listed - resting.keys())
+        filled = [Decimal(it["price"]) for it in (book["sweep"] or {"fills": []})["fills"]]
+        if filled != sorted(resting.values()):
+            yield f"the sweep filled at {filled}, and not at {sorted(resting.values())}"
+
+
+def deposits_count_once_and_exits_pay_all(events: list[Event]) -> Iterator[str]:
+    restored = {it["wallet"]: it for it in of_type(events, "restored")}
+    for left in of_type(events, "left"):
+        name, token = left["wallet"], left["token"]
+        asked = [it["request"]["words"] for it in done(events) if it["request"]["wallet"] == name]
+        history, balance = restored[name]["history"], restored[name]["balance"]
+        deposited = sorted(it["got_amount"] for it in history if it["kind"] == "deposit")
+        if deposited != sorted(words[1] for words in asked if words[0] == "deposit"):
+            yield f"{name} has the deposits {deposited}"
+        drawn = sum(Decimal(words[1]) for words in asked if words[0] == "faucet")
+        if balance["balances"] or totals(balance["ledger_balances"]).get(token, 0) != drawn:
+            yield f"{name} drew {drawn} {token}, and after its exit has {balance}"
+
+
+def every_refusal_has_a_kind(events: list[Event]) -> Iterator[str]:
+    for it in of_type(events, "command"):
+        if it["outcome"] == "refused" and not it["answer"].get("error", {}).get("kind"):
+            yield f"{it['request']}: {it['answer']}"
+    for trade in load_trades(events):
+        if trade["outcome"] == "refused" and not trade["reason"]:
+            yield f"the load's {trade}"
+
+
 def every_unknown_is_resolved(events: list[Event]) -> Iterator[str]:
     for name, runs in attempts(events).items():
         if all(it["outcome"] not in ("done", "refused") for it in runs):
             yield f"{name}: {runs[-1]['answer']}"
-    for trade in of_type(events, "load trades")[0]["trades"]:
+    for trade in load_trades(events):
         if trade["outcome"] == "unknown":
             yield f"the load's {trade}"
 
@@ -234,10 +291,11 @@ def restored_balances_add_up(events: list[Event]) -> Iterator[str]:
         ):
             if held != {asset: amount for asset, amount in model[place].items() if amount}:
                 yield f"{place} has {held}, and not {dict(model[place])}"
-    rows = of_type(events, "load balances")[0]["rows"]
+    loads = of_type(events, "load balances")
+    rows = [(f"load-{load['name']}-{it['trader']}", it) for load in loads for it in load["rows"]]
     for restored in of_type(events, "restored"):
         name = restored["wallet"]
-        own = {it["asset"]: it["units"] for it in rows if f"load-{it['trader']}" == name}
+        own = {it["asset"]: it["units"] for owner, it in rows if owner == name}
         units = {it["asset"]: it["units"] for it in restored["balance"]["balances"]}
         if name.startswith("load-") and units != {k: v for k, v in own.items() if v != "0"}:
             yield f"{name} has {units}, and not {own}"
@@ -253,23 +311,58 @@ def the_audit_is_valid_and_nothing_is_minted(events: list[Event]) -> Iterator[st
             held[asset] += amount
     escrow = totals(report["escrow"])
     # The load's traders hold FEE too, but none of the other assets.
-    for asset in held.keys() - {"FEE"}:
-        if held[asset] != escrow.get(asset):
+    for asset in held.keys() - {"FEE"} | {it["token"] for it in of_type(events, "left")}:
+        if held[asset] != escrow.get(asset, 0):
             yield f"owners hold {held[asset]} {asset}, and the ledger {escrow.get(asset)}"
+
+
+def the_replicas_agree_and_final_stays_final(events: list[Event]) -> Iterator[str]:
+    if len({it["hash"] for it in of_type(events, "export")}) != 1:
+        yield f"the exports differ: {of_type(events, 'export')}"
+    answers = sorted(of_type(events, "ledger"), key=lambda it: it["replica"])
+    for old, new in itertools.pairwise(answers):
+        went_back = any(new[key] < old[key] for key in ("final_height", "final_batches"))
+        if old["replica"] == new["replica"] and went_back:
+            yield f"{old}, and then {new}"
 
 
 def nothing_planted_is_readable(events: list[Event]) -> Iterator[str]:
     yield from (f"{it['file']}: {it['found']}" for it in of_type(events, "searched") if it["found"])
+    if not of_type(events, "control")[0]["found"]:
+        yield "the search misses an offer's own terms"
 
 
 def the_load_tool_finds_nothing(events: list[Event]) -> Iterator[str]:
-    load = of_type(events, "load")[0]
-    if load["exit_status"] != 0 or load["summary"]["broken"]:
-        yield str(load)
+    for load in of_type(events, "load"):
+        if load["exit_status"] != 0 or load["summary"]["broken"]:
+            yield str(load)
+
+
+def recovered_at(events: list[Event], fault: Event) -> float:
+    """When the cluster was next seen to take trades, with every node ready."""
+    healthy = (it for it in of_type(events, "health") if not it["trouble"])
+    return next((it["at"] for it in healthy if it["asked"] > fault["end"]), float("inf"))
+
+
+def calm_trades(events: list[Event]) -> list[Event]:
+    """The load's trades that were not on their way at a fault, or due before its recovery."""
+    spans = [(it["start"] - 1, recovered_at(events, it)) for it in of_type(events, "fault")]
+    return [it for it in load_trades(events) if not any(a <= it["due"] <= b for a, b in spans)]
 
 
 def trading_reopens_by_itself(events: list[Event]) -> Iterator[str]:
-    yield from (it["name"] for it in of_type(events, "recovery") if not it["recovered"])
+    for fault in of_type(events, "fault"):
+        if recovered_at(events, fault) > fault["end"] + RECOVERY_SECONDS:
+            yield fault["name"]
+
+
+def a_healthy_cluster_takes_trades(events: list[Event]) -> Iterator[str]:
+    calm = calm_trades(events)
+    for load in of_type(events, "load"):
+        trades = [it for it in calm if it["load"] == load["name"]]
+        refused = Counter(it["reason"] for it in trades if it["outcome"] != "receipt")
+        if not trades or refused.total() > REFUSED_SHARE * len(trades):
+            yield f"of {len(trades)} {load['name']}: {dict(refused)}"
 
 
 CHECKS: list[Callable[[list[Event]], Iterator[str]]] = [
@@ -277,6 +370,10 @@ CHECKS: list[Callable[[list[Event]], Iterator[str]]] = [
     what_is_done_settles,
     nothing_refused_or_repeated_settles,
     a_revoked_offer_is_never_taken,
+    an_offer_is_taken_once,
+    the_book_keeps_its_orders_and_cancels,
+    deposits_count_once_and_exits_pay_all,
+    every_refusal_has_a_kind,
     every_unknown_is_resolved,
     a_rerun_repeats_its_outcome,
     no_quote_outlives_its_switch,
@@ -284,7 +381,9 @@ CHECKS: list[Callable[[list[Event]], Iterator[str]]] = [
     times_are_right_to_two_blocks,
     restored_balances_add_up,
     the_audit_is_valid_and_nothing_is_minted,
+    the_replicas_agree_and_final_stays_final,
     nothing_planted_is_readable,
     the_load_tool_finds_nothing,
     trading_reopens_by_itself,
+    a_healthy_cluster_takes_trades,
 ]

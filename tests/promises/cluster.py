@@ -1,4 +1,4 @@
-"""Runs the program, and one cluster of it on loopback."""
+"""Runs the program against one cluster, and watches that cluster."""
 
 import asyncio
 import contextlib
@@ -12,9 +12,7 @@ from typing import Any
 
 import aiohttp
 
-from record import Event, Recorder
-
-RECOVERY_SECONDS = 180
+from record import RECOVERY_SECONDS, Event, Recorder
 
 
 @dataclass
@@ -25,10 +23,10 @@ class Answer:
 
 
 class Cluster:
-    def __init__(self, program: Path, out: Path, block_seconds: int) -> None:
+    def __init__(self, program: Path, out: Path, directory: Path, block_seconds: int) -> None:
         self.program = program
         self.out = out
-        self.dir = out / "cluster"
+        self.dir = directory
         self.block_seconds = block_seconds
         self.record = Recorder(out / "record.jsonl")
         self.stopping = asyncio.Event()
@@ -74,7 +72,8 @@ class Cluster:
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:
-        shape = "--sequencers 3 --builders 2 --exchange-members 3 --provers 1 --prover-slots 3"
+        """Runs the cluster on this machine."""
+        shape = "--sequencers 3 --builders 2 --exchanges 2 --provers 1 --prover-slots 3"
         pace = f"--block-time {self.block_seconds}s --proof-cost 0s"
         try:
             await self.must(
@@ -92,24 +91,56 @@ class Cluster:
         nodes = [node for node in (await self.status())["nodes"] if node["role"] == role]
         return sorted(nodes, key=lambda node: not node["leader"])
 
-    async def recovers(self) -> bool:
-        """Waits until every node is ready, and trades are taken."""
-        deadline = time.time() + RECOVERY_SECONDS
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(5)) as http:
-            while time.time() < deadline:
-                with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                    status = await self.status()
-                    for node in status["nodes"]:
-                        async with http.get(node["monitor"] + "ready", raise_for_status=True):
-                            pass
-                    if status["accepting"]:
-                        return True
-                await asyncio.sleep(1)
-        return False
+    async def stop_all_but_the_ledger(self) -> None:
+        for node in (await self.status())["nodes"]:
+            if node["role"] != "ledger":
+                await self.must("cluster", "stop", "--dir", self.dir, node["name"])
 
-    async def watch_ledger(self) -> None:
-        while True:
-            answer = await self.run("ledger", "status", "--cluster", self.dir, kill_after=5)
-            if answer.status == 0:
-                self.record.add("ledger", **answer.body, machine_load=os.getloadavg()[0])
+    async def trouble(self) -> list[str]:
+        """The nodes that are not ready, and why trades are not taken."""
+        status = await self.status()
+        found = [] if status["trading"] else [status["refusing"] or "an exchange has no leader"]
+
+        async def ask(http: aiohttp.ClientSession, node: Event) -> None:
+            try:
+                async with http.get(node["monitor"] + "ready") as response:
+                    if not response.ok:
+                        found.append(f"{node['name']}: {(await response.text()).strip()}")
+            except (aiohttp.ClientError, TimeoutError):
+                found.append(f"{node['name']}: no answer")
+
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(2)) as http:
+            await asyncio.gather(*(ask(http, node) for node in status["nodes"]))
+        return found
+
+    async def recovers(self) -> bool:
+        deadline = time.time() + RECOVERY_SECONDS
+        while await self.trouble():
+            if time.time() > deadline:
+                return False
             await asyncio.sleep(1)
+        return True
+
+    async def watch_health(self) -> None:
+        while True:
+            asked = time.time()
+            self.record.add("health", asked=asked, trouble=await self.trouble())
+            await asyncio.sleep(1)
+
+    async def watch_replica(self, node: Event) -> None:
+        while True:
+            answer = await self.run("ledger", "status", "--ledger", node["url"], kill_after=5)
+            if answer.status == 0:
+                load = os.getloadavg()[0]
+                self.record.add("ledger", replica=node["name"], **answer.body, machine_load=load)
+            await asyncio.sleep(1)
+
+    @contextlib.asynccontextmanager
+    async def watched(self) -> AsyncIterator[None]:
+        """Records the cluster's health, and what each ledger replica calls final."""
+        async with asyncio.TaskGroup() as tasks:
+            watches = [self.watch_health(), *map(self.watch_replica, await self.nodes("ledger"))]
+            watching = [tasks.create_task(watch) for watch in watches]
+            yield
+            for task in watching:
+                task.cancel()

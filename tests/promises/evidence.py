@@ -2,17 +2,22 @@
 
 import asyncio
 import csv
-import json
+import hashlib
 import time
 
+import planted
 from cluster import Cluster
-from record import first_seen, of_type
+from record import Event, first_seen, of_type
 from traders import attempt
 
 # The load tool checks all of its own receipts and traders. These samples check the tool.
 LOAD_RECEIPT_STEP = 20
 LOAD_TRADERS = 5
 LOOKUPS = 4
+
+
+def sample_receipts(trades: list[Event]) -> list[Event]:
+    return [it | {"receipt": None} if n % LOAD_RECEIPT_STEP else it for n, it in enumerate(trades)]
 
 
 async def rerun_commands(cluster: Cluster) -> None:
@@ -47,47 +52,54 @@ async def restore(cluster: Cluster, name: str, phrase: str, ledgers: str) -> Non
     cluster.record.add("restored", wallet=name, balance=balance, **history)
 
 
-async def search_for_planted(cluster: Cluster) -> None:
-    export = cluster.out / "chain.bin"
-    await cluster.must("ledger", "export", "--cluster", cluster.dir, "--out", export)
-    secrets = [it["phrase"].encode() for it in of_type(cluster.record.events, "funded")]
-    for planted in of_type(cluster.record.events, "planted"):
-        units: int = planted["units"]
-        secrets += [units.to_bytes(8, "little"), units.to_bytes(8, "big")]
-        secrets += [str(units).encode(), planted["amount"].encode()]
-    for path in [export, *cluster.dir.glob("*/*.log")]:
-        content = path.read_bytes()
-        found = [secret.hex() for secret in secrets if secret in content]
-        cluster.record.add("searched", file=str(path.relative_to(cluster.out)), found=found)
-
-
-async def gather(cluster: Cluster) -> None:
-    record, load = cluster.record, cluster.out / "load"
-    phrases = {it["wallet"]: it["phrase"] for it in of_type(record.events, "funded")}
-    await rerun_commands(cluster)
+async def gather_receipts(cluster: Cluster) -> None:
+    record = cluster.record
     # A daemon's moves show their receipts only in its wallet's history.
-    for name in [*phrases, "maker-1"]:
+    for name in [*(it["wallet"] for it in of_type(record.events, "funded")), "maker-1"]:
         history = await cluster.must(*cluster.wallet(name), "history", "--all")
         record.add("history", wallet=name, **history)
-
-    trades = [json.loads(line) for line in (load / "history.jsonl").read_text().splitlines()]
-    sample = [it["receipt"] for it in trades if it["outcome"] == "receipt"][::LOAD_RECEIPT_STEP]
-    record.add("load trades", trades=[it | {"receipt": None} for it in trades])
+    loads = of_type(record.events, "load trades")
+    sample = [it["receipt"] for load in loads for it in load["trades"] if it["receipt"]]
     receipts = [*first_seen(record.events), *sample]
     await asyncio.gather(*(look_up(cluster, receipts[n::LOOKUPS]) for n in range(LOOKUPS)))
+    # Each replica's watch must see the last of those become final.
+    await asyncio.sleep(cluster.block_seconds)
 
-    with (load / "phrases.csv").open() as file:
-        for row in list(csv.DictReader(file))[:LOAD_TRADERS]:
-            phrases[f"load-{row['trader']}"] = row["phrase"]
-    with (load / "balances.csv").open() as file:
-        record.add("load balances", rows=list(csv.DictReader(file)))
 
-    nodes = (await cluster.status())["nodes"]
-    ledgers = ",".join(node["url"] for node in nodes if node["role"] == "ledger")
-    for node in nodes:
-        if node["role"] != "ledger":
-            await cluster.must("cluster", "stop", "--dir", cluster.dir, node["name"])
+async def compare_replicas(cluster: Cluster, replicas: list[Event]) -> None:
+    exports = {}
+    for node in replicas:
+        file = cluster.out / f"{node['name']}.export"
+        await cluster.must("ledger", "export", "--ledger", node["url"], "--out", file)
+        # The last four bytes only mark the end.
+        exports[node["name"]] = file.read_bytes()[:-4]
+    shared = min(map(len, exports.values()))
+    for name, export in exports.items():
+        cluster.record.add("export", replica=name, hash=hashlib.sha256(export[:shared]).hexdigest())
+
+
+async def gather_from_the_ledger(cluster: Cluster) -> None:
+    record = cluster.record
+    owners = of_type(record.events, "funded") + of_type(record.events, "left")
+    phrases = {it["wallet"]: it["phrase"] for it in owners}
+    for load in (it["name"] for it in of_type(record.events, "load")):
+        with (cluster.out / load / "phrases.csv").open() as file:
+            for row in list(csv.DictReader(file))[:LOAD_TRADERS]:
+                phrases[f"load-{load}-{row['trader']}"] = row["phrase"]
+        with (cluster.out / load / "balances.csv").open() as file:
+            record.add("load balances", name=load, rows=list(csv.DictReader(file)))
+
+    replicas = await cluster.nodes("ledger")
+    ledgers = ",".join(node["url"] for node in replicas)
     for name, phrase in phrases.items():
         await restore(cluster, name, phrase, ledgers)
-    await search_for_planted(cluster)
-    record.add("audit", report=(await cluster.run("audit", "--file", "chain.bin")).body)
+    await compare_replicas(cluster, replicas)
+    export = cluster.out / f"{replicas[-1]['name']}.export"
+    secrets = planted.SECRETS + [phrase.encode() for phrase in phrases.values()]
+    for path in (export, cluster.dir):
+        for result in planted.search(path, secrets):
+            record.add("searched", **result)
+    # An offer shows its terms, so a search that works finds them there.
+    offer = next(cluster.out.glob("offer-*.json"))
+    record.add("control", **next(planted.search(offer)))
+    record.add("audit", report=(await cluster.run("audit", "--file", export)).body)

@@ -1,10 +1,11 @@
-"""Fails one thing at a time, and waits for the cluster to recover before the next."""
+"""Fails one thing at a time on a local cluster, and waits for it to recover before the next."""
 
 import asyncio
 import contextlib
 import os
 import shutil
 import signal
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
@@ -69,10 +70,9 @@ async def inject(cluster: Cluster) -> None:
     for name, fault in faults.items():
         await asyncio.sleep(CALM_SECONDS)
         print(name, flush=True)
-        cluster.record.add("fault", name=name)
+        start = time.time()
         await fault()
-        recovered = await cluster.recovers()
-        cluster.record.add("recovery", name=name, recovered=recovered)
-        if not recovered:
+        cluster.record.add("fault", name=name, start=start, end=time.time())
+        if not await cluster.recovers():
             return
     await asyncio.sleep(CALM_SECONDS)

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import random
 import time
 import uuid
 from collections.abc import AsyncIterator
@@ -24,9 +25,23 @@ from record import Event
 from traders import PATIENCE_SECONDS, SETTLED, open_wallet
 
 MARKETS = {"maker-0": "ETH/USDC", "maker-1": "BTC/USDC"}
-SWITCHES = ("freeze the daemon", "kill the daemon", "hang the bot", "close the feed", "cancel")
+SWITCHES = (
+    "freeze the daemon",
+    "kill the daemon",
+    "hang the bot",
+    "close the feed",
+    "cancel",
+    "let it expire",
+    "stop calling",
+)
+# Of `expires` and of `cancel-after`, which leaves them a second to act.
+TIMER = "4s"
 QUOTING_SECONDS = 8
 SWITCHED_SECONDS = 8
+
+
+class NotServed(Exception):
+    pass
 
 
 @dataclass
@@ -50,7 +65,7 @@ async def serve(cluster: Cluster, wallet: str) -> AsyncIterator[Daemon]:
         errors = asyncio.create_task(process.stderr.read())
         line = await process.stdout.readline()
         if not line:
-            raise RuntimeError(f"{wallet} was not served: {await errors!r}")
+            raise NotServed((await errors).decode())
         started = json.loads(line)
         headers = {"Authorization": f"Bearer {started['token']}"}
         timeout = aiohttp.ClientTimeout(60)
@@ -86,8 +101,15 @@ class Maker:
             elif news["type"] != "final":
                 self.cluster.record.add("news", wallet=self.wallet, news=news)
 
-    async def quote(self, daemon: Daemon, price: int) -> None:
+    async def quote(self, daemon: Daemon, price: int, switch: str) -> None:
         ask = {"name": f"at {price}", "market": self.market, "side": "sell", "amount": "1"}
+        if switch == "let it expire":
+            ask["expires"] = TIMER
+        elif switch == "stop calling":
+            armed = await daemon.call("POST", "/cancel-after", {"after": TIMER})
+            self.cluster.record.add("armed", wallet=self.wallet, answer=armed)
+            if "error" in armed:
+                return
         call = {"request_id": str(uuid.uuid4()), "set": [ask | {"price": str(price)}]}
         sent = time.time()
         answer = await daemon.call("POST", "/quotes", call)
@@ -112,13 +134,13 @@ class Maker:
             following = tasks.create_task(self.follow(feed))
             until = time.time() + QUOTING_SECONDS
             while time.time() < until and not following.done():
-                await self.quote(daemon, price)
+                await self.quote(daemon, price, switch)
                 await asyncio.sleep(0.4)
             if switch == "freeze the daemon":
                 with frozen(daemon.process.pid):
                     thrown()
                     # This call is on its way when the switch fires, so it must be refused.
-                    late_call = tasks.create_task(self.quote(daemon, price))
+                    late_call = tasks.create_task(self.quote(daemon, price, switch))
                     await asyncio.sleep(SWITCHED_SECONDS)
                 await late_call
                 await asyncio.sleep(3)
@@ -127,7 +149,7 @@ class Maker:
                     daemon.process.kill()
                 elif switch == "cancel":
                     await self.cancel(daemon)
-                else:
+                elif switch in ("hang the bot", "close the feed"):
                     following.cancel()
                     if switch == "close the feed":
                         await feed.close()
@@ -135,11 +157,25 @@ class Maker:
                 await asyncio.sleep(SWITCHED_SECONDS)
             following.cancel()
 
+    async def try_session(self, daemon: Daemon) -> None:
+        try:
+            await self.session(daemon)
+        except aiohttp.WSServerHandshakeError as error:
+            # A feed cannot guard quotes while the exchange is out of reach.
+            if error.status not in (503, 504):
+                raise
+            await asyncio.sleep(0.5)
+
     async def trade(self) -> None:
         while not self.cluster.stopping.is_set():
-            async with serve(self.cluster, self.wallet) as daemon:
-                while daemon.process.returncode is None and not self.cluster.stopping.is_set():
-                    await self.session(daemon)
+            try:
+                async with serve(self.cluster, self.wallet) as daemon:
+                    while daemon.process.returncode is None and not self.cluster.stopping.is_set():
+                        await self.try_session(daemon)
+            except NotServed as error:
+                # A daemon may need the ledger to start.
+                self.cluster.record.add("not served", wallet=self.wallet, errors=str(error))
+                await asyncio.sleep(1)
 
     async def reconcile(self) -> None:
         """Follows the manual's steps after a gap, and then reads the fills again from the first."""
@@ -162,10 +198,17 @@ class Maker:
             )
 
 
-async def take_from(cluster: Cluster, daemon: Daemon, market: str) -> None:
-    for number in itertools.count(1):
-        if cluster.stopping.is_set():
-            return
+class Taker:
+    """Keeps buying through a daemon that is killed now and then, often with orders on their way."""
+
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self.cluster = cluster
+        self.random = random.Random(seed)
+        self.daemon: Daemon | None = None
+        self.sending = asyncio.Event()
+
+    async def order(self, market: str, number: int) -> None:
+        """Sends an order until its outcome is known."""
         amount = str(Decimal(100_000 + number).scaleb(-8))
         words = ["buy", amount, market]
         request = {
@@ -175,18 +218,43 @@ async def take_from(cluster: Cluster, daemon: Daemon, market: str) -> None:
             "words": words,
         }
         order = {"market": market, "side": "buy", "amount": amount, "price": "3000", "ioc": True}
-        deadline, answers = time.time() + PATIENCE_SECONDS, 0
-        while answers < (2 if number % 5 == 0 else 1) and time.time() < deadline:
-            sent = time.time()
-            answer = await daemon.call("POST", "/orders", order | {"request_id": request["id"]})
-            outcome = answer["outcome"]
-            cluster.record.add(
-                "command", request=request, sent=sent, outcome=outcome, answer=answer
-            )
-            answers += outcome in SETTLED
+        deadline, outcome = time.time() + PATIENCE_SECONDS, "unknown"
+        while outcome not in SETTLED and time.time() < deadline:
+            if self.daemon:
+                sent = time.time()
+                self.sending.set()
+                call = order | {"request_id": request["id"]}
+                answer = await self.daemon.call("POST", "/orders", call)
+                outcome = answer["outcome"]
+                self.cluster.record.add(
+                    "command", request=request, sent=sent, outcome=outcome, answer=answer
+                )
             await asyncio.sleep(0.25)
 
+    async def buy(self, market: str) -> None:
+        for number in itertools.count(1):
+            if self.cluster.stopping.is_set():
+                return
+            await self.order(market, number)
+            if number % 5 == 0:
+                # Some of these were first answered by a daemon that has died since.
+                await self.order(market, self.random.randint(max(1, number - 20), number))
 
-async def take(cluster: Cluster) -> None:
-    async with serve(cluster, "taker") as daemon:
-        await asyncio.gather(*(take_from(cluster, daemon, it) for it in MARKETS.values()))
+    async def serve_and_kill(self) -> None:
+        while True:
+            with contextlib.suppress(NotServed):
+                async with serve(self.cluster, "taker") as self.daemon:
+                    await asyncio.sleep(self.random.uniform(10, 30))
+                    self.sending.clear()
+                    await self.sending.wait()
+                    await asyncio.sleep(self.random.uniform(0, 0.03))
+                    daemon, self.daemon = self.daemon, None
+                    daemon.process.kill()
+                    await daemon.process.wait()
+            await asyncio.sleep(0.2)
+
+    async def trade(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            serving = tasks.create_task(self.serve_and_kill())
+            await asyncio.gather(*map(self.buy, MARKETS.values()))
+            serving.cancel()

@@ -7,6 +7,9 @@ from typing import Any
 
 Event = dict[str, Any]
 
+# After a fault has ended, every node must be ready within this time.
+RECOVERY_SECONDS = 180
+
 
 class Recorder:
     def __init__(self, path: Path) -> None:

@@ -1,6 +1,6 @@
 """Spoils a record in one way for each check, to show that the check can fail."""
 
-import copy
+import pickle
 from collections.abc import Callable, Iterator
 
 import checks
@@ -37,6 +37,21 @@ def take_a_revoked_offer(events: list[Event]) -> None:
             command["outcome"] = "done"
 
 
+def take_an_offer_twice(events: list[Event]) -> None:
+    accept = runs_of(events, "accept", "done")[-1]
+    events.append(accept | {"request": accept["request"] | {"id": "again"}})
+
+
+def deposit_twice(events: list[Event]) -> None:
+    history = next(it for it in events if it["type"] == "restored" and it["wallet"] == "leaver-1")
+    history["history"] *= 2
+
+
+def refuse_every_trade(events: list[Event]) -> None:
+    for trade in of_type(events, "load trades")[0]["trades"]:
+        trade.update(outcome="refused", reason=None)
+
+
 def add_a_token(events: list[Event]) -> None:
     extra = {"asset": "T999", "amount": "1", "units": "1"}
     of_type(events, "restored")[0]["balance"]["balances"].append(extra)
@@ -48,6 +63,15 @@ SPOILS: list[tuple[Callable[[list[Event]], Iterator[str]], Spoil]] = [
     (checks.what_is_done_settles, report_as("accept", "refused", "done")),
     (checks.nothing_refused_or_repeated_settles, report_as("withdraw", "done", "refused")),
     (checks.a_revoked_offer_is_never_taken, take_a_revoked_offer),
+    (checks.an_offer_is_taken_once, take_an_offer_twice),
+    (checks.the_book_keeps_its_orders_and_cancels, change("book", orders=[])),
+    (
+        checks.the_book_keeps_its_orders_and_cancels,
+        lambda events: of_type(events, "book")[0]["sweep"]["fills"].reverse(),
+    ),
+    (checks.deposits_count_once_and_exits_pay_all, deposit_twice),
+    (checks.deposits_count_once_and_exits_pay_all, change("left", token="T999")),
+    (checks.every_refusal_has_a_kind, refuse_every_trade),
     (checks.every_unknown_is_resolved, report_as("offer", "done", "unknown")),
     (
         checks.a_rerun_repeats_its_outcome,
@@ -66,15 +90,20 @@ SPOILS: list[tuple[Callable[[list[Event]], Iterator[str]], Spoil]] = [
         checks.the_audit_is_valid_and_nothing_is_minted,
         lambda events: of_type(events, "audit")[0]["report"].update(valid=False),
     ),
+    (checks.the_replicas_agree_and_final_stays_final, change("export", hash="00")),
+    (checks.the_replicas_agree_and_final_stays_final, change("ledger", final_height=10**9)),
     (checks.nothing_planted_is_readable, change("searched", found=["00"])),
     (checks.the_load_tool_finds_nothing, change("load", exit_status=1)),
-    (checks.trading_reopens_by_itself, change("recovery", recovered=False)),
+    (checks.trading_reopens_by_itself, shift("health", 600)),
+    (checks.a_healthy_cluster_takes_trades, refuse_every_trade),
 ]
 
 
-def unnoticed(events: list[Event]) -> Iterator[str]:
+def unnoticed(events: list[Event], breaches: dict[str, list[str]]) -> Iterator[str]:
+    # A deep copy, at a tenth of the time that `copy` takes.
+    pickled = pickle.dumps(events)
     for check, spoil in SPOILS:
-        spoiled = copy.deepcopy(events)
+        spoiled = pickle.loads(pickled)
         spoil(spoiled)
-        if not set(check(spoiled)) - set(check(events)):
+        if not set(check(spoiled)) - set(breaches[check.__name__]):
             yield check.__name__

@@ -112,6 +112,7 @@ def vectors(owner: Owner, note: Note, flat_fee: int, fill: bytes) -> dict[str, o
         variant(16, uint(7, 64), some(uint(60_000, 64))),
         variant(17, two),
         variant(18, market),
+        variant(19, one, uint(3, 32)),
     ]
     progress = uint(3, 32) + uint(5, 64) + uint(6, 64) + some(note.keys.nullifier)
     report = one + sale.encoded() + progress + some(variant(2))
@@ -131,6 +132,7 @@ def vectors(owner: Owner, note: Note, flat_fee: int, fill: bytes) -> dict[str, o
         variant(
             9, market, bytes([8, 6]), some(rate(7, 3)), uint(1, 64), some(uint(5, 64)), b"\x00"
         ),
+        variant(10, item_list([uint(1000, 64)])),
     ]
     rejected = variant(0, variant(0, byte_list(b"why")))
     events = [variant(0, filled), variant(1, report), variant(2, market, prices)]

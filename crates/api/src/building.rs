@@ -3,19 +3,12 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tonic::transport::Channel;
-use veil_protocol::{Action, BatchOutline, Encoded, Format, InboxEntry, Rules};
+use veil_protocol::{Action, BatchOutline, Encoded, Format, InboxEntry, Rules, Signature};
 use veil_rpc::{Identity, NodeUrl};
 
-/// Code generated from `building.proto`.
-pub mod proto {
-    use crate::gateway::proto as gateway;
-    pub use generated::*;
-
-    mod generated {
-        tonic::include_proto!("veil.v1.building");
-    }
-}
+pub use crate::generated::building as proto;
 
 /// The generated client of one sequencer's feed.
 pub type FeedStub = proto::feed_client::FeedClient<Channel>;
@@ -24,7 +17,12 @@ pub type BuilderStub = proto::builder_client::BuilderClient<Channel>;
 
 /// For this long, a builder's report counts for admission, and the leader's word lets it post.
 pub const LEASE: Duration = Duration::from_secs(3);
+/// A builder takes the even and the odd batches from different sources, as one link may carry little
+/// more than the batches grow by.
+pub const LANES: u64 = 2;
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+/// A builder that gets nothing for a second turns to another source, so this suits 0.5 Mbit/s.
+const PIECE_BYTES: usize = 32 << 10;
 
 /// What the builder at `url` says of itself, if it answers soon. `identity` must have the admin role.
 pub async fn status_of(url: &NodeUrl, identity: &Identity) -> Option<proto::BuilderStatus> {
@@ -53,6 +51,25 @@ impl SealedBatch {
     /// Reads no more of an encoding than that.
     pub fn outline_of(encoded: &[u8]) -> std::io::Result<BatchOutline> {
         <(u8, BatchOutline)>::deserialize(&mut &*encoded).map(|(_version, outline)| outline)
+    }
+}
+
+/// An encoded [`SealedBatch`] on its way to a builder.
+#[derive(Clone)]
+pub struct Endorsed {
+    pub batch: Bytes,
+    /// The receipt key's signature on its outline.
+    pub endorsement: Signature,
+}
+
+impl Endorsed {
+    pub fn pieces(self) -> impl Iterator<Item = proto::Piece> {
+        let Self { batch: mut rest, endorsement } = self;
+        std::iter::from_fn(move || {
+            let bytes = rest.split_to(rest.len().min(PIECE_BYTES));
+            let endorsement = rest.is_empty().then(|| veil_chain::encode(&endorsement).into());
+            (!bytes.is_empty()).then_some(proto::Piece { bytes, endorsement })
+        })
     }
 }
 

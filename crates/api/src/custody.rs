@@ -8,10 +8,7 @@ use veil_chain::encode;
 use veil_protocol::{Approval, ChainId, Charter, SigningKey};
 use veil_rpc::{Channel, Failover, Identity, NodeUrl};
 
-/// Code generated from `custody.proto`.
-pub mod proto {
-    tonic::include_proto!("veil.v1.custody");
-}
+pub use crate::generated::custody as proto;
 
 const DELIVERY_DOMAIN: &str = "veil/custody/delivery";
 /// Long enough for a node to restart.

@@ -4,52 +4,24 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use tonic::transport::Channel;
-use veil_protocol::{Encoded, Format, Note, Nullifier, PostedAction, Receipt, Refusal, Submission};
+use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
 use veil_rpc::{Failover, NodeUrl};
 
 use self::proto::GuideRequest;
+pub use crate::generated::gateway as proto;
 use crate::guide::Leaves;
 use crate::ledger::ProvenExcerpt;
 pub use crate::limits::MESSAGE_ITEMS_MAX;
 use crate::limits::PERIOD;
 pub use crate::outcome::Outcome;
 use crate::query;
-use crate::relay::Relay;
+pub use crate::query::Spend;
+use crate::relay::{Relay, Stub};
 use crate::sequencer::SequencerStatus;
-
-/// The generated messages, client and server.
-pub mod proto {
-    tonic::include_proto!("veil.v1.gateway");
-}
-
-pub(crate) type Stub = proto::gateway_client::GatewayClient<Channel>;
-
-const QUERY_PATIENCE: Duration = Duration::from_secs(2);
-
-/// What used a nullifier up.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every spend is an action")]
-pub enum Spend {
-    /// An action, which may not have settled yet.
-    Action {
-        /// The same receipt that its sender got.
-        receipt: Receipt,
-        /// What the ledger will show of it. An owner can follow their note from this.
-        posted: PostedAction,
-    },
-    /// A forced exit, or the history that an aged chain starts with.
-    Other,
-}
-
-impl Encoded for Spend {
-    const FORMAT: Format = Format { name: "spend", version: 1, bytes_max: 1024 };
-}
 
 /// The answer to come for a submitted action, which is sent again after every break until there is
 /// one. Dropping this stops the resends, but does not take the action back.
@@ -102,12 +74,11 @@ impl GatewayClient {
 
     /// What spent each nullifier, or `None` for those unspent. Reflects every receipt given so far.
     pub async fn lookup(&self, nullifiers: &[Nullifier]) -> Result<Vec<Option<Spend>>, Status> {
-        query::lookup(nullifiers, |request| {
-            self.gateways.call(QUERY_PATIENCE, move |mut gateway| {
-                let request = request.clone();
-                async move { gateway.lookup(request).await }
-            })
-        })
+        query::lookup(
+            &self.gateways,
+            nullifiers,
+            |mut node, it| async move { node.lookup(it).await },
+        )
         .await
     }
 
@@ -117,9 +88,8 @@ impl GatewayClient {
         nullifiers: &[Nullifier],
         batches: u64,
     ) -> Result<Vec<ProvenExcerpt>, Status> {
-        let request = &GuideRequest::new(nullifiers, batches);
-        let ask = |mut gateway: Stub| async move { gateway.find_spends(request.clone()).await };
-        self.gateways.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
+        let ask = |mut node: Stub, it| async move { node.find_spends(it).await };
+        query::ask(&self.gateways, GuideRequest::new(nullifiers, batches), ask).await?.parse()
     }
 
     /// The place of each of a few `nullifiers` in the operator's set, after at least `batches`.
@@ -128,21 +98,16 @@ impl GatewayClient {
         nullifiers: &[Nullifier],
         batches: u64,
     ) -> Result<Leaves, Status> {
-        let request = &GuideRequest::new(nullifiers, batches);
-        let ask = |mut gateway: Stub| async move { gateway.open_leaves(request.clone()).await };
-        self.gateways.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
+        let ask = |mut node: Stub, it| async move { node.open_leaves(it).await };
+        query::ask(&self.gateways, GuideRequest::new(nullifiers, batches), ask).await?.parse()
     }
 
     /// Whether each note exists and is unspent. A deposit becomes live soon after it is final.
     pub async fn are_live(&self, notes: &[Note]) -> Result<Vec<bool>, Status> {
-        query::are_live(notes, |notes| {
-            let request = proto::AreLiveRequest { notes };
-            self.gateways.call(QUERY_PATIENCE, move |mut gateway| {
-                let request = request.clone();
-                async move { gateway.are_live(request).await }
-            })
-        })
-        .await
+        let ask = |mut node: Stub, notes| async move {
+            node.are_live(proto::AreLiveRequest { notes }).await
+        };
+        query::are_live(&self.gateways, notes, ask).await
     }
 
     /// The status of the leading sequencer, or of any other if there is no leader.
@@ -150,7 +115,7 @@ impl GatewayClient {
         let ask = |mut gateway: Stub| async move {
             gateway.status(proto::SequencerStatusRequest {}).await
         };
-        self.gateways.call(Duration::ZERO, ask).await?.into_inner().try_into()
+        self.gateways.call_hedged(Duration::ZERO, ask).await?.into_inner().try_into()
     }
 
     fn send(&self, action: Bytes, resend: bool) -> Pending {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tonic::Status;
 use veil_protocol::{AbsenceProof, Digest, Nullifier};
 
-use crate::gateway::proto::{GuideReply, GuideRequest};
+use crate::generated::gateway::{GuideReply, GuideRequest};
 
 /// The most nullifiers in one request.
 pub const GUIDED_NULLIFIERS_MAX: usize = 32;
@@ -23,6 +23,14 @@ pub struct Attestation {
 pub struct Leaves {
     pub under: Attestation,
     pub proofs: Vec<AbsenceProof>,
+}
+
+/// Where a nullifier was spent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpendPlace {
+    pub batch: u64,
+    /// Its index among the batch's nullifiers: the paid exits, and then the legs.
+    pub nth: u64,
 }
 
 impl Leaves {

@@ -1,6 +1,6 @@
 //! The gRPC services and their typed clients.
 //!
-//! Each service is one file in `proto/veil/v1` and one module here, which includes the generated code.
+//! Each service is one file in `proto/veil/v1` and one module here.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -9,15 +9,16 @@ pub mod custody;
 pub mod exchange;
 pub mod gateway;
 pub mod gateways;
+mod generated;
 mod genesis;
 pub mod guide;
 pub mod ledger;
 pub mod limits;
 mod outcome;
 pub mod overview;
+pub mod proving;
 mod query;
 mod relay;
 pub mod sequencer;
 
 pub use genesis::{GenesisFileError, read_genesis};
-pub mod proving;

@@ -30,8 +30,8 @@ pub const SMALL_ENTRY_ACTIONS: usize = 4;
 pub const HELD_ACTIONS_MAX: usize = 1 << 16;
 /// The most refusals on their way through the log. Thousands of parked resends can fall due at once.
 pub const LOGGED_REFUSALS_MAX: usize = 128;
-/// From this rate on, gateways send parcels to the followers too. It is 9 MB/s to each.
-pub const HEAVY_ACTIONS_PER_S: usize = 12_000;
+/// From this rate on, gateways send parcels to the followers too. It is 13 MB/s to each.
+pub const HEAVY_ACTIONS_PER_S: usize = 18_000;
 
 /// The pause before a stream that has ended is opened again.
 pub const DIAL_PAUSE: Duration = ms(20);

@@ -2,7 +2,7 @@
 
 use veil_protocol::{DecodeError, Encoded, Receipt, Refusal, Unavailable};
 
-use crate::gateway::proto::{ActionAnswer, action_answer};
+use crate::generated::gateway::{ActionAnswer, action_answer};
 use crate::limits::OVERLOAD_MEMORY;
 
 /// What became of an action.

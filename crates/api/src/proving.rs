@@ -6,10 +6,7 @@ use std::time::Duration;
 use tonic::Status;
 use veil_protocol::GROUP_BATCHES_MAX;
 
-/// Code generated from `proving.proto`.
-pub mod proto {
-    tonic::include_proto!("veil.v1.proving");
-}
+pub use crate::generated::proving as proto;
 
 /// A worker that has not checked in for this long loses its jobs.
 pub const LEASE: Duration = Duration::from_secs(3);

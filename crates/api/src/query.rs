@@ -1,13 +1,19 @@
-//! The wire form of the two queries that gateways and sequencers both answer.
+//! The queries that gateways and sequencers both answer.
+
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tonic::{Response, Status};
 use veil_protocol::{Commitment, Encoded, Note, Nullifier};
+use veil_protocol::{Format, PostedAction, Receipt};
+use veil_rpc::Failover;
 
-use crate::gateway::proto::{AreLiveReply, AreLiveRequest, LookupReply, LookupRequest};
-use crate::gateway::{MESSAGE_ITEMS_MAX, Spend};
-use crate::sequencer::proto::CommitmentsRequest;
+use crate::generated::gateway::{AreLiveReply, AreLiveRequest, LookupReply, LookupRequest};
+use crate::generated::sequencer::CommitmentsRequest;
+use crate::limits::MESSAGE_ITEMS_MAX;
+
+const PATIENCE: Duration = Duration::from_secs(2);
 
 impl LookupRequest {
     /// The nullifiers asked about.
@@ -37,16 +43,31 @@ impl FromIterator<Option<Spend>> for LookupReply {
     }
 }
 
-pub(crate) async fn lookup<F>(
+/// Sends `request` to one node after another, until one answers.
+pub(crate) async fn ask<Stub: Clone, Q: Clone, A, F>(
+    nodes: &Failover<Stub>,
+    request: Q,
+    call: impl Fn(Stub, Q) -> F,
+) -> Result<A, Status>
+where
+    F: Future<Output = Result<Response<A>, Status>>,
+{
+    Ok(nodes.call(PATIENCE, |node| call(node, request.clone())).await?.into_inner())
+}
+
+pub(crate) async fn lookup<Stub: Clone, F>(
+    nodes: &Failover<Stub>,
     nullifiers: &[Nullifier],
-    call: impl Fn(LookupRequest) -> F,
+    call: impl Fn(Stub, LookupRequest) -> F,
 ) -> Result<Vec<Option<Spend>>, Status>
 where
     F: Future<Output = Result<Response<LookupReply>, Status>>,
 {
     let mut spends = Vec::with_capacity(nullifiers.len());
     for chunk in nullifiers.chunks(MESSAGE_ITEMS_MAX) {
-        let reply = call(LookupRequest { nullifiers: encode_items(chunk) }).await?.into_inner();
+        let request = LookupRequest { nullifiers: encode_items(chunk) };
+        let reply =
+            nodes.call_hedged(PATIENCE, |node| call(node, request.clone())).await?.into_inner();
         for bytes in one_each(reply.spends, chunk.len())? {
             let spend = (!bytes.is_empty()).then(|| Spend::decode(&bytes)).transpose();
             spends.push(spend.map_err(|error| Status::internal(error.to_string()))?);
@@ -55,16 +76,18 @@ where
     Ok(spends)
 }
 
-pub(crate) async fn are_live<F>(
+pub(crate) async fn are_live<Stub: Clone, F>(
+    nodes: &Failover<Stub>,
     notes: &[impl BorshSerialize],
-    call: impl Fn(Vec<Bytes>) -> F,
+    call: impl Fn(Stub, Vec<Bytes>) -> F,
 ) -> Result<Vec<bool>, Status>
 where
     F: Future<Output = Result<Response<AreLiveReply>, Status>>,
 {
     let mut live = Vec::with_capacity(notes.len());
     for chunk in notes.chunks(MESSAGE_ITEMS_MAX) {
-        let reply = call(encode_items(chunk)).await?.into_inner();
+        let reply =
+            nodes.call_hedged(PATIENCE, |node| call(node, encode_items(chunk))).await?.into_inner();
         live.extend(one_each(reply.live, chunk.len())?);
     }
     Ok(live)
@@ -99,6 +122,25 @@ fn one_each<T>(answers: Vec<T>, asked: usize) -> Result<Vec<T>, Status> {
         )));
     }
     Ok(answers)
+}
+
+/// What used a nullifier up.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every spend is an action")]
+pub enum Spend {
+    /// An action, which may not have settled yet.
+    Action {
+        /// The same receipt that its sender got.
+        receipt: Receipt,
+        /// What the ledger will show of it. An owner can follow their note from this.
+        posted: PostedAction,
+    },
+    /// A forced exit, or the history that an aged chain starts with.
+    Other,
+}
+
+impl Encoded for Spend {
+    const FORMAT: Format = Format { name: "spend", version: 1, bytes_max: 1024 };
 }
 
 #[cfg(test)]

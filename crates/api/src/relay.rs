@@ -16,12 +16,14 @@ use tonic::Streaming;
 use veil_protocol::Unavailable;
 use veil_rpc::Failover;
 
-use crate::gateway::{Stub, proto};
+use crate::generated::gateway as proto;
 use crate::limits::{
     CLIENT_ACTIONS_MAX, CLIENT_MESSAGE_ACTIONS, DIAL_PAUSE, HUNG_AFTER, MESSAGE_ITEMS_MAX, OUTAGE,
     PERIOD, SILENCE_MAX,
 };
 use crate::outcome::Outcome;
+
+pub(crate) type Stub = proto::gateway_client::GatewayClient<tonic::transport::Channel>;
 
 /// One open submit call.
 struct Link {

@@ -13,21 +13,13 @@ use tonic::transport::Channel;
 use veil_protocol::{ChainId, Charter, Commitment, Encoded, Format, Height, Nullifier, Refusal};
 use veil_rpc::{Failover, Identity, NodeUrl};
 
-use crate::gateway::Spend;
-use crate::gateway::proto::{GuideRequest, SequencerStatusReply, SequencerStatusRequest};
+use crate::generated::gateway::{GuideRequest, SequencerStatusReply, SequencerStatusRequest};
+pub use crate::generated::sequencer as proto;
 use crate::guide::Leaves;
+use crate::ledger::ProvenExcerpt;
 use crate::overview::Overview;
 use crate::query;
-
-/// The generated client and server. Most messages are the gateway's.
-pub mod proto {
-    use crate::gateway::proto as gateway;
-    pub use generated::*;
-
-    mod generated {
-        tonic::include_proto!("veil.v1.sequencer");
-    }
-}
+use crate::query::Spend;
 
 /// The generated client of one replica.
 pub type Stub = proto::sequencer_client::SequencerClient<Channel>;
@@ -36,7 +28,6 @@ pub type Stub = proto::sequencer_client::SequencerClient<Channel>;
 pub const EPOCH_HEADER: &str = "veil-epoch";
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const QUERY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What the leader tells gateways to check actions under.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -184,24 +175,22 @@ impl SequencerClient {
 
     /// What spent each nullifier, or `None` for those unspent.
     pub async fn lookup(&self, nullifiers: &[Nullifier]) -> Result<Vec<Option<Spend>>, Status> {
-        query::lookup(nullifiers, |request| {
-            self.replicas.call(QUERY_PATIENCE, move |mut replica| {
-                let request = request.clone();
-                async move { replica.lookup(request).await }
-            })
-        })
+        query::lookup(
+            &self.replicas,
+            nullifiers,
+            |mut node, it| async move { node.lookup(it).await },
+        )
         .await
     }
 
-    /// Those of the first `batches` that spent any of a few `nullifiers`.
+    /// The items of the first `batches` that spent any of a few `nullifiers`.
     pub async fn find_spends(
         &self,
         nullifiers: &[Nullifier],
         batches: u64,
-    ) -> Result<Vec<u64>, Status> {
-        let request = &GuideRequest::new(nullifiers, batches);
-        let ask = |mut replica: Stub| async move { replica.find_spends(request.clone()).await };
-        self.replicas.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
+    ) -> Result<Vec<ProvenExcerpt>, Status> {
+        let ask = |mut node: Stub, it| async move { node.find_spends(it).await };
+        query::ask(&self.replicas, GuideRequest::new(nullifiers, batches), ask).await?.parse()
     }
 
     /// The place of each of a few `nullifiers` in the operator's set, after at least `batches`.
@@ -210,9 +199,8 @@ impl SequencerClient {
         nullifiers: &[Nullifier],
         batches: u64,
     ) -> Result<Leaves, Status> {
-        let request = &GuideRequest::new(nullifiers, batches);
-        let ask = |mut replica: Stub| async move { replica.open_leaves(request.clone()).await };
-        self.replicas.call(QUERY_PATIENCE, ask).await?.get_ref().parse()
+        let ask = |mut node: Stub, it| async move { node.open_leaves(it).await };
+        query::ask(&self.replicas, GuideRequest::new(nullifiers, batches), ask).await?.parse()
     }
 
     /// Asks each replica once, until the leader answers.
@@ -227,14 +215,10 @@ impl SequencerClient {
 
     /// Whether each note exists and is unspent.
     pub async fn are_live(&self, notes: &[(Commitment, Nullifier)]) -> Result<Vec<bool>, Status> {
-        query::are_live(notes, |commitments| {
-            let request = proto::CommitmentsRequest { commitments };
-            self.replicas.call(QUERY_PATIENCE, move |mut replica| {
-                let request = request.clone();
-                async move { replica.are_live(request).await }
-            })
-        })
-        .await
+        let ask = |mut node: Stub, commitments| async move {
+            node.are_live(proto::CommitmentsRequest { commitments }).await
+        };
+        query::are_live(&self.replicas, notes, ask).await
     }
 
     /// The replicas, for a caller that keeps streams to them.

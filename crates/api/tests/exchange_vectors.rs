@@ -80,6 +80,7 @@ fn every_request_matches_the_vectors() {
         Request::CancelAfterOn { timer: 7, ms: lifetime_ms },
         Request::Traded { from: TWO },
         Request::Rules(MARKET),
+        Request::FillTimes { order: ONE, from: 3 },
     ];
     assert_eq!(all_encoded(requests), vectors["exchange"]["requests"]);
 }
@@ -108,6 +109,7 @@ fn every_answer_and_event_matches_the_vectors() {
             least: Some(5),
             ..Rules::usual(MARKET, [8, 6])
         }),
+        Reply::Times(vec![1000]),
     ];
     let results = replies.map(Ok).into_iter().chain([Err(Rejection::Malformed("why".into()))]);
     assert_eq!(all_encoded(results.map(Answer)), vectors["exchange"]["answers"]);

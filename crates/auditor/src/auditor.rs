@@ -4,12 +4,18 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use veil_chain::{BadBlock, Block, ChainState, Settled, Verifier};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use veil_chain::{BadBlock, Block, ChainState, Provisional, Settled, Verifier};
 use veil_protocol::{Genesis, Token};
 use veil_store::Location;
 
 use crate::spent::{FrozenSet, Spent};
 use crate::{BadLink, Error, LateBatch, Report};
+
+/// How far the first stage may run ahead: some 120 full batches, or three blocks of any size.
+const AHEAD_BYTES: u32 = 48 << 20;
+/// The same for small blocks.
+pub(crate) const AHEAD_BLOCKS: usize = 64;
 
 /// An audit in progress. Its methods block, and use every core.
 pub struct Auditor {
@@ -17,19 +23,17 @@ pub struct Auditor {
     pub(crate) findings: Findings,
 }
 
-/// The first stage: the ledger's own rules, with every signature and proof.
+/// The first stage: the ledger's own rules. It starts the checks of the proofs, and does not wait for them.
 pub(crate) struct Replayer {
     chain: ChainState,
     verifier: Verifier,
+    room: Arc<Semaphore>,
 }
 
-/// A block that keeps the ledger's rules: the state after it, and the batches that it settled.
-pub(crate) struct Replayed {
-    chain: ChainState,
-    settled: Vec<Settled>,
-}
+/// What the first stage made of a block, or why there is none.
+pub(crate) type Replayed = Result<(Provisional, OwnedSemaphorePermit), String>;
 
-/// The second stage: the auditor's own nullifier set, and all that the report says.
+/// The second stage: the proofs' verdicts, the auditor's own nullifier set, and all that the report says.
 pub(crate) struct Findings {
     /// The state after the last good block.
     chain: ChainState,
@@ -63,7 +67,11 @@ impl Auditor {
         let verifier = Verifier::new(veil_proof::verify_posted)
             .map_err(|error| Error::Threads(io::Error::other(error)))?;
         Ok(Self {
-            replayer: Replayer { chain: chain.clone(), verifier },
+            replayer: Replayer {
+                chain: chain.clone(),
+                verifier,
+                room: Semaphore::new(AHEAD_BYTES as usize).into(),
+            },
             findings: Findings {
                 chain,
                 tokens,
@@ -84,17 +92,16 @@ impl Auditor {
 }
 
 impl Replayer {
-    pub fn replay(&mut self, block: &Block) -> Result<Replayed, BadLink> {
-        match self.chain.replay(block, &self.verifier) {
-            Ok(effects) => Ok(Replayed { chain: self.chain.clone(), settled: effects.settled }),
-            Err(fault @ BadBlock::Transaction { batch, .. }) => Err(self.bad_link(batch, &fault)),
-            Err(fault) => Err(self.bad_link(None, &fault)),
+    /// Waits while too many earlier blocks have not been taken.
+    pub fn replay(&mut self, block: &Block) -> Replayed {
+        let bytes: u64 = block.transactions.iter().map(|it| it.size()).sum();
+        let room = self.room.clone().acquire_many_owned((AHEAD_BYTES / 3).min(bytes as u32));
+        let room = futures::executor::block_on(room).expect("it is never closed");
+        let outcome = self.chain.replay_ahead(block, &self.verifier);
+        if let Some(state) = outcome.state() {
+            self.chain = state.clone();
         }
-    }
-
-    /// Blames the next block.
-    pub fn bad_link(&self, batch: Option<u64>, fault: &dyn std::error::Error) -> BadLink {
-        BadLink { height: self.chain.header().height + 1, batch, reason: fault.to_string() }
+        Ok((outcome, room))
     }
 }
 
@@ -108,18 +115,24 @@ impl Findings {
     }
 
     /// Takes what the first stage made of the next block.
-    pub fn take(&mut self, replayed: Result<Replayed, BadLink>) -> Result<(), Error> {
+    pub fn take(&mut self, replayed: Replayed) -> Result<(), Error> {
         let Ok(spent) = self.spent.clone() else { return Ok(()) };
-        let Replayed { chain, settled } = match replayed {
-            Ok(replayed) => replayed,
-            Err(link) => {
-                self.spent = Err(link);
+        let height = self.chain.header().height + 1;
+        let confirm = |(block, room): (Provisional, _)| match block.confirm() {
+            Ok((chain, effects)) => Ok((chain, effects.settled, room)),
+            Err(fault @ BadBlock::Transaction { batch, .. }) => Err((batch, fault.to_string())),
+            Err(fault) => Err((None, fault.to_string())),
+        };
+        let (chain, settled, _room) = match replayed.map_err(|it| (None, it)).and_then(confirm) {
+            Ok(confirmed) => confirmed,
+            Err((batch, reason)) => {
+                self.spent = Err(BadLink { height, batch, reason });
                 return Ok(());
             }
         };
         for Settled { statement, .. } in &settled {
             if let Err(fault) = spent.write().apply(statement)? {
-                let (height, batch) = (chain.header().height, Some(statement.batch.number));
+                let batch = Some(statement.batch.number);
                 self.spent = Err(BadLink { height, batch, reason: fault.to_string() });
                 return Ok(());
             }

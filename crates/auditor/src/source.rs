@@ -1,6 +1,6 @@
 //! Feeds an auditor from an export or from a running ledger.
 //!
-//! Reading a block, replaying the one before it and checking the nullifiers of a third all overlap.
+//! Reading blocks, replaying them, and checking their proofs and their nullifiers all overlap.
 
 use std::io::{self, Read};
 use std::sync::mpsc::sync_channel;
@@ -15,8 +15,8 @@ use veil_chain::{Block, export};
 use veil_protocol::Height;
 use veil_store::Location;
 
-use crate::auditor::{Replayed, Replayer};
-use crate::{Auditor, BadLink, Error, FrozenSet, Report};
+use crate::auditor::{AHEAD_BLOCKS, Replayed, Replayer};
+use crate::{Auditor, Error, FrozenSet, Report};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -49,13 +49,14 @@ pub fn audit_export(
     let (genesis, mut blocks) = export::Reader::new(source)?;
     let Auditor { mut replayer, mut findings } = Auditor::new(&genesis, scratch)?;
     std::thread::scope(|scope| {
-        let ((to_replay, read), (to_check, replayed)) = (sync_channel(0), sync_channel(0));
+        let ((to_replay, read), (to_check, replayed)) =
+            (sync_channel(0), sync_channel(AHEAD_BLOCKS));
         scope.spawn(move || blocks.try_for_each(|block| to_replay.send(block).ok()));
         scope.spawn(move || {
             let replay = |block: Result<Block, _>| match block {
                 Ok(block) => Ok(replayer.replay(&block)),
                 Err(error @ export::Error::Io(_)) => Err(error),
-                Err(fault) => Ok(Err(replayer.bad_link(None, &fault))),
+                Err(fault) => Ok(Err(fault.to_string())),
             };
             read.into_iter().map(replay).try_for_each(|block| to_check.send(block).ok())
         });
@@ -96,7 +97,7 @@ pub async fn audit_ledger(
         blocking(move || Auditor::new(&genesis, &scratch)).await?;
 
     let (to_replay, fetched) = mpsc::channel(1);
-    let (to_check, mut replayed) = mpsc::channel(1);
+    let (to_check, mut replayed) = mpsc::channel(AHEAD_BLOCKS);
     let fetching = AbortOnDropHandle::new(tokio::spawn(fetch(ledger.clone(), last, to_replay)));
     let replaying = AbortOnDropHandle::new(tokio::spawn(replay(replayer, fetched, to_check)));
     while findings.is_valid()
@@ -143,7 +144,7 @@ async fn fetch(
 async fn replay(
     mut replayer: Replayer,
     mut fetched: mpsc::Receiver<Result<Block, LedgerError>>,
-    to_check: mpsc::Sender<Result<Result<Replayed, BadLink>, LedgerError>>,
+    to_check: mpsc::Sender<Result<Replayed, LedgerError>>,
 ) -> Result<(), Error> {
     while let Ok(place) = to_check.reserve().await
         && let Some(block) = fetched.recv().await

@@ -18,6 +18,9 @@ use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
 use veil_store::Location;
 
+use crate::feed::Sources;
+use crate::final_batches::FinalBatches;
+use crate::relay::Relay;
 use crate::sequencers::Sequencers;
 use crate::service::Service;
 use crate::stages::Stages;
@@ -28,6 +31,9 @@ use crate::{Error, leaves, metrics, room};
 /// 50,000 trades a second need about 9 GB.
 const UNSETTLED_MEMORY_PERCENT: u64 = 40;
 const UNSETTLED_BYTES_MIN: u64 = 256 << 20;
+/// A builder fetches this far ahead of its trees, and keeps as many for the next in line. It is more
+/// than a busy second brings, and takes up to 200 MB.
+const RELAYED_BATCHES: usize = 128;
 
 /// The thread that owns a builder's trees.
 pub type Building = veil_host::Thread<io::Result<()>>;
@@ -71,19 +77,22 @@ impl Builder {
         let Setup { genesis, identity, operator_key, verifier, .. } = setup;
         let operator_keys = custody.signing_keys(KeyKind::Operator, operator_key)?;
         // A key file keeps its first key for ever, so that tells which chain it is for.
-        operator_keys.get(&genesis.operator).ok_or_else(|| Error::WrongKey(operator_key.into()))?;
+        let first_key = operator_keys
+            .get(&genesis.operator)
+            .ok_or_else(|| Error::WrongKey(operator_key.into()))?;
         let owner = format!("a builder of chain {}", genesis.rules().chain);
         let dirs = [setup.trees.dir.clone(), setup.trees.cache_dir.clone()];
         dirs.iter().try_for_each(|dir| owner::claim(dir, &owner))?;
         let (measured, disk_room) = watch::channel(usize::MAX);
-        let measuring = room::watch(dirs, setup.reserve_mib.saturating_mul(1 << 20), measured);
+        let reserve_bytes = setup.reserve_mib.saturating_mul(1 << 20);
+        let measuring = room::watch(dirs, reserve_bytes, measured);
         tokio::spawn(stop.clone().run_until_cancelled_owned(measuring));
         let (url, own) = match setup.placement {
             Placement::At(url) => (url.to_string(), None),
             Placement::Inside(member) => (String::new(), Some(member)),
         };
         let (ledger, statuses) =
-            (LedgerClient::new(setup.ledgers, Some(identity))?, custody.ledger_status());
+            (LedgerClient::new(setup.ledgers, Some(identity))?, custody.ledger_tips());
         let sequencers = Arc::new(Sequencers::new(setup.sequencers, identity, own)?);
         let settling = veil_settlement::Setup {
             genesis: genesis.clone(),
@@ -97,13 +106,23 @@ impl Builder {
 
         let ((opener, leaf_requests), (trees_open, has_trees)) =
             (leaves::channel(), watch::channel(false));
+        let dir = setup.trees.dir.with_file_name("final-batches");
+        let (final_batches, follower) = FinalBatches::new(dir, &first_key, reserve_bytes);
+        let following = follower.run(ledger.clone(), statuses.clone(), has_trees.clone());
+        veil_host::thread("final-batches", stop.clone().run_until_cancelled_owned(following))?;
         let memory = Memory::now().map_or(0, |memory| memory.total_bytes);
+        let relay = Relay::new(if own.is_some() { 1 } else { RELAYED_BATCHES });
+        let sources = Sources {
+            sequencers: sequencers.clone(),
+            identity: identity.clone(),
+            statuses: statuses.clone(),
+            relay: relay.clone(),
+        };
         let stages = Stages {
             genesis,
             location: setup.trees,
             ledger,
-            statuses: statuses.clone(),
-            sequencers: sequencers.clone(),
+            sources,
             pipeline: pipeline.clone(),
             unsettled_bytes_max: (memory / 100 * UNSETTLED_MEMORY_PERCENT).max(UNSETTLED_BYTES_MIN),
             leaf_requests,
@@ -111,7 +130,8 @@ impl Builder {
         };
         let working = veil_host::thread("trees", stages.run(stop.clone()))?;
 
-        let service = Service { pipeline, opener, has_trees, statuses, operator_keys };
+        let service =
+            Service { pipeline, relay, opener, final_batches, has_trees, statuses, operator_keys };
         let builder = Self { service, sequencers, disk_room };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
@@ -120,13 +140,15 @@ impl Builder {
         Ok((builder, working))
     }
 
-    /// Adds the services that provers and sequencers call.
+    /// Adds the services that provers, sequencers and other builders call.
     pub fn add_routes(&self, routes: Routes) -> Routes {
         let routes = routes.add_service(BuilderServer::new(self.service.clone()));
         self.service.pipeline.add_routes(routes)
     }
 
     pub fn report_to(&self, monitor: &Monitor) {
+        let passed_on = &self.service.relay.passed_on;
+        monitor.register("relayed_batches", "Batches passed on to another builder", passed_on);
         metrics::report_to(monitor, self.service.pipeline.clone(), self.sequencers.clone());
     }
 

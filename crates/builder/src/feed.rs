@@ -1,124 +1,210 @@
-//! Takes the sealed batches in order, from whichever sequencer gives them.
+//! Takes the sealed batches in order: from the builders before it in line, or else from sequencers.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::watch;
+use futures::future::{pending, select_all};
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tonic::{Status, Streaming};
-use veil_api::building::SealedBatch;
 use veil_api::building::proto::{FollowRequest, Piece};
-use veil_api::ledger::LedgerStatus;
-use veil_protocol::{BatchOutline, Encoded, Signature};
-use veil_settlement::Pipeline;
+use veil_api::building::{BuilderStub, Endorsed, LANES, SealedBatch};
+use veil_node::LedgerTip;
+use veil_protocol::{BatchOutline, Encoded};
+use veil_rpc::Identity;
 
+use crate::relay::Relay;
 use crate::sequencers::Sequencers;
 
 /// A source is left when it sends nothing for this long of a batch that some sequencer has.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// Another builder is also left when a batch is this late, so that a slow one does not set the pace.
+const LAG_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A source that is no longer the best, as when it has become the leader, is left after this long.
 const SOURCE_TERM: Duration = Duration::from_secs(10);
 /// More than there are sequencers, so that each is tried in turn.
 const FAILURES_KEPT: usize = 8;
 
-pub struct Feed {
-    sequencers: Arc<Sequencers>,
-    pipeline: Pipeline,
-    statuses: watch::Receiver<Option<LedgerStatus>>,
-    next: u64,
-    /// The batch before `next`. Each new source must agree with it, as sequencers that were
-    /// restored or rebuilt may have sealed other batches under the same numbers.
-    last: Option<BatchOutline>,
-    source: Option<Source>,
-    /// The sources that have failed since the last batch came, the latest first.
-    failed: Vec<usize>,
+/// Where batches can come from, and go on to.
+#[derive(Clone)]
+pub struct Sources {
+    pub sequencers: Arc<Sequencers>,
+    pub identity: Identity,
+    pub statuses: watch::Receiver<Option<LedgerTip>>,
+    pub relay: Relay,
 }
 
-struct Source {
-    member: usize,
+#[derive(Debug, Clone, PartialEq)]
+enum Source {
+    Builder(String),
+    Sequencer(usize),
+}
+
+/// Every [`LANES`]th batch.
+struct Lane {
+    sources: Sources,
+    next: u64,
+    /// This lane's batch before `next`. Each new source must agree with it, as sequencers that were
+    /// restored or rebuilt may have sealed other batches under the same numbers.
+    last: Option<BatchOutline>,
+    following: Option<Following>,
+    /// The sources that have failed since the last batch came, the latest first.
+    failed: Vec<Source>,
+    /// A count of batches that the sequencers had stored, and when.
+    goal: (u64, Instant),
+}
+
+struct Following {
+    source: Source,
     since: Instant,
     pieces: Streaming<Piece>,
 }
 
-impl Feed {
-    pub fn new(
-        sequencers: Arc<Sequencers>,
-        pipeline: Pipeline,
-        statuses: watch::Receiver<Option<LedgerStatus>>,
-        next: u64,
-    ) -> Self {
-        Self { sequencers, pipeline, statuses, next, last: None, source: None, failed: Vec::new() }
+/// Fails once the builder must start again from the ledger.
+pub async fn run(
+    sources: Sources,
+    first: u64,
+    fetched: mpsc::Sender<Endorsed>,
+) -> io::Result<Infallible> {
+    let relay = sources.relay.clone();
+    relay.restart(first, sources.sequencers.rebuilt_at());
+    let (lanes, mut arrivals): (Vec<_>, Vec<_>) = (first..first + LANES)
+        .map(|next| {
+            let (arrived, arrivals) = mpsc::channel(1);
+            (Box::pin(Lane::new(sources.clone(), next).run(arrived)), arrivals)
+        })
+        .unzip();
+    let merging = async {
+        loop {
+            for lane in &mut arrivals {
+                let Some(batch) = lane.recv().await else { return pending().await };
+                relay.add(batch.clone());
+                let _ = fetched.send(batch).await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        (failure, ..) = select_all(lanes) => failure,
+        never = merging => never,
+    }
+}
+
+impl Lane {
+    fn new(sources: Sources, next: u64) -> Self {
+        let goal = (next, Instant::now());
+        Self { sources, next, last: None, following: None, failed: Vec::new(), goal }
     }
 
-    /// Fails only if the builder must start again from the ledger.
-    pub async fn next(&mut self) -> io::Result<SealedBatch> {
-        let best = self.sequencers.source(&[]).0;
-        self.source.take_if(|it| it.member != best && it.since.elapsed() > SOURCE_TERM);
+    async fn run(mut self, arrived: mpsc::Sender<Endorsed>) -> io::Result<Infallible> {
         loop {
-            match self.read().await {
-                Ok((batch, endorsement)) if batch.outline.number == self.next => {
-                    self.pipeline.batch_started(self.next);
-                    self.pipeline.batch_endorsed(self.next, endorsement);
-                    (self.next, self.last) = (self.next + 1, Some(batch.outline));
+            let _ = arrived.send(self.next().await?).await;
+        }
+    }
+
+    async fn next(&mut self) -> io::Result<Endorsed> {
+        if self.next >= self.goal.0 {
+            self.goal = (self.sources.sequencers.stored_batches(), Instant::now());
+        }
+        let (best, is_late) = (self.best_source(), self.is_late());
+        self.following.take_if(|it| match it.source {
+            Source::Builder(_) if is_late => true,
+            _ => it.source != best && it.since.elapsed() > SOURCE_TERM,
+        });
+        loop {
+            let source = self.following.as_ref().map(|it| it.source.clone());
+            let source = source.unwrap_or_else(|| self.best_source());
+            match self.read(source.clone()).await {
+                Ok((outline, batch)) if outline.number == self.next => {
+                    (self.next, self.last) = (self.next + LANES, Some(outline));
                     self.failed.clear();
                     return Ok(batch);
                 }
-                Ok((batch, _)) if Some(batch.outline) == self.last => {}
+                Ok((outline, _)) if Some(outline) == self.last => {}
                 Ok(_) => return Err(io::Error::other("the sequencers have replaced a batch")),
-                Err(_) if self.final_batches() > self.next => {
-                    return Err(io::Error::other("the ledger has settled batches that it lacks"));
-                }
                 Err(status) => {
-                    tracing::debug!(reason = status.message(), "turning to another sequencer");
+                    tracing::debug!(
+                        ?source,
+                        reason = status.message(),
+                        "turning to another source"
+                    );
+                    self.failed.truncate(FAILURES_KEPT - 1);
+                    self.failed.insert(0, source);
+                    // One sequencer may lack a batch that another still has.
+                    if self.is_final() && self.failed.contains(&self.best_source()) {
+                        return Err(io::Error::other(
+                            "the ledger has settled batches that it lacks",
+                        ));
+                    }
                     sleep(RETRY_PAUSE).await;
                 }
             }
         }
     }
 
-    fn final_batches(&self) -> u64 {
-        self.statuses.borrow().as_ref().map_or(0, |status| status.finalized.rollup.batches)
+    fn is_late(&self) -> bool {
+        self.next < self.goal.0 && self.goal.1.elapsed() > LAG_MAX
+    }
+
+    fn is_final(&self) -> bool {
+        let tip = self.sources.statuses.borrow();
+        tip.as_ref().is_some_and(|tip| self.next < tip.status.finalized.rollup.batches)
+    }
+
+    fn best_source(&self) -> Source {
+        let failures = |source: &Source| self.failed.iter().filter(|it| *it == source).count();
+        let (sequencers, lane) = (&self.sources.sequencers, (self.next % LANES) as usize);
+        match sequencers.upstream(lane).map(Source::Builder) {
+            Some(builder) if failures(&builder) == 0 && !self.is_late() => builder,
+            _ => Source::Sequencer(sequencers.source(lane, |it| failures(&Source::Sequencer(it)))),
+        }
     }
 
     /// The next batch, or the one before it from a new source.
-    async fn read(&mut self) -> Result<(SealedBatch, Signature), Status> {
-        let (member, mut stub) = self.sequencers.source(&self.failed);
-        let current = self.source.take();
-        // It counts as failed until the next batch has come.
-        self.failed.truncate(FAILURES_KEPT - 1);
-        self.failed.insert(0, current.as_ref().map_or(member, |source| source.member));
-        let from = self.next - u64::from(self.last.is_some());
-        let mut source = match current {
-            Some(source) => source,
-            None => {
-                let pieces = self.unless_silent(stub.follow(FollowRequest { from })).await?;
-                Source { member, since: Instant::now(), pieces: pieces.into_inner() }
-            }
+    async fn read(&mut self, source: Source) -> Result<(BatchOutline, Endorsed), Status> {
+        let from = self.last.map_or(self.next, |last| last.number);
+        let mut following = match self.following.take() {
+            Some(following) => following,
+            None => self.unless_silent(self.follow(source, from)).await?,
         };
-        let mut bytes = Vec::new();
-        let endorsement = loop {
-            let piece = self.unless_silent(source.pieces.message()).await?;
-            let piece = piece.ok_or_else(|| Status::unavailable("the sequencer is stopping"))?;
-            bytes.extend_from_slice(&piece.bytes);
-            if piece.endorsement.is_some() || bytes.len() > SealedBatch::FORMAT.bytes_max {
-                break piece.endorsement.unwrap_or_default();
-            }
-        };
-        let batch = SealedBatch::decode(&bytes).map_err(|it| Status::internal(it.to_string()))?;
-        if !(from..=self.next).contains(&batch.outline.number) {
+        let mut pieces = Vec::new();
+        let (mut bytes, mut endorsement) = (0, None);
+        while endorsement.is_none() && bytes <= SealedBatch::FORMAT.bytes_max {
+            let piece = self.unless_silent(following.pieces.message()).await?;
+            let piece = piece.ok_or_else(|| Status::unavailable("the source is stopping"))?;
+            (bytes, endorsement) = (bytes + piece.bytes.len(), piece.endorsement);
+            pieces.push(piece.bytes);
+        }
+        let batch = pieces.concat();
+        let outline = SealedBatch::outline_of(&batch)?;
+        if ![from, self.next].contains(&outline.number) {
             return Err(Status::not_found("the sequencer no longer has the batch"));
         }
         // One that the ledger would refuse must not be kept, as it would hold up every later batch.
-        let endorsement = borsh::from_slice(&endorsement)?;
-        let holds =
-            |status: &LedgerStatus| batch.outline.is_endorsed(&status.charter, &endorsement);
-        if !self.statuses.borrow().as_ref().is_some_and(holds) {
+        let endorsement = borsh::from_slice(&endorsement.unwrap_or_default())?;
+        let holds = |tip: &LedgerTip| outline.is_endorsed(&tip.status.charter, &endorsement);
+        if !self.sources.statuses.borrow().as_ref().is_some_and(holds) {
             return Err(Status::unavailable("the sequencer lacks the batch's receipt key"));
         }
-        self.source = Some(source);
-        Ok((batch, endorsement))
+        self.following = Some(following);
+        Ok((outline, Endorsed { batch: batch.into(), endorsement }))
+    }
+
+    async fn follow(&self, source: Source, from: u64) -> Result<Following, Status> {
+        let Sources { sequencers, identity, .. } = &self.sources;
+        let request = FollowRequest { from, rebuilt_at: sequencers.rebuilt_at() };
+        let pieces = match &source {
+            Source::Sequencer(member) => sequencers.stub(*member).follow(request).await?,
+            Source::Builder(url) => {
+                let channel = url.parse().and_then(|url| veil_rpc::channel(&url, Some(identity)));
+                let channel = channel.map_err(|error| Status::internal(error.to_string()))?;
+                BuilderStub::new(channel).follow(request).await?
+            }
+        };
+        Ok(Following { source, since: Instant::now(), pieces: pieces.into_inner() })
     }
 
     async fn unless_silent<T>(
@@ -126,14 +212,13 @@ impl Feed {
         step: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
         let overdue = async {
-            self.sequencers.has_stored(self.next).await;
-            self.pipeline.batch_started(self.next);
+            self.sources.sequencers.has_stored(self.next).await;
             sleep(SILENCE_MAX).await;
         };
         tokio::select! {
             biased;
             done = step => done,
-            () = overdue => Err(Status::deadline_exceeded("the sequencer is silent")),
+            () = overdue => Err(Status::deadline_exceeded("the source is silent")),
         }
     }
 }

@@ -7,8 +7,8 @@
 //!                           └──────── recovery ◄──────┘
 //! ```
 //!
-//! A builder has no vote, and nothing that it holds is precious. Its disk has only the trees, which
-//! are public and can be made again from the ledger. Witnesses are kept in memory until they are proven.
+//! A builder has no vote, and nothing that it holds is precious. Its disk has only the trees and the
+//! final batches, which are public and can be made again from the ledger. Witnesses are kept in memory until they are proven.
 //! It runs as a node of its own, or inside a sequencer.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -16,44 +16,28 @@
 mod builder;
 mod config;
 mod feed;
+mod final_batches;
+mod intake;
 mod leaves;
 mod metrics;
 pub mod recovery;
+mod relay;
 mod room;
 mod sequencers;
 mod service;
 mod stages;
 
-use std::io;
-use std::path::PathBuf;
-
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_monitor::Monitor;
 use veil_node::Custody;
+pub use veil_node::Error;
 use veil_settlement::ProofCheck;
 
 pub use crate::builder::{Builder, Building, Placement, Setup};
 pub use crate::config::{Cache, Config};
 
 const RESERVE_MIB: u64 = 1024;
-
-/// Why a builder cannot run.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The genesis file is missing or damaged.
-    #[error(transparent)]
-    Genesis(#[from] veil_api::GenesisFileError),
-    /// The key file belongs to another chain.
-    #[error("{0} is not the key named in genesis; use the files of one `veil cluster init`")]
-    WrongKey(PathBuf),
-    /// A key file, certificate or socket is unusable.
-    #[error(transparent)]
-    Rpc(#[from] veil_rpc::Error),
-    /// A thread could not start, or has crashed.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// Runs a builder as a node of its own, until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
@@ -67,7 +51,7 @@ pub async fn run_with(
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     let listener = veil_rpc::bind(config.listen).await?;
-    let monitor = Monitor::start(config.monitor, &shutdown);
+    let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     let stop = shutdown.child_token();
     let _stop_on_return = stop.clone().drop_guard();
     let mut custody = Custody::new(&config.identity, &config.ledgers)?;
@@ -90,11 +74,9 @@ pub async fn run_with(
     monitor.watch_disks([config.data_dir].into_iter().chain(config.cache.dir));
     tracing::info!(listen = %config.listen, "builder started");
 
-    let routes = custody.serve(builder.add_routes(Routes::default()), &stop);
-    let serving = async {
-        let _stop_working = stop.drop_guard_ref();
-        veil_rpc::serve_on(listener, &config.identity, routes, stop.clone()).await
-    };
-    let (worked, served) = tokio::join!(working, serving);
-    worked.flatten().map_err(Error::Io).and(served.map_err(Error::Rpc))
+    let routes = custody.add_routes(builder.add_routes(Routes::default()));
+    let served = veil_rpc::serve_on(listener, &config.identity, routes, stop.clone()).await;
+    // The thread sets `stop` if it crashes, and a failed server must end the thread.
+    stop.cancel();
+    working.await.flatten().map_err(Error::Io).and(served.map_err(Error::Rpc))
 }

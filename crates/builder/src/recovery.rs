@@ -15,9 +15,12 @@ use veil_store::{Error, Location, Refill, Trees};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// One scan waits for the ledger, the link and its own decoding in turn, and so fills a third of a link.
-const STRETCHES_AT_ONCE: usize = 4;
+/// They take the replicas in turn, as every builder may be scanning at once.
+const STRETCHES_AT_ONCE: usize = 6;
 /// About 30 MB of leaves.
 const STRETCH_BATCHES_MAX: u64 = 128;
+/// A little more than one block holds. The sequencers keep the final batches of three.
+const NEAR_BATCHES: u64 = 400;
 
 /// What one batch adds to each tree.
 type Leaves = (Vec<Nullifier>, Vec<Commitment>);
@@ -29,17 +32,28 @@ pub async fn recover(
     genesis: &Arc<Genesis>,
     ledger: &LedgerClient,
 ) -> io::Result<Trees> {
-    let trees = match refill(location, genesis, ledger).await {
-        Err(error @ (Error::DamagedKeyFile { .. } | Error::WrongNotes)) => {
-            tracing::warn!(%error, "the trees are damaged, so they are fetched from the ledger");
-            Refill::discard(location)?;
-            refill(location, genesis, ledger).await?
+    loop {
+        let trees = match refill(location, genesis, ledger).await {
+            // No checksum bears a key file's version out, and a builder's files can all be made again.
+            Err(
+                error @ (Error::DamagedKeyFile { .. }
+                | Error::UnknownKeyFileVersion { .. }
+                | Error::WrongNotes),
+            ) => {
+                tracing::warn!(%error, "the trees are damaged, so they are fetched from the ledger");
+                Refill::discard(location)?;
+                refill(location, genesis, ledger).await?
+            }
+            trees => trees?,
+        };
+        // Deriving a large tree takes longer than the sequencers keep a final batch. What has come
+        // meanwhile is little enough to be inserted.
+        if far_ahead_of(trees.state(), ledger).await.is_none() {
+            let RollupState { batches, nullifiers, .. } = trees.state();
+            tracing::info!(batches, nullifiers, "the trees are at the ledger's final batch");
+            return Ok(trees);
         }
-        trees => trees?,
-    };
-    let RollupState { batches, nullifiers, .. } = trees.state();
-    tracing::info!(batches, nullifiers, "the trees are at the ledger's final batch");
-    Ok(trees)
+    }
 }
 
 async fn refill(
@@ -49,14 +63,24 @@ async fn refill(
 ) -> Result<Trees, Error> {
     let holds = Refill::holds(location, genesis)?;
     let last = patiently(|| ledger.status()).await.finalized;
-    let held = match holds(&last.rollup) {
+    let mut held = match holds(&last.rollup) {
         true => last.rollup.clone(),
         false => last_state(ledger, genesis, last.height, holds).await,
     };
-    let mut refill = Refill::after(location, genesis, &held)?;
-    let add = |nullifiers: &[_], notes: &[_]| refill.add(nullifiers, notes);
-    each_final_batch(ledger, held.batches..last.rollup.batches, add).await?;
-    refill.finish(last.rollup)
+    let (mut refill, mut wanted) = (Refill::after(location, genesis, &held)?, Some(last.rollup));
+    // Fetching is many times quicker than inserting, so it keeps up with the ledger for as long as it can.
+    while let Some(state) = wanted {
+        let add = |nullifiers: &[_], notes: &[_]| refill.add(nullifiers, notes);
+        each_final_batch(ledger, held.batches..state.batches, add).await?;
+        (wanted, held) = (far_ahead_of(&state, ledger).await, state);
+    }
+    refill.finish(held)
+}
+
+/// The ledger's final state, unless that is near `state`.
+async fn far_ahead_of(state: &RollupState, ledger: &LedgerClient) -> Option<RollupState> {
+    let last = patiently(|| ledger.status()).await.finalized.rollup;
+    (last.batches > state.batches + NEAR_BATCHES).then_some(last)
 }
 
 /// Shows `take` the new nullifiers and notes of each of `batches` once, in order, however often the
@@ -72,8 +96,10 @@ pub async fn each_final_batch(
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
     let length = ((end - start) / STRETCHES_AT_ONCE as u64).clamp(1, STRETCH_BATCHES_MAX);
-    let stretches = stream::iter((start..end).step_by(length as usize)).map(|first| {
-        let fetching = fetch(ledger.clone(), first..end.min(first + length));
+    let clients = Vec::from_iter((0..STRETCHES_AT_ONCE).map(|nth| ledger.starting_at(nth)));
+    let stretches = (start..end).step_by(length as usize).zip(clients.into_iter().cycle());
+    let stretches = stream::iter(stretches).map(|(first, client)| {
+        let fetching = fetch(client, first..end.min(first + length));
         let thread = veil_host::thread("scan", stop.clone().run_until_cancelled_owned(fetching));
         async { thread?.await }
     });

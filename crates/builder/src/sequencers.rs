@@ -15,6 +15,8 @@ use veil_rpc::{Directory, Identity, NodeUrl, Route};
 
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
 const FOLLOWER_INTERVAL: Duration = Duration::from_millis(400);
+/// More than are sealed between two answers, even in a busy second.
+const BEHIND_BATCHES_MAX: u64 = 128;
 
 pub struct Sequencers {
     _directory: Directory,
@@ -89,11 +91,21 @@ impl Sequencers {
         async move { drop(heard.wait_for(|heard| latest(heard) > known).await) }
     }
 
-    /// Where to take batches from: one that has `failed` least, and not the leader, whose cores and link
-    /// are for receipts. A builder inside a sequencer keeps to that one, and off the links of the log.
-    pub fn source(&self, failed: &[usize]) -> (usize, FeedStub) {
-        let member = self.own.unwrap_or_else(|| best_source(&self.heard.borrow(), failed));
-        (member, self.bulk[member].clone())
+    /// The builder that is to pass this `lane` on, as the leader or else any sequencer names it.
+    pub fn upstream(&self, lane: usize) -> Option<String> {
+        let heard = self.heard.borrow();
+        let reply = heard.iter().flatten().max_by_key(|reply| reply.posts.is_some())?;
+        reply.upstream.get(lane).filter(|_| self.own.is_none()).cloned()
+    }
+
+    /// Which to take batches from: one with the fewest `failures`, and not the leader, whose cores and
+    /// link are for receipts. A builder inside a sequencer keeps to that one, and off the links of the log.
+    pub fn source(&self, lane: usize, failures: impl Fn(usize) -> usize) -> usize {
+        self.own.unwrap_or_else(|| best_source(&self.heard.borrow(), lane, failures))
+    }
+
+    pub fn stub(&self, member: usize) -> FeedStub {
+        self.bulk[member].clone()
     }
 
     /// Never returns.
@@ -105,13 +117,13 @@ impl Sequencers {
                 let asked_at = Instant::now();
                 let reply = timeout(LEASE, stub.report(BuilderReport { stamp, ..report() })).await;
                 let reply = reply.ok().and_then(Result::ok).map(|reply| reply.into_inner());
+                let (answered, posts) = reply.as_ref().map(|it| (it.stamp, it.posts)).unzip();
                 self.heard.send_modify(|heard| heard[member] = reply);
-                let repeated = std::mem::replace(&mut stamp, reply.map(|reply| reply.stamp));
                 // A report with no stamp has not counted.
-                if repeated.is_none() && reply.is_some() {
+                if std::mem::replace(&mut stamp, answered).is_none() && answered.is_some() {
                     continue;
                 }
-                let Some(posts) = reply.and_then(|reply| reply.posts) else {
+                let Some(posts) = posts.flatten() else {
                     sleep(FOLLOWER_INTERVAL).await;
                     continue;
                 };
@@ -126,14 +138,26 @@ impl Sequencers {
     }
 }
 
-fn best_source(heard: &[Option<ReportReply>], failed: &[usize]) -> usize {
-    let follows = |member: &usize| heard[*member].is_some_and(|reply| reply.posts.is_none());
+fn best_source(
+    heard: &[Option<ReportReply>],
+    lane: usize,
+    failures: impl Fn(usize) -> usize,
+) -> usize {
+    // One that is catching up would have no batch to give.
+    let serves = |it: &ReportReply| it.stored_batches + BEHIND_BATCHES_MAX >= most_stored(heard);
+    let follows = |member: &usize| {
+        heard[*member].as_ref().is_some_and(|reply| reply.posts.is_none() && serves(reply))
+    };
     let followers = Vec::from_iter((0..heard.len()).filter(follows));
     let place = heard.iter().flatten().map(|reply| reply.place as usize).max().unwrap_or(0);
-    let own_follower = followers.get(place % followers.len().max(1));
+    let own_follower = followers.get((place + lane) % followers.len().max(1));
     let rank = |member: &usize| {
-        let failures = failed.iter().filter(|it| *it == member).count();
-        (failures, Some(member) != own_follower, !follows(member), heard[*member].is_none())
+        (
+            failures(*member),
+            Some(member) != own_follower,
+            !follows(member),
+            !heard[*member].as_ref().is_some_and(serves),
+        )
     };
     (0..heard.len()).min_by_key(rank).expect("there is a sequencer")
 }
@@ -148,11 +172,21 @@ mod tests {
 
     #[test]
     fn builders_take_the_followers_in_turn_and_the_leader_last() {
-        let source = |place, failed: &[usize]| {
+        let source = |place, lane, failed: &[usize]| {
             let reply = |posts| Some(ReportReply { place, posts, ..ReportReply::default() });
-            best_source(&[reply(Some(false)), reply(None), reply(None)], failed)
+            best_source(&[reply(Some(false)), reply(None), reply(None)], lane, |it| {
+                failed.contains(&it).into()
+            })
         };
-        assert_eq!([0, 1, 2, 3].map(|place| source(place, &[])), [1, 2, 1, 2]);
-        assert_eq!([source(1, &[2]), source(1, &[1, 2])], [1, 0]);
+        assert_eq!([0, 1, 2, 3].map(|place| source(place, 0, &[])), [1, 2, 1, 2]);
+        assert_eq!([0, 1].map(|lane| source(1, lane, &[])), [2, 1]);
+        assert_eq!([source(1, 0, &[2]), source(1, 0, &[1, 2])], [1, 0]);
+
+        let reply = |posts, stored_batches| {
+            Some(ReportReply { posts, stored_batches, ..ReportReply::default() })
+        };
+        let one_is_catching_up = [reply(None, 0), reply(Some(false), 999), reply(None, 999)];
+        assert_eq!(best_source(&one_is_catching_up, 0, |_| 0), 2);
+        assert_eq!(best_source(&one_is_catching_up, 0, |it| (it == 2).into()), 1);
     }
 }

@@ -1,32 +1,39 @@
-//! What a builder answers for wallets and operators, through the sequencers.
+//! What a builder answers for wallets and operators, through the sequencers, and for the next builder.
 
+use futures::stream::BoxStream;
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
-use veil_api::building::proto::{BuilderStatus, Nothing, OverviewReply, builder_server};
+use veil_api::building::proto::{
+    BuilderStatus, ExcerptsRequest, FollowRequest, Nothing, OverviewReply, Piece, builder_server,
+};
 use veil_api::gateway::proto::{GuideReply, GuideRequest};
-use veil_api::ledger::LedgerStatus;
-use veil_node::SigningKeys;
+use veil_node::{LedgerTip, SigningKeys};
 use veil_protocol::Encoded;
 use veil_rpc::{Role, require_role};
 use veil_settlement::Pipeline;
 
+use crate::final_batches::FinalBatches;
 use crate::leaves::LeafOpener;
+use crate::relay::Relay;
 
 const CALLERS: &[Role] = &[Role::Sequencer, Role::Admin];
 
 #[derive(Clone)]
 pub struct Service {
     pub pipeline: Pipeline,
+    pub relay: Relay,
     pub opener: LeafOpener,
+    pub final_batches: FinalBatches,
     pub has_trees: watch::Receiver<bool>,
-    pub statuses: watch::Receiver<Option<LedgerStatus>>,
+    pub statuses: watch::Receiver<Option<LedgerTip>>,
     pub operator_keys: SigningKeys,
 }
 
 impl Service {
     /// Why it could not settle anything, if that is so.
     pub fn waiting_for(&self) -> Option<&'static str> {
-        match self.statuses.borrow().as_ref().map(|it| self.operator_keys.get(&it.operator)) {
+        match self.statuses.borrow().as_ref().map(|it| self.operator_keys.get(&it.status.operator))
+        {
             Some(None) => Some(
                 "the operator's key has been replaced; copy the keys from its folder in the \
                  cluster's directory",
@@ -40,6 +47,16 @@ impl Service {
 
 #[tonic::async_trait]
 impl builder_server::Builder for Service {
+    type FollowStream = BoxStream<'static, Result<Piece, Status>>;
+
+    async fn follow(
+        &self,
+        request: Request<FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>, Status> {
+        require_role(&request, &[Role::Builder])?;
+        Ok(Response::new(self.relay.follow(request.into_inner())))
+    }
+
     async fn open_leaves(
         &self,
         request: Request<GuideRequest>,
@@ -52,6 +69,16 @@ impl builder_server::Builder for Service {
         (leaves.under.batches >= batches)
             .then(|| GuideReply::new(&leaves).into())
             .ok_or_else(behind)
+    }
+
+    async fn get_excerpts(
+        &self,
+        request: Request<ExcerptsRequest>,
+    ) -> Result<Response<GuideReply>, Status> {
+        require_role(&request, CALLERS)?;
+        let ExcerptsRequest { places, batches } = request.into_inner();
+        let excerpts = self.final_batches.excerpts(borsh::from_slice(&places)?, batches).await?;
+        Ok(Response::new(GuideReply::new(&excerpts)))
     }
 
     async fn get_overview(

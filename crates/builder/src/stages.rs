@@ -1,47 +1,38 @@
-//! Builds batches in stages that overlap: the first fetches a batch and executes its actions, the second
-//! changes the trees, and the third hands the witness to settlement.
+//! Builds batches in stages that overlap: the first fetches a batch, the second executes its actions, the
+//! third changes the trees, and the last hands the witness to settlement.
 //!
 //! Their heavy work goes to threads of low priority, so that inside a sequencer receipts win the cores.
 
-use std::convert::Infallible;
 use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rayon::prelude::*;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use veil_api::building::SealedBatch;
-use veil_api::ledger::{LedgerClient, LedgerStatus};
-use veil_disk::background::{self, Pool};
-use veil_protocol::{Action, CheckedAction, Genesis, Witness};
+use veil_api::ledger::LedgerClient;
+use veil_host::background::{self, Pool};
+use veil_node::LedgerTip;
+use veil_protocol::{Genesis, Witness};
 use veil_settlement::Pipeline;
 use veil_store::{Location, Trees};
 
-use crate::feed::Feed;
+use crate::feed::{self, Sources};
+use crate::intake::{Executed, Intake};
 use crate::leaves::LeafRequest;
 use crate::recovery::recover;
-use crate::sequencers::Sequencers;
 
 /// The batches that may wait between two stages.
 const QUEUED_MAX: usize = 2;
-/// The actions that one thread executes at a time. A step of the trees may have to wait for them.
-const EXECUTED_TOGETHER: usize = 64;
-const ROOM_POLL: Duration = Duration::from_millis(20);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(250);
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
-
-/// A batch whose actions have been taken out and executed.
-type Executed = (SealedBatch, Vec<CheckedAction>);
 
 pub struct Stages {
     pub genesis: Arc<Genesis>,
     pub location: Location,
     pub ledger: LedgerClient,
-    pub statuses: watch::Receiver<Option<LedgerStatus>>,
-    pub sequencers: Arc<Sequencers>,
+    pub sources: Sources,
     pub pipeline: Pipeline,
     pub unsettled_bytes_max: u64,
     pub leaf_requests: mpsc::Receiver<LeafRequest>,
@@ -54,7 +45,7 @@ impl Stages {
     pub async fn run(mut self, stop: CancellationToken) -> io::Result<()> {
         let _stop_after_a_crash = stop.drop_guard_ref();
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let pool = Arc::new(background::pool("trees", cores.min(8))?);
+        let pool = background::pool("trees", cores.min(8))?;
         loop {
             let recovering = recover(&self.location, &self.genesis, &self.ledger);
             let pause = match stop.run_until_cancelled(recovering).await {
@@ -76,21 +67,28 @@ impl Stages {
     async fn build_from(
         &mut self,
         trees: Trees,
-        pool: &Arc<Pool>,
+        pool: &Pool,
         stop: &CancellationToken,
     ) -> io::Result<()> {
         let batches = trees.state().batches;
         self.pipeline.resume(batches);
-        let rebuilt = self.sequencers.until_rebuilt();
+        let rebuilt = self.sources.sequencers.until_rebuilt();
         let (pipeline, ended) = (self.pipeline.clone(), stop.child_token());
-        let feed =
-            Feed::new(self.sequencers.clone(), pipeline.clone(), self.statuses.clone(), batches);
+        let (fetched, to_execute) = mpsc::channel(self.sources.relay.length);
         let ((executed, to_build), (built, to_publish)) =
             (mpsc::channel(QUEUED_MAX), mpsc::channel(QUEUED_MAX));
-        let fetching =
-            fetch(feed, pipeline.clone(), self.unsettled_bytes_max, pool.clone(), executed);
+        let fetching = feed::run(self.sources.clone(), batches, fetched);
         let fetching =
             veil_host::thread("feed", ended.clone().run_until_cancelled_owned(fetching))?;
+        let intake = Intake {
+            pipeline: pipeline.clone(),
+            sequencers: self.sources.sequencers.clone(),
+            unsettled_bytes_max: self.unsettled_bytes_max,
+            pool: pool.clone(),
+        };
+        let executing = intake.run(batches, to_execute, executed);
+        let executing =
+            veil_host::thread("intake", ended.clone().run_until_cancelled_owned(executing))?;
         let publishing = veil_host::thread("publisher", publish(to_publish, pipeline))?;
 
         self.has_trees.send_replace(true);
@@ -102,8 +100,11 @@ impl Stages {
         };
         self.has_trees.send_replace(false);
         ended.cancel();
-        let (fetched, ()) = (fetching.await?, publishing.await?);
-        if let Some(error) = changed.err().or(fetched.and_then(Result::err)) {
+        let (fetched, executed, ()) = (fetching.await?, executing.await?, publishing.await?);
+        // Its batches may be why it has ended.
+        self.sources.relay.restart(u64::MAX, 0);
+        let errors = [changed.err(), executed.and_then(Result::err), fetched.and_then(Result::err)];
+        if let Some(error) = errors.into_iter().flatten().next() {
             tracing::warn!(%error, "the builder starts again from the ledger");
         }
         Ok(())
@@ -132,7 +133,7 @@ impl Stages {
             };
             let Some(batch) = batch else { return Ok(()) };
             let witness = pool.install(|| build(&mut trees, batch))?;
-            if let Some(status) = self.statuses.borrow().as_ref() {
+            if let Some(LedgerTip { status, .. }) = self.sources.statuses.borrow().as_ref() {
                 trees.settled(status.finalized.rollup.nullifiers);
             }
             if built.send(witness).await.is_err() {
@@ -142,30 +143,6 @@ impl Stages {
             tokio::task::yield_now().await;
         }
     }
-}
-
-async fn fetch(
-    mut feed: Feed,
-    pipeline: Pipeline,
-    unsettled_bytes_max: u64,
-    pool: Arc<Pool>,
-    executed: mpsc::Sender<Executed>,
-) -> io::Result<Infallible> {
-    loop {
-        while pipeline.unsettled_bytes() >= unsettled_bytes_max {
-            sleep(ROOM_POLL).await;
-        }
-        let batch = feed.next().await?;
-        let _ = executed.send(pool.install(|| execute(batch))?).await;
-    }
-}
-
-/// The sequencers have checked the signatures.
-fn execute(mut batch: SealedBatch) -> io::Result<Executed> {
-    let chunks = std::mem::take(&mut batch.actions).into_par_iter().chunks(EXECUTED_TOGETHER);
-    let actions = chunks.flat_map_iter(|actions| Action::execute_all(actions, &batch.rules));
-    let actions = actions.collect::<Result<_, _>>().map_err(io::Error::other)?;
-    Ok((batch, actions))
 }
 
 fn build(trees: &mut Trees, (batch, actions): Executed) -> io::Result<Witness> {

@@ -118,6 +118,12 @@ async fn an_empty_stale_ahead_forked_or_damaged_disk_gives_the_same_next_witness
         }
     }
 
+    // The key file's version, its seed, and its count of aged keys, both up and down.
+    for (at, bit) in [(8, 2), (12, 1), (44, 1), (44, 8)] {
+        edit(&dir.join("nullifiers"), |bytes| bytes[at] ^= bit);
+        assert!(rebuild(&mut fixture.recover().await, &next) == next, "byte {at}");
+    }
+
     // It has built a batch that never settles, and another takes its number.
     let (mut trees, leaves) = (fixture.recover().await, next.statement.parent.notes.leaves());
     let (swap, _) = fixture.rollup.owner.swap(&unspent[1], &unspent[0]);

@@ -39,6 +39,12 @@ pub(crate) struct Liability {
     shared: Option<u64>,
 }
 
+impl Liability {
+    pub fn cover(&self) -> u64 {
+        self.own.into_iter().chain(self.shared).fold(u64::MAX, u64::min)
+    }
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bond {
     left: u64,
@@ -117,7 +123,7 @@ impl Bond {
     }
 
     /// Rule D9.
-    pub fn left_for(&self, key: &PublicKey) -> u64 {
+    fn left_for(&self, key: &PublicKey) -> u64 {
         let most = self.penalty * PENALTIES_FOR_A_KEY;
         self.liabilities.get(key).map_or(most, |left| most.min(*left))
     }
@@ -145,7 +151,7 @@ impl Bond {
     /// As [`Self::take`], within `liability`. Refused if there is nothing to take.
     pub fn take_for(&mut self, liability: Liability, amount: u64) -> Result<u64, Refusal> {
         let Liability { signer, own, shared } = liability;
-        let taken = self.take(own.into_iter().chain(shared).fold(amount, u64::min));
+        let taken = self.take(amount.min(liability.cover()));
         ensure(taken > 0, Refusal::NoBond)?;
         for (key, left) in [(signer, own), (REPLACED_KEYS, shared)] {
             self.liabilities.extend(left.map(|left| (key, left - taken)));

@@ -6,6 +6,7 @@ use veil_protocol::{AccountId, Asset, Deposit, Height, InboxEntry, Nullifier, Re
 
 use crate::accounts::Payment;
 use crate::postage::Postage;
+use crate::verifier::Verdict;
 use crate::{
     Account, Arrival, Call, Cause, ChainState, DEPOSIT_NOTES_MAX, Hash, Header, Limits, Movement,
     NewNote, Place, Refusal, Settled, Signed, Transaction, Verifier, ensure, final_height, gas,
@@ -27,6 +28,8 @@ pub struct OpenBlock {
     state: ChainState,
     effects: Effects,
     postage: Postage,
+    /// If this is set, proofs are taken as good for now. It lists their checks, by transaction.
+    pub(crate) assumed: Option<Vec<(usize, Verdict)>>,
 }
 
 impl OpenBlock {
@@ -45,7 +48,7 @@ impl OpenBlock {
         };
         state.rollup.inbox.begin_block();
         let postage = Postage::new(state.charter().rules_at(height).version, &limits);
-        Self { state, effects: Effects::default(), postage }
+        Self { state, effects: Effects::default(), postage, assumed: None }
     }
 
     /// The size of the transactions so far.
@@ -105,7 +108,7 @@ impl OpenBlock {
 
     /// Ends the block. Its header is the returned state's.
     pub fn seal(self) -> (ChainState, Effects) {
-        let Self { mut state, mut effects, postage } = self;
+        let Self { mut state, mut effects, postage, .. } = self;
         postage.refunds().for_each(|(movement, refund)| effects.movements[movement].fee -= refund);
         state.accounts.credit(postage.close(state.rollup.charter.operator));
         let funds = state.operator_funds();
@@ -246,7 +249,12 @@ impl OpenBlock {
         let (mut payments, mut settled) = (Vec::new(), Vec::new());
         if let Some(candidate) = rollup.receive(call, place, final_height(included - 1))? {
             operator.pay(gas::cost(candidate.gas()))?;
-            verifier.verdict(&candidate)?;
+            match &mut self.assumed {
+                Some(checks) => {
+                    checks.push((place.index as usize, verifier.start(candidate.clone())))
+                }
+                None => verifier.verdict(&candidate)?,
+            }
             *gas += candidate.gas();
             for (statement, pieces) in candidate.statements.into_iter().zip(candidate.places) {
                 payments.extend(rollup.settle(&statement, included)?);

@@ -1,6 +1,6 @@
 //! The price list (rule G1). It follows Ethereum's calldata and precompile prices.
 
-use veil_protocol::{Batch, Rules};
+use veil_protocol::{Batch, Rules, RulesVersion};
 
 use crate::{Call, encoded_len};
 
@@ -40,7 +40,7 @@ pub fn of_batch(signatures: u64) -> u64 {
 
 /// The signatures that the ledger checks for `batch`: those of its long legs, and its endorsement.
 pub fn signatures_of(batch: &Batch, rules: &Rules) -> u64 {
-    batch.long_legs() as u64 + u64::from(rules.needs_endorsement())
+    batch.long_legs() as u64 + u64::from(rules.version >= RulesVersion::Third)
 }
 
 /// What `gas` costs, in base units of the fee token.

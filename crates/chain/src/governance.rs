@@ -1,73 +1,13 @@
 //! The governor's decrees. None of them touches a note, the escrow or a trader's account.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{
-    AccountId, Approval, Asset, ChainId, Charter, Fee, Governor, Height, PublicKey, SealingKey,
-    Signature, SigningKey, ThirdRules, Token,
-};
+use veil_protocol::{Asset, Governor, Height, PublicKey, ThirdRules};
 
 use crate::accounts::Payment;
+use crate::decree::{CONSENT_DOMAIN, DECREE_DOMAIN, Decree, SignedDecree};
 use crate::{ChainState, POSTING_FLOAT, Refusal, ensure};
-
-const DECREE_DOMAIN: &str = "veil/ledger/decree";
-const CONSENT_DOMAIN: &str = "veil/ledger/operator-consent";
 
 /// Rule D3. A new fee applies to batches whose height is this far past its decree's block.
 pub const FEE_NOTICE_BLOCKS: Height = 50;
-
-/// One change to a running chain.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Decree {
-    ListToken(Token),
-    SetFee(Fee),
-    /// Pays out fees that have been earned.
-    Collect {
-        to: AccountId,
-        amount: u128,
-    },
-    /// Made by [`Decree::operator_key`].
-    OperatorKey {
-        key: PublicKey,
-        consent: Signature,
-    },
-    ReceiptKey(PublicKey),
-    SealingKey(SealingKey),
-    /// Voids every certificate from an earlier authority, but for those whose fingerprints are kept.
-    Authority {
-        /// The new one, and then all those before it.
-        keys: Vec<[u8; 32]>,
-        kept: Vec<[u8; 32]>,
-    },
-    /// Names a certificate by its fingerprint.
-    RevokeCertificate([u8; 32]),
-    Governor(Governor),
-    /// Starts the third rules, for batches whose height is at least this decree's block.
-    ThirdRules,
-}
-
-/// A decree with the signatures of two of the governor's keys. Any account may send it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedDecree {
-    /// The revision of the charter that it changes, so that it takes effect at most once.
-    pub revision: u64,
-    pub decree: Decree,
-    pub approval: Approval,
-}
-
-impl Decree {
-    /// The operator's funds follow its key from account to account. So the new key must agree, or a
-    /// governor could name a trader's account and then move on with its funds.
-    pub fn operator_key(chain: &ChainId, key: &SigningKey) -> Self {
-        Self::OperatorKey { key: key.public(), consent: key.sign(CONSENT_DOMAIN, chain) }
-    }
-
-    /// Signs it as the next change to `charter`.
-    pub fn sign(self, charter: &Charter, keys: [&SigningKey; 2]) -> SignedDecree {
-        let signed = (charter.chain(), charter.revision, &self);
-        let approval = keys.map(|key| (key.public(), key.sign(DECREE_DOMAIN, &signed)));
-        SignedDecree { revision: charter.revision, decree: self, approval }
-    }
-}
 
 impl ChainState {
     /// Rules D1 to D8, and U4. An error changes nothing.
@@ -130,7 +70,6 @@ impl ChainState {
             Decree::ReceiptKey(key) => {
                 let retired = std::mem::replace(&mut charter.receipt_key, *key);
                 charter.retired_receipt_keys.push((retired, height));
-                charter.third.iter_mut().for_each(|third| third.receipt_key_spent = None);
                 rollup.bond.retire(&rollup.charter);
             }
             Decree::SealingKey(key) => charter.sealing_key = *key,
@@ -142,7 +81,7 @@ impl ChainState {
             }
             Decree::Governor(governor) => charter.governor = Some(*governor),
             Decree::ThirdRules => {
-                charter.third = Some(ThirdRules { since: height, receipt_key_spent: None })
+                charter.third = Some(ThirdRules { since: height, spent_keys: Vec::new() })
             }
         }
         None

@@ -8,12 +8,6 @@ use veil_protocol::{Height, InboxEntry, Nullifier};
 use crate::persistent::Map;
 use crate::{Refusal, ensure};
 
-/// The most notes in one deposit transaction.
-pub const DEPOSIT_NOTES_MAX: usize = 256;
-
-/// The most keys in one revocation.
-pub const REVOCATIONS_MAX: usize = 256;
-
 /// Rule I4. Together these fill 20 batches, under a third of what the operator posts at peak.
 pub const BLOCK_DEPOSITS_MAX: u64 = 65_536;
 pub const BLOCK_EXITS_MAX: u64 = 8_192;

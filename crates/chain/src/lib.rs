@@ -9,13 +9,16 @@ mod accounts;
 mod block;
 mod bond;
 mod challenge;
+mod decree;
 mod execute;
 pub mod export;
 pub mod gas;
 mod governance;
 mod hash;
 mod inbox;
+mod judging;
 pub mod legacy;
+mod limits;
 mod lookahead;
 #[cfg(feature = "testing")]
 mod midway;
@@ -24,6 +27,7 @@ pub mod persistent;
 mod postage;
 mod posting;
 mod refusal;
+mod replay;
 mod rollup;
 mod staged;
 mod state;
@@ -33,26 +37,30 @@ mod upload;
 mod verifier;
 
 pub use accounts::{Account, Holdings};
-pub use block::{Block, FINALITY_DEPTH, Header, Limits, Place, final_height};
+pub use block::{Block, Header};
 pub use bond::full_compensation;
 pub use challenge::{Challenge, Evidence, HEIGHTS_REMEMBERED};
+pub use decree::{Decree, SignedDecree};
 pub use execute::{Effects, OpenBlock};
-pub use governance::{Decree, FEE_NOTICE_BLOCKS, SignedDecree};
+pub use governance::FEE_NOTICE_BLOCKS;
 pub use hash::Hash;
 pub use inbox::{
-    Arrival, BLOCK_DEPOSITS_MAX, BLOCK_EXITS_MAX, BLOCK_REVOCATIONS_MAX, DEPOSIT_NOTES_MAX,
-    REVOCATIONS_MAX, WAITING_PER_FEE_UNIT,
+    Arrival, BLOCK_DEPOSITS_MAX, BLOCK_EXITS_MAX, BLOCK_REVOCATIONS_MAX, WAITING_PER_FEE_UNIT,
 };
+pub use limits::{DEPOSIT_NOTES_MAX, REVOCATIONS_MAX};
+pub use limits::{FINALITY_DEPTH, Limits, final_height};
 pub use lookahead::Lookahead;
 pub use movement::{Cause, Movement};
 pub use postage::{LONE_BATCH_BYTES, lone_batch_cost, postage_max};
 pub use refusal::Refusal;
+pub use replay::{BadBlock, Provisional};
 pub use rollup::{ANCHOR_BLOCKS, POSTING_FLOAT, Settled, Settlement};
 pub use staged::{STAGED_AHEAD_BYTES, STAGED_BYTES_MAX, UPLOAD_BYTES_MIN};
-pub use state::{BadBlock, ChainState};
+pub use state::ChainState;
 pub use tokens::standard_tokens;
 pub use transaction::{Call, NewNote, Signed, Transaction};
 pub use upload::Piece;
+pub use upload::Place;
 pub use verifier::{Check, Verifier};
 
 /// The canonical encoding of `value`.

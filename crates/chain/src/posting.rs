@@ -12,6 +12,7 @@ use crate::upload::{Assembled, Upload};
 use crate::{Call, Hash, Piece, Place, Refusal, ensure, gas};
 
 /// Batches that have passed every check but those of their signatures and their proof.
+#[derive(Clone)]
 pub(crate) struct Candidate {
     pub statements: Vec<Statement>,
     /// The pieces of each batch's data.
@@ -93,22 +94,20 @@ impl Rollup {
         Ok(Candidate::new(statements, places, PostedProof::Group(group), whole))
     }
 
-    /// Rule P8.
+    /// Rule P8. It goes by the charter and not by a batch's height, which a thief could choose.
     fn check_endorsements(
         &self,
         statements: &[Statement],
         group: &PostedGroup,
     ) -> Result<(), Refusal> {
-        let mut endorsements = group.endorsements.iter().rev();
-        statements.iter().rev().filter(|it| it.rules.needs_endorsement()).try_for_each(
-            |Statement { batch, .. }| {
-                let holds = |endorsement| batch.outline().is_endorsed(&self.charter, endorsement);
-                ensure(
-                    endorsements.next().is_some_and(holds),
-                    Refusal::NotEndorsed { batch: batch.number },
-                )
-            },
-        )
+        if self.charter.third.is_none() {
+            return Ok(());
+        }
+        statements.iter().enumerate().try_for_each(|(place, Statement { batch, .. })| {
+            let holds = |endorsement| batch.outline().is_endorsed(&self.charter, endorsement);
+            let endorsement = group.endorsements.get(place);
+            ensure(endorsement.is_some_and(holds), Refusal::NotEndorsed { batch: batch.number })
+        })
     }
 
     /// A refusal names the last batch that is missing, which is when to try again.

@@ -1,16 +1,12 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rayon::prelude::*;
 use veil_protocol::{AccountId, Asset, Charter, Genesis, Nullifier, PublicKey, Rules};
 
 use crate::accounts::{Accounts, Payment};
 use crate::rollup::Rollup;
 use crate::tokens::Symbols;
-use crate::{
-    Account, Block, Effects, Hash, Header, Holdings, Limits, Lookahead, OpenBlock, Refusal,
-    Transaction, Verifier, ensure,
-};
+use crate::{Account, Hash, Header, Holdings, Limits, Refusal, Transaction, ensure};
 
 /// The whole ledger after some block. Clones share structure, and cost almost nothing.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -20,20 +16,6 @@ pub struct ChainState {
     pub(crate) rollup: Rollup,
     pub(crate) symbols: Symbols,
     pub(crate) admin: PublicKey,
-}
-
-/// Why a block is not a valid next link.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadBlock {
-    #[error("it does not follow the previous block (rule K1)")]
-    WrongParent,
-    #[error("its size limits are out of range (rule T3)")]
-    WrongLimits,
-    /// `batch` is set if the transaction is a piece.
-    #[error("its transaction {index} is invalid: {refusal}")]
-    Transaction { index: usize, batch: Option<u64>, refusal: Refusal },
-    #[error("its header does not match the result of its transactions (rule K1)")]
-    WrongHeader,
 }
 
 impl ChainState {
@@ -146,30 +128,5 @@ impl ChainState {
     /// The nonce of the account's next transaction.
     pub fn nonce(&self, id: &AccountId) -> u64 {
         self.account(id).map_or(0, |account| account.nonce)
-    }
-
-    /// Checks every rule for the next block, its groups in parallel, and moves on to the state
-    /// after it. An error changes nothing.
-    pub fn replay(&mut self, block: &Block, verifier: &Verifier) -> Result<Effects, BadBlock> {
-        let Block { header, transactions } = block;
-        ensure(header.parent == self.header.hash(), BadBlock::WrongParent)?;
-        ensure(header.limits.are_valid(), BadBlock::WrongLimits)?;
-        let mut lookahead = Lookahead::new(self);
-        transactions.iter().for_each(|transaction| lookahead.offer(transaction, verifier));
-        let chain = self.rules().chain;
-        let checked: Vec<_> =
-            transactions.par_iter().map(|each| each.check_signature(&chain)).collect();
-
-        let mut open = OpenBlock::new(self, header.limits, header.fork);
-        for (index, signed) in checked.into_iter().enumerate() {
-            signed.and_then(|signed| open.push(&signed, verifier)).map_err(|refusal| {
-                let batch = transactions[index].piece().map(|piece| piece.batch);
-                BadBlock::Transaction { index, batch, refusal }
-            })?;
-        }
-        let (state, effects) = open.seal();
-        ensure(state.header == *header, BadBlock::WrongHeader)?;
-        *self = state;
-        Ok(effects)
     }
 }

@@ -5,8 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_protocol::Height;
 
-use crate::{Hash, Place, Refusal, ensure};
+use crate::{Hash, Refusal, ensure};
 
 /// The longest encoding.
 const UPLOAD_BYTES_MAX: usize = 2 << 20;
@@ -154,6 +155,13 @@ impl Upload {
         ensure(matches, Refusal::PiecesMismatch)?;
         Ok(bytes)
     }
+}
+
+/// Where a transaction is in the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    pub height: Height,
+    pub index: u32,
 }
 
 #[cfg(test)]

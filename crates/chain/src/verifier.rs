@@ -13,7 +13,7 @@ use crate::posting::Candidate;
 /// Enough for the blocks that a reorg can undo and a full pool, with groups of the smallest size.
 const VERDICTS_MAX: usize = 16_384;
 
-type Verdict = Arc<OnceLock<Result<(), Violation>>>;
+pub(crate) type Verdict = Arc<OnceLock<Result<(), Violation>>>;
 /// Checks the signatures and the proof of consecutive batches. It is passed in, so that a client of the ledger
 /// need not compile the proof system.
 pub type Check = fn(&[Statement], &PostedProof) -> Result<(), Violation>;
@@ -58,15 +58,17 @@ impl Verifier {
             .clone()
     }
 
-    pub(crate) fn start(&self, candidate: Candidate) {
-        if let Some(threads) = &self.threads
-            && let (verdict, true) = self.slot(candidate.key)
-        {
-            let check = self.check;
-            threads.spawn_fifo(move || {
-                verdict.get_or_init(|| check(&candidate.statements, &candidate.proof));
-            });
+    /// Starts the check, or runs it here if there are no threads.
+    pub(crate) fn start(&self, candidate: Candidate) -> Verdict {
+        let ((verdict, is_new), check) = (self.slot(candidate.key), self.check);
+        let slot = verdict.clone();
+        let run = move || _ = slot.get_or_init(|| check(&candidate.statements, &candidate.proof));
+        match &self.threads {
+            Some(threads) if is_new => threads.spawn_fifo(run),
+            Some(_) => {}
+            None => run(),
         }
+        verdict
     }
 
     /// The place for a verdict, and whether it is new.

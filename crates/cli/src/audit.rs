@@ -93,7 +93,8 @@ impl Command {
     fn monitored(&self, stop: &CancellationToken) -> impl FnMut(&Progress) + use<> {
         let (froze, frozen) = watch::channel(None);
         let pages = Router::new().route("/unspent/{nullifier}", get(unspent).with_state(frozen));
-        let monitor = Monitor::start_with(self.monitor.map(veil_monitor::Config::new), stop, pages);
+        let public = |at| veil_monitor::Config { is_public: true, ..veil_monitor::Config::new(at) };
+        let monitor = Monitor::start_with(self.monitor.map(public), stop, pages);
         let (height, (readiness, ready)) =
             (Gauge::<i64>::default(), watch::channel(Err("starting".into())));
         monitor.register("audit_height", "The last block that was found valid", &height);

@@ -90,9 +90,10 @@ async fn demonstrate(up: &Up, scratch: &Path) -> anyhow::Result<Results> {
         start_at: None,
     };
     let progress = watch::Sender::default();
-    let (load, ()) = tokio::try_join!(
+    let (load, (), ()) = tokio::try_join!(
         run_showing_progress(&options, workload.workload()?, &progress),
         cause_faults(&veil, &cluster, &ledger, progress.subscribe()),
+        explain_wait(progress.subscribe()),
     )?;
     ensure!(load.broken.is_empty(), "a promise was broken:\n{load}");
 
@@ -135,6 +136,15 @@ async fn cause_faults(
         "Reorganized the last {} blocks, which undid {} posts",
         reorg.blocks, reorg.undone
     ));
+    Ok(())
+}
+
+async fn explain_wait(mut progress: watch::Receiver<Progress>) -> anyhow::Result<()> {
+    progress.wait_for(|progress| progress.phase >= Phase::Settling).await?;
+    announce(
+        "Waiting for finality. The last batch stays open for up to 11 blocks, and provers yield to \
+         all other work on this machine",
+    );
     Ok(())
 }
 

@@ -25,3 +25,8 @@ pub mod wallet;
 pub use output::{Output, describe};
 pub use target::Target;
 pub use vectors::version;
+
+/// The manual's Rust examples must compile.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/exchange.md")]
+struct Manual;

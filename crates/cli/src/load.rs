@@ -60,6 +60,9 @@ struct Traffic {
     /// Chooses the traders' funds and their trades.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Trade the 100 tokens from this one on. Runs that share an exchange must share no token.
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..1000))]
+    first_token: u16,
     /// Trades a second during one burst.
     #[arg(long, value_name = "RATE")]
     burst: Option<f64>,
@@ -79,7 +82,9 @@ impl Command {
             None => {
                 let rollup =
                     Rollup::fetch(&LedgerClient::new(&self.target.ledger_urls()?, None)?).await?;
-                self.traffic.reference().workload_over(tradable_assets(&rollup).len())?
+                let first = self.traffic.first_token;
+                let tokens = tradable_assets(&rollup).len().saturating_sub(first.into());
+                self.traffic.reference().workload_over(tokens)?.starting_at(first)
             }
         };
         let options = Options {

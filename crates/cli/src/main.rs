@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, setrlimit};
 use veil::{Output, describe};
 
 // Proving allocates and frees gigabytes, and the system allocator faults all of it in each time.
@@ -54,10 +55,17 @@ fn main() -> ExitCode {
     run()
 }
 
+/// Memory holds keys and notes. A kernel that pipes dumps to a program ignores the limit, but not the filter.
+fn forbid_core_dumps() {
+    let _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    let _ = std::fs::write("/proc/self/coredump_filter", "0");
+}
+
 /// Apart from `main`, so that none of its instructions runs before the CPU is checked.
 #[inline(never)]
 #[tokio::main]
 async fn run() -> ExitCode {
+    forbid_core_dumps();
     let Cli { command, output } = Cli::parse();
     let result = match command {
         Command::Demo(command) => command.run(output).await,

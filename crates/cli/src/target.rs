@@ -34,11 +34,6 @@ impl Target {
         self.urls(Role::Gateway, &self.gateway)
     }
 
-    /// One member of the exchange, which leads a client to the others.
-    pub fn exchange_url(&self) -> anyhow::Result<NodeUrl> {
-        Ok(self.exchange_urls()?.remove(0))
-    }
-
     /// The members of one exchange. Each exchange has its own book, so there is no failover between them.
     pub fn exchange_urls(&self) -> anyhow::Result<Vec<NodeUrl>> {
         let urls = match (self.exchange.as_deref(), &self.cluster) {

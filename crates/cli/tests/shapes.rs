@@ -47,8 +47,9 @@ impl Run {
     }
 
     fn hard_cancel(&mut self, owner: usize) {
-        let key = self.purses[owner].notes()[0].key();
-        self.sent.push(self.purses[owner].hard_cancel(&self.rollup, &key, EXPIRY).unwrap());
+        let note = self.purses[owner].notes()[0].nullifier();
+        self.sent
+            .extend(self.purses[owner].hard_cancel_all(&self.rollup, &[note], EXPIRY).unwrap());
     }
 
     /// The batch of the first [`ACTIONS`] actions, which follows that of the deposits.

@@ -2,7 +2,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-pub mod background;
 mod data_key;
 pub mod durable;
 mod machine;

@@ -22,7 +22,9 @@ mod machine;
 mod metrics;
 mod operator;
 mod outbox;
+mod patience;
 mod session;
+mod snapshot;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -34,7 +36,7 @@ use tokio_util::sync::CancellationToken;
 use veil_api::exchange::proto::Group;
 use veil_api::gateways::Gateways;
 use veil_monitor::Monitor;
-use veil_node::Custody;
+use veil_node::{Custody, serve_beside};
 use veil_protocol::hash_of;
 use veil_replication::Replica;
 use veil_rpc::{Clients, keyfile};
@@ -55,10 +57,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let replication = config.replication()?;
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
-    let monitor = Monitor::start(config.monitor, &shutdown);
+    let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     monitor.watch_disks([replication.data_dir.clone()]);
     let (operator, asking) =
-        Operator::new(&genesis, Gateways::connect(&config.gateways)?, custody.charter());
+        Operator::new(&genesis, Gateways::connect(&config.gateways)?, custody.ledger_tips());
 
     let exchange =
         hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?).to_vec().into();
@@ -77,33 +79,23 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let checker = Checker::new(shared.clone(), operator.clone());
     let clients = Arc::new(Clients::new(config.limits));
     let routes = replica.add_routes(Service { chain, group, clients, checker, leads }.routes());
-    let routes = custody.serve(routes, &shutdown);
+    let routes = custody.add_routes(routes);
     let old_book = OldBook::new(config.data_dir, shared.clone());
     let member =
         Member { replica: replica.clone(), shared: shared.clone(), operator, old_book, lead };
 
-    // The server outlives `shutdown`, because handing over the lead needs it.
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
     let leading = stop.clone().run_until_cancelled_owned(member.run());
     let leading = veil_host::thread("leader", leading)?;
     let working = async {
-        let ended = tokio::select! {
+        tokio::select! {
             failure = replica.failed() => Err(failure.into()),
             ended = leading => ended.map_err(Error::Io).and_then(|it| it.map_or(Ok(()), Err)),
             never = describe_group(described, replica.members(), &shared) => match never {},
             () = asking => Ok(()),
             () = shutdown.cancelled() => Ok(()),
-        };
-        replica.shutdown().await;
-        stop.cancel();
-        ended
+        }
     };
-    let serving = async {
-        let served = veil_rpc::serve_on(port, &config.identity, routes, stop.clone()).await;
-        stop.cancel();
-        served
-    };
-    let (worked, served) = tokio::join!(working, serving);
-    worked.and(served.map_err(Error::Rpc))
+    serve_beside(port, &config.identity, routes, &stop, working, replica.shutdown()).await
 }

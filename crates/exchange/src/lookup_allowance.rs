@@ -1,7 +1,7 @@
-//! What a stream has earned by trading: the right to place orders without waiting for a lookup.
+//! What a stream has earned by trading: the right to place orders that are not checked first.
 //!
-//! An order on a note that does not exist can hold up its market until the operator refuses it. So
-//! a note is looked up first, unless the trader has paid for that risk with the fees of its fills.
+//! An order with a false note or signature can hold up its market until the operator refuses it. So
+//! both are checked first, unless the trader has paid for that risk with the fees of its fills.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -16,12 +16,12 @@ pub struct LookupAllowance(AtomicU32);
 
 impl LookupAllowance {
     pub fn earn(&self) {
-        self.change(|lookup_allowance| Some(MOST.min(lookup_allowance + ORDERS_A_FILL)));
+        self.change(|left| Some(MOST.min(left + ORDERS_A_FILL)));
     }
 
     /// Whether there was enough for one order.
     pub fn spend(&self) -> bool {
-        self.change(|lookup_allowance| (lookup_allowance > RESERVE).then(|| lookup_allowance - 1))
+        self.change(|left| (left > RESERVE).then(|| left - 1))
     }
 
     fn change(&self, change: impl Fn(u32) -> Option<u32>) -> bool {
@@ -36,9 +36,9 @@ mod tests {
     #[test]
     fn only_fills_beyond_the_first_few_pay_for_unchecked_orders_and_only_so_many() {
         let orders_after = |fills| {
-            let lookup_allowance = LookupAllowance::default();
-            (0..fills).for_each(|_| lookup_allowance.earn());
-            std::iter::repeat_with(|| lookup_allowance.spend()).take_while(|spent| *spent).count()
+            let allowance = LookupAllowance::default();
+            (0..fills).for_each(|_| allowance.earn());
+            std::iter::repeat_with(|| allowance.spend()).take_while(|spent| *spent).count()
         };
         assert_eq!([0, 32, 35, 100_000].map(orders_after), [0, 0, 6, 4032]);
     }

@@ -1,5 +1,6 @@
 //! The engine as a replicated state machine. Its log entries and snapshots are encrypted.
 
+use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,13 +11,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use veil_api::exchange::{Event, OrderId, Rejection, Report};
 use veil_disk::DataKey;
-use veil_disk::durable::at;
-use veil_protocol::{ChainId, Encoded, Fee, Format};
+use veil_protocol::{ChainId, Encoded, Fee, Format, before_schnorr};
 use veil_replication::{Saved, SnapshotJob, StateMachine, snapshot_job};
 
 use crate::engine::{Command, Effects, Engine, EngineV2, OrderKey};
-
-const SNAPSHOT: &str = "book";
+use crate::snapshot::Pieces;
 
 /// One entry of the log.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -55,6 +54,8 @@ pub struct Shared {
     pub state: Mutex<State>,
     /// The engine's, for checks that should not wait for it.
     pub fee: Mutex<Fee>,
+    /// The entries that this member has proposed lately, which its engine need not decrypt again.
+    pub proposed: Mutex<VecDeque<(Bytes, Entry)>>,
     pub chain: ChainId,
     pub key: DataKey,
     /// Since this member started.
@@ -78,7 +79,8 @@ impl Encoded for Entry {
     };
 
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 2).then(|| body.into())
+        let old = (version == 2).then(|| before_schnorr(|| Self::try_from_slice(body)).ok())?;
+        borsh::to_vec(&old?).ok()
     }
 }
 
@@ -86,7 +88,8 @@ impl Encoded for State {
     const FORMAT: Format = Format { name: "order book", version: 3, bytes_max: usize::MAX };
 
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        let old = (version == 2).then(|| borsh::from_slice::<(EngineV2, _, _)>(body).ok())?;
+        let decode = || borsh::from_slice::<(EngineV2, _, _)>(body).ok();
+        let old = (version == 2).then(|| before_schnorr(decode))?;
         let (engine, has_old_book, old_book_parts) = old?;
         borsh::to_vec(&Self { engine: engine.into(), has_old_book, old_book_parts }).ok()
     }
@@ -96,18 +99,36 @@ impl Shared {
     pub fn new(engine: Engine, chain: ChainId, key: DataKey) -> Arc<Self> {
         let fee = engine.fee().into();
         let state = State { engine, has_old_book: false, old_book_parts: Vec::new() }.into();
-        Arc::new(Self { state, fee, chain, key, fills: 0.into(), rejections: 0.into() })
+        Arc::new(Self {
+            state,
+            fee,
+            proposed: Mutex::default(),
+            chain,
+            key,
+            fills: 0.into(),
+            rejections: 0.into(),
+        })
     }
 
-    pub fn encrypt<T: Encoded>(&self, value: &T) -> Vec<u8> {
-        self.key.seal(&self.context::<T>(), &value.encode())
+    pub fn encrypt(&self, entry: &Entry) -> Bytes {
+        let length = 1 + borsh::object_length(entry).unwrap_or(0);
+        let mut sealed = Vec::with_capacity(length + DataKey::OVERHEAD);
+        self.key.seal_onto(&mut sealed, &self.context::<Entry>(), |it| entry.encode_onto(it));
+        sealed.into()
     }
 
-    /// Neither failure is damage, which the log's own checksums would have found first.
-    fn decrypt<T: Encoded>(&self, bytes: &[u8]) -> io::Result<T> {
+    fn decrypt(&self, bytes: &[u8]) -> io::Result<Entry> {
+        Entry::decode(&self.open(&self.context::<Entry>(), bytes)?).map_err(io::Error::other)
+    }
+
+    /// A failure is not damage, which the checksums of the log or snapshot would have found first.
+    fn open(&self, context: &[u8], bytes: &[u8]) -> io::Result<Vec<u8>> {
         let wrong_key = |error| format!("{error}; give every member the exchange's own data key");
-        let bytes = self.key.open(&self.context::<T>(), bytes).map_err(wrong_key);
-        T::decode(&bytes.map_err(io::Error::other)?).map_err(io::Error::other)
+        self.key.open(context, bytes).map_err(wrong_key).map_err(io::Error::other)
+    }
+
+    fn pieces<'a>(&'a self, dir: &'a Path) -> Pieces<'a> {
+        Pieces { dir, key: &self.key, context: self.context::<State>() }
     }
 
     fn context<T: Encoded>(&self) -> Vec<u8> {
@@ -124,10 +145,9 @@ impl State {
     fn apply(&mut self, wall_ms: u64, commands: Vec<Command>) -> Applied {
         let engine = &mut self.engine;
         engine.pass_time(wall_ms);
-        let mut asked: Vec<_> = commands.iter().filter_map(Command::order).collect();
         let results = commands.into_iter().map(|command| engine.apply(command)).collect();
         let mut effects = engine.take_effects();
-        asked.append(&mut effects.touched);
+        let mut asked = std::mem::take(&mut effects.touched);
         asked.sort_unstable_by(|a, b| a.id.cmp(&b.id).then_with(|| a.trader.cmp(&b.trader)));
         asked.dedup();
         let reports = asked.into_iter().filter_map(|key| Some((key, engine.report(&key)?)));
@@ -165,12 +185,13 @@ impl StateMachine for Machine {
     type Output = Applied;
 
     async fn apply(&mut self, _index: u64, entry: Bytes) -> io::Result<Applied> {
-        let entry = self.shared.decrypt(&entry)?;
+        let own = self.shared.proposed.lock().pop_front_if(|(sealed, _)| *sealed == entry);
+        let entry = own.map_or_else(|| self.shared.decrypt(&entry), |(_, own)| Ok(own))?;
         let mut state = self.shared.state.lock();
         let applied = match entry {
             Entry::Commands { wall_ms, commands } => state.apply(wall_ms, commands),
             Entry::OldBookV2 { first, last, part } => {
-                state.add_old_book::<EngineV2>(first, last, &part)?
+                before_schnorr(|| state.add_old_book::<EngineV2>(first, last, &part))?
             }
             Entry::OldBook { first, last, part } => {
                 state.add_old_book::<Engine>(first, last, &part)?
@@ -180,25 +201,25 @@ impl StateMachine for Machine {
         let sides =
             applied.effects.events.iter().filter(|(_, event)| matches!(event, Event::Filled(_)));
         self.shared.fills.fetch_add(sides.count() as u64 / 2, Relaxed);
-        let rejected = applied.results.iter().filter(|result| result.is_err());
-        self.shared.rejections.fetch_add(rejected.count() as u64, Relaxed);
+        let rejected = applied.results.iter().filter(|result| result.is_err()).count()
+            + applied.effects.steps.iter().filter(|result| result.is_err()).count();
+        self.shared.rejections.fetch_add(rejected as u64, Relaxed);
         Ok(applied)
     }
 
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let (shared, state) = (self.shared.clone(), self.shared.state.lock().for_saving());
         Ok(snapshot_job(move |dir| async move {
-            let path = dir.join(SNAPSHOT);
-            std::fs::write(&path, shared.encrypt(&state)).map_err(at(&path))?;
+            shared.pieces(&dir).write(&state)?;
             Ok(Saved::default())
         }))
     }
 
     async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
-        let state = match snapshot.map(|dir| dir.join(SNAPSHOT)) {
-            Some(path) => self.shared.decrypt(&std::fs::read(&path).map_err(at(&path))?)?,
-            None => State::decode(&self.initial).map_err(io::Error::other)?,
-        };
+        let open = |context: &[u8], piece: &[u8]| self.shared.open(context, piece);
+        let saved = snapshot.map(|dir| self.shared.pieces(dir).read(open)).transpose()?;
+        let state =
+            State::decode(saved.as_ref().unwrap_or(&self.initial)).map_err(io::Error::other)?;
         *self.shared.fee.lock() = state.engine.fee();
         *self.shared.state.lock() = state;
         Ok(())

@@ -9,7 +9,8 @@ use tokio::time::timeout;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateways::Gateways;
-use veil_protocol::{Charter, Fee, Genesis, Note};
+use veil_node::LedgerTip;
+use veil_protocol::{Charter, Fee, Genesis, Height, Note};
 
 use crate::engine::{BOOK_WEIGHT_MAX, OperatorStatus, Settings};
 
@@ -18,12 +19,15 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// Few enough that questions gather into calls under load, and enough that none waits long for one.
 const CALLS_AT_ONCE: usize = 8;
 
+/// A running wallet's idea of the fee is never this far from the exchange's.
+const FEE_NEWS_BLOCKS: Height = 25;
+
 type Question = (Note, oneshot::Sender<bool>);
 
 #[derive(Clone)]
 pub struct Operator {
     pub gateways: Gateways,
-    charter: watch::Receiver<Option<Arc<Charter>>>,
+    ledger: watch::Receiver<Option<LedgerTip>>,
     /// Of the tokens at genesis.
     decimals: Arc<[u8]>,
     /// Bounded by each stream's window.
@@ -35,12 +39,12 @@ impl Operator {
     pub fn new(
         genesis: &Genesis,
         gateways: Gateways,
-        charter: watch::Receiver<Option<Arc<Charter>>>,
+        ledger: watch::Receiver<Option<LedgerTip>>,
     ) -> (Self, impl Future<Output = ()>) {
         let (questions, asked) = mpsc::unbounded_channel();
         let decimals = genesis.tokens.iter().map(|token| token.decimals).collect();
         (
-            Self { gateways: gateways.clone(), charter, decimals, questions },
+            Self { gateways: gateways.clone(), ledger, decimals, questions },
             ask_in_batches(gateways, asked),
         )
     }
@@ -53,9 +57,13 @@ impl Operator {
         async { answer.await.ok()?.ok() }
     }
 
+    fn charter(&self) -> Option<Arc<Charter>> {
+        self.ledger.borrow().as_ref().map(|tip| tip.status.charter.clone())
+    }
+
     /// They stay as they were `logged` until the ledger has answered.
     pub fn settings(&self, logged: Option<&Settings>) -> Settings {
-        let charter = self.charter.borrow().clone();
+        let charter = self.charter();
         let listed = charter.iter().flat_map(|it| &it.listed).map(|token| token.decimals);
         let decimals = self.decimals.iter().copied().chain(listed).collect();
         let first_authority = charter.as_ref().and_then(|it| it.authorities.last().copied());
@@ -66,17 +74,27 @@ impl Operator {
     /// The fees that a wallet may have signed for, if it saw the last change sooner or later than
     /// the exchange, which is at `present`.
     pub fn fees_around(&self, present: Fee) -> Vec<Fee> {
-        let rules = self.charter.borrow().as_ref().map(|it| it.all_rules()).unwrap_or_default();
+        let rules = self.charter().map(|it| it.all_rules()).unwrap_or_default();
         let mut fees: Vec<_> = rules.iter().map(|rules| rules.fee).collect();
         fees.dedup();
         fees.into_iter().take(3).filter(|fee| *fee != present).collect()
+    }
+
+    /// Whether every wallet has long known the fee that holds now, and knows of no other that is near.
+    pub fn is_fee_steady(&self) -> bool {
+        self.ledger.borrow().as_ref().is_some_and(|tip| {
+            let height = tip.status.finalized.height;
+            let change =
+                tip.status.charter.fee_change_after(height.saturating_sub(FEE_NEWS_BLOCKS));
+            change.is_none_or(|(from, _)| from > height + FEE_NEWS_BLOCKS)
+        })
     }
 
     /// The fee stays `known` until the ledger has answered.
     pub async fn status(&self, known: Fee) -> Option<OperatorStatus> {
         let status = timeout(PATIENCE, self.gateways.any().status()).await.ok()?.ok()?;
         let accepting = status.leader && status.refusing.is_none();
-        let fee = self.charter.borrow().as_ref().map_or(known, |it| it.fee_at(status.height));
+        let fee = self.charter().map_or(known, |it| it.fee_at(status.height));
         Some(OperatorStatus { height: status.height, accepting, fee })
     }
 }

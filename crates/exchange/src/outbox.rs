@@ -1,7 +1,6 @@
 //! The way from the leader to one trader's stream.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,8 +14,6 @@ use veil_rpc::Unsent;
 
 use crate::lookup_allowance::LookupAllowance;
 
-/// A new order that has stood in one queue for this long is rejected, so that the queue clears.
-const WAIT_MAX: Duration = Duration::from_secs(1);
 /// What an item takes in memory beside its bytes.
 const ITEM_BYTES: usize = 128;
 
@@ -28,11 +25,10 @@ enum Outgoing {
     Answer(Tagged, Option<OwnedSemaphorePermit>),
 }
 
-#[derive(Clone)]
 pub struct Outbox {
     /// Tells this stream from every other.
     pub stream: u64,
-    pub lookup_allowance: Arc<LookupAllowance>,
+    pub lookup_allowance: LookupAllowance,
     queue: mpsc::UnboundedSender<Outgoing>,
     /// Bounds the queue. A trader who falls further behind is cut off.
     unsent: Arc<Mutex<Unsent>>,
@@ -42,11 +38,10 @@ pub struct Outbox {
 /// Where one request's answer goes.
 pub struct ReplyTo {
     pub trader: PublicKey,
-    pub outbox: Outbox,
+    pub outbox: Arc<Outbox>,
     /// The one that the request was sent under.
     pub lease: Option<LeaseId>,
     asker: Asker,
-    waiting_since: Instant,
 }
 
 enum Asker {
@@ -73,12 +68,12 @@ impl Outbox {
     pub fn new(
         messages: &Messages,
         unsent: Unsent,
-    ) -> (Self, impl Future<Output = Result<(), Status>>) {
+    ) -> (Arc<Self>, impl Future<Output = Result<(), Status>>) {
         let ((queue, queued), unsent) = (mpsc::unbounded_channel(), Arc::new(Mutex::new(unsent)));
         let overflowed = CancellationToken::new();
         let outbox = Self {
             stream: rand::random(),
-            lookup_allowance: Arc::default(),
+            lookup_allowance: LookupAllowance::default(),
             queue,
             unsent: unsent.clone(),
             overflowed: overflowed.clone(),
@@ -87,7 +82,7 @@ impl Outbox {
             let written = overflowed.run_until_cancelled(write(queued, &unsent, messages)).await;
             written.ok_or_else(|| Status::resource_exhausted("too much lies unread; sign in again"))
         };
-        (outbox, writing)
+        (outbox.into(), writing)
     }
 
     pub fn is_open(&self) -> bool {
@@ -95,7 +90,7 @@ impl Outbox {
     }
 
     pub fn tell(&self, event: &Event) {
-        self.send(Outgoing::Event(event.encode().into()));
+        self.send(Outgoing::Event(encoded(event)));
     }
 
     fn send(&self, outgoing: Outgoing) {
@@ -109,46 +104,30 @@ impl ReplyTo {
     /// `room` is the request's share of its stream's window.
     pub fn new(
         trader: PublicKey,
-        outbox: Outbox,
+        outbox: Arc<Outbox>,
         &Tagged { tag, lease, .. }: &Tagged,
         room: Option<OwnedSemaphorePermit>,
     ) -> Self {
         let lease = (lease != 0).then_some(LeaseId(lease));
-        Self {
-            trader,
-            outbox,
-            lease,
-            asker: Asker::Request { tag, room },
-            waiting_since: Instant::now(),
-        }
+        Self { trader, outbox, lease, asker: Asker::Request { tag, room } }
     }
 
     /// One for each change of a batch. The last to be answered answers this one.
     pub fn split(self, changes: usize) -> impl Iterator<Item = Self> {
-        let Self { trader, lease, waiting_since, .. } = self;
+        let Self { trader, lease, .. } = self;
         let outbox = self.outbox.clone();
         let batch = Batch { results: vec![Ok(None); changes], missing: changes, whole: Some(self) };
         let batch = Arc::new(Mutex::new(batch));
         (0..changes).map(move |index| {
             let asker = Asker::Change { batch: batch.clone(), index };
-            Self { trader, outbox: outbox.clone(), lease, asker, waiting_since }
+            Self { trader, outbox: outbox.clone(), lease, asker }
         })
-    }
-
-    /// It joins the next queue.
-    pub fn start_waiting(&mut self) {
-        self.waiting_since = Instant::now();
-    }
-
-    pub fn has_waited_too_long(&self) -> bool {
-        self.waiting_since.elapsed() > WAIT_MAX
     }
 
     pub fn answer(self, result: Result<Reply, Rejection>) {
         match self.asker {
             Asker::Request { tag, room } => {
-                let tagged =
-                    Tagged { tag, body: Answer(result).encode().into(), ..Tagged::default() };
+                let tagged = Tagged { tag, body: encoded(&Answer(result)), ..Tagged::default() };
                 self.outbox.send(Outgoing::Answer(tagged, room));
             }
             Asker::Change { batch, index } => {
@@ -162,6 +141,13 @@ impl ReplyTo {
             }
         }
     }
+}
+
+/// With one allocation.
+fn encoded(value: &impl Encoded) -> Bytes {
+    let mut bytes = Vec::with_capacity(1 + borsh::object_length(value).unwrap_or(0));
+    value.encode_onto(&mut bytes);
+    bytes.into()
 }
 
 async fn write(

@@ -98,6 +98,25 @@ test("a batch moves to final, its receipt is found, and its amount is nowhere", 
   assert.ok(!state.includes(PLANTED_AMOUNT) && !state.includes(receipt.slice(40, 80)));
 });
 
+test("a proof's expected time is given only while it can still come true", async () => {
+  const state = await (await page.request.get(`${address}api/state`)).json();
+  /** @type {[Stage, number, number, string][]} */
+  const cases = [
+    ["proving", 2000, 30_000, "Its proof should take about 30 s."],
+    ["proving", 31_000, 30_000, "Its proof is under way."],
+    ["proven", 0, 200, "The proof of its group is under way."],
+  ];
+  for (const [stage, ran_ms, expected_ms, sentence] of cases) {
+    const jobs = [{ ran_ms, expected_ms }];
+    state.sequencer.batches = [{ number: 999, stage, actions: 1, deadline: 9, jobs }];
+    const details = await page.evaluate(
+      async ({ script, state }) => (await import(script)).batchDetails(state, 999)[0].textContent,
+      { script: `${address}batch.js`, state },
+    );
+    assert.ok(details.endsWith(sentence), details);
+  }
+});
+
 test("a reorg is marked on the first block that it replaced", async () => {
   await veil("ledger reorg --depth 2");
   await shows("#ledger", "1 reorg so far");
@@ -173,6 +192,10 @@ test("a look-up follows a receipt past its deadline, and nothing claims that all
     if (!receipt) await page.waitForTimeout(2000);
   }
   assert.match(await lookUp(`“${receipt}”`), /^On its way/);
+  await page.route("**/api/receipt", (route) => route.fulfill({ status: 503, body: "it is busy" }));
+  await shows("#finding", /^On its way.*That may be out of date: it is busy/);
+  await page.unroute("**/api/receipt");
+  await page.getByText("That may be out of date").waitFor({ state: "detached" });
   await shows("#alerts", "No unsettled receipt has passed its deadline");
 
   // The keyboard alone shows a batch's details, and a redraw does not take the focus away.

@@ -6,9 +6,10 @@
 mod nodes;
 mod receipt;
 mod state;
+mod view;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::header::{
@@ -21,20 +22,17 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
-use veil_protocol::{ChainId, Genesis};
+use veil_protocol::Genesis;
 use veil_rpc::{Identity, NodeUrl};
 
-use crate::nodes::{LedgerNews, Nodes, Survey};
-use crate::state::Snapshot;
+use crate::nodes::Nodes;
 pub use crate::state::{Answers, Refused};
+use crate::view::Explorer;
 
-/// However many people are looking, the other nodes are asked no more often than this.
-const SNAPSHOT_LIFETIME: Duration = Duration::from_millis(500);
 /// Each look-up of a final receipt reads its whole batch from the ledger.
 const LOOKUPS_MAX: usize = 4;
 /// How long a look-up waits for its turn.
 const TURN_PATIENCE: Duration = Duration::from_secs(8);
-const LATE_BATCHES_NAMED: usize = 5;
 /// The browser runs and loads nothing but these files, even if some text were taken for markup.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
@@ -51,15 +49,6 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/panels.js", "text/javascript", include_str!("../web/panels.js")),
     ("/receipt.js", "text/javascript", include_str!("../web/receipt.js")),
 ];
-
-struct Explorer {
-    genesis: Genesis,
-    chain: ChainId,
-    nodes: Nodes,
-    answers: Box<dyn Fn() -> Answers + Send + Sync>,
-    latest: Mutex<Option<(Instant, Arc<Snapshot>)>>,
-    lookups: Semaphore,
-}
 
 /// The page's routes. `identity` must have the gateway role, and `answers` counts that gateway's.
 pub fn routes(
@@ -82,33 +71,6 @@ pub fn routes(
         routes = routes.route(path, get(([(CONTENT_TYPE, kind)], contents)));
     }
     Ok(routes.layer(map_response(harden)).with_state(explorer))
-}
-
-impl Explorer {
-    async fn snapshot(&self) -> Arc<Snapshot> {
-        let mut latest = self.latest.lock().await;
-        match &*latest {
-            Some((taken, snapshot)) if taken.elapsed() < SNAPSHOT_LIFETIME => snapshot.clone(),
-            _ => {
-                let survey = self.nodes.survey().await;
-                let late = timeout(SNAPSHOT_LIFETIME, late_batches(&survey)).await.ok().flatten();
-                let (late, answers) = (late.unwrap_or_default(), (self.answers)());
-                let snapshot = Snapshot::new(&self.genesis, self.chain, survey, late, answers);
-                latest.insert((Instant::now(), snapshot.into())).1.clone()
-            }
-        }
-    }
-}
-
-/// The latest that settled late. Each summary names the last one before it.
-async fn late_batches(survey: &Survey) -> Option<Vec<u64>> {
-    let LedgerNews { replica, status, .. } = survey.ledger.as_ref()?;
-    let (mut late, mut before) = (Vec::new(), status.finalized.rollup.batches);
-    while late.len() < LATE_BATCHES_NAMED.min(status.late_batches as usize) {
-        before = replica.summary(before).await.ok()?.last_late?;
-        late.push(before);
-    }
-    Some(late)
 }
 
 async fn state(State(explorer): State<Arc<Explorer>>) -> Response {

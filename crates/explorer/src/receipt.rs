@@ -6,7 +6,7 @@ use veil_api::ledger::{ReceiptStanding, ReceiptStatus};
 use veil_api::overview::BatchStage;
 use veil_protocol::{Height, Receipt};
 
-use crate::Explorer;
+use crate::view::Explorer;
 
 #[derive(Serialize)]
 pub struct Finding {

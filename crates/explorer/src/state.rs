@@ -8,10 +8,9 @@ use veil_protocol::{ChainId, DEADLINE_BLOCKS, Genesis, Height};
 
 use crate::nodes::{LedgerNews, NodeState, Survey};
 
-/// A gateway's answers since it started.
+/// A gateway's refusals since it started. A live count of its receipts would show when trades are made.
 #[derive(Serialize)]
 pub struct Answers {
-    pub receipts: u64,
     pub refusals: Vec<Refused>,
 }
 

@@ -9,10 +9,9 @@ import * as summary from "./summary.js";
 const POLL_MS = 1000;
 /** A gateway takes up to 1.5 s to give up on other nodes. */
 const PATIENCE_MS = 4000;
-const RATE_SAMPLES = 6;
 
-/** @type {{ at: number, state: State }[]} The latest answers, oldest first. */
-let recent = [];
+/** @type {{ at: number, state: State } | null} The latest answer. */
+let last = null;
 /** @type {number | null} The batch whose details are shown. */
 let chosen = null;
 
@@ -22,7 +21,7 @@ async function poll() {
     if (!response.ok) throw new Error(await response.text());
     /** @type {State} */
     const state = await response.json();
-    recent = [...recent, { at: Date.now(), state }].slice(-RATE_SAMPLES);
+    last = { at: Date.now(), state };
     draw(state);
   } catch (error) {
     console.warn(error);
@@ -37,7 +36,7 @@ function draw(state) {
   byId("freshness").textContent = "Live";
   byId("chain").textContent = `chain ${state.chain.id.slice(0, 8)}`;
   show("alerts", summary.alerts(state));
-  show("trades", summary.trades(state, receiptRate()));
+  show("trades", summary.trades(state));
   show("oldest", summary.oldest(state));
   show("fee", summary.fee(state));
   show("settled", summary.settled(state));
@@ -46,7 +45,6 @@ function draw(state) {
 }
 
 function markStale() {
-  const last = recent.at(-1);
   const age = last
     ? `The figures below are ${duration(Date.now() - last.at)} old.`
     : "There is no data yet.";
@@ -55,14 +53,6 @@ function markStale() {
   show("alerts", [
     el("p.alert.bad", `This gateway does not answer. ${age} Every gateway serves this page.`),
   ]);
-}
-
-/** It is unknown at first, and just after the gateway has restarted. */
-function receiptRate() {
-  const [first, last] = [recent.at(0), recent.at(-1)];
-  if (!first || !last || first === last) return null;
-  const receipts = last.state.gateway.receipts - first.state.gateway.receipts;
-  return receipts < 0 ? null : (1000 * receipts) / (last.at - first.at);
 }
 
 byId("lookup").addEventListener("submit", (event) => {
@@ -74,7 +64,7 @@ byId("receipt").addEventListener("input", forget);
 // The focus comes with a key, a touch or a press, and before a redraw can replace the button.
 for (const kind of ["focusin", "click"]) {
   byId("live").addEventListener(kind, ({ target }) => {
-    const [key, last] = [target instanceof HTMLElement && target.dataset.key, recent.at(-1)];
+    const key = target instanceof HTMLElement && target.dataset.key;
     if (!key || !last) return;
     chosen = Number(key);
     show("batch", batchDetails(last.state, chosen));

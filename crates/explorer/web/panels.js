@@ -109,8 +109,7 @@ export function provers({ sequencer }) {
 
 /** @param {State} state */
 export function refusals({ gateway }) {
-  if (!gateway.refusals.length)
-    return [note(`None, and ${counted(gateway.receipts, "receipt")} since it started.`)];
+  if (!gateway.refusals.length) return [note("None since it started.")];
   const rows = gateway.refusals
     .toSorted((one, other) => one.seconds_ago - other.seconds_ago)
     .map(({ kind, count: total, seconds_ago: ago }) => [

@@ -88,21 +88,15 @@ function outlook(ledger, overdue) {
   return overdue ? "" : "No unsettled receipt has passed its deadline.";
 }
 
-/**
- * @param {State} state
- * @param {number | null} rate Receipts a second, once it is known.
- */
-export function trades(state, rate) {
+/** @param {State} state */
+export function trades(state) {
   const verdict = refusing(state)
     ? el("p.figure.bad", "Refusing")
     : state.stranded.length
       ? el("p.figure.bad", "Exchange down")
       : el("p.figure.good", "Accepting");
-  const receipts =
-    rate === null
-      ? counted(state.gateway.receipts, "receipt")
-      : `${counted(Math.round(rate), "receipt")} a second`;
-  return [verdict, note(`${receipts} at this gateway`)];
+  const head = state.blocks?.at(-1);
+  return [verdict, note(head ? `${counted(head.actions, "action")} on the ledger` : "")];
 }
 
 /** @param {State} state */

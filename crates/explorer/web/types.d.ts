@@ -10,7 +10,7 @@ interface State {
   sequencer: Sequencer | null;
   blocks: Block[] | null;
   ledger: Ledger | null;
-  gateway: { receipts: number; refusals: { kind: string; count: number; seconds_ago: number }[] };
+  gateway: { refusals: { kind: string; count: number; seconds_ago: number }[] };
 }
 
 interface Chain {

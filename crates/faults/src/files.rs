@@ -8,8 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-use crate::record::Sources;
+use veil_load::workload::Workload;
 
 /// The directory of one run.
 #[derive(Clone, Debug)]
@@ -128,4 +127,20 @@ pub(crate) fn files_under(dir: &Path) -> io::Result<Vec<PathBuf>> {
     }
     files.sort();
     Ok(files)
+}
+
+/// The files of a run.
+pub struct Sources {
+    /// What `veil load` was told to send.
+    pub workload: Workload,
+    /// Its `--out` folder.
+    pub load: PathBuf,
+    /// From `veil ledger export`, made after the load had ended.
+    pub export: PathBuf,
+    /// A CSV file of [`Fault`]s.
+    pub faults: Option<PathBuf>,
+    /// Logs and data to search for secrets.
+    pub node_files: Option<PathBuf>,
+    /// What only this crate's own runs have: probes, orders, commands, sightings and reports on nodes.
+    pub harness: Option<RunDir>,
 }

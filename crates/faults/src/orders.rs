@@ -9,19 +9,18 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 use veil_api::exchange::{
-    self, Event, Events, ExchangeClient, ExchangeError, Kind, LimitOrder, Market, OrderId,
-    Placement, Rate, Rejection,
+    self, Event, Events, ExchangeClient, ExchangeError, Kind, LimitOrder, OrderId, Placement, Rate,
+    Rejection,
 };
-use veil_protocol::{Asset, Height, SigningKey};
+use veil_protocol::{Height, SigningKey};
 use veil_rpc::NodeUrl;
 use veil_wallet::{OwnedNote, Rollup, sign_chain};
 
 use crate::cluster::{Cluster, POLL};
 use crate::files::now_ms;
 use crate::probes::{Holder, Probes};
-use crate::record::{Fill, Order};
+use crate::record::{Fill, MARKET, Order};
 
-pub(crate) const MARKET: Market = Market { base: Asset(1), quote: Asset(2) };
 /// Half of them sell.
 const TRADERS: u64 = 12;
 const PRICE: u64 = 10;

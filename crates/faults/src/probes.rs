@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::join3;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use veil_api::gateway::{GatewayClient, Outcome};
 use veil_api::ledger::{LedgerClient, Until};
@@ -18,7 +17,7 @@ use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, Swap};
 
 use crate::cluster::{Held, POLL};
 use crate::files::{RunDir, now_ms, write_csv, write_lines};
-use crate::record::{Intent, Owner, PhraseRow, Request, Side, Signer};
+use crate::record::{Intent, Owner, PhraseRow, ProbeRow, Request, Side, Signer};
 
 /// Apart from the numbers of the traders in a trace.
 const FIRST_OWNER: Owner = 1 << 40;
@@ -31,17 +30,6 @@ const SWAP: Swap = Swap {
 const ORDER_BLOCKS: Height = 12;
 /// A little longer than a change of leader.
 const RIVAL_DELAY: Duration = Duration::from_millis(1500);
-
-/// One copy of an action, and its answer.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ProbeRow {
-    pub action: u64,
-    pub intent: Intent,
-    pub sent_ms: u64,
-    pub answered_ms: u64,
-    pub receipt: Option<String>,
-    pub reason: Option<String>,
-}
 
 pub struct Probes {
     pub rollup: Rollup,

@@ -16,9 +16,9 @@ use crate::cluster::{Cluster, Held, Node, POLL, list};
 use crate::customers::{self, Customers};
 use crate::files::{now_ms, write_csv, write_lines};
 use crate::makers::{self, Makers};
-use crate::orders::{self, Flow, MARKET};
+use crate::orders::{self, Flow};
 use crate::probes::Probes;
-use crate::record::{Fault, FaultKind, Order};
+use crate::record::{Fault, FaultKind, MARKET, Order};
 use crate::schedule::STORM;
 use crate::{RunDir, Scenario, Schedule, scenarios, trace, watch_ledgers};
 

@@ -95,49 +95,92 @@ const MAKER_PARTNERS: [&[Scenario]; 12] = {
 const DISK_FAULTS: [Scenario; 4] =
     [Scenario::WipeDisk, Scenario::OldDisk, Scenario::FlipBit, Scenario::FullDisk];
 
-/// One way to break a cluster. `docs/spec/checks.md` describes each.
+/// One way to break a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Scenario {
+    /// The sequencer's or the ledger's leader is killed, and then its successor. Clients stay connected.
     KillLeader,
+    /// As `kill-leader`, but they are paused.
     PauseLeader,
+    /// As `kill-leader`, but they are cut off.
     CutLeader,
+    /// As `cut-leader`, but a leader cannot send, hear, call or be called.
     CutLeaderOneWay,
+    /// The leader dies with entries that its followers have logged.
     KillBeforeApply,
+    /// Requests arrive, and their connections break before the replies do.
     DropReplies,
+    /// Each gateway in turn is killed, paused or cut off, and wakes with old copies.
     LoseGateway,
+    /// Every node dies at one instant, and they return in any order.
     KillAll,
+    /// A replica returns with an empty disk. Half the time it held the only other copy, and returns while the
+    /// leader is down.
     WipeDisk,
+    /// A replica returns with an old disk. Otherwise as `wipe-disk`.
     OldDisk,
+    /// A replica returns with a flipped bit. Otherwise as `wipe-disk`.
     FlipBit,
+    /// A replica's tmpfs fills up, and it is restarted before and after there is room.
     FullDisk,
+    /// Every wall clock jumps by minutes, days or years, either way, and a leader restarts.
     ClockJump,
+    /// All provers are killed four times, with jobs in hand.
     CrashProvers,
+    /// A mock prover keeps its jobs, and goes on with its heartbeats.
     FrozenProver,
+    /// A mock prover returns damaged proofs.
     WrongProof,
+    /// A mock prover returns valid proofs late and twice.
     LateProof,
+    /// Half the provers go for good.
     HalvePool,
+    /// All provers stop for 15 blocks.
     StopPool,
+    /// Bursts of 1 to 3 reorgs, of depth 1 to 3, half the time over half-posted groups.
     Reorgs,
+    /// Reorgs and a failover, while the followers cannot see the ledger.
     SplitHeads,
+    /// The post limit is halved five times, with proofs in flight.
     HalvePostLimit,
+    /// The ledger stalls for 15 blocks.
     StallLedger,
+    /// The operator's fee tokens are moved away, and replaced with `veil ledger fund`.
     DryAccount,
+    /// Ten times the capacity of two provers, for 10 blocks.
     Overload,
+    /// One trade on an idle cluster, and every sequencer dies before its batch is sealed.
     LoneTrade,
+    /// The gateways' links to the sequencers carry 150 trades/s from block 7 to the end, and 1,500/s are
+    /// offered in blocks 7 to 14.
     SlowLink,
+    /// As `slow-link`, but the slow links are those that replicate the log.
     SlowLog,
+    /// The leader of an exchange is killed four times with matches in flight, twice with the sequencer's.
     KillExchange,
+    /// Most wallet commands are killed at a random moment, up to three times, and run again.
     KillWallets,
+    /// A mock prover proves batches well, vanishes with each group, and returns under a new name.
     CrashAggregator,
+    /// As `crash-aggregator`, but it keeps its lease on the group for ever.
     StallAggregator,
+    /// As `crash-aggregator`, but it returns a damaged, forged or earlier proof.
     WrongGroup,
+    /// The post limit drops to 4 KiB and a block to 100 KiB, and reorgs cut through half-posted groups.
     TinyPosts,
+    /// The posting builder is killed, paused or cut off, and then its successor.
     LoseBuilder,
+    /// Both builders are down for ten blocks. One returns empty, and the other with an old disk.
     WipeBuilders,
+    /// The posting builder is cut off from the sequencers again and again, so that two post at once.
     RivalBuilders,
+    /// Bots and their daemons die, hang, reconnect and cancel all.
     KillMakers,
+    /// All members of the exchange are killed or paused for over 5 s.
     LoseExchange,
+    /// Each member of the exchange moves to a new port.
     MoveExchange,
+    /// The receipt key is replaced.
     RotateKey,
 }
 

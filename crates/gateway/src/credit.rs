@@ -6,10 +6,12 @@
 
 use std::time::{Duration, Instant};
 
-use veil_api::limits::{CREDIT_MAX, CREDIT_MIN, CREDIT_TIME};
+use veil_api::limits::{CREDIT_MAX, CREDIT_MIN, CREDIT_TIME, PERIOD};
 
 /// Each answer earns this much, which fades in that part of [`CREDIT_TIME`].
 const EARNED: f64 = 2.0;
+/// An answer that met no queue earns more, which leaves room for a burst.
+const EARNED_IF_QUICK: f64 = 2.5;
 
 pub struct Credit {
     earned: f64,
@@ -26,7 +28,7 @@ impl Credit {
     pub fn answered(&mut self, took: Duration, now: Instant) {
         self.fade(now);
         if took <= 2 * CREDIT_TIME {
-            self.earned += EARNED;
+            self.earned += if took < PERIOD { EARNED_IF_QUICK } else { EARNED };
         }
     }
 
@@ -102,7 +104,7 @@ mod tests {
         (0..128).for_each(|_| credit.answered(Duration::from_secs(2), now));
         assert_eq!(credit.actions(now), CREDIT_MIN);
         (0..128).for_each(|_| credit.answered(Duration::from_millis(4), now));
-        assert_eq!(credit.actions(now), CREDIT_MIN + 256);
+        assert_eq!(credit.actions(now), CREDIT_MIN + 320);
         assert_eq!(credit.actions(now + Duration::from_secs(1)), CREDIT_MIN);
     }
 
@@ -115,6 +117,6 @@ mod tests {
             (0..10).for_each(|_| credit.answered(Duration::from_millis(4), now));
             credit.actions(now)
         });
-        assert!(credits.last() > Some(2500));
+        assert!(credits.last() > Some(3000));
     }
 }

@@ -10,12 +10,14 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
+use veil_api::gateway::Outcome;
+use veil_api::gateway::proto::{ActionAnswer, action_answer};
 use veil_api::limits::{BEAT, OUTAGE, PARCEL_ACTIONS_MAX, worth_sending};
 use veil_api::sequencer::proto::Answers;
 use veil_api::sequencer::{LeaderTerms, SequencerClient};
 use veil_host::Workers;
 use veil_monitor::Stage;
-use veil_protocol::{Encoded, Unavailable, UnsealingKey};
+use veil_protocol::{Encoded, Refusal, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
@@ -27,6 +29,8 @@ use crate::waiting_line::WaitingLine;
 const TICK: Duration = Duration::from_millis(5);
 /// Legs are hashed and checked sixteen at a time, here and on every sequencer. Fewer cost as much.
 const VECTOR_ACTIONS: usize = 8;
+/// Handing this many to another thread and back takes about as long as checking them.
+const CHECKED_IN_PLACE_MAX: usize = 2;
 
 /// A client's message, less the actions that have their answer already.
 pub type Arrivals = Vec<Arrival>;
@@ -136,8 +140,12 @@ impl Forwarder {
             arrivals.retain(|it| it.reply_to.is_awaited());
             let count = arrivals.len();
             arrivals.iter().for_each(|it| Stage::Line.record(now - it.reply_to.arrived, 1));
-            let job = self.workers.run(move || (count, now, checker.check(arrivals)));
-            self.checking.push_back(job.boxed());
+            let job = move || (count, now, checker.check(arrivals));
+            let job = match count <= CHECKED_IN_PLACE_MAX && self.checking.is_empty() {
+                true => std::future::ready(job()).boxed(),
+                false => self.workers.run(job).boxed(),
+            };
+            self.checking.push_back(job);
             self.being_checked += count;
         }
     }
@@ -157,7 +165,9 @@ impl Forwarder {
             self.renew_checker();
         }
         let now = Instant::now();
-        for took in answers.into_iter().filter_map(|it| self.outstanding.deliver(it, now)) {
+        let is_overloaded = self.waiting_line.is_overloaded(now);
+        let named = answers.into_iter().map(|it| if is_overloaded { as_overload(it) } else { it });
+        for took in named.filter_map(|it| self.outstanding.deliver(it, now)) {
             self.credit.answered(took, now);
         }
     }
@@ -205,6 +215,19 @@ impl Forwarder {
         }
         self.outstanding.give_up(now, cause);
         self.outage.send_if_modified(|before| std::mem::replace(before, outage) != outage);
+    }
+}
+
+/// The leader never sees what gateways turn away, so it cannot tell that an overload is why an input
+/// is missing, or why an earlier copy was refused.
+fn as_overload(answer: ActionAnswer) -> ActionAnswer {
+    use Refusal::{RefusedBefore, UnknownNote};
+    let Some(action_answer::Outcome::Refusal(refusal)) = &answer.outcome else { return answer };
+    match Refusal::decode(refusal) {
+        Ok(UnknownNote { .. } | RefusedBefore) => {
+            Outcome::turned_away(Unavailable::Overloaded, false).to_answer(answer.id)
+        }
+        _ => answer,
     }
 }
 

@@ -15,7 +15,6 @@ mod checker;
 mod config;
 mod credit;
 mod forwarder;
-mod guide;
 mod link;
 mod outstanding;
 mod reply;
@@ -25,43 +24,27 @@ mod tally;
 mod waiting_line;
 
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::SequencerClient;
 use veil_monitor::Monitor;
 use veil_node::Custody;
+pub use veil_node::Error;
 use veil_protocol::Genesis;
 use veil_rpc::Clients;
 
 pub use crate::config::Config;
 use crate::forwarder::Forwarder;
-use crate::guide::Guide;
 use crate::service::Service;
 use crate::tally::Tally;
 
 const LEADER_POLL: Duration = Duration::from_millis(100);
 /// The forwarder never waits for anything, so these are only what arrives while it works.
 const QUEUED_MESSAGES: usize = 64;
-
-/// Why a gateway cannot run.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The genesis file is missing or damaged.
-    #[error(transparent)]
-    Genesis(#[from] veil_api::GenesisFileError),
-    /// A key file belongs to another chain.
-    #[error("{0} is not the key named in genesis; use the files of one `veil cluster init`")]
-    WrongKey(PathBuf),
-    /// A key file, certificate or socket is unusable.
-    #[error(transparent)]
-    Rpc(#[from] veil_rpc::Error),
-}
 
 /// Serves traders until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
@@ -81,7 +64,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let service = Service {
         clients: Clients::new(config.limits),
         tally: Arc::new(Tally::new()),
-        guide: Guide::new(LedgerClient::new(&config.ledgers, Some(&config.identity))?),
         shutdown: shutdown.clone(),
         sequencer,
         forwarder,
@@ -92,7 +74,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = start_monitor(&config, genesis, &service)?;
     let readiness = become_ready(&monitor, service.sequencer.clone(), service.outage.clone());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
-    let routes = custody.serve(service.routes(), &shutdown);
+    let routes = custody.add_routes(service.routes());
     let serving = veil_rpc::serve_on(port, &config.identity, routes, shutdown);
     tokio::select! {
         served = serving => Ok(served?),
@@ -104,7 +86,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 fn start_monitor(config: &Config, genesis: Genesis, service: &Service) -> Result<Monitor, Error> {
     let (nodes, tally) = ([&config.sequencers[..], &config.peers].concat(), service.tally.clone());
     let page = veil_explorer::routes(genesis, &nodes, &config.identity, move || tally.answers())?;
-    let monitor = Monitor::start_with(config.monitor, &service.shutdown, page);
+    let monitor = Monitor::start_with(config.monitor.clone(), &service.shutdown, page);
     service.tally.report_to(&monitor);
     Ok(monitor)
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -19,12 +18,14 @@ use veil_protocol::Note;
 use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::Arrivals;
-use crate::guide::{BATCH_COST, Guide, LEAF_COST};
 use crate::session::Session;
 use crate::tally::Tally;
 
 /// Holds a full message of the largest actions.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
+
+/// What a proof for one nullifier costs a client, in actions.
+const PROOF_COST: usize = 4;
 
 /// How long streams stay open into an outage or a shutdown, to deliver the answers at hand.
 const PARTING_TIME: Duration = Duration::from_millis(200);
@@ -33,7 +34,6 @@ const PARTING_TIME: Duration = Duration::from_millis(200);
 pub struct Service {
     pub clients: Clients,
     pub tally: Arc<Tally>,
-    pub guide: Guide,
     pub sequencer: SequencerClient,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<bool>,
@@ -47,6 +47,16 @@ impl Service {
 
     fn charge<T>(&self, request: &Request<T>, items: usize) -> Result<(), Status> {
         self.clients.of(request)?.charge(items.max(1), Instant::now())
+    }
+
+    async fn turn_to_prove(
+        &self,
+        request: &Request<GuideRequest>,
+        nullifiers: usize,
+    ) -> Result<OwnedSemaphorePermit, Status> {
+        let client = self.clients.of(request)?;
+        client.charge(nullifiers.max(1) * PROOF_COST, Instant::now())?;
+        Ok(client.turn(nullifiers).await)
     }
 }
 
@@ -111,12 +121,8 @@ impl Gateway for Service {
         request: Request<GuideRequest>,
     ) -> Result<Response<GuideReply>, Status> {
         let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
-        self.charge(&request, nullifiers.len())?;
-        let numbers = self.sequencer.find_spends(&nullifiers, batches).await?;
-        self.charge(&request, numbers.len() * BATCH_COST)?;
-        let excerpts =
-            numbers.iter().map(|&number| self.guide.excerpt(number, batches, &nullifiers));
-        Ok(Response::new(GuideReply::new(&try_join_all(excerpts).await?)))
+        let _turn = self.turn_to_prove(&request, nullifiers.len()).await?;
+        Ok(Response::new(GuideReply::new(&self.sequencer.find_spends(&nullifiers, batches).await?)))
     }
 
     async fn open_leaves(
@@ -124,7 +130,7 @@ impl Gateway for Service {
         request: Request<GuideRequest>,
     ) -> Result<Response<GuideReply>, Status> {
         let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
-        self.charge(&request, nullifiers.len() * LEAF_COST)?;
+        let _turn = self.turn_to_prove(&request, nullifiers.len()).await?;
         Ok(Response::new(GuideReply::new(&self.sequencer.open_leaves(&nullifiers, batches).await?)))
     }
 

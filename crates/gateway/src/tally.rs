@@ -58,7 +58,7 @@ impl Tally {
             seconds_ago: last.elapsed().as_secs(),
         };
         let refusals = self.refusals.lock().iter().map(describe).collect();
-        Answers { receipts: self.receipts.get(), refusals }
+        Answers { refusals }
     }
 
     pub fn report_to(self: &Arc<Self>, monitor: &Monitor) {

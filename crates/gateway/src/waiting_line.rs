@@ -59,6 +59,10 @@ impl<T> WaitingLine<T> {
         None
     }
 
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
     /// Lets in the first `count`.
     pub fn admit(&mut self, count: usize) -> Vec<T> {
         self.growth.has_moved = true;
@@ -70,7 +74,7 @@ impl<T> WaitingLine<T> {
         let on_beat = std::mem::replace(&mut self.beat, beat) != beat;
         let waited = self.line.front().map_or(Duration::ZERO, |first| now - first.since);
         let is_outgrown = self.growth.judge(self.line.len(), now) && waited >= BEAT;
-        let is_due = match now < self.overloaded_until {
+        let is_due = match self.is_overloaded(now) {
             true => on_beat && waited >= PERIOD,
             false => is_outgrown || waited >= OUTAGE,
         };

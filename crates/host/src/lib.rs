@@ -4,53 +4,18 @@
 //! here, and waits for another thread only with `await`. Clocks, random numbers and files need no
 //! such care, because the simulator replaces them below the standard library.
 
+pub mod background;
+mod connecting;
 mod schedule;
+mod simulated;
 mod socket;
 mod thread;
 mod workers;
 
-use std::io;
-use std::net::SocketAddr;
-use std::sync::OnceLock;
-
-use futures::future::BoxFuture;
-
+pub use connecting::{connect, listen};
 pub use schedule::run_promptly;
-pub use socket::{Accept, Listener, Socket, connect, listen};
+pub use socket::{Accept, Listener, Socket};
 pub use thread::{Thread, blocking, give_way, thread, threads};
 pub use workers::Workers;
 
-/// What takes the place of the operating system's threads, sockets and disk sizes.
-pub trait Host: Sync {
-    /// Turns work that would have a thread of its own into a task for the current runtime.
-    fn as_task(&self, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()>;
-
-    /// See [`connect`].
-    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Socket>>>;
-
-    /// See [`listen`].
-    fn listen(&self, address: SocketAddr) -> io::Result<Listener>;
-
-    /// The size of every disk, all of which counts as free.
-    fn disk_bytes(&self) -> u64;
-}
-
-static HOST: OnceLock<&'static dyn Host> = OnceLock::new();
-
-/// Whether a [`Host`] has been installed.
-pub fn is_simulated() -> bool {
-    HOST.get().is_some()
-}
-
-/// See [`Host::disk_bytes`]. `None` where the disks are real.
-pub fn simulated_disk_bytes() -> Option<u64> {
-    HOST.get().map(|host| host.disk_bytes())
-}
-
-/// Replaces the operating system for the rest of this process.
-///
-/// # Panics
-/// If it has been replaced already.
-pub fn install(host: &'static dyn Host) {
-    assert!(HOST.set(host).is_ok(), "a process has one host");
-}
+pub use crate::simulated::{Host, install, is_simulated, simulated_disk_bytes};

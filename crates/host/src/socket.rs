@@ -1,17 +1,8 @@
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-
-use crate::HOST;
-
-/// What the kernel takes from a writer beyond what it can send. With its default of megabytes, an
-/// urgent message would wait behind all of them on a slow link.
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
 /// One end of a connection.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {
@@ -51,53 +42,5 @@ impl Listener {
     /// Waits for the next connection.
     pub async fn accept(&mut self) -> io::Result<Box<dyn Socket>> {
         std::future::poll_fn(|context| self.0.poll_accept(context)).await
-    }
-}
-
-/// Connects to `address`, which is `HOST:PORT`.
-pub async fn connect(address: &str) -> io::Result<Box<dyn Socket>> {
-    match HOST.get() {
-        Some(host) => host.connect(address).await,
-        None => prepare(TcpStream::connect(address).await?),
-    }
-}
-
-/// Takes `address`.
-pub async fn listen(address: SocketAddr) -> io::Result<Listener> {
-    match HOST.get() {
-        Some(host) => host.listen(address),
-        None => TcpListener::bind(address).await.map(Listener::new),
-    }
-}
-
-fn prepare(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
-    stream.set_nodelay(true)?;
-    // Only advice: some sandboxes do not have the option.
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
-    Ok(Box::new(stream))
-}
-
-impl Socket for TcpStream {
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.local_addr()
-    }
-
-    fn peer_addr(&self) -> io::Result<SocketAddr> {
-        self.peer_addr()
-    }
-
-    fn descriptor(&self) -> Option<u64> {
-        self.as_raw_fd().try_into().ok()
-    }
-}
-
-impl Accept for TcpListener {
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.local_addr()
-    }
-
-    fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Box<dyn Socket>>> {
-        TcpListener::poll_accept(self, context).map(|accepted| prepare(accepted?.0))
     }
 }

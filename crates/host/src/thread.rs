@@ -8,7 +8,8 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
 
-use crate::{HOST, run_promptly};
+use crate::run_promptly;
+use crate::simulated::HOST;
 
 /// How long a finished thread waits for the [`blocking`] work that it started.
 const LINGER: Duration = Duration::from_secs(10);

@@ -7,9 +7,15 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+
+/// A third of an ordinary thread's share of a core, so that those which pass messages on go first.
+const NICENESS: i32 = 5;
+/// Jobs come in bunches, so a shorter lull than this is no sign of room.
+const LULL: Duration = Duration::from_millis(15);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -25,6 +31,8 @@ struct Pool {
     threads: usize,
     resting: Vec<oneshot::Sender<Job>>,
     waiting: VecDeque<Job>,
+    /// When a job last found three quarters of the cores taken.
+    crowded_at: Option<Instant>,
 }
 
 impl Default for Workers {
@@ -43,6 +51,16 @@ impl Workers {
     /// How many jobs can run at once.
     pub fn cores(&self) -> usize {
         self.cores
+    }
+
+    /// Returns once the cores have room for work that can wait, or at `deadline`.
+    pub async fn until_lull(&self, deadline: Instant) {
+        let lull_at = || self.pool.lock().crowded_at.map(|at| deadline.min(at + LULL));
+        while let Some(wait) = lull_at().and_then(|at| at.checked_duration_since(Instant::now()))
+            && !wait.is_zero()
+        {
+            tokio::time::sleep(wait).await;
+        }
     }
 
     /// Queues `job` at once. Dropping the result does not withdraw it.
@@ -64,6 +82,9 @@ impl Workers {
 
     fn start(&self, job: Job) {
         let mut pool = self.pool.lock();
+        if 4 * (pool.threads - pool.resting.len()) >= 3 * self.cores {
+            pool.crowded_at = Some(Instant::now());
+        }
         if let Some(thread) = pool.resting.pop() {
             drop(pool);
             let _ = thread.send(job);
@@ -79,6 +100,9 @@ impl Workers {
 }
 
 async fn work(pool: Weak<Mutex<Pool>>, mut job: Job) -> Option<()> {
+    if !crate::is_simulated() {
+        let _ = rustix::process::nice(NICENESS);
+    }
     loop {
         job();
         // A simulated host lets the time that the job took pass here.

@@ -31,7 +31,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_chain::Verifier;
 use veil_monitor::Monitor;
-use veil_node::Custody;
+use veil_node::{Custody, serve_beside};
 use veil_replication::Replica;
 use veil_rpc::Identity;
 
@@ -109,7 +109,7 @@ pub async fn run_with(
     }
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
-    let monitor = Monitor::start(config.monitor, &shutdown);
+    let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     let dirs = [config.archive_dir.clone(), config.replication.data_dir.clone()];
     monitor.watch_disks(dirs.iter().chain(&config.cold.dirs).cloned());
     let member = config.replication.member;
@@ -132,20 +132,12 @@ pub async fn run_with(
     let reads = reads::Reads::new(replica.clone(), shared.clone(), report_flaw.clone());
     let service =
         service::Service::new(&genesis, replica.clone(), reads, meter, peers.clone(), room.clone());
-    let routes = custody.serve(replica.add_routes(Routes::new(service.into_server())), &shutdown);
+    let routes = custody.add_routes(replica.add_routes(Routes::new(service.into_server())));
 
-    // The server outlives the replica, which needs it to hand over leadership.
-    let stop_serving = CancellationToken::new();
-    let serving = async {
-        let served = veil_rpc::serve_on(port, &config.identity, routes, stop_serving.clone()).await;
-        stop_serving.cancel();
-        served
-    };
     let archive_files = || shared.view().iter().flat_map(|view| view.archive.files()).collect();
     let replicating = async {
-        let result = tokio::select! {
+        tokio::select! {
             () = shutdown.cancelled() => Ok(()),
-            () = stop_serving.cancelled() => Ok(()),
             refusal = clock::call_for_blocks(&genesis, upgrade.as_ref(), &replica, &shared) => {
                 Err(Error::UpgradeRefused(refusal))
             }
@@ -155,14 +147,10 @@ pub async fn run_with(
             never = saving::after_blocks(&replica, &shared) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers) => match never {},
             error = replica.failed() => Err(error.into()),
-        };
-        replica.shutdown().await;
-        stop_serving.cancel();
-        result
+        }
     };
-    let (served, replicated) = tokio::join!(serving, replicating);
-    replicated?;
-    Ok(served?)
+    let stop = CancellationToken::new();
+    serve_beside(port, &config.identity, routes, &stop, replicating, replica.shutdown()).await
 }
 
 fn read_upgrade(path: PathBuf) -> Result<veil_chain::Transaction, Error> {

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use veil_api::ledger::{LedgerStatus, Progress, ReorgReport, SUBMIT_BYTES_MAX, SignedAdminOrder};
 use veil_chain::{Hash, Refusal, Transaction, Verifier};
-use veil_protocol::{Encoded, Format, Genesis};
+use veil_protocol::{Encoded, Format, Genesis, before_schnorr};
 use veil_replication::{GrowingFile, Saved, SnapshotJob, StateMachine, snapshot_job};
 
 use crate::archive::Archive;
@@ -113,8 +113,10 @@ impl StateMachine for Machine {
     type Output = Output;
 
     async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Output> {
-        let command = Command::decode(&command)
-            .map_err(|error| io::Error::new(ErrorKind::Unsupported, error))?;
+        let decode = || Command::decode(&command);
+        let command =
+            if matches!(*command, [1 | 2, ..]) { before_schnorr(decode) } else { decode() };
+        let command = command.map_err(|error| io::Error::new(ErrorKind::Unsupported, error))?;
         let mut ledger = self.shared.ledger.write();
         let ledger = ledger.as_mut().ok_or_else(not_restored)?;
         let output = match command {
@@ -193,12 +195,17 @@ fn not_restored() -> io::Error {
 #[cfg(test)]
 mod tests {
     use futures::executor::block_on;
+    use veil_chain::Call;
+    use veil_protocol::{
+        Balances, Elements, Exit, MultiProof, Note, NoteHead, NoteSignature, Nullifier, PublicKey,
+        Secret, Signature, SigningKey,
+    };
 
     use super::*;
 
     fn machine(dir: &Path, bond: u64) -> Machine {
         let mut genesis = veil_testkit::chain::genesis();
-        genesis.ledger.bond = bond;
+        (genesis.ledger.bond, genesis.third_rules) = (bond, false);
         let verifier = Verifier::without_threads(veil_proof::verify_posted);
         let mut machine = Machine::new(genesis.into(), verifier, dir.join(bond.to_string()));
         block_on(machine.restore(None)).unwrap();
@@ -223,6 +230,49 @@ mod tests {
         assert!(
             error.kind() == ErrorKind::Unsupported && error.to_string().contains("another chain")
         );
+    }
+
+    /// 0.3.0 pooled such an exit unchecked, and so refused the faucet, which has the same nonce.
+    #[test]
+    fn an_old_exit_that_looks_like_schnorr_keeps_its_place_in_the_pool() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let mut marked = Signature { point: [0xff; 32], scalar: [0xff; 32] };
+        marked.scalar[24..].copy_from_slice(b"schnorr1");
+        let cases = [
+            (key.public(), marked),
+            (PublicKey::of_name(&Elements::ZERO), Signature { scalar: [0; 32], ..marked }),
+        ];
+        for (note_key, signature) in cases {
+            let dir = tempfile::tempdir().unwrap();
+            let mut machine = machine(dir.path(), 1);
+            let head =
+                NoteHead { key: note_key, secret: Secret(Elements::ZERO), origin: Nullifier::MIN };
+            let exit = Call::Exit(Box::new(Exit {
+                note: Note { head, balances: Balances::EMPTY },
+                payee: key.public(),
+                signature: NoteSignature::Ed25519(signature),
+                anchor: 0,
+                position: 0,
+                path: MultiProof::default(),
+            }));
+            let chain = machine.genesis.rules().chain;
+            let submit = |machine: &mut Machine, call| {
+                let command = before_schnorr(|| {
+                    let command = Command::Submit(vec![Transaction::sign(&key, &chain, 0, call)]);
+                    borsh::to_vec(&(2_u8, command)).unwrap()
+                });
+                match block_on(machine.apply(1, command.into())).unwrap() {
+                    Output::Submit(progress) => progress,
+                    _ => unreachable!(),
+                }
+            };
+            assert_eq!(submit(&mut machine, exit), [Progress::Pending]);
+
+            block_on(block_on(machine.snapshot()).unwrap()(dir.path().into())).unwrap();
+            block_on(machine.restore(Some(dir.path()))).unwrap();
+            let refused = Progress::Refused(Refusal::NonceUsed { expected: 1 });
+            assert_eq!(submit(&mut machine, Call::Faucet(Vec::new())), [refused]);
+        }
     }
 
     #[test]

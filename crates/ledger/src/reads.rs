@@ -29,7 +29,7 @@ pub struct Reads {
     pub state_reads: Arc<Semaphore>,
     /// Apart from the others, so that recovery scans cannot hold up the settler.
     archive_reads: Arc<Semaphore>,
-    pub scans: Arc<Scans>,
+    scans: Arc<Scans>,
     flaws: mpsc::Sender<Flaw>,
 }
 

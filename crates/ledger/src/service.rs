@@ -255,20 +255,6 @@ impl ledger_server::Ledger for Service {
         Ok(Response::new(proto::SummaryReply { summary: encode(&summary).into() }))
     }
 
-    async fn get_indexed_batch(
-        &self,
-        request: Request<proto::IndexedBatchRequest>,
-    ) -> Reply<proto::IndexedBatchReply> {
-        self.meter.charge(&request, BATCH)?;
-        let (proto::IndexedBatchRequest { number, batches }, scans) =
-            (request.into_inner(), self.reads.scans.clone());
-        let reply = self.reads.index(batches, move |index| {
-            let path = encode(&index.batch_path(number, batches)?).into();
-            Ok(proto::IndexedBatchReply { batch: scans.batch(index.archive(), number)?, path })
-        });
-        Ok(Response::new(reply.await?))
-    }
-
     async fn get_deposits(
         &self,
         request: Request<proto::DepositsRequest>,

@@ -7,7 +7,6 @@
 mod checks;
 mod error;
 mod events;
-pub mod exchange;
 mod follower;
 mod funding;
 mod progress;

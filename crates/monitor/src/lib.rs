@@ -1,20 +1,19 @@
 //! A node's plain HTTP port: `/health`, `/ready` and `/metrics`.
 //!
-//! The port has no authentication, so only public and aggregate data may be reported. Most metrics
-//! are [sampled](Monitor::sample) from the node's state when they are scraped, and cost nothing
-//! in between.
+//! The port has no login, so only aggregate data may be reported. Live counts still show when trades
+//! are made, so `/metrics` answers only the [scrapers](Config::scrapers). Most metrics are
+//! [sampled](Monitor::sample) from the node's state when they are scraped, and cost nothing in between.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod client;
+mod config;
 mod disks;
 mod samples;
 mod server;
 mod stages;
 mod threads;
 
-use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -30,38 +29,17 @@ pub use prometheus_client::metrics::counter::Counter;
 pub use prometheus_client::metrics::gauge::Gauge;
 pub use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::client::{Reply, fetch};
+pub use crate::config::Config;
 use crate::disks::Disks;
 use crate::samples::Sampler;
 pub use crate::samples::Samples;
 pub use crate::stages::Stage;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-/// Where a node reports on itself.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Config {
-    pub listen: SocketAddr,
-    /// For each IPv4 address or IPv6 /64 network.
-    #[serde(default = "default_rate")]
-    pub requests_per_second: NonZeroU32,
-}
-
-fn default_rate() -> NonZeroU32 {
-    const { NonZeroU32::new(100).unwrap() }
-}
-
-impl Config {
-    /// With the default limit.
-    pub fn new(listen: SocketAddr) -> Self {
-        Self { listen, requests_per_second: default_rate() }
-    }
-}
 
 /// Serves a node's reports until it is dropped.
 pub struct Monitor {
@@ -97,9 +75,10 @@ impl Monitor {
         disks.dirs.lock().push(".".into());
         let routes = pages
             .route("/health", get("alive\n"))
-            .route("/ready", get(ready).with_state(readiness.clone()))
-            .route("/metrics", get(metrics).with_state((registry.clone(), disks.clone())));
-        let serve = |config| AbortOnDropHandle::new(tokio::spawn(server::serve(config, routes)));
+            .route("/ready", get(ready).with_state(readiness.clone()));
+        let metrics = get(metrics).with_state((registry.clone(), disks.clone()));
+        let serve =
+            |config| AbortOnDropHandle::new(tokio::spawn(server::serve(config, routes, metrics)));
         let monitor = Self {
             registry,
             readiness: readiness.clone(),

@@ -1,6 +1,7 @@
 //! An HTTP server that a flood or a slow client cannot turn against the node.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::IntoResponse;
+use axum::routing::{MethodRouter, any};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -28,11 +30,14 @@ const BODY_BYTES_MAX: usize = 4 << 10;
 /// For a request's head to arrive, and again for its body and its answer.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const NOT_A_SCRAPER: &str = "add your address to `monitor.scrapers` in this node's node.toml\n";
 
-pub async fn serve(config: Config, routes: Router) {
-    let routes = routes.layer(DefaultBodyLimit::max(BODY_BYTES_MAX));
+pub async fn serve(config: Config, pages: Router, metrics: MethodRouter) {
+    let pages = pages.layer(DefaultBodyLimit::max(BODY_BYTES_MAX));
+    let for_scrapers = pages.clone().route("/metrics", metrics);
+    let for_others = pages.route("/metrics", any((StatusCode::FORBIDDEN, NOT_A_SCRAPER)));
     let clients = Clients::with_rate(config.requests_per_second, CONNECTIONS_PER_CLIENT);
-    let mut listener = listen(config).await;
+    let mut listener = listen(config.listen).await;
     let mut connections = JoinSet::new();
     loop {
         let Ok(stream) = listener.accept().await else {
@@ -45,6 +50,9 @@ pub async fn serve(config: Config, routes: Router) {
             && let Ok(client) = clients.get(peer.ip(), Instant::now())
             && let Ok(place) = client.open_stream()
         {
+            let is_scraper =
+                config.is_public || config.scrapers.contains(&peer.ip().to_canonical());
+            let routes = if is_scraper { &for_scrapers } else { &for_others };
             let conversation = converse(stream, client, routes.clone());
             connections.spawn(async move { (conversation.await, place).0 });
         }
@@ -52,10 +60,10 @@ pub async fn serve(config: Config, routes: Router) {
 }
 
 /// A busy port is no reason to stop trading, so the node carries on and keeps trying.
-async fn listen(config: Config) -> Listener {
+async fn listen(address: SocketAddr) -> Listener {
     let mut warned = false;
     loop {
-        match veil_rpc::bind(config.listen).await {
+        match veil_rpc::bind(address).await {
             Ok(listener) => return listener,
             Err(error) if !warned => tracing::warn!("no metrics or health checks yet: {error}"),
             Err(_) => {}

@@ -18,13 +18,14 @@ const BUCKETS: usize = 62;
 pub enum Stage {
     /// At a gateway: waiting for credit, a core, or enough actions for a parcel.
     Line,
-    /// At a gateway: unsealing and checking, with the wait for earlier parcels.
+    /// At a gateway: unsealing and checking, with the wait for earlier parcels. At an exchange: the
+    /// checks of an order's signature and note.
     FirstCheck,
-    /// At a gateway: from sending an action to its answer. It holds all the stages below.
+    /// At a gateway or an exchange: from sending an action to its answer. It holds all the stages below.
     Leader,
     /// Executing a parcel and checking its signatures, with the wait for earlier parcels.
     SecondCheck,
-    /// In the core's inbox.
+    /// In the inbox of a sequencer's core, or of an exchange's leader.
     Inbox,
     /// Waiting for an input to be created. Only the actions that had to are counted.
     Parked,

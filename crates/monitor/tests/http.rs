@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::routing::post;
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 use veil_monitor::{Config, Counter, Monitor, fetch};
 use veil_testkit::free_address;
 
 /// Waits until the port is open.
-async fn ask(config: Config, path: &str, body: Option<&str>) -> (u16, String) {
+async fn ask(config: &Config, path: &str, body: Option<&str>) -> (u16, String) {
     for _ in 0..600 {
         if let Ok(reply) = fetch(&config.listen.to_string(), path, body).await {
             return (reply.status, reply.text);
@@ -24,25 +24,25 @@ async fn ask(config: Config, path: &str, body: Option<&str>) -> (u16, String) {
 #[tokio::test]
 async fn a_node_is_alive_throughout_but_ready_only_between_its_start_and_its_shutdown() {
     let (config, shutdown) = (Config::new(free_address()), CancellationToken::new());
-    let monitor = Monitor::start(Some(config), &shutdown);
-    assert_eq!(ask(config, "/ready", None).await, (503, "starting\n".into()));
-    assert_eq!(ask(config, "/health", None).await.0, 200);
+    let monitor = Monitor::start(Some(config.clone()), &shutdown);
+    assert_eq!(ask(&config, "/ready", None).await, (503, "starting\n".into()));
+    assert_eq!(ask(&config, "/health", None).await.0, 200);
     monitor.ready_when(|| Ok(()));
-    assert_eq!(ask(config, "/ready", None).await.0, 200);
+    assert_eq!(ask(&config, "/ready", None).await.0, 200);
     shutdown.cancel();
-    assert_eq!(ask(config, "/ready", None).await, (503, "stopping\n".into()));
-    assert_eq!(ask(config, "/health", None).await.0, 200);
+    assert_eq!(ask(&config, "/ready", None).await, (503, "stopping\n".into()));
+    assert_eq!(ask(&config, "/health", None).await.0, 200);
 }
 
 #[tokio::test]
 async fn a_scrape_has_both_counted_and_sampled_metrics() {
     let config = Config::new(free_address());
-    let monitor = Monitor::start(Some(config), &CancellationToken::new());
+    let monitor = Monitor::start(Some(config.clone()), &CancellationToken::new());
     let apples: Counter = Counter::default();
     monitor.register("apples", "Apples", &apples);
     apples.inc_by(3);
     monitor.sample(|samples| samples.counters("pears", "Pears", "kind", [("ripe", 2)]));
-    let (_, text) = ask(config, "/metrics", None).await;
+    let (_, text) = ask(&config, "/metrics", None).await;
     for line in ["veil_apples_total 3", "veil_pears_total{kind=\"ripe\"} 2", "veil_ready 0"] {
         assert!(text.lines().any(|found| found == line), "{line} is not in:\n{text}");
     }
@@ -52,19 +52,19 @@ async fn a_scrape_has_both_counted_and_sampled_metrics() {
 async fn a_busy_port_is_taken_as_soon_as_it_is_free() {
     let config = Config::new(free_address());
     let squatter = std::net::TcpListener::bind(config.listen).unwrap();
-    let _monitor = Monitor::start(Some(config), &CancellationToken::new());
+    let _monitor = Monitor::start(Some(config.clone()), &CancellationToken::new());
     tokio::task::yield_now().await;
     drop(squatter);
-    assert_eq!(ask(config, "/health", None).await.0, 200);
+    assert_eq!(ask(&config, "/health", None).await.0, 200);
 }
 
 #[tokio::test]
 async fn a_client_is_refused_past_each_limit() {
     let config = Config::new(free_address());
     let echo = Router::new().route("/echo", post(async |text: String| text));
-    let _monitor = Monitor::start_with(Some(config), &CancellationToken::new(), echo);
-    assert_eq!(ask(config, "/echo", Some(&"x".repeat(4096))).await.0, 200);
-    assert_eq!(ask(config, "/echo", Some(&"x".repeat(4097))).await.0, 413);
+    let _monitor = Monitor::start_with(Some(config.clone()), &CancellationToken::new(), echo);
+    assert_eq!(ask(&config, "/echo", Some(&"x".repeat(4096))).await.0, 200);
+    assert_eq!(ask(&config, "/echo", Some(&"x".repeat(4097))).await.0, 413);
 
     let mut connections = Vec::new();
     for _ in 0..65 {
@@ -72,12 +72,32 @@ async fn a_client_is_refused_past_each_limit() {
     }
     assert_eq!(connections[64].read(&mut [0]).await.unwrap(), 0);
 
-    let slow = Config { listen: free_address(), requests_per_second: 1.try_into().unwrap() };
-    let _monitor = Monitor::start(Some(slow), &CancellationToken::new());
+    let slow = Config { requests_per_second: 1.try_into().unwrap(), ..Config::new(free_address()) };
+    let _monitor = Monitor::start(Some(slow.clone()), &CancellationToken::new());
     let mut replies = Vec::new();
     for _ in 0..20 {
-        replies.push(ask(slow, "/health", None).await);
+        replies.push(ask(&slow, "/health", None).await);
     }
     assert_eq!(replies[0].0, 200);
     assert!(replies.iter().any(|(status, text)| *status == 429 && text.contains("rate limit")));
+}
+
+#[tokio::test]
+async fn a_watcher_elsewhere_gets_no_metrics_until_it_is_a_scraper() {
+    let watcher = [127, 0, 0, 2].into();
+    let cases = [(None, false, "403"), (Some(watcher), false, "200"), (None, true, "200")];
+    for (scraper, is_public, status) in cases {
+        let mut config = Config { is_public, ..Config::new(free_address()) };
+        config.scrapers.extend(scraper);
+        let _monitor = Monitor::start(Some(config.clone()), &CancellationToken::new());
+        assert_eq!(ask(&config, "/metrics", None).await.0, 200);
+        for (path, status) in [("/metrics", status), ("/health", "200")] {
+            let (socket, mut reply) = (TcpSocket::new_v4().unwrap(), String::new());
+            socket.bind(std::net::SocketAddr::new(watcher, 0)).unwrap();
+            let mut stream = socket.connect(config.listen).await.unwrap();
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+            stream.read_to_string(&mut reply).await.unwrap();
+            assert_eq!(reply.split(' ').nth(1), Some(status), "{reply}");
+        }
+    }
 }

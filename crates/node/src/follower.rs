@@ -1,47 +1,62 @@
-//! Keeps a node's list of revoked certificates in step with the charter.
+//! Follows the base ledger, and keeps a node's list of revoked certificates in step with its charter.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use veil_api::ledger::{LedgerClient, LedgerStatus, trust_in};
-use veil_protocol::Charter;
 use veil_rpc::Identity;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
+/// The ledger's latest status.
+#[derive(Debug, Clone)]
+pub struct LedgerTip {
+    /// When the call that first showed this head was made. It is taken before the call, so that a
+    /// reply that sat in a buffer through a pause is not fresh.
+    pub asked_at: Instant,
+    pub status: Arc<LedgerStatus>,
+}
+
+impl LedgerTip {
+    /// Whether the height is recent enough to count a deadline from. Each call waits for the next
+    /// block, so a healthy tip gets up to two blocks old. The second is for ledger elections.
+    pub fn is_fresh(&self, now: Instant, block_time: Duration) -> bool {
+        let age = now.saturating_duration_since(self.asked_at);
+        !self.status.settings.stalled && age <= 3 * block_time + Duration::from_secs(1)
+    }
+}
+
 pub(crate) async fn follow(
     ledger: LedgerClient,
     identity: Identity,
-    latest: watch::Sender<Option<Arc<Charter>>>,
-    statuses: watch::Sender<Option<LedgerStatus>>,
+    tips: watch::Sender<Option<LedgerTip>>,
 ) -> Infallible {
-    let (mut seen, mut adopted): (Option<LedgerStatus>, _) = (None, 0);
+    let (mut seen, mut adopted): (Option<Arc<LedgerStatus>>, _) = (None, 0);
     loop {
-        let status = match &seen {
-            Some(seen) => ledger.next_status(seen).await,
+        let called_at = Instant::now();
+        let answer = match seen.take() {
+            Some(seen) => ledger.next_status(&seen).await.inspect_err(|it| tracing::warn!("{it}")),
             None => ledger.status().await,
         };
-        seen = status.ok();
-        let charter = seen.as_ref().map(|status| &status.charter);
-        if charter.is_some() {
-            latest.send_replace(charter.cloned());
-            statuses.send_replace(seen.clone());
-        }
-        match charter {
-            None => tokio::time::sleep(RETRY_PAUSE).await,
-            Some(charter) if charter.revision > adopted => {
-                let (own, trust) = (identity.clone(), trust_in(charter));
-                match veil_host::blocking(move || own.adopt(&trust)).await {
-                    Ok(Ok(())) => adopted = charter.revision,
-                    Ok(Err(error)) => {
-                        tracing::error!("revoked certificates may still work: {error}")
-                    }
-                    Err(crash) => tracing::error!("{crash}"),
-                }
+        let Ok(status) = answer.map(Arc::new) else {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            continue;
+        };
+        tips.send_modify(|tip| {
+            let same_head = tip.take().filter(|it| it.status.head.height == status.head.height);
+            let asked_at = same_head.map_or(called_at, |it| it.asked_at);
+            *tip = Some(LedgerTip { asked_at, status: status.clone() });
+        });
+        if status.charter.revision > adopted {
+            let (own, trust) = (identity.clone(), trust_in(&status.charter));
+            match veil_host::blocking(move || own.adopt(&trust)).await {
+                Ok(Ok(())) => adopted = status.charter.revision,
+                Ok(Err(error)) => tracing::error!("revoked certificates may still work: {error}"),
+                Err(crash) => tracing::error!("{crash}"),
             }
-            Some(_) => {}
         }
+        seen = Some(status);
     }
 }

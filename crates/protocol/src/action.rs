@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::leg::ensure;
+use crate::rules::ensure;
 use crate::{
     Breach, Commitment, Encoded, Fee, Fill, FilledLeg, Format, Height, Leg, Nullifier,
     PostedAction, Rules, Signature, SignedItem, Withdrawal, hidden_debug,

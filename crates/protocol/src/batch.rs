@@ -8,7 +8,7 @@ use crate::encoding::invalid;
 use crate::packing::{pack, unpack};
 use crate::{
     CheckedAction, Digest, Encoded, Format, Height, PostedAction, PostedLeg, Rules, Signature,
-    SignatureSum, StateRoot,
+    SignatureSum, hex_display,
 };
 
 pub const BATCH_ACTIONS_MAX: usize = 2000;
@@ -58,7 +58,7 @@ pub struct PostedGroup {
     pub heads: Vec<Vec<u8>>,
     /// The proof that answers the queries of all the heads.
     pub queries: Vec<u8>,
-    /// For its last batches, in order. Each batch under the third rules needs one.
+    /// One for each batch, in order. A chain needs them once it has the third rules.
     pub endorsements: Vec<Signature>,
 }
 
@@ -166,3 +166,8 @@ impl SignatureSum {
         Self::of(&items, scalars)
     }
 }
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct StateRoot(pub [u8; 32]);
+
+hex_display!(StateRoot);

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::invalid;
 use crate::{
-    ChainId, DEADLINE_BLOCKS, Fee, Genesis, Governor, Height, KeyKind, PublicKey, Receipt, Rules,
-    RulesVersion, SealingKey, Token,
+    ChainId, DEADLINE_BLOCKS, Fee, Genesis, Governor, Height, KeyKind, PublicKey, Receipt,
+    RollupState, Rules, RulesVersion, SealingKey, Token,
 };
 
 /// Rule U3. A day of 12-second blocks, in which to start every node and prove again what was in flight.
@@ -56,8 +56,8 @@ pub struct Charter {
 pub struct ThirdRules {
     /// The least height of a batch that has them.
     pub since: Height,
-    /// The block in which the receipt key in force used up its part of the bond (rule D9).
-    pub receipt_key_spent: Option<Height>,
+    /// The receipt keys, replaced or not, that have used up their part of the bond (rule D9).
+    pub spent_keys: Vec<PublicKey>,
 }
 
 impl Charter {
@@ -152,16 +152,20 @@ impl Charter {
         keys.find(|key| receipt.is_signed(self.chain(), key))
     }
 
-    /// Whether an owner should take `receipt` as the operator's.
-    pub fn has_signed(&self, receipt: &Receipt) -> bool {
-        self.signer_of(receipt).is_some_and(|key| self.trusts(&key, receipt.promise.height()))
-    }
-
-    /// A receipt key that is replaced or spent may have been stolen, so it counts only for batches
-    /// that opened before sequencers could have dropped it.
-    pub fn trusts(&self, signer: &PublicKey, height: Height) -> bool {
-        let ended = self.replaced_at(signer).or(self.receipt_key_spent());
-        ended.is_none_or(|ended| height <= ended + DEADLINE_BLOCKS)
+    /// Whether an owner should take `receipt` as the operator's, when the final block has this
+    /// height and state.
+    ///
+    /// A key that is replaced or spent may have been stolen, and its thief can state any height. So
+    /// it counts for a batch that is still to come only while that is in time and the bond answers
+    /// for it. A promise that `settled` has passed is for the ledger's batches to confirm.
+    pub fn believes(&self, receipt: &Receipt, height: Height, settled: &RollupState) -> bool {
+        let (promise, Some(key)) = (&receipt.promise, self.signer_of(receipt)) else {
+            return false;
+        };
+        let replaced = self.replaced_at(&key);
+        let could_sign = replaced.is_none_or(|at| promise.height() <= at + DEADLINE_BLOCKS);
+        let is_in_time = replaced.is_none() || height <= self.deadline(promise.height());
+        could_sign && (promise.is_passed_by(settled) || is_in_time && !self.is_spent(&key))
     }
 
     /// The block that replaced a receipt key.
@@ -169,9 +173,14 @@ impl Charter {
         self.retired_receipt_keys.iter().find(|(retired, _)| retired == key).map(|(_, at)| *at)
     }
 
-    /// Since when the bond has not answered for the receipt key in force, which must then sign no more.
-    pub fn receipt_key_spent(&self) -> Option<Height> {
-        self.third.as_ref()?.receipt_key_spent
+    /// Whether the bond no longer answers for a receipt key, which must then sign no receipts.
+    pub fn is_spent(&self, key: &PublicKey) -> bool {
+        self.third.as_ref().is_some_and(|third| third.spent_keys.contains(key))
+    }
+
+    /// Whether the bond answers for the receipts of a batch of this height.
+    pub fn covers(&self, height: Height) -> bool {
+        !self.is_spent(&self.receipt_key_at(height))
     }
 }
 

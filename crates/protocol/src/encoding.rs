@@ -1,6 +1,7 @@
 //! Canonical, versioned byte encodings (rule E1).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zeroize::Zeroizing;
 
 /// What a top-level object is called in errors, its version, and how large it may be.
 pub struct Format {
@@ -82,8 +83,9 @@ pub(crate) fn keyed_stream(
     key: &[u8; 32],
     domain: &str,
     value: &impl BorshSerialize,
-) -> blake3::OutputReader {
-    blake3::Hasher::new_keyed(key).update(&tagged(domain, value)).finalize_xof()
+) -> Zeroizing<blake3::OutputReader> {
+    let mut hasher = Zeroizing::new(blake3::Hasher::new_keyed(key));
+    hasher.update(&tagged(domain, value)).finalize_xof().into()
 }
 
 /// A decoding error. `cause` is fixed text, because the offending value may be private.

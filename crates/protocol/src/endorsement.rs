@@ -2,10 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    Batch, ChainId, Charter, Height, PostedAction, Rules, RulesVersion, Signature, SigningKey,
-    hash_of,
-};
+use crate::{Batch, ChainId, Charter, Height, PostedAction, Signature, SigningKey, hash_of};
 
 const DOMAIN: &str = "veil/endorsement";
 
@@ -40,12 +37,6 @@ impl BatchOutline {
             &(charter.chain(), self),
             endorsement,
         )
-    }
-}
-
-impl Rules {
-    pub fn needs_endorsement(&self) -> bool {
-        self.version >= RulesVersion::Third
     }
 }
 

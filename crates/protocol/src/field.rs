@@ -58,7 +58,9 @@ impl<const N: usize> Elements<N> {
     pub fn from_stream(stream: &mut blake3::OutputReader) -> Self {
         let mut words = [[0; 8]; N];
         stream.fill(words.as_flattened_mut());
-        Self(words.map(|word| Element::from_u64(u64::from_le_bytes(word))))
+        // `from_u64` divides in 128 bits, which takes a time that depends on a secret word.
+        let reduce = |word| (u64::from_le_bytes(word) % u64::from(Element::ORDER_U32)) as u32;
+        Self(words.map(|word| Element::new(reduce(word))))
     }
 
     /// The first `M` elements.

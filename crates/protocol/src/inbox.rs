@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::leg::ensure;
+use crate::rules::ensure;
 use crate::{
     AccountId, Balances, ChainId, Commitment, Frontier, Lock, MultiProof, Note, NoteKeys,
     NoteSignature, Nullifier, Origin, PublicKey,

@@ -62,7 +62,23 @@ impl Seed {
         salt: &Salt,
     ) -> NoteKeys {
         let kind = if key.kind() == KeyKind::Schnorr { KeyKind::Schnorr } else { kind };
-        self.note_keys(chain, kind, "veil/successor-keys", &(chain, key, salt))
+        let input = (chain, key, salt);
+        if kind == KeyKind::Ed25519 || self.ladder_salt(key, *salt) != *salt {
+            return self.note_keys(chain, kind, "veil/successor-keys", &input);
+        }
+        let view_key = self.view_key(chain);
+        let step =
+            Scalar::from_stream(&mut keyed_stream(&view_key, "veil/ladder-key", &(chain, key)));
+        let secret = &mut keyed_stream(&view_key, "veil/ladder-secret", &input);
+        NoteKeys::schnorr(*self.spending_key(chain) + step, Secret(Elements::from_stream(secret)))
+    }
+
+    /// Stamps the last three bytes of `salt`. All such salts give the note under `key` the same
+    /// Schnorr key for its successor, so one revocation covers them. Its secret still differs.
+    pub fn ladder_salt(&self, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
+        let (head, stamp) = salt.split_first_chunk_mut::<5>().expect("a salt has 8 bytes");
+        keyed_stream(&self.0, "veil/ladder-salt", &(key, *head)).fill(stamp);
+        Salt(salt)
     }
 
     /// The keys that such a successor may have. Nothing posted says whether an Ed25519 note's order
@@ -112,6 +128,10 @@ impl Seed {
         read_key(&mut keyed_stream(&self.0, "veil/view-key", chain))
     }
 
+    fn spending_key(&self, chain: &ChainId) -> Zeroizing<Scalar> {
+        Scalar::from_stream(&mut keyed_stream(&self.0, "veil/spending-key", chain)).into()
+    }
+
     fn note_keys(
         &self,
         chain: &ChainId,
@@ -124,10 +144,8 @@ impl Seed {
                 NoteKeys::from_material(*read_key(&mut keyed_stream(&self.0, domain, input)))
             }
             KeyKind::Schnorr => {
-                let spending = &mut keyed_stream(&self.0, "veil/spending-key", chain);
-                let spending = Zeroizing::new(Scalar::from_stream(spending));
                 let stream = &mut keyed_stream(&self.view_key(chain), domain, input);
-                let scalar = *spending + Scalar::from_stream(stream);
+                let scalar = *self.spending_key(chain) + Scalar::from_stream(stream);
                 NoteKeys::schnorr(scalar, Secret(Elements::from_stream(stream)))
             }
         }

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::change::is_narrow;
+use crate::rules::ensure;
 use crate::{
     Balances, Breach, Change, Commitment, Elements, Fee, HEIGHT_LIMIT, KeyKind, Note,
     NoteSignature, Nullifier, PostedLeg, RulesVersion, SignedOrder, Terms, hidden_debug,
@@ -130,8 +131,4 @@ impl Leg {
         };
         Ok(FilledLeg { nullifier, change, successor, posted })
     }
-}
-
-pub(crate) fn ensure<E>(holds: bool, otherwise: E) -> Result<(), E> {
-    if holds { Ok(()) } else { Err(otherwise) }
 }

@@ -34,6 +34,7 @@ mod pasted;
 mod posted;
 mod receipt;
 mod refusal;
+mod rules;
 pub mod schnorr;
 pub mod septic;
 mod signature;
@@ -44,6 +45,7 @@ mod witness;
 pub use action::{Action, CheckedAction, Spend};
 pub use address::{Address, AddressError};
 pub use balances::{Asset, Balances, SLOTS, Slot, SlotIndex, amount_elements};
+pub use batch::StateRoot;
 pub use batch::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, GROUP_BATCHES_MAX, PostedBatch, PostedGroup,
     PostedProof,
@@ -54,7 +56,7 @@ pub use encoding::{DecodeError, Encoded, Format, hash_of};
 pub use endorsement::BatchOutline;
 pub use envelope::{Envelope, SealedLeg, SealingKey, Submission, UnsealingKey};
 pub use field::{Digest, Element, Elements};
-pub use genesis::{Aged, BadGenesis, ChainId, Genesis, LedgerParams, Rules, RulesVersion, Token};
+pub use genesis::{Aged, BadGenesis, Genesis, LedgerParams, Token};
 pub use governor::{Approval, Governor};
 pub use half_aggregation::{SignatureSum, SignedItem};
 pub use inbox::{Deposit, Exit, ExitError, InboxEntry, QueuedExit, Revocation};
@@ -62,15 +64,17 @@ pub use keys::{NoteKeys, Seed};
 pub use lapse::Lapse;
 pub use leg::{Fill, FilledLeg, Leg};
 pub use note::{Commitment, Lock, Note, NoteHead, Secret};
-pub use note_signature::{KeyKind, NoteSignature};
+pub use note_signature::{KeyKind, NoteSignature, before_schnorr};
 pub use nullifier::{AbsenceProof, IndexedLeaf, Nullifier, NullifierWitness, Origin};
+pub use order::Withdrawal;
 pub use order::{Order, OrderDigest, Price, Salt, SignedOrder, Terms};
 pub use pasted::pasted_hex;
-pub use posted::{PostedAction, PostedLeg, Withdrawal};
+pub use posted::{PostedAction, PostedLeg};
 pub use receipt::{CompensationClaim, DEADLINE_BLOCKS, Promise, Receipt, ReceiptLeg};
 pub use refusal::{Breach, Refusal, Unavailable};
+pub use rules::{ChainId, Rules, RulesVersion};
 pub use signature::{AccountId, PublicKey, Signature, SigningKey};
-pub use state::{RollupState, StateRoot, Statement, Violation};
+pub use state::{RollupState, Statement, Violation};
 pub use tree::{Frontier, MultiProof};
 pub use witness::{InputSource, Witness};
 

@@ -1,6 +1,7 @@
 //! The two kinds of note key, and what each signs (rules V3, V4 and V9).
 
 use std::array::from_fn;
+use std::cell::Cell;
 use std::io::{Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +14,19 @@ use crate::{Digest, Elements, PublicKey, Signature};
 
 /// Stands where an Ed25519 signature has the top of `s`, and is too large to be that.
 const SCHNORR_MARK: [u8; 8] = *b"schnorr1";
+
+thread_local! {
+    static IS_BEFORE_SCHNORR: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `decode` on what a release before 0.4.0 stored. Those kept signatures that nobody had checked,
+/// and any sender could put the mark in one. So here every signature is 64 bytes, and keeps them all.
+pub fn before_schnorr<T>(decode: impl FnOnce() -> T) -> T {
+    let outer = IS_BEFORE_SCHNORR.replace(true);
+    let decoded = decode();
+    IS_BEFORE_SCHNORR.set(outer);
+    decoded
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum KeyKind {
@@ -101,6 +115,10 @@ pub(crate) fn block_of(domain: &str, value: &impl BorshSerialize) -> Digest {
 impl BorshSerialize for NoteSignature {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         match self {
+            // One from `before_schnorr`. These bytes sign nothing either, and can be read back.
+            Self::Ed25519(it) if it.scalar.ends_with(&SCHNORR_MARK) && !IS_BEFORE_SCHNORR.get() => {
+                writer.write_all(&[u8::MAX; 64])
+            }
             Self::Ed25519(signature) => signature.serialize(writer),
             Self::Schnorr(schnorr::Signature { key, challenge, s }) => {
                 (key.cells(), SCHNORR_MARK, challenge, s).serialize(writer)
@@ -112,7 +130,8 @@ impl BorshSerialize for NoteSignature {
 impl BorshDeserialize for NoteSignature {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let start = <[u8; 64]>::deserialize_reader(reader)?;
-        let Some(key) = start.strip_suffix(&SCHNORR_MARK) else {
+        let Some(key) = start.strip_suffix(&SCHNORR_MARK).filter(|_| !IS_BEFORE_SCHNORR.get())
+        else {
             return borsh::from_slice(&start).map(Self::Ed25519);
         };
         let key = Point::from_cells(borsh::from_slice(key)?);

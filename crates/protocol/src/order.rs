@@ -9,8 +9,8 @@ use crate::field::{compress_chain, three_blocks};
 use crate::note_signature::block_of;
 use crate::schnorr::{Claim, Message};
 use crate::{
-    Asset, ChainId, Digest, Element, Elements, Fee, Height, Lock, NoteHead, NoteSignature,
-    Nullifier, Pad, SlotIndex, Withdrawal, amount_elements, hidden_debug,
+    AccountId, Asset, ChainId, Digest, Element, Elements, Fee, Height, Lock, NoteHead,
+    NoteSignature, Nullifier, Pad, SlotIndex, amount_elements, hidden_debug,
 };
 
 const ORDER_DOMAIN: &str = "veil/order";
@@ -166,3 +166,13 @@ impl Order {
         [self.whole_digest(), self.salt.rest_of_message(chain, withdrawal)]
     }
 }
+
+/// A payment out of escrow. It is public once it is posted.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Withdrawal {
+    pub asset: Asset,
+    pub amount: u64,
+    pub payee: AccountId,
+}
+
+hidden_debug!(Withdrawal);

@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::change::is_narrow;
 use crate::encoding::invalid;
+use crate::order::Withdrawal;
 use crate::{
-    AccountId, Asset, ChainId, Ciphertext, Commitment, Digest, Elements, KeyKind, Nullifier,
-    OrderDigest, PublicKey, Salt, SignedItem, hash_of, hidden_debug,
+    ChainId, Ciphertext, Commitment, Digest, Elements, KeyKind, Nullifier, OrderDigest, PublicKey,
+    Salt, SignedItem, hash_of,
 };
 
 /// Bytes that look random to all but the note's owner.
@@ -26,16 +27,6 @@ pub struct PostedLeg {
     pub ciphertext: Ciphertext,
     pub signature_point: [u8; 32],
 }
-
-/// A payment out of escrow. It is public once it is posted.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Withdrawal {
-    pub asset: Asset,
-    pub amount: u64,
-    pub payee: AccountId,
-}
-
-hidden_debug!(Withdrawal);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PostedAction {

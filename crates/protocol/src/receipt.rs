@@ -77,13 +77,21 @@ impl Promise {
         position: u64,
         action: &PostedAction,
     ) -> Self {
-        let legs = (action.legs().iter().zip(position..))
-            .map(|(leg, position)| ReceiptLeg {
-                nullifier: leg.nullifier(),
-                commitment: leg.commitment,
-                position,
-            })
-            .collect();
+        let legs = action.legs().iter().map(|leg| (leg.nullifier(), leg.commitment));
+        Self::of_legs(batch, index, height, position, legs)
+    }
+
+    /// [`Self::new`], given each leg's nullifier and successor.
+    pub fn of_legs(
+        batch: u64,
+        index: u32,
+        height: Height,
+        position: u64,
+        legs: impl Iterator<Item = (Nullifier, Commitment)>,
+    ) -> Self {
+        let leg =
+            |((nullifier, commitment), position)| ReceiptLeg { nullifier, commitment, position };
+        let legs = legs.zip(position..).map(leg).collect();
         Self { batch, index, deadline: height + DEADLINE_BLOCKS, legs }
     }
 
@@ -104,7 +112,7 @@ impl Promise {
     /// Whether `state` has passed the place that it promises. It is then false, unless it has settled.
     pub fn is_passed_by(&self, state: &RollupState) -> bool {
         let is_taken = |leg: &ReceiptLeg| leg.position < state.notes.leaves();
-        self.height() < state.height || self.batch < state.batches || self.legs.iter().any(is_taken)
+        self.height() < state.height || self.legs.iter().any(is_taken)
     }
 
     pub fn sign(self, chain: &ChainId, receipt_key: &SigningKey) -> Receipt {

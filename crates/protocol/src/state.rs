@@ -4,13 +4,14 @@ use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::batch::StateRoot;
 use crate::field::compress;
-use crate::leg::ensure;
+use crate::rules::ensure;
 use crate::tree::LEAVES_MAX;
 use crate::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Batch, Commitment, Deposit, Digest, Frontier, HEIGHT_LIMIT,
     Height, InboxEntry, IndexedLeaf, Nullifier, PostedLeg, QueuedExit, Rules, RulesVersion,
-    Signature, SigningKey, hash_of, hex_display,
+    Signature, SigningKey, hash_of,
 };
 
 const BATCH_DOMAIN: &str = "veil/batch";
@@ -29,11 +30,6 @@ pub struct RollupState {
     pub nullifiers: u64,
     pub nullifier_root: Digest,
 }
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct StateRoot(pub [u8; 32]);
-
-hex_display!(StateRoot);
 
 /// A batch in its context: everything that its proof is about.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -98,7 +94,7 @@ impl RollupState {
         inbox: Vec<InboxEntry>,
         batch: Batch,
     ) -> Result<Statement, Violation> {
-        self.check_header(&inbox, &batch)?;
+        self.check_header(rules, &inbox, &batch)?;
         // Nothing else would check such a leg's signature.
         ensure(
             rules.version == RulesVersion::Third || !batch.has_short_leg(),
@@ -142,7 +138,12 @@ impl RollupState {
         })
     }
 
-    fn check_header(&self, inbox: &[InboxEntry], batch: &Batch) -> Result<(), Violation> {
+    fn check_header(
+        &self,
+        rules: &Rules,
+        inbox: &[InboxEntry],
+        batch: &Batch,
+    ) -> Result<(), Violation> {
         ensure(
             batch.number == self.batches && batch.parent == self.root(),
             Violation::WrongParent,
@@ -154,7 +155,9 @@ impl RollupState {
         ensure(matches, Violation::WrongInbox)?;
         let actions = batch.actions.len();
         let sized = inbox.len() <= BATCH_INBOX_MAX && actions <= BATCH_ACTIONS_MAX;
-        ensure(sized && inbox.len() + actions > 0, Violation::WrongSize)
+        // An empty batch only raises the height, so that no later one can state an old one.
+        let may_be_empty = rules.version >= RulesVersion::Third;
+        ensure(sized && (inbox.len() + actions > 0 || may_be_empty), Violation::WrongSize)
     }
 }
 

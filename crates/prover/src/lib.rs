@@ -64,7 +64,7 @@ pub async fn run_with(
     let slots = config.slots.map_or_else(slots_for_machine, NonZeroUsize::get).min(SLOTS_MAX);
     let worker = Arc::new(Worker::new(config.name, slots, config.proof_cost));
     let builders = Arc::new(Builders::new(&config.sequencers, config.identity, worker.clone())?);
-    let monitor = Monitor::start(config.monitor, &shutdown);
+    let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     worker.report_to(&monitor);
     let watched = builders.clone();
     monitor.ready_when(move || {

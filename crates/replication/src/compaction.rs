@@ -10,8 +10,8 @@ use crate::applier::Raft;
 use crate::node::{Metrics, Node, metrics};
 
 const TRIGGER_INTERVAL: Duration = Duration::from_millis(10);
-/// No log is kept for others below this, which is twice what a node reserves by default.
-const FREE_BYTES_MIN: u64 = 4 << 30;
+/// No log is kept for others below this, which is 1 GiB more than any node reserves by default.
+const FREE_BYTES_MIN: u64 = 3 << 30;
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs until Raft or the disk fails.
@@ -29,7 +29,7 @@ async fn take_snapshots(node: &Node, raft: &Raft) -> Result<(), Error> {
 }
 
 /// The log is kept back to the snapshot before the latest, so that a member that is a little behind
-/// can still catch up from it if the leader changes.
+/// can still catch up from it if the leader changes. A log that is very long, as after a replay, is not.
 async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
     let (mut previous, mut latest) = (None, None);
     let mut given_up = vec![false; node.size()];
@@ -41,8 +41,10 @@ async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
             (previous, latest) = (latest, snapshot);
         }
         let purged = metrics.purged.map(|id| id.index);
-        if previous > purged
-            && let Some(through) = previous.min(needless(node, &metrics, &mut given_up).await?)
+        let is_long = node.disk.extent().bytes > node.config.tuning.log_bytes_max;
+        let covered = if is_long { latest } else { previous };
+        if covered > purged
+            && let Some(through) = covered.min(needless(node, &metrics, &mut given_up).await?)
             && Some(through) > purged
         {
             raft.trigger().purge_log(through).await.map_err(Error::halted)?;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use veil_disk::durable;
 
 use crate::claim::{Claim, LOG, SEAT, Seat};
+use crate::era::Era;
 use crate::error::{damage, is_damage};
 use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
@@ -31,6 +32,7 @@ pub(crate) struct Disk {
     claim: Claim,
     log_file_bytes: u64,
     pub machine: MachineThread,
+    pub era: Arc<Era>,
     pub snapshots: Arc<Snapshots>,
     /// Held while a snapshot is built or installed, because both work on the growing files.
     pub snapshotting: Arc<tokio::sync::Mutex<()>>,
@@ -46,11 +48,13 @@ impl Disk {
         let claim = Claim::new(config, group, &growing_dir)?;
         let snapshots =
             Snapshots::new(dir.join("snapshots"), growing_dir, machine.self_checked_prefix());
+        let era = Arc::new(Era::new(&dir));
         Ok(Self {
             dir,
             claim,
             log_file_bytes: config.tuning.log_file_bytes(),
-            machine: MachineThread::spawn(machine)?,
+            machine: MachineThread::spawn(machine, era.clone())?,
+            era,
             snapshots: snapshots.into(),
             snapshotting: Arc::default(),
             timers: Timers::new().into(),
@@ -95,8 +99,8 @@ impl Disk {
     }
 
     async fn restore(&self) -> io::Result<()> {
-        let snapshots = self.snapshots.clone();
-        blocking(move || snapshots.load()).await?;
+        let (snapshots, era) = (self.snapshots.clone(), self.era.clone());
+        blocking(move || era.load().and_then(|()| snapshots.load())).await?;
         self.machine.restore(self.snapshots.current().map(|snapshot| snapshot.dir.clone())).await
     }
 
@@ -125,12 +129,12 @@ impl Disk {
 
     /// Deletes what `damage` made useless, and opens what is left.
     pub async fn discard(&self, damage: Damage) -> io::Result<()> {
-        let (dir, snapshots) = (self.dir.clone(), self.snapshots.clone());
+        let (dir, snapshots, era) = (self.dir.clone(), self.snapshots.clone(), self.era.clone());
         self.claim.mark()?;
         blocking(move || discard_log(&dir)).await?;
         if damage == Damage::State {
             self.machine.close().await?;
-            blocking(move || snapshots.discard()).await?;
+            blocking(move || snapshots.discard().and_then(|()| era.discard())).await?;
             self.machine.restore(None).await?;
         }
         self.use_log(self.read_log(false).await?).await

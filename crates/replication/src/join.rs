@@ -29,7 +29,7 @@ impl<'a> Join<'a> {
 
     /// Waits until the other members have told enough, then starts Raft as a follower that votes
     /// only for complete logs and does not stand itself.
-    pub async fn start_raft(&self, damage: Option<Damage>) -> Result<&'a Raft, Error> {
+    pub async fn start_raft(&self, mut damage: Option<Damage>) -> Result<&'a Raft, Error> {
         let Node { config, disk, growth, applied_index, .. } = self.node;
         let floor = loop {
             match self.survey().await {
@@ -38,6 +38,13 @@ impl<'a> Join<'a> {
             }
             sleep(RETRY_PAUSE).await;
         };
+        if self.node.report().is_before(floor.era) {
+            tracing::warn!(
+                "the group has given up this data, so it will be copied from the others"
+            );
+            self.node.standing.lock().condition = Condition::Lost;
+            damage = Some(Damage::State);
+        }
         if let Some(damage) = damage {
             disk.discard(damage).await?;
         }

@@ -16,6 +16,7 @@ mod claim;
 mod compaction;
 mod config;
 mod disk;
+mod era;
 mod error;
 mod files;
 mod fitness;

@@ -51,6 +51,13 @@ pub trait StateMachine: Send + 'static {
         async {}
     }
 
+    /// A number that rises when a command gives up all that came before it. The group may have
+    /// started again from lost or old disks by then, so its terms no longer rank it above every
+    /// copy. A disk of an earlier era therefore counts as lost, and is discarded.
+    fn era(&self) -> u64 {
+        0
+    }
+
     /// A way to send commands in fewer bytes. Asked once, at the start.
     fn shortener(&self) -> Option<Arc<dyn EntryShortener>> {
         None
@@ -60,8 +67,9 @@ pub trait StateMachine: Send + 'static {
 /// Shortens commands on their way to members that already have most of their bytes. Every log
 /// still holds whole commands, so what an acknowledgement means does not change.
 pub trait EntryShortener: Send + Sync {
-    /// On the leader: the short form of `command` for `member`, or `None` to send it whole.
-    fn shorten(&self, command: &Bytes, member: usize) -> Option<Bytes>;
+    /// On the leader: the short form of `command` for `member`, or `None` to send it whole. If it
+    /// `is_committed`, a wrong guess delays no answer.
+    fn shorten(&self, command: &Bytes, member: usize, is_committed: bool) -> Option<Bytes>;
 
     /// On a follower: a command with the same effect as the one that was shortened. After `None`,
     /// the leader sends this member whole commands for a while.

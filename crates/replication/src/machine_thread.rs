@@ -2,11 +2,13 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use openraft::EntryPayload;
 use openraft::storage::EntryResponder;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::era::Era;
 use crate::types::{AnyOutput, Types};
 use crate::{SnapshotJob, StateMachine};
 
@@ -25,9 +27,9 @@ enum Order {
 pub(crate) struct MachineThread(mpsc::UnboundedSender<Order>);
 
 impl MachineThread {
-    pub fn spawn(machine: impl StateMachine) -> io::Result<Self> {
+    pub fn spawn(machine: impl StateMachine, era: Arc<Era>) -> io::Result<Self> {
         let (sender, orders) = mpsc::unbounded_channel();
-        veil_host::thread("state-machine", obey(machine, orders))?;
+        veil_host::thread("state-machine", obey(machine, era, orders))?;
         Ok(Self(sender))
     }
 
@@ -60,13 +62,22 @@ impl MachineThread {
     }
 }
 
-async fn obey(mut machine: impl StateMachine, mut orders: mpsc::UnboundedReceiver<Order>) {
+async fn obey(
+    mut machine: impl StateMachine,
+    era: Arc<Era>,
+    mut orders: mpsc::UnboundedReceiver<Order>,
+) {
     veil_host::run_promptly();
     while let Some(order) = orders.recv().await {
         match order {
-            Order::Apply(entries, done) => drop(done.send(apply(&mut machine, entries).await)),
+            Order::Apply(entries, done) => {
+                drop(done.send(apply(&mut machine, &era, entries).await))
+            }
             Order::Snapshot(done) => drop(done.send(machine.snapshot().await)),
-            Order::Restore(dir, done) => drop(done.send(machine.restore(dir.as_deref()).await)),
+            Order::Restore(dir, done) => {
+                let restored = machine.restore(dir.as_deref()).await;
+                let _ = done.send(restored.and_then(|()| era.reach(machine.era())));
+            }
             Order::Close(done) => {
                 machine.close().await;
                 let _ = done.send(Ok(()));
@@ -82,6 +93,7 @@ async fn obey(mut machine: impl StateMachine, mut orders: mpsc::UnboundedReceive
 
 async fn apply(
     machine: &mut impl StateMachine,
+    era: &Era,
     entries: Vec<EntryResponder<Types>>,
 ) -> io::Result<u64> {
     let mut bytes = 0;
@@ -90,6 +102,7 @@ async fn apply(
         if let EntryPayload::Normal(command) = entry.payload {
             bytes += command.cost() as u64;
             output = Some(Box::new(machine.apply(entry.log_id.index, command.0).await?));
+            era.reach(machine.era())?;
         }
         if let Some(proposer) = proposer {
             proposer.send(output);

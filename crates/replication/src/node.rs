@@ -72,7 +72,7 @@ impl Node {
         let ballot = self.disk.extent().ballot.unwrap_or_default();
         let (last, fitness) = (self.disk.last(), self.fitness.lock());
         let fit = !fitness.short_of_room && fitness.delay() < self.config.tuning.lease;
-        Report { condition, ballot, last, fit }
+        Report { condition, ballot, last, era: self.disk.era.get(), fit }
     }
 
     /// What a command would wait if this member led. Times an echo from a majority for that.

@@ -50,6 +50,8 @@ pub(crate) struct Report {
     pub condition: Condition,
     pub ballot: Ballot,
     pub last: Position,
+    /// See [`crate::StateMachine::era`].
+    pub era: u64,
     /// Whether it would make a good leader, which has no bearing on the floor.
     pub fit: bool,
 }
@@ -58,6 +60,11 @@ impl Report {
     /// Whether the member votes like any other.
     pub fn has_joined(&self) -> bool {
         matches!(self.condition, Condition::Current | Condition::Vouched)
+    }
+
+    /// Whether the group has given up all that the member's disk holds.
+    pub fn is_before(&self, era: u64) -> bool {
+        self.era < era && !matches!(self.condition, Condition::Blank | Condition::Current)
     }
 }
 
@@ -68,6 +75,7 @@ pub(crate) struct Floor {
     pub ballot: Ballot,
     /// A log that reaches this holds every committed entry. The member votes for no other.
     pub last: Position,
+    pub era: u64,
 }
 
 /// Why the answers are not enough.
@@ -87,7 +95,7 @@ impl fmt::Display for Waiting {
             ),
             Self::TooManyLost(members) => write!(
                 f,
-                "the data of members {members:?}, a majority, which is gone or damaged; bring back \
+                "the data of members {members:?}, a majority, which is gone, damaged or given up; bring back \
                  a disk, or accept possible loss by starting an intact member once with trust_disk"
             ),
         }
@@ -98,8 +106,18 @@ impl fmt::Display for Waiting {
 /// asker had been up for `uptime`.
 pub(crate) fn decide(reports: &[Option<Report>], uptime: Duration) -> Result<Floor, Waiting> {
     let majority = reports.len() / 2 + 1;
+    let era = reports.iter().flatten().map(|report| report.era).max().unwrap_or_default();
+    let weigh = |report: Report| match report.is_before(era) {
+        true => {
+            let (ballot, last) = Default::default();
+            Report { condition: Condition::Lost, ballot, last, ..report }
+        }
+        false => report,
+    };
+    let reports = Vec::from_iter(reports.iter().map(|report| report.map(weigh)));
     let answers = || reports.iter().flatten();
     let floor = Floor {
+        era,
         ballot: answers().map(|report| report.ballot).max().unwrap_or_default(),
         last: answers().map(|report| report.last).max().unwrap_or_default(),
     };
@@ -144,7 +162,13 @@ mod tests {
     fn at(condition: Condition, index: u64) -> Option<Report> {
         let term = index.min(1);
         let ballot = Ballot { term, candidate: 0, elected: term > 0 };
-        Some(Report { condition, ballot, last: Position { term, leader: 0, index }, fit: true })
+        Some(Report {
+            condition,
+            ballot,
+            last: Position { term, leader: 0, index },
+            era: 0,
+            fit: true,
+        })
     }
 
     fn floor_index(reports: &[Option<Report>], uptime: Duration) -> Result<u64, Waiting> {
@@ -180,6 +204,15 @@ mod tests {
         assert_eq!(floor_index(&reports, LONG / 2), Err(Waiting::Silent(vec![4])));
         reports.swap(0, 4);
         assert_eq!(floor_index(&reports, LONG), Err(Waiting::Silent(vec![0])));
+    }
+
+    #[test]
+    fn a_disk_of_an_earlier_era_counts_as_lost_however_long_its_log() {
+        let rebuilt = at(Restarted, 9).map(|report| Report { era: 1, ..report });
+        assert_eq!(floor_index(&[rebuilt, rebuilt, at(Vouched, 99)], LONG), Ok(9));
+        let mostly_old = [rebuilt, at(Restarted, 99), at(Restarted, 99)];
+        assert_eq!(floor_index(&mostly_old, LONG), Err(Waiting::TooManyLost(vec![1, 2])));
+        assert_eq!(floor_index(&[rebuilt, rebuilt, at(Current, 10)], LONG), Ok(10));
     }
 
     #[test]

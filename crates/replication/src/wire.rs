@@ -70,10 +70,11 @@ impl Append {
         request: AppendEntriesRequest<Types>,
         shortener: Option<(&dyn EntryShortener, usize)>,
     ) -> Self {
+        let committed = request.leader_commit.map(|id| id.index);
         let entries = request.entries.into_iter().map(from_entry).map(|(at, payload)| {
             let short = match (&payload, shortener) {
                 (Payload::Command(command), Some((shortener, member))) => {
-                    shortener.shorten(&command.0, member)
+                    shortener.shorten(&command.0, member, Some(at.index) <= committed)
                 }
                 _ => None,
             };

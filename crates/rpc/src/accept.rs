@@ -12,10 +12,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::TcpConnectInfo;
 use veil_host::{Listener, Socket};
 
+use crate::clients::CONNECTIONS_PER_CLIENT;
 use crate::{Client, Clients};
-
-/// The default for one client. A load generator needs a few dozen, and an office behind one address more.
-pub const CONNECTIONS_PER_CLIENT: NonZeroU16 = NonZeroU16::new(1024).unwrap();
 
 /// Whatever the setting, it takes this many clients to use up a node's connections.
 const CLIENTS_TO_FILL: u64 = 4;

@@ -4,38 +4,14 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose,
 };
-use rustls::pki_types::{Der, TrustAnchor};
 use zeroize::Zeroizing;
 
+use crate::authority_key::AuthorityKey;
 use crate::{Credentials, Error, Identity, NodeUrl, Role, keyfile};
 
 const AUTHORITY_NAME: &str = "veil";
-/// DER of the name above: a set that holds one common name, as a UTF-8 string.
-const AUTHORITY_NAME_DER: &[u8] = b"\x31\x0d\x30\x0b\x06\x03\x55\x04\x03\x0c\x04veil";
-/// What precedes the 32 bytes of an Ed25519 key in RFC 8410's public and private encodings.
-const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
-/// The Ed25519 public key of a cluster's certificate authority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct AuthorityKey(pub(crate) [u8; 32]);
-
-impl AuthorityKey {
-    /// The key's standard encoding.
-    pub fn to_bytes(self) -> [u8; 32] {
-        self.0
-    }
-
-    /// Every authority has the same name, so its key alone makes a trust anchor.
-    pub(crate) fn trust_anchor(&self) -> TrustAnchor<'static> {
-        TrustAnchor {
-            subject: Der::from_slice(AUTHORITY_NAME_DER),
-            subject_public_key_info: [PUBLIC_KEY_PREFIX, &self.0].concat().into(),
-            name_constraints: None,
-        }
-    }
-}
 
 /// A cluster's certificate authority. No node needs it: it only issues identities.
 pub struct Authority {

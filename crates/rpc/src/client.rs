@@ -98,3 +98,10 @@ pub async fn answers(mut channel: Channel) -> bool {
     std::future::poll_fn(|context| channel.poll_ready(context)).await.is_ok()
         && channel.call(Request::new(Body::empty())).await.is_ok()
 }
+
+impl Route {
+    /// A [`channel`](crate::channel) that follows the node.
+    pub fn channel(&self, identity: Option<&Identity>) -> Result<Channel, Error> {
+        counted_channel(self, identity, Arc::default())
+    }
+}

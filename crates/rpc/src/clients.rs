@@ -19,7 +19,13 @@ const CLIENTS_MAX: usize = 1 << 20;
 /// A client may spend this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
 
+/// The items of one client's slow queries that are worked on at once.
+const TURNS: usize = 128;
+
 const TIDY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The default for one client. A load generator needs a few dozen, and an office behind one address more.
+pub const CONNECTIONS_PER_CLIENT: NonZeroU16 = NonZeroU16::new(1024).unwrap();
 
 /// Limits for each IPv4 address or IPv6 /64 network.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -50,6 +56,7 @@ pub struct Client {
     /// When everything used so far will have been earned back.
     paid_up_at: Mutex<Instant>,
     streams: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
     /// The memory that the node holds for this client.
     pub(crate) held: Arc<Held>,
 }
@@ -77,6 +84,13 @@ impl Client {
         }
         *paid_up_at = now + debt;
         Ok(())
+    }
+
+    /// Waits behind this client's own queries, so that few of them are ever ahead of another's. The
+    /// turn lasts until the result is dropped.
+    pub async fn turn(&self, items: usize) -> OwnedSemaphorePermit {
+        let turn = self.turns.clone().acquire_many_owned(items.clamp(1, TURNS) as u32);
+        turn.await.expect("it is never closed")
     }
 
     /// Counts a stream or a connection against the client until the result is dropped.
@@ -133,6 +147,7 @@ impl Clients {
                 cost_of_one: (BURST / self.per_second.get()).max(Duration::from_nanos(1)),
                 paid_up_at: Mutex::new(now),
                 streams: Arc::new(Semaphore::new(self.streams)),
+                turns: Arc::new(Semaphore::new(TURNS)),
                 held: Arc::default(),
             })
         });
@@ -216,5 +231,21 @@ mod tests {
         assert!(client.open_stream().is_err());
         drop(streams);
         assert!(client.open_stream().is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_queries_waits_behind_itself_and_not_before_another_clients() {
+        use futures::FutureExt;
+
+        let clients = Clients::new(ClientLimits::default());
+        let [flooder, other] =
+            [1, 2].map(|host| clients.get([10, 0, 0, host].into(), Instant::now()).unwrap());
+        let turns = Vec::from_iter((0..1000).filter_map(|_| flooder.turn(32).now_or_never()));
+        assert_eq!(turns.len(), TURNS / 32);
+        assert!(
+            flooder.turn(0).now_or_never().is_none() && other.turn(1000).now_or_never().is_some()
+        );
+        drop(turns);
+        assert!(flooder.turn(1).now_or_never().is_some());
     }
 }

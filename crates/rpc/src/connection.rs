@@ -19,9 +19,9 @@ use veil_host::Socket;
 
 use crate::Identity;
 use crate::accept::Caller;
+use crate::caller::Certified;
 use crate::liveness::{Patience, TICK, Watched};
 use crate::memory::{Account, Direction, Held, hoards, meter_answer, meter_request};
-use crate::role::Certified;
 use crate::traffic::Counted;
 use crate::trust::{Judge, Peer};
 

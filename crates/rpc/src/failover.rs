@@ -92,6 +92,11 @@ impl<C: Clone> Failover<C> {
         }
     }
 
+    /// A clone that makes its own choice, and starts at the `nth` node, counting round.
+    pub fn starting_at(&self, nth: usize) -> Self {
+        Self { current: Arc::new((nth % self.nodes.len()).into()), ..self.clone() }
+    }
+
     /// Runs `attempt` on one node after another until one gives an answer that is not [transient](is_transient).
     ///
     /// Tries every node at least once, and starts no further round after `patience`. A failed attempt may have
@@ -137,9 +142,9 @@ impl<C: Clone> Failover<C> {
         }
     }
 
-    /// [`Self::call`] that also asks the other nodes while there is no answer, and stays with the first to give one.
+    /// [`Self::call`] that also asks the other nodes while the one in use is silent, and stays with the first to answer.
     ///
-    /// A hung node takes seconds to fail. A short-lived process avoids that wait by making its first call this way.
+    /// A hung node takes seconds to fail, which this avoids. It is not for a call that waits for news.
     pub async fn call_hedged<T, F>(
         &self,
         patience: Duration,
@@ -148,18 +153,41 @@ impl<C: Clone> Failover<C> {
     where
         F: Future<Output = Result<T, Status>>,
     {
-        let (first, attempt) = (self.current.load(Relaxed), &attempt);
-        let hedges = (1..=self.nodes.len()).map(|step| {
-            Box::pin(async move {
-                sleep(HEDGE_DELAY * step as u32).await;
-                let position = (first + step) % self.nodes.len();
-                attempt(self.nodes[position].1.clone()).await.inspect(|_| self.prefer(position))
-            })
-        });
+        let hedging = async {
+            loop {
+                let (first, attempt) = (self.current.load(Relaxed), &attempt);
+                // Twice round, as a node may have been waiting for a hung leader that is replaced by then.
+                let hedges = (1..2 * self.nodes.len()).map(|step| {
+                    Box::pin(async move {
+                        sleep(HEDGE_DELAY * step as u32).await;
+                        let position = (first + step) % self.nodes.len();
+                        attempt(self.nodes[position].1.clone())
+                            .await
+                            .inspect(|_| self.prefer(position))
+                    })
+                });
+                // An answer that is only slow to arrive must not be fetched twice.
+                tokio::select! {
+                    biased;
+                    () = heard_from(&self.traffic[first]) => {}
+                    answer = select_ok(hedges) => if let Ok((answer, _)) = answer {
+                        return answer;
+                    },
+                }
+            }
+        };
         tokio::select! {
-            answer = self.call(patience, attempt) => answer,
-            Ok((answer, _)) = select_ok(hedges) => Ok(answer),
+            biased;
+            answer = self.call(patience, &attempt) => answer,
+            answer = hedging, if self.nodes.len() > 1 => Ok(answer),
         }
+    }
+}
+
+async fn heard_from(traffic: &Traffic) {
+    let before = traffic.read.load(Relaxed);
+    while traffic.read.load(Relaxed) == before {
+        sleep(HEDGE_DELAY / 3).await;
     }
 }
 
@@ -203,6 +231,23 @@ mod tests {
         });
         timeout(2 * IDLE_TIME_MAX, call).await.unwrap().unwrap();
         assert_eq!(failover.current().0, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hedged_call_turns_to_another_node_only_once_its_own_falls_silent() {
+        let (failover, started) = (pair(), Instant::now());
+        let traffic = &failover.traffic[0];
+        let call = failover.call_hedged(Duration::ZERO, |position| async move {
+            if position == 0 {
+                for _ in 0..20 {
+                    sleep(HEDGE_DELAY / 2).await;
+                    traffic.read.fetch_add(1, Relaxed);
+                }
+                std::future::pending::<()>().await;
+            }
+            Ok(started.elapsed().as_secs())
+        });
+        assert_eq!((call.await.unwrap(), failover.current().0), (3, 1));
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,8 +8,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::trust::Certificate;
-use crate::{Error, Fingerprint, keyfile, tls};
+use crate::{Error, keyfile};
 
 /// The PEM files with which a node proves its role and checks its callers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,29 +40,6 @@ impl Identity {
         }
     }
 
-    /// What names the certificate when it is revoked.
-    pub fn fingerprint(&self) -> Result<Fingerprint, Error> {
-        Ok(self.certificate()?.fingerprint)
-    }
-
-    /// Replaces the key and the certificate, for the connections that open from now on.
-    ///
-    /// They must be for the same role, and from an authority that the node already accepts.
-    pub fn renew(&self, credentials: &Credentials) -> Result<(), Error> {
-        let (chain, key) = credentials.parse().ok_or(Error::BadRenewal)?;
-        tls::check_renewal(self, &chain, key)?;
-        let new = Certificate::of(&chain).ok_or(Error::BadRenewal)?;
-        if new.role != self.certificate()?.role || !self.trust()?.admits(&new) {
-            return Err(Error::BadRenewal);
-        }
-        let both = Zeroizing::new([&credentials.key[..], &credentials.certificates].concat());
-        keyfile::replace_private(&self.renewal(), &both)?;
-        keyfile::replace_private(&self.key, &credentials.key)?;
-        keyfile::replace_private(&self.certificate, &credentials.certificates)?;
-        let removed = veil_disk::durable::remove(&self.renewal());
-        removed.map_err(|cause| Error::Write { path: self.renewal(), cause })
-    }
-
     pub(crate) fn load(&self) -> Result<(Chain, PrivateKeyDer<'static>), Error> {
         let (key, certificates) = match fs::read(self.renewal()) {
             Ok(both) => (Zeroizing::new(both.clone()), both),
@@ -80,13 +56,9 @@ impl Identity {
         chain_in(&keyfile::read_bytes(&self.authority)?).ok_or_else(|| not_pem(&self.authority))
     }
 
-    fn certificate(&self) -> Result<Certificate, Error> {
-        Certificate::of(&self.load()?.0).ok_or_else(|| not_pem(&self.certificate))
-    }
-
     /// Holds the new key and certificates while their two files are written, so that a crash cannot
     /// leave a key with another's certificate.
-    fn renewal(&self) -> PathBuf {
+    pub(crate) fn renewal(&self) -> PathBuf {
         self.key.with_added_extension("renewal")
     }
 }
@@ -94,7 +66,7 @@ impl Identity {
 pub(crate) type Chain = Vec<CertificateDer<'static>>;
 
 impl Credentials {
-    fn parse(&self) -> Option<(Chain, PrivateKeyDer<'static>)> {
+    pub(crate) fn parse(&self) -> Option<(Chain, PrivateKeyDer<'static>)> {
         Some((chain_in(&self.certificates)?, PrivateKeyDer::from_pem_slice(&self.key).ok()?))
     }
 }
@@ -104,6 +76,6 @@ fn chain_in(pem: &[u8]) -> Option<Chain> {
     (!all.is_empty()).then_some(all)
 }
 
-fn not_pem(path: &Path) -> Error {
+pub(crate) fn not_pem(path: &Path) -> Error {
     Error::NotPem { path: path.into() }
 }

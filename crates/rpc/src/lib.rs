@@ -7,7 +7,9 @@
 
 mod accept;
 mod authority;
+mod authority_key;
 mod binding;
+mod caller;
 mod client;
 mod clients;
 mod connection;
@@ -27,10 +29,13 @@ mod traffic;
 mod trust;
 mod url;
 
-pub use accept::{CONNECTIONS_PER_CLIENT, Port};
-pub use authority::{Authority, AuthorityKey};
+pub use accept::Port;
+pub use authority::Authority;
+pub use authority_key::AuthorityKey;
 pub use binding::{Binding, LaterBinding};
+pub use caller::{caller_certificate, caller_role, require_role};
 pub use client::{answers, bound_channel, channel};
+pub use clients::CONNECTIONS_PER_CLIENT;
 pub use clients::{Client, ClientLimits, Clients};
 pub use directory::{Directory, Member};
 pub use error::Error;
@@ -38,7 +43,7 @@ pub use failover::{Failover, is_transient};
 pub use identity::{Credentials, Identity};
 pub use memory::Unsent;
 pub use ports::free_ports;
-pub use role::{Role, caller_certificate, caller_role, require_role};
+pub use role::Role;
 pub use route::Route;
 pub use server::{bind, serve, serve_on};
 pub use tonic::transport::Channel;

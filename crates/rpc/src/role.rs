@@ -1,9 +1,8 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tonic::{Request, Status};
 
-use crate::{Error, Fingerprint};
+use crate::Error;
 
 /// What the holder of a certificate is allowed to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,31 +65,3 @@ impl FromStr for Role {
         role.ok_or_else(|| Error::UnknownRole(text.into()))
     }
 }
-
-/// Returns the caller's role if it is one of `allowed`. Listeners admit callers with no certificate, so every
-/// method that is not public must start with this.
-pub fn require_role<T>(request: &Request<T>, allowed: &[Role]) -> Result<Role, Status> {
-    let needed = || {
-        let names: Vec<_> = allowed.iter().map(|role| role.name()).collect();
-        format!("this call needs a certificate with the role {}", names.join(" or "))
-    };
-    match caller_role(request) {
-        Some(role) if allowed.contains(&role) => Ok(role),
-        Some(role) => Err(Status::permission_denied(format!("{}, not {role}", needed()))),
-        None => Err(Status::unauthenticated(needed())),
-    }
-}
-
-/// The role on the caller's certificate, which the handshake has checked against the authority.
-pub fn caller_role<T>(request: &Request<T>) -> Option<Role> {
-    request.extensions().get::<Option<Certified>>()?.map(|certified| certified.0)
-}
-
-/// Names the caller's certificate, if it has one.
-pub fn caller_certificate<T>(request: &Request<T>) -> Option<Fingerprint> {
-    request.extensions().get::<Option<Certified>>()?.map(|certified| certified.1)
-}
-
-/// The role and the certificate that a connection's handshake has proved.
-#[derive(Clone, Copy)]
-pub(crate) struct Certified(pub Role, pub Fingerprint);

@@ -4,10 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio::sync::{Notify, watch};
-use tonic::transport::Channel;
 
-use crate::client::counted_channel;
-use crate::{Error, Identity, NodeUrl};
+use crate::{Error, NodeUrl};
 
 /// Where one node is now. Clones share it.
 #[derive(Clone, Debug)]
@@ -29,11 +27,6 @@ impl Route {
 
     pub fn url(&self) -> NodeUrl {
         self.url.borrow().clone()
-    }
-
-    /// A [`channel`](crate::channel) that follows the node.
-    pub fn channel(&self, identity: Option<&Identity>) -> Result<Channel, Error> {
-        counted_channel(self, identity, Arc::default())
     }
 
     /// Nothing more is heard from the old address, on any channel. `address` is `HOST:PORT`.

@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
+use zeroize::Zeroizing;
 
-use crate::identity::Chain;
+use crate::identity::{Chain, Credentials, not_pem};
 use crate::{AuthorityKey, Error, Identity, Role, keyfile, tls};
 
 const VERSION: u8 = 1;
@@ -169,4 +170,33 @@ impl Peer {
 fn revoked() -> io::Error {
     let cause = "its certificate is revoked, or is from an authority that was replaced";
     io::Error::new(io::ErrorKind::PermissionDenied, cause)
+}
+
+impl Identity {
+    /// What names the certificate when it is revoked.
+    pub fn fingerprint(&self) -> Result<Fingerprint, Error> {
+        Ok(self.certificate()?.fingerprint)
+    }
+
+    /// Replaces the key and the certificate, for the connections that open from now on.
+    ///
+    /// They must be for the same role, and from an authority that the node already accepts.
+    pub fn renew(&self, credentials: &Credentials) -> Result<(), Error> {
+        let (chain, key) = credentials.parse().ok_or(Error::BadRenewal)?;
+        tls::check_renewal(self, &chain, key)?;
+        let new = Certificate::of(&chain).ok_or(Error::BadRenewal)?;
+        if new.role != self.certificate()?.role || !self.trust()?.admits(&new) {
+            return Err(Error::BadRenewal);
+        }
+        let both = Zeroizing::new([&credentials.key[..], &credentials.certificates].concat());
+        keyfile::replace_private(&self.renewal(), &both)?;
+        keyfile::replace_private(&self.key, &credentials.key)?;
+        keyfile::replace_private(&self.certificate, &credentials.certificates)?;
+        let removed = veil_disk::durable::remove(&self.renewal());
+        removed.map_err(|cause| Error::Write { path: self.renewal(), cause })
+    }
+
+    fn certificate(&self) -> Result<Certificate, Error> {
+        Certificate::of(&self.load()?.0).ok_or_else(|| not_pem(&self.certificate))
+    }
 }

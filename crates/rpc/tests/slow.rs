@@ -191,6 +191,32 @@ async fn a_client_that_does_not_read_holds_only_its_share_and_is_then_cut_off() 
     }
 }
 
+/// They share an address, so only their reading tells them apart.
+#[tokio::test]
+async fn a_client_that_reads_its_large_backlog_is_kept_while_those_that_do_not_are_cut_off() {
+    const BACKLOG: usize = 40 * MIB;
+    let node = Node::start().await;
+    let link = Proxy::to(node.address);
+    link.throttle(500_000);
+    let reader = node.channel(link.address, None);
+    let reading = tokio::spawn(read(ask(&reader, 1, 1, BACKLOG).await.unwrap()));
+    let (hoarders, mut unread) = ([(); 3].map(|()| node.channel(node.address, None)), Vec::new());
+    for hoarder in hoarders.iter().cycle().take(12) {
+        unread.extend(ask(hoarder, 1, 1000, 60 << 10).await);
+    }
+    let held = || node.source.held.load(Relaxed);
+    for are_held in [true, false] {
+        while (held() > BACKLOG) != are_held {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    assert_eq!(held(), BACKLOG);
+    link.throttle(u32::MAX);
+    assert_eq!(reading.await.unwrap().unwrap(), BACKLOG);
+    let ends = join_all(unread.into_iter().map(read)).await;
+    assert!(ends.len() >= hoarders.len() && ends.iter().all(Result::is_err));
+}
+
 #[tokio::test]
 async fn half_sent_requests_hold_only_their_clients_share_until_they_end() {
     let node = Node::start().await;

@@ -96,7 +96,6 @@ fn a_batch_that_could_not_be_proven_is_refused_and_changes_nothing() {
         Err(Error::AlreadySpent(_))
     ));
     assert!(matches!(build(veil_protocol::HEIGHT_LIMIT, &[], &[&first]), Err(Error::Expired)));
-    assert!(matches!(build(1, &[], &[]), Err(Error::InvalidBatch(Violation::WrongSize))));
     assert_eq!((sample.trees.state(), sample.trees.notes().frontier()), (&before.0, &before.1));
 
     let actions = [first, second].map(|action| action.check(&rules).unwrap());

@@ -1,22 +1,26 @@
-//! Finds what spent a nullifier, however long ago: in the ordering state, a batch's file, or on the ledger.
+//! Finds what spent a nullifier, however long ago: in the ordering state, a batch's file, or a builder's
+//! copy of the final batches. The ledger is never told which batch is wanted.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tonic::Status;
 use veil_api::building::SealedBatch;
-use veil_api::ledger::LedgerClient;
-use veil_protocol::{Action, BatchOutline, Encoded, PostedAction};
+use veil_api::guide::SpendPlace;
+use veil_api::ledger::{Excerpt, Item, LedgerClient, ProvenExcerpt};
+use veil_node::LedgerTip;
+use veil_protocol::{Action, BatchOutline, Digest, Encoded, Nullifier, PostedAction};
 
 use crate::batch_files::BatchFiles;
-use crate::ordering::{Placement, PostedBatch, Spender, SpentIn};
+use crate::builders::Builders;
+use crate::ordering::{Placement, PostedBatch, Spender};
 
 /// Retries come in runs from the same few batches. This many take 40 MB.
 const CACHED_BATCHES: usize = 64;
-const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The action that spent a nullifier. `None` stands for an exit, or for aged history.
 pub type Found = Option<(Placement, PostedAction)>;
@@ -24,79 +28,100 @@ pub type Found = Option<(Placement, PostedAction)>;
 /// Answers lookups and retries.
 pub struct Archive {
     files: Arc<BatchFiles>,
+    builders: Arc<Builders>,
     ledger: LedgerClient,
-    /// Apart, so that a slow ledger holds up no answer about a batch that is not final.
-    from_files: Cache,
-    from_ledger: Cache,
+    tip: watch::Receiver<Option<LedgerTip>>,
+    /// The root of so many final batches, as the ledger last gave it.
+    batch_root: parking_lot::Mutex<Option<(u64, Digest)>>,
+    /// A number names one batch only for one [`BatchFiles::rebuilt_at`]. It stays locked while a file
+    /// is read, so that a flood of retries reads one at a time.
+    cached: Mutex<VecDeque<((u64, u64), PostedBatch)>>,
 }
 
-/// It stays locked while a batch is read, so that a flood of retries reads one at a time.
-#[derive(Default)]
-struct Cache(Mutex<VecDeque<((u64, u64), PostedBatch)>>);
-
 impl Archive {
-    pub fn new(files: Arc<BatchFiles>, ledger: LedgerClient) -> Self {
-        Self { files, ledger, from_files: Cache::default(), from_ledger: Cache::default() }
+    pub fn new(
+        files: Arc<BatchFiles>,
+        builders: Arc<Builders>,
+        ledger: LedgerClient,
+        tip: watch::Receiver<Option<LedgerTip>>,
+    ) -> Self {
+        Self {
+            files,
+            builders,
+            ledger,
+            tip,
+            batch_root: Default::default(),
+            cached: Mutex::default(),
+        }
     }
 
     pub async fn find(&self, spender: Spender) -> Result<Found, Status> {
-        let place = match spender {
+        let (place, nullifier) = match spender {
             Spender::Other => return Ok(None),
             Spender::Recent(placement, action) => return Ok(Some((placement, *action.posted()))),
-            Spender::Stored(place) => place,
+            Spender::Stored(place, nullifier) => (place, nullifier),
         };
         if self.files.stored().contains(&place.batch)
-            && let Some(found) =
-                self.from_files.find(self.files.rebuilt_at(), place, self.read(place.batch)).await?
+            && let Some(found) = self.in_file(place).await?
         {
             return Ok(found);
         }
-        let found = self.from_ledger.find(0, place, self.fetch(place.batch));
-        let found = tokio::time::timeout(LEDGER_PATIENCE, found).await;
-        let found = found.map_err(|_| unavailable("the ledger is slow to return a batch"))??;
-        found.ok_or_else(|| unavailable("the ledger does not have a settled batch yet"))
+        let found = tokio::time::timeout(PATIENCE, self.in_final_batch(place, nullifier)).await;
+        found.map_err(|_| unavailable("a final batch is slow to come"))?
     }
 
-    async fn read(&self, number: u64) -> Result<Option<PostedBatch>, Status> {
-        let files = self.files.clone();
-        let read =
-            veil_host::blocking(move || files.read(number)?.as_deref().map(posted).transpose());
-        read.await.map_err(unavailable)?.map_err(unavailable)
-    }
-
-    async fn fetch(&self, number: u64) -> Result<Option<PostedBatch>, Status> {
-        Ok(self.ledger.batch(number).await.map_err(unavailable)?.map(|found| {
-            let (batch, first_leg_position) =
-                (found.batch.batch, found.settlement.first_leg_position);
-            let paid_exits = batch.exits_paid.iter().filter(|paid| **paid).count() as u64;
-            PostedBatch {
-                height: batch.height,
-                first_leg_position,
-                paid_exits,
-                actions: batch.actions,
-            }
-        }))
-    }
-}
-
-impl Cache {
-    /// `None` if the batch is not here, and `load` does not find it either. A number names one
-    /// batch only for one [`BatchFiles::rebuilt_at`], or on the ledger.
-    async fn find(
-        &self,
-        rebuilt_at: u64,
-        place: SpentIn,
-        load: impl Future<Output = Result<Option<PostedBatch>, Status>>,
-    ) -> Result<Option<Found>, Status> {
-        let mut cached = self.0.lock().await;
-        if let Some((_, batch)) = cached.iter().find(|(name, _)| *name == (rebuilt_at, place.batch))
-        {
-            return Ok(Some(place.spender(batch)));
+    /// `None` if the file has just been deleted.
+    async fn in_file(&self, place: SpendPlace) -> Result<Option<Found>, Status> {
+        let (name, mut cached) = ((self.files.rebuilt_at(), place.batch), self.cached.lock().await);
+        if let Some((_, batch)) = cached.iter().find(|(other, _)| *other == name) {
+            return Ok(Some(batch.spender(place)));
         }
-        let Some(batch) = load.await? else { return Ok(None) };
+        let files = self.files.clone();
+        let read = veil_host::blocking(move || {
+            files.read(place.batch)?.as_deref().map(posted).transpose()
+        });
+        let Some(batch) = read.await.map_err(unavailable)?.map_err(unavailable)? else {
+            return Ok(None);
+        };
         cached.truncate(CACHED_BATCHES - 1);
-        cached.push_front(((rebuilt_at, place.batch), batch));
-        Ok(Some(place.spender(&cached[0].1)))
+        cached.push_front((name, batch));
+        Ok(Some(cached[0].1.spender(place)))
+    }
+
+    /// A receipt is signed for this, so the builder is believed only as far as the ledger bears it out.
+    async fn in_final_batch(
+        &self,
+        place: SpendPlace,
+        nullifier: Nullifier,
+    ) -> Result<Found, Status> {
+        let (batches, root) = self.batch_root().await?;
+        let mut proven: Vec<ProvenExcerpt> =
+            self.builders.excerpts(&[place], batches).await?.parse()?;
+        let spender = |Excerpt { head, items }| {
+            Some(
+                match items.into_iter().find(|(_, item)| item.spent().any(|it| it == nullifier))?.1
+                {
+                    Item::Action { index, position, action } => Some((
+                        Placement { batch: head.number, index, height: head.height, position },
+                        action.into(),
+                    )),
+                    _ => None,
+                },
+            )
+        };
+        let found = proven.pop().and_then(|proven| proven.open(batches, &root)).and_then(spender);
+        found.ok_or_else(|| unavailable("a builder gave a false proof"))
+    }
+
+    /// Always of all the final batches, or the ledger could tell which are wanted.
+    async fn batch_root(&self) -> Result<(u64, Digest), Status> {
+        let batches =
+            self.tip.borrow().as_ref().map_or(0, |tip| tip.status.finalized.rollup.batches);
+        if let Some(known) = self.batch_root.lock().filter(|known| known.0 == batches) {
+            return Ok(known);
+        }
+        let root = self.ledger.summary(batches).await.map_err(unavailable)?.batch_root;
+        Ok(*self.batch_root.lock().insert((batches, root)))
     }
 }
 

@@ -61,7 +61,8 @@ impl BatchFiles {
     pub fn write(&self, batch: &SealedBatch, buffer: &mut Vec<u8>) -> io::Result<()> {
         let (name, number) = (file_name(batch.outline.number), batch.outline.number);
         let path = self.dir.join(&name);
-        self.key.seal_into(buffer, name.as_bytes(), |plain| batch.encode_onto(plain));
+        buffer.clear();
+        self.key.seal_onto(buffer, name.as_bytes(), |plain| batch.encode_onto(plain));
         fs::write(&path, &buffer).map_err(at(&path))?;
         let (length, hash) = (buffer.len() as u64, blake3::hash(buffer).into());
         self.hashes.lock().insert(number, HashedFile { name, length, hash });

@@ -204,7 +204,7 @@ impl Driver {
                 let _ = self.streams.get(&stream).map(|replies| replies.send(reply));
             }
             Output::Close { stream } => drop(self.streams.remove(&stream)),
-            Output::Store(draft, rules) => keep(Job::Store(draft, rules)),
+            Output::Store(draft, rules) => keep(Job::Store(draft, rules, Instant::now())),
             Output::Final(batches) => keep(Job::Final(batches)),
         }
     }

@@ -1,4 +1,4 @@
-//! Tells gateways where a wallet's notes were spent, and has a builder show the rest unspent.
+//! Finds where a wallet's notes were spent, and has a builder prove that, and show the rest unspent.
 //!
 //! Wallets check both against the ledger, so a follower answers without asking the leader.
 
@@ -6,18 +6,13 @@ use std::io;
 
 use tonic::Status;
 use veil_api::gateway::proto::{GuideReply, GuideRequest};
-use veil_protocol::Nullifier;
 
 use crate::node::Node;
 use crate::ordering::{NullifierStatus, OrderingState};
 
 impl Node {
-    /// Those of the first `batches` that spent any of `nullifiers`, in order.
-    pub async fn spending_batches(
-        &self,
-        nullifiers: Vec<Nullifier>,
-        batches: u64,
-    ) -> Result<Vec<u64>, Status> {
+    pub async fn spends(&self, request: &GuideRequest) -> Result<GuideReply, Status> {
+        let (nullifiers, batches) = (request.parse()?, request.batches);
         self.check_can_guide(batches)?;
         let history = self.history.borrow().clone().ok_or_else(behind)?;
         let (probes, nullifiers) =
@@ -26,15 +21,13 @@ impl Node {
             let mut found = Vec::new();
             for (nullifier, probe) in nullifiers.iter().zip(probes) {
                 if let NullifierStatus::Spent(place) = ordering.status_of(nullifier, probe)? {
-                    found.extend((place.batch < batches).then_some(place.batch));
+                    found.extend((place.batch < batches).then_some(place));
                 }
             }
             io::Result::Ok(found)
         };
-        let mut found = self.core.read(find).await.ok_or_else(behind)??;
-        found.sort_unstable();
-        found.dedup();
-        Ok(found)
+        let places = self.core.read(find).await.ok_or_else(behind)??;
+        self.builders.excerpts(&places, batches).await
     }
 
     pub async fn leaves(&self, request: &GuideRequest) -> Result<GuideReply, Status> {

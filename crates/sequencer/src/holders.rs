@@ -45,10 +45,9 @@ impl Holders {
         self.0.lock().word(id, now).subscribe()
     }
 
-    pub fn has_all(&self, member: usize, ids: &[ParcelId]) -> bool {
-        let words = self.0.lock();
-        let has = |word: &watch::Sender<Word>| word.borrow().holders & 1 << member != 0;
-        ids.iter().all(|id| words.by_id.get(id).is_some_and(has))
+    /// `None` for a parcel that is forgotten, or was never heard of.
+    pub fn has(&self, member: usize, id: &ParcelId) -> Option<bool> {
+        Some(self.0.lock().by_id.get(id)?.borrow().holders & 1 << member != 0)
     }
 }
 

@@ -9,12 +9,12 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
+use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
 use crate::builders::Builders;
 use crate::core::{Input, Surroundings};
 use crate::driver::{CoreHandle, IoRequest};
-use crate::ledger_tip::LedgerTip;
 use crate::log::Codec;
 
 const TICK: Duration = Duration::from_millis(20);

@@ -5,10 +5,11 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
-use veil_disk::background;
+use veil_host::{Workers, background};
 use veil_protocol::Rules;
 use veil_replication::GrowingFile;
 use veil_store::{Checkpoint, Seal, SpentSet};
@@ -21,9 +22,13 @@ use crate::ordering::{Draft, Frontiers, LiveNote};
 /// ledger's final batch has time to get ahead of it.
 const GRACE_BLOCKS: usize = 3;
 
+/// While receipts need the cores, a batch waits this long to be stored. That outlasts a busy second.
+const PUT_OFF_MAX: Duration = Duration::from_millis(1500);
+
 /// A step for the keeper. Steps are taken in the order of the log.
 pub enum Job {
-    Store(Arc<Draft>, Rules),
+    /// With the time of its sealing.
+    Store(Arc<Draft>, Rules, Instant),
     /// A block has become final, and with it this many batches in all.
     Final(u64),
     Save(oneshot::Sender<Kept>),
@@ -85,6 +90,7 @@ impl Keeper {
     /// `stored` is awaited after each batch.
     pub fn start<F>(
         mut self,
+        workers: Workers,
         stored: impl Fn(Frontiers) -> F + Send + 'static,
     ) -> io::Result<RunningKeeper>
     where
@@ -95,7 +101,8 @@ impl Keeper {
         let working = async move {
             while let Some(job) = queue.recv().await {
                 match job {
-                    Job::Store(draft, rules) => {
+                    Job::Store(draft, rules, sealed_at) => {
+                        workers.until_lull(sealed_at + PUT_OFF_MAX).await;
                         pool.install(|| self.store(&draft, rules))?;
                         stored(self.frontiers.clone()).await;
                     }

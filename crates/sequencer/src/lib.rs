@@ -20,12 +20,12 @@ mod builders;
 mod config;
 mod core;
 mod driver;
+mod error;
 mod guide;
 mod history;
 mod holders;
 mod io_requests;
 mod keeper;
-mod ledger_tip;
 mod log;
 mod machine;
 mod metrics;
@@ -33,6 +33,7 @@ mod node;
 mod ordering;
 mod parcel;
 mod parcel_cache;
+mod parcels_ahead;
 mod rebuild;
 mod receipt_signer;
 mod resources;
@@ -41,45 +42,22 @@ mod service;
 mod session;
 mod shortener;
 mod start;
+mod table;
 #[cfg(test)]
 mod testing;
 
-use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
 pub use veil_builder::Cache;
 use veil_monitor::Monitor;
-use veil_node::Custody;
+use veil_node::{Custody, serve_beside};
 use veil_settlement::ProofCheck;
 
 pub use crate::config::{Config, Reserves};
+pub use crate::error::Error;
 use crate::service::Service;
 use crate::start::{Started, start, start_builder};
-
-/// Why a replica cannot run.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The genesis file is missing or damaged.
-    #[error(transparent)]
-    Genesis(#[from] veil_api::GenesisFileError),
-    /// A key file belongs to another chain.
-    #[error("{0} is not the key named in genesis; use the files of one `veil cluster init`")]
-    WrongKey(PathBuf),
-    /// A key file, certificate or socket is unusable.
-    #[error(transparent)]
-    Rpc(#[from] veil_rpc::Error),
-    /// The log or the state machine has failed.
-    #[error(transparent)]
-    Replication(#[from] veil_replication::Error),
-    /// The builder inside cannot start.
-    #[error(transparent)]
-    Builder(#[from] veil_builder::Error),
-    /// The data directory cannot be used.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// Runs one replica until `shutdown`, or until it fails.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
@@ -93,8 +71,7 @@ pub async fn run_with(
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     let listener = veil_rpc::bind(config.listen).await?;
-    let monitor = Monitor::start(config.monitor, &shutdown);
-    // The server outlives `shutdown`, because handing over the lead needs it.
+    let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
     let mut custody = Custody::new(&config.identity, &config.ledgers)?;
@@ -109,7 +86,7 @@ pub async fn run_with(
     monitor.watch_disks([config.data_dir.clone(), config.replication.data_dir.clone()]);
     monitor.watch_disks(config.cache.dir.clone());
 
-    let routes = custody.serve(Service::routes(node.clone()), &stop);
+    let routes = custody.add_routes(Service::routes(node.clone()));
     let mut routes = builders::add_routes(
         node.replica.add_routes(routes),
         node.builders.clone(),
@@ -121,23 +98,15 @@ pub async fn run_with(
         routes = builder.add_routes(routes);
     }
     let working = async {
-        let ended = tokio::select! {
+        tokio::select! {
             failure = node.replica.failed() => Err(failure.into()),
             ended = driver => ended.flatten().map_err(Error::Io),
             Some(Err(crash)) = shells.join_next() => Err(Error::Io(crash.into())),
             () = shutdown.cancelled() => Ok(()),
-            () = stop.cancelled() => Ok(()),
-        };
-        node.replica.shutdown().await;
-        stop.cancel();
-        ended
+        }
     };
-    let serving = async {
-        let served = veil_rpc::serve_on(listener, &config.identity, routes, stop.clone()).await;
-        stop.cancel();
-        served
-    };
-    let (worked, served) = tokio::join!(working, serving);
+    let leaving = node.replica.shutdown();
+    let worked = serve_beside(listener, &config.identity, routes, &stop, working, leaving).await;
     let built = futures::future::OptionFuture::from(building).await.map_or(Ok(()), Result::flatten);
-    worked.and(served.map_err(Error::Rpc)).and(built.map_err(Error::Io))
+    worked.and(built.map_err(Error::Io))
 }

@@ -7,6 +7,7 @@ use tokio::sync::watch;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_host::Workers;
 use veil_monitor::Counter;
+use veil_node::LedgerTip;
 use veil_protocol::{ChainId, Unavailable};
 use veil_replication::Replica;
 
@@ -15,7 +16,6 @@ use crate::builders::Builders;
 use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::io_requests::unix_time;
-use crate::ledger_tip::LedgerTip;
 use crate::log::Codec;
 use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;

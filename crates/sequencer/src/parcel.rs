@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tonic::Status;
+use veil_api::ledger::ScanAction;
 use veil_api::limits::PARCEL_ACTIONS_MAX;
 use veil_api::sequencer::proto;
 use veil_protocol::{
@@ -152,6 +153,12 @@ impl Prepared {
     }
 }
 
+impl LegHeader {
+    pub fn notes(&self) -> impl Iterator<Item = &Commitment> + Clone {
+        self.input.iter().chain([&self.successor])
+    }
+}
+
 impl Deref for ActionRef {
     type Target = Prepared;
 
@@ -160,8 +167,33 @@ impl Deref for ActionRef {
     }
 }
 
-/// The last leg pays the rest of the fee, so its successor is left out. All else fixes it.
-pub fn action_id(posted: &PostedAction) -> ActionId {
+/// The last leg pays the rest of the fee, so its successor is left out. All else fixes it. Snapshots
+/// hold these, so the formula must never change.
+fn action_id(posted: &PostedAction) -> ActionId {
     let (last, earlier) = posted.legs().split_last().expect("an action has a leg");
     hash_of("veil/action-id", &(earlier, last.key, last.salt, last.order, posted.withdrawal()))
+}
+
+/// Tells a retry by what a scan shows, as no more is kept of a final action.
+pub fn retry_id(posted: &PostedAction) -> ActionId {
+    let scanned = ScanAction::from(posted);
+    let (last, earlier) = scanned.legs().split_last().expect("an action has a leg");
+    hash_of("veil/retry-id", &(earlier, last.key, last.salt, posted.withdrawal()))
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_protocol::PostedLeg;
+
+    use super::*;
+
+    #[test]
+    fn an_actions_id_is_what_earlier_releases_stored() {
+        let [first, last] = [1, 2].map(|byte| [byte; 152]);
+        let leg = |bytes: &[u8]| borsh::from_slice::<PostedLeg>(bytes).unwrap();
+        // One whole leg, then the key, salt and order of the last, and no withdrawal.
+        let stored = (1_u32, first, <[u8; 60]>::try_from(&last[..60]).unwrap(), false);
+        let swap = PostedAction::Swap([leg(&first), leg(&last)]);
+        assert_eq!(action_id(&swap), hash_of("veil/action-id", &stored));
+    }
 }

@@ -19,9 +19,11 @@ use crate::holders::Holders;
 use crate::log::ActionRefs;
 use crate::ordering::Command;
 use crate::parcel::{BadParcel, Contents, Parcel, ParcelId};
+use crate::parcels_ahead::ParcelsAhead;
 
 pub struct ParcelCache {
     held: Mutex<Held>,
+    pub ahead: Mutex<ParcelsAhead>,
     pub holders: Holders,
     pub workers: Workers,
     history: watch::Receiver<Option<History>>,
@@ -43,7 +45,8 @@ pub struct Shelved {
 
 impl ParcelCache {
     pub fn new(workers: Workers, history: watch::Receiver<Option<History>>) -> Self {
-        Self { held: Mutex::default(), holders: Holders::default(), workers, history }
+        let ahead = ParcelsAhead::new().into();
+        Self { held: Mutex::default(), ahead, holders: Holders::default(), workers, history }
     }
 
     /// For when the history is replaced, as their probes may be false of the next.
@@ -93,7 +96,11 @@ impl ParcelCache {
 
     /// The command that `action_refs` stands for, if all its parcels are here. It is about to be applied.
     pub async fn take(&self, action_refs: ActionRefs) -> Option<Command> {
-        let shelved = self.all(action_refs.parcels())?;
+        let shelved = self.all(action_refs.parcels());
+        if let Some(id) = action_refs.parcels().first().filter(|_| action_refs.broadcast) {
+            self.ahead.lock().applying(id, shelved.is_some());
+        }
+        let shelved = shelved?;
         let parcels = try_join_all(shelved.iter().map(|it| self.open(it))).await.ok()?;
         let take = |(position, index): (usize, usize)| {
             let parcel = parcels.get(position).filter(|parcel| index < parcel.actions.len())?;
@@ -106,8 +113,14 @@ impl ParcelCache {
         Some(action_refs.command(actions))
     }
 
+    /// Enough of a parcel to fill in an entry with.
+    pub fn contents(&self, id: &ParcelId) -> Option<Arc<Contents>> {
+        let recent = self.held.lock().by_id.get(id).map(|it| it.contents.clone());
+        recent.or_else(|| self.ahead.lock().get(id))
+    }
+
     /// The parcels with these ids, if all are here.
-    pub fn all(&self, ids: &[ParcelId]) -> Option<Vec<Arc<Shelved>>> {
+    fn all(&self, ids: &[ParcelId]) -> Option<Vec<Arc<Shelved>>> {
         let held = self.held.lock();
         ids.iter().map(|id| held.by_id.get(id).cloned()).collect()
     }

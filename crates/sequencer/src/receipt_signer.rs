@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use veil_node::SigningKeys;
+use veil_node::{LedgerTip, SigningKeys};
 use veil_protocol::{
-    BatchOutline, Charter, PostedAction, PublicKey, Receipt, Signature, SigningKey,
+    BatchOutline, Charter, PostedAction, Promise, PublicKey, Receipt, Signature, SigningKey,
 };
 
 use crate::core::Summary;
-use crate::ledger_tip::LedgerTip;
 use crate::ordering::Placement;
 
 /// The holder of the receipt keys.
@@ -25,21 +24,19 @@ pub struct ReceiptSigner {
 
 impl ReceiptSigner {
     pub fn receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
-        self.signing()(placement, action)
+        self.signing()(placement.promise(action))
     }
 
     /// For many receipts at once. The cores would contend for the charter and the key at each one.
     ///
-    /// A placement exists only once a majority has synced the action. Ed25519 is deterministic and
+    /// A promise exists only once a majority has synced its action. Ed25519 is deterministic and
     /// the batch's height chooses the key, so every replica gives the same bytes for it.
-    pub fn signing(&self) -> impl FnMut(Placement, &PostedAction) -> Receipt {
+    pub fn signing(&self) -> impl FnMut(Promise) -> Receipt {
         let (charter, mut last) = (self.charter(), None);
-        move |placement, action| {
-            let named = charter.receipt_key_at(placement.height);
+        move |promise: Promise| {
+            let named = charter.receipt_key_at(promise.height());
             last.take_if(|key: &mut Arc<SigningKey>| key.public() != named);
-            placement
-                .promise(action)
-                .sign(charter.chain(), last.get_or_insert_with(|| self.key(&named)))
+            promise.sign(charter.chain(), last.get_or_insert_with(|| self.key(&named)))
         }
     }
 

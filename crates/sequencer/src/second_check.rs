@@ -92,12 +92,13 @@ impl SecondCheck {
         self.parcel_cache.open_and(&shelved, if_signed).await
     }
 
-    /// On a follower. One whose workers are behind leaves the signatures to the leader.
+    /// On a follower. It leaves the signatures to the leader only once that has stopped waiting.
     pub async fn take_copy(&self, contents: Contents, is_to_vouch: bool) {
         let (parcel, arrived) = (Bytes::copy_from_slice(&contents.id), Instant::now());
         let shelved: Arc<Shelved> = self.parcel_cache.put(contents, arrived);
+        self.parcel_cache.ahead.lock().add(&shelved.contents, arrived);
         let vouch = move |opened: Result<Arc<Parcel>, _>| {
-            let has_time = arrived.elapsed() < FOLLOWER_PATIENCE / 4;
+            let has_time = arrived.elapsed() < FOLLOWER_PATIENCE;
             is_to_vouch && has_time && opened.is_ok_and(|it| it.is_signed())
         };
         let is_signed = self.parcel_cache.open_and(&shelved, vouch).await;

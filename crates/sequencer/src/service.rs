@@ -170,8 +170,7 @@ impl Sequencer for Service {
         request: Request<GuideRequest>,
     ) -> Result<Response<GuideReply>, Status> {
         require_role(&request, CALLERS)?;
-        let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
-        Ok(Response::new(GuideReply::new(&self.node.spending_batches(nullifiers, batches).await?)))
+        self.node.spends(request.get_ref()).await.map(Response::new)
     }
 
     async fn open_leaves(
@@ -221,7 +220,7 @@ fn spenders(
         Ok(match ordering.status_of(nullifier, probe)? {
             NullifierStatus::Unspent => None,
             NullifierStatus::SpentBeforeGenesis => Some(Spender::Other),
-            NullifierStatus::Spent(place) => Some(ordering.spender(place)),
+            NullifierStatus::Spent(place) => Some(ordering.spender(place, *nullifier)),
         })
     };
     nullifiers.iter().zip(probes).map(spender).collect()

@@ -16,18 +16,18 @@ use veil_api::gateway::proto::ActionAnswer;
 use veil_api::limits::CREDIT_MAX;
 use veil_api::sequencer::proto::{self, Answers};
 use veil_monitor::Stage;
-use veil_protocol::{Encoded, Refusal};
+use veil_protocol::{Encoded, Promise, Refusal};
 
 use crate::core::{Decision, Input, Reply, Request, StreamId, StreamStanding};
 use crate::node::Node;
 use crate::ordering::{Placement, Spender};
-use crate::parcel::{ActionId, ActionRef, BadParcel, Contents, Parcel, action_id};
+use crate::parcel::{ActionId, ActionRef, BadParcel, Contents, Parcel, retry_id};
 use crate::second_check::Punctual;
 
 /// The parcels being checked at once, and likewise the replies being signed.
 pub const AT_ONCE: usize = 256;
 /// Receipts signed in one job: about half a millisecond.
-const SIGNING_CHUNK: usize = 32;
+const SIGNING_CHUNK: usize = 64;
 /// Waking another thread costs as much as signing this many.
 const SIGNED_IN_PLACE_MAX: usize = 8;
 /// Past this many retries being looked up, further ones are answered "unknown" and come back.
@@ -179,7 +179,7 @@ impl Session {
 /// A [`Reply`] with its receipts.
 struct Signed {
     answers: Vec<ActionAnswer>,
-    /// Retries may have to wait for the ledger, so they are answered apart.
+    /// Retries may have to wait for a builder, so they are answered apart.
     to_look_up: Vec<(u64, ActionId, Spender)>,
     standing: StreamStanding,
     terms: Vec<u8>,
@@ -188,8 +188,10 @@ struct Signed {
 
 fn receipts(node: &Node, placed: Vec<(u64, Placement, ActionRef)>) -> Vec<ActionAnswer> {
     let mut receipt = node.receipt_signer.signing();
-    let sign = |(id, placement, action): (_, _, ActionRef)| {
-        Outcome::Receipted(receipt(placement, action.checked.posted())).to_answer(id)
+    let sign = |(id, at, action): (_, Placement, ActionRef)| {
+        let legs = action.legs().iter().map(|leg| (leg.nullifier, leg.successor));
+        let promise = Promise::of_legs(at.batch, at.index, at.height, at.position, legs);
+        Outcome::Receipted(receipt(promise)).to_answer(id)
     };
     placed.into_iter().map(sign).collect()
 }
@@ -211,7 +213,7 @@ fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Re
 /// The answer for an action whose first note `spender` has spent.
 async fn retry(node: Arc<Node>, id: u64, action: ActionId, spender: Spender) -> ActionAnswer {
     let outcome = match node.archive.find(spender).await {
-        Ok(Some((placement, posted))) if action_id(&posted) == action => {
+        Ok(Some((placement, posted))) if retry_id(&posted) == action => {
             let signer = node.clone();
             Outcome::Receipted(
                 node.workers.run(move || signer.receipt_signer.receipt(placement, &posted)).await,

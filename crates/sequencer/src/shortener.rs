@@ -19,16 +19,18 @@ pub struct Outlines {
 }
 
 impl EntryShortener for Outlines {
-    fn shorten(&self, entry: &Bytes, member: usize) -> Option<Bytes> {
+    fn shorten(&self, entry: &Bytes, member: usize, is_committed: bool) -> Option<Bytes> {
         let (head, _) = ActionRefs::split(entry)?;
         let refs = ActionRefs::of_head(head).ok().filter(|refs| refs.broadcast)?;
-        self.parcel_cache.holders.has_all(member, refs.parcels()).then(|| entry.slice_ref(head))
+        // A follower that is behind keeps its parcels for longer than the leader keeps its word.
+        let has = |id| self.parcel_cache.holders.has(member, id).unwrap_or(is_committed);
+        refs.parcels().iter().all(has).then(|| entry.slice_ref(head))
     }
 
     fn expand(&self, head: Bytes) -> BoxFuture<'static, Option<Bytes>> {
         let fill_in = |refs: ActionRefs| {
-            let shelved = self.parcel_cache.all(refs.parcels())?;
-            self.codec.fill_in(&refs, &Vec::from_iter(shelved.iter().map(|it| it.contents.clone())))
+            let parcels = refs.parcels().iter().map(|id| self.parcel_cache.contents(id));
+            self.codec.fill_in(&refs, &parcels.collect::<Option<Vec<_>>>()?)
         };
         Box::pin(ready(ActionRefs::of_head(&head).ok().and_then(fill_in)))
     }
@@ -59,11 +61,14 @@ mod tests {
         let parcel_cache = Arc::new(ParcelCache::new(Workers::new(), watch::channel(None).1));
         let outlines = Outlines { parcel_cache, codec };
 
-        let shortened_for = || [1, 2].map(|member| outlines.shorten(&entry, member).is_some());
+        let shortened = |member, is_committed| outlines.shorten(&entry, member, is_committed);
+        let shortened_for = || [1, 2].map(|member| shortened(member, false).is_some());
+        assert!(shortened(1, true).is_some(), "no receipt waits for it, so it is worth a try");
         for action in &chain {
             assert_eq!(shortened_for(), [false, false]);
             outlines.parcel_cache.holders.note(action.parcel.contents.id, 2, false, Instant::now());
         }
         assert_eq!(shortened_for(), [false, true]);
+        assert!(shortened(1, true).is_none());
     }
 }

@@ -29,7 +29,7 @@ use crate::parcel_cache::ParcelCache;
 use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unstored_batches_max};
 use crate::second_check::SecondCheck;
-use crate::{Config, Error, ledger_tip};
+use crate::{Config, Error};
 
 /// A replica whose state is loaded.
 pub struct Started {
@@ -76,8 +76,7 @@ pub async fn start(
     let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
     let mut shells = JoinSet::new();
 
-    let (tips, tip) = watch::channel(None);
-    shells.spawn(ledger_tip::follow(ledger.clone(), tips));
+    let tip = custody.ledger_tips();
     let files = Arc::new(BatchFiles::new(config.data_dir.join("batches"), codec.key.clone()));
     // Up to release 0.3.0, this folder had copies of a snapshot's witnesses.
     let _ = std::fs::remove_dir_all(config.data_dir.join("witnesses"));
@@ -106,6 +105,7 @@ pub async fn start(
         ledger: ledger.clone(),
         old_notes: None,
         snapshot_rebuilt_at: 0,
+        era: 0,
     };
     durable::create_dir(&machine.nullifiers.dir)?;
     let group = format!("chain {}", genesis_rules.chain);
@@ -142,7 +142,7 @@ pub async fn start(
     let node = Node {
         second_check: SecondCheck::start(parcel_cache, &replica, own, &config.identity)?,
         chain: genesis_rules.chain,
-        archive: Archive::new(files.clone(), ledger),
+        archive: Archive::new(files.clone(), builders.clone(), ledger, tip.clone()),
         bad_parcels: Default::default(),
         block_time,
         codec,

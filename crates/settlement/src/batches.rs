@@ -25,7 +25,13 @@ pub struct Built {
 pub struct Unsettled {
     pub built: Built,
     pub built_at: Instant,
-    pub proven: bool,
+    pub proven_at: Option<Instant>,
+}
+
+impl Unsettled {
+    pub fn is_proven(&self) -> bool {
+        self.proven_at.is_some()
+    }
 }
 
 /// By number.

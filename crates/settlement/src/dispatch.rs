@@ -58,8 +58,8 @@ impl Dispatcher {
     /// Ends the leases of workers that are down or barred, and updates the paces.
     pub fn refresh(&mut self, now: Instant) {
         let up: BTreeSet<_> = self.provers.up(now).map(|(worker, _)| worker).collect();
-        self.batches.end_leases(|worker| !up.contains(&worker));
-        self.groups.end_leases(|worker| !up.contains(&worker));
+        self.batches.end_leases(now, |worker| !up.contains(&worker));
+        self.groups.end_leases(now, |worker| !up.contains(&worker));
         let assumed = Pace::of(Work::FULL, self.provers.claimed_cost(now).max(REAL_PROVING));
         // One proof for each slot, to notice a slowdown within a round.
         self.batches.estimate(now, assumed, self.slots(now));

@@ -111,7 +111,7 @@ impl Groups {
         loop {
             let first = self.end_of_line(included);
             let mut members = self.fitting(first, batches, rows_max);
-            let unproven = members.iter().position(|built| !batches[&built.id.first].proven);
+            let unproven = members.iter().position(|built| !batches[&built.id.first].is_proven());
             let next = unproven.and_then(|place| proving.expected(now, &members[place].id));
             members.truncate(unproven.unwrap_or(members.len()));
             let Some(last) = members.last() else { return };

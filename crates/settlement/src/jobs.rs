@@ -34,12 +34,14 @@ pub struct Job {
     pub leases: Vec<Lease>,
     /// When each certificate first held it. Passing the job on to another run does not make it newer.
     first_held: BTreeMap<u64, Instant>,
+    last_held: Option<Instant>,
 }
 
 impl Job {
     fn lease(&mut self, now: Instant, worker: WorkerId) {
         self.leases.push(Lease { worker, since: now });
         self.first_held.entry(worker.certificate).or_insert(now);
+        self.last_held = Some(now);
     }
 
     fn held_since(&self, worker: WorkerId) -> Option<Instant> {
@@ -72,6 +74,7 @@ impl Jobs {
             work,
             leases: Vec::new(),
             first_held: BTreeMap::new(),
+            last_held: None,
         });
     }
 
@@ -97,8 +100,16 @@ impl Jobs {
         self.pace = self.timings.pace(now, assumed, lookback);
     }
 
-    pub fn end_leases(&mut self, ended: impl Fn(WorkerId) -> bool) {
-        self.open.values_mut().for_each(|job| job.leases.retain(|lease| !ended(lease.worker)));
+    pub fn end_leases(&mut self, now: Instant, ended: impl Fn(WorkerId) -> bool) {
+        for job in self.open.values_mut() {
+            // Any other prover that was working has had a free slot by now, so this is an outage.
+            let needs = self.pace.time_for(job.work);
+            if job.leases.is_empty() && job.last_held.is_some_and(|at| now - at > needs) {
+                job.first_held.clear();
+            }
+            job.last_held = job.leases.first().map(|_| now).or(job.last_held);
+            job.leases.retain(|lease| !ended(lease.worker));
+        }
     }
 
     /// Makes the leases of `worker` those that it `claims`.
@@ -207,7 +218,7 @@ mod tests {
             jobs.estimate(start, Pace::of(Work::FULL, Duration::from_secs(30)), 0);
             let granted_at = (0..600).find(|&second| {
                 let now = start + Duration::from_secs(second);
-                jobs.end_leases(|_| true);
+                jobs.end_leases(now, |_| true);
                 for run in 10 * second..10 * (second + 1) {
                     jobs.take_report(now, WorkerId { certificate: 1, run }, |_| true);
                 }
@@ -215,5 +226,16 @@ mod tests {
             });
             assert_eq!(granted_at, Some(46));
         }
+    }
+
+    #[test]
+    fn after_an_outage_the_oldest_job_goes_to_one_prover() {
+        let (mut jobs, start) = (Jobs::new(Duration::ZERO), Instant::now());
+        let (id, later) = (JobId::of_batch(0, [0; 32]), start + Duration::from_secs(120));
+        jobs.add(id, Work::FULL);
+        jobs.estimate(start, Pace::of(Work::FULL, Duration::from_secs(30)), 0);
+        assert_eq!(jobs.grant(start, 1.into(), 0, 1), [id]);
+        [start, later].into_iter().for_each(|now| jobs.end_leases(now, |_| true));
+        assert_eq!([1, 2].map(|prover| jobs.grant(later, prover.into(), 0, 1).len()), [1, 0]);
     }
 }

@@ -32,7 +32,6 @@ mod simulation;
 mod speed;
 mod tracker;
 mod voucher;
-mod workers;
 
 pub use admission::Gate;
 pub use checks::ProofCheck;

@@ -42,7 +42,7 @@ impl Progress {
         let held = |jobs: &Jobs| jobs.from(included).filter(|job| !job.leases.is_empty()).count();
         Self {
             built: tracker.building.built,
-            proven: included + tracker.waiting().filter(|batch| batch.proven).count() as u64,
+            proven: included + tracker.waiting().filter(|batch| batch.is_proven()).count() as u64,
             included,
             finalized,
             provers: pool.slots,
@@ -94,7 +94,7 @@ pub(crate) fn overview(tracker: &mut Tracker, now: Instant) -> Overview {
             })
         });
         let jobs: Vec<_> = leases.collect();
-        let stage = match batch.proven {
+        let stage = match batch.is_proven() {
             _ if number < progress.included => BatchStage::Included,
             true => BatchStage::Proven,
             false if jobs.is_empty() => BatchStage::Sealed,

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -12,6 +13,7 @@ use veil_api::ledger::LedgerStatus;
 use veil_api::overview::Overview;
 use veil_api::proving::JobId;
 use veil_api::proving::proto::proving_server::ProvingServer;
+use veil_host::background::pool;
 use veil_protocol::{Encoded, Signature, Witness};
 
 use crate::batches::Built;
@@ -24,7 +26,6 @@ use crate::service::Service;
 use crate::shared::{Setup, Shared, State};
 use crate::speed::Work;
 use crate::tracker::{LedgerView, Tracker};
-use crate::workers::Workers;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,7 +41,8 @@ impl Pipeline {
         let (now, genesis) = (Instant::now(), &setup.genesis);
         let tracker = Tracker::new(now, genesis.block_time(), genesis.ledger.exit_delay);
         let state = Mutex::new(State { tracker, pending_proofs: PendingProofs::default() });
-        let (encoders, checks) = (Workers::start("encoders")?, Workers::start("proof-checks")?);
+        let threads = (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(2, 8);
+        let (encoders, checks) = (pool("encoders", threads)?, pool("proof-checks", threads)?);
         let shared = Arc::new(Shared { setup, state, news: Notify::new(), encoders, checks });
         let pipeline = Self { shared };
         let running = pipeline.clone();
@@ -72,7 +74,7 @@ impl Pipeline {
     /// Takes the next batch. It blocks for a few milliseconds.
     pub fn batch_built(&self, witness: Witness) {
         let (statement, number) = (&witness.statement, witness.statement.batch.number);
-        let (built, encoded) = self.shared.encoders.wait_for(|| {
+        let (built, encoded) = self.shared.encoders.install(|| {
             let built = Built {
                 id: JobId::of_batch(number, statement.digest()),
                 height: statement.batch.height,
@@ -85,12 +87,12 @@ impl Pipeline {
                 work: Work::of(statement.batch.actions.len(), statement.inbox.len()),
                 rows: (self.shared.setup.verifier.rows)(statement),
             };
-            // With no spare capacity, so that its length is what it takes.
-            (built, witness.encode().into_boxed_slice())
+            // A copy, as the allocator would not take back what the buffer has to spare.
+            (built, Bytes::copy_from_slice(&witness.encode()))
         });
         let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
         if tracker.batch_built(Instant::now(), built) {
-            pending_proofs.witnesses.insert(number, encoded.into());
+            pending_proofs.witnesses.insert(number, encoded);
             pending_proofs.statements.insert(number, Arc::new(witness.statement));
         }
     }
@@ -127,8 +129,8 @@ impl Pipeline {
         let mut statuses = self.shared.setup.statuses.clone();
         statuses.mark_changed();
         while statuses.changed().await.is_ok() {
-            let Some(status) = statuses.borrow_and_update().clone() else { continue };
-            let view = view_of(&status);
+            let Some(tip) = statuses.borrow_and_update().clone() else { continue };
+            let view = view_of(&tip.status);
             let settled = {
                 let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
                 tracker.observe(Instant::now(), view);
@@ -157,8 +159,6 @@ fn view_of(status: &LedgerStatus) -> LedgerView {
         block_bytes: status.settings.limits.max_block_bytes.into(),
         funds: status.operator_funds,
         stalled: status.settings.stalled,
-        winding_down: status.head.bond == 0
-            || status.head.frozen
-            || status.charter.receipt_key_spent().is_some(),
+        winding_down: status.head.bond == 0 || status.head.frozen,
     }
 }

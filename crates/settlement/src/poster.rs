@@ -25,7 +25,7 @@ const DOUBT_BLOCKS: u32 = 3;
 pub(crate) async fn run(shared: &Shared) {
     let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None, operator: None };
     loop {
-        let status = shared.setup.statuses.borrow().clone();
+        let status = shared.setup.statuses.borrow().clone().map(|tip| tip.status);
         let outcome = match status.filter(|_| shared.setup.leads()) {
             Some(status) => poster.round(&status).await,
             None => Ok(0),

@@ -4,7 +4,7 @@ use veil_chain::{LONE_BATCH_BYTES, Limits, gas};
 use veil_protocol::RulesVersion;
 
 /// Of a swap whose signatures are both in the proof.
-const ACTION_BYTES: u64 = 162;
+pub const ACTION_BYTES: u64 = 162;
 /// What each leg adds whose signature the ledger checks itself.
 const LONG_LEG_BYTES: u64 = 72;
 /// A batch's head, and its share of the rest of a full group's proof.

@@ -36,7 +36,7 @@ impl Service {
 
     fn operator_key(&self) -> Option<Arc<SigningKey>> {
         let Setup { statuses, operator_keys, .. } = &self.shared.setup;
-        operator_keys.get(&statuses.borrow().as_ref()?.operator)
+        operator_keys.get(&statuses.borrow().as_ref()?.status.operator)
     }
 
     async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> Result<T, Status> {
@@ -72,7 +72,7 @@ impl Service {
         let encoded = stream::iter(statements.into_iter().zip(proofs)).then(move |(of, proof)| {
             encoders.clone().run(move || chunks(veil_chain::encode(&(&*of, &proof[..])).into()))
         });
-        Ok(encoded.try_flatten().boxed())
+        Ok(encoded.map_err(Status::from).try_flatten().boxed())
     }
 }
 

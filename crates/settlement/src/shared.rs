@@ -5,14 +5,14 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use veil_api::ledger::{LedgerClient, LedgerStatus};
-use veil_node::SigningKeys;
+use veil_api::ledger::LedgerClient;
+use veil_host::background::Pool;
+use veil_node::{LedgerTip, SigningKeys};
 use veil_protocol::Genesis;
 
 use crate::checks::ProofCheck;
 use crate::pending_proofs::PendingProofs;
 use crate::tracker::Tracker;
-use crate::workers::Workers;
 
 pub struct Setup {
     pub genesis: Arc<Genesis>,
@@ -20,7 +20,7 @@ pub struct Setup {
     /// For posting.
     pub ledger: LedgerClient,
     /// The ledger's latest status, from whoever follows it.
-    pub statuses: watch::Receiver<Option<LedgerStatus>>,
+    pub statuses: watch::Receiver<Option<LedgerTip>>,
     /// Until when this builder is to grant jobs and post.
     pub leads_until: watch::Receiver<Option<Instant>>,
     pub verifier: ProofCheck,
@@ -44,7 +44,7 @@ pub(crate) struct Shared {
     /// Wakes the poster for a new proof or news from the ledger.
     pub news: Notify,
     /// They encode what provers and the ledger are sent.
-    pub encoders: Workers,
+    pub encoders: Pool,
     /// They verify proofs.
-    pub checks: Workers,
+    pub checks: Pool,
 }

@@ -9,7 +9,7 @@ use crate::admission::POSTING_PATIENCE_BLOCKS;
 use crate::batches::{Batches, Built, Unsettled};
 use crate::building::Building;
 use crate::dispatch::{Dispatcher, Report};
-use crate::grouping::{Group, Groups, Rhythm};
+use crate::grouping::{Groups, Rhythm};
 use crate::outbox::Post;
 use crate::outlook::{Outlook, Posting};
 use crate::posting_cost::PostingCost;
@@ -96,7 +96,7 @@ impl Tracker {
         let is_new = number >= self.ledger().finalized;
         if is_new {
             self.dispatcher.batches.add(built.id, built.work);
-            self.batches.insert(number, Unsettled { built, built_at: now, proven: false });
+            self.batches.insert(number, Unsettled { built, built_at: now, proven_at: None });
         }
         is_new
     }
@@ -163,9 +163,9 @@ impl Tracker {
         if id.task == Task::Aggregate {
             self.groups.proven(now, id);
         } else {
-            let overtook = self.waiting().any(|it| it.built.id.first < id.first && !it.proven);
+            let overtook = self.waiting().any(|it| it.built.id.first < id.first && !it.is_proven());
             self.out_of_order += u64::from(overtook);
-            self.batches.entry(id.first).and_modify(|batch| batch.proven = true);
+            self.batches.entry(id.first).and_modify(|batch| batch.proven_at = Some(now));
             let work_of = |number| self.batches.get(&number).map(|batch| batch.built.work);
             if self.trial_batch.and_then(work_of).is_none_or(|kept| work_of(id.first) < Some(kept))
             {
@@ -177,7 +177,9 @@ impl Tracker {
 
     /// Whether a prover may yet be asked to prove batch `number`.
     pub fn needs_witness(&self, number: u64) -> bool {
-        self.batches.get(&number).is_some_and(|it| !it.proven || self.trial_batch == Some(number))
+        self.batches
+            .get(&number)
+            .is_some_and(|it| !it.is_proven() || self.trial_batch == Some(number))
     }
 
     /// All that the ledger should have, in the order that it needs it, each with about its size.
@@ -188,7 +190,8 @@ impl Tracker {
         let included = self.ledger().included;
         let mut proven =
             self.groups.line(included).take_while(|it| it.proven_at.is_some()).peekable();
-        let last = self.batches.iter().rfind(|(_, batch)| batch.proven).map(|(number, _)| number);
+        let last =
+            self.batches.iter().rfind(|(_, batch)| batch.is_proven()).map(|(number, _)| number);
         let mut posts = Vec::new();
         for (number, batch) in self.batches.range(included..).take_while(|it| Some(it.0) <= last) {
             posts.push((Post::Data(*number), batch.built.cost.bytes));
@@ -215,7 +218,7 @@ impl Tracker {
         Outlook {
             built: self.building.built,
             disk_room: u32::MAX,
-            proven: included + self.waiting().filter(|batch| batch.proven).count() as u64,
+            proven: included + self.waiting().filter(|batch| batch.is_proven()).count() as u64,
             block_time: self.rhythm.block_time,
             exit_delay: self.exit_delay,
             share_of_group: pool.group_pace.time_for(Work::of_rows(self.full_rows)),
@@ -250,15 +253,15 @@ impl Tracker {
         self.rhythm.block_time * blocks
     }
 
-    /// The age of the oldest batch that is held up. After an outage the first batches are old, but once
-    /// they are proven and their group is new, they tell nothing of how long a new trade would wait.
+    /// The age of the oldest batch that is held up. After an outage the first batches are old, but for
+    /// a while after the very first is proven, the proven ones tell nothing of a new trade's wait.
+    /// The time of its group would not do, as each new poster closes the groups anew.
     fn oldest_age(&self, now: Instant) -> Duration {
-        let included = self.ledger().included;
         let patience = self.rhythm.block_time * POSTING_PATIENCE_BLOCKS;
-        let is_new = |group: &Group| now - group.closed_at < patience;
-        let is_moving = self.groups.line(included).next().is_some_and(is_new);
-        let on_their_way = self.waiting().take_while(|batch| is_moving && batch.proven).count();
-        self.age_of(now, included + on_their_way as u64)
+        let proven_at = self.waiting().next().and_then(|first| first.proven_at);
+        let is_moving = proven_at.is_some_and(|at| now - at < patience);
+        let on_their_way = self.waiting().take_while(|it| is_moving && it.is_proven()).count();
+        self.age_of(now, self.ledger().included + on_their_way as u64)
     }
 
     /// By ledger height, which survives a restart, and by the clock, which runs while the ledger stalls.
@@ -311,5 +314,42 @@ impl Tracker {
             next_waited: self.next_waited(now),
             oldest_age: self.oldest_age(now),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::provers::Claims;
+
+    #[test]
+    fn old_batches_are_excused_only_while_the_first_is_newly_proven_whoever_posts() {
+        let (start, block) = (Instant::now(), Duration::from_secs(12));
+        let (at, mut tracker) =
+            (|blocks: u32| start + block * blocks, Tracker::new(start, block, 7200));
+        tracker.observe(start, LedgerView { block_bytes: 1 << 20, ..LedgerView::default() });
+        let ids = [0, 1, 2].map(|number| JobId::of_batch(number, [0; 32]));
+        for (id, built_at) in ids.into_iter().zip([0, 1, 29]) {
+            let (cost, work, rows) = (tracker.full_cost, Work::FULL, FULL_BATCH_ROWS);
+            tracker
+                .batch_built(at(built_at), Built { id, height: 0, actions: 1, cost, work, rows });
+        }
+        let claims = Claims { name: "hung".into(), slots: 1, proof_cost: Duration::ZERO };
+        let (working, finished) = Default::default();
+        let report = Report { worker: 1.into(), claims, room: 0, working, finished };
+        // The builder loses the posting and gets it back, and no group is ever proven.
+        let age_at = |tracker: &mut Tracker, blocks| {
+            for leading in [false, true] {
+                tracker.check_in(at(blocks), &report, leading);
+            }
+            tracker.posting(at(blocks)).oldest_age
+        };
+
+        assert!(tracker.proven(at(20), report.worker, &ids[1], block));
+        assert_eq!(age_at(&mut tracker, 30), block * 30, "the first is not proven");
+        assert!(tracker.proven(at(30), report.worker, &ids[0], block));
+        assert_eq!(age_at(&mut tracker, 31), block * 2, "only the third counts");
+        assert_eq!(age_at(&mut tracker, 34), block * 5);
+        assert_eq!(age_at(&mut tracker, 35), block * 35, "posting has failed");
     }
 }

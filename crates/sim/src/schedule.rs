@@ -17,7 +17,7 @@ const STORM_BLOCKS: Range<f64> = 3.0..15.0;
 /// The checks allow 8 s to recover from a storm, and need 10 s of a healthy cluster in all.
 const CALM: Duration = Duration::from_secs(17);
 /// How long a burst goes on after a storm: the time to recover, and 4 s in which it is judged.
-const BURST_AFTER_STORM: Duration = Duration::from_secs(12);
+pub const BURST_AFTER_STORM: Duration = Duration::from_secs(12);
 /// A burst or a flood takes as long to simulate as several other schedules, so each is this rare.
 const HEAVY_ONE_IN: usize = 25;
 /// Time for three hand-overs, of which only one may happen.
@@ -26,43 +26,79 @@ const FAULTS_MAX: usize = 5;
 /// From this seed on, every other one has builders on their own, and most of those a fault of theirs.
 const FIRST_SEED_WITH_BUILDERS: u64 = 100;
 
-/// One way to break a cluster. `docs/spec/checks.md` describes each.
+/// One way to break a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
+    /// The leading sequencer is killed.
     KillLeader,
+    /// The leading sequencer loses power.
     SilenceLeader,
+    /// Up to three nodes are killed in turn, mostly leaders.
     Kill,
+    /// As `kill`, but they are restarted.
     Restart,
+    /// A node stops, and wakes to a backlog.
     Pause,
+    /// As `kill`, but they lose power.
     PowerCut,
+    /// Every node is killed at once. They return in any order.
     KillAll,
+    /// As `kill-all`, but they lose power.
     PowerCutAll,
+    /// A node cannot send, or hear, or either. That holds for everyone, or only for its group.
     Isolate,
+    /// A third of all links fail in one direction, three times.
     CutLinks,
+    /// Half of all connections break, four times.
     ResetConnections,
+    /// As `reset-connections`, but without a word to their ends.
     ForgetConnections,
+    /// Every link, or those of one node, carries 0.5 Mbit/s.
     SlowLinks,
+    /// A replica returns with an empty disk. Half the time it held the only other copy, and returns while the
+    /// leader is down.
     WipeDisk,
+    /// A replica returns with an old disk. Otherwise as `wipe-disk`.
     OldDisk,
+    /// A replica returns with a flipped bit. Otherwise as `wipe-disk`.
     FlipBit,
+    /// A replica's syncs fail.
     FailingDisk,
+    /// A replica's syncs take up to 3 s.
     SlowDisk,
+    /// A sequencer is short of disk for good, and may be elected.
     NoRoom,
+    /// A replica starts empty at a new address, which no other node's settings name.
     Move,
+    /// Every wall clock jumps by minutes, days or years, and a node restarts.
     ClockJump,
+    /// Up to nine reorgs.
     Reorgs,
+    /// The ledger makes no blocks.
     StallLedger,
+    /// Posts are limited to 4 KiB.
     SmallPosts,
+    /// No prover runs.
     StopProvers,
+    /// One prover returns only wrong proofs.
     LyingProver,
+    /// The receipt path carries 0.5 Mbit/s to the end of the run, and is offered five times that until 12 s
+    /// after the storm.
     Burst,
+    /// 1,800 trades in 60 ms, while a gateway cannot reach one sequencer and a node is killed.
     Flood,
+    /// A leader has slow cores, a slow disk or slow links for 15 s, and must hand over exactly once.
     /// Never drawn, because it needs a cluster that is otherwise well.
     SlowLeader,
+    /// The posting builder stops, is paused or is cut off from any role.
     LoseBuilder,
+    /// Every builder loses power, and returns with an empty, old or damaged disk.
     DamageBuilders,
+    /// The posting builder is cut off from the sequencers again and again, so that two post at once.
     RivalBuilders,
+    /// The posting builder runs a tenth of the time, on a bad disk.
     SlowBuilder,
+    /// A gateway is paused, and no trade may wait over a second. It is played only when named.
     HangGateway,
 }
 

@@ -19,7 +19,6 @@ use veil_rpc::{NodeUrl, Role};
 use veil_wallet::{OwnedNote, Rollup, Swap};
 
 use crate::cluster::{Cluster, patience};
-use crate::faults::SLOW_CAPACITY;
 use crate::schedule::{Fault, Schedule};
 
 const PAIRS: usize = 6;
@@ -29,6 +28,12 @@ const AMOUNTS: Range<u64> = 1 << 50..1 << 51;
 const ORDER_BLOCKS: Height = 40;
 /// A burst offers this many times what the receipt path carries.
 const OVERLOAD: u32 = 5;
+
+/// Half a megabit.
+pub(crate) const SLOW_BYTES_PER_S: u32 = 62_500;
+
+/// The trades a second that such a link carries, at 1,250 bytes each.
+pub const SLOW_CAPACITY: u32 = 50;
 
 pub struct Traffic {
     rollup: Rollup,
@@ -41,6 +46,8 @@ pub struct Traffic {
     sightings: Arc<Mutex<Vec<Sighting>>>,
     answers: TaskTracker,
     requests: Mutex<Vec<Request>>,
+    /// How long a fault outlasted the storm beside a burst. The burst is that much longer.
+    pub overrun: Mutex<Duration>,
 }
 
 struct Pair {
@@ -84,16 +91,19 @@ impl Traffic {
             sightings,
             answers: TaskTracker::new(),
             requests: Mutex::default(),
+            overrun: Mutex::default(),
         }))
     }
 
     /// Trades from `start` for as long as the schedule says, and waits for the answers.
     pub async fn run(self: &Arc<Self>, schedule: &Schedule, start: Instant) -> Result<()> {
         let mut at = Duration::ZERO;
-        while at < schedule.trading_time() {
+        while at < schedule.trading_time() + *self.overrun.lock() {
             sleep_until(start + at).await;
             self.trade()?;
-            let in_burst = schedule.burst().is_some_and(|burst| burst.contains(&at));
+            let overrun = *self.overrun.lock();
+            let in_burst =
+                schedule.burst().is_some_and(|it| it.start <= at && at < it.end + overrun);
             let rate = if in_burst { OVERLOAD * SLOW_CAPACITY } else { schedule.options.rate };
             at += (Duration::from_secs(2) / rate).mul_f64(rand::random());
         }

@@ -74,7 +74,7 @@ fn a_burst_on_a_slow_link_is_served_at_its_pace_whatever_else_fails() {
     for other in ["kill-leader", "power-cut-all", "reset-connections"] {
         passes(&format!("run --seeds 0..2 -- --faults burst,{other}"));
     }
-    passes("run --seeds 124,186,823");
+    passes("run --seeds 124,186,823,1035,1124,1460");
     passes("run --seeds 0,1,4 -- --faults burst");
     passes("play 9 --faults burst,power-cut-all");
     passes("run --seeds 36,50 -- --faults burst,reset-connections");

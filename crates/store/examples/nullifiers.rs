@@ -13,7 +13,8 @@ use std::{fs, thread};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
-use veil_disk::{background, uncached};
+use veil_disk::uncached;
+use veil_host::background;
 use veil_protocol::{Aged, Nullifier};
 use veil_store::{Checkpoint, Location, NullifierReader, NullifierSet, aged};
 

@@ -8,19 +8,14 @@ use std::io;
 use std::path::Path;
 
 use rayon::prelude::*;
-use veil_protocol::{
-    Aged, Balances, Commitment, Frontier, Note, NoteKeys, Nullifier, RollupState, hash_of,
-};
+use veil_protocol::{Aged, Commitment, Frontier, RollupState};
 
-use crate::key::{KEY_BYTES, Key, KeySource};
+use crate::aged_keys::stream;
+pub use crate::aged_keys::{OPENABLE, spent_note};
 use crate::{Location, NoteTree, digest_bytes, nullifiers};
-
-/// How many of the aged notes [`spent_note`] can open.
-pub const OPENABLE: u64 = 16;
 
 /// Leaves are made and hashed this many at a time, which fit a core's cache.
 const SUBTREE_LEAVES: u64 = 1 << 14;
-const SPENT_NOTE_FEE_TOKENS: u64 = 1_000_000;
 
 /// The state for a genesis with this history. It uses every core, and `scratch_dir` for what does
 /// not fit in memory.
@@ -45,16 +40,6 @@ pub fn note_frontier(aged: &Aged) -> Frontier {
     upper.extend(&(0..full).into_par_iter().map(|nth| subtree(nth).root()).collect::<Vec<_>>());
     let peaks = [upper, subtree(full)].map(|part| Vec::from_iter(part.peaks().map(|peak| peak.2)));
     Frontier::new(aged.count, peaks.concat()).expect("each part has a peak for each of its bits")
-}
-
-/// The note at `position` in the tree, whose nullifier is already in the set.
-pub fn spent_note(aged: &Aged, position: u64) -> Option<(Note, NoteKeys)> {
-    (position < OPENABLE.min(aged.count)).then(|| {
-        let keys = NoteKeys::from_material(hash_of("veil/aged-note", &(aged.seed, position)));
-        let origin = Nullifier::of_deposit(&keys.key(), position, 0);
-        let balances = Balances::of(SPENT_NOTE_FEE_TOKENS, &[]).expect("one slot fits");
-        (Note { head: keys.head(origin), balances }, keys)
-    })
 }
 
 /// A temporary tree of the aged leaves, with `live` notes in place of those at their positions.
@@ -85,22 +70,4 @@ fn leaves(aged: &Aged, start: u64) -> Vec<Commitment> {
         None => digest_bytes::from_bytes(bytes),
     };
     bytes.iter().zip(start..).map(leaf).collect()
-}
-
-impl KeySource for Aged {
-    fn read_keys(&self, start: u64, keys: &mut [Key]) -> io::Result<()> {
-        stream("veil/aged-nullifiers", self, start * KEY_BYTES as u64)
-            .fill(keys.as_flattened_mut());
-        for (key, position) in keys.iter_mut().zip(start..=OPENABLE) {
-            let note = position.checked_sub(1).and_then(|index| spent_note(self, index));
-            *key = note.map_or(Nullifier::MIN, |(note, _)| note.head.nullifier()).0;
-        }
-        Ok(())
-    }
-}
-
-fn stream(domain: &str, aged: &Aged, offset: u64) -> blake3::OutputReader {
-    let mut stream = blake3::Hasher::new_keyed(&hash_of(domain, &aged.seed)).finalize_xof();
-    stream.set_position(offset);
-    stream
 }

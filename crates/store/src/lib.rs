@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod aged;
+mod aged_keys;
 mod digest_bytes;
 mod error;
 mod file;

@@ -6,8 +6,7 @@ use veil_disk::durable;
 use veil_protocol::{Commitment, Genesis, Nullifier, RollupState};
 
 use crate::spent::KeyFile;
-use crate::spent::open::write_aged_keys;
-use crate::{Error, Filling, Location, NoteTree, NullifierSet, Trees};
+use crate::{Error, Filling, Location, NoteTree, Trees};
 
 /// The files, while they are being added to.
 pub struct Refill {
@@ -70,7 +69,7 @@ impl Refill {
     fn key_file(location: &Location, genesis: &Genesis) -> Result<KeyFile, Error> {
         match KeyFile::open(&location.key_file(), genesis.aged.count + 1) {
             Err(Error::DamagedKeyFile { .. } | Error::ShortKeyFile { .. }) => {
-                Ok(write_aged_keys::<NullifierSet>(location, &genesis.aged)?.0)
+                KeyFile::create_seeded(&location.key_file(), &genesis.aged)
             }
             opened => opened,
         }

@@ -16,6 +16,8 @@ const RESIDENT_BYTES: u64 = 1;
 /// A change waits for half a lap on average, and takes 78 bytes meanwhile. So this keeps the
 /// changes to 40% of the budget.
 const BUDGET_BYTES_PER_LAP_INSERTION: u64 = 96;
+/// The sweep then writes 1 KB an insertion, and the log of a lap is a tenth of the leaves' size.
+const LEAVES_PER_LAP_INSERTION: u64 = 32;
 /// These bound what a start reads, whatever the size of the set.
 const LEAF_LAP_MAX: u64 = 1 << 25;
 const INDEX_LAP_MAX: u64 = 1 << 26;
@@ -74,7 +76,7 @@ impl Location {
     pub(crate) fn budget(&self, len: u64) -> Budget {
         let affordable = self.memory_bytes / BUDGET_BYTES_PER_LAP_INSERTION;
         Budget {
-            leaf_lap: (len / 8).min(affordable).clamp(LAP_MIN, LEAF_LAP_MAX),
+            leaf_lap: (len / LEAVES_PER_LAP_INSERTION).min(affordable).clamp(LAP_MIN, LEAF_LAP_MAX),
             index_lap: (len / 16).clamp(LAP_MIN, INDEX_LAP_MAX),
             index_is_resident: len.saturating_mul(INDEX_ENTRY_BYTES) <= self.memory_bytes / 2,
         }

@@ -1,7 +1,7 @@
 //! Signing a limit order as a chain of orders, each on the successor of the one before.
 
 use veil_api::exchange::{Chain, Flaw, LINKS_MAX, LimitOrder, OrderLink};
-use veil_protocol::{Breach, Seed};
+use veil_protocol::{Breach, NoteKeys, Seed};
 
 use crate::{Mark, OwnedNote, Rollup, slot_for};
 
@@ -16,6 +16,17 @@ pub fn sign_chain(
     order: LimitOrder,
     links: usize,
 ) -> Result<Chain, Flaw> {
+    sign_links(seed, rollup, note, order, (links, Mark::ordering(&order))).map(|(chain, _)| chain)
+}
+
+/// Also returns the keys of each link's successor.
+pub(crate) fn sign_links(
+    seed: &Seed,
+    rollup: &Rollup,
+    note: &OwnedNote,
+    order: LimitOrder,
+    (links, mark): (usize, Mark),
+) -> Result<(Chain, Vec<NoteKeys>), Flaw> {
     let (flat_fee, (give, get)) = (rollup.flat_fee(), order.assets());
     let slot = |asset| slot_for(&note.balances, asset).ok_or(Breach::WrongSlot);
     let mut chain = Chain {
@@ -30,20 +41,23 @@ pub fn sign_chain(
     if links > LINKS_MAX {
         return Err(Flaw::Links);
     }
-    let (mut keys, mut origin, mark) = (note.keys.clone(), note.origin, Mark::ordering(&order));
+    let (mut successors, mut origin) = (Vec::with_capacity(links), note.origin);
     let kind = rollup.key_kind();
     for index in 0..links {
+        let keys = successors.last().unwrap_or(&note.keys);
         let (head, terms) = (keys.head(origin), chain.terms(index, flat_fee)?);
-        let salt = match index {
-            0 => mark.salt(seed, &head.key),
-            _ => mark.link_salt(seed, &head.key),
+        // Quotes share their keys, so only fresh salts keep one's links off another's notes.
+        let salt = match index == 0 || mark == Mark::Quote {
+            true => mark.salt(seed, &head.key),
+            false => mark.link_salt(seed, &head.key),
         };
         let (order, next) = seed.order(rollup.chain(), kind, head, terms, salt);
         let pad = order.pad;
         chain.last = order.next;
         let signature = keys.sign(rollup.chain(), order, None).signature;
         chain.links.push(OrderLink { key: head.key, secret: head.secret, pad, salt, signature });
-        (keys, origin) = (next, head.nullifier());
+        successors.push(next);
+        origin = head.nullifier();
     }
-    chain.check(flat_fee).map(|()| chain)
+    chain.check(flat_fee).map(|()| (chain, successors))
 }

@@ -9,6 +9,7 @@ mod amount;
 mod chain;
 mod mark;
 mod market;
+mod moment;
 mod note;
 mod offer;
 mod offer_file;
@@ -19,6 +20,7 @@ mod recovery;
 mod rollup;
 #[cfg(test)]
 mod testing;
+mod trading;
 mod vault;
 mod wallet;
 
@@ -31,8 +33,11 @@ pub use offer::{Offer, Swap};
 pub use offer_file::OfferFileError;
 pub use phrase::{Phrase, PhraseError};
 pub use purse::{Acceptance, Draft, Outgoing, Prepared, Purse, PurseError, Ticket, slot_for};
-pub use recovery::{Activity, Checkpoint, Cursor, Event, Found, Scanner, payout_key, recover_all};
+pub use recovery::{
+    Activity, Checkpoint, Cursor, Event, Found, Scanner, exit_key, payout_key, recover_all,
+};
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
+pub use trading::{Followed, LiveOrder, NotePool};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
     Amount, BadRequestId, Balance, Cancel, CancelOnDisconnect, CancelledAhead, Canceller,

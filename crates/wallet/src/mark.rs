@@ -1,7 +1,7 @@
 //! Notes to self in the salt of a leg, which the ledger keeps and only the seed can read.
 //!
-//! A salt starts with random bytes, which make it differ between the orders on one key. The rest is a
-//! keyed hash of what the leg was for. To anyone else that looks just as random.
+//! A salt starts with a moment or random bytes, which make it differ between the orders on one key. The rest
+//! is a keyed hash of what the leg was for. To anyone else that looks just as random.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Kind, LimitOrder};
@@ -26,6 +26,8 @@ pub enum Mark {
     Immediate,
     /// It takes the offer whose sealed leg has this hash.
     Acceptance([u8; 32]),
+    /// It is a link of a quote. Every quote on a note leads to the same keys, its *ladder*.
+    Quote,
 }
 
 impl Mark {
@@ -45,7 +47,7 @@ impl Mark {
     }
 
     /// The salt of a chain's link, other than its first. As nothing in it is random, the seed and
-    /// one note of a chain give all the notes that follow.
+    /// one note of a chain give all the notes that follow. For a quote it gives only their keys.
     pub fn link_salt(self, seed: &Seed, key: &PublicKey) -> Salt {
         let [a, b, c, d, e, ..] = hash_of("veil/link-salt", &(seed, key));
         self.stamped(seed, key, Salt([a, b, c, d, e, 0, 0, 0]))
@@ -63,7 +65,10 @@ impl Mark {
     }
 
     /// Keeps the random start of `salt`, and writes the mark after it.
-    fn stamped(self, seed: &Seed, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
+    pub(crate) fn stamped(self, seed: &Seed, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
+        if self == Self::Quote {
+            return seed.ladder_salt(key, Salt(salt));
+        }
         let mut stamp_from = |start: usize, mark: Self| {
             let (head, rest) = salt.split_at_mut(start);
             rest.copy_from_slice(&hash_of("veil/mark", &(seed, key, &*head, mark))[..rest.len()]);

@@ -56,9 +56,21 @@ impl OwnedNote {
         before: &Balances,
         leg: &ScanLeg,
     ) -> Option<(Self, Change)> {
+        Self::expected_successor(seed, chain, before, leg, None)
+    }
+
+    /// Tries the `expected` keys first, as deriving them is most of the work.
+    pub(crate) fn expected_successor(
+        seed: &Seed,
+        chain: &ChainId,
+        before: &Balances,
+        leg: &ScanLeg,
+        expected: Option<NoteKeys>,
+    ) -> Option<(Self, Change)> {
         let change = decrypt(seed, chain, leg)?;
         let (origin, balances) = (Nullifier::of_key(&leg.key), change.apply(before).ok()?);
-        let mut keys = seed.possible_successors(chain, &leg.key, &leg.salt);
+        let mut keys =
+            expected.into_iter().chain(seed.possible_successors(chain, &leg.key, &leg.salt));
         let keys = keys.find(|keys| keys.lock().commit(&origin, &balances) == leg.commitment)?;
         Some((Self { keys, origin, balances }, change))
     }
@@ -103,4 +115,8 @@ pub fn totals<'a>(notes: impl IntoIterator<Item = &'a OwnedNote>) -> Totals {
         *totals.entry(slot.asset).or_default() += u128::from(slot.amount);
     }
     totals
+}
+
+pub(super) fn add(totals: &mut Totals, more: impl IntoIterator<Item = (Asset, u128)>) {
+    more.into_iter().for_each(|(asset, units)| *totals.entry(asset).or_default() += units);
 }

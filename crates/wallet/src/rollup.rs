@@ -8,7 +8,7 @@ use veil_api::ledger::{ClockMark, LedgerClient, LedgerError, LedgerStatus};
 use veil_chain::FINALITY_DEPTH;
 use veil_protocol::{
     Asset, ChainId, Charter, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, KeyKind, Nullifier,
-    Receipt, SealingKey, Slot, Token,
+    Receipt, RollupState, SealingKey, Slot, Token,
 };
 
 use crate::amount::{AmountError, format_amount, parse_amount};
@@ -30,6 +30,9 @@ struct Terms {
     fee: Fee,
     key_kind: KeyKind,
     pace: Option<ClockMark>,
+    /// Of the final block.
+    height: Height,
+    settled: RollupState,
 }
 
 /// A receipt that the operator signed. Both sides of a trade can share one check.
@@ -39,8 +42,8 @@ pub struct GenuineReceipt(Receipt);
 /// Why an answer from the operator cannot be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadAnswer {
-    /// The signature is not by the chain's receipt key.
-    #[error("the gateway sent a receipt that the operator did not sign")]
+    /// The signature is not by a receipt key that the bond answers for.
+    #[error("the gateway sent a receipt that the operator did not sign with a key in force")]
     Unsigned,
     /// The receipt promises a place or a height that the ledger has passed or not reached.
     #[error(
@@ -83,7 +86,7 @@ impl Rollup {
     pub fn new(genesis: Genesis) -> Self {
         let charter = Arc::new(Charter::at_genesis(&genesis));
         let (chain, tokens) = (*charter.chain(), genesis.tokens[..].into());
-        let terms = Arc::new(ArcSwap::from_pointee(Terms::at(charter, 0)));
+        let terms = Arc::new(ArcSwap::from_pointee(Terms::at(charter, 0, &genesis.state)));
         Self { genesis: genesis.into(), chain, tokens, terms }
     }
 
@@ -110,7 +113,7 @@ impl Rollup {
 
     #[cfg(test)]
     pub(crate) fn assume(&self, charter: Charter) {
-        self.terms.store(Terms::at(charter.into(), 0).into());
+        self.terms.store(Terms::at(charter.into(), 0, &self.genesis.state).into());
     }
 
     /// All that is fixed for the life of the chain.
@@ -177,15 +180,23 @@ impl Rollup {
 
     /// Checks the operator's signature.
     pub fn verify(&self, receipt: Receipt) -> Result<GenuineReceipt, BadAnswer> {
-        let signed = self.terms.load().charter.has_signed(&receipt);
-        signed.then_some(GenuineReceipt(receipt)).ok_or(BadAnswer::Unsigned)
+        let Terms { charter, height, settled, .. } = &**self.terms.load();
+        let is_believed = charter.believes(&receipt, *height, settled);
+        is_believed.then_some(GenuineReceipt(receipt)).ok_or(BadAnswer::Unsigned)
+    }
+
+    /// [`Self::verify`] for news that will not be compared with the ledger's batches. Those alone
+    /// can confirm a receipt that they have passed.
+    pub fn verify_unsettled(&self, receipt: Receipt) -> Result<GenuineReceipt, BadAnswer> {
+        let is_passed = receipt.promise.is_passed_by(&self.terms.load().settled);
+        if is_passed { Err(BadAnswer::False) } else { self.verify(receipt) }
     }
 
     /// [`Self::verify`] for each receipt, at about a third of the cost when all are good.
     pub fn verify_all(&self, receipts: Vec<Receipt>) -> Vec<Result<GenuineReceipt, BadAnswer>> {
         let charter = &self.terms.load().charter;
         let all_good = receipts.len() > 1
-            && charter.receipt_key_spent().is_none()
+            && !charter.is_spent(&charter.receipt_key)
             && Receipt::are_signed(&receipts, &self.chain, &charter.receipt_key);
         let verify =
             |receipt| if all_good { Ok(GenuineReceipt(receipt)) } else { self.verify(receipt) };
@@ -236,15 +247,18 @@ impl Rollup {
 
 impl Terms {
     fn of(status: &LedgerStatus) -> Self {
-        Self { pace: status.pace, ..Self::at(status.charter.clone(), status.finalized.height) }
+        let LedgerStatus { charter, finalized, pace, .. } = status;
+        Self { pace: *pace, ..Self::at(charter.clone(), finalized.height, &finalized.rollup) }
     }
 
-    fn at(charter: Arc<Charter>, height: Height) -> Self {
+    fn at(charter: Arc<Charter>, height: Height, settled: &RollupState) -> Self {
         Self {
             fee: charter.fee_at(height),
             key_kind: charter.key_kind_at(height),
             charter,
             pace: None,
+            height,
+            settled: settled.clone(),
         }
     }
 }

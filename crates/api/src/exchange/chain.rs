@@ -6,10 +6,8 @@ use veil_protocol::{
     Price, PublicKey, Salt, Secret, SignedOrder, SlotIndex, Terms,
 };
 
+use super::order::LINKS_MAX;
 use super::{Flaw, LimitOrder, Side};
-
-/// The most links in a chain.
-pub const LINKS_MAX: usize = 2048;
 
 /// The most that one trader's open orders may weigh together.
 pub const TRADER_WEIGHT_MAX: usize = 1 << 17;

@@ -254,6 +254,14 @@ impl ExchangeClient {
         Ok(all)
     }
 
+    /// A page of those that ended lately, and where the next page starts.
+    pub async fn ended(
+        &self,
+        from: OrderId,
+    ) -> Result<(Vec<Report>, Option<OrderId>), ExchangeError> {
+        self.page(Request::Orders { ended: true, from }).await
+    }
+
     /// A page of those that ended lately and have fills, and where the next page starts.
     pub async fn traded(
         &self,
@@ -281,12 +289,26 @@ impl ExchangeClient {
 
     /// An order's fills with their receipts, from the one with index `from`.
     pub async fn fills(&self, order: OrderId, from: u32) -> Result<Vec<Fill>, ExchangeError> {
+        let page = |reply| if let Reply::Fills(page) = reply { Some(page) } else { None };
+        self.pages(from, |from| Request::Fills { order, from }, page).await
+    }
+
+    /// When each of those was made, in milliseconds since 1970 and to within a second, or else 0.
+    pub async fn fill_times(&self, order: OrderId, from: u32) -> Result<Vec<u64>, ExchangeError> {
+        let page = |reply| if let Reply::Times(page) = reply { Some(page) } else { None };
+        self.pages(from, |from| Request::FillTimes { order, from }, page).await
+    }
+
+    async fn pages<T>(
+        &self,
+        from: u32,
+        request: impl Fn(u32) -> Request,
+        page_in: impl Fn(Reply) -> Option<Vec<T>>,
+    ) -> Result<Vec<T>, ExchangeError> {
         let mut all = Vec::new();
         loop {
-            let from = from.saturating_add(all.len() as u32);
-            let Reply::Fills(page) = self.ask(Request::Fills { order, from }).await? else {
-                return Err(wrong_reply());
-            };
+            let reply = self.ask(request(from.saturating_add(all.len() as u32))).await?;
+            let page = page_in(reply).ok_or_else(wrong_reply)?;
             let more = page.len() == PAGE_ITEMS;
             all.extend(page);
             if !more {

@@ -139,6 +139,8 @@ pub enum Request {
     Traded { from: OrderId },
     /// What a market asks of an order.
     Rules(Market),
+    /// When each of a page of [`Self::Fills`] was made.
+    FillTimes { order: OrderId, from: u32 },
 }
 
 /// The answer to a request that was not rejected.
@@ -158,6 +160,8 @@ pub enum Reply {
         now: u64,
     },
     Rules(Rules),
+    /// In milliseconds since 1970, to within a second. One that is not known is 0.
+    Times(Vec<u64>),
 }
 
 /// The order's report after a placement or a cancel, and nothing after a repricing.
@@ -170,6 +174,7 @@ pub struct Answer(pub Result<Reply, Rejection>);
 /// News that is sent to each of a trader's streams.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Event {
+    /// It comes as soon as it has a receipt, in the order of its order's fills. A later stream may repeat it.
     Filled(Box<Fill>),
     Ended(Report),
     /// Of a market that this stream watches.

@@ -12,7 +12,7 @@ mod pump;
 mod rules;
 
 pub use admin::change_rules;
-pub use chain::{Chain, LINKS_MAX, OrderLink, TRADER_WEIGHT_MAX, fee_share, weight_of};
+pub use chain::{Chain, OrderLink, TRADER_WEIGHT_MAX, fee_share, weight_of};
 pub use client::ExchangeClient;
 pub use error::ExchangeError;
 pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN};
@@ -22,14 +22,12 @@ pub use messages::{
     LeaseId, LeaseStep, OrderId, PAGE_ITEMS, Placement, Prices, Rejection, Renewal, Reply, Report,
     Repricing, Request,
 };
+pub use order::LINKS_MAX;
 pub use order::{Flaw, Kind, LimitOrder, Market, Rate, Side};
 pub use pump::Events;
 pub use rules::{Misfit, RuleChange, Rules};
 
-/// The generated messages, client and server.
-pub mod proto {
-    tonic::include_proto!("veil.v1.exchange");
-}
+pub use crate::generated::exchange as proto;
 
 /// The most requests in one message.
 pub const MESSAGE_ITEMS_MAX: usize = 512;

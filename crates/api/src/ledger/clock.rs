@@ -8,30 +8,12 @@ use std::time::{Duration, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::Height;
 
+use super::types::{ClockMark, DRIFT_MAX};
 use super::{LedgerClient, LedgerError, decode, proto};
-
-/// A block that is off its pace by less than this gets no mark.
-const DRIFT_MAX: Duration = Duration::from_secs(2);
-
-/// A block, and when it was made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ClockMark {
-    pub height: Height,
-    pub unix_ms: u64,
-}
 
 /// The marks of a chain, lowest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Clock(Vec<ClockMark>);
-
-impl ClockMark {
-    /// When the block at `height` is due, at the pace of this one.
-    pub fn time_of(self, height: Height, block_time: Duration) -> SystemTime {
-        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(self.unix_ms);
-        let between = block_time * height.abs_diff(self.height);
-        if height >= self.height { time + between } else { time - between }
-    }
-}
 
 impl Clock {
     /// Takes note of the latest block.

@@ -70,22 +70,15 @@ impl ScanBatch {
     /// Its leaf in the tree of batches.
     pub fn digest(&self) -> Digest {
         let mut items = Frontier::default();
-        items.extend(&self.item_digests());
-        batch_digest(&self.head(), items.leaves(), &items.root())
+        items.extend(&Vec::from_iter(self.items().map(|item| item.digest())));
+        self.head().digest(items.leaves(), &items.root())
     }
+}
 
-    /// [`Self::excerpt`] with its proof, given this batch's path in the tree of batches.
-    pub fn prove(&self, wanted: impl Fn(&Item) -> bool, batch_path: MultiProof) -> ProvenExcerpt {
-        let (excerpt, mut items) = (self.excerpt(wanted), Frontier::default());
-        let growth = items.extend(&self.item_digests());
-        let places = Vec::from_iter(excerpt.items.iter().map(|&(place, _)| u64::from(place)));
-        let item_paths = items.paths(&places, |level, index| growth.node(level, index).ok_or(()));
-        let item_paths = item_paths.expect("the tree grew from nothing");
-        ProvenExcerpt { excerpt, items_in_batch: items.leaves() as u32, item_paths, batch_path }
-    }
-
-    fn item_digests(&self) -> Vec<Digest> {
-        self.items().map(|item| item.digest()).collect()
+impl BatchHead {
+    /// The leaf in the tree of batches, given the tree of the batch's items.
+    pub fn digest(&self, items: u64, root: &Digest) -> Digest {
+        digest_of("veil/items", &(self, items, root))
     }
 }
 
@@ -99,6 +92,11 @@ impl Item {
         exit.into_iter().chain(self.legs().iter().map(|leg| Nullifier::of_key(&leg.key)))
     }
 
+    /// How many those are, without hashing.
+    pub fn spent_count(&self) -> u64 {
+        u64::from(matches!(self, Self::Exit { paid: true, .. })) + self.legs().len() as u64
+    }
+
     pub fn legs(&self) -> &[ScanLeg] {
         match self {
             Self::Action { action, .. } => action.legs(),
@@ -106,27 +104,32 @@ impl Item {
         }
     }
 
-    fn digest(&self) -> Digest {
+    /// Its leaf in the tree of its batch.
+    pub fn digest(&self) -> Digest {
         digest_of("veil/item", self)
     }
 }
 
 impl ProvenExcerpt {
+    pub fn new(
+        excerpt: Excerpt,
+        items_in_batch: u32,
+        item_paths: MultiProof,
+        batch_path: MultiProof,
+    ) -> Self {
+        Self { excerpt, items_in_batch, item_paths, batch_path }
+    }
+
     /// `None` unless it has an item, and is of one of the `batches` that are under `root`.
     pub fn open(self, batches: u64, root: &Digest) -> Option<Excerpt> {
         let Self { excerpt, items_in_batch, item_paths, batch_path } = self;
         let leaf = |(place, item): &(u32, Item)| (u64::from(*place), item.digest());
         let (count, leaves) =
             (items_in_batch.into(), Vec::from_iter(excerpt.items.iter().map(leaf)));
-        let digest =
-            batch_digest(&excerpt.head, count, &item_paths.root(depth_for(count), &leaves)?);
+        let digest = excerpt.head.digest(count, &item_paths.root(depth_for(count), &leaves)?);
         let found = batch_path.root(depth_for(batches), &[(excerpt.head.number, digest)])?;
         (found == *root).then_some(excerpt)
     }
-}
-
-fn batch_digest(head: &BatchHead, items: u64, root: &Digest) -> Digest {
-    digest_of("veil/items", &(head, items, root))
 }
 
 fn digest_of(domain: &str, value: &impl BorshSerialize) -> Digest {

@@ -1,20 +1,9 @@
 //! Changing a running chain.
 
 use veil_chain::{Call, Decree, Refusal};
-use veil_protocol::{Charter, Height, SigningKey};
-use veil_rpc::Trust;
+use veil_protocol::{Height, SigningKey};
 
 use super::{LedgerClient, LedgerError};
-
-/// What `charter` says about certificates.
-pub fn trust_in(charter: &Charter) -> Trust {
-    Trust {
-        revision: charter.revision,
-        authority: charter.authorities.first().copied(),
-        kept: charter.kept_certificates.clone(),
-        revoked: charter.revoked_certificates.clone(),
-    }
-}
 
 impl LedgerClient {
     /// Signs `decree` with two of the governor's keys, and returns its block once that is final.

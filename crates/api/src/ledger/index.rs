@@ -7,8 +7,7 @@ use veil_chain::{Arrival, Evidence, Movement, encode};
 use veil_protocol::{AccountId, Commitment, Digest, Height, MultiProof};
 
 use super::{
-    Excerpt, Fingerprint, LedgerClient, LedgerError, REQUEST_ITEMS_MAX, ScanBatch, decode,
-    one_each, proto,
+    Excerpt, Fingerprint, LedgerClient, LedgerError, REQUEST_ITEMS_MAX, decode, one_each, proto,
 };
 use crate::guide::Attestation;
 
@@ -43,18 +42,6 @@ impl LedgerClient {
             (self.clone().with_patience(Duration::ZERO), proto::SummaryRequest { batches });
         let reply = once.call(|mut stub| async move { stub.get_summary(request).await });
         decode(&reply.await?.summary)
-    }
-
-    /// A final batch, and its path in the tree of the first `batches`.
-    pub async fn indexed_batch(
-        &self,
-        number: u64,
-        batches: u64,
-    ) -> Result<(ScanBatch, MultiProof), LedgerError> {
-        let request = proto::IndexedBatchRequest { number, batches };
-        let reply =
-            self.call(|mut stub| async move { stub.get_indexed_batch(request).await }).await?;
-        Ok((decode(&reply.batch)?, decode(&reply.path)?))
     }
 
     /// The deposits of `account` from inbox entry `cursor` on, in the first `batches`.

@@ -14,15 +14,16 @@ mod standing;
 mod types;
 
 pub use admin::{AdminOrder, Fate, Reorg, ReorgReport, SettingsChange, SignedAdminOrder};
-pub use clock::{Clock, ClockMark};
+pub use clock::Clock;
 pub use commit::Until;
 pub use excerpt::{BatchHead, Excerpt, Item, ProvenExcerpt};
-pub use governance::trust_in;
 pub use history::FinalBatch;
 pub use index::{NOTE_PATHS_MAX, Summary};
 pub use retrieval::{Choice, Filter, Fingerprint, ReplicaPair, WINDOW_BATCHES, blend};
 pub use scan::{ScanAction, ScanBatch, ScanLeg};
 pub use standing::{ReceiptStanding, ReceiptStatus};
+pub use types::ClockMark;
+pub use types::trust_in;
 pub use types::{AccountStatus, LedgerStatus, NoteFate, Progress, Settings};
 
 use std::io;
@@ -36,10 +37,7 @@ use veil_chain::{Header, encode};
 use veil_protocol::{AccountId, BadGenesis, Encoded, Genesis, Nullifier};
 use veil_rpc::{Failover, Identity, NodeUrl};
 
-/// Code generated from `ledger.proto`.
-pub mod proto {
-    tonic::include_proto!("veil.v1.ledger");
-}
+pub use crate::generated::ledger as proto;
 
 /// The most transactions, ids, accounts or nullifiers in one request.
 pub const REQUEST_ITEMS_MAX: usize = 4096;
@@ -86,18 +84,26 @@ impl From<Status> for LedgerError {
 pub struct LedgerClient {
     replicas: Failover<Stub>,
     patience: Duration,
+    /// Whether it asks a second replica while the first is silent. A node's calls are too large for that.
+    hedges: bool,
 }
 
 impl LedgerClient {
     /// Connects on first use. Nodes present their `identity`, and wallets need none.
     pub fn new(urls: &[NodeUrl], identity: Option<&Identity>) -> Result<Self, veil_rpc::Error> {
         let stub = |channel| Stub::new(channel).max_decoding_message_size(REPLY_BYTES_MAX);
-        Ok(Self { replicas: Failover::new(urls, identity, stub)?, patience: PATIENCE })
+        let replicas = Failover::new(urls, identity, stub)?;
+        Ok(Self { replicas, patience: PATIENCE, hedges: identity.is_none() })
     }
 
     /// How long one request goes on trying the replicas in turn. The default is 30 seconds.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// For spreading long reads: a client that keeps to the `nth` replica until that fails.
+    pub fn starting_at(&self, nth: usize) -> Self {
+        Self { replicas: self.replicas.starting_at(nth), ..*self }
     }
 
     /// Commands ask for this first, so it also steers the client away from a hung replica.
@@ -188,7 +194,9 @@ impl LedgerClient {
         unless_revision: Option<u64>,
     ) -> Result<LedgerStatus, LedgerError> {
         let request = proto::StatusRequest { unless_revision };
-        let reply = self.call(|mut stub| async move { stub.get_status(request).await });
+        // Silence is to be expected while it waits for news.
+        let client = Self { hedges: self.hedges && unless_revision.is_none(), ..self.clone() };
+        let reply = client.call(|mut stub| async move { stub.get_status(request).await });
         let status = LedgerStatus::from_reply(&reply.await?)?;
         // So no client that reads the ledger goes on calling a node whose certificate it has revoked.
         let trust = trust_in(&status.charter);
@@ -200,7 +208,10 @@ impl LedgerClient {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        self.outwait_limit(|| self.replicas.call(self.patience, &attempt)).await
+        match self.hedges {
+            true => self.outwait_limit(|| self.replicas.call_hedged(self.patience, &attempt)).await,
+            false => self.outwait_limit(|| self.replicas.call(self.patience, &attempt)).await,
+        }
     }
 
     /// Repeats a request that the ledger's rate limit turned away.

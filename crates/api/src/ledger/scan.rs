@@ -100,6 +100,17 @@ impl From<&PostedAction> for ScanAction {
     }
 }
 
+/// An Ed25519 leg's order digest and signature are not in a scan, and come back as zeros.
+impl From<ScanAction> for PostedAction {
+    fn from(action: ScanAction) -> Self {
+        let posted = |it: ScanLeg| PostedLeg::short(it.key, it.salt, it.commitment, it.ciphertext);
+        match action {
+            ScanAction::Swap(legs) => Self::Swap(legs.map(posted)),
+            ScanAction::Withdrawal(leg, withdrawal) => Self::Withdrawal(posted(leg), withdrawal),
+        }
+    }
+}
+
 impl From<&PostedLeg> for ScanLeg {
     fn from(&PostedLeg { key, salt, ciphertext, commitment, .. }: &PostedLeg) -> Self {
         Self { key, salt, ciphertext, commitment }

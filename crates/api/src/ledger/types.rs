@@ -1,12 +1,13 @@
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{Header, Limits, Refusal, encode};
 use veil_protocol::{Asset, Charter, Height, PublicKey, Rules};
+use veil_rpc::Trust;
 
-use super::ClockMark;
-use super::proto::StatusReply;
+use crate::generated::ledger::StatusReply;
 
 /// Where the ledger stands.
 #[derive(Clone, Debug, PartialEq)]
@@ -135,4 +136,33 @@ pub enum Progress {
     },
     /// It changed nothing and cost nothing.
     Refused(Refusal),
+}
+
+/// What `charter` says about certificates.
+pub fn trust_in(charter: &Charter) -> Trust {
+    Trust {
+        revision: charter.revision,
+        authority: charter.authorities.first().copied(),
+        kept: charter.kept_certificates.clone(),
+        revoked: charter.revoked_certificates.clone(),
+    }
+}
+
+/// A block that is off its pace by less than this gets no mark.
+pub(crate) const DRIFT_MAX: Duration = Duration::from_secs(2);
+
+/// A block, and when it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockMark {
+    pub height: Height,
+    pub unix_ms: u64,
+}
+
+impl ClockMark {
+    /// When the block at `height` is due, at the pace of this one.
+    pub fn time_of(self, height: Height, block_time: Duration) -> SystemTime {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(self.unix_ms);
+        let between = block_time * height.abs_diff(self.height);
+        if height >= self.height { time + between } else { time - between }
+    }
 }

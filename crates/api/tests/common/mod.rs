@@ -23,10 +23,11 @@ pub fn receipt(vectors: &Value) -> Receipt {
     vectors["actions"][0]["receipt"].as_str().unwrap().parse().unwrap()
 }
 
-/// The page must give each variant's number and name, in the row for `name`, and no others.
+/// The page must give each variant's number and name, in the item for `name`, and no others.
 pub fn assert_listed<T: BorshDeserialize + Debug>(name: &str) {
     let page = include_str!("../../../../docs/spec/wire.md");
-    let row = page.lines().find(|line| line.starts_with(&format!("| {name} | 0 "))).unwrap();
+    let item = page.split("\n- ").find(|item| item.starts_with(&format!("**{name}:** 0 ")));
+    let row = item.unwrap().split("\n\n").next().unwrap();
     let variant = |tag: u8| T::deserialize(&mut &[&[tag], &[0; 64][..]].concat()[..]).ok();
     let variants: Vec<_> = (0..).map_while(variant).map(|it| format!("{it:?}")).collect();
     for (tag, variant) in variants.iter().enumerate() {

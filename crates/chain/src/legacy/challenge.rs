@@ -6,8 +6,7 @@ use veil_protocol::{DEADLINE_BLOCKS, Height, Promise, Receipt, Statement};
 use super::merkle;
 use crate::bond::Bond;
 use crate::persistent::Map;
-use crate::rollup::Rollup;
-use crate::{ChainState, Hash, Refusal, ensure};
+use crate::{Hash, Refusal, ensure};
 
 /// How long a settled batch could be challenged.
 const CHALLENGE_BLOCKS: Height = 7200;
@@ -37,7 +36,7 @@ pub(crate) struct BatchRecords {
     /// The batches that can still be challenged, by number.
     settled: Map<u64, Record>,
     /// The batches for which a challenge has burned bond.
-    punished: Map<u64, ()>,
+    pub(super) punished: Map<u64, ()>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -45,21 +44,6 @@ struct Record {
     included: Height,
     actions: u32,
     promises: Hash,
-}
-
-impl ChainState {
-    /// Burns a penalty if the receipt is broken.
-    pub(crate) fn challenge_batch(&mut self, challenge: &BatchChallenge) -> Result<(), Refusal> {
-        let Rollup { charter, state, bond, batch_records, .. } = &mut self.rollup;
-        ensure(charter.has_signed(&challenge.receipt), Refusal::ForgedReceipt)?;
-        let batch = challenge.receipt.promise.batch;
-        ensure(!batch_records.punished.contains_key(&batch), Refusal::AlreadyPunished)?;
-        ensure(bond.left() > 0, Refusal::NoBond)?;
-        batch_records.judge(challenge, state.batches, self.header.height)?;
-        batch_records.punished.insert(batch, ());
-        bond.take(bond.penalty());
-        Ok(())
-    }
 }
 
 impl BatchRecords {
@@ -83,7 +67,7 @@ impl BatchRecords {
         }
     }
 
-    fn judge(
+    pub(super) fn judge(
         &self,
         challenge: &BatchChallenge,
         batches: u64,

@@ -1,6 +1,7 @@
 //! What is left of the rules of 0.1.0 and 0.2.0: enough to replay the blocks that they made, and
 //! the step that ends them. No new block is made under these rules.
 
+mod calls;
 mod challenge;
 mod merkle;
 mod snapshot;

@@ -197,8 +197,9 @@ fn d6_a_replaced_receipt_key_stays_liable_but_its_thief_cannot_drain_a_top_up() 
 
     let (charter, old) = (case.world.state.charter(), key("receipts"));
     let fresh = Promise { deadline: case.world.height(), ..case.promise.clone() };
-    assert!(charter.has_signed(&case.promise.clone().sign(charter.chain(), &old)));
-    assert!(!charter.has_signed(&fresh.sign(charter.chain(), &old)));
+    let (height, settled) = (case.promise.deadline, &case.world.state.header().rollup);
+    let believes = |it: Promise| charter.believes(&it.sign(charter.chain(), &old), height, settled);
+    assert_eq!([case.promise.clone(), fresh].map(believes), [true, false]);
 }
 
 #[test]
@@ -233,4 +234,29 @@ fn d8_two_keys_replace_a_stolen_third() {
     let call = world.signed_decree(token("A", 0), ["governor 1", "governor 2"]);
     assert_eq!(world.call("clerk", call), Err(Refusal::Unapproved));
     world.call("clerk", world.signed_decree(token("A", 0), ["governor 1", "fresh"])).unwrap();
+}
+
+#[test]
+fn p3_a_cached_verdict_does_not_carry_over_to_a_fork_with_another_deposit_or_fee() {
+    let mut world = World::new();
+    let (notes, deposits) = world.rollup.deposit(1);
+    world.block(&deposits[..1]);
+    world.fund("clerk", &[]);
+    let fork = world.state.clone();
+    world.block(&deposits[1..]);
+    world.wait(FEE_NOTICE_BLOCKS + 10);
+    let action = world.rollup.owner.withdraw(&notes[0]).0;
+    let group = world.batch(vec![action]);
+    world.post(&group).unwrap();
+
+    let owner = world.rollup.owner.account_key();
+    let cheaper = Transaction::sign(&owner, &world.chain, 1, deposit(1, USDC, 1));
+    for (deposit, fee) in [(&cheaper, 24), (&deposits[1], 25), (&deposits[1], 24)] {
+        world.state = fork.clone();
+        world.send(deposit.clone()).unwrap();
+        world.decree(Decree::SetFee(veil_protocol::Fee::new(fee).unwrap())).unwrap();
+        world.wait(FEE_NOTICE_BLOCKS + 10);
+        let verdict = world.post(&group);
+        assert_eq!(verdict.is_ok(), *deposit == deposits[1] && fee == 24, "{verdict:?}");
+    }
 }

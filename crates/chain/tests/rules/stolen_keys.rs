@@ -38,9 +38,15 @@ impl Theft {
 
     /// Whether a wallet would take a receipt by `signer` for a batch that opens now.
     fn is_believed(&self, signer: &str) -> bool {
+        self.is_believed_at(signer, self.case.world.height())
+    }
+
+    fn is_believed_at(&self, signer: &str, height: Height) -> bool {
         let (world, promise) = (&self.case.world, self.case.promise.clone());
-        let promise = Promise { deadline: world.height() + DEADLINE_BLOCKS, ..promise };
-        world.state.charter().has_signed(&promise.sign(&world.chain, &key(signer)))
+        let promise = Promise { deadline: height + DEADLINE_BLOCKS, ..promise };
+        let (receipt, settled) =
+            (promise.sign(&world.chain, &key(signer)), &world.state.header().rollup);
+        world.state.charter().believes(&receipt, world.height(), settled)
     }
 }
 
@@ -53,15 +59,28 @@ fn d9_a_stolen_receipt_key_takes_a_quarter_of_the_bond_and_is_then_no_longer_bel
 
     theft.case.world.fund("clerk", &[(Asset::FEE, BOND)]);
     theft.case.world.call("clerk", Call::Bond(BOND)).unwrap();
-    theft.case.world.wait(DEADLINE_BLOCKS);
     assert_eq!(theft.drain("receipts"), 0);
     assert!(!theft.is_believed("receipts"));
-    theft.case.post();
 
     theft.replace_key("second");
-    assert_eq!(theft.case.world.state.charter().receipt_key_spent(), None);
-    assert!(theft.is_believed("second"));
+    let (charter, replaced) = (theft.case.world.state.charter(), theft.case.world.height());
+    assert_eq!([1, 2].map(|later| charter.covers(replaced + later)), [false, true]);
+    assert_eq!(["receipts", "second"].map(|key| theft.is_believed(key)), [false, true]);
+    theft.case.post();
+    assert!(theft.is_believed_at("receipts", theft.case.promise.height()), "it has settled");
     assert_eq!([theft.drain("receipts"), theft.drain("second")], [0, BOND / 4]);
+}
+
+#[test]
+fn d9_a_replaced_key_that_states_an_old_height_on_an_idle_chain_is_not_believed() {
+    let mut theft = Theft::new(true);
+    theft.replace_key("second");
+    let replaced = theft.case.world.height();
+    assert!(theft.is_believed("receipts"));
+    theft.case.world.wait(2 * DEADLINE_BLOCKS + 1);
+    let heights = theft.case.world.state.header().rollup.height..=theft.case.world.height();
+    assert_eq!(heights.filter(|height| theft.is_believed_at("receipts", *height)).count(), 0);
+    assert!(theft.is_believed_at("second", replaced + 2), "a late receipt is still the operator's");
 }
 
 #[test]
@@ -83,7 +102,8 @@ fn d10_all_replaced_keys_together_take_no_more_than_one() {
         }
         let lost = ["second", "receipts", "third"].map(|key| theft.drain(key));
         assert_eq!(lost, [BOND / 4, 0, 0]);
-        assert_eq!(theft.case.world.state.charter().receipt_key_spent(), None);
+        let is_spent = |key| theft.case.world.state.charter().is_spent(&id(key));
+        assert_eq!(["receipts", "third", "after the theft"].map(is_spent), [true, true, false]);
     }
 }
 
@@ -143,4 +163,37 @@ fn p8_a_stolen_operator_key_settles_no_batch_but_those_that_the_sequencers_seale
     // The batch keeps the key of its receipts.
     world.decree(Decree::ReceiptKey(id("second"))).unwrap();
     world.post(&honest).unwrap();
+}
+
+#[test]
+fn p8_a_stolen_operator_key_gains_nothing_by_a_height_from_before_the_third_rules() {
+    let Theft { case: Receipted { mut world, posted, .. }, .. } = Theft::new(false);
+    world.decree(Decree::ThirdRules).unwrap();
+    let (chain, batch) = (world.chain, posted.batches[0].number);
+    world.block(&posted.data_pieces(&chain, 1 << 20));
+    let group = PostedGroup { endorsements: Vec::new(), ..posted.posted(&chain) };
+    let pieces = Transaction::group_pieces(&key("operator"), &chain, batch, &group, 1 << 20);
+    assert_eq!(world.send(pieces[0].clone()), Err(Refusal::NotEndorsed { batch }));
+    world.post(&posted).unwrap();
+}
+
+/// As on a machine that runs a sequencer with a builder inside.
+#[test]
+fn b4_c4_a_thief_of_both_keys_buys_no_lateness_from_before_the_last_empty_batch() {
+    let mut world = World::credulous(|it| it.ledger.exit_delay = EXIT_DELAY);
+    let [note] = world.notes();
+    let (action, _) = world.rollup.owner.withdraw(&note);
+    let idle_since = world.state.header().rollup.height;
+    world.wait(5000);
+    world.settle(Vec::new());
+    let renewed = world.state.header().rollup.height;
+    world.wait(1200);
+
+    let group = unproven(&world.rollup.build(renewed, Vec::new(), vec![action]).statement);
+    let mut older = group.clone();
+    older.batches[0].height = idle_since;
+    assert_eq!(world.post(&older), Err(veil_protocol::Violation::WrongHeight.into()));
+    world.post(&group).unwrap();
+    let lost = BOND - world.state.header().bond;
+    assert!((1..BOND * 3 / 100).contains(&lost), "{lost}");
 }

@@ -1,10 +1,12 @@
 //! `veil bench exchange`.
 
 use anyhow::ensure;
+use serde_json::json;
 use tokio::sync::watch;
-use veil_load::Percentiles;
-use veil_load::exchange::{self, Options};
+use veil_load::workload::one_market;
+use veil_load::{DEFAULT_PATIENCE, Options};
 
+use crate::load::run_showing_progress;
 use crate::{Output, Target};
 
 #[derive(clap::Args)]
@@ -25,28 +27,31 @@ pub struct Command {
 impl Command {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let Self { rate, fills, seconds, target } = self;
-        let (ledgers, gateways) = (target.ledger_urls()?, target.gateway_urls()?);
-        let options =
-            Options { ledgers, gateways, exchange: target.exchange_urls()?, rate, fills, seconds };
-        eprintln!(
-            "Funding traders, which takes about ten blocks, and then sending for {seconds} s"
-        );
-        let summary = exchange::run(&options, &watch::Sender::default()).await?;
-        let text = format!(
-            "{:.0} placements and cancels a second: {}\n{:.0} fills a second, order to receipt: {}",
-            summary.placements_and_cancels_per_s,
-            waits(&summary.place_or_cancel_ms),
-            summary.fills_per_s,
-            waits(&summary.order_to_receipt_ms),
-        );
-        output.print(&summary, text)?;
-        let cause = summary.first_failure.as_deref().unwrap_or("no answer");
-        ensure!(summary.failed == 0, "{} requests failed; the first: {cause}", summary.failed);
+        let scratch = tempfile::tempdir()?;
+        let options = Options {
+            ledgers: target.ledger_urls()?,
+            gateways: target.gateway_urls()?,
+            exchanges: vec![target.exchange_urls()?],
+            out: scratch.path().join("out"),
+            patience: DEFAULT_PATIENCE,
+            start_at: None,
+        };
+        let workload = one_market(fills, rate, seconds);
+        let summary = run_showing_progress(&options, workload, &watch::Sender::default()).await?;
+        let (quoting, seconds) = (summary.quoting.clone().unwrap_or_default(), f64::from(seconds));
+        let failed = summary.offered - summary.receipted + summary.broken.values().sum::<u64>();
+        let first_failure = summary.broken.keys().chain(summary.refusal_reasons.keys()).next();
+        let figures = json!({
+            "placements_and_cancels_per_s": 2.0 * quoting.signed as f64 / seconds,
+            "fills_per_s": summary.receipted as f64 / seconds,
+            "failed": failed,
+            "first_failure": first_failure,
+            "order_to_receipt_ms": summary.wait_ms,
+            "place_or_cancel_ms": quoting.requote_ms,
+        });
+        output.print(&figures, &summary)?;
+        let cause = first_failure.map_or("no answer", String::as_str);
+        ensure!(failed == 0, "{failed} trades or checks failed; one of them: {cause}");
         Ok(())
     }
-}
-
-fn waits(waits: &Percentiles) -> String {
-    let show = |wait: Option<f64>| wait.map_or("endless".into(), |ms| format!("{ms:.1} ms"));
-    format!("p50 {}, p99 {}, max {}", show(waits.p50), show(waits.p99), show(waits.max))
 }

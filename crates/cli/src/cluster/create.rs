@@ -1,6 +1,7 @@
 //! Makes a new cluster's keys, genesis and node folders.
 
 use std::fs;
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::Duration;
@@ -38,6 +39,9 @@ pub struct ChainOptions {
     /// Base units of the fee token that the operator starts with [default: 10000000000].
     #[arg(long, value_name = "UNITS")]
     pub operator_funds: Option<u64>,
+    /// The addresses that may read the nodes' metrics, beside 127.0.0.1.
+    #[arg(long, value_name = "IP", value_delimiter = ',')]
+    pub scrapers: Vec<IpAddr>,
     #[command(flatten)]
     pub terms: Terms,
 }
@@ -63,6 +67,8 @@ impl ChainOptions {
         unchanged("--proof-cost", self.proof_cost, cluster.manifest.proof_cost)?;
         unchanged("--aged", self.aged, genesis.aged.count)?;
         unchanged("--exit-delay", self.exit_delay, genesis.ledger.exit_delay)?;
+        let scrapers = Some(&self.scrapers).filter(|given| !given.is_empty());
+        unchanged("--scrapers", scrapers, &cluster.manifest.scrapers)?;
         let Terms { tokens, fee, bond } = &self.terms;
         ensure!(
             fee.is_none_or(|fee| fee == genesis.fee)
@@ -105,7 +111,8 @@ pub fn create(
     let empty = fs::read_dir(path)?.next().is_none();
     ensure!(empty, "{} is not empty; a new cluster needs an empty directory", path.display());
     let proof_cost = options.proof_cost.unwrap_or(PROOF_COST);
-    let manifest = Manifest { local, proof_cost, removed: Vec::new(), nodes: Vec::new() };
+    let scrapers = options.scrapers.clone();
+    let manifest = Manifest { local, proof_cost, scrapers, removed: Vec::new(), nodes: Vec::new() };
     let mut cluster = ClusterDir { path: std::path::absolute(path)?, manifest };
 
     let genesis = new_genesis(&cluster, options, block_time_ms, tokens)?;

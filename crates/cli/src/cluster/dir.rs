@@ -16,6 +16,11 @@ pub(super) const GENESIS: &str = "genesis.bin";
 pub(super) const UPGRADE: &str = "upgrade.bin";
 const MANIFEST: &str = "cluster.toml";
 
+/// Where commands look for a cluster if none is named.
+pub(crate) const USUAL_DIR: &str = "cluster";
+
+pub(super) const DATA: &str = "data";
+
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
@@ -57,6 +62,9 @@ pub(super) struct Manifest {
     pub local: bool,
     #[serde(with = "humantime_serde")]
     pub proof_cost: Duration,
+    /// Who may read the metrics of the nodes that are made from now on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scrapers: Vec<std::net::IpAddr>,
     /// The names of retired nodes, which are never used again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<String>,
@@ -145,7 +153,7 @@ impl ClusterDir {
     }
 
     pub fn data_dir(&self, node: &Node) -> PathBuf {
-        self.node_dir(node).join(super::node_files::DATA)
+        self.node_dir(node).join(DATA)
     }
 
     pub(super) fn keys_dir(&self) -> PathBuf {

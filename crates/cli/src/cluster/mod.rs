@@ -28,11 +28,9 @@ pub use dir::{ClusterDir, Node};
 pub use status::{NodeStatus, Status};
 pub use up::Up;
 
+pub(crate) use self::dir::USUAL_DIR;
 use crate::Output;
 use crate::operator::GovernorKeys;
-
-/// Where commands look for a cluster if none is named.
-pub(crate) const USUAL_DIR: &str = "cluster";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

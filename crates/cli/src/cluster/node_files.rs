@@ -8,11 +8,10 @@ use anyhow::{Context, bail};
 use veil_disk::durable;
 use veil_rpc::{Authority, Identity, Role, keyfile};
 
-use super::dir::{ClusterDir, GENESIS, Node, UPGRADE};
+use super::dir::{ClusterDir, DATA, GENESIS, Node, UPGRADE};
 use crate::node::{CONFIG, NodeConfig};
 use crate::settings;
 
-pub(super) const DATA: &str = "data";
 pub(super) const DATA_KEY: &str = "data.key";
 pub(super) const OPERATOR_KEY: &str = "operator.key";
 pub(super) const RECEIPT_KEY: &str = "receipt.key";
@@ -51,7 +50,9 @@ impl NodeFiles<'_> {
         let identity = Identity::in_dir(&self.keys);
         let genesis = GENESIS.into();
         let sequencers = self.cluster.urls(Role::Sequencer);
-        let monitor = Some(veil_monitor::Config::new(interface_for(&self.node.monitor)?));
+        let mut monitor = veil_monitor::Config::new(interface_for(&self.node.monitor)?);
+        monitor.scrapers.extend(&self.cluster.manifest.scrapers);
+        let monitor = Some(monitor);
         Ok(match self.node.role {
             Role::Ledger => NodeConfig::Ledger(veil_ledger::Config {
                 listen: self.listen()?,

@@ -45,7 +45,8 @@ impl ClusterDir {
     ) -> anyhow::Result<()> {
         self.ensure_local()?;
         // A killed process keeps its lock until its memory is freed, and the new one waits for that.
-        if self.pid(node).is_some_and(|pid| !is_killed(pid)) {
+        let is_running = || self.pid(node).is_some_and(|pid| !is_killed(pid));
+        if is_running() {
             return Ok(());
         }
         let log: File = OpenOptions::new().create(true).append(true).open(self.log_path(node))?;
@@ -60,9 +61,12 @@ impl ClusterDir {
         let mut child = tokio::process::Command::from(command)
             .spawn()
             .with_context(|| format!("cannot run {}", veil.display()))?;
-        while self.pid(node).is_none() {
+        // Until the child has the lock, the pid is none or that of its killed forerunner.
+        let own = child.id();
+        while self.pid(node) != own {
             if child.try_wait()?.is_some() {
-                return Err(self.stopped(node));
+                // It may have lost the lock to a node that another command started meanwhile.
+                return if is_running() { Ok(()) } else { Err(self.stopped(node)) };
             }
             tokio::time::sleep(POLL).await;
         }

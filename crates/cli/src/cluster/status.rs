@@ -150,7 +150,7 @@ fn lasting_cause(refusal: &Refusal, ledger: Option<&LedgerStatus>) -> Option<Str
                 "the rollup is frozen for good; owners leave with `veil wallet exit`".into(),
             );
         }
-        Unavailable::WindingDown if ledger?.charter.receipt_key_spent().is_some() => {
+        Unavailable::WindingDown if !ledger?.charter.covers(ledger?.finalized.height) => {
             return Some("challenges have used up the receipt key's part of the bond, so it may be stolen; run `veil operator rotate-key receipt`".into());
         }
         Unavailable::WindingDown => {

@@ -66,17 +66,17 @@ impl Command {
         let config = read_config(&text).with_context(|| format!("in {}", path.display()))?;
         match config {
             NodeConfig::Prover(_) => reuse_memory_between_proofs(),
-            NodeConfig::Sequencer(_)
-            | NodeConfig::Builder(_)
-            | NodeConfig::Gateway(_)
-            | NodeConfig::Exchange(_) => {
+            // No receipt waits for it, and the page cache needs whatever it does not reuse in a block.
+            NodeConfig::Builder(_) => keep_freed_memory(Duration::from_secs(15)),
+            NodeConfig::Sequencer(_) | NodeConfig::Gateway(_) | NodeConfig::Exchange(_) => {
                 keep_freed_memory(Duration::from_hours(1));
             }
             NodeConfig::Ledger(_) => {}
         }
         // On loopback, the nodes of a cluster share one machine's memory.
         if let NodeConfig::Sequencer(veil_sequencer::Config { listen, .. })
-        | NodeConfig::Gateway(veil_gateway::Config { listen, .. }) = &config
+        | NodeConfig::Gateway(veil_gateway::Config { listen, .. })
+        | NodeConfig::Exchange(veil_exchange::Config { listen, .. }) = &config
             && !listen.ip().is_loopback()
         {
             std::thread::spawn(touch_ahead);
@@ -130,7 +130,9 @@ impl NodeConfig {
             }
             NodeConfig::Builder(config) => veil_builder::run(config, shutdown).await?,
             NodeConfig::Prover(config) => veil_prover::run(config, shutdown).await?,
-            NodeConfig::Exchange(config) => veil_exchange::run(config, shutdown).await?,
+            NodeConfig::Exchange(config) => {
+                on_few_threads(veil_exchange::run(config, shutdown))?.await??
+            }
         }
         Ok(())
     }

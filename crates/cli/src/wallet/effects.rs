@@ -11,12 +11,7 @@ use veil_wallet::{
 use super::balance::OpenOffer;
 use super::order_rows::{self, OrderDetails, OrderRow};
 use super::session::Funds;
-
-/// A result, for scripts and for people.
-pub struct Shown<T> {
-    pub value: T,
-    pub text: String,
-}
+use super::shown::Shown;
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -92,15 +87,10 @@ pub enum Cancelled {
 pub struct Left {
     finished: bool,
     frozen: bool,
+    withdrawn: Vec<Funds>,
     demanded: Vec<Funds>,
     balances: Vec<Funds>,
     ledger_balances: Vec<Funds>,
-}
-
-impl<T> Shown<T> {
-    fn map<U>(self, change: impl FnOnce(T) -> U) -> Shown<U> {
-        Shown { value: change(self.value), text: self.text }
-    }
 }
 
 pub fn show(
@@ -226,6 +216,7 @@ fn left(rollup: &Rollup, exited: &Exited) -> Shown<Left> {
     let value = Left {
         finished: exited.finished,
         frozen: exited.frozen,
+        withdrawn: list(&exited.withdrawn),
         demanded: list(&exited.demanded),
         balances: list(&exited.left),
         ledger_balances: list(&exited.account),
@@ -236,8 +227,9 @@ fn left(rollup: &Rollup, exited: &Exited) -> Shown<Left> {
             or_nothing(&value.ledger_balances)
         ),
         false => format!(
-            "Demanded {}. Still in the rollup: {}.\nThe operator must pay, or the rollup freezes and \
-             the funds can be claimed.",
+            "Withdrew {}, and demanded {}. Still in the rollup: {}.\nIf the operator does not pay, the \
+             funds can be taken by force.",
+            or_nothing(&value.withdrawn),
             or_nothing(&value.demanded),
             or_nothing(&value.balances),
         ),

@@ -80,9 +80,12 @@ pub struct Withdraw {
 
 #[derive(clap::Args)]
 pub struct Exit {
-    /// Go on until everything is in the ledger account, through a freeze if it comes to that.
+    /// Go on until everything is on the ledger, through a freeze if it comes to that.
     #[arg(long)]
     wait: bool,
+    /// Demand the notes on the ledger at once, which shows their contents, and try no withdrawal.
+    #[arg(long)]
+    force: bool,
     /// After a freeze, take the proofs that notes are unspent from this `veil audit --follow --monitor`,
     /// instead of rebuilding the nullifier set. It need not be trusted.
     #[arg(long, value_name = "http://HOST:PORT")]
@@ -138,7 +141,8 @@ impl Exit {
             session.auditor.get_or_init(|| url);
         }
         let mut wallet = self.naming.open(session, "exit").await?;
-        let command = self.naming.command(Request::Exit, self.wait);
+        let command =
+            self.naming.command(if self.force { Request::Exit } else { Request::Leave }, self.wait);
         let advise = |effect: &Effect, text: &mut String| {
             if matches!(effect, Effect::Exited(exited) if !exited.finished) {
                 *text += &format!(" To see it through, run\n  {}", session.command("exit --wait"));

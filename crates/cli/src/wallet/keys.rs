@@ -32,7 +32,7 @@ pub async fn restore(session: &Session) -> anyhow::Result<()> {
         if Vault::exists(&session.dir) { session.unlock()? } else { session.create(&phrase)? };
     ensure!(vault.phrase() == *phrase, VaultError::Exists(session.dir.clone()));
     let mut wallet = Wallet::open(vault, connection).await?;
-    let found = wallet.balance().await?;
+    let found = wallet.restore().await?;
     balance::print(session, &wallet, &found)
 }
 

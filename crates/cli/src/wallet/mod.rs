@@ -16,6 +16,7 @@ mod phrase_prompt;
 mod remembered;
 mod serve;
 mod session;
+mod shown;
 mod swaps;
 mod times;
 
@@ -83,7 +84,7 @@ enum Verb {
     Book(markets::Book),
     /// List every change of funds, with its time and status.
     History(history::Command),
-    /// Force all funds out to the ledger account, without the operator's help.
+    /// Take all funds out to the ledger: by withdrawals if the operator works, and else by force.
     Exit(funding::Exit),
     /// Challenge broken and overdue receipts, and collect the compensation.
     Challenge(challenge::Command),

@@ -8,9 +8,9 @@ use veil_api::exchange::{Market, Rate, Side};
 use veil_protocol::Height;
 use veil_wallet::{Order, OrderFill, Orders, Rollup};
 
-use super::effects::Shown;
 use super::order_status::Standing;
 use super::session::Funds;
+use super::shown::Shown;
 
 const FILLS_SHOWN: usize = 10;
 

@@ -7,16 +7,20 @@ use serde_json::json;
 use tokio::time::timeout;
 use veil_api::exchange::{Kind, LINKS_MAX, Market, OrderId, Side};
 use veil_wallet::{
-    Amount, CancelledAhead, Canceller, Limit, OrderName, OrderRequest, ReplaceRequest, Request,
-    Rollup, Verdict, Wallet, parse_amount,
+    Amount, CancelledAhead, Canceller, Effect, Limit, Order, OrderName, OrderRequest,
+    ReplaceRequest, Request, Rollup, Verdict, Wallet, format_amount, parse_amount,
 };
 
+use super::effects::in_hex;
+use super::order_status::Standing;
 use super::outcome::{self, Ended, Failure, Naming};
-use super::session::{amount, lifetime_ms};
+use super::session::{Funds, amount, lifetime_ms};
 use super::{Session, order_rows};
 
 /// How long a cancel that has taken effect waits for the ledger, in order to say more.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
+const ALONE: &str =
+    "the ledger did not answer, so only the exchanges were asked, and amounts are left out";
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -98,13 +102,13 @@ impl Place {
     pub async fn run(self, session: &Session, side: Side) -> Ended {
         let verb = if side == Side::Buy { "buy" } else { "sell" };
         let mut wallet = self.naming.open(session, verb).await?;
-        let request = self.terms.request(wallet.rollup(), side)?;
+        let request = Request::Place(self.terms.request(wallet.rollup(), side)?);
         outcome::run(session, &mut wallet, self.naming.command(request, false)).await
     }
 }
 
 impl Terms {
-    pub fn request(&self, rollup: &Rollup, side: Side) -> anyhow::Result<Request> {
+    pub fn request(&self, rollup: &Rollup, side: Side) -> anyhow::Result<OrderRequest> {
         ensure!(
             self.price.is_some() != self.slippage.is_some(),
             "give either a price or a slippage"
@@ -133,7 +137,7 @@ impl Terms {
             _ => Kind::GoodTillTime,
         };
         let (lifetime_ms, fills) = (self.expires, self.fills);
-        Ok(Request::Place(OrderRequest { market, side, size, limit, kind, lifetime_ms, fills }))
+        Ok(OrderRequest { market, side, size, limit, kind, lifetime_ms, fills })
     }
 }
 
@@ -188,18 +192,45 @@ impl Cancel {
     }
 }
 
-/// The tokens' names are the ledger's, so this has only the orders' ids.
+/// The tokens' names are the ledger's, so this has only the orders' ids and how they ended.
 fn report_alone(session: &Session, ahead: CancelledAhead) -> Ended {
     let outcome = ahead.outcome.context("an earlier run with this request id was refused")?;
-    eprintln!("the ledger did not answer, so only the exchanges were asked");
+    eprintln!("{ALONE}");
     let ended: Vec<_> = outcome.ended_orders.iter().map(ToString::to_string).collect();
     let text = match ended.is_empty() {
         true => "No order is open.".into(),
         false => format!("Cancelled {}.", ended.join(", ")),
     };
-    let (repeated, verdict) = (outcome.repeated, outcome.verdict);
-    let report =
-        json!({ "outcome": verdict, "repeated": repeated, "ended_orders": ended, "hard": false });
+    let (token, units) = (veil_chain::standard_tokens().swap_remove(0), outcome.cost.fee.into());
+    let fee = Funds {
+        asset: token.symbol,
+        amount: format_amount(units, token.decimals),
+        units: units.to_string(),
+    };
+    let (orders, hard) = match outcome.result? {
+        Effect::Cancelled { orders, hard } => (orders, hard),
+        _ => Default::default(),
+    };
+    let row = |order: &Order| {
+        let mut row = json!(Standing::of(&order.state));
+        row["id"] = order.id.to_string().into();
+        row
+    };
+    let mut report = match orders.first().filter(|_| ahead.order.is_some()) {
+        Some(order) => row(order),
+        None => json!({ "orders": Vec::from_iter(orders.iter().map(row)) }),
+    };
+    for (field, value) in [
+        ("outcome", json!(outcome.verdict)),
+        ("repeated", json!(outcome.repeated)),
+        ("fee", json!(fee)),
+        ("moves", json!(in_hex(&outcome.cost.moves))),
+        ("ended_orders", json!(ended)),
+        ("warnings", json!([ALONE])),
+        ("hard", json!(hard)),
+    ] {
+        report[field] = value;
+    }
     Ok(session.output.print(&report, text)?)
 }
 

@@ -10,8 +10,9 @@ use veil_wallet::{
 };
 
 use super::Session;
-use super::effects::{self, EffectRow, Shown};
+use super::effects::{self, EffectRow};
 use super::session::Funds;
+use super::shown::Shown;
 use crate::describe;
 
 /// 1 is any other failure, and 2 a command line that cannot be parsed.

@@ -1,10 +1,18 @@
 //! Builders that run on their own.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use tokio::sync::watch;
+use veil::cluster::ClusterDir;
+use veil_api::proving::proto::{Report, proving_client::ProvingClient};
+use veil_protocol::Receipt;
+use veil_rpc::{Identity, Role};
 
-use crate::harness::{Cluster, await_deposits, await_ready, eventually, stderr};
+use crate::harness::{
+    Cluster, ask, await_deposits, await_ready, block_on, eventually, stderr, success,
+};
 
 fn poster(cluster: &Cluster) -> Value {
     let posts = |node: &Value| node["role"] == "builder" && node["leader"] == true;
@@ -18,6 +26,14 @@ fn any_one_builder_is_enough_and_receipts_settle_after_all_have_lost_their_disks
     assert!(!cluster.path("cluster/keys/builder-0/receipt.key").exists());
     let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
     await_deposits(&[&alice]);
+    eventually("a batch that one builder passes to the other", || {
+        alice.json("withdraw 0.01 USDC");
+        let passes_on = |(_, metrics): (_, String)| {
+            let count = |line: &str| line.strip_prefix("veil_relayed_batches_total ")?.parse().ok();
+            metrics.lines().find_map(count) > Some(0_u64)
+        };
+        cluster.nodes().iter().filter_map(|node| ask(node, "/metrics")).any(passes_on).then_some(())
+    });
 
     // The other must have been given the new key too, or it could not take over.
     cluster.json("operator rotate-key operator");
@@ -43,4 +59,53 @@ fn any_one_builder_is_enough_and_receipts_settle_after_all_have_lost_their_disks
 
     let refused = stderr(&cluster.run("cluster remove builder-0 builder-1", ""));
     assert!(refused.contains("the last builder"), "{refused}");
+}
+
+#[test]
+fn a_stolen_prover_certificate_makes_no_receipt_late() {
+    let cluster = Cluster::up_with("--builders 1 --exchanges 0", "--block-time 2s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    // A prover that has proven nothing yet would get the batch anyway, as a trial.
+    alice.json("withdraw 1 USDC --wait");
+    let builder = ClusterDir::open(&cluster.path("cluster")).unwrap().urls(Role::Builder).remove(0);
+    let stolen = Identity::in_dir(&cluster.path("cluster/keys/prover-0"));
+    let (runtime, (taken, latest)) =
+        (tokio::runtime::Runtime::new().unwrap(), watch::channel(None));
+    // The thief proves nothing, and passes its jobs from one worker to the next.
+    runtime.spawn(async move {
+        let mut builder = ProvingClient::new(veil_rpc::channel(&builder, Some(&stolen)).unwrap());
+        let (mut working, started) = (Vec::new(), Instant::now());
+        loop {
+            let report = Report {
+                worker: 1 + started.elapsed().as_millis() as u64 / 500,
+                slots: working.len() as u32 + 1,
+                room: 1,
+                working: working.clone(),
+                name: "prover-0".into(),
+                ..Report::default()
+            };
+            working.extend(
+                builder.check_in(report).await.into_iter().flat_map(|it| it.into_inner().start),
+            );
+            taken.send_replace(working.iter().map(|job| job.batch).max());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+    // The honest prover is paused until the thief holds the receipt's batch.
+    eventually("a receipt", || {
+        cluster.signal("prover-0", "STOP");
+        let paid = success(&alice.run("withdraw 1 USDC --json"));
+        if let Some(paid) = &paid {
+            let receipt: Receipt = paid["receipts"][0].as_str().unwrap().parse().unwrap();
+            eventually("the theft", || {
+                (*latest.borrow() == Some(receipt.promise.batch)).then_some(())
+            });
+        }
+        cluster.signal("prover-0", "CONT");
+        paid
+    });
+    alice.await_all_rows(&["final", "late"]);
+    let status = block_on(async { cluster.ledger().status().await.unwrap() });
+    assert_eq!(status.late_batches, 0);
 }

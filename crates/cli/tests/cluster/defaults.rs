@@ -42,7 +42,7 @@ fn assert_private(path: &Path) -> usize {
 }
 
 #[test]
-fn a_local_cluster_listens_on_loopback_only_and_keeps_its_keys_private() {
+fn a_local_cluster_listens_on_loopback_only_and_keeps_its_keys_and_memory_private() {
     let cluster = Cluster::up("--block-time 2s");
     let nodes = cluster.nodes();
     for node in &nodes {
@@ -50,6 +50,10 @@ fn a_local_cluster_listens_on_loopback_only_and_keeps_its_keys_private() {
         let listeners = listeners(node);
         assert!(!listeners.is_empty(), "{node}");
         assert!(listeners.iter().all(|it| it.starts_with(LOOPBACK)), "{node}: {listeners:?}");
+        let about = |name| fs::read_to_string(format!("/proc/{}/{name}", node["pid"])).unwrap();
+        let limits = about("limits").split_whitespace().collect::<Vec<_>>().join(" ");
+        assert!(limits.contains("Max core file size 0 0"), "{limits}");
+        assert_eq!(about("coredump_filter"), "00000000\n");
         let environment = fs::read(format!("/proc/{}/environ", node["pid"])).unwrap();
         let keeps_memory = String::from_utf8_lossy(&environment).contains("MIMALLOC_PURGE_DELAY");
         assert!(keeps_memory || node["role"] != "prover");

@@ -138,5 +138,5 @@ fn a_restore_finds_exactly_the_spendable_notes_after_a_refusal_a_race_and_a_part
 
     let (copy, restored) = cluster.restore("copy", &phrase);
     assert_eq!(sentence(&restored["balances"]), "0.994 FEE, 55 USDC, 2.75 ETH");
-    assert_eq!(tokens(&copy.json("exit --wait")), "55 USDC, 2.75 ETH");
+    assert_eq!(tokens(&copy.json("exit --force --wait")), "55 USDC, 2.75 ETH");
 }

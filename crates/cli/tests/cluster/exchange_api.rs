@@ -71,7 +71,8 @@ fn after_a_thousand_fills_while_away_one_command_withdraws_everything() {
         let target = target(&cluster);
         let ledger = LedgerClient::new(&target.ledger_urls().unwrap(), None).unwrap();
         let rollup = Rollup::new(ledger.genesis().await.unwrap());
-        let (url, key) = (target.exchange_url().unwrap(), SigningKey::from_bytes(&[1; 32]));
+        let (url, key) =
+            (target.exchange_urls().unwrap().remove(0), SigningKey::from_bytes(&[1; 32]));
         let (client, _) = ExchangeClient::sign_in(&url, rollup.chain(), &key).await.unwrap();
         let seed = phrase.parse::<Phrase>().unwrap().seed();
         let market = rollup.market("T2/T3").unwrap();
@@ -101,7 +102,8 @@ fn after_a_thousand_fills_while_away_one_command_withdraws_everything() {
         let (stranger, _) = ExchangeClient::sign_in(&url, &ChainId([0; 32]), &key).await.unwrap();
         assert!(stranger.prices(market).await.is_err());
 
-        let mut filled = 0;
+        let unix_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let (mut filled, began) = (0, unix_ms());
         while filled < FILLS {
             // A busy machine may make the operator refuse for a while.
             let Ok(report) = client.place(sign(&note)).await else { continue };
@@ -113,9 +115,15 @@ fn after_a_thousand_fills_while_away_one_command_withdraws_everything() {
             note = OwnedNote::successor(&seed, rollup.chain(), &note.balances, &leg).unwrap().0;
             filled += 1;
             if filled == FILLS / 2 {
-                // By now its notes are not looked up. A false one costs the maker nothing.
+                let made = client.fill_times(report.id, 0).await.unwrap();
+                assert!(made.len() == 1 && (began - 1000..=unix_ms()).contains(&made[0]));
+                // By now its orders are not checked first. A false one costs the maker nothing.
                 let report = client.place(sign(&invented)).await.unwrap();
                 assert!(report.fills == 0 && report.ending.is_some());
+                let mut forged = sign(&note);
+                forged.chain.order.size = 2;
+                let report = client.place(forged).await.unwrap();
+                assert!(report.fills == 0 && matches!(report.ending, Some(Ending::Refused(_))));
             }
         }
     });
@@ -125,8 +133,9 @@ fn after_a_thousand_fills_while_away_one_command_withdraws_everything() {
 
 #[test]
 fn the_benchmark_gets_a_receipt_for_each_fill() {
-    let cluster = Cluster::up("--block-time 1s");
+    let cluster = Cluster::up("--block-time 2s");
     let summary = cluster.json("bench exchange --rate 100 --fills 5 --seconds 2");
     assert_eq!(summary["failed"], 0);
+    assert!(summary["placements_and_cancels_per_s"].as_f64().unwrap() >= 100.0, "{summary}");
     assert!(summary["order_to_receipt_ms"]["max"].is_number());
 }

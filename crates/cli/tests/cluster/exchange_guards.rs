@@ -48,7 +48,7 @@ impl Exchange for Relay {
 #[test]
 fn a_sign_in_is_good_only_at_the_exchange_that_it_was_sent_to() {
     let cluster = Cluster::up("--block-time 1s");
-    let honest = cluster.target().exchange_url().unwrap();
+    let honest = cluster.target().exchange_urls().unwrap().remove(0);
     let identity = Identity::in_dir(&cluster.path("cluster/keys/exchange-0"));
     block_on(async {
         let listener = veil_rpc::bind("127.0.0.1:0".parse().unwrap()).await.unwrap();
@@ -79,7 +79,7 @@ fn a_sign_in_is_good_only_at_the_exchange_that_it_was_sent_to() {
 fn a_client_that_reads_no_answers_is_cut_off() {
     let cluster = Cluster::up("--block-time 1s");
     block_on(async {
-        let url = cluster.target().exchange_url().unwrap();
+        let url = cluster.target().exchange_urls().unwrap().remove(0);
         let chain = cluster.ledger().genesis().await.unwrap().rules().chain;
         let (outbound, messages) = mpsc::channel(1);
         let messages = stream::unfold(messages, async |mut it| Some((it.recv().await?, it)));

@@ -1,8 +1,106 @@
 use std::io::{BufRead, BufReader};
 
-use veil_protocol::{AbsenceProof, Digest, IndexedLeaf, MultiProof, Nullifier, Receipt};
+use futures::TryStreamExt;
+use veil_api::ledger::Progress;
+use veil_chain::{Call, Transaction};
+use veil_protocol::{
+    AbsenceProof, Asset, Digest, IndexedLeaf, MultiProof, Nullifier, Receipt, SigningKey,
+};
 
-use crate::harness::{Cluster, ask, await_deposits, block_on, eventually, stderr, success, tokens};
+use crate::harness::{
+    Cluster, ask, await_deposits, block_on, eventually, sentence, stderr, success, tokens,
+};
+
+/// What a watcher of the ledger sees after the last deposit: how often these owners' first accounts
+/// are named, and how many notes are opened.
+fn watched(cluster: &Cluster, phrases: &[&str]) -> (usize, usize) {
+    let account = |phrase: &&str| {
+        phrase.parse::<veil_wallet::Phrase>().unwrap().seed().account_key().public()
+    };
+    let accounts = Vec::from_iter(phrases.iter().map(account));
+    let blocks: Vec<_> =
+        block_on(async { cluster.ledger().blocks(1).try_collect().await.unwrap() });
+    let sent = Vec::from_iter(blocks.iter().flat_map(|block| &block.transactions));
+    let after_deposits = sent.rsplit(|it| matches!(it.call(), Call::Deposit(_))).next().unwrap();
+    let names_one =
+        |bytes: &Vec<u8>| bytes.windows(32).any(|run| accounts.iter().any(|it| it.0 == run));
+    let opened = after_deposits.iter().filter(|it| matches!(it.call(), Call::Exit(_))).count();
+    (after_deposits.iter().map(|it| borsh::to_vec(it).unwrap()).filter(names_one).count(), opened)
+}
+
+#[test]
+fn an_exit_withdraws_if_it_can_and_never_names_the_account_that_deposited() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, alices) = cluster.trader("alice", "100 USDC 1 FEE");
+    let (bob, bobs) = cluster.trader("bob", "5 ETH 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    alice.json("offer --give 10 USDC --get 1 ETH --out taken");
+    alice.json("offer --give 20 USDC --get 1 BTC --out open");
+    alice.json("buy 1 BTC/USDC --price 30");
+    bob.json("accept taken");
+
+    let report = alice.json("exit");
+    assert!(sentence(&report["withdrawn"]).ends_with("FEE, 90 USDC, 1 ETH"), "{report}");
+    assert_eq!(
+        (sentence(&report["demanded"]), &report["finished"]),
+        (String::new(), &false.into())
+    );
+    let report = alice.json("exit --wait");
+    assert_eq!((&report["finished"], tokens(&report)), (&true.into(), "90 USDC, 1 ETH".into()));
+    assert_eq!(watched(&cluster, &[&alices]), (0, 0));
+
+    assert_eq!(tokens(&bob.json("exit --wait --force")), "10 USDC, 4 ETH");
+    let (named, opened) = watched(&cluster, &[&alices, &bobs]);
+    assert!(named == 0 && opened > 0);
+    let (copy, restored) = cluster.restore("copy", &bobs);
+    assert_eq!(tokens(&restored), "10 USDC, 4 ETH");
+    copy.json("deposit 3 ETH --wait");
+    bob.await_final();
+    let gateway = cluster.target().gateway_urls().unwrap().remove(0);
+    let guided = crate::light::look(&cluster, "guided", &bobs, Some(&gateway));
+    assert!(bob.holds() == "3 ETH" && guided.total.len() == 1);
+}
+
+#[test]
+fn a_flood_that_keeps_the_exit_account_from_its_gas_does_not_keep_the_exit_out() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, phrase) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    alice.await_final();
+    cluster.json("ledger set --stalled true");
+    block_on(async {
+        let ledger = cluster.ledger();
+        let chain = ledger.genesis().await.unwrap().rules().chain;
+        for amounts in [100_000, 1000, 10, 0] {
+            let call = Call::Faucet(vec![(Asset(u16::MAX), 1); amounts]);
+            let junk = || {
+                Transaction::sign(&SigningKey::from_bytes(&rand::random()), &chain, 0, call.clone())
+            };
+            while ledger.submit(&[junk()]).await.unwrap() == [Progress::Pending] {}
+        }
+    });
+    let mut exit = cluster.spawn("wallet exit --force --wallet alice --json");
+    let mut notices = BufReader::new(exit.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(notices.any(|line| line.contains("waiting for a ledger block")));
+    cluster.json("ledger set --stalled false");
+    assert!(exit.wait().unwrap().success());
+    assert_eq!(tokens(&alice.json("exit --wait")), "100 USDC");
+    let (named, opened) = watched(&cluster, &[&phrase]);
+    assert!(opened > 0 && named >= opened);
+}
+
+#[test]
+fn an_operator_that_gives_receipts_and_settles_none_puts_an_exit_off_only_until_their_deadline() {
+    let cluster = Cluster::up("--block-time 600ms --exit-delay 60");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    alice.await_final();
+    let report = eventually("receipts with no prover", || alice.run_with_no_prover("exit"));
+    assert!(sentence(&report["withdrawn"]).ends_with("100 USDC"), "{report}");
+    let report = alice.json("exit --wait");
+    assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &true.into()));
+    assert_eq!(tokens(&report), "100 USDC");
+}
 
 #[test]
 fn an_exit_pays_every_note_once_and_undoes_no_receipt() {
@@ -15,7 +113,7 @@ fn an_exit_pays_every_note_once_and_undoes_no_receipt() {
     alice.json("offer --give 20 USDC --get 1 BTC --out open");
     bob.json("accept taken");
 
-    let report = alice.json("exit --wait");
+    let report = alice.json("exit --wait --force");
     assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &false.into()));
     assert_eq!(tokens(&report), "90 USDC, 1 ETH");
     assert_eq!(tokens(&alice.json("exit")), "90 USDC, 1 ETH");
@@ -39,7 +137,7 @@ fn a_waiting_exit_outlasts_a_ledger_outage() {
     });
     // Without a prover, the exit cannot end before the outage begins.
     cluster.json("cluster stop prover-0");
-    let mut exit = cluster.spawn("wallet exit --wait --wallet alice --json");
+    let mut exit = cluster.spawn("wallet exit --wait --force --wallet alice --json");
     let mut notices = BufReader::new(exit.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(notices.any(|line| line.contains("waiting for the operator to pay")));
 
@@ -129,7 +227,7 @@ fn an_exit_calls_no_exchange() {
     await_deposits(&[&alice]);
     alice.json("buy 1 ETH/USDC --price 50");
     cluster.json("cluster stop exchange-0");
-    let in_its_place = cluster.target().exchange_url().unwrap();
+    let in_its_place = cluster.target().exchange_urls().unwrap().remove(0);
     let in_its_place = std::net::TcpListener::bind(in_its_place.address()).unwrap();
     in_its_place.set_nonblocking(true).unwrap();
     assert_eq!(alice.json("exit --wait")["finished"], true);

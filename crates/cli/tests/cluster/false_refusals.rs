@@ -6,7 +6,7 @@ use tokio::runtime::Runtime;
 use veil_api::gateway::proto::action_answer::Outcome;
 use veil_protocol::{Encoded, Refusal, Unavailable};
 
-use crate::harness::{Cluster, await_deposits, block_on, eventually};
+use crate::harness::{Cluster, await_deposits, block_on, eventually, sentence};
 use crate::liar::{Lies, TRUTH, serve_lies};
 
 fn overloaded(outcome: &mut Outcome) {
@@ -49,17 +49,31 @@ fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
 }
 
 #[test]
-fn a_payment_that_is_called_refused_has_lost_its_note() {
+fn an_offer_that_a_higher_fee_holds_up_stays_open_and_only_the_refused_payment_loses_its_note() {
     let cluster = Cluster::up("--block-time 1s");
     let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
     let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
     await_deposits(&[&alice, &bob]);
     bob.json("offer --give 1 ETH --get 10 USDC --out offer");
+    bob.json("offer --give 2 ETH --get 20 USDC --out revoked");
+    let set_fee = |units| {
+        cluster.json(&format!("operator set-fee 0.00{units}"));
+        let in_force = || block_on(async { cluster.ledger().status().await.unwrap() }).rules().fee;
+        eventually("the fee", || (in_force().units() == units).then_some(()));
+    };
     // The maker's leg does not allow its share of this fee, until the fee falls again.
-    cluster.json("operator set-fee 0.004");
-    let in_force = || block_on(async { cluster.ledger().status().await.unwrap() }).rules().fee;
-    eventually("the fee", || (in_force().units() == 40).then_some(()));
+    set_fee(40);
     let error = alice.ends("accept offer", "refused");
     assert_eq!(error["moves"].as_array().unwrap().len(), 1);
     assert_eq!(alice.holds(), "0.996 FEE, 100 USDC");
+    assert!(error["message"].as_str().unwrap().contains("if the fee falls again"), "{error}");
+    let set_aside = || sentence(&bob.json("balance")["in_offers"]);
+    assert!(set_aside().ends_with("3 ETH"));
+    bob.json("revoke revoked");
+    assert!(set_aside().ends_with("1 ETH"));
+
+    set_fee(24);
+    alice.ends("accept revoked", "refused");
+    alice.json("accept offer");
+    assert!(set_aside().is_empty() && alice.holds().ends_with("FEE, 90 USDC, 1 ETH"));
 }

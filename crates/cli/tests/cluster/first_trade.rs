@@ -1,4 +1,4 @@
-//! The commands of `docs/first-trade.md`, as they are written there.
+//! The commands of `docs/first-trade.md` and the README, as they are written there.
 
 use std::process::Command;
 
@@ -7,6 +7,7 @@ use serde_json::Value;
 use crate::harness::{Cluster, PASSPHRASE, stderr};
 
 const PAGE: &str = include_str!("../../../../docs/first-trade.md");
+const README: &str = include_str!("../../../../README.md");
 
 #[test]
 fn a_newcomer_trades_in_four_commands_and_the_rest_of_the_page_works_too() {
@@ -20,6 +21,8 @@ fn a_newcomer_trades_in_four_commands_and_the_rest_of_the_page_works_too() {
     };
     let blocks = PAGE.split("```sh\n").skip(1).map(|block| block.split("```").next().unwrap());
     let lines = Vec::from_iter(blocks.flat_map(str::lines));
+    // `.ci/tests` runs the README's other commands.
+    assert_eq!(Vec::from_iter(README.lines().filter(|it| it.starts_with("veil "))), lines[..4]);
     for (nth, line) in lines.iter().enumerate() {
         let printed = run(line);
         assert!(

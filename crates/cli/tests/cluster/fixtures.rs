@@ -9,6 +9,7 @@ use serde_json::Value;
 use veil_api::ledger::ScanBatch;
 
 use crate::harness::{Cluster, Trader, block_on, eventually, sentence, stderr, success, tokens};
+use crate::serve::Daemon;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures");
 const THEIR_HOST: &str = "127.77.77.1";
@@ -41,7 +42,7 @@ fn copy(from: &Path, to: &Path, host: &str) {
 
 #[test]
 fn each_releases_export_audits_as_it_did() {
-    for (release, actions) in [("0.1.0", 5), ("0.2.0", 6), ("0.3.0", 8)] {
+    for (release, actions) in [("0.1.0", 5), ("0.2.0", 6), ("0.3.0", 8), ("0.4.0", 11)] {
         let files = unpack(release);
         let audit = files.json("audit --file ledger.export");
         let expected: Value =
@@ -125,7 +126,7 @@ fn the_third_releases_receipt_orders_offer_and_waiting_exit_outlive_its_rules() 
 
     // Her notes are of both kinds by now, and an old order of hers still rests.
     let (alice, _) = cluster.restore("leaver", &("abandon ".repeat(23) + "art"));
-    assert_eq!(alice.json("exit --wait")["finished"], true);
+    assert_eq!(alice.json("exit --force --wait")["finished"], true);
     assert!(alice.holds().is_empty());
     assert_eq!(cluster.json("audit")["valid"], true);
 }
@@ -143,6 +144,27 @@ fn trades_go_on_while_the_third_rules_begin() {
     assert_eq!(summary["final"], summary["receipted"]);
     assert!(has_short_legs(&cluster));
     assert_eq!(cluster.json("audit")["valid"], true);
+}
+
+#[test]
+fn the_fourth_releases_builder_rebuilt_sequencer_lease_and_fills_carry_on_where_they_stopped() {
+    let cluster = unpack("0.4.0");
+    cluster.json("cluster up --dir cluster --detach");
+    assert!(has_short_legs(&cluster));
+    assert_eq!(cluster.json("operator market ETH/USDC")["tick"], "5");
+    // Erin's ask was the best, but its lease does not outlast the outage.
+    let [dave, erin] = ["dave", "erin"].map(|name| Trader { cluster: &cluster, name });
+    eventually("the lease to end", || (erin.json("prices BTC/USDC")["ask"] == "50").then_some(()));
+    trade_on_the_third_release(&cluster);
+    assert!(erin.holds().ends_with("FEE, 1 BTC"));
+
+    // The first is from the record, and the second is numbered after it.
+    let daemon = Daemon::start(&dave, "");
+    let fills = eventually("both fills", || {
+        daemon.get("/fills?after=0")["fills"].as_array().filter(|fills| fills.len() == 2).cloned()
+    });
+    assert_eq!((&fills[0]["sequence"], &fills[0]["name"]), (&1.into(), &"sold".into()));
+    assert_eq!(fills[1]["sequence"], 2);
 }
 
 fn trade_on_the_third_release(cluster: &Cluster) {

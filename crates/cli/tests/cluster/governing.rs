@@ -5,7 +5,7 @@ use std::process::Child;
 
 use std::fs;
 
-use crate::harness::{Cluster, await_deposits, eventually, stderr, success};
+use crate::harness::{Cluster, await_deposits, block_on, eventually, stderr, success};
 
 #[test]
 fn a_chain_starts_on_its_owners_terms_and_only_two_cold_keys_change_them() {
@@ -83,4 +83,20 @@ fn a_change_of_governor_that_is_killed_on_its_way_to_the_ledger_can_be_run_again
     cluster.json("ledger set --stalled false");
     assert!(rerun.wait().unwrap().success());
     cluster.json("operator list-token GOLD --decimals 2");
+}
+
+#[test]
+fn an_idle_chain_settles_an_empty_batch_that_ends_a_replaced_receipt_keys_heights() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let (alice, phrase) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    cluster.json("operator rotate-key receipt");
+    eventually("a batch under the new key", || {
+        let status = block_on(async { cluster.ledger().status().await.unwrap() });
+        let key = status.charter.receipt_key_at(status.finalized.rollup.height);
+        (key == status.charter.receipt_key).then_some(())
+    });
+    alice.json("withdraw 1 USDC --wait");
+    assert_eq!(cluster.restore("copy", &phrase).0.holds(), alice.holds());
+    assert_eq!(cluster.json("audit")["valid"], true);
 }

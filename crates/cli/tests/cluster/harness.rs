@@ -173,13 +173,6 @@ impl Trader<'_> {
         rows.into_iter().filter(|row| row["kind"] == kind).collect()
     }
 
-    /// The same without their times, which a device knows better for what it saw happen.
-    pub fn undated_history(&self, kind: &str) -> Vec<Value> {
-        let mut rows = self.history(kind);
-        rows.iter_mut().for_each(|row| assert!(row["time"].take().is_string()));
-        rows
-    }
-
     pub fn await_final(&self) {
         self.await_all_rows(&["final", "late"]);
     }

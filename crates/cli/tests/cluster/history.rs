@@ -90,11 +90,12 @@ fn a_trade_has_its_time_and_terms_on_every_device_and_can_be_found_by_date() {
 }
 
 #[test]
-fn a_directory_keeps_the_moment_of_what_it_did_late_in_a_batch() {
+fn what_was_done_late_in_a_batch_keeps_its_moment_and_every_device_agrees_on_it() {
     let cluster = Cluster::up("--block-time 1s");
-    let (alice, _) = cluster.trader("alice", "10 ETH 1 FEE");
+    let (alice, phrase) = cluster.trader("alice", "10 ETH 1 FEE");
     let (bob, _) = cluster.trader("bob", "9000 USDC 1 FEE");
     await_deposits(&[&alice, &bob]);
+    bob.json("offer --give 5 USDC --get 1 ETH --out offer");
     alice.json("sell 1 ETH/USDC --price 2000");
     let height = || cluster.json("cluster status")["height"].as_u64();
     let late = eventually("the height", height) + 4;
@@ -103,15 +104,21 @@ fn a_directory_keeps_the_moment_of_what_it_did_late_in_a_batch() {
     // Times are cut to whole seconds.
     let before = SystemTime::now() - Duration::from_secs(1);
     bob.json("buy 0.5 ETH/USDC --price 2000");
+    alice.json("accept offer");
     alice.json("withdraw 1 ETH");
     let window = before..SystemTime::now();
+    let sent = |device: &Trader| {
+        let accepted = device.history("trade").pop().unwrap();
+        [vec![accepted], device.history("withdrawal"), device.history("move")].concat()
+    };
     for _ in ["receipted", "final"] {
-        for row in [&bob.history("trade")[0], &alice.history("withdrawal")[0]] {
+        for row in [&bob.history("trade")[0], &sent(&alice)[0], &sent(&alice)[1]] {
             let time = humantime::parse_rfc3339(row["time"].as_str().unwrap()).unwrap();
             assert!(window.contains(&time), "{row} is not in {window:?}");
         }
         [&alice, &bob].into_iter().for_each(Trader::await_final);
     }
+    assert_eq!(sent(&cluster.restore("phone", &phrase).0), sent(&alice));
 }
 
 #[test]
@@ -154,7 +161,7 @@ fn a_withdrawal_pays_a_fresh_account_that_any_device_can_spend_and_every_change_
     assert_eq!(shop.history("payment")[0]["got_amount"], "5");
     assert_explains_the_balance(&shop);
 
-    alice.json("exit --wait");
+    alice.json("exit --wait --force");
     eventually("the exit's rows", || {
         alice.history("exit").iter().all(|row| row["time"].is_string()).then_some(())
     });
@@ -176,7 +183,7 @@ fn a_replica_gives_a_wallet_its_own_waiting_deposits_and_everyones_exits() {
     let cluster = Cluster::up("--block-time 1s");
     let [(alice, phrase), (bob, _)] = ["alice", "bob"].map(|name| cluster.trader(name, "1 FEE"));
     await_deposits(&[&alice, &bob]);
-    bob.json("exit --wait");
+    bob.json("exit --wait --force");
     let account = phrase.parse::<veil_wallet::Phrase>().unwrap().seed().account_key().public();
     let (mut expected, own) = block_on(async {
         let (ledger, all) = (cluster.ledger(), cluster.ledger().inbox(0).await.unwrap());

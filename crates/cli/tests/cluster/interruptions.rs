@@ -64,8 +64,9 @@ fn a_restore_that_is_cut_off_goes_on_from_where_it_was() {
     assert_eq!(steps, [Some(1), Some(2)]);
     let (copy, restored) = cluster.restore("copy", &phrase);
     assert_eq!(sentence(&restored["balances"]), "0.9928 FEE, 94 USDC");
-    assert_eq!(copy.history("deposit"), alice.history("deposit"));
-    assert_eq!(copy.undated_history("withdrawal"), alice.undated_history("withdrawal"));
+    for kind in ["deposit", "withdrawal"] {
+        assert_eq!(copy.history(kind), alice.history(kind));
+    }
 }
 
 #[test]

@@ -272,13 +272,29 @@ fn a_cancelled_order_is_off_the_book() {
 fn an_exit_pays_once() {
     let cluster = reorganizing_cluster();
     let owner = Owner::new(&cluster, ["laptop", "phone"]);
-    owner.laptop.json("exit --wait");
+    owner.laptop.json("exit --wait --force");
     let exit = |_| {
         owner.laptop.json("deposit 7 T1 --wait");
         owner.laptop.await_final();
         Request::Exit
     };
     owner.kill_everywhere(exit, |_, _| ());
+    eventually("the last payment", || owner.phone.holds().is_empty().then_some(()));
+    assert_eq!(owner.settled("T1"), [0, 100_000]);
+}
+
+#[test]
+fn an_exit_by_withdrawals_pays_once() {
+    let cluster = reorganizing_cluster();
+    let owner = Owner::new(&cluster, ["laptop", "phone"]);
+    owner.laptop.json("exit --wait");
+    let leave = |_| {
+        owner.laptop.json("deposit 7 T1 --wait");
+        owner.laptop.json("deposit 1 FEE --wait");
+        owner.laptop.await_final();
+        Request::Leave
+    };
+    owner.kill_everywhere(leave, |_, _| ());
     eventually("the last payment", || owner.phone.holds().is_empty().then_some(()));
     assert_eq!(owner.settled("T1"), [0, 100_000]);
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
+use serde_json::Value;
 use veil_api::gateway::GatewayClient;
 use veil_api::guide::Leaves;
 use veil_protocol::tree::depth_for;
@@ -10,7 +11,9 @@ use veil_protocol::{AbsenceProof, Digest, IndexedLeaf, MultiProof, Nullifier};
 use veil_rpc::NodeUrl;
 use veil_wallet::{BadAnswer, Connection, Effect, Event, Notice, Request, Totals, Vault, Wallet};
 
-use crate::harness::{Cluster, PASSPHRASE, Trader, await_deposits, block_on, eventually};
+use crate::harness::{
+    Cluster, PASSPHRASE, Trader, await_deposits, await_ready, block_on, eventually, send_signal,
+};
 use crate::liar::{Lies, TRUTH, serve_lies};
 
 /// What a wallet made of the chain.
@@ -19,7 +22,7 @@ pub struct Picture {
     pub total: Totals,
     pub history: Vec<(Event, Option<u64>)>,
     caught: Vec<BadAnswer>,
-    read_whole_batches: bool,
+    pub read_whole_batches: bool,
 }
 
 /// Opens the directory `name`, which is made from `phrase` if it is new, and catches up.
@@ -78,7 +81,7 @@ fn through_the_operator_a_wallet_finds_just_what_the_ledger_shows_and_reads_no_b
     let cluster = Cluster::up_with("--sequencers 3 --gateways 1", "--block-time 500ms");
     let (alice, phrase, _) = eventful(&cluster);
     let gateway = cluster.target().gateway_urls().unwrap().remove(0);
-    for (stage, last_step) in ["balance", "exit --wait"].into_iter().enumerate() {
+    for (stage, last_step) in ["balance", "exit --wait --force"].into_iter().enumerate() {
         alice.json(last_step);
         let alone = look(&cluster, &format!("alone-{stage}"), &phrase, None);
         assert!(alone.read_whole_batches && alone.history.len() >= 5, "{alone:?}");
@@ -86,6 +89,15 @@ fn through_the_operator_a_wallet_finds_just_what_the_ledger_shows_and_reads_no_b
         for name in ["kept".into(), format!("new-{stage}")] {
             assert_eq!(look(&cluster, &name, &phrase, Some(&gateway)), expected, "{name}");
         }
+    }
+    let is_follower = |node: &Value| node["role"] == "sequencer" && node["leader"] != true;
+    for follower in cluster.nodes().into_iter().filter(is_follower) {
+        let pid = follower["pid"].as_u64().unwrap();
+        send_signal(pid, "STOP");
+        let seen = look(&cluster, &format!("past-{pid}"), &phrase, Some(&gateway));
+        send_signal(pid, "CONT");
+        assert!(!seen.read_whole_batches, "{follower}");
+        await_ready(&follower);
     }
 }
 
@@ -153,7 +165,7 @@ fn a_gateway_can_invent_nothing_and_a_spend_that_it_hides_comes_to_light() {
 }
 
 #[test]
-fn a_gateways_unconfirmed_word_is_not_up_to_date_and_decides_no_exit() {
+fn a_gateways_unconfirmed_word_is_not_up_to_date_and_decides_no_restore_and_no_exit() {
     let cluster = Cluster::up("--block-time 500ms");
     let (alice, phrase, _) = eventful(&cluster);
     let leaves = |leaves: &mut Leaves| {
@@ -164,12 +176,16 @@ fn a_gateways_unconfirmed_word_is_not_up_to_date_and_decides_no_exit() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let liar =
         runtime.block_on(serve_lies(&cluster, Lies { spends: hide, leaves, lookups, ..TRUTH }));
-    let vault = Vault::create(&cluster.path("misled"), PASSPHRASE, &phrase).unwrap();
     block_on(async {
         let truth = alice.open().await.balance().await.unwrap().total;
         let gateway = GatewayClient::new(&[liar]).unwrap();
         let connection = Connection::open(cluster.ledger(), Some(gateway), drop).await.unwrap();
-        let mut wallet = Wallet::open(vault, connection.with_whole_batches_up_to(0)).await.unwrap();
+        let open = async |name| {
+            let vault = Vault::create(&cluster.path(name), PASSPHRASE, &phrase).unwrap();
+            Wallet::open(vault, connection.clone().with_whole_batches_up_to(0)).await.unwrap()
+        };
+        assert_eq!(open("restored").await.restore().await.unwrap().total, truth);
+        let mut wallet = open("misled").await;
         let shown = wallet.balance().await.unwrap();
         assert!(shown.total != truth && !shown.up_to_date);
         let Ok(Effect::Exited(exited)) = wallet.run(Request::Exit).await.result else { panic!() };

@@ -40,3 +40,4 @@ mod trading;
 mod truth;
 mod typing;
 mod unlinking;
+mod watched_ledger;

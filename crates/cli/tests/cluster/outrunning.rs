@@ -1,10 +1,13 @@
 //! An operator that fills an owner's order just ahead of each exit, and hides that it has.
 
 use futures::TryStreamExt;
-use serde_json::Value;
+use serde_json::{Value, json};
 use veil_protocol::QueuedExit;
 
-use crate::harness::{Cluster, Trader, await_deposits, block_on, eventually, sentence, tokens};
+use crate::harness::{
+    Cluster, Trader, await_deposits, block_on, eventually, sentence, stderr, tokens,
+};
+use crate::serve::Daemon;
 
 /// An owner with a resting order, her phrase, and the operator's accomplice.
 fn resting_order(cluster: &Cluster) -> (Trader<'_>, String, Trader<'_>) {
@@ -60,6 +63,7 @@ fn one_round_is_enough_for_the_wallet_that_signed_the_order() {
     assert_eq!(void_exits(&cluster), 1);
 
     // The parked note is still hers, and the order can take no more of it.
+    assert!(stderr(&alice.run("balance")).contains("claim them with `veil wallet exit`"));
     let is_gone = || mallory.json("book ETH/USDC")["bid"].is_null().then_some(());
     eventually("the exchange to drop the order", is_gone);
     assert_eq!(mallory.json("sell 0.1 ETH/USDC --price 100")["filled"], "0");
@@ -69,6 +73,32 @@ fn one_round_is_enough_for_the_wallet_that_signed_the_order() {
 
     assert_eq!(tokens(&leave_with_the_operator_gone(&alice)), "80 USDC, 0.2 ETH");
     assert_eq!(other_device.holds(), "");
+    assert_eq!(cluster.restore("after", &phrase).0.holds(), "");
+}
+
+#[test]
+fn one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen() {
+    let cluster = Cluster::up("--block-time 2s");
+    let (alice, phrase) = cluster.trader("alice", "100 USDC 1 FEE");
+    let (mallory, _) = cluster.trader("mallory", "5 ETH 1 FEE");
+    await_deposits(&[&alice, &mallory]);
+    let daemon = Daemon::start(&alice, "");
+    let bid = |amount: &str| {
+        daemon.set(&[json!({
+            "name": "bid", "market": "ETH/USDC", "side": "buy", "amount": amount, "price": "100",
+            "expires": "50m", "fills": 2,
+        })])
+    };
+    bid("0.9");
+    alice.await_final();
+    // Only the daemon hears of these, and its next quotes reach further than the first.
+    for amount in ["0.8", "0.7", "0.6"] {
+        mallory.json("sell 0.1 ETH/USDC --price 100");
+        bid(amount);
+    }
+    drop(daemon);
+    outrun(&alice, &mallory);
+    assert_eq!(tokens(&leave_with_the_operator_gone(&alice)), "50 USDC, 0.5 ETH");
     assert_eq!(cluster.restore("after", &phrase).0.holds(), "");
 }
 

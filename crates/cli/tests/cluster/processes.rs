@@ -41,3 +41,20 @@ fn a_node_does_not_keep_a_lock_that_its_starter_held() {
     assert!(start.current_dir(cluster.path("")).output().unwrap().status.success());
     std::fs::File::open(cluster.path("lock")).unwrap().try_lock().unwrap();
 }
+
+#[test]
+fn a_node_is_not_called_started_while_its_killed_forerunner_holds_the_lock() {
+    const NO_SUCH_PROCESS: u32 = 1 << 30;
+    let cluster = Cluster::up("--block-time 1s");
+    cluster.json("cluster stop gateway-1");
+    let path = cluster.path("cluster/gateway-1/node.pid");
+    std::fs::write(&path, NO_SUCH_PROCESS.to_string()).unwrap();
+    let forerunner = std::fs::File::open(path).unwrap();
+    forerunner.lock().unwrap();
+    let blocked = cluster.run("cluster start gateway-1", "");
+    assert!(crate::harness::stderr(&blocked).contains("already running"), "{blocked:?}");
+
+    forerunner.unlock().unwrap();
+    cluster.json("cluster start gateway-1");
+    cluster.signal("gateway-1", "CONT");
+}

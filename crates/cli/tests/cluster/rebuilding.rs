@@ -88,7 +88,10 @@ fn sequencers_that_lost_every_disk_go_on_and_a_lost_receipt_is_paid_for() {
     alice.json("withdraw 1 USDC");
     let (settled, successors) = bare.owner.swap(&notes[0], &notes[1]);
     let receipt = submit(&cluster, &settled).unwrap();
-    await_settled(&cluster);
+    // The status counts nothing of a batch that is still open.
+    eventually("its batch to be final", || {
+        (await_settled(&cluster).finalized.rollup.batches > receipt.promise.batch).then_some(())
+    });
     assert_eq!(cluster.json("cluster rebuild --yes")["rebuilt"], false);
 
     let lost = eventually("a receipt", || alice.run_with_no_prover("withdraw 10 USDC"));
@@ -220,5 +223,41 @@ fn sequencers_that_meet_a_batch_that_they_did_not_make_go_on() {
         drop(block_on(async { cluster.ledger().challenge(&void_receipt).await }));
         (ledger_status(&cluster).head.bond < bond).then_some(())
     });
+    assert_audit_passes(&cluster);
+}
+
+#[test]
+fn a_backup_from_before_a_rebuild_does_not_outvote_the_rebuilt_group() {
+    let cluster = Cluster::up_with(THREE, "--block-time 500ms");
+    let (mut bare, notes) = bare_owner(&cluster, 2);
+    await_settled(&cluster);
+    // Each start has an election, so the backup has a later term than the new group will reach.
+    for _ in 0..8 {
+        SEQUENCERS.iter().for_each(|name| drop(cluster.json(&format!("cluster stop {name}"))));
+        cluster.json("cluster up --dir cluster --detach");
+    }
+    let [data, backup] =
+        ["data", "backup"].map(|it| cluster.path(&format!("cluster/sequencer-0/{it}")));
+    cluster.json("cluster stop sequencer-0");
+    copy_dir(&data, &backup);
+    SEQUENCERS.iter().for_each(|name| wipe(&cluster, name));
+    rebuild(&cluster);
+    let (swap, successors) = bare.owner.swap(&notes[0], &notes[1]);
+    let receipt = submit(&cluster, &swap).unwrap();
+
+    cluster.json("cluster down");
+    fs::remove_dir_all(&data).unwrap();
+    copy_dir(&backup, &data);
+    cluster.json("cluster up --dir cluster --detach");
+    assert!(submit(&cluster, &swap).unwrap() == receipt);
+    // The others are then copied from the member that had the backup.
+    for name in ["sequencer-1", "sequencer-2"] {
+        wipe(&cluster, name);
+        cluster.json("cluster up --dir cluster --detach");
+    }
+    let (again, _) = bare.owner.withdraw(&notes[0]);
+    assert_eq!(submit(&cluster, &again).err(), Some(Refusal::Spent { leg: 0 }));
+    submit(&cluster, &bare.owner.withdraw(&successors[0]).0).unwrap();
+    await_settled(&cluster);
     assert_audit_passes(&cluster);
 }

@@ -84,7 +84,7 @@ fn offers_end_cleanly_and_two_devices_share_one_phrase() {
     laptop.json("withdraw ALL fee");
     assert_eq!(phone.holds(), laptop.holds());
     phone.await_final();
-    assert_eq!(phone.undated_history("withdrawal"), laptop.undated_history("withdrawal"));
+    assert_eq!(phone.history("withdrawal"), laptop.history("withdrawal"));
     let left = phone.json("balance")["balances"].as_array().unwrap().clone();
     assert!(left.iter().all(|dust| dust["units"].as_str().unwrap().len() <= 2), "{left:?}");
 

@@ -17,6 +17,7 @@ pub const BOOK_WEIGHT_MAX: usize = 1 << 23;
 const BACKLOG_MAX: usize = 1 << 14;
 
 impl Engine {
+    /// For an id that it does not know.
     pub(super) fn place(
         &mut self,
         trader: PublicKey,
@@ -25,9 +26,6 @@ impl Engine {
         fee: Fee,
     ) -> Result<(), Rejection> {
         let key = OrderKey { trader, id };
-        if self.knows(&key) {
-            return Ok(());
-        }
         if self.ended.is_barred(&key) {
             return Err(Rejection::Barred);
         }

@@ -1,11 +1,12 @@
 //! Taking the operator's answers for matches.
 
-use veil_api::exchange::{Ending, Event, Fill};
+use veil_api::exchange::{Ending, Event};
 use veil_protocol::{Breach, Change, KeyKind, Refusal};
 
 use super::Engine;
 use super::command::{MatchId, Receipted};
-use super::flow::{MAKER, Match, TAKER};
+use super::deal::{MAKER, TAKER};
+use super::flow::Match;
 use super::queue::Pair;
 
 impl Engine {
@@ -20,7 +21,8 @@ impl Engine {
         {
             match made.answer.take().expect("it has an answer") {
                 Ok(receipted) => {
-                    (0..2).for_each(|side| self.lookup_allowance(&made, side, &receipted))
+                    self.fill_times.add(&receipted.receipt.promise, self.clock.wall_ms());
+                    (0..2).for_each(|side| self.add_fill(&made, side, &receipted))
                 }
                 Err(refusal) => self.undo(id.pair, &made, refusal),
             }
@@ -33,7 +35,7 @@ impl Engine {
         self.match_waiting(id.pair);
     }
 
-    fn lookup_allowance(&mut self, made: &Match, side: usize, receipted: &Receipted) {
+    fn add_fill(&mut self, made: &Match, side: usize, receipted: &Receipted) {
         let (serial, sent) = (made.orders[side], &made.legs[side]);
         let (mut amounts, mut after) = (made.deal.fills[side], made.deal.after[side]);
         let (receipt, leg) = (receipted.receipt.clone(), receipted.legs[side ^ made.first]);
@@ -49,11 +51,8 @@ impl Engine {
         }
         self.book.advance(serial, after);
         let order = &mut self.book[serial];
-        // Sorting into given and got is its own inverse.
-        let (size, value) = order.order.side.give_and_get(amounts.give, amounts.get);
-        let (id, index) = (order.key.id, order.fills.len() as u32);
-        let fill = Fill { order: id, index, size, value, fee: amounts.fee, receipt, leg };
-        (order.value, order.refused_before) = (order.value.saturating_add(value), false);
+        let fill = order.party(0).fill(amounts, receipt, leg);
+        (order.value, order.refused_before) = (order.value.saturating_add(fill.value), false);
         order.fills.push(fill.clone());
         self.effects.events.push((order.key.trader, Event::Filled(fill.into())));
     }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{
-    Conditions, Event, LeaseId, LeaseStep, Market, OrderId, Placement, Renewal, Repricing,
-    RuleChange,
+    self, Conditions, Event, LeaseId, LeaseStep, Market, OrderId, Placement, Rejection, Renewal,
+    Repricing, RuleChange, Side,
 };
 use veil_protocol::{
     Action, Breach, Fee, Fill, Height, Leg, Nullifier, PostedLeg, PublicKey, Receipt, Refusal,
@@ -11,13 +11,13 @@ use veil_protocol::{
 
 use super::queue::Pair;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct OrderKey {
     pub trader: PublicKey,
     pub id: OrderId,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct MatchId {
     pub pair: Pair,
     pub number: u64,
@@ -29,6 +29,17 @@ pub struct Swap {
     pub id: MatchId,
     pub legs: [Leg; 2],
     pub fills: [Fill; 2],
+    /// `None` for a match that is sent again.
+    pub parties: Option<[Party; 2]>,
+}
+
+/// The order on one side of a match.
+#[derive(Clone, Copy)]
+pub struct Party {
+    pub key: OrderKey,
+    pub side: Side,
+    /// Which of its fills this is, unless one of its earlier matches is refused.
+    pub index: u32,
 }
 
 /// A match that the operator has taken.
@@ -62,15 +73,13 @@ pub struct Settings {
 /// Everything but time that changes the engine.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Command {
-    /// Under the flat fee `fee`, the chain is sound and its first link is signed. Its note was live a
-    /// moment ago, or must be that of the order that it replaces.
+    /// These three are [`Step`]s, as release 0.3.0 logged them.
     Place {
         trader: PublicKey,
         placement: Box<Placement>,
         conditions: Conditions,
         fee: Fee,
     },
-    /// The chain has passed the checks of a new order.
     Renew {
         trader: PublicKey,
         renewal: Box<Renewal>,
@@ -116,23 +125,33 @@ pub enum Command {
         id: LeaseId,
         step: LeaseStep,
     },
-    /// A placement, renewal or repricing that was sent under a lease.
-    Under {
+    /// They share what would be most of a repricing's bytes. Their results are among the effects.
+    Steps {
         trader: PublicKey,
-        lease: LeaseId,
-        command: Box<Command>,
+        lease: Option<LeaseId>,
+        steps: Vec<Step>,
     },
     Configure(Settings),
     ChangeRules(RuleChange),
 }
 
+/// What a trader can do under a lease. A chain is sound under the flat fee that comes with it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Step {
+    Place(Box<Placement>, Conditions, Fee),
+    Renew(Box<Renewal>, Fee),
+    Reprice(Repricing),
+}
+
 /// What commands have caused since it was last taken.
 #[derive(Clone, Default)]
 pub struct Effects {
+    /// One for each step.
+    pub steps: Vec<Result<(), Rejection>>,
     /// To send to the operator, in order.
     pub swaps: Vec<Swap>,
     pub events: Vec<(PublicKey, Event)>,
-    /// Orders that may have come to rest, or ended.
+    /// Orders that were asked about, or may have come to rest or ended.
     pub touched: Vec<OrderKey>,
     /// Markets whose best prices may have changed.
     pub markets: Vec<Pair>,
@@ -144,9 +163,42 @@ impl OrderKey {
     }
 }
 
+impl Step {
+    /// The order whose report answers it.
+    pub fn reported(&self) -> Option<OrderId> {
+        match self {
+            Self::Place(placement, ..) => Some(placement.id),
+            Self::Renew(renewal, _) => Some(renewal.id),
+            Self::Reprice(_) => None,
+        }
+    }
+}
+
+impl Party {
+    /// What its trader is told.
+    pub fn fill(self, amounts: Fill, receipt: Receipt, leg: PostedLeg) -> exchange::Fill {
+        // Sorting into given and got is its own inverse.
+        let (size, value) = self.side.give_and_get(amounts.give, amounts.get);
+        let (order, index, fee) = (self.key.id, self.index, amounts.fee);
+        exchange::Fill { order, index, size, value, fee, receipt, leg }
+    }
+}
+
 impl Swap {
     pub fn action(&self) -> Action {
         Action::Swap { legs: self.legs.clone(), first: self.fills[0] }
+    }
+
+    /// Each side's trader and fill, if all earlier matches go well and the ledger is to show `legs`.
+    pub fn foreseen(
+        &self,
+        receipt: &Receipt,
+        legs: [PostedLeg; 2],
+    ) -> Vec<(PublicKey, exchange::Fill)> {
+        let sides = self.parties.into_iter().flatten().zip(self.fills).zip(legs);
+        sides
+            .map(|((it, amounts), leg)| (it.key.trader, it.fill(amounts, receipt.clone(), leg)))
+            .collect()
     }
 
     /// What the ledger will show of it, unless the flat fee changes on the way. A deal keeps
@@ -154,31 +206,5 @@ impl Swap {
     pub fn posted(&self) -> Result<[PostedLeg; 2], Breach> {
         let posted = |leg: usize| self.legs[leg].fill(self.fills[leg]).map(|it| it.posted);
         Ok([posted(0)?, posted(1)?])
-    }
-}
-
-impl Command {
-    /// The new order that it brings, if any.
-    pub fn placed(&self) -> Option<OrderId> {
-        match self {
-            Self::Place { placement, .. } => Some(placement.id),
-            Self::Under { command, .. } => command.placed(),
-            _ => None,
-        }
-    }
-
-    /// The order that a trader's command is about.
-    pub fn order(&self) -> Option<OrderKey> {
-        match self {
-            Self::Place { trader, placement, .. } => {
-                Some(OrderKey { trader: *trader, id: placement.id })
-            }
-            Self::Renew { trader, renewal, .. } => {
-                Some(OrderKey { trader: *trader, id: renewal.id })
-            }
-            Self::Cancel(key) | Self::Resolve(key) => Some(*key),
-            Self::Under { command, .. } => command.order(),
-            _ => None,
-        }
     }
 }

@@ -7,8 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Ending, Side, fee_share};
 use veil_protocol::{Balances, Breach, Fee, Fill, Leg, PostedLeg, Price, Terms};
 
-use super::flow::{MAKER, TAKER};
 use super::order::{OpenOrder, Progress};
+
+/// In each pair, the maker comes first.
+pub const MAKER: usize = 0;
+
+pub const TAKER: usize = 1;
 
 /// A trade that keeps to the signed terms of both orders.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

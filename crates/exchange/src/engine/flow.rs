@@ -10,10 +10,6 @@ use super::command::{MatchId, Receipted, Swap};
 use super::deal::Deal;
 use super::queue::Pair;
 
-/// In each pair, the maker comes first.
-pub const MAKER: usize = 0;
-pub const TAKER: usize = 1;
-
 /// An action whose answer has not been taken in.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Match {
@@ -29,7 +25,7 @@ pub struct Match {
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Flow {
-    pub in_flight: VecDeque<Match>,
+    pub in_flight: VecDeque<Box<Match>>,
     /// Orders to match, by arrival.
     pub waiting: BTreeMap<u64, Serial>,
     /// Orders to match once the operator accepts trades again, by arrival.
@@ -47,6 +43,7 @@ impl Match {
             id: MatchId { pair, number: self.number },
             legs: sides.map(|side| self.legs[side].clone()),
             fills: sides.map(|side| self.deal.fills[side]),
+            parties: None,
         }
     }
 }

@@ -10,9 +10,9 @@ use veil_protocol::{ChainId, Fee, Height, Leg, PublicKey};
 use super::Engine;
 use super::book::Book;
 use super::command::OrderKey;
-use super::deal::Deal;
+use super::deal::{Deal, MAKER};
 use super::ended::{Ended, EndedOrder};
-use super::flow::{Flow, MAKER, Match};
+use super::flow::{Flow, Match};
 use super::order::{OpenOrder, Standing};
 use super::queue::Pair;
 use super::timers::{Clock, Timers};
@@ -37,7 +37,7 @@ impl From<EngineV2> for Engine {
         for (trader, due) in due.iter() {
             timers.set((*trader, 0), Some(*due), true).expect("a trader has one");
         }
-        let (leases, settings, rules, effects) = Default::default();
+        let (fill_times, leases, settings, rules, effects) = Default::default();
         Self {
             chain,
             block_time_ms,
@@ -48,6 +48,7 @@ impl From<EngineV2> for Engine {
             matches,
             book,
             ended,
+            fill_times,
             flows,
             timers,
             leases,
@@ -95,7 +96,7 @@ impl Engine {
         let orders = keys.map(|key| self.book.find(&key).expect("an order in flight is open"));
         self.matches += 1;
         let made = Match { number: self.matches, orders, legs, deal, first, answer: None };
-        self.flow(self.book[orders[MAKER]].place.pair).in_flight.push_back(made);
+        self.flow(self.book[orders[MAKER]].place.pair).in_flight.push_back(made.into());
     }
 
     pub fn finish_import(&mut self) {

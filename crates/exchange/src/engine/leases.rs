@@ -1,12 +1,11 @@
 //! Cancel on disconnect. An order that is under a lease ends with it, and a lease that has ended
 //! never comes back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use veil_api::exchange::{LEASE, LeaseId, OrderId, Rejection};
-use veil_chain::persistent::Map;
-use veil_protocol::PublicKey;
 
 use super::command::OrderKey;
 use super::timers::{TimerKey, Timers};
@@ -17,9 +16,9 @@ const LEASE_MS: u64 = LEASE.as_millis() as u64;
 #[borsh(init = rebuild)]
 pub struct Leases {
     pub deadlines: Timers,
-    orders: Map<(TimerKey, OrderId), ()>,
+    orders: BTreeMap<TimerKey, BTreeSet<OrderId>>,
     #[borsh(skip)]
-    by_order: BTreeMap<OrderKey, LeaseId>,
+    by_order: HashMap<OrderKey, LeaseId>,
 }
 
 impl Leases {
@@ -44,28 +43,29 @@ impl Leases {
     /// An order stays under its first lease, so that no other session can make it last longer.
     pub fn cover(&mut self, order: OrderKey, lease: LeaseId) {
         let lease = *self.by_order.entry(order).or_insert(lease);
-        self.orders.insert(((order.trader, lease.0), order.id), ());
+        self.orders.entry((order.trader, lease.0)).or_default().insert(order.id);
     }
 
     pub fn forget(&mut self, order: &OrderKey) {
-        if let Some(lease) = self.by_order.remove(order) {
-            self.orders.remove(&((order.trader, lease.0), order.id));
+        let lease = self.by_order.remove(order);
+        if let Some(orders) = lease.and_then(|it| self.orders.get_mut(&(order.trader, it.0))) {
+            orders.remove(&order.id);
         }
     }
 
     /// Returns its orders.
     pub fn end(&mut self, key: TimerKey) -> Vec<OrderKey> {
         self.deadlines.stop(key);
-        let orders = self.orders.range((key, OrderId(0))..=(key, OrderId(u64::MAX)));
-        let orders: Vec<_> = orders.map(|(&(_, id), ())| OrderKey { trader: key.0, id }).collect();
+        let orders = self.orders.remove(&key).into_iter().flatten();
+        let orders = Vec::from_iter(orders.map(|id| OrderKey { trader: key.0, id }));
         orders.iter().for_each(|order| self.forget(order));
         orders
     }
 
     fn rebuild(&mut self) {
-        let of = |&((trader, lease), id): &((PublicKey, _), _)| {
-            (OrderKey { trader, id }, LeaseId(lease))
-        };
-        self.by_order = self.orders.keys().map(of).collect();
+        for (&(trader, lease), orders) in &self.orders {
+            let orders = orders.iter().map(|&id| (OrderKey { trader, id }, LeaseId(lease)));
+            self.by_order.extend(orders);
+        }
     }
 }

@@ -6,8 +6,9 @@
 
 use veil_api::exchange::{Ending, Kind};
 
-use super::deal::{Deal, Obstacle};
-use super::flow::{Flow, Match, TAKER};
+use super::command::Swap;
+use super::deal::{Deal, Obstacle, TAKER};
+use super::flow::{Flow, Match};
 use super::order::Standing;
 use super::queue::Pair;
 use super::{Engine, Serial};
@@ -139,6 +140,7 @@ impl Engine {
 
     fn send(&mut self, orders: [Serial; 2], deal: Deal) {
         let legs = orders.map(|serial| self.book[serial].leg());
+        let parties = orders.map(|serial| self.book[serial].party(self.book[serial].in_flight));
         for (serial, after) in orders.into_iter().zip(deal.after) {
             let order = &mut self.book[serial];
             order.ahead = after;
@@ -153,7 +155,8 @@ impl Engine {
         let (pair, first) = (taker.place.pair, usize::from(taker.refused_before));
         self.matches += 1;
         let made = Match { number: self.matches, orders, legs, deal, first, answer: None };
-        self.effects.swaps.push(made.swap(pair));
-        self.flow(pair).in_flight.push_back(made);
+        let parties = Some([parties[first], parties[1 - first]]);
+        self.effects.swaps.push(Swap { parties, ..made.swap(pair) });
+        self.flow(pair).in_flight.push_back(made.into());
     }
 }

@@ -8,6 +8,7 @@ mod by_key;
 mod command;
 mod deal;
 mod ended;
+mod fill_times;
 mod flow;
 mod import;
 mod leases;
@@ -30,20 +31,18 @@ use veil_protocol::{ChainId, Fee, Height, PublicKey};
 
 pub use self::admission::BOOK_WEIGHT_MAX;
 use self::book::Book;
-#[cfg(test)]
-pub use self::command::MatchId;
-pub use self::command::{Command, Effects, OperatorStatus, OrderKey, Receipted, Settings, Swap};
+pub use self::command::{
+    Command, Effects, MatchId, OperatorStatus, OrderKey, Receipted, Settings, Step, Swap,
+};
 pub use self::deal::{Deal, balances_after, posted_leg};
 use self::ended::Ended;
+use self::fill_times::FillTimes;
 use self::flow::Flow;
 pub use self::import::EngineV2;
 use self::leases::Leases;
 pub use self::order::{LargeLinks, OpenOrder, Progress, Standing};
-pub use self::queue::Pair;
+pub use self::queue::{Pair, Serial};
 use self::timers::{Clock, Timers};
-
-/// Names an open order inside the engine, whoever owns it. Once it has closed, another gets it.
-pub type Serial = usize;
 
 /// Every market of one exchange.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,6 +58,7 @@ pub struct Engine {
     matches: u64,
     book: Book,
     ended: Ended,
+    fill_times: FillTimes,
     /// Only the markets that have something under way.
     flows: BTreeMap<Pair, Flow>,
     timers: Timers,
@@ -84,6 +84,7 @@ impl Engine {
             matches: 0,
             book: Book::default(),
             ended: Ended::default(),
+            fill_times: FillTimes::default(),
             flows: BTreeMap::new(),
             timers: Timers::default(),
             leases: Leases::default(),
@@ -100,6 +101,7 @@ impl Engine {
         Self {
             book: self.book.for_saving(),
             ended: self.ended.for_saving(),
+            fill_times: self.fill_times.clone(),
             flows: self.flows.clone(),
             timers: self.timers.clone(),
             leases: self.leases.for_saving(),
@@ -125,25 +127,29 @@ impl Engine {
     pub fn apply(&mut self, command: Command) -> Result<Vec<OrderId>, Rejection> {
         match command {
             Command::Place { trader, placement, conditions, fee } => {
-                self.place(trader, *placement, conditions, fee)?;
+                self.take_steps(trader, None, vec![Step::Place(placement, conditions, fee)]);
             }
-            Command::Renew { trader, renewal, fee } => self.renew(trader, *renewal, fee)?,
-            Command::Reprice { trader, repricing } => self.reprice(trader, repricing)?,
-            Command::Cancel(key) => match self.book.find(&key) {
-                Some(serial) => self.end(serial, Ending::Cancelled),
-                None => self.ended.bar(key),
-            },
-            Command::Resolve(key) if self.book.find(&key).is_none() => self.ended.bar(key),
-            Command::Resolve(_) => {}
+            Command::Renew { trader, renewal, fee } => {
+                self.take_steps(trader, None, vec![Step::Renew(renewal, fee)]);
+            }
+            Command::Reprice { trader, repricing } => {
+                self.take_steps(trader, None, vec![Step::Reprice(repricing)]);
+            }
+            Command::Cancel(key) | Command::Resolve(key) => {
+                self.effects.touched.push(key);
+                match (self.book.find(&key), command) {
+                    (Some(serial), Command::Cancel(_)) => self.end(serial, Ending::Cancelled),
+                    (Some(_), _) => {}
+                    (None, _) => self.ended.bar(key),
+                }
+            }
             Command::CancelAll { trader, market } => {
                 return Ok(self.end_all(trader, market, Ending::Cancelled));
             }
             Command::CancelAfter { trader, ms } => self.set_timer((trader, 0), ms)?,
             Command::CancelAfterOn { trader, timer, ms } => self.set_timer((trader, timer), ms)?,
             Command::Lease { trader, id, step } => self.step_lease(trader, id, step)?,
-            Command::Under { trader, lease, command } => {
-                self.apply_under((trader, lease.0), *command)?
-            }
+            Command::Steps { trader, lease, steps } => self.take_steps(trader, lease, steps),
             Command::Configure(settings) => self.configure(settings),
             Command::ChangeRules(change) => self.change_rules(change),
             Command::LegacyFlag { trader, wanted: true } => {

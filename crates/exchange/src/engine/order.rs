@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Chain, Ending, Fill, Kind, LimitOrder, Report};
 use veil_protocol::{Balances, Fee, Leg, Note, Nullifier, Terms};
 
-use super::command::OrderKey;
+use super::command::{OrderKey, Party};
 use super::queue::Place;
 
 /// A remainder that cannot trade is dust if it is at most one part in this many.
@@ -169,6 +169,11 @@ impl OpenOrder {
         let mut signed = self.chain.signed(self.ahead.link, self.fee).expect("it can fill");
         signed.order.terms = self.terms();
         Leg { signed, balances: self.ahead.balances }
+    }
+
+    /// As a side of the fill that comes after so many that are `under_way`.
+    pub fn party(&self, under_way: u32) -> Party {
+        Party { key: self.key, side: self.order.side, index: self.fills.len() as u32 + under_way }
     }
 
     /// The note that holds its funds, unless its links are used up.

@@ -50,6 +50,12 @@ impl Engine {
         Ok(fills.iter().skip(from as usize).take(PAGE_ITEMS).cloned().collect())
     }
 
+    /// When each of them was made.
+    pub fn fill_times(&self, key: &OrderKey, from: u32) -> Result<Vec<u64>, Rejection> {
+        let fills = self.fills(key, from)?;
+        Ok(fills.iter().map(|fill| self.fill_times.of(&fill.receipt.promise)).collect())
+    }
+
     pub fn prices(&self, market: Market) -> Prices {
         if self.is_halted(Pair::of(market)) {
             return Prices { bid: None, ask: None };

@@ -8,7 +8,8 @@ use foldhash::HashMap;
 use veil_api::exchange::{LimitOrder, Market, Rate, Side};
 use veil_protocol::Asset;
 
-use super::Serial;
+/// Names an open order inside the engine, whoever owns it. Once it has closed, another gets it.
+pub type Serial = usize;
 
 /// A market, whichever way round it is named. The lesser asset is first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,7 @@ use veil_api::exchange::{Ending, LeaseId, LeaseStep, Market, OrderId, Rejection}
 use veil_protocol::PublicKey;
 
 use super::Engine;
-use super::command::{Command, OrderKey};
+use super::command::{OrderKey, Step};
 use super::queue::Pair;
 use super::timers::TimerKey;
 
@@ -67,20 +67,34 @@ impl Engine {
         }
     }
 
-    /// Applies a placement, renewal or repricing that was sent under `lease`.
-    pub(super) fn apply_under(
+    /// Each succeeds or fails by itself.
+    pub(super) fn take_steps(
         &mut self,
-        (trader, lease): TimerKey,
-        command: Command,
-    ) -> Result<(), Rejection> {
-        // The repeat of a placement gets the first one's report, whatever has happened since.
-        let order = command.order();
-        if !(command.placed().is_some() && order.is_some_and(|it| self.knows(&it))) {
-            self.leases.check((trader, lease))?;
-            self.apply(command)?;
-            order.into_iter().for_each(|order| self.cover(order, LeaseId(lease)));
+        trader: PublicKey,
+        lease: Option<LeaseId>,
+        steps: Vec<Step>,
+    ) {
+        let leased = lease.map_or(Ok(()), |lease| self.leases.check((trader, lease.0)));
+        for step in steps {
+            let order = step.reported().map(|id| OrderKey { trader, id });
+            self.effects.touched.extend(order);
+            // The repeat of a placement gets the first one's report, whatever has happened since.
+            if matches!(step, Step::Place(..)) && order.is_some_and(|order| self.knows(&order)) {
+                self.effects.steps.push(Ok(()));
+                continue;
+            }
+            let result = leased.clone().and_then(|()| match step {
+                Step::Place(placement, conditions, fee) => {
+                    self.place(trader, *placement, conditions, fee)
+                }
+                Step::Renew(renewal, fee) => self.renew(trader, *renewal, fee),
+                Step::Reprice(repricing) => self.reprice(trader, repricing),
+            });
+            if let (Ok(()), Some(order), Some(lease)) = (&result, order, lease) {
+                self.cover(order, lease);
+            }
+            self.effects.steps.push(result);
         }
-        Ok(())
     }
 
     fn cover(&mut self, order: OrderKey, lease: LeaseId) {

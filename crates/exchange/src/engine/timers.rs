@@ -31,6 +31,11 @@ impl Clock {
         self.now
     }
 
+    /// The last leader's time of day.
+    pub fn wall_ms(&self) -> u64 {
+        self.wall_ms.unwrap_or(0)
+    }
+
     /// What [`Self::advance`] would return.
     pub fn at(&self, wall_ms: u64) -> u64 {
         self.now.saturating_add(self.wall_ms.map_or(0, |last| wall_ms.saturating_sub(last)))

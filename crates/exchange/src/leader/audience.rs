@@ -1,7 +1,10 @@
 //! The streams that the leader speaks to: their events, their reads, and the prices that they watch.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::Hash;
+use std::sync::Arc;
 
+use foldhash::HashMap;
 use veil_api::exchange::{Event, LeaseId, Market, Prices, Rejection, Reply, Report};
 use veil_protocol::PublicKey;
 
@@ -15,7 +18,7 @@ const WATCHED_MAX: usize = 1024;
 const TIED_MAX: usize = 64;
 
 struct Stream {
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     watched: BTreeSet<Market>,
     /// The last that it opened or renewed, some of which may have ended.
     leases: VecDeque<LeaseId>,
@@ -23,22 +26,22 @@ struct Stream {
 
 /// One stream's view of a market.
 struct Watcher {
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     shown: Prices,
 }
 
 #[derive(Default)]
 pub struct Audience {
-    streams: BTreeMap<PublicKey, BTreeMap<u64, Stream>>,
+    streams: HashMap<PublicKey, BTreeMap<u64, Stream>>,
     /// Those who wait for an order to rest or end.
-    waiters: BTreeMap<OrderKey, Vec<ReplyTo>>,
-    watchers: BTreeMap<Market, BTreeMap<u64, Watcher>>,
+    waiters: HashMap<OrderKey, Vec<ReplyTo>>,
+    watchers: HashMap<Market, BTreeMap<u64, Watcher>>,
     /// The markets that have changed since prices were last pushed.
     changed: BTreeSet<Pair>,
 }
 
 impl Audience {
-    pub fn join(&mut self, trader: PublicKey, outbox: Outbox) {
+    pub fn join(&mut self, trader: PublicKey, outbox: Arc<Outbox>) {
         let stream = Stream { outbox, watched: BTreeSet::new(), leases: VecDeque::new() };
         self.streams.entry(trader).or_default().insert(stream.outbox.stream, stream);
     }
@@ -111,6 +114,9 @@ impl Audience {
             }
             Query::Orders { ended, from } => Ok(Reply::Orders(engine.orders(key(from), ended))),
             Query::Fills { order, from } => engine.fills(&key(order), from).map(Reply::Fills),
+            Query::FillTimes { order, from } => {
+                engine.fill_times(&key(order), from).map(Reply::Times)
+            }
             Query::Traded { from } => Ok(Reply::Orders(engine.traded(key(from)))),
             Query::Rules(market) => {
                 engine.rules(market).map(Reply::Rules).ok_or(Rejection::Overloaded)
@@ -120,6 +126,10 @@ impl Audience {
             Query::Watch(market) => self.watch(&to, market, engine.prices(market)),
         };
         to.answer(result);
+    }
+
+    pub fn has_new_prices(&self) -> bool {
+        !self.changed.is_empty()
     }
 
     pub fn push_prices(&mut self, engine: &Engine) {
@@ -152,7 +162,11 @@ impl Audience {
     }
 }
 
-fn remove_nested<K: Ord, V>(map: &mut BTreeMap<K, BTreeMap<u64, V>>, key: K, id: u64) -> Option<V> {
+fn remove_nested<K: Eq + Hash, V>(
+    map: &mut HashMap<K, BTreeMap<u64, V>>,
+    key: K,
+    id: u64,
+) -> Option<V> {
     let inner = map.get_mut(&key)?;
     let removed = inner.remove(&id);
     if inner.is_empty() {

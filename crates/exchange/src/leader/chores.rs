@@ -1,6 +1,7 @@
 //! What the leader finds out from the operator by itself.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -12,10 +13,21 @@ use crate::operator::Operator;
 use crate::task::Input;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// A sweep takes small steps, as orders wait behind each, here and at the operator.
+const SWEEP_NOTES: usize = 100;
+const STEP_INTERVAL: Duration = Duration::from_millis(25);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-const SWEEP_NOTES: usize = 1024;
 
-pub async fn follow_status(
+/// Until the leader takes no more `inputs`.
+pub async fn run(shared: Arc<Shared>, operator: Operator, inputs: mpsc::Sender<Input>) {
+    tokio::select! {
+        never = follow_status(&shared, &operator, &inputs) => match never {},
+        never = sweep(&shared, &operator, &inputs) => match never {},
+        () = inputs.closed() => {}
+    }
+}
+
+async fn follow_status(
     shared: &Shared,
     operator: &Operator,
     inputs: &mpsc::Sender<Input>,
@@ -36,14 +48,10 @@ pub async fn follow_status(
 }
 
 /// Goes round the book for orders whose notes were spent elsewhere, before a taker meets them.
-pub async fn sweep(
-    shared: &Shared,
-    operator: &Operator,
-    inputs: &mpsc::Sender<Input>,
-) -> Infallible {
+async fn sweep(shared: &Shared, operator: &Operator, inputs: &mpsc::Sender<Input>) -> Infallible {
     let mut swept = 0;
     loop {
-        sleep(SWEEP_INTERVAL).await;
+        sleep(if swept == 0 { SWEEP_INTERVAL } else { STEP_INTERVAL }).await;
         let notes: Vec<_> = shared.state.lock().engine.notes(swept).take(SWEEP_NOTES).collect();
         swept = notes.get(SWEEP_NOTES - 1).map_or(0, |&(_, next)| next);
         let asked: Vec<_> = notes.iter().map(|(note, _)| operator.is_live(*note)).collect();

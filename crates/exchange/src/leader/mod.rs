@@ -2,6 +2,7 @@
 
 mod audience;
 mod chores;
+mod early_fills;
 mod matches;
 mod proposer;
 
@@ -14,6 +15,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use veil_replication::Replica;
 
+#[cfg(test)]
+pub use self::early_fills::EarlyFills;
 use self::proposer::Proposer;
 use crate::Error;
 use crate::engine::Command;
@@ -70,7 +73,7 @@ impl Member {
         let commands = vec![Command::Configure(settings)];
         let first = Entry::Commands { wall_ms: proposer::wall_ms(), commands };
         for entry in self.old_book.entries()?.iter().chain([&first]) {
-            if self.replica.propose_in(term, self.shared.encrypt(entry).into()).await.is_err() {
+            if self.replica.propose_in(term, self.shared.encrypt(entry)).await.is_err() {
                 return Ok(());
             }
         }
@@ -78,10 +81,12 @@ impl Member {
         let (ahead, first) = mpsc::channel(AHEAD_QUEUED);
         let proposer = Proposer::new(&self.replica, &self.shared, &self.operator.gateways, term);
         self.lead.send_replace(Some(Lead { term, inputs: inputs.clone(), ahead }));
+        // They wait for the engine's lock, which the proposer's thread must not do for them.
+        let (shared, operator) = (self.shared.clone(), self.operator.clone());
+        let chores = veil_host::thread("chores", chores::run(shared, operator, inputs))?;
         tokio::select! {
             () = proposer.run([first, queue]) => Ok(()),
-            never = chores::follow_status(&self.shared, &self.operator, &inputs) => match never {},
-            never = chores::sweep(&self.shared, &self.operator, &inputs) => match never {},
+            ended = chores => Ok(ended?),
         }
     }
 }

@@ -1,28 +1,35 @@
 //! Gathers commands into log entries, and acts on each entry once it has been applied.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
-use veil_api::exchange::{LeaseId, LeaseStep, Market, Rejection, Reply, Rules};
+use veil_api::exchange::{LeaseId, LeaseStep, Market, OrderId, Rejection, Reply, Rules};
 use veil_api::gateways::Gateways;
+use veil_monitor::Stage;
 use veil_replication::Replica;
 
 use super::audience::Audience;
-use super::matches::{resubmit, submit};
-use crate::engine::{Command, OrderKey};
+use super::early_fills::EarlyFills;
+use super::matches::{Answered, resubmit, submit};
+use crate::engine::{Command, OrderKey, Step};
 use crate::machine::{Applied, Entry, Shared};
 use crate::outbox::ReplyTo;
+use crate::patience::Patience;
 use crate::task::{Input, Query, Task};
 
-/// While this many are on their way, commands gather for the next.
-const ENTRIES_IN_FLIGHT: usize = 4;
-const ENTRY_ITEMS: usize = 512;
-const ENTRY_BYTES: usize = 1 << 20;
-/// How late an idle exchange ends an order, and how often prices are pushed.
+/// Sizes are in bytes, with this many more for each command, step or query.
+const ITEM_SIZE: usize = 1 << 10;
+const ENTRY_SIZE_MAX: usize = 512 * ITEM_SIZE;
+/// This much may be on its way through the log, which is all that a cancel has to wait behind.
+const IN_LOG_SIZE_MAX: usize = 8 * ENTRY_SIZE_MAX;
+/// An entry leaves once it is this part of what is on its way. So entries are evenly spaced at any
+/// load, with no timer.
+const IN_LOG_PARTS: usize = 8;
+/// How often prices are pushed. An idle exchange ends an order at most two of these late.
 const TICK: Duration = Duration::from_millis(50);
 
 /// What the result of a command is needed for.
@@ -40,14 +47,16 @@ enum Owed {
 struct Waiting {
     /// One for each command.
     owed: Vec<Owed>,
+    /// One for each step, with the order whose report answers it.
+    steps: Vec<(ReplyTo, Option<OrderId>)>,
     queries: Vec<(ReplyTo, Query)>,
+    size: usize,
 }
 
 /// The next entry.
 #[derive(Default)]
 struct Gathered {
     commands: Vec<Command>,
-    bytes: usize,
     waiting: Waiting,
     /// It is needed for its time of day, even if it has no commands.
     is_due: bool,
@@ -60,8 +69,13 @@ pub struct Proposer<'a> {
     term: u64,
     next: Gathered,
     proposed: FuturesOrdered<BoxFuture<'a, Option<(Applied, Waiting)>>>,
-    /// Each becomes the answer to a match.
-    submitted: FuturesUnordered<BoxFuture<'static, Command>>,
+    /// The size of those.
+    in_log: usize,
+    /// Whether an entry has carried the time of day since the last tick.
+    has_proposed: bool,
+    patience: Patience,
+    submitted: FuturesUnordered<BoxFuture<'static, Answered>>,
+    early_fills: EarlyFills,
     audience: Audience,
 }
 
@@ -71,13 +85,39 @@ pub fn wall_ms() -> u64 {
 
 impl Gathered {
     fn has_room(&self) -> bool {
-        self.commands.len() + self.waiting.queries.len() < ENTRY_ITEMS && self.bytes < ENTRY_BYTES
+        self.waiting.size < ENTRY_SIZE_MAX
     }
 
     fn add(&mut self, command: Command, owed: Owed) {
-        self.bytes += borsh::object_length(&command).unwrap_or(0);
+        self.waiting.size += ITEM_SIZE + borsh::object_length(&command).unwrap_or(0);
         self.commands.push(command);
         self.waiting.owed.push(owed);
+    }
+
+    fn add_step(&mut self, to: ReplyTo, step: Step) {
+        self.waiting.size += ITEM_SIZE + borsh::object_length(&step).unwrap_or(0);
+        let (ReplyTo { trader, lease, .. }, order) = (&to, step.reported());
+        match self.commands.last_mut() {
+            Some(Command::Steps { trader: its, lease: under, steps })
+                if (&*its, &*under) == (trader, lease) =>
+            {
+                steps.push(step)
+            }
+            _ => {
+                self.commands.push(Command::Steps {
+                    trader: *trader,
+                    lease: *lease,
+                    steps: vec![step],
+                });
+                self.waiting.owed.push(Owed::Nothing);
+            }
+        }
+        self.waiting.steps.push((to, order));
+    }
+
+    fn add_query(&mut self, to: ReplyTo, query: Query) {
+        self.waiting.size += ITEM_SIZE;
+        self.waiting.queries.push((to, query));
     }
 }
 
@@ -89,10 +129,27 @@ impl<'a> Proposer<'a> {
         gateways: &'a Gateways,
         term: u64,
     ) -> Self {
-        let submitted =
-            shared.state.lock().engine.unanswered().map(|it| resubmit(gateways, it)).collect();
-        let (next, proposed, audience) = Default::default();
-        Self { replica, shared, gateways, term, next, proposed, submitted, audience }
+        let (mut early_fills, submitted) = (EarlyFills::default(), FuturesUnordered::new());
+        for swap in shared.state.lock().engine.unanswered() {
+            early_fills.expect(swap.id);
+            submitted.push(resubmit(gateways, swap));
+        }
+        shared.proposed.lock().clear();
+        let (next, proposed, in_log, has_proposed, patience, audience) = Default::default();
+        Self {
+            replica,
+            shared,
+            gateways,
+            term,
+            next,
+            proposed,
+            in_log,
+            has_proposed,
+            patience,
+            submitted,
+            early_fills,
+            audience,
+        }
     }
 
     /// Returns when an entry or a read is not confirmed.
@@ -104,23 +161,27 @@ impl<'a> Proposer<'a> {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
-                    let engine = &self.shared.state.lock().engine;
-                    self.next.is_due |= engine.is_due(wall_ms());
-                    self.audience.push_prices(engine);
+                    // A busy engine would keep this thread waiting, and hears the time anyway.
+                    let state = &self.shared.state;
+                    self.next.is_due |= !std::mem::take(&mut self.has_proposed) && state.lock().engine.is_due(wall_ms());
+                    if self.audience.has_new_prices() {
+                        self.audience.push_prices(&state.lock().engine);
+                    }
                 }
                 Some(confirmed) = self.proposed.next() => match confirmed {
                     Some((applied, waiting)) => self.speak(applied, waiting),
                     None => return,
                 },
                 Some(input) = ahead.recv(), if room => self.take(input),
-                Some(answer) = self.submitted.next(), if room => self.next.add(answer, Owed::Nothing),
+                Some(answered) = self.submitted.next(), if room => self.take_answer(answered),
                 Some(input) = inputs.recv(), if room => {
                     self.take_ahead(&mut ahead);
                     self.take(input);
                 }
             }
-            if self.proposed.len() < ENTRIES_IN_FLIGHT {
-                self.gather(&mut ahead, &mut inputs);
+            self.gather(&mut ahead, &mut inputs);
+            let worth = (self.in_log / IN_LOG_PARTS).min(ENTRY_SIZE_MAX);
+            if self.in_log < IN_LOG_SIZE_MAX && self.next.waiting.size >= worth {
                 self.propose();
             }
         }
@@ -130,8 +191,8 @@ impl<'a> Proposer<'a> {
     fn gather(&mut self, ahead: &mut mpsc::Receiver<Input>, inputs: &mut mpsc::Receiver<Input>) {
         self.take_ahead(ahead);
         while self.next.has_room() {
-            let Some(Some(answer)) = self.submitted.next().now_or_never() else { break };
-            self.next.add(answer, Owed::Nothing);
+            let Some(Some(answered)) = self.submitted.next().now_or_never() else { break };
+            self.take_answer(answered);
         }
         while self.next.has_room() {
             let Ok(input) = inputs.try_recv() else { break };
@@ -168,42 +229,56 @@ impl<'a> Proposer<'a> {
             Input::ChangeRules(change, to) => {
                 self.next.add(Command::ChangeRules(change), Owed::Rules(to, change.market))
             }
-            Input::Requests(requests) => {
-                requests.into_iter().for_each(|(to, task)| self.take_request(to, task));
+            Input::Requests(requests, since) => {
+                Stage::Inbox.record_since(since, requests.len());
+                let is_placing =
+                    |(_, task): &(_, Task)| matches!(task, Task::Step(Step::Place(..)));
+                let is_late = requests.iter().any(is_placing)
+                    && self.patience.is_spent(since, Instant::now());
+                requests.into_iter().for_each(|(to, task)| self.take_request(to, task, is_late));
             }
         }
     }
 
-    fn take_request(&mut self, to: ReplyTo, task: Task) {
+    fn take_answer(&mut self, Answered { id, answer, fills }: Answered) {
+        self.next.add(Command::Answer(id, answer), Owed::Nothing);
+        self.audience.tell(&self.early_fills.answer(id, fills), Vec::new());
+    }
+
+    /// Only a new order is rejected for being late. Otherwise old prices would stay on the book.
+    fn take_request(&mut self, to: ReplyTo, task: Task, is_late: bool) {
         let command = match task {
-            Task::Read(query) => return self.next.waiting.queries.push((to, query)),
+            Task::Step(Step::Place(placement, ..)) if is_late => {
+                return self
+                    .next
+                    .add_query(to, Query::PlacedOr(placement.id, Rejection::Overloaded));
+            }
+            Task::Step(step) => return self.next.add_step(to, step),
+            Task::Read(query) => return self.next.add_query(to, query),
             Task::Change(command) => command,
         };
-        if let Some(id) = command.placed().filter(|_| to.has_waited_too_long()) {
-            return self
-                .next
-                .waiting
-                .queries
-                .push((to, Query::PlacedOr(id, Rejection::Overloaded)));
-        }
         if let Command::Lease { id, step: LeaseStep::Open | LeaseStep::Renew { .. }, .. } = command
         {
             self.audience.tie(&to, id);
         }
-        let owed = match (command.order(), &command) {
-            (Some(key), _) => Owed::Report(to, key),
-            (None, Command::CancelAll { .. }) => Owed::Cancelled(to),
-            (None, Command::Lease { id, .. }) => Owed::Lease(to, *id),
-            (None, _) => Owed::Done(to),
+        let owed = match command {
+            Command::Cancel(key) | Command::Resolve(key) => Owed::Report(to, key),
+            Command::CancelAll { .. } => Owed::Cancelled(to),
+            Command::Lease { id, .. } => Owed::Lease(to, id),
+            _ => Owed::Done(to),
         };
         self.next.add(command, owed);
     }
 
     fn propose(&mut self) {
         let Gathered { commands, waiting, is_due, .. } = std::mem::take(&mut self.next);
+        self.in_log += waiting.size;
         if is_due || !commands.is_empty() {
-            let entry = self.shared.encrypt(&Entry::Commands { wall_ms: wall_ms(), commands });
-            let proposal = self.replica.propose_in(self.term, entry.into());
+            self.has_proposed = true;
+            let plain = Entry::Commands { wall_ms: wall_ms(), commands };
+            let entry = self.shared.encrypt(&plain);
+            self.shared.proposed.lock().push_back((entry.clone(), plain));
+            let proposal = self.replica.propose_in(self.term, entry);
             self.proposed.push_back(Box::pin(async { Some((proposal.await.ok()?, waiting)) }));
         } else if !waiting.queries.is_empty() {
             // A leader that has been replaced without knowing it must not answer from its old book.
@@ -214,15 +289,25 @@ impl<'a> Proposer<'a> {
         }
     }
 
-    fn speak(&mut self, Applied { results, effects, now, reports }: Applied, waiting: Waiting) {
-        self.submitted.extend(effects.swaps.into_iter().map(|swap| submit(self.gateways, swap)));
+    fn speak(&mut self, Applied { results, mut effects, now, reports }: Applied, waiting: Waiting) {
+        self.in_log -= waiting.size;
+        for swap in effects.swaps {
+            self.early_fills.expect(swap.id);
+            self.submitted.push(submit(self.gateways, swap));
+        }
+        effects.events.retain(|event| self.early_fills.is_news(event));
         self.audience.tell(&effects.events, effects.markets);
+        for ((to, order), result) in waiting.steps.into_iter().zip(effects.steps) {
+            match (result, order) {
+                (Ok(()), Some(id)) => {
+                    self.audience.await_report(OrderKey { trader: to.trader, id }, to)
+                }
+                (result, _) => to.answer(result.map(|()| Reply::Done)),
+            }
+        }
         for (owed, result) in waiting.owed.into_iter().zip(results) {
             match owed {
-                Owed::Report(to, key) => match result {
-                    Ok(_) => self.audience.await_report(key, to),
-                    Err(rejection) => to.answer(Err(rejection)),
-                },
+                Owed::Report(to, key) => self.audience.await_report(key, to),
                 Owed::Cancelled(to) => to.answer(result.map(Reply::Cancelled)),
                 Owed::Done(to) => to.answer(result.map(|_| Reply::Done)),
                 Owed::Lease(to, id) => to.answer(result.map(|_| Reply::Lease { id, now })),

@@ -17,6 +17,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use veil_protocol::before_schnorr;
+
 use self::files::Files;
 use crate::Error;
 use crate::machine::{Entry, Shared};
@@ -40,7 +42,7 @@ impl OldBook {
             return Ok(Vec::new());
         }
         self.refuse_if_overtaken()?;
-        let old = self.files.restore().map_err(Error::OldBook)?;
+        let old = before_schnorr(|| self.files.restore()).map_err(Error::OldBook)?;
         // It has no orders, so a copy lacks nothing.
         let new = self.shared.state.lock().engine.for_saving();
         let engine = convert::convert(old, new);

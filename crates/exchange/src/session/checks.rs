@@ -2,161 +2,152 @@
 //! in parallel, before the log, and only on the leader.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use futures::future::{Either, Ready, ready};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use veil_api::exchange::{
-    Chain, Conditions, Flaw, LeaseId, LeaseStep, Placement, Rejection, Request,
-};
+use tokio::task::JoinError;
+use tokio_util::task::AbortOnDropHandle;
+use veil_api::exchange::{Chain, Flaw, Rejection, Request};
+use veil_host::Workers;
+use veil_monitor::Stage;
 use veil_protocol::{Breach, ChainId, Fee, Note, SignedOrder};
 
-use crate::engine::{Command, OrderKey};
 use crate::machine::Shared;
 use crate::operator::Operator;
 use crate::outbox::ReplyTo;
-use crate::task::{Input, Query, Task};
+use crate::patience::Patience;
+use crate::task::Input;
 
-#[derive(Clone)]
+pub type Checking = Either<Ready<Result<Input, JoinError>>, AbortOnDropHandle<Input>>;
+
 pub struct Checker {
     shared: Arc<Shared>,
     operator: Operator,
-    /// One permit for each thread that may check signatures.
-    threads: Arc<Semaphore>,
+    workers: Workers,
+    /// One permit for each worker that may check signatures.
+    turns: Semaphore,
+    patience: Mutex<Patience>,
+}
+
+/// A request on its way through the checks.
+struct Candidate {
+    to: ReplyTo,
+    request: Request,
+    needs_signature: bool,
+    needs_lookup: bool,
+    /// The flat fee that its chain is signed for.
+    verdict: Result<Fee, Rejection>,
 }
 
 impl Checker {
-    pub fn new(shared: Arc<Shared>, operator: Operator) -> Self {
-        // With every thread checking, a backlog would starve the engine and so grow further.
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { shared, operator, threads: Semaphore::new(cores.div_ceil(2)).into() }
+    pub fn new(shared: Arc<Shared>, operator: Operator) -> Arc<Self> {
+        // With every core checking, a backlog would starve the engine and so grow further.
+        let workers = Workers::new();
+        let turns = Semaphore::new(workers.cores().div_ceil(2));
+        Arc::new(Self { shared, operator, workers, turns, patience: Mutex::default() })
     }
 
-    pub async fn check(self, requests: Vec<(ReplyTo, Request)>) -> Input {
-        let any_signed = requests.iter().any(|(_, request)| chain_of(request).is_some());
-        // In place, because handing one signature to another thread and back costs as much again.
-        let turn = if any_signed { self.threads.acquire().await.ok() } else { None };
+    pub fn check(self: &Arc<Self>, requests: Vec<(ReplyTo, Request)>) -> Checking {
         let fee = *self.shared.fee.lock();
-        let is_stale = requests.first().is_some_and(|(to, _)| to.has_waited_too_long());
-        let chains = requests.iter().map(|(_, request)| chain_of(request));
-        let notes = match is_stale {
-            true => {
-                chains.map(|chain| chain.map_or(Ok(None), |_| Err(Rejection::Overloaded))).collect()
-            }
-            false => notes_to_look_up(&Vec::from_iter(chains), &self.shared.chain, fee),
-        };
-        let with_its_fee = |((to, request), note): ((ReplyTo, Request), Result<_, _>)| {
-            let under = |fee| {
-                Some((
-                    notes_to_look_up(&[chain_of(&request)], &self.shared.chain, fee).pop()?.ok()?,
-                    fee,
-                ))
+        let candidate = |(to, request): (ReplyTo, Request)| {
+            let (chain, has_new_note) = chain_of(&request).unzip();
+            // A requote brings no new note onto the book, so the operator is not asked about it.
+            let is_paid = has_new_note == Some(true) && to.outbox.lookup_allowance.spend();
+            let needs_lookup = has_new_note == Some(true) && !is_paid;
+            // Around a change of the fee, only the signature tells which one the chain is for.
+            let is_spared = |chain: &Chain| {
+                is_paid && self.operator.is_fee_steady() && chain.check(fee).is_ok()
             };
-            let others =
-                matches!(note, Err(Rejection::Flawed(_))).then(|| self.operator.fees_around(fee));
-            let (note, fee) = others
-                .into_iter()
-                .flatten()
-                .find_map(under)
-                .map_or((note, fee), |(note, fee)| (Ok(note), fee));
-            (to, request, note, fee)
+            let needs_signature = chain.is_some_and(|chain| !is_spared(chain));
+            Candidate { to, request, needs_signature, needs_lookup, verdict: Ok(fee) }
         };
-        let sound: Vec<_> = requests.into_iter().zip(notes).map(with_its_fee).collect();
+        let candidates = Vec::from_iter(requests.into_iter().map(candidate));
+        if !candidates.iter().any(|it| it.needs_signature) {
+            return Either::Left(ready(Ok(input_of(candidates))));
+        }
+        let checking = self.clone().check_fully(candidates, fee, Instant::now());
+        Either::Right(AbortOnDropHandle::new(tokio::spawn(checking)))
+    }
+
+    async fn check_fully(
+        self: Arc<Self>,
+        mut all: Vec<Candidate>,
+        fee: Fee,
+        since: Instant,
+    ) -> Input {
+        let (turn, this) = (self.turns.acquire().await, self.clone());
+        if self.patience.lock().is_spent(since, Instant::now()) {
+            let unchecked = all.iter_mut().filter(|it| it.needs_signature);
+            unchecked.for_each(|it| it.verdict = Err(Rejection::Overloaded));
+        } else {
+            all = self.workers.run(move || this.check_signatures(all, fee)).await;
+        }
         drop(turn);
-        let tasks = sound.into_iter().map(async |(mut reply_to, request, note, fee)| {
-            let checked = match note {
-                Ok(Some(_)) if reply_to.outbox.lookup_allowance.spend() => Ok(()),
-                Ok(Some(note)) => match self.operator.is_live(note).await {
-                    Some(live) => live.then_some(()).ok_or(Rejection::NoSuchNote),
-                    None => Err(Rejection::OperatorDown),
-                },
-                other => other.map(drop),
-            };
-            reply_to.start_waiting();
-            let task = task_for(&reply_to, request, checked, fee);
-            (reply_to, task)
-        });
-        Input::Requests(futures::future::join_all(tasks).await)
+
+        let ask = |it: &Candidate| {
+            let (chain, _) =
+                chain_of(&it.request).filter(|_| it.needs_lookup && it.verdict.is_ok())?;
+            let note = Note { head: chain.head(0)?, balances: chain.balances };
+            Some(Box::pin(self.operator.is_live(note)))
+        };
+        for (at, live) in Vec::from_iter(all.iter().map(ask)).into_iter().enumerate() {
+            let Some(live) = live else { continue };
+            match live.await {
+                Some(true) => {}
+                Some(false) => all[at].verdict = Err(Rejection::NoSuchNote),
+                None => all[at].verdict = Err(Rejection::OperatorDown),
+            }
+        }
+        Stage::FirstCheck.record_since(since, all.len());
+        input_of(all)
+    }
+
+    fn check_signatures(&self, mut all: Vec<Candidate>, fee: Fee) -> Vec<Candidate> {
+        let (chains, verdicts): (Vec<_>, Vec<_>) = (all.iter_mut())
+            .filter(|it| it.needs_signature)
+            .filter_map(|it| Some((chain_of(&it.request)?.0, &mut it.verdict)))
+            .unzip();
+        let (id, flaws) = (&self.shared.chain, flaws_of(&chains, &self.shared.chain, fee));
+        for ((chain, verdict), flaw) in chains.into_iter().zip(verdicts).zip(flaws) {
+            if let Some(flaw) = flaw {
+                let mut others = self.operator.fees_around(fee).into_iter();
+                let signed_for = others.find(|fee| flaws_of(&[chain], id, *fee) == [None]);
+                *verdict = signed_for.ok_or(flaw.into());
+            }
+        }
+        all
     }
 }
 
-/// The request's chain, and whether its first note must be that of an open order.
+/// The request's chain, and whether its first note need not be that of an open order.
 pub fn chain_of(request: &Request) -> Option<(&Chain, bool)> {
     match request {
-        Request::Place(placement) => Some((&placement.chain, placement.replaces.is_some())),
+        Request::Place(placement) => Some((&placement.chain, placement.replaces.is_none())),
         Request::PlaceWith(placement, conditions) => {
-            let same_note = placement.replaces.is_some() && conditions.replaced_after.is_none();
-            Some((&placement.chain, same_note))
+            let is_new = placement.replaces.is_none() || conditions.replaced_after.is_some();
+            Some((&placement.chain, is_new))
         }
-        Request::Renew(renewal) => Some((&renewal.chain, false)),
+        Request::Renew(renewal) => Some((&renewal.chain, true)),
         _ => None,
     }
 }
 
-/// Checks their first signatures together. A requote brings no new note onto the book, so the
-/// operator is not asked about it.
-fn notes_to_look_up(
-    chains: &[Option<(&Chain, bool)>],
-    id: &ChainId,
-    fee: Fee,
-) -> Vec<Result<Option<Note>, Rejection>> {
+/// Checks their first signatures together.
+fn flaws_of(chains: &[&Chain], id: &ChainId, fee: Fee) -> Vec<Option<Flaw>> {
     let first =
-        |chain: &Chain| chain.check(fee).and_then(|()| chain.signed(0, fee).ok_or(Flaw::Links));
-    let firsts: Vec<_> = chains.iter().map(|it| it.map(|(chain, _)| first(chain))).collect();
-    let mut signed =
-        SignedOrder::each_is_signed(&Vec::from_iter(firsts.iter().flatten().flatten()), id)
-            .into_iter();
-    let note = |(chain, first): (&Option<(&Chain, bool)>, Option<Result<SignedOrder, _>>)| {
-        let Some(((chain, is_on_book), first)) = chain.zip(first) else { return Ok(None) };
-        let head = first?.order.head;
-        if signed.next() != Some(true) {
-            return Err(Rejection::from(Flaw::Invalid(Breach::Unsigned)));
-        }
-        Ok((!is_on_book).then_some(Note { head, balances: chain.balances }))
+        |chain: &&Chain| chain.check(fee).and_then(|()| chain.signed(0, fee).ok_or(Flaw::Links));
+    let firsts = Vec::from_iter(chains.iter().map(first));
+    let sound = Vec::from_iter(firsts.iter().flatten());
+    let mut signed = SignedOrder::each_is_signed(&sound, id).into_iter();
+    let flaw = |first: Result<_, _>| match first {
+        Ok(_) => (signed.next() != Some(true)).then_some(Flaw::Invalid(Breach::Unsigned)),
+        Err(flaw) => Some(flaw),
     };
-    chains.iter().zip(firsts).map(note).collect()
+    firsts.into_iter().map(flaw).collect()
 }
 
-pub fn task_for(to: &ReplyTo, request: Request, checked: Result<(), Rejection>, fee: Fee) -> Task {
-    let trader = to.trader;
-    let leased = |command| match to.lease {
-        Some(lease) => Task::Change(Command::Under { trader, lease, command: Box::new(command) }),
-        None => Task::Change(command),
-    };
-    let place = |placement: Box<Placement>, conditions| match checked.clone() {
-        Ok(()) => leased(Command::Place { trader, placement, conditions, fee }),
-        Err(rejection) => Task::Read(Query::PlacedOr(placement.id, rejection)),
-    };
-    match request {
-        Request::Place(placement) => place(placement, Conditions::default()),
-        Request::PlaceWith(placement, conditions) => place(placement, conditions),
-        Request::Renew(renewal) => match checked {
-            Ok(()) => leased(Command::Renew { trader, renewal, fee }),
-            Err(rejection) => {
-                Task::Read(Query::RenewedOr(renewal.id, renewal.chain.into(), rejection))
-            }
-        },
-        Request::Reprice(repricing) => leased(Command::Reprice { trader, repricing }),
-        Request::Cancel(id) => Task::Change(Command::Cancel(OrderKey { trader, id })),
-        Request::Resolve(id) => Task::Change(Command::Resolve(OrderKey { trader, id })),
-        Request::CancelAll(market) => Task::Change(Command::CancelAll { trader, market }),
-        Request::CancelAfter(ms) => Task::Change(Command::CancelAfter { trader, ms }),
-        Request::CancelAfterOn { timer, ms } => {
-            Task::Change(Command::CancelAfterOn { trader, timer, ms })
-        }
-        Request::CancelOnDisconnect(step) => {
-            let id = match step {
-                LeaseStep::Open => LeaseId(rand::random_range(1..=u64::MAX)),
-                LeaseStep::End(id) | LeaseStep::Renew { id, .. } | LeaseStep::Cover(id, _) => id,
-            };
-            Task::Change(Command::Lease { trader, id, step })
-        }
-        Request::Traded { from } => Task::Read(Query::Traded { from }),
-        Request::Rules(market) => Task::Read(Query::Rules(market)),
-        Request::Batch(_) => unreachable!("a session takes each batch apart"),
-        Request::Order(id) => Task::Read(Query::Order(id)),
-        Request::Orders { ended, from } => Task::Read(Query::Orders { ended, from }),
-        Request::Fills { order, from } => Task::Read(Query::Fills { order, from }),
-        Request::Prices(market) => Task::Read(Query::Prices(market)),
-        Request::Markets { after } => Task::Read(Query::Markets { after }),
-        Request::Watch(market) => Task::Read(Query::Watch(market)),
-    }
+fn input_of(checked: Vec<Candidate>) -> Input {
+    Input::requests(checked.into_iter().map(|it| (it.to, it.request, it.verdict)))
 }

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::ReceiverStream;
-use tokio_util::task::AbortOnDropHandle;
 use tonic::service::Routes;
 use tonic::{Response, Status, Streaming};
 use veil_api::exchange::proto::exchange_server::{Exchange, ExchangeServer};
@@ -24,7 +23,7 @@ use veil_protocol::{ChainId, Encoded, Fee, PublicKey};
 use veil_rpc::{Binding, Client, Clients, Role, Unsent, require_role};
 
 pub use self::checks::Checker;
-use self::checks::{chain_of, task_for};
+use self::checks::{Checking, chain_of};
 pub use self::greeting::describe_group;
 use self::greeting::{announce_moves, signers};
 use crate::outbox::{Messages, Outbox, ReplyTo};
@@ -39,23 +38,21 @@ const CHUNK_REQUESTS: usize = 256;
 /// Past its limits a stream's cancels are not rejected, but each unit of their cost takes this long.
 const CANCEL_PAUSE: Duration = Duration::from_millis(2);
 
-type Checking = AbortOnDropHandle<Input>;
-
 /// What all streams share.
 #[derive(Clone)]
 pub struct Service {
     pub chain: ChainId,
     pub group: watch::Receiver<Group>,
     pub clients: Arc<Clients>,
-    pub checker: Checker,
+    pub checker: Arc<Checker>,
     pub leads: watch::Receiver<Option<Lead>>,
 }
 
 struct Session {
-    checker: Checker,
+    checker: Arc<Checker>,
     client: Arc<Client>,
     trader: PublicKey,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     window: Arc<Semaphore>,
     ahead: mpsc::Sender<Input>,
 }
@@ -161,8 +158,7 @@ impl Session {
             }
             let mut admitted = requests.into_iter().filter_map(|it| self.admit(it));
             while let Some(chunk) = next_chunk(&mut admitted) {
-                let task = tokio::spawn(self.checker.clone().check(chunk));
-                let _ = checking.send(AbortOnDropHandle::new(task)).await;
+                let _ = checking.send(self.checker.check(chunk)).await;
             }
             let Some(message) = inbound.message().await? else { return Ok(()) };
             requests = message.requests;
@@ -184,11 +180,8 @@ impl Session {
             Err(rejection) => return to.answer(Err(rejection)),
         };
         let requests = next_chunk(&mut [(to, request)].into_iter()).into_iter().flatten();
-        let tasks = requests.map(|(to, request)| {
-            let task = task_for(&to, request, Ok(()), Fee::ZERO);
-            (to, task)
-        });
-        let _ = self.ahead.send(Input::Requests(tasks.collect())).await;
+        let unchecked = requests.map(|(to, request)| (to, request, Ok(Fee::ZERO)));
+        let _ = self.ahead.send(Input::requests(unchecked)).await;
     }
 
     /// Decodes a request and charges for it, or else answers it at once.
@@ -225,6 +218,7 @@ fn decode(Tagged { body, ahead, .. }: &Tagged) -> Result<(Request, usize), Rejec
         Request::Orders { .. }
         | Request::Traded { .. }
         | Request::Fills { .. }
+        | Request::FillTimes { .. }
         | Request::Markets { .. } => PAGE_ITEMS / 4,
         _ => 1,
     };

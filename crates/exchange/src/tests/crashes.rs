@@ -17,7 +17,7 @@ impl World {
     }
 
     /// Either way round, at prices that leave fractions of a unit.
-    fn random_order(&mut self, rng: &mut StdRng) -> OrderKey {
+    pub(super) fn random_order(&mut self, rng: &mut StdRng) -> OrderKey {
         let side = if rng.random() { Side::Buy } else { Side::Sell };
         let kinds =
             [Kind::GoodTillTime, Kind::GoodTillTime, Kind::ImmediateOrCancel, Kind::PostOnly];

@@ -24,16 +24,15 @@ impl World {
         self.step(id, LeaseStep::Renew { id: LeaseId(id), until })
     }
 
-    fn under(&mut self, lease: u64, command: Command) -> Result<(), Rejection> {
-        self.apply(Command::Under { trader: MAKER, lease: LeaseId(lease), command: command.into() })
-            .map(drop)
+    fn under(&mut self, lease: u64, step: Step) -> Result<(), Rejection> {
+        self.take_step(MAKER, Some(LeaseId(lease)), step)
     }
 
     fn place_under(&mut self, lease: u64) -> Result<OrderKey, Rejection> {
         let (placement, fee) = (self.sign(1, sell(5, 10), 4), self.rollup.genesis().fee);
         let (key, conditions) =
             (OrderKey { trader: MAKER, id: placement.id }, Conditions::default());
-        let place = Command::Place { trader: MAKER, placement: placement.into(), conditions, fee };
+        let place = Step::Place(placement.into(), conditions, fee);
         self.under(lease, place).map(|()| key)
     }
 }
@@ -65,10 +64,7 @@ fn nothing_that_arrives_after_a_lapse_rests_or_brings_the_lease_back() {
     world.step(1, LeaseStep::End(LeaseId(1))).unwrap();
 
     let repricing = Repricing { id: plain.id, revision: 1, price };
-    assert_eq!(
-        world.under(1, Command::Reprice { trader: MAKER, repricing }),
-        Err(Rejection::Lapsed)
-    );
+    assert_eq!(world.under(1, Step::Reprice(repricing)), Err(Rejection::Lapsed));
     assert_eq!(world.renew_until(1, u64::MAX), Err(Rejection::Lapsed));
     assert_eq!(world.place_under(1).err(), Some(Rejection::Lapsed));
     assert_eq!(world.step(1, LeaseStep::Cover(LeaseId(1), vec![plain.id])), Err(Rejection::Lapsed));

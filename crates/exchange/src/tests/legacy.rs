@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use futures::executor::block_on;
 use veil_disk::DataKey;
+use veil_protocol::{Encoded, Fee, NoteSignature, Signature, before_schnorr};
 use veil_replication::StateMachine;
 
 use super::*;
 use crate::legacy::OldBook;
-use crate::machine::{Machine, Shared};
+use crate::machine::{Entry, Machine, Shared};
 
 /// A member whose data directory is a copy of what a release left behind.
 struct Member {
@@ -36,7 +37,7 @@ impl Member {
     fn take_over(&self) -> Engine {
         let mut machine = Machine::new(self.shared.clone(), PathBuf::new());
         for entry in self.old_book().entries().unwrap() {
-            block_on(machine.apply(0, self.shared.encrypt(&entry).into())).unwrap();
+            block_on(machine.apply(0, self.shared.encrypt(&entry))).unwrap();
         }
         self.shared.state.lock().engine.restored()
     }
@@ -56,6 +57,23 @@ fn each_releases_book_is_taken_over_once_and_only_then_are_its_files_removed() {
         block_on(member.old_book().remove_once_logged()).unwrap();
         assert_eq!(member.files(), 0);
     }
+}
+
+/// Only an order's first link was checked before it was logged.
+#[test]
+fn an_old_link_whose_signature_looks_like_schnorr_is_read_as_a_bad_one() {
+    let mut placement = Box::new(World::new().sign(1, sell(10, 100), 3));
+    let mut marked = Signature { point: [0; 32], scalar: [0; 32] };
+    marked.scalar[24..].copy_from_slice(b"schnorr1");
+    placement.chain.links.iter_mut().for_each(|it| it.signature = NoteSignature::Ed25519(marked));
+    let (trader, conditions) = (seed(1).account_key().public(), Conditions::default());
+    let commands = vec![Command::Place { trader, placement, conditions, fee: Fee::ZERO }];
+    let old = before_schnorr(|| borsh::to_vec(&(2_u8, Entry::Commands { wall_ms: 0, commands })));
+
+    let Ok(Entry::Commands { commands, .. }) = Entry::decode(&old.unwrap()) else { panic!() };
+    let [Command::Place { placement, .. }] = &commands[..] else { panic!() };
+    let is_ed25519 = placement.chain.links.iter().map(|link| link.signature.ed25519().is_some());
+    assert_eq!(Vec::from_iter(is_ed25519), [true; 3]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The engine, against an operator in memory that applies the protocol's own checks.
 
 mod crashes;
+mod early_fills;
 mod honesty;
 mod leases;
 mod legacy;
@@ -14,8 +15,8 @@ mod rules;
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use veil_api::exchange::{
-    Conditions, Ending, Kind, LimitOrder, Market, OrderId, Placement, Rate, Rejection, Renewal,
-    Report, Side,
+    Conditions, Ending, Kind, LeaseId, LimitOrder, Market, OrderId, Placement, Rate, Rejection,
+    Renewal, Report, Side,
 };
 use veil_protocol::{
     Action, Asset, Balances, Breach, Commitment, Nullifier, PostedAction, Promise, PublicKey,
@@ -23,7 +24,9 @@ use veil_protocol::{
 };
 use veil_wallet::{OwnedNote, Rollup, sign_chain};
 
-use crate::engine::{Command, Engine, MatchId, OperatorStatus, OrderKey, Receipted, Swap};
+use crate::engine::{
+    Command, Effects, Engine, MatchId, OperatorStatus, OrderKey, Receipted, Step, Swap,
+};
 
 const MARKET: Market = Market { base: Asset(2), quote: Asset(1) };
 const FUNDS: u64 = 1 << 40;
@@ -33,6 +36,8 @@ struct World {
     rollup: Rollup,
     engine: Engine,
     sent: VecDeque<(MatchId, Action)>,
+    /// Of every command.
+    effects: Vec<Effects>,
     live: HashSet<Commitment>,
     spent: HashMap<Nullifier, Option<(PostedAction, Receipt)>>,
     notes: Vec<OwnedNote>,
@@ -74,9 +79,9 @@ impl World {
     fn new() -> Self {
         let rollup = Rollup::new(veil_testkit::chain::genesis());
         let engine = Engine::new(rollup.genesis());
-        let (sent, live, spent, notes, receipts, has_forgeries) = Default::default();
+        let (sent, effects, live, spent, notes, receipts, has_forgeries) = Default::default();
         let rules = rollup.genesis().rules();
-        Self { rollup, engine, sent, live, spent, notes, receipts, rules, has_forgeries }
+        Self { rollup, engine, sent, effects, live, spent, notes, receipts, rules, has_forgeries }
     }
 
     /// Signs `order` on a new note. Its id is that note's index.
@@ -103,7 +108,7 @@ impl World {
     ) -> Result<OrderKey, Rejection> {
         let key = OrderKey { trader: PublicKey([trader; 32]), id: placement.id };
         let (trader, placement, fee) = (key.trader, placement.into(), self.rollup.genesis().fee);
-        self.apply(Command::Place { trader, placement, conditions, fee }).map(|_| key)
+        self.take_step(trader, None, Step::Place(placement, conditions, fee)).map(|_| key)
     }
 
     /// Places an order with so many links, and answers every match.
@@ -127,7 +132,7 @@ impl World {
 
     fn renew(&mut self, key: OrderKey, renewal: Renewal) -> Result<(), Rejection> {
         let (renewal, fee) = (renewal.into(), self.rollup.genesis().fee);
-        self.apply(Command::Renew { trader: key.trader, renewal, fee })?;
+        self.take_step(key.trader, None, Step::Renew(renewal, fee))?;
         self.settle();
         Ok(())
     }
@@ -159,8 +164,19 @@ impl World {
 
     fn apply(&mut self, command: Command) -> Result<Vec<OrderId>, Rejection> {
         let result = self.engine.apply(command);
-        self.sent.extend(self.engine.take_effects().swaps.into_iter().map(sent));
+        let effects = self.effects.push_mut(self.engine.take_effects());
+        self.sent.extend(effects.swaps.iter().cloned().map(sent));
         result
+    }
+
+    fn take_step(
+        &mut self,
+        trader: PublicKey,
+        lease: Option<LeaseId>,
+        step: Step,
+    ) -> Result<(), Rejection> {
+        self.apply(Command::Steps { trader, lease, steps: vec![step] }).unwrap();
+        self.effects.last().unwrap().steps[0].clone()
     }
 
     fn settle(&mut self) {

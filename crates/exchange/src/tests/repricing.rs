@@ -17,7 +17,7 @@ impl World {
         price: Rate,
     ) -> Result<(), Rejection> {
         let repricing = Repricing { id: key.id, revision, price };
-        self.apply(Command::Reprice { trader: key.trader, repricing }).map(drop)
+        self.take_step(key.trader, None, Step::Reprice(repricing))
     }
 
     fn show(&mut self, trader: u8, order: LimitOrder, price: u128) -> Result<OrderKey, Rejection> {

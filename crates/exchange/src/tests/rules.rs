@@ -79,10 +79,7 @@ fn an_operators_rules_hold_either_way_round_and_for_repricings() {
     let bid = world.trade(1, buy(20, 10));
     for (price, misfit) in [(9, Misfit::Tick), (5, Misfit::Least)] {
         let repricing = Repricing { id: bid.id, revision: 1, price: Rate::new(price, 1).unwrap() };
-        assert_eq!(
-            world.apply(Command::Reprice { trader: bid.trader, repricing }),
-            Err(misfit.into())
-        );
+        assert_eq!(world.take_step(bid.trader, None, Step::Reprice(repricing)), Err(misfit.into()));
     }
 }
 

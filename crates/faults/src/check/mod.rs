@@ -14,40 +14,102 @@ use std::fmt;
 
 use crate::record::{Action, Answer, FaultKind, Record};
 
-/// What the product promises. `docs/spec/checks.md` says where, and how each is checked.
+/// What the product promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
+    /// Crashes never lose a receipt, and whatever gets one can be proven and posted. It is broken if a receipt
+    /// is unsigned, or its place in a final batch does not hold its nullifiers, commitments and positions.
     ReceiptsSettle,
+    /// A receipt is final in 50 block times. It is broken if its batch is included after its deadline, or is
+    /// seen final over 50 block times after the receipt.
     OnTime,
+    /// A note is spent once. It is broken if two actions have receipts for one nullifier, or one has a receipt
+    /// for an aged note.
     OneReceiptPerNote,
+    /// A retry gets the same receipt, after a failover and after settlement. It is broken if two copies of an
+    /// action get different receipts, or a receipt and a refusal.
     RetriesAgree,
+    /// A refusal is final, and a timeout is never a refusal. It is broken if a trade or withdrawal settles that
+    /// has no receipt.
     RefusalsAreFinal,
+    /// An unknown can always be resolved. It is broken if an action is never answered.
     UnknownsResolve,
+    /// No nullifier settles twice. It is broken if one repeats in the final batches, or repeats an aged one.
     NullifiersSettleOnce,
+    /// No batch mints value. It is broken if for some asset, recovered notes, withdrawals and fees exceed
+    /// deposits.
     NothingIsMinted,
+    /// Settled roots form one chain. It is broken if a batch's number or parent root does not follow the one
+    /// before.
     OneChain,
+    /// An independent verifier accepts each link. It is broken if a replay of the export, with no key, rejects
+    /// a block.
     ProofsVerify,
+    /// No reorg reaches a final block. It is broken if a block that any replica called final is not in the
+    /// export, or a replica's height goes back.
     FinalIsFinal,
+    /// A key and the ledger alone rebuild the funds. It is broken if a balance recovered from a phrase and the
+    /// export differs from the model's.
     OwnersRecover,
+    /// No fill is lost or doubled. It is broken if a match lacks one seller and one buyer who agree on it, an
+    /// order's fills break its size, price or report, a fill has another's receipt, an announced fill is gone,
+    /// or under 20 fills follow the last fault.
     FillsAddUp,
+    /// An exchange cannot strand funds. It is broken if an order cannot be placed, cancelled or followed, or
+    /// its trader cannot withdraw at the end.
     FundsAreFree,
+    /// Every wallet command can be brought to an end. It is broken if one is still unknown after 50 block times
+    /// of reruns, or fewer than 20 were done after a kill.
     CommandsEnd,
+    /// A command takes effect once, as it reported. It is broken if a ledger account does not hold what the
+    /// faucet calls, deposits, withdrawals and exits that were done add up to. `RefusalsAreFinal` and
+    /// `OwnersRecover` cover trades.
     AccountsAddUp,
+    /// A confirmed order, cancel or revocation holds. It is broken if a taker misses an order that was reported
+    /// as resting, or takes an order or offer that was refused or ended.
     ReportedOrdersStand,
+    /// A request id gives its first outcome for ever. It is broken if a rerun at the end gives another outcome,
+    /// order or receipt.
     RequestIdsRepeat,
+    /// A wallet shows the truth on any device. It is broken if a last `balance` differs from the export, or
+    /// still has funds set aside.
     WalletsShowTheLedger,
+    /// A maker's switches work. It is broken if an order that was sent over 5 s after a switch fired, or after
+    /// a cancel's answer, bought from something that was sent before it.
     SwitchesFire,
+    /// A maker's feed is a record. It is broken if a bot's feeds skip a number, or lack or repeat one of the
+    /// taker's fills.
     FeedsAreWhole,
+    /// Posts, logs and disks hold nothing private. It is broken if a swap's amount is in a post, a log or a
+    /// data file, or an owner's account is in a post or a log.
     NothingLeaks,
+    /// A healthy cluster takes trades, and reopens by itself. It is broken if under 99% of the trades sent
+    /// while it is healthy get receipts, or the run has under 50 trades/s or 500 such trades.
     HealthyTradesPass,
+    /// Trades are refused when the deadline is in doubt. It is broken if a trade gets a receipt with no
+    /// provers, a stalled ledger or no money for posts.
     RefusesInDoubt,
+    /// Refusal is quick. It is broken if over 1% of refusals take over 5 s, with no fault but overload.
     RefusalsArePrompt,
+    /// An overloaded receipt path lets no queue stand. It is broken if in a burst's second half, over 10% of
+    /// the receipts or of the refusals take over 2.5 s.
     NoQueueStands,
+    /// It says that it is overloaded. It is broken if over 1% of a burst's refusals give another reason, such
+    /// as no quorum.
     OverloadIsNamed,
+    /// It goes on giving receipts. It is broken if in a burst's second half, they use under a quarter of what
+    /// the path carries.
     CapacityIsUsed,
+    /// It recovers by itself. It is broken if over 10% of the trades sent 4 to 10 s after a burst have no
+    /// receipt within 2.5 s.
     ServiceReturns,
+    /// Each burst is judged. It is broken if another fault hides how a burst ends, so that the four checks
+    /// above pass over it.
     BurstsAreJudged,
+    /// Queues are bounded. It is broken if a ledger, sequencer, gateway or exchange peaks above 1 GiB.
     MemoryIsBounded,
+    /// A replica with any disk rejoins. It is broken if a node panics, stops with no full disk, or does not
+    /// rejoin in 50 block times.
     NodesComeBack,
 }
 

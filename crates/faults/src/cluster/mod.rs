@@ -2,6 +2,7 @@
 
 mod create;
 pub(crate) mod disk;
+mod held;
 mod network;
 mod node;
 
@@ -19,6 +20,7 @@ use veil_replication::Status;
 use veil_rpc::{Identity, NodeUrl, Role, keyfile};
 
 use self::disk::SmallDisk;
+pub(crate) use self::held::Held;
 pub(crate) use self::network::{Flow, Link};
 pub(crate) use self::node::Node;
 
@@ -37,29 +39,6 @@ pub(crate) struct Cluster {
     pub genesis: Genesis,
     /// The operator's commands refuse to run side by side.
     pub operators_turn: tokio::sync::Mutex<()>,
-}
-
-/// A fault that lasts until this is dropped.
-#[must_use]
-pub(crate) struct Held<'a>(Option<Box<dyn FnOnce() + 'a>>);
-
-impl<'a> Held<'a> {
-    pub fn until(undo: impl FnOnce() + 'a) -> Self {
-        Self(Some(Box::new(undo)))
-    }
-}
-
-impl<'a> FromIterator<Self> for Held<'a> {
-    fn from_iter<I: IntoIterator<Item = Self>>(faults: I) -> Self {
-        let faults = Vec::from_iter(faults);
-        Self::until(|| drop(faults))
-    }
-}
-
-impl Drop for Held<'_> {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(|undo| undo());
-    }
 }
 
 impl Cluster {

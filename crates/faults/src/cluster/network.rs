@@ -7,7 +7,7 @@ use veil_rpc::Role;
 pub(crate) use veil_testkit::Flow;
 use veil_testkit::Proxy;
 
-use super::Held;
+use super::held::Held;
 
 /// The connections that `from` opens to `to`.
 pub(crate) struct Link {

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use veil_rpc::{NodeUrl, Role};
 
-use super::Held;
 use super::disk::run;
+use super::held::Held;
 use crate::record::NodeReport;
 
 pub(crate) struct Node {

@@ -62,7 +62,7 @@ impl<'a> Customers<'a> {
     pub async fn trade(&mut self, storm: Instant, end: Instant) -> Result<()> {
         let exit = async {
             tokio::time::sleep_until(storm).await;
-            self.leaver.devices[0].insist("exit --wait", Asked::Exit).await
+            self.leaver.devices[0].insist("exit --wait --force", Asked::Exit).await
         };
         tokio::try_join!(try_join_all(self.pairs.iter_mut().map(|pair| pair.trade(end))), exit)
             .map(drop)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
+use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rustix::process::Signal;
@@ -11,7 +12,6 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::daemon::{Daemon, Directory, Feed};
-use super::{Log, market};
 use crate::cluster::POLL;
 use crate::files::now_ms;
 use crate::record::{Making, SWITCH_MS};
@@ -208,4 +208,10 @@ async fn listen(feed: &mut Feed, heard: &mut Vec<(u64, String)>) {
             heard.push((news["sequence"].as_u64().unwrap_or(0), receipt));
         }
     }
+}
+
+pub(crate) type Log = Mutex<Vec<Making>>;
+
+pub(super) fn market(daemon: usize) -> String {
+    format!("T{}/T950", 951 + daemon)
 }

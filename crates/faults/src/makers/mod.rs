@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 use veil_wallet::Phrase;
 
-use self::bot::Bot;
+pub(crate) use self::bot::Log;
+use self::bot::{Bot, market};
 use self::daemon::{Daemon, Directory};
 use crate::RunDir;
 use crate::cluster::{Cluster, POLL};
@@ -26,16 +26,10 @@ const TAKE_EVERY: Duration = Duration::from_millis(250);
 /// Past the tokens of the load's trace and of the customers.
 const FUNDS: &str = "100000000 T950 100000000 T951 100000000 T952 1000 FEE";
 
-pub(crate) type Log = Mutex<Vec<Making>>;
-
 pub(crate) struct Makers<'a> {
     bots: Vec<Bot<'a>>,
     taker: Daemon,
     log: &'a Log,
-}
-
-fn market(daemon: usize) -> String {
-    format!("T{}/T950", 951 + daemon)
 }
 
 impl<'a> Makers<'a> {

@@ -7,14 +7,15 @@ use veil_api::ledger::ScanBatch;
 use veil_chain::{Block, Call, ChainState, Verifier, export};
 use veil_protocol::{AccountId, Genesis, Seed};
 use veil_store::aged;
-use veil_wallet::{Activity, Checkpoint, Rollup, Scanner, payout_key};
+use veil_wallet::{Activity, Checkpoint, Rollup, Scanner, exit_key, payout_key};
 
-use super::{Batch, Chain, Leg, Owner, Parties, Secrets, Settled};
+use super::leaks::Secrets;
+use super::{Batch, Chain, Leg, Owner, Parties, Settled};
 
 struct Reading<'a> {
     chain: Chain,
     owners: &'a [(Owner, Seed)],
-    /// Each owner's first account, and the fresh ones that their withdrawals paid.
+    /// Each owner's first and exit accounts, and the fresh ones that their withdrawals paid.
     accounts: HashMap<AccountId, Owner>,
     scanner: Scanner,
 }
@@ -56,7 +57,9 @@ impl<'a> Reading<'a> {
             ..Chain::default()
         };
         let seeds = owners.iter().map(|(_, seed)| seed.clone()).collect();
-        let accounts = owners.iter().map(|(owner, seed)| (seed.account_key().public(), *owner));
+        let accounts = owners.iter().flat_map(|(owner, seed)| {
+            [seed.account_key(), exit_key(seed)].map(|key| (key.public(), *owner))
+        });
         let scanner =
             Scanner::new(&Rollup::new(genesis.clone()), seeds, Checkpoint::at(&genesis.state));
         Self { chain, owners, accounts: accounts.collect(), scanner }

@@ -13,7 +13,6 @@ use veil_wallet::Phrase;
 use super::{Action, Answer, Intent, Leg, Owner, Receipt, Request, Side};
 use crate::RunDir;
 use crate::files::read_lines;
-use crate::probes::ProbeRow;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PhraseRow {
@@ -124,4 +123,15 @@ impl Signer {
         let veil_protocol::Promise { batch, index, deadline, .. } = promise;
         Receipt { batch, index, deadline, legs: legs.collect(), signed }
     }
+}
+
+/// One copy of an action, and its answer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbeRow {
+    pub action: u64,
+    pub intent: Intent,
+    pub sent_ms: u64,
+    pub answered_ms: u64,
+    pub receipt: Option<String>,
+    pub reason: Option<String>,
 }

@@ -9,24 +9,20 @@ mod commands;
 mod leaks;
 mod makers;
 mod orders;
+mod reading;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 
-use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use veil_chain::{Block, Verifier, export};
-use veil_load::workload::Workload;
-use veil_protocol::{Genesis, Seed};
 
-pub(crate) use self::clients::PhraseRow;
 pub use self::clients::Signer;
+pub(crate) use self::clients::{PhraseRow, ProbeRow};
 pub use self::commands::{Asked, Command, Funds, Outcome, Printed};
-use self::leaks::Secrets;
 pub use self::makers::{Making, SWITCH_MS};
+pub(crate) use self::orders::MARKET;
 pub use self::orders::{Fill, Order};
-use crate::RunDir;
-use crate::files::{open, read_csv, read_lines};
+pub use self::reading::Record;
+pub use crate::files::Sources;
 
 const RATE_MIN: u64 = 50;
 
@@ -34,42 +30,6 @@ const RATE_MIN: u64 = 50;
 pub type Owner = u64;
 pub type Asset = u16;
 pub type Nullifier = [u8; 28];
-
-/// The files of a run.
-pub struct Sources {
-    /// What `veil load` was told to send.
-    pub workload: Workload,
-    /// Its `--out` folder.
-    pub load: PathBuf,
-    /// From `veil ledger export`, made after the load had ended.
-    pub export: PathBuf,
-    /// A CSV file of [`Fault`]s.
-    pub faults: Option<PathBuf>,
-    /// Logs and data to search for secrets.
-    pub node_files: Option<PathBuf>,
-    /// What only this crate's own runs have: probes, orders, commands, sightings and reports on nodes.
-    pub harness: Option<RunDir>,
-}
-
-/// All that the checks go by.
-#[derive(Clone, Debug, Default)]
-pub struct Record {
-    pub block_ms: u64,
-    /// The flat fee of an action.
-    pub fee: u64,
-    /// The trades a second below which the run shows too little.
-    pub rate_min: u64,
-    pub requests: Vec<Request>,
-    pub making: Vec<Making>,
-    pub orders: Vec<Order>,
-    pub commands: Vec<Command>,
-    pub chain: Chain,
-    pub sightings: Vec<Sighting>,
-    pub faults: Vec<Fault>,
-    pub nodes: Vec<NodeReport>,
-    /// Each place where a secret was readable.
-    pub leaks: Vec<String>,
-}
 
 /// One copy of an action that a client sent.
 #[derive(Clone, Debug)]
@@ -229,68 +189,4 @@ pub struct NodeReport {
     pub peak_mib: u64,
     /// Panics, exits that no fault caused, and failures to rejoin.
     pub troubles: Vec<String>,
-}
-
-impl Record {
-    /// Verifies every proof in the export on the way.
-    pub fn read(sources: Sources) -> Result<Self> {
-        let Sources { workload, load, export, faults, node_files, harness } = sources;
-        let (genesis, blocks) = export::Reader::new(open(&export)?)?;
-        let keys = harness.as_ref().map(|run| read_lines(&run.receipt_keys())).transpose()?;
-        let signer = Signer::of(&genesis).with(keys.unwrap_or_default());
-        let mut requests = clients::read_history((&genesis, &signer), workload, &load)?;
-        let mut phrases: Vec<PhraseRow> = read_csv(&load.join("phrases.csv"))?;
-        let (mut sightings, mut nodes, mut orders, mut commands, mut making) = Default::default();
-        if let Some(run) = harness {
-            requests.extend(clients::read_probes(&signer, &run)?);
-            making = read_lines(&run.making())?;
-            orders = orders::read(&genesis, &run)?;
-            requests.extend(orders::matches(&orders));
-            commands = commands::read(&genesis, &run)?;
-            requests.extend(commands::reported(&genesis, &commands)?);
-            phrases.extend(read_csv(&run.probe_phrases())?);
-            (sightings, nodes) = (read_lines(&run.sightings())?, read_lines(&run.nodes())?);
-        }
-        let owners = phrases.iter().map(PhraseRow::owner).collect::<Result<Vec<_>>>()?;
-        let faults = faults.map_or(Ok(Vec::new()), |path| read_csv(&path))?;
-        let seen = Self {
-            rate_min: RATE_MIN,
-            requests,
-            making,
-            orders,
-            commands,
-            sightings,
-            faults,
-            nodes,
-            ..Self::default()
-        };
-        let verifier = Verifier::new(veil_proof::verify_posted)?;
-        seen.with_ledger(&genesis, blocks, &verifier, &owners, node_files.as_deref())
-    }
-
-    /// Adds to what clients saw: the final `blocks`, what `owners` recover from them, and any secret
-    /// in them or in the nodes' files.
-    pub fn with_ledger(
-        self,
-        genesis: &Genesis,
-        blocks: impl Iterator<Item = Result<Block, export::Error>>,
-        verifier: &Verifier,
-        owners: &[(Owner, Seed)],
-        node_files: Option<&Path>,
-    ) -> Result<Self> {
-        let mut secrets = Secrets::new(&self.requests, &self.commands, owners);
-        let chain = chain::read(genesis, blocks, verifier, owners, &mut secrets)?;
-        node_files.map_or(Ok(()), |dir| secrets.search_files(dir))?;
-        let (block_ms, fee) =
-            (genesis.ledger.block_time_ms.into(), genesis.fee.units().unsigned_abs());
-        Ok(Self { block_ms, fee, chain, leaks: secrets.leaks, ..self })
-    }
-
-    /// Every request that got a receipt.
-    pub fn receipts(&self) -> impl Iterator<Item = (&Request, &Receipt)> {
-        self.requests.iter().filter_map(|request| match &request.answer {
-            Answer::Receipt(receipt) => Some((request, receipt)),
-            _ => None,
-        })
-    }
 }

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use veil_api::exchange::Market;
+use veil_protocol::Asset;
 use veil_protocol::Genesis;
 
 use super::clients::Signer;
 use super::{Action, Answer, Intent, Nullifier, Owner, Receipt, Request, Side};
 use crate::RunDir;
 use crate::files::read_lines;
-use crate::orders::MARKET;
+
+pub(crate) const MARKET: Market = Market { base: Asset(1), quote: Asset(2) };
 
 /// A limit order, and all that its trader heard of it. On disk, `R` is a receipt's text.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,32 +1,13 @@
 //! Finding a few accounts' records among everyone's.
 
-use std::collections::HashSet;
 use std::io;
 
-use borsh::BorshDeserialize;
-use veil_api::ledger::{Fingerprint, PAGE_BYTES, REQUEST_ITEMS_MAX, proto};
+use veil_api::ledger::{Fingerprint, PAGE_BYTES, proto};
 use veil_chain::{Arrival, Movement};
 use veil_protocol::{AccountId, Height, InboxEntry};
 
 use super::Index;
-use crate::archive::Records;
-
-/// Whose each record of a file is.
-#[derive(Default)]
-pub(super) struct Owners {
-    fingerprints: Vec<Fingerprint>,
-    /// The numbers of the records that are for everyone, in order.
-    public: Vec<u64>,
-    /// Each block that has records, with the number of its first.
-    blocks: Vec<(Height, usize)>,
-}
-
-/// A kind of record that belongs to one account, or else is for everyone.
-pub(super) trait Owned: BorshDeserialize {
-    fn owner(&self) -> Option<AccountId>;
-
-    fn height(&self) -> Height;
-}
+use super::owners::{Owned, Owners};
 
 impl Owned for Movement {
     fn owner(&self) -> Option<AccountId> {
@@ -88,61 +69,5 @@ impl Index {
         let of_movement = |movement: &Movement| (&movement.account).into();
         while self.movements.write().read_page(self.archive.movements(), of_movement)? {}
         Ok(())
-    }
-}
-
-impl Owners {
-    pub fn fingerprints(&self) -> &[Fingerprint] {
-        &self.fingerprints
-    }
-
-    /// Returns whether there was one.
-    fn read_page<T: Owned>(
-        &mut self,
-        records: &Records,
-        fingerprint: impl Fn(&T) -> Fingerprint,
-    ) -> io::Result<bool> {
-        let first = self.fingerprints.len() as u64;
-        let page = records.read(first..records.count(), PAGE_BYTES as u64)?;
-        for (record, number) in page.iter().zip(first..) {
-            let record = T::try_from_slice(record)?;
-            if self.blocks.last().is_none_or(|(height, _)| *height != record.height()) {
-                self.blocks.push((record.height(), number as usize));
-            }
-            self.fingerprints.push(fingerprint(&record));
-            self.public.extend(record.owner().is_none().then_some(number));
-        }
-        Ok(!page.is_empty())
-    }
-
-    fn page<T: Owned>(
-        &self,
-        records: &Records,
-        accounts: &[AccountId],
-        cursor: u64,
-    ) -> io::Result<proto::AccountPageReply> {
-        let wanted: HashSet<_, foldhash::fast::RandomState> =
-            accounts.iter().map(Fingerprint::from).collect();
-        let known = self.fingerprints.iter().zip(0..records.count()).skip(cursor as usize);
-        let own = known.filter(|(it, _)| wanted.contains(it)).map(|(_, number)| number);
-        let public = &self.public[self.public.partition_point(|number| *number < cursor)..];
-        let public = public.iter().copied().filter(|number| *number < records.count());
-        let mut numbers =
-            Vec::from_iter(own.take(REQUEST_ITEMS_MAX).chain(public.take(REQUEST_ITEMS_MAX)));
-        numbers.sort_unstable();
-        numbers.dedup();
-        let (mut reply, mut bytes) = (proto::AccountPageReply::default(), 0);
-        for (number, count) in numbers.into_iter().zip(1..) {
-            let record = records.get(number)?;
-            bytes += record.len();
-            if T::try_from_slice(&record)?.owner().is_none_or(|owner| accounts.contains(&owner)) {
-                reply.records.push(record);
-            }
-            if count == REQUEST_ITEMS_MAX || bytes >= PAGE_BYTES {
-                reply.next_cursor = Some(number + 1);
-                break;
-            }
-        }
-        Ok(reply)
     }
 }

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod growth;
+mod owners;
 mod paths;
 mod scans;
 
@@ -17,7 +18,7 @@ use parking_lot::RwLock;
 use veil_api::ledger::{Excerpt, Fingerprint, Item, Summary};
 use veil_protocol::{AccountId, Digest, Frontier};
 
-use self::accounts::Owners;
+use self::owners::Owners;
 pub use self::scans::Scans;
 use crate::archive::{Archive, Records};
 

@@ -1,6 +1,6 @@
-//! Paths in the tree of batches and in the note tree.
+//! Paths in the note tree.
 //!
-//! Only the trees' frontiers are stored. A node is found by growing the tree again through the one
+//! Only the tree's frontiers are stored. A node is found by growing the tree again through the one
 //! batch that filled it, and a path has at most one such batch for each level.
 
 use std::collections::hash_map::{Entry, HashMap};
@@ -13,16 +13,6 @@ use super::Index;
 use crate::archive::damaged;
 
 impl Index {
-    /// The path of batch `number` in the tree of the first `batches`.
-    pub fn batch_path(&self, number: u64, batches: u64) -> io::Result<MultiProof> {
-        ensure(number < batches, "the batch is not among those named")?;
-        self.after(batches)?.batches.paths(&[number], |level, index| {
-            let filler = last_leaf(level, index);
-            let leaf = self.after(filler + 1)?.last_batch;
-            filled(&self.after(filler)?.batches.extend(&[leaf]), level, index)
-        })
-    }
-
     /// The note at each position, and its path in the note tree of the first `batches`.
     pub fn note_paths(
         &self,

@@ -39,10 +39,6 @@ impl Scans {
         Self(Cache::with_weighter((CACHE_BYTES / FULL_BATCH_BYTES) as usize, CACHE_BYTES, ByBytes))
     }
 
-    pub fn batch(&self, archive: &Archive, number: u64) -> io::Result<Bytes> {
-        Ok(self.get(archive, number)?.batch)
-    }
-
     pub fn filters(&self, archive: &Archive, window: Range<u64>) -> io::Result<Vec<Bytes>> {
         window.into_par_iter().map(|number| Ok(self.get(archive, number)?.filter)).collect()
     }
@@ -58,7 +54,7 @@ impl Scans {
             Ok(sum)
         };
         (Vec::from_iter(choice.of(window)).into_par_iter())
-            .try_fold(Vec::new, |sum, number| add(sum, &self.batch(archive, number)?))
+            .try_fold(Vec::new, |sum, number| add(sum, &self.get(archive, number)?.batch))
             .try_reduce(Vec::new, |sum, part| add(sum, &part))
     }
 

@@ -10,9 +10,9 @@ use veil_api::ledger::Clock;
 use veil_chain::legacy::StoredState;
 use veil_chain::{ChainState, Lookahead, Transaction, Verifier};
 use veil_disk::durable::at;
-use veil_protocol::Genesis;
+use veil_protocol::{Genesis, before_schnorr};
 
-use super::{Controls, Ledger, check_signatures};
+use super::{Controls, Ledger};
 use crate::archive::{Archive, Extent, StoredBlock, damaged};
 use crate::outcomes::{Outcomes, REMEMBERED_MAX};
 use crate::pool::Pool;
@@ -47,14 +47,11 @@ impl Snapshot {
     fn read(dir: &Path, genesis: &Genesis) -> io::Result<Self> {
         let path = dir.join(FILE);
         let unusable = |why: String| at(&path)(io::Error::new(ErrorKind::Unsupported, why));
-        let lengthened = |body: &[u8]| [body, &THIRD_PARTS].concat();
         let snapshot = match fs::read(&path).map_err(at(&path))?.split_first() {
             None => return Err(damaged("its snapshot is empty")),
             Some((&VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
-            Some((2, body)) => Some(Self::try_from_slice(&lengthened(body)).map_err(damaged)?),
-            Some((1, body)) => {
-                Self::migrate(borsh::from_slice(&lengthened(body)).map_err(damaged)?, genesis)
-            }
+            Some((2, body)) => Some(from_earlier(body)?),
+            Some((1, body)) => Self::migrate(from_earlier(body)?, genesis),
             Some((version, _)) => {
                 return Err(unusable(format!(
                     "the snapshot has format version {version}, and this release reads version {VERSION}"
@@ -90,6 +87,11 @@ impl Snapshot {
             clock: Clock::default(),
         }
     }
+}
+
+/// Reads the body of a snapshot of the first or the second version.
+fn from_earlier<T: BorshDeserialize>(body: &[u8]) -> io::Result<T> {
+    before_schnorr(|| borsh::from_slice(&[body, &THIRD_PARTS].concat())).map_err(damaged)
 }
 
 impl Ledger {
@@ -138,8 +140,8 @@ impl Ledger {
                 state.replay(&ledger.archive.block(&stored)?, &checked_before).map_err(damaged)?;
             ledger.push(state, stored, effects);
         }
-        for signed in check_signatures(&snapshot.pool, ledger.head()) {
-            ledger.pool.insert(signed.map_err(damaged)?);
+        for transaction in snapshot.pool {
+            ledger.pool.insert(transaction.checked_before());
         }
         ledger.restart_lookahead();
         Ok(ledger)

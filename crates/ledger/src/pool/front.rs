@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use veil_chain::{ChainState, Limits, OpenBlock, Signed, Verifier};
 
-use super::Lane;
+use super::lane::Lane;
 
 /// The longest run of remedies at the front of the queue that all take effect, already executed.
 ///

@@ -1,56 +1,17 @@
 //! Transactions that wait for a block. The pool is replicated state: the same log fills it alike.
 
 mod front;
+mod lane;
 mod pieces;
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 
-use veil_chain::{Call, ChainState, Hash, Limits, OpenBlock, Refusal, Signed, Verifier};
+use veil_chain::{ChainState, Hash, Limits, OpenBlock, Refusal, Signed, Verifier};
 use veil_protocol::AccountId;
 
 use self::front::Front;
+use self::lane::{Lane, Load, OVERFLOW};
 use self::pieces::Pieces;
-
-/// With those that went to the front, remedies may fill this many times their room.
-const OVERFLOW: u64 = 2;
-
-/// Each kind of transaction has its own room, so that a flood of one cannot keep another out.
-#[derive(Clone, Copy, PartialEq)]
-enum Lane {
-    Pieces,
-    /// What owners need against a dishonest operator, and a governor against a thief.
-    Remedies,
-    Ordinary,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Load {
-    count: u64,
-    bytes: u64,
-}
-
-impl Lane {
-    fn of(transaction: &Signed) -> Self {
-        match transaction.call() {
-            Call::Data(_) | Call::Group(_) | Call::Piece(_) => Self::Pieces,
-            Call::Exit(_) | Call::Revoke(_) | Call::Claim(..) | Call::ClaimParked(_) => {
-                Self::Remedies
-            }
-            Call::BatchChallenge(_) | Call::Challenge(_) | Call::Compensate(_) => Self::Remedies,
-            Call::Decree(_) => Self::Remedies,
-            Call::Faucet(_) | Call::Transfer { .. } | Call::Deposit(_) => Self::Ordinary,
-            Call::Bond(_) | Call::Upgrade(_) => Self::Ordinary,
-        }
-    }
-
-    fn room(self) -> Load {
-        match self {
-            Self::Pieces => Load { count: 1 << 16, bytes: 256 << 20 },
-            Self::Remedies => Load { count: 1 << 14, bytes: 32 << 20 },
-            Self::Ordinary => Load { count: 1 << 18, bytes: 64 << 20 },
-        }
-    }
-}
 
 #[derive(Default)]
 pub struct Pool {

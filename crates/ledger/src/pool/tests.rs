@@ -1,3 +1,4 @@
+use veil_chain::Call;
 use veil_chain::{DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Piece, Transaction};
 use veil_protocol::{Asset, Balances, Digest, Exit, Lock};
 use veil_testkit::chain::{self as testing, Group, TestRollup, key};

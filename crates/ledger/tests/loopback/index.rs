@@ -28,7 +28,7 @@ async fn summary(client: &LedgerClient, batches: u64) -> Summary {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_index_proves_every_item_and_note_under_every_later_state() {
+async fn the_index_sums_up_the_batches_and_proves_every_note_under_every_later_state() {
     let (cluster, batches, states) = settled().await;
     let client = &cluster.client;
     let notes = Vec::from_iter(batches.iter().flat_map(ScanBatch::new_notes));
@@ -38,16 +38,9 @@ async fn the_index_proves_every_item_and_note_under_every_later_state() {
             (summary.nullifiers, summary.nullifier_root, summary.inbox_cursor),
             (state.nullifiers, state.nullifier_root, state.inbox_cursor)
         );
-        for batch in &batches[..count as usize] {
-            let (served, path) = client.indexed_batch(batch.number, count).await.unwrap();
-            for item in batch.items() {
-                let proven = served.prove(|it| *it == item, path.clone());
-                assert_eq!(
-                    proven.open(count, &summary.batch_root),
-                    Some(batch.excerpt(|it| *it == item))
-                );
-            }
-        }
+        let mut tree = veil_protocol::Frontier::default();
+        tree.extend(&Vec::from_iter(batches[..count as usize].iter().map(ScanBatch::digest)));
+        assert_eq!(summary.batch_root, tree.root());
         let positions = Vec::from_iter(0..state.notes.leaves());
         for (position, (note, path)) in
             (0..).zip(client.note_paths(&positions, count).await.unwrap())
@@ -60,7 +53,6 @@ async fn the_index_proves_every_item_and_note_under_every_later_state() {
         }
         let unmade = client.note_paths(&[state.notes.leaves()], count).await;
         assert!(matches!(unmade, Err(LedgerError::Rejected(_))));
-        assert!(matches!(client.indexed_batch(count, count).await, Err(LedgerError::Rejected(_))));
     }
     assert!(client.summary(4).await.is_err());
 
@@ -72,23 +64,6 @@ async fn the_index_proves_every_item_and_note_under_every_later_state() {
         [(account, 2, 3), (account, 0, 0), (key("stranger").public(), 0, 3)]
     {
         assert_eq!(client.deposits(&account, cursor, count).await.unwrap(), []);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_excerpt_with_any_bit_changed_is_not_believed() {
-    let (cluster, _, _) = settled().await;
-    let root = summary(&cluster.client, 3).await.batch_root;
-    for number in 0..3 {
-        let (batch, path) = cluster.client.indexed_batch(number, 3).await.unwrap();
-        let first = batch.items().next().unwrap();
-        let good = borsh::to_vec(&batch.prove(|item| *item == first, path)).unwrap();
-        for bit in 0..8 * good.len() {
-            let mut bad = good.clone();
-            bad[bit / 8] ^= 1 << (bit % 8);
-            let proven = borsh::from_slice::<veil_api::ledger::ProvenExcerpt>(&bad).ok();
-            assert_eq!(proven.and_then(|it| it.open(3, &root)), None, "bit {bit}");
-        }
     }
 }
 

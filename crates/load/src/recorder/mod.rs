@@ -15,7 +15,8 @@ use veil_protocol::{Promise, Receipt};
 use self::pause::Pause;
 use crate::checks::{Model, Settled, Verdict};
 use crate::events::{Event, Quoted, Reason, Received, Turn};
-use crate::report::{OutDir, Row, RowWriter, Summary, Waits, milliseconds};
+use crate::report::milliseconds;
+use crate::report::{OutDir, Row, RowWriter, Summary, Waits};
 use crate::workload::Trade;
 use crate::{Phase, Progress};
 

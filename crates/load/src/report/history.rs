@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::Serialize;
 use veil_protocol::Receipt;
 
-use super::milliseconds;
 use crate::events::Reason;
 
 /// All that is known of one trade. Times count from the start of the run.
@@ -56,4 +55,8 @@ impl From<&Row> for Line {
             final_ms: row.finalized.map(milliseconds),
         }
     }
+}
+
+pub(crate) fn milliseconds(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1e3
 }

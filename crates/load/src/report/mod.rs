@@ -15,7 +15,7 @@ use veil_disk::durable;
 use veil_wallet::Phrase;
 
 use self::history::Line;
-pub(crate) use self::history::Row;
+pub(crate) use self::history::{Row, milliseconds};
 use self::series::Second;
 pub use self::summary::{Quoting, Summary};
 pub use self::tally::Percentiles;
@@ -164,8 +164,4 @@ impl RowWriter {
         }
         Ok(())
     }
-}
-
-pub(crate) fn milliseconds(time: Duration) -> f64 {
-    time.as_micros() as f64 / 1e3
 }

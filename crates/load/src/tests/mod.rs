@@ -91,6 +91,7 @@ fn trace(funding: &[(u32, u16, u64)], trades: &[[(u32, u16, u64); 2]]) -> Worklo
             .iter()
             .map(|&(trader, token, amount)| Funding { trader, token, amount })
             .collect(),
+        signed_requotes: None,
         trades: Box::new(trades.collect::<Vec<_>>().into_iter()),
     }
 }

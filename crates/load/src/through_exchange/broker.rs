@@ -1,17 +1,17 @@
 //! The streams that carry the traders' orders, and that outlast any outage of their exchange.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 use veil_api::exchange::{
-    CancelOnDisconnect, Event, Events, ExchangeClient, ExchangeError, Fill, OrderId, Rejection,
-    TRADER_WEIGHT_MAX,
+    CancelOnDisconnect, Change, Event, Events, ExchangeClient, ExchangeError, Fill, OrderId,
+    Rejection, TRADER_WEIGHT_MAX,
 };
 use veil_protocol::{Charter, Seed};
 use veil_rpc::NodeUrl;
@@ -42,13 +42,13 @@ struct Account {
     members: Vec<NodeUrl>,
     charter: Arc<Charter>,
     seed: Seed,
+    /// Who waits for each taker's order to fill.
+    takers: Arc<Mutex<HashMap<OrderId, oneshot::Sender<[Fill; 2]>>>>,
 }
 
 struct Link {
     client: Arc<ExchangeClient>,
     lease: CancelOnDisconnect,
-    events: Events,
-    unclaimed: BTreeMap<(OrderId, u32), Fill>,
 }
 
 impl Brokers {
@@ -83,19 +83,34 @@ impl Account {
         let (client, events) =
             ExchangeClient::connect(&self.members, &self.charter, &self.seed, &[]).await?;
         let lease = CancelOnDisconnect::open(&client).await?;
-        Ok(Link {
-            client: lease.client().clone().into(),
-            lease,
-            events,
-            unclaimed: BTreeMap::new(),
-        })
+        tokio::spawn(self.pair_fills(events));
+        Ok(Link { client: lease.client().clone().into(), lease })
+    }
+
+    /// Both sides of each trade are this account's, and have one receipt.
+    async fn pair_fills(self, mut events: Events) {
+        let mut halves = HashMap::default();
+        while let Some(event) = events.recv().await {
+            let Event::Filled(fill) = event else { continue };
+            let place = (fill.receipt.promise.batch, fill.receipt.promise.index);
+            let Some(other) = halves.remove(&place) else {
+                halves.insert(place, *fill);
+                continue;
+            };
+            let mut takers = self.takers.lock();
+            let both =
+                if takers.contains_key(&fill.order) { [other, *fill] } else { [*fill, other] };
+            if let Some(taker) = takers.remove(&both[1].order) {
+                let _ = taker.send(both);
+            }
+        }
     }
 }
 
 impl Broker {
     async fn new(members: &[NodeUrl], charter: Arc<Charter>) -> Result<Arc<Self>, ExchangeError> {
         let seed = Seed::from_entropy(&rand::random::<[u8; 32]>());
-        let account = Account { members: members.into(), charter, seed };
+        let account = Account { members: members.into(), charter, seed, takers: Arc::default() };
         Ok(Arc::new(Self {
             link: account.clone().sign_in().await?.into(),
             account,
@@ -128,16 +143,35 @@ impl Broker {
         }
     }
 
-    /// One of an order's fills that has been reported. Its event may have gone down with a leader.
+    /// The maker's fill and the taker's, when they are pushed. They may go down with a leader instead.
+    pub fn expect_fills(&self, purchase: OrderId) -> oneshot::Receiver<[Fill; 2]> {
+        let (taker, fills) = oneshot::channel();
+        self.account.takers.lock().insert(purchase, taker);
+        fills
+    }
+
+    pub fn expect_no_fills(&self, purchase: OrderId) {
+        self.account.takers.lock().remove(&purchase);
+    }
+
+    /// One of the fills that the exchange lists for `order`.
     pub async fn fill(&self, order: OrderId, is_it: impl Fn(&Fill) -> bool) -> Option<Fill> {
-        if let Some(fill) = self.link.lock().claim(order, &is_it) {
-            return Some(fill);
-        }
         let listed = self.insist(|client| async move { client.fills(order, 0).await }).await;
         listed.ok()?.into_iter().find(is_it)
     }
 
-    async fn reconnect(&self) {
+    /// Sends at once, and again until it has an answer.
+    pub fn cancel(self: Arc<Self>, id: OrderId) {
+        let sent = self.client().batch(vec![Change::Cancel(id)]);
+        tokio::spawn(async move {
+            if sent.await.is_err() {
+                let _ = self.insist(|client| client.cancel(id)).await;
+            }
+        });
+    }
+
+    /// Returns once it has a stream, and a lease that has not lapsed.
+    pub async fn reconnect(&self) {
         let _turn = self.reconnecting.lock().await;
         while self.client().is_closed() || self.link.lock().lease.has_lapsed() {
             match self.network.spawn(self.account.clone().sign_in()).await {
@@ -145,18 +179,5 @@ impl Broker {
                 _ => sleep(RETRY_PAUSE).await,
             }
         }
-    }
-}
-
-impl Link {
-    fn claim(&mut self, order: OrderId, is_it: impl Fn(&Fill) -> bool) -> Option<Fill> {
-        while let Ok(event) = self.events.try_recv() {
-            if let Event::Filled(fill) = event {
-                self.unclaimed.insert((fill.order, fill.index), *fill);
-            }
-        }
-        let (&key, _) =
-            self.unclaimed.range((order, 0)..=(order, u32::MAX)).find(|it| is_it(it.1))?;
-        self.unclaimed.remove(&key)
     }
 }

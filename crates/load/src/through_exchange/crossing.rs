@@ -4,19 +4,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use veil_api::exchange::{
     Change, Changed, Conditions, Ending, ExchangeError, Fill, Kind, LimitOrder, OrderId, Placement,
     Rejection, Side,
 };
 use veil_protocol::{Receipt, Seed};
-use veil_wallet::{OwnedNote, PurseError, sign_chain};
+use veil_wallet::{LiveOrder, OwnedNote, PurseError};
 
+use super::ThroughExchange;
 use super::broker::Broker;
 use super::markets::Spread;
-use super::{ThroughExchange, next_id, successor};
+use super::quote::{follow, next_id};
 use crate::events::{Event, Quoted, Reason};
 use crate::trading::Operator;
 use crate::workload::Trader;
+
+/// After this, the events of a fill are taken to have gone down with a leader.
+const EVENT_PATIENCE: Duration = Duration::from_millis(50);
 
 const NOT_LISTED: &str = "an exchange reported a fill, and did not list it for both orders";
 const OTHER_FILL: &str = "a fill was not the trade that was ordered, or its receipt was another's";
@@ -35,6 +41,7 @@ struct Sent {
     is_standing: bool,
     is_new: bool,
     purchase: OrderId,
+    fills: oneshot::Receiver<[Fill; 2]>,
     answer: BoxFuture<'static, Result<Vec<Result<Changed, Rejection>>, ExchangeError>>,
 }
 
@@ -48,11 +55,7 @@ impl<O: Operator> ThroughExchange<O> {
     ) -> Result<Receipt, Reason> {
         let purchase = LimitOrder { side: Side::Buy, kind: Kind::ImmediateOrCancel, ..sale };
         self.seat(maker).made += 1;
-        let seed = {
-            let mut seat = self.seat(taker);
-            seat.taken += 1;
-            seat.seed.clone()
-        };
+        self.seat(taker).taken += 1;
         // From the higher number down, so that no two trades wait for each other's notes, and
         // those of the busiest traders are held for the least time.
         let (backing, note) = if maker > taker {
@@ -70,26 +73,33 @@ impl<O: Operator> ThroughExchange<O> {
         };
 
         let broker = self.brokers.of(spread.exchange, maker);
-        let chain = sign_chain(&seed, &self.pit.rollup, &note, purchase, 1);
-        let chain = chain.expect("the note was chosen to back the order");
-        let placement = Placement { id: next_id(), replaces: None, chain };
+        let seed = self.seat(taker).seed.clone();
+        let signed = LiveOrder::sign(&seed, &self.pit.rollup, &note, next_id(), purchase, 1);
+        let (mut purchase, chain) = signed.expect("the note was chosen to back the order");
+        let placement = Placement { id: purchase.id, replaces: None, chain };
         let sent = match self.send(maker, backing, sale, spread, placement) {
             Ok(sent) => sent,
             Err(error) => return Err(self.give_up(taker, Backing::Note(note), error.into())),
         };
         first_sent.get_or_insert_with(|| self.pit.events.start.elapsed());
         let (quote, is_standing, is_new) = (sent.quote, sent.is_standing, sent.is_new);
-        self.keep_quoting(maker, sale, spread, is_standing, is_new);
+        self.keep_quoting(maker, sale, spread, is_standing);
+        self.split_ahead(taker, &mut self.seat(taker));
 
         let fills = self.fills_of(broker, sent).await;
         let later = fills.as_ref().ok().map(|[makers, _]| makers.index > 0);
         let checked = match fills {
-            Ok(fills) => self.check(maker, quote, (&seed, &note), &sale, fills).await,
+            Ok(fills) => self.check((maker, quote), (&seed, &mut purchase), fills).await,
             Err(reason) => Err(reason),
         };
         self.seat(maker).release(quote, checked.is_ok());
-        let next = checked.as_ref().map_or(&note, |(_, next)| next).clone();
-        self.seat(taker).take_back(&[note.balances], [next]);
+        // Only now, as the note to halve may be the one that has just traded.
+        if is_standing && is_new && self.signed_requotes.is_none() {
+            self.add_note(maker, sale.market.base);
+        }
+        let seat = &mut *self.seat(taker);
+        seat.give_back(&note, &purchase.note);
+        self.split_ahead(taker, seat);
         if is_standing && checked.is_ok() {
             let (signed, repriced) = (is_new.into(), 2 - u64::from(is_new));
             self.pit.events.send(Event::Quoted(Quoted {
@@ -99,7 +109,7 @@ impl<O: Operator> ThroughExchange<O> {
                 wait: None,
             }));
         }
-        checked.map(|(receipt, _)| receipt)
+        checked
     }
 
     async fn backing(
@@ -111,7 +121,7 @@ impl<O: Operator> ThroughExchange<O> {
         if let Some(quote) = self.seat(maker).standing(spread, sale).filter(|it| it.can_make(sale))
         {
             quote.claim(sale.size);
-            return Ok(Backing::Quote(quote.id));
+            return Ok(Backing::Quote(quote.live.id));
         }
         self.note_for(maker, sale).await.map(Backing::Note)
     }
@@ -119,7 +129,7 @@ impl<O: Operator> ThroughExchange<O> {
     fn give_up(&self, trader: Trader, backing: Backing, reason: Reason) -> Reason {
         match backing {
             Backing::Quote(id) => self.seat(trader).release(id, false),
-            Backing::Note(note) => self.seat(trader).take_back(&[note.balances], [note]),
+            Backing::Note(note) => self.seat(trader).give_back(&note, &note),
         }
         reason
     }
@@ -137,14 +147,13 @@ impl<O: Operator> ThroughExchange<O> {
         match backing {
             Backing::Quote(id) => {
                 seat = self.seat(maker);
-                quote = seat.quotes.get_mut(&id).expect("a claimed quote stays");
-                offer = quote.reprice(sale.price);
+                quote = &mut **seat.quotes.get_mut(&id).expect("a claimed quote stays");
+                offer = Change::Reprice(quote.live.reprice(sale.price));
             }
             Backing::Note(note) => {
                 let signed = self.sign_for_trade(maker, &note, sale, spread);
                 seat = self.seat(maker);
-                let (new, placement) =
-                    signed.inspect_err(|_| seat.take_back(&[note.balances], [note]))?;
+                let (new, placement) = signed.inspect_err(|_| seat.give_back(&note, &note))?;
                 (quote, offer) = (seat.add(new), placement);
                 quote.claim(sale.size);
             }
@@ -154,21 +163,37 @@ impl<O: Operator> ThroughExchange<O> {
             purchase.into(),
             Conditions { self_trade: true, ..Conditions::default() },
         );
-        let changes = vec![offer, take, quote.step_back()];
+        let (changes, fills) =
+            (vec![offer, take, quote.step_back()], quote.broker.expect_fills(id));
         let answer = Box::pin(quote.broker.client().batch(changes));
         Ok(Sent {
-            quote: quote.id,
+            quote: quote.live.id,
             is_standing: quote.standing.is_some(),
             is_new,
             purchase: id,
+            fills,
             answer,
         })
     }
 
     /// The maker's fill and the taker's, or why there never will be any.
     async fn fills_of(&self, broker: &Broker, sent: Sent) -> Result<[Fill; 2], Reason> {
-        let Sent { quote, purchase, answer, .. } = sent;
-        let (offered, taken) = match answer.await {
+        let Sent { quote, purchase, mut fills, answer, .. } = sent;
+        let answer = tokio::select! {
+            biased;
+            Ok(fills) = &mut fills => return Ok(fills),
+            answer = answer => answer,
+        };
+        // Its events come first, but by way of another task.
+        let has_filled =
+            |it: &Result<Changed, _>| matches!(it, Ok(Some(report)) if report.fills > 0);
+        if answer.as_ref().is_ok_and(|results| has_filled(&results[1]))
+            && let Ok(Ok(fills)) = timeout(EVENT_PATIENCE, fills).await
+        {
+            return Ok(fills);
+        }
+        broker.expect_no_fills(purchase);
+        let (offered, taken) = match answer {
             Ok(mut results) => (results.remove(0).map(drop), results.remove(0)),
             Err(ExchangeError::Rejected(rejection)) => return Err(Reason::Exchange(rejection)),
             Err(ExchangeError::Unreachable(_)) => {
@@ -177,6 +202,10 @@ impl<O: Operator> ThroughExchange<O> {
                 (Ok(()), Ok(resolved.await.ok()))
             }
         };
+        if let Err(Rejection::Lapsed) = taken {
+            broker.reconnect().await;
+            return Err(Reason::Undone);
+        }
         let report = taken.map_err(Reason::Exchange)?.ok_or(Reason::Undone)?;
         if report.fills == 0 {
             return Err(match (offered, report.ending) {
@@ -193,24 +222,23 @@ impl<O: Operator> ThroughExchange<O> {
         Ok([makers.ok_or_else(|| self.broken(NOT_LISTED))?, takers])
     }
 
-    /// Follows both notes through their fills, and returns the taker's next.
+    /// Follows both notes through their fills.
     async fn check(
         &self,
-        maker: Trader,
-        quote: OrderId,
-        (takers_seed, note): (&Seed, &OwnedNote),
-        sale: &LimitOrder,
+        (maker, quote): (Trader, OrderId),
+        (takers_seed, purchase): (&Seed, &mut LiveOrder),
         [makers, takers]: [Fill; 2],
-    ) -> Result<(Receipt, OwnedNote), Reason> {
-        self.pit.verify(takers.receipt.clone()).await.map_err(|bad| self.broken(bad))?;
-        let (rollup, value) = (&self.pit.rollup, sale.total().map_err(PurseError::from)?);
-        let next = successor(takers_seed, rollup, note, &takers, (value, sale.size));
-        let is_exact =
-            [&makers, &takers].iter().all(|it| (it.size, it.value) == (sale.size, value));
+    ) -> Result<Receipt, Reason> {
+        let receipt =
+            self.pit.verify(takers.receipt.clone()).await.map_err(|bad| self.broken(bad))?;
+        let (rollup, LimitOrder { size, .. }) = (&self.pit.rollup, purchase.signed);
+        let value = purchase.signed.total().map_err(PurseError::from)?;
+        let is_exact = [&makers, &takers].iter().all(|it| (it.size, it.value) == (size, value));
+        let taken = follow(purchase, takers_seed, rollup, &receipt, &takers);
         let seat = &mut *self.seat(maker);
         let quote = seat.quotes.get_mut(&quote).expect("a claimed quote stays");
-        match (quote.follow(&seat.seed, rollup, makers), next) {
-            (Some(()), Some(next)) if is_exact => Ok((takers.receipt, next)),
+        match quote.follow(&seat.seed, rollup, (receipt, makers)).and(taken) {
+            Some(()) if is_exact => Ok(takers.receipt),
             _ => Err(self.broken(OTHER_FILL)),
         }
     }

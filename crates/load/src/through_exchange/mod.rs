@@ -3,7 +3,8 @@
 //! Makers keep quotes standing on both sides of their markets, outside the prices that trade. For
 //! each trade, one batch moves its maker's quote to the trade's price, sends the taker's order, and
 //! moves the quote back. So the exchange's own matching makes exactly the workload's trades, and
-//! the model that checks direct swaps checks these too.
+//! the model that checks direct swaps checks these too. Orders are signed, given notes and followed
+//! through their fills by the code that `veil wallet serve` uses.
 
 mod broker;
 mod crossing;
@@ -14,20 +15,19 @@ mod quoting;
 mod seat;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use veil_api::exchange::{Fill, Kind, LimitOrder, Market, OrderId, Rate, Side};
-use veil_protocol::{Receipt, Seed};
-use veil_wallet::{OwnedNote, Purse, PurseError, Rollup};
+use veil_api::exchange::{Kind, LimitOrder, Market, Rate, Side};
+use veil_protocol::Receipt;
+use veil_wallet::{Purse, PurseError};
 
 pub(crate) use self::broker::Brokers;
 use self::markets::Markets;
-use self::quoting::MarketMakers;
 use self::seat::Seat;
 use crate::events::{Event, Reason, Turn};
-use crate::trading::{ORDER_LIFETIME_BLOCKS, Operator, Pit, Venue};
+use crate::trading::{ORDER_LIFETIME_BLOCKS, Pit};
+use crate::trading::{Operator, Venue};
 use crate::workload::{Trade, Trader};
 
 pub(crate) struct ThroughExchange<O> {
@@ -36,8 +36,10 @@ pub(crate) struct ThroughExchange<O> {
     operator: O,
     brokers: Brokers,
     markets: Markets,
-    market_makers: MarketMakers,
+    /// Traders who have had a standing quote. They requote for the trades that have no such maker.
+    market_makers: Mutex<Vec<Trader>>,
     seats: Vec<Mutex<Seat>>,
+    signed_requotes: Option<f64>,
 }
 
 pub(crate) fn seats_of(purses: Vec<Purse>) -> Vec<Mutex<Seat>> {
@@ -68,14 +70,21 @@ impl<O: Operator> Venue for ThroughExchange<O> {
 }
 
 impl<O: Operator> ThroughExchange<O> {
-    pub fn new(pit: Pit, operator: O, brokers: Brokers, seats: Vec<Mutex<Seat>>) -> Self {
+    pub fn new(
+        pit: Pit,
+        operator: O,
+        brokers: Brokers,
+        seats: Vec<Mutex<Seat>>,
+        signed_requotes: Option<f64>,
+    ) -> Self {
         Self {
             pit,
             operator,
             brokers,
             markets: Markets::default(),
-            market_makers: MarketMakers::default(),
+            market_makers: Mutex::default(),
             seats,
+            signed_requotes,
         }
     }
 
@@ -87,25 +96,4 @@ impl<O: Operator> ThroughExchange<O> {
         self.pit.events.send(Event::Broken(promise.to_string()));
         Reason::BadReceipt
     }
-}
-
-fn next_id() -> OrderId {
-    static IDS: AtomicU64 = AtomicU64::new(1);
-    OrderId(IDS.fetch_add(1, Ordering::Relaxed))
-}
-
-/// The note that `fill` made of `note`, if its receipt promises one that gave and got `amounts`.
-fn successor(
-    seed: &Seed,
-    rollup: &Rollup,
-    note: &OwnedNote,
-    fill: &Fill,
-    amounts: (u64, u64),
-) -> Option<OwnedNote> {
-    let leg = (&fill.leg).into();
-    let (next, change) = OwnedNote::successor(seed, rollup.chain(), &note.balances, &leg)?;
-    let is_promised = fill.receipt.promise.legs.iter().any(|promised| {
-        (promised.nullifier, promised.commitment) == (note.nullifier(), fill.leg.commitment)
-    });
-    (is_promised && (change.give, change.get) == amounts).then_some(next)
 }

@@ -2,56 +2,38 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use veil_api::exchange::{Kind, LimitOrder};
-use veil_protocol::{Asset, Balances, PublicKey, Receipt, Refusal};
+use veil_protocol::{Asset, Balances, PublicKey};
 use veil_wallet::planner::Need;
-use veil_wallet::{BadAnswer, Mark, Outgoing, OwnedNote, Purse, PurseError, Ticket, slot_for};
+use veil_wallet::{BadAnswer, Mark, Outgoing, OwnedNote, Purse, PurseError};
 
 use super::ThroughExchange;
-use super::seat::{Idle, Seat};
+use super::seat::Seat;
 use crate::events::{Event, Reason};
-use crate::trading::{ORDER_LIFETIME_BLOCKS, Operator};
+use crate::trading::ORDER_LIFETIME_BLOCKS;
+use crate::trading::Operator;
 use crate::workload::Trader;
 
-/// A note is halved only if it holds this many times what the order at hand gives.
-const HALVING_MARGIN: u64 = 4;
-/// The most notes that a trader makes in order to have more orders under way at once.
-const BUSY_NOTES_MAX: usize = 96;
 /// A market maker makes more notes, to quote more markets, up to this number.
-const NOTES_MAX: usize = 2048;
+const QUOTES_MAX: usize = 2048;
 /// It does so only while it has made this many trades for each of its moves.
 const TRADES_A_MOVE: u64 = 16;
 
-/// A split passes fee tokens on as a negative fee, which must be under 2^25.
-const SPLIT_FEE_TOKENS_MAX: u64 = 1 << 24;
-
-/// Moves that are signed, and the notes that they take out of a seat.
-pub(super) struct Plan {
+/// Moves that are signed, and the notes that they have been lent.
+struct Plan {
     purse: Purse,
     moves: Vec<Outgoing>,
     lent: Vec<Balances>,
-    /// The notes in `purse` that are still the seat's.
+    /// The notes in `purse` that are still the pool's.
     untouched: HashSet<PublicKey>,
-}
-
-/// Those who wait for a note with one asset to give.
-#[derive(Default)]
-pub(super) struct Line {
-    turns: tokio::sync::Mutex<()>,
-    /// The first is gathering funds, so no newcomer may take a note before it.
-    is_short: AtomicBool,
 }
 
 enum Step {
     Use(OwnedNote),
+    Halve(OwnedNote, Need),
     Move(Plan),
-    /// If `is_short`, the funds of several busy notes are needed.
-    Wait {
-        is_short: bool,
-    },
+    Wait,
 }
 
 impl<O: Operator> ThroughExchange<O> {
@@ -62,164 +44,171 @@ impl<O: Operator> ThroughExchange<O> {
         order: &LimitOrder,
     ) -> Result<OwnedNote, Reason> {
         let (give, _) = order.assets();
+        let (line, changed) = {
+            let mut seat = self.seat(trader);
+            seat.lines.retain(|_, line| Arc::strong_count(line) > 1);
+            if !seat.lines.contains_key(&give)
+                && let Some(note) = seat.lend(&self.pit.rollup, order)
+            {
+                return Ok(note);
+            }
+            (seat.lines.entry(give).or_default().clone(), seat.changed.clone())
+        };
+        let mut turn = line.lock().await;
         loop {
-            let (line, changed) = {
-                let mut seat = self.seat(trader);
-                seat.lines.retain(|_, line| Arc::strong_count(line) > 1);
-                if !seat.lines.get(&give).is_some_and(|line| line.is_short.load(Relaxed))
-                    && let Some(idle) = seat.choose(&self.pit.rollup, order)
-                {
-                    return Ok(seat.lend(idle));
+            let (change, is_crowded) = (changed.notified(), Arc::strong_count(&line) > 3);
+            let step = self.next_step(&mut self.seat(trader), order, is_crowded)?;
+            let plan = match step {
+                Step::Use(note) => return Ok(note),
+                Step::Halve(note, half) => self.halving(trader, note, half),
+                Step::Move(plan) => plan,
+                Step::Wait => {
+                    change.await;
+                    continue;
                 }
-                (seat.lines.entry(give).or_default().clone(), seat.changed.clone())
-            };
-            let (turn, mut has_waited) = (line.turns.lock().await, false);
-            let plan = loop {
-                let change = changed.notified();
-                let step = self.next_step(&mut self.seat(trader), order);
-                line.is_short.store(matches!(step, Ok(Step::Wait { is_short: true })), Relaxed);
-                match step? {
-                    Step::Wait { .. } => change.await,
-                    Step::Use(note)
-                        if has_waited && self.is_worth_halving(trader, &note, order) =>
-                    {
-                        break self.halving(trader, note, give);
-                    }
-                    Step::Use(note) => return Ok(note),
-                    Step::Move(plan) => break plan,
-                }
-                has_waited = true;
             };
             drop(turn);
             self.carry_out(trader, plan).await?;
+            turn = line.lock().await;
         }
     }
 
-    /// With one more note, the next trade need not wait as this one did.
-    fn is_worth_halving(&self, trader: Trader, note: &OwnedNote, order: &LimitOrder) -> bool {
-        let (seat, held) = (self.seat(trader), note.held(order.assets().0));
-        given_by(order).is_ok_and(|given| held / HALVING_MARGIN >= given)
-            && seat.lent.len() < BUSY_NOTES_MAX
-            && seat.notes() < NOTES_MAX
+    /// Makes the split that the pool asks for, unless it would take a note from an order that waits.
+    pub(super) fn split_ahead(self: &Arc<Self>, trader: Trader, seat: &mut Seat) {
+        if seat.lines.values().all(|line| Arc::strong_count(line) == 1) {
+            self.split(trader, seat.pool.to_split());
+        }
     }
 
     /// Halves a market maker's richest idle note of `asset`, if it has too few notes for its markets.
-    pub(super) async fn add_note(self: Arc<Self>, trader: Trader, asset: Asset) {
-        let note = {
-            let mut seat = self.seat(trader);
-            if seat.notes() >= NOTES_MAX || (seat.moves + 1) * TRADES_A_MOVE > seat.made {
-                return;
+    pub(super) fn add_note(self: &Arc<Self>, trader: Trader, asset: Asset) {
+        let seat = &mut *self.seat(trader);
+        if seat.quotes.len() < QUOTES_MAX && (seat.moves + 1) * TRADES_A_MOVE <= seat.made {
+            let half = seat.pool.halve(asset).or_else(|| {
+                let richest = seat
+                    .richest(asset, |it| it.busy == 0 && seat.pool.can_halve(&it.live.note, asset));
+                seat.retire(richest?.live.id);
+                seat.pool.halve(asset)
+            });
+            seat.moves += u64::from(half.is_some());
+            self.split(trader, half);
+        }
+    }
+
+    fn split(self: &Arc<Self>, trader: Trader, half: Option<(OwnedNote, Need)>) {
+        if let Some((note, half)) = half {
+            let this = self.clone();
+            self.pit.tasks.spawn(async move {
+                this.carry_out(trader, this.halving(trader, note, half)).await
+            });
+        }
+    }
+
+    /// If the line `is_crowded`, more notes come first, or it would only grow.
+    fn next_step(
+        &self,
+        seat: &mut Seat,
+        order: &LimitOrder,
+        is_crowded: bool,
+    ) -> Result<Step, PurseError> {
+        let (rollup, (give, _)) = (&self.pit.rollup, order.assets());
+        if let Some(note) = seat.lend(rollup, order) {
+            let is_last = !seat.pool.idle().iter().any(|it| it.links_for(rollup, order) > 0);
+            if !(is_crowded && is_last && seat.pool.can_halve(&note, give) && seat.pool.has_room())
+            {
+                return Ok(Step::Use(note));
             }
-            let richest = seat.idle_with(asset).max_by_key(|(_, note, _)| note.held(asset));
-            let Some((idle, ..)) = richest.filter(|(_, note, _)| note.held(asset) > 1) else {
-                return;
+            seat.give_back(&note, &note);
+            let (note, half) = seat.pool.halve(give).expect("that note can be halved");
+            return Ok(Step::Halve(note, half));
+        }
+        if seat.pool.would_do(order) {
+            return Ok(Step::Wait);
+        }
+        // A busy quote might never be idle unless it is retired.
+        if let Some(quote) = seat.richest(give, |it| it.live.note.links_for(rollup, order) > 0) {
+            seat.retire(quote.live.id);
+            return Ok(Step::Wait);
+        }
+        loop {
+            let short = match self.plan(seat, order) {
+                Err(short @ PurseError::Short(_)) => short,
+                planned => return planned.map(Step::Move),
             };
-            seat.lend(idle)
-        };
-        let _ = self.carry_out(trader, self.halving(trader, note, asset)).await;
-    }
-
-    fn next_step(&self, seat: &mut Seat, order: &LimitOrder) -> Result<Step, PurseError> {
-        if let Some(idle) = seat.choose(&self.pit.rollup, order) {
-            return Ok(Step::Use(seat.lend(idle)));
-        }
-        let ((give, get), given) = (order.assets(), given_by(order)?);
-        let would_do = |held: &Balances| {
-            let has_enough = held.held().any(|it| it.asset == give && it.amount >= given);
-            has_enough && slot_for(held, get).is_some()
-        };
-        if seat.lent.iter().any(would_do) || seat.drain_one(give, |note| would_do(&note.balances)) {
-            return Ok(Step::Wait { is_short: false });
-        }
-        match self.plan(seat, order) {
-            Err(PurseError::Short(_)) if seat.idle().count() < seat.notes() => {
-                seat.drain_one(give, |note| note.held(give) > 0);
-                Ok(Step::Wait { is_short: true })
+            let idle = |asset| seat.richest(asset, |it| it.busy == 0);
+            let any = |asset| seat.richest(asset, |_| true);
+            let quote = idle(give)
+                .or_else(|| any(give))
+                .or_else(|| idle(Asset::FEE).filter(|_| seat.pool.lent().is_empty()));
+            match quote.map(|it| (it.live.id, it.busy)) {
+                Some((id, 0)) => seat.retire(id),
+                None if seat.pool.lent().is_empty()
+                    && seat.quotes.values().all(|it| it.busy == 0) =>
+                {
+                    return Err(short);
+                }
+                busy => {
+                    busy.into_iter().for_each(|(id, _)| seat.retire(id));
+                    return Ok(Step::Wait);
+                }
             }
-            planned => planned.map(Step::Move),
         }
     }
 
-    /// The wallet's own moves towards a note for `order`, among the idle ones.
+    /// The wallet's own moves towards a note for `order`, among the pool's idle ones.
     fn plan(&self, seat: &mut Seat, order: &LimitOrder) -> Result<Plan, PurseError> {
-        let mut purse = Purse::new(seat.seed.clone(), seat.idle().map(|(_, note, _)| note.clone()));
+        let mut purse = Purse::new(seat.seed.clone(), seat.pool.idle().to_vec());
         let any_note = LimitOrder { kind: Kind::ImmediateOrCancel, ..*order };
         let moves =
             purse.note_for_order(&self.pit.rollup, &any_note, Some(1), &[], order.expiry)?.moves;
-        assert!(!moves.is_empty(), "a note that needs no move would have been chosen");
+        assert!(!moves.is_empty(), "a note that needs no move would have been lent");
         let left: HashSet<_> = purse.notes().iter().map(OwnedNote::key).collect();
-        let (untouched, spent): (Vec<_>, Vec<_>) = seat
-            .idle()
-            .map(|(idle, note, _)| (idle, note.key()))
-            .partition(|(_, key)| left.contains(key));
-        // From the back, so that the places of the other free notes hold.
-        let lent =
-            spent.into_iter().rev().map(|(idle, _): (Idle, _)| seat.lend(idle).balances).collect();
+        let lent = seat.pool.lend_all(|note| !left.contains(&note.key()));
         seat.moves += moves.len() as u64;
         Ok(Plan {
             purse,
             moves,
             lent,
-            untouched: untouched.into_iter().map(|(_, key)| key).collect(),
+            untouched: seat.pool.idle().iter().map(OwnedNote::key).collect(),
         })
     }
 
-    /// Splits half of `asset`, and of the fee tokens, off a lent note.
-    fn halving(&self, trader: Trader, note: OwnedNote, asset: Asset) -> Plan {
-        let need = Need {
-            give: Some((asset, note.held(asset) / 2)),
-            get: None,
-            fee: (note.held(Asset::FEE) / 2).min(SPLIT_FEE_TOKENS_MAX),
-        };
+    fn halving(&self, trader: Trader, note: OwnedNote, half: Need) -> Plan {
         let (seed, lent) = (self.seat(trader).seed.clone(), vec![note.balances]);
         let (mut purse, expiry) =
             (Purse::new(seed, [note]), self.pit.expiry(ORDER_LIFETIME_BLOCKS));
-        let split = purse.isolate(&self.pit.rollup, need, Some(Mark::Order), &[], expiry);
+        let split = purse.isolate(&self.pit.rollup, half, Some(Mark::Order), &[], expiry);
         let moves = split.map(|split| split.moves).unwrap_or_default();
-        self.seat(trader).moves += moves.len() as u64;
         Plan { purse, moves, lent, untouched: HashSet::new() }
     }
 
-    /// Sends the moves, and gives the seat whatever notes their answers leave.
+    /// Sends the moves, and gives the pool whatever notes their answers leave.
     async fn carry_out(&self, trader: Trader, plan: Plan) -> Result<(), Reason> {
-        let Plan { mut purse, moves, lent, untouched } = plan;
-        let route = rand::random();
-        let sent: Vec<_> = moves
-            .iter()
-            .map(|it| (it.ticket, self.operator.submit(route, &it.submission)))
-            .collect();
+        let (Plan { mut purse, moves, lent, untouched }, route) = (plan, rand::random());
+        let send = |it: &Outgoing| (it.ticket, self.operator.submit(route, &it.submission));
         let (mut undone, mut outcome) = (Vec::new(), Ok(()));
-        for (ticket, answer) in sent {
+        for (ticket, answer) in Vec::from_iter(moves.iter().map(send)) {
             if undone.contains(&ticket) {
                 continue;
             }
             let answer = answer.await;
             outcome = outcome.and(answer.clone().map(drop).map_err(Reason::Operator));
-            match self.take_answer(trader, &mut purse, ticket, answer).await {
+            let taken = async {
+                let Ok(receipt) = answer else { return purse.refuse(ticket) };
+                purse.confirm(ticket, &self.pit.verify(receipt.clone()).await?)?;
+                self.pit.events.send(Event::Moved { trader, receipt });
+                Ok::<_, BadAnswer>(Vec::new())
+            };
+            match taken.await {
                 Ok(heirs) => undone.extend(heirs),
                 Err(bad) => outcome = Err(self.broken(bad)),
             }
         }
-        let notes = purse.notes().iter().filter(|note| !untouched.contains(&note.key()));
-        self.seat(trader).take_back(&lent, notes.cloned());
+        let mut seat = self.seat(trader);
+        lent.iter().for_each(|held| seat.pool.give_back(held, None));
+        let made = purse.notes().iter().filter(|note| !untouched.contains(&note.key()));
+        made.for_each(|note| seat.pool.add(note.clone()));
+        seat.changed.notify_waiters();
         outcome
     }
-
-    /// Returns the moves that a refusal undoes.
-    async fn take_answer(
-        &self,
-        trader: Trader,
-        purse: &mut Purse,
-        ticket: Ticket,
-        answer: Result<Receipt, Refusal>,
-    ) -> Result<Vec<Ticket>, BadAnswer> {
-        let Ok(receipt) = answer else { return purse.refuse(ticket) };
-        purse.confirm(ticket, &self.pit.verify(receipt.clone()).await?)?;
-        self.pit.events.send(Event::Moved { trader, receipt });
-        Ok(Vec::new())
-    }
-}
-
-fn given_by(order: &LimitOrder) -> Result<u64, PurseError> {
-    Ok(order.side.give_and_get(order.size, order.total()?).0)
 }

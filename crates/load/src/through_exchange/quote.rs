@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::OwnedSemaphorePermit;
 use veil_api::exchange::{
-    Change, Conditions, Fill, LimitOrder, OrderId, Placement, Rate, Repricing, weight_of,
+    Change, Conditions, Fill, LimitOrder, OrderId, Placement, Rate, weight_of,
 };
 use veil_protocol::{Height, Seed};
-use veil_wallet::{OwnedNote, PurseError, Rollup, sign_chain};
+use veil_wallet::{GenuineReceipt, LiveOrder, OwnedNote, PurseError, Rollup};
 
 use super::broker::Broker;
 use super::markets::{Spread, scaled};
-use super::{next_id, successor};
 
 /// A standing quote is signed for this many thousandths of its first price, and needs no new
 /// signature for any price above that.
@@ -21,13 +21,8 @@ const SIGNED_LIMIT: u64 = 970;
 const AMOUNT_MAX: u64 = 1 << 60;
 
 pub(super) struct Quote {
-    pub id: OrderId,
+    pub live: LiveOrder,
     pub broker: Arc<Broker>,
-    /// As it was signed.
-    pub order: LimitOrder,
-    /// After the fills that have come so far with no gap.
-    pub note: OwnedNote,
-    pub links: usize,
     /// `None` for an order that is placed for one trade.
     pub standing: Option<Standing>,
     /// No further trade may use it.
@@ -37,10 +32,8 @@ pub(super) struct Quote {
     /// Its maker's count of trades when it, or its other side, last traded.
     pub last_used: u64,
     claimed: Claimed,
-    revision: u64,
-    followed: u32,
     /// Fills that came before an earlier one.
-    early: BTreeMap<u32, Fill>,
+    early: BTreeMap<u32, (GenuineReceipt, Fill)>,
 }
 
 pub(super) struct Standing {
@@ -94,27 +87,22 @@ impl Terms {
         (seed, rollup, broker): (&Seed, &Rollup, &Arc<Broker>),
         note: &OwnedNote,
         price: Option<Rate>,
-    ) -> Result<(Quote, Change), PurseError> {
+    ) -> Result<(Box<Quote>, Change), PurseError> {
         let (Self { order, links, standing }, id) = (self, next_id());
-        let chain = sign_chain(seed, rollup, note, order, links)?;
+        let (live, chain) = LiveOrder::sign(seed, rollup, note, id, order, links)?;
         let shown = price.or(standing.as_ref().map(|standing| standing.ask));
         let placement = Placement { id, replaces: None, chain }.into();
         let quote = Quote {
-            id,
+            live,
             broker: broker.clone(),
-            order,
-            note: note.clone(),
-            links,
             is_retired: standing.is_none(),
             standing,
             busy: 0,
             last_used: 0,
             claimed: Claimed::default(),
-            revision: 0,
-            followed: 0,
             early: BTreeMap::new(),
         };
-        Ok((quote, Change::Place(placement, Conditions { shown, ..Conditions::default() })))
+        Ok((quote.into(), Change::Place(placement, Conditions { shown, ..Conditions::default() })))
     }
 }
 
@@ -122,11 +110,12 @@ impl Quote {
     /// Whether it stands in `spread`, and will for as long as an order that ends at `expiry`.
     pub fn stands(&self, spread: &Spread, expiry: Height) -> bool {
         let is_current = self.standing.as_ref().is_some_and(|it| it.epoch == spread.epoch);
-        is_current && !self.is_retired && self.order.expiry >= expiry
+        is_current && !self.is_retired && self.live.signed.expiry >= expiry
     }
 
     pub fn can_make(&self, sale: &LimitOrder) -> bool {
-        sale.size <= self.order.size - self.claimed.size && sale.price >= self.order.price
+        let LimitOrder { size, price, .. } = self.live.signed;
+        sale.size <= size - self.claimed.size && sale.price >= price
     }
 
     /// Sets a link and some of its size aside.
@@ -137,34 +126,45 @@ impl Quote {
     }
 
     pub fn is_used_up(&self) -> bool {
-        self.claimed.links == self.links
-    }
-
-    /// Whether the exchange has ended it for that.
-    pub fn has_used_its_links(&self) -> bool {
-        self.followed as usize == self.links
-    }
-
-    pub fn reprice(&mut self, price: Rate) -> Change {
-        self.revision += 1;
-        Change::Reprice(Repricing { id: self.id, revision: self.revision, price })
+        self.claimed.links == self.live.links
     }
 
     /// Takes it out of any taker's reach.
     pub fn step_back(&mut self) -> Change {
-        match self.standing.as_ref().map(|standing| standing.ask) {
-            Some(ask) => self.reprice(scaled(ask, rand::random_range(1000..1100)).unwrap_or(ask)),
-            None => Change::Cancel(self.id),
-        }
+        let Some(Standing { ask, .. }) = self.standing else { return Change::Cancel(self.live.id) };
+        Change::Reprice(
+            self.live.reprice(scaled(ask, rand::random_range(1000..1100)).unwrap_or(ask)),
+        )
     }
 
-    /// Moves on to the note after `fill`, once those before it have come. `None` if one does not follow.
-    pub fn follow(&mut self, seed: &Seed, rollup: &Rollup, fill: Fill) -> Option<()> {
-        self.early.insert(fill.index, fill);
-        while let Some(fill) = self.early.remove(&self.followed) {
-            self.note = successor(seed, rollup, &self.note, &fill, (fill.size, fill.value))?;
-            self.followed += 1;
+    /// Follows `fill` once those before it have come. `None` if one does not follow.
+    pub fn follow(
+        &mut self,
+        seed: &Seed,
+        rollup: &Rollup,
+        fill: (GenuineReceipt, Fill),
+    ) -> Option<()> {
+        self.early.insert(fill.1.index, fill);
+        while let Some((receipt, fill)) = self.early.remove(&self.live.fills) {
+            follow(&mut self.live, seed, rollup, &receipt, &fill)?;
         }
         Some(())
     }
+}
+
+/// `None` unless the note shows the amounts that the exchange has reported.
+pub(super) fn follow(
+    order: &mut LiveOrder,
+    seed: &Seed,
+    rollup: &Rollup,
+    receipt: &GenuineReceipt,
+    fill: &Fill,
+) -> Option<()> {
+    let followed = order.follow(seed, rollup, receipt, fill)?;
+    ((followed.size, followed.value) == (fill.size, fill.value)).then_some(())
+}
+
+pub(super) fn next_id() -> OrderId {
+    static IDS: AtomicU64 = AtomicU64::new(1);
+    OrderId(IDS.fetch_add(1, Ordering::Relaxed))
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::Mutex;
-use veil_api::exchange::{Change, LimitOrder, Market, OrderId};
+use rand::seq::IndexedRandom;
+use veil_api::exchange::{Change, LimitOrder, OrderId};
 use veil_wallet::{OwnedNote, PurseError};
 
 use super::ThroughExchange;
@@ -18,10 +18,8 @@ use crate::workload::Trader;
 /// For each trade, the two that bring its own quote to its price and back included.
 const REQUOTES: usize = 10;
 const QUOTE_LIFETIME_BLOCKS: u32 = 150;
-
-/// Traders who have had a standing quote. They requote for the trades that have no such maker.
-#[derive(Default)]
-pub(super) struct MarketMakers(Mutex<Vec<Trader>>);
+/// As many as there is a need for.
+const MARKET_MAKERS_KEPT: usize = 64;
 
 impl<O: Operator> ThroughExchange<O> {
     /// A standing quote on `note` if `maker` makes markets, and otherwise an order for `sale` alone.
@@ -31,32 +29,56 @@ impl<O: Operator> ThroughExchange<O> {
         note: &OwnedNote,
         sale: LimitOrder,
         spread: &Spread,
-    ) -> Result<(Quote, Change), PurseError> {
-        let terms = self.standing_terms(maker, note, sale, spread);
+    ) -> Result<(Box<Quote>, Change), PurseError> {
+        let is_market_maker = self.seat(maker).is_market_maker();
+        let terms =
+            is_market_maker.then(|| self.standing_terms(maker, note, sale, spread)).flatten();
         let (seed, broker) =
             (self.seat(maker).seed.clone(), self.brokers.of(spread.exchange, maker));
         let terms = terms.unwrap_or_else(|| Terms::for_one_trade(sale));
         terms.sign((&seed, &self.pit.rollup, broker), note, Some(sale.price))
     }
 
-    /// Follows the batch of a trade, which met a quote that `is_standing` and may be new.
+    /// Follows the batch of a trade, which met a quote that `is_standing` or not.
     pub(super) fn keep_quoting(
         self: &Arc<Self>,
         maker: Trader,
         sale: LimitOrder,
         spread: &Spread,
         is_standing: bool,
-        is_new: bool,
     ) {
+        let Some(other) = other_side(sale) else { return };
+        if let Some(count) = self.signed_requotes {
+            let count = (count + rand::random::<f64>()) as usize;
+            return drop(self.pit.tasks.spawn(self.clone().sign_again(maker, other, count)));
+        }
+        let mut makers = self.market_makers.lock();
         if !is_standing {
-            let any = self.market_makers.any();
+            let any = makers.choose(&mut rand::rng()).copied();
+            drop(makers);
             return any.into_iter().for_each(|maker| self.requote(maker, REQUOTES));
         }
-        self.market_makers.note(maker);
-        let opened = self.open_other_side(maker, sale, spread).is_some();
+        if makers.len() < MARKET_MAKERS_KEPT && !makers.contains(&maker) {
+            makers.push(maker);
+        }
+        drop(makers);
+        let mut seat = self.seat(maker);
+        let is_missing = seat.standing(spread, &other).is_none();
+        let spare = is_missing.then(|| seat.pool.lend(&self.pit.rollup, &other, 1)).flatten();
+        drop(seat);
+        let opened =
+            spare.is_some_and(|note| self.open(maker, note, other, spread, Instant::now()));
         self.requote(maker, REQUOTES - 2 - usize::from(opened));
-        if is_new {
-            self.pit.tasks.spawn(self.clone().add_note(maker, sale.market.base));
+    }
+
+    /// Puts a newly signed quote in the place of the one for `sale`, so many times.
+    async fn sign_again(self: Arc<Self>, maker: Trader, sale: LimitOrder, count: usize) {
+        for _ in 0..count {
+            let (began, spread) = (Instant::now(), self.markets.enter(&self.brokers, &sale).await);
+            // A quote stands only if it is larger than one trade.
+            let larger = LimitOrder { size: sale.size.saturating_mul(2), ..sale };
+            let Ok(note) = self.note_for(maker, &larger).await else { return };
+            self.open(maker, note, sale, &spread, began);
         }
     }
 
@@ -67,42 +89,32 @@ impl<O: Operator> ThroughExchange<O> {
         sale: LimitOrder,
         spread: &Spread,
     ) -> Option<Terms> {
-        let links =
-            Some(self.seat(maker)).filter(|it| it.is_market_maker())?.links_for(sale.market);
+        let links = self.seat(maker).links_for(sale.market);
         let place = (&*self.pit.rollup, &**self.brokers.of(spread.exchange, maker), spread);
         Terms::standing(place, note, sale, links, self.pit.expiry(QUOTE_LIFETIME_BLOCKS))
     }
 
-    /// Quotes the other side of the market of `sale`, unless it does already or has no idle note to.
-    fn open_other_side(
+    /// Has a quote for trades like `sale` stand on a lent `note`, if there is room for one.
+    fn open(
         self: &Arc<Self>,
         maker: Trader,
+        note: OwnedNote,
         sale: LimitOrder,
         spread: &Spread,
-    ) -> Option<()> {
-        let market = Market { base: sale.market.quote, quote: sale.market.base };
-        let other =
-            LimitOrder { market, size: sale.total().ok()?, price: sale.price.inverse(), ..sale };
-        let (seed, note) = {
-            let mut seat = self.seat(maker);
-            if seat.standing(spread, &other).is_some() {
-                return None;
-            }
-            let idle = seat.choose(&self.pit.rollup, &other)?;
-            (seat.seed.clone(), seat.lend(idle))
-        };
-        let broker = self.brokers.of(spread.exchange, maker);
-        let terms = self.standing_terms(maker, &note, other, spread);
+        began: Instant,
+    ) -> bool {
+        let (seed, broker) =
+            (self.seat(maker).seed.clone(), self.brokers.of(spread.exchange, maker));
+        let terms = self.standing_terms(maker, &note, sale, spread);
         let signed =
             terms.and_then(|it| it.sign((&seed, &self.pit.rollup, broker), &note, None).ok());
         let mut seat = self.seat(maker);
         let Some((quote, placement)) = signed else {
-            seat.take_back(&[note.balances], [note]);
-            return None;
+            seat.give_back(&note, &note);
+            return false;
         };
-        self.change_quotes(maker, broker, vec![(seat.add(quote).id, placement)]);
-        seat.changed.notify_waiters();
-        Some(())
+        self.change_quotes(maker, broker, vec![(seat.add(quote).live.id, placement)], began);
+        true
     }
 
     fn requote(self: &Arc<Self>, maker: Trader, count: usize) {
@@ -110,7 +122,8 @@ impl<O: Operator> ThroughExchange<O> {
         let mut changes = seat.requote(count);
         while let Some((broker, ..)) = changes.first().cloned() {
             let its = changes.extract_if(.., |(other, ..)| Arc::ptr_eq(other, &broker));
-            self.change_quotes(maker, &broker, its.map(|(_, id, change)| (id, change)).collect());
+            let changes = its.map(|(_, id, change)| (id, change)).collect();
+            self.change_quotes(maker, &broker, changes, Instant::now());
         }
     }
 
@@ -120,9 +133,10 @@ impl<O: Operator> ThroughExchange<O> {
         maker: Trader,
         broker: &Broker,
         changes: Vec<(OrderId, Change)>,
+        began: Instant,
     ) {
         let (ids, changes): (Vec<_>, Vec<_>) = changes.into_iter().unzip();
-        let (this, began, answer) = (self.clone(), Instant::now(), broker.client().batch(changes));
+        let (this, answer) = (self.clone(), broker.client().batch(changes));
         self.pit.tasks.spawn(async move {
             let Ok(results) = answer.await else { return };
             let mut quoted = Quoted { wait: Some(began.elapsed()), ..Quoted::default() };
@@ -138,19 +152,8 @@ impl<O: Operator> ThroughExchange<O> {
     }
 }
 
-impl MarketMakers {
-    /// As many as there is a need for.
-    const KEPT: usize = 64;
-
-    fn note(&self, maker: Trader) {
-        let mut makers = self.0.lock();
-        if makers.len() < Self::KEPT && !makers.contains(&maker) {
-            makers.push(maker);
-        }
-    }
-
-    fn any(&self) -> Option<Trader> {
-        let makers = self.0.lock();
-        makers.get(rand::random_range(0..makers.len().max(1))).copied()
-    }
+/// The sale that would undo `sale`.
+fn other_side(sale: LimitOrder) -> Option<LimitOrder> {
+    let (market, price) = (sale.market.inverse(), sale.price.inverse());
+    Some(LimitOrder { market, size: sale.total().ok()?, price, ..sale })
 }

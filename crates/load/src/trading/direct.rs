@@ -9,7 +9,8 @@ use tokio::time::timeout;
 use veil_protocol::{Receipt, Refusal};
 
 use super::purses::{Flight, Move, Purses, Signed};
-use super::{ORDER_LIFETIME_BLOCKS, Operator, Pit, Venue};
+use super::venue::{Operator, Venue};
+use super::{ORDER_LIFETIME_BLOCKS, Pit};
 use crate::events::{Event, Reason, Turn};
 use crate::workload::{Trade, Trader};
 

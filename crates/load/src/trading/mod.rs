@@ -7,6 +7,7 @@ mod pit;
 mod purses;
 mod receipts;
 mod sender;
+mod venue;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -17,9 +18,6 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use tokio::runtime::Builder;
 use tokio_util::task::TaskTracker;
-use veil_api::gateway::Pending;
-use veil_api::gateways::Gateways;
-use veil_protocol::{Receipt, Refusal, Submission};
 use veil_wallet::{Purse, Rollup};
 
 use self::direct::Direct;
@@ -28,7 +26,8 @@ pub(crate) use self::pit::{ORDER_LIFETIME_BLOCKS, Pit};
 use self::purses::Purses;
 use self::receipts::Receipts;
 use self::sender::Sender;
-use crate::events::{Event, Events, Reason, Received, Turn};
+pub(crate) use self::venue::{Operator, Venue};
+use crate::events::{Event, Events, Received};
 use crate::through_exchange::{Brokers, ThroughExchange, seats_of};
 use crate::tokens::Tokens;
 use crate::workload::{Trade, Workload};
@@ -39,33 +38,6 @@ const UNANSWERED_MAX: usize = 1 << 18;
 /// Trades that are handed over at once, so that the gate is never held for long.
 const ARRIVALS_MAX: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-
-/// Where actions go.
-pub(crate) trait Operator: Send + Sync + 'static {
-    type Answer: Future<Output = Result<Receipt, Refusal>> + Send + Unpin;
-
-    /// Sends without waiting. The actions of one turn take the same route.
-    fn submit(&self, turn: Turn, action: &Submission) -> Self::Answer;
-}
-
-impl Operator for Gateways {
-    type Answer = Pending;
-
-    fn submit(&self, turn: Turn, action: &Submission) -> Pending {
-        self.route(turn).submit(action)
-    }
-}
-
-/// A way to make trades.
-pub(crate) trait Venue: Send + Sync + 'static {
-    /// Tries once, and sets `first_sent` as the trade first leaves. After an error it has not happened.
-    fn attempt(
-        self: &Arc<Self>,
-        turn: Turn,
-        trade: &Trade,
-        first_sent: &mut Option<Duration>,
-    ) -> impl Future<Output = Result<Receipt, Reason>> + Send;
-}
 
 /// Funded traders, and all else that it takes to trade.
 pub(crate) struct Floor<O> {
@@ -99,8 +71,10 @@ impl<O: Operator> Floor<O> {
         };
         match brokers {
             Some(brokers) => {
-                let seats = seats_of(purses);
-                start(workload, pit, |pit| ThroughExchange::new(pit, operator, brokers, seats))
+                let (seats, signed) = (seats_of(purses), workload.signed_requotes);
+                start(workload, pit, |pit| {
+                    ThroughExchange::new(pit, operator, brokers, seats, signed)
+                })
             }
             None => {
                 let purses = Purses::new(desk_rollup, purses);

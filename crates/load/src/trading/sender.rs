@@ -9,8 +9,8 @@ use tokio_util::task::TaskTracker;
 use veil_api::exchange::Rejection;
 use veil_protocol::{Breach, Refusal};
 
-use super::Venue;
 use super::gate::{Gate, Release};
+use super::venue::Venue;
 use crate::events::{Event, Events, Reason, Turn};
 use crate::workload::Trade;
 

@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod market;
+mod one_market;
 mod reference;
 mod table;
 mod trace;
@@ -9,6 +10,7 @@ mod trace;
 use std::time::Duration;
 
 pub use arrivals::Burst;
+pub use one_market::one_market;
 pub use reference::{Reference, ReferenceError};
 pub use table::TraceError;
 pub use trace::read_trace;
@@ -53,6 +55,23 @@ pub struct Workload {
     /// Every token named is below this.
     pub tokens: usize,
     pub funding: Vec<Funding>,
+    /// Through an exchange, how many quotes a maker cancels and signs anew for each trade. With
+    /// `None` it requotes ten times, and signs only when it must.
+    pub signed_requotes: Option<f64>,
     /// In the order in which they fall due.
     pub trades: Box<dyn Iterator<Item = Trade> + Send + Sync>,
+}
+
+impl Workload {
+    /// The same trades in the tokens from `first` on, and so in other markets.
+    pub fn starting_at(mut self, first: Token) -> Self {
+        self.funding.iter_mut().for_each(|row| row.token += first);
+        let moved = move |side: Side| Side { token: side.token + first, ..side };
+        let trades = self.trades.map(move |it| Trade {
+            maker: moved(it.maker),
+            taker: moved(it.taker),
+            ..it
+        });
+        Self { tokens: self.tokens + usize::from(first), trades: Box::new(trades), ..self }
+    }
 }

@@ -86,6 +86,7 @@ impl Reference {
             traders: (0..u64::from(self.traders)).collect(),
             tokens,
             funding,
+            signed_requotes: None,
             trades: Box::new(trades),
         })
     }

@@ -42,6 +42,7 @@ pub fn read_trace(folder: &Path) -> Result<Workload, TraceError> {
         traders: names.numbers,
         tokens: names.tokens,
         funding,
+        signed_requotes: None,
         trades: Box::new(trades.into_iter()),
     })
 }

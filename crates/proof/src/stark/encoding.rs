@@ -3,10 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{InvalidProof, ProverFault};
-
-/// The longest encoding of one STARK. Decoding allocates at most a small multiple of it.
-pub const MAX_PROOF_BYTES: usize = 1 << 20;
+use super::{InvalidProof, MAX_PROOF_BYTES, ProverFault};
 
 pub fn encode<P: Serialize>(proof: &P) -> Result<Vec<u8>, ProverFault> {
     postcard::to_allocvec(proof).map_err(ProverFault::library)

@@ -12,6 +12,7 @@ pub mod chunks;
 pub mod columns;
 pub mod dft;
 pub mod encoding;
+mod error;
 pub mod field_hash;
 pub mod parameters;
 mod pcs;
@@ -26,12 +27,15 @@ mod table;
 pub(crate) mod tests;
 pub mod transcript;
 
-pub use encoding::MAX_PROOF_BYTES;
+pub use error::{InvalidProof, ProverFault};
 pub use parameters::Strength;
 pub use scheme::Scheme;
 pub use security::{Security, security};
-pub use system::{InvalidProof, ProverFault, fresh_rng, prove, verify};
+pub use system::{fresh_rng, prove, verify};
 pub use table::{Builder, MIN_LOG_HEIGHT, Table, Trace, log_height_for};
+
+/// The longest encoding of one STARK. Decoding allocates at most a small multiple of it.
+pub const MAX_PROOF_BYTES: usize = 1 << 20;
 
 /// The field of every trace cell.
 pub type F = p3_koala_bear::KoalaBear;

@@ -91,13 +91,11 @@ fn b3_rejects_a_deposit_beyond_the_declared_count_and_a_flag_without_an_exit() {
 }
 
 #[test]
-fn b4_rejects_an_empty_or_oversized_batch() {
-    for entries in [0, BATCH_INBOX_MAX + 1] {
-        assert_edit_rejected(DEPOSITS, Violation::WrongSize, |it| {
-            it.inbox = vec![it.inbox[0]; entries];
-            it.batch.inbox_entries = entries as u32;
-        });
-    }
+fn b4_rejects_an_oversized_batch() {
+    assert_edit_rejected(DEPOSITS, Violation::WrongSize, |it| {
+        it.inbox = vec![it.inbox[0]; BATCH_INBOX_MAX + 1];
+        it.batch.inbox_entries = it.inbox.len() as u32;
+    });
     let (mut operator, proof) = HONEST.clone();
     let actions = &mut operator.witness.statement.batch.actions;
     actions.resize(BATCH_ACTIONS_MAX + 1, actions[0]);

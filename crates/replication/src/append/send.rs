@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, AppendResult};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -25,8 +24,6 @@ use crate::{EntryShortener, Tuning};
 const PIECE_BYTES_MAX: usize = 128 << 10;
 /// For how long a member that could not expand a command is sent whole ones.
 const WHOLE_COMMANDS_FOR: Duration = Duration::from_secs(1);
-
-const NEWS_ENTRIES: u64 = 1024;
 
 /// What both halves of the call keep count of.
 struct Flow {
@@ -73,7 +70,7 @@ impl Sender {
             self.room().await?;
             let request = requests.next().await?;
             let shortener = self.shortener.as_deref();
-            let shortener = shortener.filter(|_| self.peer.takes_shorthand() && is_news(&request));
+            let shortener = shortener.filter(|_| self.peer.takes_shorthand());
             let shortener = shortener.zip(Some(self.peer.member));
             self.flow.send_modify(|flow| flow.unanswered += 1);
             self.send(Frame::of(&Append::new(request, shortener)).body).await?;
@@ -142,11 +139,6 @@ impl Replies {
             () = stalled => Err(overdue()),
         }
     }
-}
-
-/// A member that is far behind was away when the bytes of these commands went round.
-fn is_news(request: &AppendEntriesRequest<Types>) -> bool {
-    request.leader_commit.next_index() < request.prev_log_id.next_index() + NEWS_ENTRIES
 }
 
 fn overdue() -> Status {

@@ -24,9 +24,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use veil_disk::durable::{self, at};
-use veil_disk::{owner, tiered};
+use veil_disk::{owner, tiered, uncached};
 
-use self::pace::Pace;
+use self::pace::{Pace, length_of};
 use crate::error::damage;
 use crate::files::remove_tree;
 use crate::growth::Growth;
@@ -113,6 +113,16 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     fn new(manifest: Manifest, root: &Path) -> Arc<Self> {
         Arc::new(Self { dir: manifest.dir_in(root), manifest, replaced: AtomicBool::new(false) })
+    }
+
+    /// For a file that has been sent. If only that transfer still has a use for this snapshot, the file's
+    /// room goes to the log, which grows meanwhile.
+    fn release(self: &Arc<Self>, path: PathBuf) {
+        let is_spare = self.replaced.load(Relaxed) && Arc::strong_count(self) == 1;
+        veil_host::blocking(move || match is_spare {
+            true => drop(fs::remove_file(path)),
+            false => uncached::release(&path),
+        });
     }
 
     /// This snapshot's entry for the file at `path`, if it holds a link to that same file.
@@ -281,12 +291,4 @@ fn read_part(path: &Path, offset: u64, length: u64) -> io::Result<Bytes> {
     let mut data = vec![0; length as usize];
     tiered::read(&File::open(path)?, path, offset, &mut data)?;
     Ok(data.into())
-}
-
-/// Zero for a file that does not exist.
-fn length_of(path: &Path) -> io::Result<u64> {
-    match fs::metadata(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-        metadata => Ok(metadata.map_err(at(path))?.len()),
-    }
 }

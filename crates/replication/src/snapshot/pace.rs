@@ -1,5 +1,6 @@
 //! Hashing and syncing a snapshot's files without getting in the way of the log's syncs.
 
+use std::fs;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
@@ -8,7 +9,6 @@ use std::time::Duration;
 use veil_disk::durable::at;
 use veil_disk::uncached::{self, STEP_BYTES};
 
-use super::length_of;
 use crate::growth::Growth;
 
 /// After each step, which makes at most 200 MB/s.
@@ -52,5 +52,13 @@ impl<'a> Pace<'a> {
         if self.growth.intervals() < self.hurry_at {
             std::thread::sleep(PAUSE);
         }
+    }
+}
+
+/// Zero for a file that does not exist.
+pub(super) fn length_of(path: &Path) -> io::Result<u64> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        metadata => Ok(metadata.map_err(at(path))?.len()),
     }
 }

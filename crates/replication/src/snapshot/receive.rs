@@ -13,7 +13,8 @@ use std::sync::Arc;
 use veil_disk::durable::{self, at};
 
 use super::chunk_size::CHUNK_BYTES_MAX;
-use super::{INCOMING, Manifest, Snapshot, Snapshots, length_of, list};
+use super::pace::length_of;
+use super::{INCOMING, Manifest, Snapshot, Snapshots, list};
 use crate::files::remove_tree;
 use crate::wire::Chunk;
 

@@ -4,15 +4,15 @@
 //! much of the growing files is first sent only those, with no log kept for it, and then the snapshot
 //! that is the latest by then.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 use veil_disk::durable::at;
-use veil_disk::uncached;
 
 use super::chunk_size::ChunkSize;
 use super::{Snapshot, Snapshots, read_part};
@@ -43,8 +43,7 @@ pub(crate) async fn send(
     let lacked: u64 = growing.iter().map(|part| part.end.saturating_sub(part.start)).sum();
     // Unless each round halves what is lacking, the rounds would never end.
     let is_gaining = lacked < peer.lacked_bytes.swap(lacked, Relaxed) / 2;
-    let size = ChunkSize::new(tuning.queue_time());
-    let mut sender = Sender { peer, tuning, snapshot: manifest.id, size };
+    let sender = Sender { peer, tuning, snapshot: manifest.id, due: Instant::now().into() };
     if is_gaining && lacked > tuning.snapshot_every_bytes {
         peer.needs_log_after.store(u64::MAX, Relaxed);
         drop(snapshot);
@@ -55,14 +54,13 @@ pub(crate) async fn send(
             }
         };
         return tokio::select! {
-            sent = sender.send_all(&growing) => sent.map(|()| None),
+            sent = sender.send_all(&growing, |_| ()) => sent.map(|()| None),
             () = outrun => Ok(None),
         };
     }
     peer.needs_log_after.store(manifest.last.index, Relaxed);
-    sender.send_all(&growing).await?;
-    sender.send_all(&fixed).await?;
-    veil_host::blocking(move || fixed.iter().for_each(|part| uncached::release(&part.path)));
+    sender.send_all(&growing, |_| ()).await?;
+    sender.send_all(&fixed, |part| snapshot.release(part.path.clone())).await?;
     // The install may take minutes, and the files take room.
     drop(snapshot);
     peer.feed_for(INSTALL_TIME_MAX);
@@ -84,37 +82,49 @@ struct Sender<'a> {
     peer: &'a Peer,
     tuning: &'a Tuning,
     snapshot: u64,
-    size: ChunkSize,
+    /// When the pace allows the next chunk.
+    due: Mutex<Instant>,
 }
 
 impl Sender<'_> {
-    async fn send_all(&mut self, parts: &[Part]) -> Result<(), Status> {
-        for Part { file, path, start, end } in parts {
-            let mut offset = *start;
-            while offset < *end {
-                let length = self.size.bytes().min(end - offset);
-                self.send_chunk(*file, path, offset, length).await?;
-                offset += length;
+    async fn send_all(&self, parts: &[Part], sent: impl Fn(&Part)) -> Result<(), Status> {
+        let waiting = Mutex::new(parts.iter());
+        let next = || waiting.lock().next();
+        let lane = || async {
+            let mut size = ChunkSize::new(self.tuning.queue_time());
+            while let Some(part) = next() {
+                self.send_part(part, &mut size).await?;
+                sent(part);
             }
+            Ok(())
+        };
+        // While a chunk of one file is read or synced, one of another is on the link.
+        tokio::try_join!(biased; lane(), lane()).map(drop)
+    }
+
+    async fn send_part(&self, part: &Part, size: &mut ChunkSize) -> Result<(), Status> {
+        let mut offset = part.start;
+        while offset < part.end {
+            let length = size.bytes().min(part.end - offset);
+            sleep_until(self.book(length)).await;
+            self.peer.feed_for(self.tuning.hung_after());
+            let (path, started) = (part.path.clone(), Instant::now());
+            let data = blocking(move || read_part(&path, offset, length).map_err(at(&path)));
+            let chunk =
+                Chunk { snapshot: self.snapshot, file: part.file, offset, data: data.await? };
+            self.peer.snapshot.clone().send_chunk(Frame::of(&chunk)).await?;
+            size.note(length, started.elapsed());
+            offset += length;
         }
         Ok(())
     }
 
-    async fn send_chunk(
-        &mut self,
-        file: usize,
-        path: &Path,
-        offset: u64,
-        length: u64,
-    ) -> Result<(), Status> {
-        self.peer.feed_for(self.tuning.hung_after());
-        let (path, started) = (path.to_owned(), Instant::now());
-        let data = blocking(move || read_part(&path, offset, length).map_err(at(&path))).await?;
-        let chunk = Chunk { snapshot: self.snapshot, file, offset, data };
-        self.peer.snapshot.clone().send_chunk(Frame::of(&chunk)).await?;
-        self.size.note(length, started.elapsed());
-        let paced = Duration::from_secs(length).div_f64(self.tuning.transfer_bytes_per_s as f64);
-        sleep_until(started + paced).await;
-        Ok(())
+    /// When `bytes` may go.
+    fn book(&self, bytes: u64) -> Instant {
+        let paced = Duration::from_secs(bytes).div_f64(self.tuning.transfer_bytes_per_s as f64);
+        let mut due = self.due.lock();
+        let start = Instant::now().max(*due);
+        *due = start + paced;
+        start
     }
 }

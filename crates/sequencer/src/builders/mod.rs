@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tonic::{Response, Status};
-use veil_api::building::BuilderStub;
-use veil_api::building::proto::{BuilderList, BuilderReport};
+use veil_api::building::proto::{BuilderList, BuilderReport, ExcerptsRequest};
+use veil_api::building::{BuilderStub, LANES};
+use veil_api::gateway::proto::GuideReply;
+use veil_api::guide::SpendPlace;
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::Outlook;
 
@@ -85,6 +87,16 @@ impl Builders {
         Err(failure)
     }
 
+    /// The items at `places`, with their proofs among the first `batches`.
+    pub async fn excerpts(
+        &self,
+        places: &[SpendPlace],
+        batches: u64,
+    ) -> Result<GuideReply, Status> {
+        let request = &ExcerptsRequest { places: borsh::to_vec(places)?.into(), batches };
+        self.ask(|mut builder| async move { builder.get_excerpts(request.clone()).await }).await
+    }
+
     /// Returns whether the builder is to post, if this sequencer leads.
     fn take_report(&self, report: BuilderReport) -> Result<Option<bool>, Status> {
         let BuilderReport { builder, url, outlook, posts, stamp, .. } = report;
@@ -104,8 +116,11 @@ impl Builders {
         Ok(roster.take_report(at, builder, way, outlook, posts))
     }
 
-    fn place_of(&self, builder: u64) -> u32 {
-        self.roster.lock().place_of(builder) as u32
+    /// With the URLs of the builders that it should take batches from.
+    fn place_of(&self, builder: u64) -> (u32, Vec<String>) {
+        let roster = self.roster.lock();
+        let upstream = roster.ahead_of(builder, Instant::now()).flatten().take(LANES as usize);
+        (roster.place_of(builder) as u32, upstream.map(|(url, _)| url.clone()).collect())
     }
 
     fn list(&self) -> BuilderList {

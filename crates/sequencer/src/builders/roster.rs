@@ -31,6 +31,12 @@ struct Heard<Way> {
     in_blocks: Lag,
 }
 
+impl<Way> Heard<Way> {
+    fn is_recent(&self, now: Instant) -> bool {
+        now.saturating_duration_since(self.at) < SILENCE_MAX
+    }
+}
+
 /// A count that another builder has reached and this one has not, and since when.
 #[derive(Default)]
 struct Lag(Option<(u64, Instant)>);
@@ -60,6 +66,16 @@ impl<Way> Roster<Way> {
     /// It is the same on every sequencer that hears from the same builders.
     pub fn place_of(&self, builder: u64) -> usize {
         self.builders.range(..builder).count()
+    }
+
+    /// Those in earlier places that could pass it batches, the nearest first. So the builders form a
+    /// line, and only its head takes batches from the sequencers.
+    pub fn ahead_of(&self, builder: u64, now: Instant) -> impl Iterator<Item = &Way> {
+        let earlier = self.builders.range(..builder).rev().map(|(_, heard)| heard);
+        let keeps_up = move |it: &&Heard<Way>| {
+            it.outlook.is_some() && it.is_recent(now) && it.in_batches.is_short(now)
+        };
+        earlier.filter(keeps_up).map(|heard| &heard.way)
     }
 
     /// `way` counts only for a builder that is new. Returns whether it is to post, on the leader.
@@ -119,7 +135,7 @@ impl<Way> Roster<Way> {
         let mut ranked: Vec<_> = working().collect();
         ranked.sort_by_key(|(id, heard, outlook)| {
             let fitness = [
-                now.saturating_duration_since(heard.at) < SILENCE_MAX,
+                heard.is_recent(now),
                 heard.in_blocks.is_short(now),
                 2 * outlook.slots() > most_slots,
                 heard.in_batches.is_short(now),
@@ -138,7 +154,7 @@ mod tests {
     const STEP: Duration = Duration::from_millis(100);
 
     struct World {
-        roster: Roster<()>,
+        roster: Roster<u64>,
         now: Instant,
         steps: u64,
     }
@@ -166,7 +182,7 @@ mod tests {
             for _ in 0..steps {
                 (self.now, self.steps) = (self.now + STEP, self.steps + 1);
                 for (builder, outlook) in reports(self.steps) {
-                    self.roster.take_report(self.now, builder, (), outlook, false);
+                    self.roster.take_report(self.now, builder, builder, outlook, false);
                 }
                 self.roster.choose(self.now, true);
             }
@@ -191,6 +207,20 @@ mod tests {
             let reports =
                 |_| first.map(|it| (1, it)).into_iter().chain([(2, outlook(0, 8))]).collect();
             assert_eq!(World::new().run(11, reports), Some(2));
+        }
+    }
+
+    #[test]
+    fn the_line_of_builders_passes_over_one_that_is_silent_or_slow_or_lacks_its_trees() {
+        for (second, upstream) in
+            [(Some(outlook(9, 8)), 2), (None, 1), (Some(outlook(0, 8)), 1), (Some(None), 1)]
+        {
+            let mut world = World::new();
+            let others = [1, 3].map(|builder| (builder, outlook(9, 8)));
+            world.run(1, |_| vec![(2, outlook(0, 8))]);
+            world.run(25, |_| second.map(|it| (2, it)).into_iter().chain(others).collect());
+            let nearest = |builder| world.roster.ahead_of(builder, world.now).next().copied();
+            assert_eq!([nearest(1), nearest(3)], [None, Some(upstream)]);
         }
     }
 

@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
-use veil_api::building::SealedBatch;
 use veil_api::building::proto::feed_server::{Feed, FeedServer};
 use veil_api::building::proto::{
     BuilderList, BuilderReport, FollowRequest, Nothing, Piece, ReportReply,
 };
+use veil_api::building::{Endorsed, LANES, SealedBatch};
 use veil_rpc::{Role, require_role};
 
 use super::Builders;
@@ -20,8 +19,6 @@ use crate::receipt_signer::ReceiptSigner;
 
 /// A builder inside a sequencer has that one's certificate.
 const BUILDERS: &[Role] = &[Role::Builder, Role::Sequencer];
-/// A builder that gets nothing for a second turns to another sequencer, so this suits 0.5 Mbit/s.
-const PIECE_BYTES: usize = 32 << 10;
 
 struct Service {
     builders: Arc<Builders>,
@@ -52,16 +49,15 @@ impl Feed for Service {
         let batches = stream::try_unfold(request.get_ref().from, move |from| {
             let (files, signer) = (files.clone(), signer.clone());
             async move {
-                let number = files.first_from(from).await;
+                let skipped = files.first_from(from).await - from;
+                let number = files.first_from(from + skipped.next_multiple_of(LANES)).await;
                 let read = veil_host::blocking(move || files.read(number)).await;
                 let read = read.map_err(|crash| Status::internal(crash.to_string()))?;
                 let batch =
                     read.inspect_err(|error| tracing::error!(%error, "cannot read a batch"))?;
-                let pieces = batch.map(|batch| pieces(batch.into(), &signer)).transpose()?;
-                Ok::<_, Status>(Some((
-                    stream::iter(pieces.unwrap_or_default()).map(Ok),
-                    number + 1,
-                )))
+                let batch = batch.map(|batch| endorse(batch, &signer)).transpose()?;
+                let pieces = batch.into_iter().flat_map(Endorsed::pieces).map(Ok);
+                Ok::<_, Status>(Some((stream::iter(pieces), number + LANES)))
             }
         });
         Ok(Response::new(batches.try_flatten().boxed()))
@@ -78,10 +74,10 @@ impl Feed for Service {
         if report.rebuilt_at < rebuilt_at {
             report.outlook.clear();
         }
-        let place = self.builders.place_of(report.builder);
+        let (place, upstream) = self.builders.place_of(report.builder);
         let posts = self.builders.take_report(report)?;
         let stamp = self.builders.stamps.at(std::time::Instant::now());
-        Ok(Response::new(ReportReply { stamp, stored_batches, posts, rebuilt_at, place }))
+        Ok(Response::new(ReportReply { stamp, stored_batches, posts, rebuilt_at, place, upstream }))
     }
 
     async fn list_builders(
@@ -94,12 +90,7 @@ impl Feed for Service {
 }
 
 /// It is endorsed only now, because this replica may have been given the key since it stored the batch.
-fn pieces(mut rest: Bytes, signer: &ReceiptSigner) -> std::io::Result<Vec<Piece>> {
-    let endorsement =
-        Bytes::from(borsh::to_vec(&signer.endorse(&SealedBatch::outline_of(&rest)?))?);
-    Ok(Vec::from_iter(std::iter::from_fn(|| {
-        let bytes = rest.split_to(rest.len().min(PIECE_BYTES));
-        let endorsement = rest.is_empty().then(|| endorsement.clone());
-        (!bytes.is_empty()).then_some(Piece { bytes, endorsement })
-    })))
+fn endorse(batch: Vec<u8>, signer: &ReceiptSigner) -> std::io::Result<Endorsed> {
+    let endorsement = signer.endorse(&SealedBatch::outline_of(&batch)?);
+    Ok(Endorsed { batch: batch.into(), endorsement })
 }

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use veil_node::LedgerTip;
 use veil_protocol::{BATCH_ACTIONS_MAX, Height, Refusal, Unavailable};
 use veil_settlement::Gate;
 
 use super::messages::Surroundings;
-use crate::ledger_tip::LedgerTip;
 use crate::ordering::OrderingState;
 
 /// For causes that an operator must put right.
@@ -70,8 +70,12 @@ impl Admission {
             return Err(cause.retry_after(self.block_time));
         }
         let is_ledger_full = self.ledger().is_some_and(|tip| tip.status.short_of_room);
+        // The log's height chooses the key, and the ledger's charter may be the later one.
+        let height = ordering.state().height;
+        let is_covered = self.ledger().is_some_and(|tip| tip.status.charter.covers(height));
         match self.surroundings.as_ref().filter(|_| is_fresh) {
             None => Err(Unavailable::LedgerStalled.retry_after(self.block_time)),
+            Some(_) if !is_covered => Err(Unavailable::WindingDown.retry_after(LONG_WAIT)),
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
             Some(it) if it.short_of_room => Err(Unavailable::NoRoom.retry_after(LONG_WAIT)),
             Some(Surroundings { outlook: None, .. }) => {

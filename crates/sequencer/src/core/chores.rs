@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use veil_api::ledger::LedgerStatus;
-use veil_protocol::{BATCH_INBOX_MAX, Height, InboxEntry};
+use veil_protocol::{BATCH_INBOX_MAX, Height, InboxEntry, RulesVersion};
 use veil_settlement::{OPEN_BLOCKS_MAX, Outlook};
 
 use crate::ordering::{Chore, OrderingState};
@@ -14,6 +14,8 @@ const INBOX_CHUNK: usize = 256;
 /// A flood of deposits must leave the builder room for actions. Actions do not count here, so that
 /// a flood of them cannot keep exits out.
 const UNBUILT_INBOX_MAX: usize = 16 * BATCH_INBOX_MAX;
+/// Four hours of 12-second blocks. It bounds the lateness that a thief can buy by stating an old height.
+const IDLE_BLOCKS_MAX: Height = 1200;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What one leader has proposed so far.
@@ -93,6 +95,22 @@ impl Chores {
         }
         self.inbox_proposed += count as u64;
         Some(Chore::Inbox { from, entries: self.inbox.drain(..count).collect() })
+    }
+
+    /// Seals an empty batch if the last one's height is old, or has other rules or another receipt
+    /// key. A batch may state any height from its parent's on, so only a later one ends those.
+    pub fn renew(&mut self, ordering: &OrderingState, status: &LedgerStatus) -> Option<Chore> {
+        let (state, last) = (ordering.state(), &status.finalized.rollup);
+        let (batch, charter) = (state.open.number, &state.charter);
+        let terms = |height| (charter.rules_at(height).version, charter.receipt_key_at(height));
+        let is_idle = state.open.is_empty() && last.batches == batch && !status.head.frozen;
+        let is_due = is_idle
+            && self.sealing != Some(batch)
+            && state.height > last.height
+            && charter.rules_at(state.height).version >= RulesVersion::Third
+            && (state.height - last.height >= IDLE_BLOCKS_MAX
+                || terms(last.height) != terms(state.height));
+        is_due.then(|| Chore::Seal { batch: *self.sealing.insert(batch) })
     }
 
     /// Seals the open batch once it has waited as long as `outlook` asks. Under load batches fill

@@ -17,6 +17,7 @@ use super::messages::{Decision, Output, Reply, Request, StreamId, StreamStanding
 use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
 use crate::ordering::{Command, OrderingState, Verdict};
+use crate::parcel::retry_id;
 
 pub struct Leader {
     pub epoch: u64,
@@ -63,9 +64,9 @@ impl Leader {
         self.streams.remove(&stream);
     }
 
-    pub fn take(&mut self, id: StreamId, requests: Vec<Request>, now: Instant) {
+    pub fn take(&mut self, id: StreamId, requests: Vec<Request>) {
         if self.streams.contains_key(&id) {
-            requests.into_iter().for_each(|request| self.triage.arrive(id, request, now));
+            requests.into_iter().for_each(|request| self.triage.arrive(id, request));
         }
     }
 
@@ -90,7 +91,7 @@ impl Leader {
 
     pub fn decided(&mut self, group: Vec<Logged>, verdicts: Vec<Verdict>) {
         self.actions_in_log -= group.len();
-        group.into_iter().zip(verdicts).for_each(|(it, verdict)| self.triage.logged(it, verdict));
+        self.triage.logged(group, verdicts);
     }
 
     /// Does all that has become possible.
@@ -139,6 +140,7 @@ impl Leader {
             self.chores.observe(&ledger.status),
             self.chores.log_inbox(ordering, &ledger.status, outlook),
             self.chores.seal(ordering, outlook, admission.block_time(), now),
+            self.chores.renew(ordering, &ledger.status),
         ];
         let commands = chores.into_iter().flatten().map(Command::Chore);
         outputs.extend(commands.map(|command| Output::Propose { epoch: self.epoch, command }));
@@ -192,7 +194,10 @@ fn decision(ordering: &OrderingState, ticket: Ticket, verdict: Verdict) -> Decis
     match verdict {
         Verdict::Placed(placement) => Decision::Placed(placement, ticket.action),
         Verdict::Refused(refusal) => Decision::Refused(refusal),
-        Verdict::SpentTogether(place) => Decision::Retry(ticket.action.id, ordering.spender(place)),
+        Verdict::SpentTogether(place) => Decision::Retry(
+            retry_id(ticket.action.checked.posted()),
+            ordering.spender(place, ticket.action.legs()[0].nullifier),
+        ),
         Verdict::Undecided => Decision::Unknown,
     }
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use veil_api::sequencer::LeaderTerms;
+use veil_node::LedgerTip;
 use veil_protocol::{Charter, Height, InboxEntry, Refusal, Rules, Unavailable};
 use veil_settlement::Outlook;
 
-use crate::ledger_tip::LedgerTip;
 use crate::ordering::{Command, Draft, Frontiers, Placement, Spender};
 use crate::parcel::{ActionId, ActionRef};
 

@@ -66,9 +66,7 @@ impl Core {
                 leader.join(stream, now);
             }
             (Input::Joined { stream, .. }, _) => outputs.push(Output::Close { stream }),
-            (Input::Requests { stream, requests }, Some(leader)) => {
-                leader.take(stream, requests, now);
-            }
+            (Input::Requests { stream, requests }, Some(leader)) => leader.take(stream, requests),
             (Input::Rejected { stream, ids }, Some(leader)) => leader.reject(stream, ids),
             (Input::Left { stream }, Some(leader)) => leader.leave(stream),
             (Input::InboxRead { from, entries }, Some(leader)) => {

@@ -3,11 +3,11 @@ use std::sync::Arc;
 
 use veil_api::ledger::{LedgerStatus, Settings};
 use veil_chain::ChainState;
-use veil_protocol::{Charter, Refusal};
+use veil_node::LedgerTip;
+use veil_protocol::{Charter, Height, PublicKey, Refusal};
 use veil_settlement::Outlook;
 
 use super::*;
-use crate::ledger_tip::LedgerTip;
 use crate::ordering::Chore;
 use crate::parcel::ActionRef;
 use crate::testing::Bench;
@@ -109,6 +109,22 @@ impl World {
         }
     }
 
+    fn status(&mut self) -> &mut LedgerStatus {
+        Arc::make_mut(&mut self.surroundings.ledger.as_mut().unwrap().status)
+    }
+
+    /// The ledger makes `height` final, with a changed charter.
+    fn reach(&mut self, height: Height, amend: impl FnOnce(&mut Charter)) {
+        self.status().finalized.height = height;
+        let charter = Arc::make_mut(&mut self.status().charter);
+        charter.revision += 1;
+        amend(charter);
+        for _ in 0..2 {
+            self.wait(TICK);
+            self.commit();
+        }
+    }
+
     fn placed(&self) -> usize {
         self.decisions.values().filter(|it| matches!(it, Decision::Placed(..))).count()
     }
@@ -170,13 +186,13 @@ fn the_status_shows_nothing_of_a_trade_until_its_batch_is_sealed() {
 
 #[test]
 fn broadcasting_is_asked_for_in_heavy_traffic_only() {
-    let (mut world, chain) = World::new(700);
+    let (mut world, chain) = World::new(1000);
     world.send(0, 0, &chain[..50]);
     world.commit();
     assert!(!world.standing(0).wants_broadcast);
     world.send(0, 50, &chain[50..]);
     world.commit();
-    assert!(world.standing(0).wants_broadcast && world.placed() == 700);
+    assert!(world.standing(0).wants_broadcast && world.placed() == 1000);
     world.wait(Duration::from_secs(2));
     assert!(!world.standing(0).wants_broadcast);
 }
@@ -214,4 +230,51 @@ fn a_stale_view_of_the_ledger_closes_admission_and_a_fresh_one_opens_it() {
     world.send(0, 1, &chain);
     world.commit();
     assert_eq!(world.placed(), 1);
+}
+
+fn replace_receipt_key(charter: &mut Charter, block: Height) {
+    let replaced = std::mem::replace(&mut charter.receipt_key, PublicKey([9; 32]));
+    charter.retired_receipt_keys.push((replaced, block));
+}
+
+#[test]
+fn a_spent_key_signs_no_receipt_even_once_it_is_replaced() {
+    let (mut world, chain) = World::new(2);
+    world.send(0, 0, &chain[..1]);
+    world.commit();
+    world.reach(1, |it| it.third.as_mut().unwrap().spent_keys.push(it.receipt_key));
+    world.send(0, 1, &chain[1..]);
+    world.reach(2, |it| replace_receipt_key(it, 2));
+    world.send(0, 2, &chain[1..]);
+    world.reach(4, |_| ());
+    world.send(0, 3, &chain[1..]);
+    world.commit();
+    let is_shut = |id| {
+        let cause = Unavailable::WindingDown;
+        matches!(world.decisions[id], Decision::Refused(Refusal::Unavailable { cause: it, .. }) if it == cause)
+    };
+    assert!(is_shut(&1) && is_shut(&2));
+    assert!(
+        matches!(&world.decisions[&3], Decision::Placed(placement, ..) if placement.height == 4)
+    );
+}
+
+#[test]
+fn an_idle_chain_seals_one_batch_when_its_height_is_old_or_its_key_has_changed() {
+    let (mut world, _) = World::new(0);
+    world.step(Input::Committed(Command::Chore(Chore::Seal { batch: 0 })));
+    let first = world.core.summary(world.now).sealed_batches;
+    world.status().finalized.rollup.batches = first;
+    let mut sealed_by = |height, amend: fn(&mut Charter)| {
+        world.reach(height, amend);
+        let sealed = world.core.summary(world.now).sealed_batches;
+        let settled = &mut world.status().finalized.rollup;
+        if settled.batches < sealed {
+            (settled.batches, settled.height) = (sealed, height);
+        }
+        sealed - first
+    };
+    assert_eq!([1199, 1200, 1201].map(|height| sealed_by(height, |_| ())), [0, 1, 1]);
+    assert_eq!(sealed_by(1300, |it| replace_receipt_key(it, 1300)), 1);
+    assert_eq!([1302, 1303].map(|height| sealed_by(height, |_| ())), [2, 2]);
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
+use veil_api::limits::SMALL_ENTRY_ACTIONS;
 use veil_disk::DataKey;
 use veil_host::Workers;
 use veil_protocol::{Action, Encoded, Format, Rules};
@@ -64,11 +65,12 @@ impl Codec {
             action_refs.picks().map(|(parcel, index)| parcels.get(parcel)?.actions.get(index));
         let pieces = rules.chain(actions).collect::<Option<Vec<_>>>()?;
         let (head, length) = (action_refs.head(), pieces.iter().map(|it| it.len()).sum::<usize>());
-        let mut body = Vec::with_capacity(length + DataKey::OVERHEAD);
-        self.key.seal_into(&mut body, &head, |plain| {
+        let mut entry = Vec::with_capacity(head.len() + length + DataKey::OVERHEAD);
+        entry.extend_from_slice(&head);
+        self.key.seal_onto(&mut entry, &head, |plain| {
             pieces.iter().for_each(|piece| plain.extend_from_slice(piece));
         });
-        Some([head, body].concat().into())
+        Some(entry.into())
     }
 
     /// Decrypts `entry`, and starts to execute its actions again on `workers`.
@@ -82,6 +84,10 @@ impl Codec {
             return Ok(Decoded::Ready(commands));
         };
         let (action_refs, plain) = (ActionRefs::of_head(head)?, self.decrypt(head, body)?);
+        // Waking a worker would cost more than these do.
+        if action_refs.picks().count() <= SMALL_ENTRY_ACTIONS {
+            return Ok(Decoded::Ready(vec![execute(action_refs, &plain, &history)?]));
+        }
         Ok(Decoded::Executing(workers.run(move || execute(action_refs, &plain, &history)).boxed()))
     }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::watch;
 use veil_api::ledger::LedgerClient;
-use veil_disk::background;
+use veil_host::background;
 use veil_protocol::{Genesis, Height, RollupState};
 use veil_replication::{EntryShortener, Saved, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, SpentSet};
@@ -30,6 +30,9 @@ use crate::ordering::{Chore, Command, Frontiers, OrderingState, State};
 use crate::parcel_cache::ParcelCache;
 use crate::shortener::Outlines;
 
+/// A replay gets this far ahead of the keeper. A snapshot waits for that, and the log is not cut meanwhile.
+const REPLAYED_BATCHES_MAX: usize = 256;
+
 /// The sequencer's replicated state machine.
 pub struct Machine {
     pub genesis: Arc<Genesis>,
@@ -42,10 +45,11 @@ pub struct Machine {
     /// These two are `None` while no state is loaded.
     pub history: watch::Sender<Option<History>>,
     pub keeper: Option<RunningKeeper>,
-    /// These three are for rebuilds. See [`Sets::old_notes`] and [`BatchFiles::rebuilt_at`].
+    /// These four are for rebuilds. See [`Sets::old_notes`] and [`BatchFiles::rebuilt_at`].
     pub ledger: LedgerClient,
     pub old_notes: Option<(u64, SpentSet)>,
     pub snapshot_rebuilt_at: u64,
+    pub era: Height,
 }
 
 impl Machine {
@@ -63,7 +67,10 @@ impl Machine {
     /// replica that is catching up waits here.
     async fn wait_for_keeper(&mut self) -> io::Result<()> {
         let stopping = &self.keeper.as_ref().ok_or_else(not_restored)?.stopping;
-        let limit = self.unstored_batches_max * 5 / 4 + 64;
+        let mut limit = self.unstored_batches_max * 5 / 4 + 64;
+        if self.parcel_cache.ahead.lock().is_behind() {
+            limit = limit.min(REPLAYED_BATCHES_MAX);
+        }
         let has_room =
             |it: &Option<Summary>| it.as_ref().is_none_or(|it| it.unstored_batches < limit);
         if stopping.run_until_cancelled(self.core.summary.wait_for(has_room)).await.is_some() {
@@ -81,7 +88,7 @@ impl Machine {
         files.clear(0)?;
         let sets = SpentSet::at_genesis(nullifiers, &genesis.aged)?.into();
         let (live, frontiers) = (Vec::new(), Frontiers::starting_at(&genesis.state));
-        Ok(Loaded { state: State::at_genesis(genesis), sets, live, frontiers })
+        Ok(Loaded { state: State::at_genesis(genesis), sets, live, frontiers, era: 0 })
     }
 
     async fn rebuild(
@@ -106,11 +113,11 @@ impl Machine {
         let (state, sets) =
             rebuilt::from_ledger(ledger, genesis, nullifiers, height, rollup).await?;
         let (live, frontiers) = (Vec::new(), Frontiers::starting_at(rollup));
-        self.start(Loaded { state, sets, live, frontiers }).await
+        self.start(Loaded { state, sets, live, frontiers, era: height }).await
     }
 
     async fn start(&mut self, loaded: Loaded) -> io::Result<()> {
-        let Loaded { state, sets, live, frontiers } = loaded;
+        let Loaded { state, sets, live, frontiers, era } = loaded;
         let (batches, nullifiers) = (state.open.number, state.nullifiers);
         tracing::info!(batches, nullifiers, "loaded the state");
 
@@ -120,7 +127,7 @@ impl Machine {
             old_notes.as_ref().map(|(_, set)| set.reader()),
         );
         self.files.set_rebuilt_at(old_notes.as_ref().map_or(0, |(batches, _)| *batches));
-        self.old_notes = old_notes;
+        (self.old_notes, self.era) = (old_notes, era);
         self.parcel_cache.clear();
         let ordering = OrderingState::new(state, history.clone(), &live, frontiers.clone())?;
         let admission = Admission::new(self.genesis.block_time(), self.unstored_batches_max);
@@ -128,6 +135,7 @@ impl Machine {
 
         let core = self.core.clone();
         let keeper = Keeper::new(spent, history, self.files.clone(), live, frontiers).start(
+            self.parcel_cache.workers.clone(),
             move |frontiers| {
                 let core = core.clone();
                 async move { core.send(Input::Stored(frontiers)).await }
@@ -168,9 +176,12 @@ impl StateMachine for Machine {
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
         let (key, files) = (self.codec.key.clone(), self.files.clone());
-        let old_notes = self.old_notes.as_ref();
-        let rebuilt =
-            old_notes.map(|(batches, set)| Rebuilt { batches: *batches, old_notes: set.seal() });
+        let (old_notes, height) = (self.old_notes.as_ref(), self.era);
+        let rebuilt = old_notes.map(|(batches, set)| Rebuilt {
+            batches: *batches,
+            height,
+            old_notes: set.seal(),
+        });
         let old_notes = old_notes.map(|(_, set)| key_file(set));
         // The last snapshot is whole by now, so the files of the ones before it can go.
         let last = std::mem::replace(&mut self.snapshot_rebuilt_at, files.rebuilt_at());
@@ -193,6 +204,10 @@ impl StateMachine for Machine {
         self.start(self.load(snapshot)?).await?;
         self.snapshot_rebuilt_at = self.files.rebuilt_at();
         rebuilt::keep_only(&self.nullifiers, &[self.snapshot_rebuilt_at])
+    }
+
+    fn era(&self) -> u64 {
+        self.era.into()
     }
 
     fn shortener(&self) -> Option<Arc<dyn EntryShortener>> {

@@ -22,6 +22,8 @@ const OLD_NOTES: &str = "old-notes";
 pub struct Rebuilt {
     /// The final batches that it began from. It is never zero.
     pub batches: u64,
+    /// The final block that it began from.
+    pub height: Height,
     pub old_notes: Seal,
 }
 
@@ -38,7 +40,7 @@ impl Sets {
         seal: &Seal,
         rebuilt: Option<Rebuilt>,
     ) -> Result<Self, Error> {
-        let Some(Rebuilt { batches, old_notes }) = rebuilt else {
+        let Some(Rebuilt { batches, old_notes, .. }) = rebuilt else {
             return SpentSet::open(location, aged, seal).map(Self::from);
         };
         let [spent_at, old_notes_at] = locations(location, batches);

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::{DataKey, uncached};
-use veil_protocol::{ChainId, Encoded, Format, Genesis};
+use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_store::{Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
@@ -45,6 +45,8 @@ pub struct Loaded {
     pub sets: Sets,
     pub live: Vec<LiveNote>,
     pub frontiers: Frontiers,
+    /// The ledger's height at the last rebuild, or zero.
+    pub era: Height,
 }
 
 pub fn write(
@@ -63,7 +65,7 @@ pub fn write(
 
 fn write_file(dir: &Path, key: &DataKey, name: &str, value: impl Encoded) -> io::Result<()> {
     let mut sealed = Vec::new();
-    key.seal_into(&mut sealed, name.as_bytes(), move |plain| value.encode_onto(plain));
+    key.seal_onto(&mut sealed, name.as_bytes(), move |plain| value.encode_onto(plain));
     uncached::write(&dir.join(name), &sealed)
 }
 
@@ -86,7 +88,7 @@ pub fn read(
         let backlog = legacy::restore_batches(dir, key, state.open.number, files)?;
         let sets = SpentSet::upgrade(nullifiers, &genesis.aged, &sealed)?.into();
         let (live, frontiers) = (legacy::live_notes(dir, key)?, Frontiers::starting_at(&sealed));
-        return Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers });
+        return Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers, era: 0 });
     }
     let SavedBook { chain, seal, rebuilt, frontiers, backlog, state } =
         SavedBook::decode(&plain).map_err(io::Error::other)?;
@@ -94,7 +96,8 @@ pub fn read(
     files.restore(dir, state.open.number)?;
     let LiveNotes(live) = LiveNotes::decode(&read(LIVE_FILE)?).map_err(io::Error::other)?;
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
-    Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers })
+    let era = rebuilt.map_or(0, |it| it.height);
+    Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers, era })
 }
 
 fn check_chain(chain: ChainId, genesis: &Genesis) -> io::Result<()> {

@@ -37,6 +37,7 @@ impl Replica {
             ledger: LedgerClient::new(&[nowhere], None).unwrap(),
             old_notes: None,
             snapshot_rebuilt_at: 0,
+            era: 0,
             core,
             history,
         };

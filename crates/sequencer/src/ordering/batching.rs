@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Commitment, Height, InboxEntry, Nullifier, QueuedExit,
+    RulesVersion,
 };
 
 use super::{Chore, Draft, OrderingState, Placement, State};
@@ -43,7 +44,9 @@ impl OrderingState {
             }
             Chore::Inbox { from, entries } => self.log_inbox(from, entries),
             Chore::Seal { batch } if batch == self.state.open.number => {
-                if self.state.open.is_empty() { Ok(()) } else { self.next_batch() }
+                let is_void =
+                    self.state.open.is_empty() && self.rules.version < RulesVersion::Third;
+                if is_void { Ok(()) } else { self.next_batch() }
             }
             // The state machine carries out a rebuild.
             Chore::Seal { .. } | Chore::Rebuild { .. } => Ok(()),
@@ -116,9 +119,10 @@ impl OrderingState {
             }
         }
         self.rules = charter.rules_at(*reached);
-        // A batch left open through an outage must not pass its old deadline on to new receipts.
-        let is_outdated =
-            height > open.height + open_blocks_max || charter.rules_at(open.height) != self.rules;
+        // A batch left open must not pass its old deadline, or a spent key, on to new receipts.
+        let is_outdated = height > open.height + open_blocks_max
+            || charter.rules_at(open.height) != self.rules
+            || !charter.covers(open.height);
         if is_outdated && !open.actions.is_empty() {
             self.next_batch()?;
         }

@@ -9,16 +9,15 @@ mod draft;
 mod frontiers;
 mod spent;
 mod state;
-mod table;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use veil_api::guide::SpendPlace;
 use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Refusal, RollupState, Rules};
 
 pub use self::backlog::Backlog;
@@ -26,11 +25,11 @@ pub use self::command::{Chore, Command, Entry};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
 pub use self::frontiers::Frontiers;
 use self::spent::Spent;
-pub use self::spent::{NullifierStatus, PostedBatch, SpentIn};
+pub use self::spent::{NullifierStatus, PostedBatch};
 pub use self::state::{State, Tombstone};
-use self::table::Table;
 use crate::history::{History, Probe};
 use crate::parcel::{LegHeader, Prepared};
+use crate::table::Table;
 
 /// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
 const TOMBSTONES_MAX: usize = 1 << 20;
@@ -50,7 +49,7 @@ pub enum Verdict {
     Placed(Placement),
     Refused(Refusal),
     /// Its notes were spent together, by this very action or by another.
-    SpentTogether(SpentIn),
+    SpentTogether(SpendPlace),
     /// It was not accepted, and its other copies could not be ruled out.
     Undecided,
 }
@@ -61,7 +60,7 @@ pub enum Spender {
     Other,
     Recent(Placement, Arc<CheckedAction>),
     /// Its batch is in a file, or on the ledger.
-    Stored(SpentIn),
+    Stored(SpendPlace, Nullifier),
 }
 
 /// The ordering state of one replica.
@@ -70,7 +69,7 @@ pub struct OrderingState {
     /// Those of the open batch.
     rules: Rules,
     /// The notes that exist and are not spent, with their positions in the note tree.
-    live: Table<Commitment, u64>,
+    live: Table<Commitment>,
     spent: Spent,
     /// The latest sealed batches, and when the keeper stored each of the oldest among them.
     recent: VecDeque<Arc<Draft>>,
@@ -92,7 +91,7 @@ impl OrderingState {
     ) -> io::Result<Self> {
         let mut ordering = Self {
             rules: state.charter.rules_at(state.height),
-            live: Table::default(),
+            live: Table::new(),
             spent: Spent::new(history, state.sealed_nullifiers()),
             recent: VecDeque::new(),
             stored_at: VecDeque::new(),
@@ -151,7 +150,12 @@ impl OrderingState {
         };
         let mut verdicts = Vec::with_capacity(entries.len());
         for entries in entries.chunks(PREFETCHED_ACTIONS) {
-            self.prefetch(entries.iter().map(|entry| &*entry.action));
+            // Accepting an action counts a reference to it, which would wait for memory each time.
+            let counts = entries.iter().map(|entry| Arc::strong_count(&entry.action.checked));
+            std::hint::black_box(counts.fold(0, usize::wrapping_add));
+            let legs = entries.iter().flat_map(|entry| entry.action.legs());
+            self.spent.prefetch(legs.clone().map(|leg| &leg.nullifier));
+            self.prefetch(legs.flat_map(LegHeader::notes));
             for entry in entries {
                 verdicts.push(self.decide(entry)?);
             }
@@ -179,19 +183,9 @@ impl OrderingState {
         }
     }
 
-    /// Brings what the next few verdicts need into the processor's cache. Here the misses overlap,
-    /// while each verdict would wait for its own.
-    fn prefetch<'a>(&self, actions: impl Iterator<Item = &'a Prepared> + Clone) {
-        let legs = actions.take(PREFETCHED_ACTIONS).flat_map(Prepared::legs);
-        black_box(legs.clone().filter(|leg| self.spent.is_recent(&leg.nullifier)).count());
-        let notes = legs.flat_map(|leg| leg.input.iter().chain([&leg.successor]));
-        black_box(notes.filter(|note| self.live.contains(note)).count());
-    }
-
-    /// The same for [`Self::missing_input`] alone.
-    pub fn prefetch_inputs<'a>(&self, actions: impl Iterator<Item = &'a Prepared>) {
-        let legs = actions.take(PREFETCHED_ACTIONS).flat_map(Prepared::legs);
-        black_box(legs.flat_map(|leg| &leg.input).filter(|note| self.live.contains(note)).count());
+    /// Brings what look-ups of `notes` need into the processor's cache.
+    pub fn prefetch<'a>(&self, notes: impl Iterator<Item = &'a Commitment>) {
+        self.live.prefetch(notes);
     }
 
     /// The verdict that `action` will get whatever is logged from now on, if there is one. It can be
@@ -265,14 +259,14 @@ impl OrderingState {
         Ok(index.map_or(NullifierStatus::Unspent, |index| self.status_at(index)))
     }
 
-    pub fn spender(&self, place: SpentIn) -> Spender {
+    pub fn spender(&self, place: SpendPlace, nullifier: Nullifier) -> Spender {
         let open = &self.state.open;
         let first_recent = self.recent.front().map_or(open.number, |draft| draft.number);
         let Some(position) = place.batch.checked_sub(first_recent) else {
-            return Spender::Stored(place);
+            return Spender::Stored(place, nullifier);
         };
         let draft = self.recent.get(position as usize).map_or(open, Arc::as_ref);
-        let found = draft.spender(place.nullifier);
+        let found = draft.spender(place.nth);
         found.map_or(Spender::Other, |(at, action)| Spender::Recent(at, action.clone()))
     }
 
@@ -281,7 +275,7 @@ impl OrderingState {
         let (Ok(next) | Err(next)) =
             starts.binary_search_by(|start| start.cmp(&index).then(std::cmp::Ordering::Less));
         let Some(batch) = next.checked_sub(1) else { return NullifierStatus::SpentBeforeGenesis };
-        NullifierStatus::Spent(SpentIn { batch: batch as u64, nullifier: index - starts[batch] })
+        NullifierStatus::Spent(SpendPlace { batch: batch as u64, nth: index - starts[batch] })
     }
 
     fn decide(&mut self, Entry { action, resend, decline }: &Entry) -> io::Result<Verdict> {

@@ -2,18 +2,19 @@
 
 use std::io;
 
+use veil_api::guide::SpendPlace;
 use veil_protocol::{Height, Nullifier, PostedAction};
 
 use super::draft::Placement;
-use super::table::Table;
 use crate::history::{History, Probe};
+use crate::table::Table;
 
 /// The whole set: the history, and the latest nullifiers in a table. The two overlap, so no verdict
 /// depends on how far the keeper has come.
 pub struct Spent {
     pub history: History,
     /// The index of each nullifier from number `recent_from` on.
-    recent: Table<Nullifier, u64>,
+    recent: Table<Nullifier>,
     recent_from: u64,
 }
 
@@ -21,22 +22,13 @@ pub struct Spent {
 pub enum NullifierStatus {
     Unspent,
     SpentBeforeGenesis,
-    Spent(SpentIn),
-}
-
-/// Where a nullifier was inserted. It follows from the nullifier's index in the set, so nothing is
-/// stored for each action.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct SpentIn {
-    pub batch: u64,
-    /// The index among the batch's nullifiers: its paid exits, then its legs.
-    pub nullifier: u64,
+    Spent(SpendPlace),
 }
 
 impl Spent {
     /// `history` holds exactly the first `length`.
     pub fn new(history: History, length: u64) -> Self {
-        Self { history, recent: Table::default(), recent_from: length }
+        Self { history, recent: Table::new(), recent_from: length }
     }
 
     /// Reads the history only if `probe` is older than the table's oldest nullifier.
@@ -48,8 +40,13 @@ impl Spent {
         }
     }
 
+    pub fn prefetch<'a>(&self, nullifiers: impl Iterator<Item = &'a Nullifier>) {
+        self.recent.prefetch(nullifiers);
+    }
+
+    #[cfg(test)]
     pub fn is_recent(&self, nullifier: &Nullifier) -> bool {
-        self.recent.contains(nullifier)
+        self.recent.get(nullifier).is_some()
     }
 
     pub fn insert(&mut self, nullifier: Nullifier, index: u64) {
@@ -58,8 +55,9 @@ impl Spent {
 
     /// Drops the oldest `nullifiers` from the table. The history must have them.
     pub fn trim(&mut self, nullifiers: &[Nullifier]) {
-        for nullifier in nullifiers {
-            self.recent.remove(nullifier);
+        for some in nullifiers.chunks(128) {
+            self.recent.prefetch(some.iter());
+            some.iter().for_each(|nullifier| _ = self.recent.remove(nullifier));
         }
         self.recent_from += nullifiers.len() as u64;
     }
@@ -73,16 +71,16 @@ pub struct PostedBatch {
     pub actions: Vec<PostedAction>,
 }
 
-impl SpentIn {
-    /// The action at this place of its `batch`, unless an exit is there.
-    pub fn spender(self, batch: &PostedBatch) -> Option<(Placement, PostedAction)> {
-        let wanted = batch.first_leg_position + self.nullifier.checked_sub(batch.paid_exits)?;
-        let mut position = batch.first_leg_position;
-        for (posted, index) in batch.actions.iter().zip(0..) {
+impl PostedBatch {
+    /// The action at this `place` of the batch, unless an exit is there.
+    pub fn spender(&self, place: SpendPlace) -> Option<(Placement, PostedAction)> {
+        let wanted = self.first_leg_position + place.nth.checked_sub(self.paid_exits)?;
+        let mut position = self.first_leg_position;
+        for (posted, index) in self.actions.iter().zip(0..) {
             let end = position + posted.legs().len() as u64;
             if wanted < end {
                 let placement =
-                    Placement { batch: self.batch, index, height: batch.height, position };
+                    Placement { batch: place.batch, index, height: self.height, position };
                 return Some((placement, *posted));
             }
             position = end;

@@ -8,7 +8,7 @@ use veil_store::aged::spent_note;
 
 use super::*;
 use crate::archive::{Found, posted};
-use crate::parcel::{ActionRef, action_id};
+use crate::parcel::{ActionRef, retry_id};
 use crate::testing::{AGED, Bench, observe};
 
 fn placed(verdict: Verdict) -> Placement {
@@ -23,11 +23,11 @@ fn busy() -> Refusal {
 /// Where a second copy of `action` is found to be, before or after its batch is built.
 fn found_again(bench: &mut Bench, action: &ActionRef) -> Found {
     let Verdict::SpentTogether(place) = bench.submit(action) else { panic!("not a retry") };
-    match bench.ordering.spender(place) {
+    match bench.ordering.spender(place, action.legs()[0].nullifier) {
         Spender::Other => None,
         Spender::Recent(placement, action) => Some((placement, *action.posted())),
-        Spender::Stored(place) => {
-            place.spender(&posted(&bench.sealed[place.batch as usize].encode()).unwrap())
+        Spender::Stored(place, _) => {
+            posted(&bench.sealed[place.batch as usize].encode()).unwrap().spender(place)
         }
     }
 }
@@ -309,7 +309,11 @@ fn an_action_is_placed_only_in_a_batch_with_the_rules_that_it_was_checked_under(
     placed(bench.submit(&bench.check_under(&later_rules, second)));
     let (found, posted) = found_again(&mut bench, &too_soon).unwrap();
     assert_ne!(posted, *too_soon.checked.posted());
-    assert_eq!((found, action_id(&posted)), (receipt, too_soon.id), "a retry is recognised");
+    assert_eq!(
+        (found, retry_id(&posted)),
+        (receipt, retry_id(too_soon.checked.posted())),
+        "a retry is recognised"
+    );
     bench.seal();
     let rules: Vec<_> = bench.built().iter().map(|built| built.rules).collect();
     assert_eq!(rules, [bench.genesis.rules(), later_rules]);

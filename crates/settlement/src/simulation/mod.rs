@@ -64,6 +64,7 @@ enum Fault {
 
 struct World {
     machines: Machines,
+    rules: RulesVersion,
     rng: StdRng,
     start: Instant,
     second: u64,
@@ -104,6 +105,7 @@ impl World {
         let begins = rng.random_range(60..600);
         Self {
             machines,
+            rules: RulesVersion::Third,
             rng,
             start,
             second: 0,
@@ -315,13 +317,18 @@ impl World {
             self.unbuilt.0.pop_front();
             self.unbuilt.1 -= actions;
             let (id, work) = (JobId::of_batch(number as u64, [0; 32]), Work::of(actions, 0));
+            // At 200 million nullifiers.
+            let (long_legs, rows) = match self.rules {
+                RulesVersion::Third => (0, 47_916),
+                _ => (2 * actions, FULL_BATCH_ROWS),
+            };
             let built = Built {
                 id,
                 height,
                 actions,
-                cost: PostingCost::of(RulesVersion::Second, actions, 2 * actions),
+                cost: PostingCost::of(self.rules, actions, long_legs),
                 work,
-                rows: FULL_BATCH_ROWS,
+                rows,
             };
             self.tracker.batch_built(self.now(), built);
         }

@@ -9,13 +9,10 @@ use veil_rpc::Role;
 
 use super::Stage;
 use crate::cluster::Stop;
+use crate::traffic::SLOW_BYTES_PER_S;
 use crate::world::Machine;
 use crate::world::network::{self, Capacity};
 
-/// Half a megabit.
-const SLOW_BYTES_PER_S: u32 = 62_500;
-/// The trades a second that such a link carries, at 1,250 bytes each.
-pub const SLOW_CAPACITY: u32 = 50;
 /// 30,000 trades a second, for 60 ms.
 const FLOOD_WAVES: u32 = 12;
 const WAVE_TRADES: u32 = 150;
@@ -118,6 +115,8 @@ impl Stage<'_> {
         let (others, sharing) = if self.rng.random() { (&sequencers, 1) } else { (&gateways, 2) };
         let joins = |one, other| sequencers.contains(&one) && others.contains(&other);
         self.slow_down(&self.ways(|from, to| joins(from, to) || joins(to, from)), sharing);
+        self.until(1.0).await;
+        self.end += *self.scene.traffic.overrun.lock();
         self.until(1.0).await;
         Ok(())
     }

@@ -20,9 +20,9 @@ use veil_faults::now_ms;
 use veil_faults::record::{self, FaultKind};
 use veil_rpc::Role;
 
-pub use self::links::SLOW_CAPACITY;
 use crate::cluster::{Cluster, Node, Stop};
-use crate::schedule::{Episode, Fault, Schedule};
+use crate::schedule::{BURST_AFTER_STORM, Episode, Fault, Schedule};
+pub use crate::traffic::SLOW_CAPACITY;
 use crate::traffic::Traffic;
 
 /// The trades that are sent just before a blow.
@@ -63,6 +63,11 @@ impl Scene<'_> {
             if *fault == Fault::Burst { FaultKind::Overload } else { FaultKind::Fault },
         );
         tracing::info!("{fault} ends");
+        if let Some(burst) = self.schedule.burst().filter(|_| *fault != Fault::Burst) {
+            let late = (self.start.elapsed() + BURST_AFTER_STORM).saturating_sub(burst.end);
+            let mut overrun = self.traffic.overrun.lock();
+            *overrun = late.max(*overrun);
+        }
         Ok(())
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::{MACHINES_MAX, Machine, process};
+use super::identity::MACHINES_MAX;
+use super::{Machine, identity};
 
 /// What the clocks show when a run begins.
 const UPTIME: Duration = Duration::from_hours(24);
@@ -32,7 +33,7 @@ pub(super) fn monotonic() -> Duration {
 
 /// The wall clock of the machine whose turn it is.
 pub(super) fn wall() -> Duration {
-    let skew_s = SKEWS_S[process::current().0].load(Relaxed);
+    let skew_s = SKEWS_S[identity::current().0].load(Relaxed);
     Duration::from_secs(UNIX_TIME.as_secs().saturating_add_signed(skew_s)) + now()
 }
 
@@ -50,7 +51,7 @@ pub(super) fn at(time: Duration, event: impl FnOnce() + Send + 'static) {
 /// Tokio's timers count only whole milliseconds.
 pub(super) fn sleep(time: Duration) -> oneshot::Receiver<()> {
     let (ring, rung) = oneshot::channel();
-    let sleeper = process::current();
+    let sleeper = identity::current();
     at(now() + time, move || ring.send(()).into_iter().for_each(|()| sleeper.wake()));
     rung
 }

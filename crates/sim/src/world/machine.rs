@@ -11,8 +11,9 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::disk::{Disk, Image};
+use super::identity::{MACHINES_MAX, Machine};
 use super::process::{self, Order};
-use super::{MACHINES_MAX, clock, network, threads, trace};
+use super::{clock, identity, network, spending, trace};
 
 const NETWORK: u32 = Ipv4Addr::new(10, 0, 0, 1).to_bits();
 /// A power cut waits this long for a sync to interrupt, because that is when it does most harm.
@@ -22,9 +23,6 @@ const NORMAL_SYNC: Duration = Duration::from_millis(2);
 static STATES: Mutex<Vec<State>> = Mutex::new(Vec::new());
 static NAMES: [OnceLock<String>; MACHINES_MAX] = [const { OnceLock::new() }; _];
 static PANICS: Mutex<Vec<(Machine, String)>> = Mutex::new(Vec::new());
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Machine(pub(super) usize);
 
 /// How a disk answers a sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +153,7 @@ impl Machine {
 pub(super) fn note_panics() {
     let print = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        PANICS.lock().push((process::current(), panic.to_string().replace('\n', " ")));
+        PANICS.lock().push((identity::current(), panic.to_string().replace('\n', " ")));
         print(panic);
     }));
 }
@@ -163,13 +161,13 @@ pub(super) fn note_panics() {
 /// Ends when the current machine's disk changes its speed.
 pub(super) fn disk_recovers() -> oneshot::Receiver<()> {
     let (waiter, recovered) = oneshot::channel();
-    process::current().state().slowed.push(waiter);
+    identity::current().state().slowed.push(waiter);
     recovered
 }
 
 /// Syncs a file of the current machine. False if its disk fails.
 pub(super) fn sync(file: RawFd) -> bool {
-    let machine = process::current();
+    let machine = identity::current();
     if machine == Machine::OUTSIDE {
         return true;
     }
@@ -186,8 +184,8 @@ pub(super) fn sync(file: RawFd) -> bool {
     }
     if let Syncing::Takes(longest) = state.syncing {
         let share = rand::random_range(0.1..1.0);
-        threads::spend(NORMAL_SYNC.mul_f64(share));
-        threads::spend_on_slow_disk(longest.saturating_sub(NORMAL_SYNC).mul_f64(share));
+        spending::spend(NORMAL_SYNC.mul_f64(share));
+        spending::spend_on_slow_disk(longest.saturating_sub(NORMAL_SYNC).mul_f64(share));
         state.disk.sync(file).expect("the files are readable");
     }
     state.syncing != Syncing::Fails

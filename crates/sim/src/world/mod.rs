@@ -2,10 +2,12 @@
 
 mod clock;
 mod disk;
+mod identity;
 mod machine;
 pub mod network;
 mod process;
 mod socket;
+mod spending;
 mod system;
 mod threads;
 mod trace;
@@ -15,11 +17,10 @@ use tokio::sync::oneshot;
 
 pub use self::clock::{UNIX_TIME, now};
 pub use self::disk::Image;
-pub use self::machine::{Machine, Syncing};
-pub use self::process::current;
+pub use self::identity::{Machine, current};
+pub use self::machine::Syncing;
 pub use self::trace::digest;
 
-const MACHINES_MAX: usize = 32;
 const STACK_BYTES: usize = 64 << 20;
 
 /// Runs what `main` gives on [`Machine::OUTSIDE`]. `None` if it panics or can never end.

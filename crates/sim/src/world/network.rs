@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::{MACHINES_MAX, Machine, clock};
+use super::identity::MACHINES_MAX;
+use super::{Machine, clock};
 
 const WINDOW_BYTES: usize = 1 << 20;
 const PACKET_BYTES: usize = 1448;

@@ -3,7 +3,7 @@
 //! A process is a Tokio runtime. Its turn lasts until it would wait for the operating system, and it
 //! then says for how long. Whatever wakes one of its tasks from outside must also ask for a turn.
 
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -11,14 +11,14 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use super::{MACHINES_MAX, Machine, clock};
+use super::identity::{CURRENT, MACHINES_MAX};
+use super::{Machine, clock};
 
 /// A process that keeps itself busy for this many rounds gives way, and that takes it some time.
 const ROUNDS_MAX: u32 = 16;
 const BUSY_TIME: Duration = Duration::from_micros(100);
 const MILLISECOND: Duration = Duration::from_millis(1);
 
-static CURRENT: AtomicUsize = AtomicUsize::new(0);
 /// A bit for each machine.
 static WOKEN: AtomicU32 = AtomicU32::new(0);
 static TURN: Mutex<Turn> = Mutex::new(Turn { waker: None, rounds: 0, next: None });
@@ -45,11 +45,6 @@ struct Process {
     started: Duration,
     next_turn: Duration,
     paused: bool,
-}
-
-/// The machine whose turn it is.
-pub fn current() -> Machine {
-    Machine(CURRENT.load(Relaxed))
 }
 
 pub(super) fn order(machine: Machine, order: Order) {

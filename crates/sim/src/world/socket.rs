@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use veil_host::{Accept, Listener};
 
 use super::network::{End, NETWORK, PipeId};
-use super::{Machine, clock, process, trace};
+use super::{Machine, clock, identity, trace};
 
 /// As the real sockets are set up.
 const UNSENT_BYTES_MAX: usize = 128 << 10;
@@ -30,7 +30,7 @@ struct Port {
 }
 
 pub(super) fn listen(address: SocketAddr) -> io::Result<Listener> {
-    let address = SocketAddr::new(process::current().ip(), address.port());
+    let address = SocketAddr::new(identity::current().ip(), address.port());
     let (sender, callers) = unbounded_channel();
     let mut ports = PORTS.lock();
     if ports.get(&address).is_some_and(|earlier| !earlier.is_closed()) {
@@ -41,7 +41,7 @@ pub(super) fn listen(address: SocketAddr) -> io::Result<Listener> {
 }
 
 pub(super) async fn connect(address: SocketAddr) -> io::Result<Box<dyn veil_host::Socket>> {
-    let (caller, callee) = (process::current(), Machine::at(address.ip()));
+    let (caller, callee) = (identity::current(), Machine::at(address.ip()));
     let callee = callee.ok_or(ErrorKind::HostUnreachable)?;
     while !(crosses(caller, callee).await && crosses(callee, caller).await) {
         let _ = clock::sleep(CONNECT_RETRY).await;

@@ -15,7 +15,7 @@ use libc::{clockid_t, cpu_set_t, epoll_event, pid_t, timespec};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::{clock, machine, process, threads};
+use super::{clock, machine, process, spending};
 
 /// More than one, so that jobs can overtake each other.
 const CORES: usize = 2;
@@ -87,6 +87,12 @@ replace! {
         Some(0)
     }}
 
+    // A machine has one process, so no lock is contended. A real one would outlast a kill here, in
+    // a file that a cycle of references keeps open.
+    fn flock(file: c_int, operation: c_int) -> c_int {
+        Some(0)
+    }
+
     fn fsync(file: c_int) -> c_int {
         Some(sync(file))
     }
@@ -102,7 +108,7 @@ replace! {
 }
 
 fn sleep(time: &timespec) -> c_int {
-    threads::spend(Duration::new(time.tv_sec as u64, time.tv_nsec as u32));
+    spending::spend(Duration::new(time.tv_sec as u64, time.tv_nsec as u32));
     0
 }
 

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::ready;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 use veil_host::{Host, Listener, Socket};
 
+use super::spending::{SLOWED_NS, SPENT_NS};
 use super::{clock, machine, socket};
 
 /// One wake-up in this many finds no free core, so that threads overtake each other.
@@ -21,31 +22,7 @@ const DELAY_MAX: Duration = Duration::from_millis(2);
 /// The real disk's free space changes from run to run, and builders send theirs to the sequencers.
 const DISK_BYTES: u64 = 100 << 30;
 
-static SPENT_NS: AtomicU64 = AtomicU64::new(0);
-/// What a slow disk has added to that.
-static SLOWED_NS: AtomicU64 = AtomicU64::new(0);
-
 pub(super) struct SimulatedHost;
-
-/// Notes that the running task would have waited this long.
-pub(super) fn spend(time: Duration) {
-    SPENT_NS.fetch_add(time.as_nanos() as u64, Relaxed);
-}
-
-/// Notes that it would have waited this long too, unless the disk recovers first.
-pub(super) fn spend_on_slow_disk(time: Duration) {
-    SLOWED_NS.fetch_add(time.as_nanos() as u64, Relaxed);
-}
-
-/// `None` if the running task has spent no time.
-fn wait_for_spent_time() -> Option<BoxFuture<'static, ()>> {
-    let [spent, slowed] = [&SPENT_NS, &SLOWED_NS].map(|ns| Duration::from_nanos(ns.load(Relaxed)));
-    if slowed.is_zero() {
-        return (!spent.is_zero()).then(|| clock::sleep(spent).map(drop).boxed());
-    }
-    let slowdown = select(clock::sleep(slowed), machine::disk_recovers());
-    Some(slowdown.then(move |_| clock::sleep(spent)).map(drop).boxed())
-}
 
 impl Host for SimulatedHost {
     fn as_task(&self, mut work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
@@ -80,4 +57,14 @@ impl Host for SimulatedHost {
     fn disk_bytes(&self) -> u64 {
         DISK_BYTES
     }
+}
+
+/// `None` if the running task has spent no time.
+fn wait_for_spent_time() -> Option<BoxFuture<'static, ()>> {
+    let [spent, slowed] = [&SPENT_NS, &SLOWED_NS].map(|ns| Duration::from_nanos(ns.load(Relaxed)));
+    if slowed.is_zero() {
+        return (!spent.is_zero()).then(|| clock::sleep(spent).map(drop).boxed());
+    }
+    let slowdown = select(clock::sleep(slowed), machine::disk_recovers());
+    Some(slowdown.then(move |_| clock::sleep(spent)).map(drop).boxed())
 }

@@ -78,7 +78,8 @@ impl SpentSet {
     /// The key file and how many of its bytes hold the nullifiers so far: all that a copy of the set
     /// needs. Later insertions leave those bytes alone.
     pub fn key_file(&self) -> (PathBuf, u64) {
-        (self.shared.index.keys.file.path().to_owned(), KeyFile::bytes_for(self.len()))
+        let file = &self.shared.index.keys.file;
+        (file.path().to_owned(), file.bytes_for(self.len()))
     }
 
     /// Adds `nullifiers` after the last. The caller knows that none of them is spent or repeats.

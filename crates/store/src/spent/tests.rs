@@ -98,7 +98,7 @@ fn a_copy_of_the_key_file_opens_under_the_same_seal_unless_one_bit_differs() {
     let set = fixture.worn();
     let (seal, (path, bytes), dir) = (set.seal(), set.key_file(), tempfile::tempdir().unwrap());
     fixture.location = Location::new(dir.path());
-    for offset in [12, KeyFile::bytes_for(12_000), bytes - 1] {
+    for offset in [12, 12 + 28 * 12_000, bytes - 1] {
         // A new replica has made the aged keys itself.
         drop(SpentSet::at_genesis(&fixture.location, &AGED).unwrap());
         fs::copy(&path, fixture.location.key_file()).unwrap();
@@ -124,7 +124,7 @@ fn damage_is_blamed_on_the_file_that_has_it() {
     let mut fixture = Fixture::new();
     let mut set = fixture.worn();
     let seal = set.seal();
-    for (name, offset) in [(CHECKSUMS, 40), ("nullifiers", KeyFile::bytes_for(501) - 1)] {
+    for (name, offset) in [(CHECKSUMS, 40), ("nullifiers", 12 + 28 * 501 - 1)] {
         let path = fixture.location.dir.join(name);
         flip(&path, offset);
         let error = set.reader().indexes_of(&fixture.spent).unwrap_err().to_string();
@@ -156,10 +156,10 @@ fn the_keys_of_a_set_with_a_tree_are_taken_over_only_under_its_root() {
     old.insert(&fixture.fresh(500)).unwrap();
     drop(old);
 
-    flip(&fixture.location.key_file(), KeyFile::bytes_for(10_100));
+    flip(&fixture.location.key_file(), 12 + 28 * 10_100);
     let refused = SpentSet::upgrade(&fixture.location, &AGED, &state);
     assert!(matches!(refused, Err(Error::DamagedKeyFile { .. })));
-    flip(&fixture.location.key_file(), KeyFile::bytes_for(10_100));
+    flip(&fixture.location.key_file(), 12 + 28 * 10_100);
     let set = SpentSet::upgrade(&fixture.location, &AGED, &state).unwrap();
     assert_eq!(set.count(), state.nullifiers);
     fixture.check(&set);

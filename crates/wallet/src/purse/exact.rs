@@ -1,11 +1,12 @@
 //! Orders that leave the operator no choice of amounts.
 
 use veil_protocol::{
-    Asset, Balances, Breach, Fee, Fill, Height, Lapse, Nullifier, Price, Salt, Seed, Slot,
-    SlotIndex, Terms, Withdrawal,
+    Asset, Balances, Breach, Fee, Fill, Height, Lapse, Nullifier, Price, Seed, Slot, SlotIndex,
+    Terms, Withdrawal,
 };
 
 use super::Draft;
+use crate::moment::Moment;
 use crate::{Mark, OwnedNote, Rollup};
 
 /// Exactly what one leg is to do.
@@ -42,7 +43,8 @@ impl Exact {
         let terms = self.terms(note, fill)?;
         let (_, balances) = terms.fill(&note.balances, fill)?;
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
-        let salt = self.mark.map_or_else(|| Salt(rand::random()), |it| it.salt(seed, &note.key()));
+        let salt = Moment::salt(seed, &note.key());
+        let salt = self.mark.map_or(salt, |mark| mark.stamped(seed, &note.key(), salt));
         let head = note.keys.head(note.origin);
         let salt = self.lapse.map_or(salt, |lapse| lapse.salt(&head, &terms));
         let (order, keys) = seed.order(rollup.chain(), rollup.key_kind(), head, terms, salt);

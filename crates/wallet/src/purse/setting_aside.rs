@@ -54,6 +54,20 @@ impl Purse {
         self.or_any_note(rollup, marked, need, expiry)
     }
 
+    /// Splits `part` off `note`, and returns the move and both notes, which can back immediate orders.
+    pub(crate) fn split_for_immediates(
+        seed: &veil_protocol::Seed,
+        rollup: &Rollup,
+        (note, part): (OwnedNote, Need),
+        expiry: Height,
+    ) -> Result<(Outgoing, Vec<OwnedNote>), PurseError> {
+        let mut purse = Self::new(seed.clone(), [note]);
+        let from_pays = i64::try_from(part.fee + rollup.fee()).map_err(|_| Breach::FeeTooHigh)?;
+        let step = Move { from: 0, to: None, send: part.give, from_pays };
+        let (action, _) = purse.make_move(rollup, &step, [Some(Mark::Immediate); 2], expiry)?;
+        Ok((action, purse.notes().to_vec()))
+    }
+
     /// The note that a last move makes, unless nothing can pay for that move.
     fn or_any_note(
         &mut self,
@@ -74,19 +88,8 @@ impl Purse {
         }
     }
 
-    /// Spends the note under `key`, which kills every order signed on it. Another note pays the fee
-    /// if this one cannot.
-    pub fn hard_cancel(
-        &mut self,
-        rollup: &Rollup,
-        key: &PublicKey,
-        expiry: Height,
-    ) -> Result<Outgoing, PurseError> {
-        let from = self.notes().iter().position(|note| note.key() == *key);
-        self.spend_beside(rollup, from.ok_or(PurseError::NoSuchNote)?, &[], expiry)
-    }
-
-    /// [`Self::hard_cancel`] for each of `notes` that the purse holds, two to an action if they can pay.
+    /// Spends each of `notes` that the purse holds, which kills every order signed on it. They go two
+    /// to an action if they can pay, and another note pays the fee if they cannot.
     pub fn hard_cancel_all(
         &mut self,
         rollup: &Rollup,

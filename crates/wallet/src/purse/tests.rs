@@ -7,6 +7,7 @@ use veil_protocol::{Envelope, Refusal};
 use veil_protocol::Asset;
 
 use super::*;
+use crate::planner::Shortfall;
 use crate::testing::{EXPIRY, Operator, seed, swap};
 
 fn holdings(purse: &Purse) -> Vec<(u16, u128)> {
@@ -126,8 +127,9 @@ fn both_legs_of_a_move_name_each_other() {
             .is_empty()
     );
 
-    let cancel = purse.hard_cancel(&operator.rollup, &key, EXPIRY).unwrap();
-    operator.settle(&mut purse, vec![cancel]);
+    let cancel =
+        purse.hard_cancel_all(&operator.rollup, &[Nullifier::of_key(&key)], EXPIRY).unwrap();
+    operator.settle(&mut purse, cancel);
     assert_eq!(holdings(&purse), [(0, 100 - 2 * 24), (1, 50)]);
 }
 

@@ -12,10 +12,10 @@ use veil_protocol::{ChainId, NoteKeys, Nullifier, PublicKey, Seed};
 use crate::note::are_both_own;
 use crate::{BadAnswer, Mark, OwnedNote};
 
-/// An owner with more items than this, and [`ITEMS_A_BATCH`] more for each batch that they span, is
-/// quicker to read whole batches.
-const ITEMS_MAX: usize = 256;
-const ITEMS_A_BATCH: usize = 2;
+/// Asking for one item can take as long as reading this much of a scan.
+const ITEM_COST_BYTES: u64 = 64 << 10;
+/// The least and the most items that an owner asks for before it reads whole batches.
+const ITEMS_MAX: (u64, u64) = (256, 1 << 20);
 const REQUESTS_AT_ONCE: usize = 8;
 
 /// The operator, as a gateway or as a test's liar.
@@ -44,6 +44,8 @@ pub(crate) struct Inquiry<'a, G> {
     pub chain: &'a ChainId,
     pub batches: u64,
     pub summary: Summary,
+    /// What a scan would download in its place.
+    pub unread_bytes: u64,
 }
 
 /// The items found so far, by batch and by place.
@@ -78,7 +80,7 @@ impl<G: Guide> Inquiry<'_, G> {
                 }
                 continue;
             }
-            if is_busy(items, findings.span()) {
+            if is_busy(items, self.unread_bytes) {
                 return Err(Unguided::Busy);
             }
             let answers =
@@ -131,6 +133,7 @@ impl<G: Guide> Inquiry<'_, G> {
         let Self { seed, chain, .. } = *self;
         let mut marks = [Mark::Order, Mark::Immediate].into_iter();
         let mark = marks.find(|mark| leg.salt == mark.link_salt(seed, &leg.key));
+        let mark = mark.or(Some(Mark::Quote).filter(|mark| mark.is_on(seed, &leg.key, &leg.salt)));
         let next = |key: &PublicKey| {
             Some(seed.successor_keys(chain, key.kind(), key, &mark?.link_salt(seed, key)).key())
         };
@@ -149,19 +152,14 @@ impl<G: Guide> Inquiry<'_, G> {
     }
 }
 
-/// Whether an owner with `items` in so many `batches` should read them whole.
-pub(crate) fn is_busy(items: usize, batches: u64) -> bool {
-    items > ITEMS_MAX + ITEMS_A_BATCH * batches as usize
+/// Whether asking for so many `items` costs more than reading every batch.
+pub(crate) fn is_busy(items: usize, unread_bytes: u64) -> bool {
+    items as u64 > (unread_bytes / ITEM_COST_BYTES).clamp(ITEMS_MAX.0, ITEMS_MAX.1)
 }
 
 impl Findings {
     fn add(&mut self, Excerpt { head, items }: Excerpt) {
         self.0.entry(head.number).or_insert((head, BTreeMap::new())).1.extend(items);
-    }
-
-    fn span(&self) -> u64 {
-        let ends = self.0.keys().next().zip(self.0.keys().next_back());
-        ends.map_or(0, |(first, last)| last - first + 1)
     }
 
     fn into_excerpts(self) -> Vec<Excerpt> {

@@ -89,6 +89,12 @@ pub fn payout_key(seed: &Seed, note: &Nullifier) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/payout-account", &(seed, note)))
 }
 
+/// The key of the ledger account that sends the owner's forced exits, and is paid by them. Nothing
+/// on the ledger ties it to the account that deposited.
+pub fn exit_key(seed: &Seed) -> SigningKey {
+    SigningKey::from_bytes(&hash_of("veil/exit-account", seed))
+}
+
 impl Checkpoint {
     /// The start of a chain, or any later `state` before which the seeds were never used.
     pub fn at(state: &veil_protocol::RollupState) -> Self {
@@ -100,7 +106,10 @@ impl Checkpoint {
 impl Scanner {
     /// Scans for `seeds`, which must differ, from `checkpoint` on.
     pub fn new(rollup: &Rollup, seeds: Vec<Seed>, checkpoint: Checkpoint) -> Self {
-        let accounts = seeds.iter().map(|seed| seed.account_key().public()).zip(0..).collect();
+        let own = |(seed, owner): (&Seed, _)| {
+            [seed.account_key(), exit_key(seed)].map(|key| (key.public(), owner))
+        };
+        let accounts = seeds.iter().zip(0..).flat_map(own).collect();
         let (chain, cursor) = (*rollup.chain(), checkpoint.cursor);
         let ((notes, keys, parked, revoking), doubted) = (Default::default(), checkpoint.doubted);
         let mut scanner = Self {
@@ -169,6 +178,16 @@ impl Scanner {
         if to.batch > self.cursor.batch {
             self.cursor = to;
         }
+    }
+
+    /// Takes a note out with no successor. Returns whether it was there.
+    pub(crate) fn forget(&mut self, nullifier: &Nullifier) -> bool {
+        self.keys.get(nullifier).copied().and_then(|key| self.take(&key)).is_some()
+    }
+
+    /// Adds an unsettled note of the first owner's.
+    pub(crate) fn assume(&mut self, note: OwnedNote) {
+        self.keep(Found { owner: 0, note, position: None });
     }
 
     pub(crate) fn nullifiers(&self) -> impl Iterator<Item = Nullifier> {

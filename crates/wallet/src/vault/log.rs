@@ -35,7 +35,7 @@ impl Vault {
     ) -> Result<(Log, [Vec<T>; 2]), VaultError> {
         let paths = [format!("{name}-old"), name.into()].map(|name| self.dir.join(name));
         let ((_, _, older), (file, length, newer)) =
-            (self.read_log(&paths[0])?, self.read_log(&paths[1])?);
+            (self.open_log(&paths[0])?, self.open_log(&paths[1])?);
         durable::sync_dir(&self.dir)?;
         let (syncs, requests) = mpsc::channel();
         std::thread::spawn(move || keep_syncing(&requests));
@@ -43,7 +43,7 @@ impl Vault {
     }
 
     /// Cuts off the end that a loss of power left unfinished.
-    fn read_log<T: BorshDeserialize>(
+    fn open_log<T: BorshDeserialize>(
         &self,
         path: &Path,
     ) -> Result<(File, u64, Vec<T>), VaultError> {
@@ -52,17 +52,14 @@ impl Vault {
         Ok((file, length, records))
     }
 
-    /// The records of a file that a log has [put away](Log::put_away).
-    pub(crate) fn read_put_away<T: BorshDeserialize>(
-        &self,
-        name: &str,
-    ) -> Result<Vec<T>, VaultError> {
+    /// The records of one file of a log, which another process may be adding to. None if it is missing.
+    pub(crate) fn read_log<T: BorshDeserialize>(&self, name: &str) -> Result<Vec<T>, VaultError> {
         Ok(self.whole_records(&self.dir.join(name))?.1)
     }
 
     /// Also returns where they end.
     fn whole_records<T: BorshDeserialize>(&self, path: &Path) -> Result<(u64, Vec<T>), VaultError> {
-        let (bytes, mut records) = (std::fs::read(path).map_err(durable::at(path))?, Vec::new());
+        let (bytes, mut records) = (super::read(path)?.unwrap_or_default(), Vec::new());
         let mut rest = &bytes[..];
         while let Some((length, after)) = rest.split_first_chunk()
             && let Some((sealed, after)) =

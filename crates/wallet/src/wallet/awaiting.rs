@@ -8,7 +8,8 @@ use veil_chain::Header;
 use veil_protocol::{Height, Note, Nullifier, Receipt, RollupState};
 
 use super::connection::ask;
-use super::receipts::{is_due, is_overdue};
+use super::receipts::is_due;
+use super::view::is_overdue;
 use super::{Connection, Error, Notice, Wallet};
 use crate::OwnedNote;
 

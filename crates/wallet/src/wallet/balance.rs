@@ -32,6 +32,15 @@ pub struct Balance {
 }
 
 impl Wallet {
+    /// [`Self::balance`] for a directory that has only just been made from the phrase. It returns only
+    /// once the ledger bears out all that was final when it began, which can take a few blocks.
+    pub async fn restore(&mut self) -> Result<Balance, Error> {
+        self.running = None;
+        self.sync_with_ledger().await?;
+        self.bear_out_scan().await?;
+        self.balance().await
+    }
+
     /// Catches up, and adds up. It needs only the ledger.
     pub async fn balance(&mut self) -> Result<Balance, Error> {
         let view = self.sync_to_read().await?;

@@ -4,8 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::sequencer::SequencerStatus;
@@ -18,7 +17,6 @@ use crate::{BadAnswer, Rollup};
 
 /// How long one question to the operator may take. Reading a wallet must not hang on a dead one.
 pub(super) const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
 const READ_WHOLE_UP_TO: u64 = 1 << 20;
 
@@ -77,6 +75,8 @@ pub enum Notice {
     Behind(String),
     /// The auditor gave no true proof for a claim, for this reason.
     AuditorFailed(String),
+    /// A note has been parked, and only another exit pays it.
+    Parked,
     /// The rollup has frozen.
     Frozen,
 }
@@ -151,21 +151,11 @@ impl Connection {
         self.gateway.as_ref().ok_or(Error::NoGateway)
     }
 
-    /// Asks again and again, and takes the first answer. A question to a hung gateway hangs too,
-    /// but the client soon moves to another, and a later question goes there.
     pub(super) async fn operator_status(
         &self,
         patience: Duration,
     ) -> Result<SequencerStatus, Error> {
-        let gateway = self.gateway()?;
-        let questions = (0..=patience.div_duration_f32(ASK_AGAIN_AFTER) as u32).map(|earlier| {
-            Box::pin(async move {
-                sleep(earlier * ASK_AGAIN_AFTER).await;
-                gateway.status().await
-            })
-        });
-        let first = select_all(questions);
-        let status = ask_within(patience, async { first.await.0 }).await?;
+        let status = ask_within(patience, self.gateway()?.status()).await?;
         (status.chain == *self.rollup.chain()).then_some(status).ok_or(Error::OtherChain)
     }
 }
@@ -203,8 +193,7 @@ impl fmt::Display for Notice {
                  only once they are final",
             ),
             Self::Unguided => f.write_str(
-                "the operator did not show this wallet its trades, so it searches the ledger, which \
-                 takes longer",
+                "the operator cannot show this wallet its trades soon, so it searches the ledger",
             ),
             Self::Unconfirmed => f.write_str(
                 "this rests on the operator's word until its latest batches are final; the next \
@@ -240,6 +229,7 @@ impl fmt::Display for Notice {
             Self::Broken => write!(f, "a receipted action will never settle; {CHALLENGE}"),
             Self::Behind(cause) => write!(f, "the wallet cannot catch up: {cause}"),
             Self::AuditorFailed(cause) => write!(f, "the auditor is of no help: {cause}"),
+            Self::Parked => f.write_str("funds of an earlier exit are waiting for you; claim them with `veil wallet exit`"),
             Self::Frozen => {
                 f.write_str("the rollup is frozen; claim your funds with `veil wallet exit`")
             }

@@ -5,29 +5,15 @@
 //! only a receipt for another action on one of the notes, or the ledger. If it has neither, it spends
 //! the note itself.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::gateway::Spend;
-use veil_api::ledger::ScanLeg;
-use veil_protocol::{
-    DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission, Withdrawal,
-};
+use veil_protocol::{DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission};
 
 use super::connection::ask;
-use super::flight::{ACTION_LIFETIME, Flight, is_move, own_legs, withdrawal_in};
-use super::sync::View;
+use super::flight::{ACTION_LIFETIME, is_move, own_legs, withdrawal_in};
+use super::state::{Doubt, Flight};
+use super::view::View;
 use super::{Entry, Error, Status, Wallet};
 use crate::{Activity, Outgoing};
-
-/// A trade or a withdrawal that was sent and got no receipt.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Doubt {
-    pub intent: Option<String>,
-    leg: ScanLeg,
-    withdrawal: Option<Withdrawal>,
-    /// The note of the offer that it takes.
-    counterparty: Option<Nullifier>,
-    expiry: Height,
-}
 
 impl Doubt {
     fn note(&self) -> Nullifier {

@@ -67,6 +67,9 @@ pub enum Error {
         "the funds or fee tokens for this are set aside for an open offer or order; free them with `veil wallet revoke` or `veil wallet cancel`"
     )]
     SetAside,
+    /// The notes of the quotes with these names hold it beyond their needs.
+    #[error("the funds or fee tokens for this are being freed from quotes; try again")]
+    InQuotes(Vec<String>),
     #[error(
         "the funds or fee tokens for this may back another device's order, and not every exchange could be asked; give --exchange, try again, or end every order with `veil wallet revoke --all`"
     )]
@@ -84,6 +87,10 @@ pub enum Error {
         "the offer is not backed by what its terms say, and nothing was traded; ask the maker for a new one"
     )]
     OfferUnsound,
+    #[error(
+        "the fee has changed since the offer or this command signed for it; try again, or ask the maker for a new offer, as one for a lower fee can be taken only if the fee falls again"
+    )]
+    OfferForOtherFee,
     #[error("this wallet made the offer; to take it back, run `veil wallet revoke`")]
     OwnOffer,
     #[error(
@@ -186,6 +193,7 @@ impl Error {
                 | Self::OfferGone
                 | Self::OfferExpired
                 | Self::OfferUnsound
+                | Self::OfferForOtherFee
                 | Self::OwnOffer
                 | Self::NotOpen
                 | Self::Exchange(ExchangeError::Rejected(_))

@@ -11,8 +11,8 @@ use veil_protocol::{Asset, NoteKeys, Revocation};
 use super::awaiting::Goal;
 use super::exposure::Exposure;
 use super::signed::SHORT_LIFETIME;
-use super::sync::View;
-use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, staying_in};
+use super::transactions::{AccountAhead, CALL_OVERHEAD_BYTES, cost_of, staying_in};
+use super::view::View;
 use super::{Error, Exited, Wallet};
 use crate::{Mark, OwnedNote, totals};
 
@@ -71,7 +71,8 @@ impl Wallet {
     /// Catches up until nothing rests on the operator's word.
     async fn sync_to_leave(&mut self) -> Result<View, Error> {
         let mut view = self.sync_every_note().await?;
-        if self.outwait_attestations().await? {
+        if !self.state.unconfirmed.is_empty() {
+            self.bear_out_scan().await?;
             view = self.sync_every_note().await?;
         }
         while self.distrust_attestations() {
@@ -89,6 +90,7 @@ impl Wallet {
             Err(error) if !error.is_ledger_outage() => {
                 let mut view = self.sync_with_ledger().await?;
                 self.apply_receipts(&mut view);
+                self.take_quoters_fills(&mut view).await?;
                 Ok(view)
             }
             synced => synced,
@@ -96,6 +98,7 @@ impl Wallet {
     }
 
     async fn demand_notes(&mut self, view: &View) -> Result<(), Error> {
+        self.cover_immediates(view)?;
         let (opened, revoked) = self.to_demand(view);
         let mut calls = self.open_notes(view, &opened).await?;
         let mut is_demand = calls.iter().any(|call| matches!(call, Call::Exit(_)));
@@ -124,14 +127,22 @@ impl Wallet {
         Ok(())
     }
 
-    async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
+    pub(super) async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
         let frozen = view.ledger.finalized.frozen;
         let demanded = self.intent().moved();
         // A receipted withdrawal of everything empties the view, and may still never settle.
-        let settled_out = frozen || self.settled.notes().next().is_none();
+        let settled_out =
+            frozen || (self.settled.notes().next().is_none() && self.state.receipted.is_empty());
         let finished = settled_out && view.notes().next().is_none() && self.depositing().is_empty();
         let account = staying_in(&self.accounts_ahead().await?);
-        Ok(Exited { demanded, frozen, finished, left: totals(view.notes()), account })
+        Ok(Exited {
+            demanded,
+            withdrawn: self.intent().withdrawn(),
+            frozen,
+            finished,
+            left: totals(view.notes()),
+            account,
+        })
     }
 
     /// The settled notes to open, with their positions, and the notes whose keys to revoke.
@@ -162,13 +173,14 @@ impl Wallet {
         demanded: impl Iterator<Item = &'a OwnedNote>,
     ) -> Vec<NoteKeys> {
         // An order that was signed elsewhere has outrun an earlier round. Its length is unknown.
-        let is_elsewhere = |note: &&OwnedNote| {
-            self.state.leaving.is_some()
-                && self.state.exposures.of(&note.nullifier()) == Some(Exposure::OrderedElsewhere)
-        };
-        for key in Vec::from_iter(demanded.filter(is_elsewhere).map(OwnedNote::key)) {
-            let salt = Mark::Order.link_salt(&self.seed, &key);
-            self.state.signatures.add_chain(key, salt, (LINKS_MAX, Mark::Order), view.height());
+        for note in demanded.filter(|_| self.state.leaving.is_some()) {
+            let mark = match self.state.exposures.of(&note.nullifier()) {
+                Some(Exposure::OrderedElsewhere) => Mark::Order,
+                Some(Exposure::Quoted) => Mark::Quote,
+                _ => continue,
+            };
+            let salt = mark.link_salt(&self.seed, &note.key());
+            self.state.signatures.add_chain(note.key(), salt, (LINKS_MAX, mark), view.height());
         }
         self.state.signatures.take_successors(
             &self.seed,
@@ -190,15 +202,24 @@ impl Wallet {
         signed.chunks(fitting.min(REVOCATIONS_MAX)).map(|list| Call::Revoke(list.into())).collect()
     }
 
-    /// An empty ledger account must not keep an owner in, so the faucet's allowance pays if need be.
+    /// The exit account pays with the faucet's allowance. A flood can keep the faucet's call out, and
+    /// must not keep an owner in. So her first account then pays if it can, though that names her.
     async fn transact_with_gas(&mut self, view: &View, mut calls: Vec<Call>) -> Result<(), Error> {
-        let account = self.accounts_ahead().await?[0].available();
         let cost: u64 = calls.iter().map(|call| cost_of(call, &view.ledger.settings.limits)).sum();
+        let accounts = self.accounts_ahead().await?;
         // Twice, because the inbox's price rises as it fills.
-        if account.get(&Asset::FEE).is_none_or(|&held| held < 2 * u128::from(cost)) {
-            calls.insert(0, Call::Faucet(vec![(Asset::FEE, 2 * cost)]));
+        let can_pay = |id| {
+            let funds = accounts.iter().find(|it| it.id == id).map(AccountAhead::available);
+            funds.is_some_and(|funds| funds.get(&Asset::FEE) >= Some(&(2 * u128::from(cost))))
+        };
+        let (mut sender, faucet) =
+            (self.exit_account(), Call::Faucet(vec![(Asset::FEE, 2 * cost)]));
+        if !can_pay(sender) {
+            match can_pay(self.account()) && !self.has_room_for(sender, faucet.clone()).await? {
+                true => sender = self.account(),
+                false => calls.insert(0, faucet),
+            }
         }
-        let sender = self.account();
         self.transact(view, calls.into_iter().map(|call| (sender, call)).collect()).await
     }
 }

@@ -23,6 +23,8 @@ pub(super) enum Exposure {
     OfferedElsewhere,
     /// The same for an order.
     OrderedElsewhere,
+    /// A quote's fill made it, here or elsewhere.
+    Quoted,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -58,6 +60,7 @@ impl Exposures {
             () if is_own_link || is_marked(Mark::Immediate) => Exposure::Shown,
             () if is_marked(Mark::Offer) => Exposure::OfferedElsewhere,
             () if is_marked(Mark::Order) => Exposure::OrderedElsewhere,
+            () if is_marked(Mark::Quote) => Exposure::Quoted,
             () => return,
         };
         self.notes.entry(*successor).or_insert(exposure);

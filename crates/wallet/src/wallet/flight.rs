@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::timeout;
 use veil_api::exchange::Ending;
 use veil_api::ledger::ScanLeg;
@@ -10,7 +9,8 @@ use veil_protocol::{
     Action, Breach, Envelope, Fee, Height, Order, Receipt, Refusal, Submission, Withdrawal,
 };
 
-use super::sync::View;
+use super::state::Flight;
+use super::view::View;
 use super::{Error, Notice, Request, Wallet};
 use crate::{Outgoing, PurseError};
 
@@ -20,15 +20,6 @@ pub(super) const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
 const RESUME_PATIENCE: Duration = Duration::from_secs(6);
 /// How long an action that is sent at once stays valid. It has to outlast an outage.
 pub(super) const ACTION_LIFETIME: Duration = Duration::from_secs(600);
-
-/// Actions that may have been sent, in order.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Flight {
-    pub actions: Vec<Submission>,
-    /// The flat fee that they were signed for.
-    pub fee: Fee,
-    pub intent: Option<String>,
-}
 
 impl Wallet {
     /// Saves `actions` for the running intent, sends them, and adds their receipts to its record.

@@ -7,12 +7,12 @@ use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote, gas};
 use veil_protocol::{AccountId, Asset, Balances, Digest, Lock, SLOTS, Slot};
 
 use super::awaiting::Goal;
-use super::sync::View;
-use super::transactions::{
-    AccountAhead, CALL_OVERHEAD_BYTES, Sending, add, cost_of, deposit_call, funds_of,
-};
+use super::state::Sending;
+use super::transactions::{AccountAhead, CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
+use super::view::View;
 use super::{Amount, Error, Wallet, WithdrawRequest};
 use crate::Totals;
+use crate::note::add;
 use crate::planner::deposit_layout_within;
 
 /// `fund` brings the fee tokens for this many actions.

@@ -1,22 +1,14 @@
 //! Broken receipts, and the compensation that the operator's bond pays for them.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use veil_chain::{Refusal, full_compensation};
 use veil_protocol::{Height, Nullifier, Receipt};
 
-use super::receipts::Receipted;
+use super::entries::Receipted;
+use super::state::Grievance;
 use super::{Error, Wallet};
 use crate::{Checkpoint, OwnedNote, Scanner};
-
-/// A receipt that can be challenged.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Grievance {
-    receipt: Receipt,
-    /// The owner's notes that it spends. Only their keys can claim its compensation.
-    spent: Vec<OwnedNote>,
-}
 
 /// What came of a challenge.
 pub struct Challenged {
@@ -97,7 +89,7 @@ impl Wallet {
 
 impl Grievance {
     fn of(held: &Receipted) -> Self {
-        Self { receipt: held.receipt.clone(), spent: held.spent.clone() }
+        Self { receipt: held.receipt.clone(), spent: held.spent.notes() }
     }
 
     /// Whether no later challenge could pay more. A bond that ran short pays the rest after a top-up.

@@ -2,16 +2,19 @@
 
 use std::collections::HashSet;
 
+use veil_api::ledger::ScanLeg;
 use veil_chain::Call;
+use veil_protocol::Height;
 use veil_protocol::Nullifier;
 
 use super::connection::ask;
 use super::exposure::Exposure;
-use super::sync::View;
+use super::signed::SHORT_LIFETIME;
 use super::transactions::demanded;
+use super::view::View;
 use super::{Error, Notice, Wallet};
 use crate::planner::Shortfall;
-use crate::{OwnedNote, Purse, PurseError};
+use crate::{Activity, Mark, OwnedNote, Purse, PurseError};
 
 /// Notes, by what stands between them and being spent.
 #[derive(Default)]
@@ -75,6 +78,9 @@ impl Wallet {
             (&notes.maybe_ordered, Some(Error::MaybeOrdered)),
             (&notes.exiting, Some(Error::Exiting)),
         ] {
+            if matches!(obstacle, Some(Error::SetAside)) {
+                self.check_for_trims(|spare| attempt(&[&pool, spare].concat()).is_ok())?;
+            }
             pool.extend_from_slice(more);
             match (attempt(&pool), obstacle) {
                 (Err(PurseError::Short(still)), _) => shortfall = still,
@@ -130,7 +136,9 @@ impl Wallet {
                 _ if aside.contains(nullifier) => &mut notes.set_aside,
                 _ if self.is_reserved_by_another(nullifier) => &mut notes.withdrawing,
                 Some(Exposure::OfferedElsewhere) => &mut notes.last_resort,
-                Some(Exposure::OrderedElsewhere) if is_unaccounted(nullifier) => {
+                Some(Exposure::OrderedElsewhere | Exposure::Quoted)
+                    if is_unaccounted(nullifier) =>
+                {
                     &mut notes.maybe_ordered
                 }
                 _ => &mut notes.free,
@@ -140,5 +148,39 @@ impl Wallet {
         // In a fixed order, so that a retry picks the note on which the refused order was signed.
         notes.free.sort_by_key(OwnedNote::key);
         notes
+    }
+}
+
+impl Wallet {
+    /// The notes on which an order that lasts until `expiry` must not be signed.
+    ///
+    /// The phrase cannot foresee an order's first successor, so each long order that hangs from the
+    /// unsettled first fill of another would add an exit delay to an exit. A move in between ends
+    /// that, as it expires soon.
+    pub(super) fn unfit_until(&self, view: &View, expiry: Height) -> HashSet<Nullifier> {
+        let soon = self.rollup().expiry(view.height(), SHORT_LIFETIME);
+        let (seed, mut unfit) = (&self.seed, HashSet::new());
+        let is_trade = |activity| expiry > soon && matches!(activity, Activity::Trade(_));
+        for held in self.state.receipted.iter().filter(|held| is_trade(held.event.activity)) {
+            let is_own = |leg: &&ScanLeg| Nullifier::of_key(&leg.key) == held.event.id;
+            let Some(leg) = held.legs.iter().find(is_own) else { continue };
+            let is_unforeseen = match leg.salt == Mark::Order.link_salt(seed, &leg.key) {
+                true => unfit.contains(&held.event.id),
+                false
+                    if [Mark::Immediate, Mark::Quote]
+                        .iter()
+                        .any(|it| it.is_on(seed, &leg.key, &leg.salt)) =>
+                {
+                    false
+                }
+                false => self.state.signatures.expiry_of(leg).is_none_or(|until| until > soon),
+            };
+            if is_unforeseen {
+                let successors =
+                    seed.possible_successors(self.rollup().chain(), &leg.key, &leg.salt);
+                unfit.extend(successors.map(|keys| Nullifier::of_key(&keys.key())));
+            }
+        }
+        unfit
     }
 }

@@ -2,24 +2,16 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::gateway::Spend;
 use veil_protocol::{Breach, Lapse, PostedLeg, Receipt, Refusal};
 
 use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
-use super::sync::View;
+use super::state::OpenOffer;
+use super::view::View;
 use super::{Error, OfferRequest, Wallet};
 use crate::{BadAnswer, Mark, Offer, OwnedNote, Purse};
-
-/// An offer that this directory made.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct OpenOffer {
-    pub offer: Offer,
-    /// The Unix second after which the operator refuses it.
-    pub until: Option<u64>,
-}
 
 impl OpenOffer {
     /// Past its expiry an offer could be filled only late, and spending its note ends even that.
@@ -131,7 +123,7 @@ fn explain_swap(error: Error) -> Error {
         Error::Refused(Refusal::Spent { leg: 1 }) => Error::OfferGone,
         Error::Refused(Refusal::Expired { .. } | Refusal::Lapsed) => Error::OfferExpired,
         Error::Refused(Refusal::Invalid(Breach::SameNoteTwice)) => Error::OwnOffer,
-        Error::Refused(Refusal::Invalid(Breach::FeeChanged)) => error,
+        Error::Refused(Refusal::Invalid(Breach::FeeChanged)) => Error::OfferForOtherFee,
         Error::Refused(Refusal::UnknownNote { leg: 1 } | Refusal::Invalid(_)) => {
             Error::OfferUnsound
         }

@@ -3,7 +3,7 @@
 use veil_chain::Call;
 use veil_protocol::Exit;
 
-use super::sync::View;
+use super::view::View;
 use super::{Error, Wallet};
 use crate::OwnedNote;
 
@@ -14,7 +14,7 @@ impl Wallet {
         view: &View,
         notes: &[(u64, OwnedNote)],
     ) -> Result<Vec<Call>, Error> {
-        let (finalized, payee) = (&view.ledger.finalized, self.account());
+        let (finalized, payee) = (&view.ledger.finalized, self.exit_account());
         let (anchor, positions) =
             (finalized.rollup.batches, Vec::from_iter(notes.iter().map(|it| it.0)));
         let paths = self.connection.ledger.note_paths(&positions, anchor).await?;

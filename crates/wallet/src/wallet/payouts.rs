@@ -5,29 +5,16 @@
 
 use std::collections::HashMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use veil_api::ledger::{Excerpt, Fingerprint, Item, ScanAction};
-use veil_protocol::{AccountId, Height, Nullifier, SigningKey, Withdrawal};
+use veil_protocol::{AccountId, Height, Nullifier, SigningKey};
 
+use super::state::Payout;
 use super::{Error, Wallet};
-use crate::recovery::payout_key;
+use crate::recovery::{exit_key, payout_key};
 
 /// The first look at fingerprints starts at a multiple of this, which hides the withdrawal's block.
 const HIDING_BLOCKS: Height = 7200;
-
-/// A final withdrawal to a fresh account.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Payout {
-    note: Nullifier,
-    pub withdrawal: Withdrawal,
-    /// The block that paid it.
-    block: Height,
-    /// The account has had no other movement up to this block. `None` once it may have.
-    untouched_to: Option<Height>,
-    /// Where the scan has got to with the account's deposits.
-    pub watched_from: u64,
-}
 
 impl Payout {
     pub fn account(&self) -> AccountId {
@@ -41,16 +28,24 @@ impl Payout {
 }
 
 impl Wallet {
-    /// The wallet's own account, and the fresh ones that have been used since.
+    pub(super) fn exit_account(&self) -> AccountId {
+        exit_key(&self.seed).public()
+    }
+
+    /// The wallet's own account, its exit account, and the fresh ones that have been used since.
     pub(super) fn named_accounts(&self) -> Vec<AccountId> {
         let used = self.state.payouts.iter().filter(|payout| !payout.is_untouched());
-        [self.account()].into_iter().chain(used.map(Payout::account)).collect()
+        [self.account(), self.exit_account()].into_iter().chain(used.map(Payout::account)).collect()
     }
 
     /// The key of one of the wallet's accounts, which from now on is named to the ledger.
     pub(super) fn use_account(&mut self, account: AccountId) -> SigningKey {
         let Some(payout) = self.state.payouts.iter_mut().find(|it| it.account() == account) else {
-            return self.seed.account_key();
+            return if account == self.account() {
+                self.seed.account_key()
+            } else {
+                exit_key(&self.seed)
+            };
         };
         payout.untouched_to = None;
         payout_key(&self.seed, &payout.note)

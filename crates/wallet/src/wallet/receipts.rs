@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant, SystemTime};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::timeout;
 use veil_api::gateway::Spend;
 use veil_api::ledger::{Excerpt, Item, ScanAction, ScanLeg};
@@ -13,10 +12,11 @@ use veil_protocol::{
 };
 
 use super::connection::ask;
-use super::sync::View;
-use super::{Error, Notice, OrderTag, Status, Wallet};
+use super::entries::{Receipted, Spent};
+use super::view::View;
+use super::{Error, Notice, Status, Wallet};
 use crate::note::are_both_own;
-use crate::{BadAnswer, Event, OwnedNote};
+use crate::{Activity, BadAnswer, Event, OwnedNote};
 
 /// Another device may trade faster than one lookup a step can follow.
 const FOLLOW_FOR: Duration = Duration::from_secs(20);
@@ -25,26 +25,25 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 /// An action that turns up this soon after a look which lacked it counts as happening now.
 const FRESH_FOR: Duration = Duration::from_secs(5);
 
-/// An action with a receipt, which the scan has not reached.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Receipted {
-    pub receipt: Receipt,
-    pub event: Event,
-    /// At least the owner's legs, as they will be posted.
-    pub legs: Vec<ScanLeg>,
-    pub withdrawal: Option<Withdrawal>,
-    /// The owner's notes that it spends.
-    pub spent: Vec<OwnedNote>,
-    /// The operator says that its note is unspent, as it would after going back to a backup.
-    pub disowned: bool,
-    pub order: Option<OrderTag>,
-    /// As in [`super::Entry`].
-    pub unix_ms: Option<u64>,
-}
-
 impl Wallet {
     /// Checks `receipt` against `legs` and applies them. Returns what they did, if they were news.
     pub(super) async fn record(
+        &mut self,
+        view: &mut View,
+        receipt: Receipt,
+        legs: Vec<ScanLeg>,
+        withdrawal: Option<Withdrawal>,
+    ) -> Result<Option<Event>, Error> {
+        let news = self.record_new(view, receipt.clone(), legs, withdrawal).await?;
+        if let Some(last) = news.and_then(|_| self.state.receipted.pop()) {
+            self.state.receipted.retain(|held| held.receipt != receipt);
+            self.state.receipted.push(last);
+        }
+        Ok(news)
+    }
+
+    /// [`Self::record`] for a receipt that is not among the saved ones, which may be many to search.
+    pub(super) async fn record_new(
         &mut self,
         view: &mut View,
         receipt: Receipt,
@@ -79,7 +78,7 @@ impl Wallet {
                     event,
                     legs,
                     withdrawal,
-                    spent,
+                    spent: Spent::new(&spent),
                     disowned,
                     order,
                     unix_ms,
@@ -92,7 +91,7 @@ impl Wallet {
         let news = self.apply(view, &receipt, &legs, withdrawal.as_ref());
         match news {
             Some(event) => {
-                self.state.receipted.retain(|held| held.receipt != receipt);
+                let spent = Spent::new(&spent);
                 let held =
                     Receipted { receipt, event, legs, withdrawal, spent, disowned, order, unix_ms };
                 self.state.receipted.push(held);
@@ -113,10 +112,30 @@ impl Wallet {
         Some(status.finalized.height)
     }
 
-    /// Lays the saved receipts over the settled notes.
+    /// Lays the saved receipts over the settled notes. A daemon leaves thousands of trades in a row
+    /// on one note, and only the last of those needs working out.
     pub(super) fn apply_receipts(&mut self, view: &mut View) {
         let receipted = std::mem::take(&mut self.state.receipted);
-        for held in receipted.iter().filter(|held| !held.disowned) {
+        let standing = || receipted.iter().filter(|held| !held.disowned);
+        let ordered: HashSet<_> =
+            self.state.orders.iter().flat_map(|it| it.notes()).copied().collect();
+        let parent = |held: &Receipted| {
+            let is_plain = matches!(held.event.activity, Activity::Trade(_))
+                && !ordered.contains(&held.event.id);
+            held.spent.origin.filter(|_| is_plain)
+        };
+        let (parents, mut passed) =
+            (HashSet::<_>::from_iter(standing().filter_map(parent)), HashSet::new());
+        for held in standing() {
+            let is_reached = parent(held).is_some_and(|parent| passed.remove(&parent));
+            let is_passable = parent(held).is_some() && parents.contains(&held.event.id);
+            if is_passable && (is_reached || view.ahead.forget(&held.event.id)) {
+                passed.insert(held.event.id);
+                continue;
+            }
+            if is_reached {
+                held.spent.notes().into_iter().for_each(|note| view.ahead.assume(note));
+            }
             self.apply(view, &held.receipt, &held.legs, held.withdrawal.as_ref());
         }
         self.state.receipted = receipted;
@@ -197,17 +216,25 @@ impl Wallet {
     /// Finds the actions that this directory did not send: offers that were taken, and other devices.
     pub(super) async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
         let started = Instant::now();
+        // A note that was unspent since the start is up to date, however fast a daemon trades on.
+        let mut behind: HashSet<_> = view.notes().map(OwnedNote::nullifier).collect();
         while started.elapsed() < FOLLOW_FOR {
             let asked = Instant::now();
-            let spends = self.next_spends(view).await?;
-            if spends.is_empty() {
-                view.followed_at = Some(asked);
-                return Ok(());
-            }
+            let (spends, spent) = self.next_spends(view).await?;
+            behind.retain(|note| spent.contains(note));
             for (receipt, posted) in spends {
+                let parents = Vec::from_iter(posted.legs().iter().map(|leg| leg.nullifier()));
                 let legs = posted.legs().iter().map(Into::into).collect();
                 let news = self.record(view, receipt, legs, posted.withdrawal().copied()).await?;
                 news.ok_or(BadAnswer::WrongAction)?;
+                if parents.iter().any(|note| behind.contains(note)) {
+                    let made = view.notes().filter(|note| parents.contains(&note.origin));
+                    behind.extend(made.map(OwnedNote::nullifier));
+                }
+            }
+            if behind.is_empty() {
+                view.followed_at = Some(asked);
+                return Ok(());
             }
         }
         Err(Error::OperatorDown("another device trades too fast to follow".into()))
@@ -240,10 +267,17 @@ impl Wallet {
         Ok(held.iter().zip(spends).map(is_other).collect())
     }
 
-    /// The actions that spend the notes in `view` and can be applied now, in order.
-    async fn next_spends(&self, view: &View) -> Result<Vec<(Receipt, PostedAction)>, Error> {
+    /// The actions that spend the notes in `view` and can be applied now, in order. Also all
+    /// the notes that actions have spent.
+    async fn next_spends(
+        &self,
+        view: &View,
+    ) -> Result<(Vec<(Receipt, PostedAction)>, HashSet<Nullifier>), Error> {
         let nullifiers: Vec<_> = view.notes().map(OwnedNote::nullifier).collect();
         let spends = ask(self.connection.gateway()?.lookup(&nullifiers)).await?;
+        let is_action = |spend: &Option<Spend>| matches!(spend, Some(Spend::Action { .. }));
+        let spent = nullifiers.into_iter().zip(&spends).filter(|(_, spend)| is_action(spend));
+        let spent = spent.map(|(note, _)| note).collect();
         let by_place = spends.into_iter().flatten().filter_map(|spend| match spend {
             Spend::Action { receipt, posted } => {
                 Some(((receipt.promise.batch, receipt.promise.index), (receipt, posted)))
@@ -259,7 +293,7 @@ impl Wallet {
         let mut actions = BTreeMap::from_iter(by_place).into_values();
         let earliest = actions.next();
         let clear = actions.filter(|(_, posted)| !has_unfound(posted));
-        Ok(earliest.into_iter().chain(clear).collect())
+        Ok((earliest.into_iter().chain(clear).collect(), spent))
     }
 }
 
@@ -271,18 +305,9 @@ pub(super) fn in_ms(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
 }
 
-/// Whether the last block that could have kept `receipt` has been made without it.
-pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
-    !has_filled(&head.rollup, receipt) && head.height >= receipt.promise.deadline
-}
-
 /// Whether `receipt` has been kept in `state`, or never will be.
 pub(super) fn is_due(receipt: &Receipt, state: &RollupState) -> bool {
-    has_filled(state, receipt) || receipt.promise.height() < state.height
-}
-
-fn has_filled(state: &RollupState, receipt: &Receipt) -> bool {
-    receipt.promise.legs.iter().any(|leg| leg.position < state.notes.leaves())
+    receipt.promise.is_passed_by(state)
 }
 
 /// Whether `batch` holds the action that `receipt` promised, in the promised place. As for the ledger,

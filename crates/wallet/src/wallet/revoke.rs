@@ -4,7 +4,7 @@ use veil_protocol::{Nullifier, Refusal};
 
 use super::exposure::Exposure;
 use super::flight::explain_own;
-use super::sync::View;
+use super::view::View;
 use super::{Error, RevokeRequest, Wallet};
 use crate::{Offer, OwnedNote};
 

@@ -1,11 +1,10 @@
 //! Catching up with final batches, by the cheapest way that is open: through the operator, by a
 //! search that the ledger's replicas cannot follow, or by reading every batch.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Instant;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tokio::time::timeout;
 use tonic::Status;
@@ -13,28 +12,19 @@ use veil_api::gateway::GatewayClient;
 use veil_api::guide::{Attestation, Leaves};
 use veil_api::ledger::{Excerpt, Item, ProvenExcerpt, Summary};
 use veil_chain::Header;
-use veil_protocol::{DEADLINE_BLOCKS, Height, Nullifier};
+use veil_protocol::{DEADLINE_BLOCKS, Nullifier};
 
 use super::awaiting::Goal;
 use super::connection::OPERATOR_PATIENCE;
-use super::payouts::Payout;
 use super::receipts::{is_due, keeps};
+use super::state::{Payout, Unconfirmed};
 use super::{Error, Notice, Wallet};
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
 use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
 use crate::{Activity, BadAnswer, Cursor};
 
-/// An exit would rather search batches of this many bytes than wait for the operator's word to come true.
+/// A restore or an exit would rather search batches of this many bytes than wait for the operator's word to come true.
 const SEARCH_AT_ONCE_BYTES: u64 = 64 << 20;
-
-/// What the wallet took on the operator's word when it skipped the batches from `from` on.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Unconfirmed {
-    from: u64,
-    attestation: Attestation,
-    /// An honest operator has settled the attested batches by this height.
-    deadline: Height,
-}
 
 impl Wallet {
     pub(super) async fn scan(&mut self, finalized: &Header) -> Result<(), Error> {
@@ -47,12 +37,11 @@ impl Wallet {
         if let Ok((before, after)) =
             tokio::try_join!(ledger.summary(unread.start), ledger.summary(unread.end))
         {
-            if after.scan_bytes.saturating_sub(before.scan_bytes)
-                <= self.connection.read_whole_up_to
-            {
+            let bytes = after.scan_bytes.saturating_sub(before.scan_bytes);
+            if bytes <= self.connection.read_whole_up_to {
                 return self.read_whole(unread).await;
             }
-            if is_trusted && self.follow_guide(finalized, after).await? {
+            if is_trusted && self.follow_guide(finalized, after, bytes).await? {
                 return Ok(());
             }
         }
@@ -65,9 +54,21 @@ impl Wallet {
         !self.state.unconfirmed.is_empty()
     }
 
+    /// Returns once no batch that has been scanned so far rests on the operator's word.
+    pub(super) async fn bear_out_scan(&mut self) -> Result<(), Error> {
+        let scanned = self.settled.cursor().batch;
+        while self.state.unconfirmed.first().is_some_and(|skipped| skipped.from < scanned) {
+            if !self.outwait_attestations().await? {
+                self.distrust_attestations();
+            }
+            self.sync_with_ledger().await?;
+        }
+        Ok(())
+    }
+
     /// Waits for the ledger to confirm what the operator has attested, if that saves a long search.
     /// Returns whether it did.
-    pub(super) async fn outwait_attestations(&mut self) -> Result<bool, Error> {
+    async fn outwait_attestations(&mut self) -> Result<bool, Error> {
         let Some(&Unconfirmed { from, attestation, deadline }) = self.state.unconfirmed.first()
         else {
             return Ok(false);
@@ -110,12 +111,17 @@ impl Wallet {
     }
 
     /// Returns whether the operator showed the way. If not, nothing has changed.
-    async fn follow_guide(&mut self, finalized: &Header, summary: Summary) -> Result<bool, Error> {
+    async fn follow_guide(
+        &mut self,
+        finalized: &Header,
+        summary: Summary,
+        unread_bytes: u64,
+    ) -> Result<bool, Error> {
         let (Cursor { batch: from, inbox }, batches) =
             (self.settled.cursor(), finalized.rollup.batches);
         let due =
             self.state.receipted.iter().filter(|held| is_due(&held.receipt, &finalized.rollup));
-        if self.connection.gateway().is_err() || is_busy(due.count(), batches - from) {
+        if self.connection.gateway().is_err() || is_busy(due.count(), unread_bytes) {
             return Ok(false);
         }
         self.review_payouts(finalized.height).await?;
@@ -129,12 +135,17 @@ impl Wallet {
             self.connection.notify(Notice::Unguided);
             return Ok(false);
         }
-        let inquiry =
-            Inquiry { guide, seed: &self.seed, chain: self.rollup().chain(), batches, summary };
+        let inquiry = Inquiry {
+            guide,
+            seed: &self.seed,
+            chain: self.rollup().chain(),
+            batches,
+            summary,
+            unread_bytes,
+        };
         let (excerpts, attestations) = match self.inquire(&inquiry, deposits?, finalized).await {
             Ok(found) => found,
-            Err(Unguided::Busy) => return Ok(false),
-            Err(Unguided::Silent) => {
+            Err(Unguided::Busy | Unguided::Silent) => {
                 self.connection.notify(Notice::Unguided);
                 return Ok(false);
             }
@@ -236,7 +247,13 @@ impl Wallet {
         if events.is_empty() {
             return;
         }
-        events.iter().for_each(|&event| self.state.history.settled(event, &excerpt.head));
+        let trail = self.settled.take_trail();
+        let legs = trail.iter().map(|step| (Nullifier::of_key(&step.leg.key), &step.leg));
+        let legs = HashMap::<_, _>::from_iter(legs);
+        for &event in &events {
+            let signed = self.moment_of(&event, legs.get(&event.id).copied());
+            self.state.history.settled(event, &excerpt.head, signed);
+        }
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {
             let is_new = |payout: &Payout| {
                 self.state.payouts.iter().all(|it| it.account() != payout.account())
@@ -246,7 +263,6 @@ impl Wallet {
         }
         // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(excerpt, &events);
-        let trail = self.settled.take_trail();
         self.state.history.mend(&trail);
         let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);
         trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));

@@ -4,16 +4,14 @@
 //! exit also revokes every key that they could move to. A refusal or a cancellation takes no signature
 //! back: only its expiry does, or the settled spend of its note.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, PublicKey, Salt, Seed};
 
-use super::Wallet;
-use super::sync::View;
-use crate::{Activity, Mark, Rollup};
+use crate::{Mark, Rollup};
 
 /// An exit from the phrase alone waits this long for unknown signatures to expire.
 pub(super) const SHORT_LIFETIME: Duration = Duration::from_hours(1);
@@ -39,8 +37,8 @@ impl Signed {
     /// of key, and only once the chain takes the new kind.
     fn first_successors(&self, seed: &Seed, rollup: &Rollup) -> impl Iterator<Item = NoteKeys> {
         let Self { key, salt, mark, .. } = self;
-        let may_change =
-            rollup.key_kind() == KeyKind::Schnorr && *salt != mark.link_salt(seed, key);
+        let may_change = rollup.key_kind() == KeyKind::Schnorr
+            && (*mark == Mark::Quote || *salt != mark.link_salt(seed, key));
         seed.possible_successors(rollup.chain(), key, salt).take(1 + usize::from(may_change))
     }
 }
@@ -61,8 +59,34 @@ impl Signatures {
         self.0.entry(Nullifier::of_key(&key)).or_default().push(signed);
     }
 
+    /// Covers any number of quotes of up to `links` fills on the note under `key`, and on each note
+    /// that they lead to.
+    pub fn add_ladder(&mut self, seed: &Seed, key: PublicKey, links: usize) {
+        let known = self.take_ladder(&key).map_or(0, |ladder| ladder.links as usize);
+        let salt = Mark::Quote.link_salt(seed, &key);
+        self.add_chain(key, salt, (links.max(known), Mark::Quote), Height::MAX);
+    }
+
+    /// `leg` has a receipt or has settled. If it filled a quote, the next may be signed a step higher.
+    pub fn climb(&mut self, seed: &Seed, rollup: &Rollup, ScanLeg { key, salt, .. }: &ScanLeg) {
+        if Mark::Quote.is_on(seed, key, salt)
+            && let Some(ladder) = self.take_ladder(key)
+        {
+            self.add_leg(*key, *salt, Height::MAX);
+            let key = seed.successor_keys(rollup.chain(), rollup.key_kind(), key, salt).key();
+            let ladder = Signed { key, salt: Mark::Quote.link_salt(seed, &key), ..ladder };
+            self.0.entry(Nullifier::of_key(&key)).or_default().push(ladder);
+        }
+    }
+
+    fn take_ladder(&mut self, key: &PublicKey) -> Option<Signed> {
+        let on_note = self.0.get_mut(&Nullifier::of_key(key))?;
+        on_note.extract_if(.., |it| it.mark == Mark::Quote && it.expiry == Height::MAX).next()
+    }
+
     /// `leg` has settled. All else on its note is void, and its own chain is one link shorter.
     pub fn follow(&mut self, seed: &Seed, rollup: &Rollup, leg: &ScanLeg) {
+        self.climb(seed, rollup, leg);
         let on_note = self.0.remove(&Nullifier::of_key(&leg.key)).unwrap_or_default();
         for rest in on_note.iter().filter(|signed| signed.salt == leg.salt && signed.links > 1) {
             for key in rest.first_successors(seed, rollup).map(|keys| keys.key()) {
@@ -116,37 +140,9 @@ impl Signatures {
         self.0.values_mut().flatten().for_each(|signed| signed.is_revoked = false);
     }
 
-    fn expiry_of(&self, leg: &ScanLeg) -> Option<Height> {
+    pub(super) fn expiry_of(&self, leg: &ScanLeg) -> Option<Height> {
         let on_note = self.0.get(&Nullifier::of_key(&leg.key))?;
         on_note.iter().find(|signed| signed.salt == leg.salt).map(|signed| signed.expiry)
-    }
-}
-
-impl Wallet {
-    /// The notes on which an order that lasts until `expiry` must not be signed.
-    ///
-    /// The phrase cannot foresee an order's first successor, so each long order that hangs from the
-    /// unsettled first fill of another would add an exit delay to an exit. A move in between ends
-    /// that, as it expires soon.
-    pub(super) fn unfit_until(&self, view: &View, expiry: Height) -> HashSet<Nullifier> {
-        let soon = self.rollup().expiry(view.height(), SHORT_LIFETIME);
-        let (seed, mut unfit) = (&self.seed, HashSet::new());
-        let is_trade = |activity| expiry > soon && matches!(activity, Activity::Trade(_));
-        for held in self.state.receipted.iter().filter(|held| is_trade(held.event.activity)) {
-            let is_own = |leg: &&ScanLeg| Nullifier::of_key(&leg.key) == held.event.id;
-            let Some(leg) = held.legs.iter().find(is_own) else { continue };
-            let is_unforeseen = match leg.salt == Mark::Order.link_salt(seed, &leg.key) {
-                true => unfit.contains(&held.event.id),
-                false if Mark::Immediate.is_on(seed, &leg.key, &leg.salt) => false,
-                false => self.state.signatures.expiry_of(leg).is_none_or(|until| until > soon),
-            };
-            if is_unforeseen {
-                let successors =
-                    seed.possible_successors(self.rollup().chain(), &leg.key, &leg.salt);
-                unfit.extend(successors.map(|keys| Nullifier::of_key(&keys.key())));
-            }
-        }
-        unfit
     }
 }
 
@@ -156,20 +152,50 @@ mod tests {
     use veil_protocol::Asset;
 
     use super::*;
-    use crate::sign_chain;
+    use crate::chain::sign_links;
     use crate::testing::{EXPIRY, Operator, seed};
+    use crate::{OwnedNote, sign_chain};
+
+    fn sale() -> LimitOrder {
+        let (market, price) =
+            (Market { base: Asset(1), quote: Asset(2) }, Rate::new(1, 1).unwrap());
+        LimitOrder {
+            market,
+            side: Side::Sell,
+            size: 10,
+            price,
+            kind: Kind::GoodTillTime,
+            expiry: EXPIRY,
+        }
+    }
+
+    #[test]
+    fn quotes_on_one_note_share_their_keys_and_no_note_and_the_ladder_climbs_with_their_fills() {
+        let (mut operator, seed) = (Operator::new(), seed(1));
+        let (note, rollup) = (operator.deposit(&seed, 1000, &[(1, 20)]), &operator.rollup);
+        let sign = |note| sign_links(&seed, rollup, note, sale(), (3, Mark::Quote)).unwrap().0;
+        let [old, new] = [sign(&note), sign(&note)];
+        for (old, new) in old.links.iter().zip(&new.links).skip(1) {
+            assert!(old.key == new.key && old.secret != new.secret);
+        }
+
+        let mut signatures = Signatures::default();
+        signatures.add_ladder(&seed, note.key(), 3);
+        let signed = new.signed(0, rollup.flat_fee()).unwrap();
+        let leg = veil_protocol::Leg { signed, balances: note.balances };
+        let fill = veil_protocol::Fill { give: 1, get: 1, fee: veil_protocol::Fee::ZERO };
+        let leg = ScanLeg::from(&leg.fill(fill).unwrap().posted);
+        signatures.climb(&seed, rollup, &leg);
+        let (next, _) = OwnedNote::successor(&seed, rollup.chain(), &note.balances, &leg).unwrap();
+        let revoked = signatures.take_successors(&seed, rollup, usize::MAX);
+        let is_revoked = |key| revoked.iter().any(|keys| keys.key() == key);
+        assert_eq!(revoked.len(), 4);
+        assert!(sign(&next).links.iter().all(|link| is_revoked(link.key)));
+    }
 
     #[test]
     fn an_exit_revokes_every_key_of_a_chain_whichever_side_of_the_upgrade_it_was_signed_on() {
         const LINKS: usize = 3;
-        let order = LimitOrder {
-            market: Market { base: Asset(1), quote: Asset(2) },
-            side: Side::Sell,
-            size: 10,
-            price: Rate::new(1, 1).unwrap(),
-            kind: Kind::GoodTillTime,
-            expiry: EXPIRY,
-        };
         // The number of steps, of a deposit, a signing and an exit, that come before the upgrade.
         for (steps_before, revoked) in [(0, LINKS), (1, 2 * LINKS), (2, 2 * LINKS), (3, LINKS)] {
             let mut operator = Operator::before_upgrade();
@@ -181,7 +207,7 @@ mod tests {
             reach(0, &mut operator);
             let note = operator.deposit(&seed(1), 1000, &[(1, 10)]);
             reach(1, &mut operator);
-            let chain = sign_chain(&seed(1), &operator.rollup, &note, order, LINKS).unwrap();
+            let chain = sign_chain(&seed(1), &operator.rollup, &note, sale(), LINKS).unwrap();
             reach(2, &mut operator);
             let mut signatures = Signatures::default();
             signatures.add_chain(note.key(), chain.links[0].salt, (LINKS, Mark::Order), EXPIRY);

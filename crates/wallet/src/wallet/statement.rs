@@ -1,13 +1,14 @@
 //! The history as its owner reads it: the rollup's entries and the ledger accounts' movements, by time.
 //!
-//! An action that this directory saw happen has that moment. Any other time is a block's, by the ledger's clock.
+//! An action that the owner sent has the moment of its signing, and a fill that this directory saw has that
+//! moment. Any other time is a block's, by the ledger's clock.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use veil_api::ledger::Clock;
 use veil_chain::{Cause, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, Movement};
-use veil_protocol::{AccountId, Asset, Height, Nullifier};
+use veil_protocol::{AccountId, Asset, DEADLINE_BLOCKS, Height, Nullifier};
 
 use super::{Entry, Error, Status, Wallet};
 use crate::Activity;
@@ -75,7 +76,8 @@ impl Wallet {
         selection: Selection,
         mut each: impl FnMut(Vec<Line>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let view = self.sync_for_history().await?;
+        let newest = selection.last.filter(|_| selection.before.is_none()).unwrap_or(usize::MAX);
+        let view = self.sync_for_history(newest, selection.moves).await?;
         let (ledger, accounts) = (&self.connection.ledger, self.named_accounts());
         let asked = tokio::try_join!(ledger.clock(), ledger.statement(&accounts, view.height()));
         let (clock, mut movements) = asked.map_err(Error::from)?;
@@ -206,10 +208,15 @@ impl<'a> Collator<'a> {
         let mut last = None;
         let seen_time = |entry: &Entry| {
             let earlier = last.filter(|(batch, _)| *batch == entry.batch).map(|(_, time)| time);
-            let own = entry.unix_ms.map(|ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
-            // A time outside the life of its batch is that of a wrong clock.
-            let (from, until) = (self.time_of(entry.height), self.time_of(entry.block));
-            let own = own.filter(|&it| Some(it) >= from && until.is_none_or(|until| it <= until));
+            let deadline = entry.height.map(|height| height + DEADLINE_BLOCKS);
+            let from = self.time_of(entry.height);
+            let (own, until) = match entry.signed {
+                Some(signed) => (from.map(|it| signed.first_from(it)), entry.block.or(deadline)),
+                None => {
+                    (entry.unix_ms.map(|ms| UNIX_EPOCH + Duration::from_millis(ms)), entry.block)
+                }
+            };
+            let own = own.filter(|&it| is_in_life(it, from, self.time_of(until)));
             let time = own.or(earlier)?;
             last = Some((entry.batch, time));
             Some(time)
@@ -228,7 +235,8 @@ impl<'a> Collator<'a> {
                 (is_own.then_some(paid.payee), vec![(paid.asset, paid.amount)])
             }
             Activity::Exit(note) => {
-                (Some(wallet.account()), note.held().map(|it| (it.asset, it.amount)).collect())
+                let paid = Vec::from_iter(note.held().map(|it| (it.asset, it.amount)));
+                (Some(self.exit_payee(&entry, &paid)), paid)
             }
             _ => (None, Vec::new()),
         };
@@ -251,8 +259,21 @@ impl<'a> Collator<'a> {
                 .for_each(|payment| *self.explained.entry(payment).or_default() += 1);
         }
         self.block = self.block.max(block.or(entry.block).unwrap_or(0));
+        // Its batch may have opened while the ledger's clock was ahead.
+        let settled = self.time_of(entry.block);
+        let time =
+            seen.or(self.time_of(block).map(|it| settled.map_or(it, |settled| it.min(settled))));
         let happening = Happening::Rollup { entry: entry.into(), gas, own_payee };
-        ((block.unwrap_or(self.block), 1), Line { time: seen.or(self.time_of(block)), happening })
+        ((block.unwrap_or(self.block), 1), Line { time, happening })
+    }
+
+    /// Exits that a release before 0.4.0 sent pay the first account.
+    fn exit_payee(&self, entry: &Entry, paid: &[(Asset, u64)]) -> AccountId {
+        let account = self.wallet.exit_account();
+        let payment =
+            paid.first().map(|&(asset, units)| (account, entry.block, asset, units.into()));
+        let is_paid = self.movements.iter().any(|movement| payment_in(movement) == payment);
+        if is_paid || entry.status == Status::Queued { account } else { self.wallet.account() }
     }
 
     fn is_explained(&mut self, movement: &Movement) -> bool {
@@ -277,4 +298,24 @@ fn payment_in(movement: &Movement) -> Option<Payment> {
         _ => return None,
     };
     movement.funds.first().map(|&(asset, units)| (movement.account, block, asset, units))
+}
+
+/// A time outside the life of its batch is that of a wrong clock. But if that life ends before it
+/// begins, it is the ledger's clock that went back.
+fn is_in_life(time: SystemTime, from: Option<SystemTime>, until: Option<SystemTime>) -> bool {
+    Some(time) >= from && until.is_none_or(|until| time <= until || Some(until) < from)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wallets_own_time_stands_when_the_ledgers_clock_goes_back_and_not_when_it_is_wrong_itself()
+    {
+        let at = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
+        let fits = |time, until| is_in_life(at(time), Some(at(5000)), Some(at(until)));
+        assert_eq!([4999, 5010, 5091].map(|time| fits(time, 5090)), [false, true, false]);
+        assert!(fits(5010, 5090 - 3600));
+    }
 }

@@ -3,92 +3,23 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::LedgerStatus;
-use veil_api::sequencer::SequencerStatus;
-use veil_chain::{Hash, Header};
-use veil_protocol::{Height, Nullifier, Receipt};
+use veil_chain::Header;
+use veil_protocol::{Nullifier, Receipt};
 
 use super::connection::OPERATOR_PATIENCE;
 use super::orders::Visit;
+use super::state::Landmark;
 use super::transactions::FinalNonces;
+use super::view::View;
 use super::{Error, Notice, OrderTag, Wallet};
 use crate::recovery::{Succession, add_unsettled};
-use crate::{Activity, Event, Mark, OwnedNote, Scanner};
+use crate::{Activity, Event, Mark};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
 const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
 
 const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
-
-/// The present, as far as it can be known.
-pub(super) struct View {
-    pub ledger: LedgerStatus,
-    /// The operator's status, or why there is none.
-    pub operator: Result<SequencerStatus, Error>,
-    /// The settled notes, with waiting deposits and receipted actions applied.
-    pub ahead: Scanner,
-    /// Deposits and exits that wait in the inbox, or the claims paid since a freeze.
-    pub unsettled: Vec<Event>,
-    /// One for each exchange, the connection's first among them first.
-    pub visits: Vec<Visit>,
-    /// The scan has not reached the last final batch of `ledger`.
-    pub is_behind: bool,
-    /// When the view was found to have every action that the operator had taken.
-    pub followed_at: Option<Instant>,
-}
-
-/// A final block.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Landmark {
-    height: Height,
-    hash: Hash,
-}
-
-impl View {
-    pub fn notes(&self) -> impl Iterator<Item = &OwnedNote> {
-        self.ahead.notes().map(|found| &found.note)
-    }
-
-    pub fn note(&self, nullifier: &Nullifier) -> Option<&OwnedNote> {
-        self.ahead.note(nullifier)
-    }
-
-    pub fn holds(&self, nullifier: &Nullifier) -> bool {
-        self.ahead.holds(nullifier)
-    }
-
-    /// Whether the note's exit or revocation is in the inbox, or it is parked or claimed.
-    pub fn is_exiting(&self, nullifier: &Nullifier) -> bool {
-        let is_its = |it: &Event| matches!(it.activity, Activity::Exit(_)) && it.id == *nullifier;
-        self.unsettled.iter().any(is_its) || self.ahead.is_being_revoked(nullifier)
-    }
-
-    pub fn is_parked(&self, nullifier: &Nullifier) -> bool {
-        self.ahead.is_parked(nullifier)
-    }
-
-    /// Whether `note` is a deposit that no final batch has consumed.
-    pub fn is_queued(&self, note: &OwnedNote) -> bool {
-        let mut events = self.unsettled.iter();
-        events.any(|it| matches!(it.activity, Activity::Deposit(_)) && it.id == note.origin)
-    }
-
-    /// The least height that a batch opened from now on can have.
-    pub fn height(&self) -> Height {
-        self.ledger.finalized.height
-    }
-
-    /// The operator's clock, in Unix seconds. It is the one that offers end by.
-    pub fn now(&self) -> Option<u64> {
-        self.operator.as_ref().ok().map(|status| status.unix_ms / 1000)
-    }
-
-    /// Whether the last block that could have kept `receipt` has been made without it.
-    pub fn is_overdue(&self, receipt: &Receipt) -> bool {
-        super::receipts::is_overdue(receipt, &self.ledger.head)
-    }
-}
 
 impl Wallet {
     /// Catches up with everything. A node that is down is noted in the view, and no error.
@@ -106,6 +37,7 @@ impl Wallet {
     /// [`Self::sync`] for a command that is likely to sign actions.
     pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
+        self.recall_spare_notes().await;
         self.sync_within(PATIENCE_TO_ACT, self.visit_exchanges()).await
     }
 
@@ -120,6 +52,8 @@ impl Wallet {
             Err(Error::NoGateway) => Some(Notice::OperatorUnasked),
             Err(_) => Some(Notice::OperatorSilent),
         });
+        let can_claim = |note| view.is_parked(&note) && !self.is_being_opened(&note);
+        notices.extend(view.notes().any(|it| can_claim(it.nullifier())).then_some(Notice::Parked));
         notices.extend(view.is_behind.then_some(Notice::Outpaced));
         notices.extend((!self.state.unconfirmed.is_empty()).then_some(Notice::Unconfirmed));
         notices.extend(view.silent_exchange().map(|_| Notice::ExchangeSilent));
@@ -167,7 +101,7 @@ impl Wallet {
             view.operator = Err(error);
         }
         self.apply_receipts(&mut view);
-        self.take_quoters_fills(&mut view).await;
+        let labels = self.take_quoters_fills(&mut view).await?;
         if view.operator.is_ok() {
             // An operator that lies must not be able to stop a balance or an exit.
             match self.sync_with_operator(&mut view).await {
@@ -177,6 +111,8 @@ impl Wallet {
                 other => other?,
             }
         }
+        // Those that follow a fill which the quoter missed have only now been found.
+        self.label(&labels);
         self.follow_exchanges(&mut view, visits).await?;
         self.state.offers.retain(|open| open.can_be_taken(&view));
         self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
@@ -305,6 +241,7 @@ impl Wallet {
                         order.observe([spent, step.successor], is_later_link, swap, receipt);
                 }
             }
+            self.state.signatures.climb(&self.seed, &self.connection.rollup, &step.leg);
             self.state.exposures.follow(&self.seed, &step, is_own_link);
         }
     }

@@ -10,8 +10,10 @@ use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{AccountId, Asset, Balances, Height, Nullifier};
 
 use super::awaiting::Goal;
-use super::sync::View;
+use super::state::Sending;
+use super::view::View;
 use super::{Error, Notice, Request, Wallet};
+use crate::note::add;
 use crate::{Activity, OwnedNote, Totals};
 
 /// The ledger can tell what became of a transaction for at least this many blocks, unless it is flooded.
@@ -21,21 +23,6 @@ const REMEMBERED_BLOCKS: Height = 7200;
 pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
 
 pub(super) type FinalNonces = BTreeMap<AccountId, u64>;
-
-/// A transaction whose nonce is not final.
-#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(super) struct Sending {
-    pub transaction: Transaction,
-    pub intent: Option<String>,
-    /// Its place among the intent's calls.
-    pub part: usize,
-    pub signed_at: Height,
-    /// Once it has one, it is never sent again.
-    pub refusal: Option<Refusal>,
-    /// Whether it was in a block when the ledger was last asked.
-    #[borsh(skip)]
-    pub included: bool,
-}
 
 impl Wallet {
     /// Signs `calls` for the running intent, each by the account beside it, saves them and sends them.
@@ -58,6 +45,18 @@ impl Wallet {
         }
         self.save()?;
         self.send_transactions().await
+    }
+
+    /// Whether the ledger has room for `call` as the next of `sender`'s. It is sent, so it must be harmless.
+    pub(super) async fn has_room_for(
+        &mut self,
+        sender: AccountId,
+        call: Call,
+    ) -> Result<bool, Error> {
+        let account = self.connection.ledger.account(&sender).await?;
+        let nonce = self.next_nonce(sender, &account);
+        let trial = self.sign_call(sender, nonce, call);
+        Ok(self.connection.ledger.submit(&[trial]).await? != [Progress::Refused(Refusal::Busy)])
     }
 
     /// For each account with a transaction on its way, the number of its final ones.
@@ -185,8 +184,7 @@ impl Wallet {
         intent: Option<String>,
         part: usize,
     ) {
-        let last = self.last_nonce(sender);
-        let nonce = last.map_or(0, |last| last + 1).max(account.next_nonce);
+        let nonce = self.next_nonce(sender, account);
         let new = |note: &OwnedNote| NewNote { lock: note.keys.lock(), balances: note.balances };
         let call = match deposited(call) {
             Some(_) => {
@@ -305,6 +303,10 @@ impl Wallet {
 
     fn senders(&self) -> BTreeSet<AccountId> {
         self.state.transactions.iter().map(Sending::sender).collect()
+    }
+
+    fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
+        self.last_nonce(sender).map_or(0, |last| last + 1).max(account.next_nonce)
     }
 
     fn last_nonce(&self, sender: AccountId) -> Option<u64> {
@@ -435,10 +437,6 @@ pub(super) fn funds_of(call: &Call) -> Totals {
     let mut totals = Totals::new();
     add(&mut totals, amounts.into_iter().map(|(asset, amount)| (asset, amount.into())));
     totals
-}
-
-pub(super) fn add(totals: &mut Totals, more: impl IntoIterator<Item = (Asset, u128)>) {
-    more.into_iter().for_each(|(asset, units)| *totals.entry(asset).or_default() += units);
 }
 
 fn less(mut totals: Totals, taken: &Totals) -> Totals {

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{AccountId, Asset, Height, Nullifier, Withdrawal};
 
 use super::awaiting::Goal;
 use super::flight::{explain_own, withdrawal_in};
 use super::notes::Notes;
-use super::sync::View;
+use super::state::Reservation;
+use super::view::View;
 use super::{Amount, Error, Notice, Wallet, WithdrawRequest, Withdrawn};
 use crate::planner::{Need, Shortfall};
 use crate::recovery::payout_key;
@@ -16,15 +16,6 @@ use crate::{Outgoing, OwnedNote, Purse, PurseError, Rollup, totals};
 
 /// Longer than the wait for a later batch. A withdrawal that is killed holds its notes no longer.
 const RESERVED_FOR: Duration = Duration::from_secs(40);
-
-/// Notes that other commands must leave alone while a withdrawal waits.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Reservation {
-    intent: String,
-    notes: Vec<Nullifier>,
-    /// In Unix seconds.
-    made_at: u64,
-}
 
 enum Step {
     /// Moves that take the funds off notes that a counterparty has seen, and the note that is to pay.
@@ -53,9 +44,7 @@ impl Wallet {
                     continue;
                 }
             };
-            let recent = self.state.exposures.last_spent_in;
-            let recent = recent.filter(|batch| *batch >= view.ledger.finalized.rollup.batches);
-            if let Some(batch) = recent.filter(|_| !has_waited) {
+            if let Some(batch) = self.batch_to_keep_clear_of(&view).filter(|_| !has_waited) {
                 chosen = actions.into_iter().flat_map(|action| action.spends).collect();
                 self.keep_distance(batch, &chosen).await?;
                 (view, has_waited) = (self.sync_to_act().await?, true);
@@ -95,8 +84,20 @@ impl Wallet {
         self.state.reservations.iter().filter(is_anothers).any(|it| it.notes.contains(note))
     }
 
+    /// The one in which a note that a counterparty knows was spent, if that is recent.
+    pub(super) fn batch_to_keep_clear_of(&self, view: &View) -> Option<u64> {
+        self.state
+            .exposures
+            .last_spent_in
+            .filter(|batch| *batch >= view.ledger.finalized.rollup.batches)
+    }
+
     /// Waits for a batch after `batch`, and keeps `notes` from other commands meanwhile.
-    async fn keep_distance(&mut self, batch: u64, notes: &[Nullifier]) -> Result<(), Error> {
+    pub(super) async fn keep_distance(
+        &mut self,
+        batch: u64,
+        notes: &[Nullifier],
+    ) -> Result<(), Error> {
         let intent = self.intent().name.clone();
         let reservation =
             Reservation { intent: intent.clone(), notes: notes.into(), made_at: now() };
@@ -108,7 +109,7 @@ impl Wallet {
         Ok(())
     }
 
-    async fn send_payments(
+    pub(super) async fn send_payments(
         &mut self,
         view: &mut View,
         actions: Vec<Outgoing>,
@@ -203,7 +204,7 @@ fn now() -> u64 {
 }
 
 impl WithdrawRequest {
-    fn sign(
+    pub(super) fn sign(
         &self,
         purse: &mut Purse,
         rollup: &Rollup,

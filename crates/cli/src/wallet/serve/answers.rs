@@ -14,7 +14,7 @@ use crate::wallet::outcome::{Failure, FailureReport};
 pub type Answer<T> = Result<Json<T>, Problem>;
 
 /// A failure, and the status that it is sent with.
-pub struct Problem(StatusCode, Box<FailureReport>);
+pub struct Problem(pub StatusCode, pub Box<FailureReport>);
 
 /// A JSON body, whatever type the client has called it.
 pub struct Body<T>(pub T);

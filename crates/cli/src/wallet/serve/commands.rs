@@ -8,14 +8,14 @@ use serde_json::Value;
 use utoipa::ToSchema;
 use veil_protocol::Address;
 use veil_wallet::{
-    Cancel, Command, Offer, OfferRequest, OrderName, OrderRequest, Quoter, Request, RequestId,
+    Cancel, Command, Error, Offer, OfferRequest, OrderName, Outcome, Quoter, Request, RequestId,
     RevokeRequest, Rollup, Swap, Verdict, Wallet,
 };
 
-use super::answers::{Answer, Body, Problem, Problems};
+use super::answers::{Answer, Body, Problems};
 use super::connections::Placer;
 use crate::wallet::effects::{Accepted, Cancelled, EffectRow, Funded, Offered, Revoked, Withdrew};
-use crate::wallet::order_rows::{OrderDetails, SideName};
+use crate::wallet::order_rows::OrderDetails;
 use crate::wallet::outcome::{Done, Failure, judge};
 use crate::wallet::session::lifetime_ms;
 use crate::wallet::{funding, orders, swaps};
@@ -34,6 +34,7 @@ pub struct AmountOf {
 pub struct FundsCall {
     request_id: String,
     /// In a deposit, an amount may be "all".
+    #[schema(min_items = 1)]
     funds: Vec<AmountOf>,
     /// Answer only once the funds can be used.
     #[serde(default)]
@@ -47,7 +48,7 @@ pub struct WithdrawCall {
     /// A decimal, or "all".
     amount: String,
     asset: String,
-    /// The ledger account to pay [default: the wallet's own].
+    /// The ledger account to pay [default: a fresh one of the wallet's].
     to: Option<String>,
     /// Answer only once the payment is final.
     #[serde(default)]
@@ -83,31 +84,6 @@ pub struct RevokeCall {
     /// Every offer, order and quote that the phrase ever signed.
     #[serde(default)]
     all: bool,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct OrderCall {
-    request_id: String,
-    /// As in ETH/USDC.
-    market: String,
-    side: SideName,
-    /// Of the base asset. A sale can be of "all".
-    amount: String,
-    /// The worst price. Give this or `slippage`.
-    price: Option<String>,
-    /// Makes it a market order, up to this far from the best price, as in "0.5%".
-    slippage: Option<String>,
-    /// Trade what can be traded now, and leave nothing on the book.
-    #[serde(default)]
-    ioc: bool,
-    /// Only rest, and be refused if it would trade at once.
-    #[serde(default)]
-    post_only: bool,
-    /// As in "90s" [default: 24h].
-    expires: Option<String>,
-    /// The most times that it may fill.
-    fills: Option<u16>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -215,36 +191,6 @@ pub async fn revoke(State(quoter): State<Quoter>, Body(call): Body<RevokeCall>) 
     run(&quoter, &call.request_id, false, async |_, _| Ok(request)).await
 }
 
-/// Place an order, which may take. The answer comes once it has filled or rests.
-#[utoipa::path(
-    post, path = "/orders", request_body = OrderCall,
-    responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
-)]
-pub async fn place(Placer(quoter): Placer, Body(call): Body<OrderCall>) -> Ended {
-    let OrderCall {
-        request_id,
-        market,
-        side,
-        amount,
-        price,
-        slippage,
-        ioc,
-        post_only,
-        expires,
-        fills,
-    } = call;
-    let slippage =
-        slippage.as_deref().map(orders::parts_per_million).transpose().context("slippage")?;
-    let expires = expires
-        .as_deref()
-        .map_or(Ok(OrderRequest::USUAL_LIFETIME_MS), lifetime_ms)
-        .context("expires")?;
-    let terms = orders::Terms { amount, market, price, slippage, ioc, post_only, expires, fills };
-    let request = terms.request(&quoter.rollup(), side.into())?;
-    quoter.outwait_the_dead().await;
-    run(&quoter, &request_id, false, async |_, _| Ok(request)).await
-}
-
 /// Change an open order's price or amount. The new order has a new id.
 #[utoipa::path(
     post, path = "/replace", request_body = ReplaceCall,
@@ -301,20 +247,27 @@ async fn run(
 ) -> Ended {
     let id: RequestId = id.parse().context("request_id")?;
     let rerun = id.clone();
-    let ran = quoter.with_wallet(async move |wallet| {
-        let command = Command { request: request(wallet, &id).await?, id: Some(id), wait };
-        let outcome = wallet.run(command.clone()).await;
-        judge(wallet.rollup(), &command, outcome, |_, _| Ok(())).map(|(shown, _)| shown.value)
-    });
-    let ran = ran.await.unwrap_or_else(|error| {
-        let mut failure = Failure::from(error);
-        if quoter.may_have_run(&rerun) {
+    let make = async move |wallet: &mut Wallet| {
+        Ok(Command { request: request(wallet, &id).await?, id: Some(id), wait })
+    };
+    Ok(Json(report(quoter, &rerun, quoter.run(make).await)?))
+}
+
+/// Puts into words how the command with this id ran.
+pub fn report(
+    quoter: &Quoter,
+    id: &RequestId,
+    ran: Result<(Command, Outcome), Failure>,
+) -> Result<Done<EffectRow>, Failure> {
+    let (command, outcome) = ran.map_err(|mut failure| {
+        let is_fault =
+            failure.cause.downcast_ref().is_some_and(|it| !matches!(it, Error::AmbiguousOrder));
+        if is_fault && failure.verdict == Verdict::Failed && quoter.may_have_run(id) {
             failure.verdict = Verdict::Unknown;
         }
-        Err(failure)
-    });
-    quoter.look_again();
-    ran.map(Json).map_err(Problem::from)
+        failure
+    })?;
+    judge(&quoter.rollup(), &command, outcome, |_, _| Ok(())).map(|(shown, _)| shown.value)
 }
 
 fn read_offer(rollup: &Rollup, file: &Value) -> anyhow::Result<Box<Offer>> {

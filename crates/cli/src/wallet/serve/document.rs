@@ -2,18 +2,25 @@
 
 use serde_json::{Map, Value, json};
 
-const DECIMAL: &str = r"^[0-9]{1,19}(\.[0-9]{1,18})?$";
-/// The forms that are always understood, by the name of a call's field.
-const PATTERNS: [(&str, &str); 9] = [
-    ("amount", r"^([0-9]{1,19}(\.[0-9]{1,18})?|all)$"),
-    ("price", DECIMAL),
-    ("limit", DECIMAL),
-    ("slippage", r"^[0-9]{1,2}(\.[0-9]{1,4})?%$"),
-    ("expires", "^[1-9][0-9]{0,8}(ms|s|m|h|d)$"),
-    ("after", "^[1-9][0-9]{0,8}(ms|s|m|h|d)$"),
-    ("market", "^[A-Za-z0-9]{1,32}/[A-Za-z0-9]{1,32}$"),
-    ("id", "^[0-9a-f]{1,16}$"),
-    ("request_id", "^[!-~]{1,200}$"),
+/// Above zero.
+macro_rules! decimal {
+    () => {
+        r"[1-9][0-9]{0,18}(\.[0-9]{1,18})?|0\.0{0,17}[1-9][0-9]{0,17}"
+    };
+}
+const DURATION: &str = "[1-9][0-9]{0,8}(ms|s|m|h|d)";
+/// The forms that are always understood, by the name of a call's field or parameter.
+const PATTERNS: [(&str, &str); 10] = [
+    ("amount", concat!(decimal!(), "|all")),
+    ("price", decimal!()),
+    ("limit", decimal!()),
+    ("slippage", r"[0-9]{1,2}(\.[0-9]{1,4})?%"),
+    ("expires", DURATION),
+    ("after", DURATION),
+    ("asset", "[A-Za-z0-9]{1,32}"),
+    ("market", "[A-Za-z0-9]{1,32}/[A-Za-z0-9]{1,32}"),
+    ("id", "[0-9a-f]{1,16}"),
+    ("request_id", "[!-~]{1,200}"),
 ];
 
 pub fn finish(mut document: Value) -> Value {
@@ -22,14 +29,18 @@ pub fn finish(mut document: Value) -> Value {
     for schema in members(&mut document["components"]["schemas"]) {
         // Only what is read forbids other fields.
         if schema["additionalProperties"] == false {
-            for (name, pattern) in PATTERNS {
-                let field = schema["properties"].get_mut(name);
-                field.into_iter().for_each(|field| field["pattern"] = pattern.into());
-            }
+            let fields = schema["properties"].as_object_mut().into_iter().flatten();
+            fields.for_each(|(name, field)| narrow(name, field));
         }
     }
     let failure = json!({ "$ref": "#/components/schemas/FailureReport" });
     for call in members(&mut document["paths"]).flat_map(members) {
+        for parameter in
+            call.get_mut("parameters").and_then(Value::as_array_mut).into_iter().flatten()
+        {
+            let name = parameter["name"].as_str().unwrap_or_default().to_owned();
+            narrow(&name, &mut parameter["schema"]);
+        }
         for (status, description) in [
             ("401", "The token is missing or wrong"),
             ("403", "The caller is a web page, or --trade-only forbids the call"),
@@ -40,6 +51,14 @@ pub fn finish(mut document: Value) -> Value {
         }
     }
     document
+}
+
+/// Says which texts the field `name` takes.
+fn narrow(name: &str, field: &mut Value) {
+    let is_text = field.get("format").is_none();
+    if let Some((_, pattern)) = PATTERNS.iter().find(|(its, _)| is_text && *its == name) {
+        field["pattern"] = format!("^({pattern})$").into();
+    }
 }
 
 fn members(value: &mut Value) -> impl Iterator<Item = &mut Value> {

@@ -14,7 +14,7 @@ use super::answers::{Answer, Problems, Query};
 use crate::wallet::order_rows::{FillRow, SideName};
 use crate::wallet::session::Funds;
 
-const PAGE_MAX: u32 = 1000;
+const PAGE_MAX: u64 = 1000;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -24,7 +24,7 @@ pub struct Page {
     #[serde(default)]
     after: u64,
     /// The most fills to list. A page never has more than 1,000.
-    limit: Option<u32>,
+    limit: Option<u64>,
 }
 
 /// A trade of an order or quote, with the operator's receipt.
@@ -84,7 +84,8 @@ pub fn check_after(quoter: &Quoter, after: u64) -> anyhow::Result<()> {
 
 impl NumberedFill {
     pub fn new(rollup: &Rollup, recorded: RecordedFill) -> Self {
-        let RecordedFill { sequence, unix_ms, order, quote, market, side, fee, fill } = recorded;
+        let RecordedFill { sequence, unix_ms, order, quote, market, side, fee, fill, .. } =
+            recorded;
         let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
         Self {
             sequence,

@@ -7,6 +7,7 @@ mod connections;
 mod document;
 mod feed;
 mod fills;
+mod orders;
 mod quotes;
 mod reading;
 
@@ -24,6 +25,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use veil_api::ledger::LedgerClient;
+use veil_rpc::NodeUrl;
 use veil_wallet::Quoter;
 
 use self::access::Token;
@@ -65,6 +67,8 @@ impl Command {
         let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
         let vault = session.unlock()?;
         let notices = feed::Notices::default();
+        // Before connecting, so that no move falls between the two.
+        let (ledgers, exchanges) = (session.target.ledger_urls().ok(), session.exchanges().ok());
         let connection = session.connect().await?.with_listener(notices.listener());
         let quoter = Quoter::open(vault, connection).await?;
 
@@ -76,7 +80,7 @@ impl Command {
         tokio::select! {
             () = stopped.cancelled() => {}
             never = connections::serve(listener, routes) => match never {},
-            never = follow_cluster(session, &quoter) => match never {},
+            never = follow_cluster(session, &quoter, ledgers, exchanges) => match never {},
         }
         let cancelled = quoter.close().await;
         ensure!(
@@ -107,7 +111,8 @@ impl Command {
             .routes(routes!(reading::markets))
             .routes(routes!(reading::book))
             .routes(routes!(reading::order))
-            .routes(routes!(reading::orders, commands::place))
+            .routes(routes!(reading::orders, orders::place))
+            .routes(routes!(orders::place_batch))
             .routes(routes!(commands::replace))
             .routes(routes!(commands::cancel))
             .routes(routes!(commands::revoke))
@@ -134,9 +139,12 @@ impl Command {
 }
 
 /// Nodes tell a client of their moves. One that has missed them all finds them in the cluster's directory.
-async fn follow_cluster(session: &Session, quoter: &Quoter) -> Infallible {
-    let (mut ledgers, mut exchanges) =
-        (session.target.ledger_urls().ok(), session.exchanges().ok());
+async fn follow_cluster(
+    session: &Session,
+    quoter: &Quoter,
+    mut ledgers: Option<Vec<NodeUrl>>,
+    mut exchanges: Option<Vec<Vec<NodeUrl>>>,
+) -> Infallible {
     loop {
         tokio::time::sleep(CLUSTER_POLL).await;
         if let Some(now) = session.exchanges().ok().filter(|now| Some(now) != exchanges.as_ref()) {

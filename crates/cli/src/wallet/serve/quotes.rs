@@ -24,9 +24,10 @@ pub struct QuotesCall {
     request_id: String,
     /// Each takes the place of whatever stands under its name.
     #[serde(default)]
-    #[schema(value_type = Vec<NewQuote>)]
+    #[schema(value_type = Vec<NewQuote>, max_items = 64)]
     set: Vec<Value>,
-    /// The names to take off the book. Together with `set`, up to 64.
+    /// The names to take off the book. Together with `set`, 1 to 64.
+    #[schema(max_items = 64)]
     #[serde(default)]
     cancel: Vec<String>,
 }
@@ -48,6 +49,7 @@ pub struct NewQuote {
     /// As in "30s", and up to 50 minutes [default: 60s]. Each setting leaves it at least half of that.
     expires: Option<String>,
     /// The most times that it may fill before it is set again [default: no limit].
+    #[schema(minimum = 1, maximum = 2048)]
     fills: Option<u16>,
 }
 

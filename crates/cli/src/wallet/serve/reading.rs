@@ -19,14 +19,14 @@ const USUAL_ENTRIES: usize = 1000;
 #[into_params(parameter_in = Query)]
 pub struct Latest {
     /// How many of the latest entries to list [default: 1000].
-    last: Option<u32>,
+    last: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Which {
-    /// Also list the orders that ended lately.
+    /// Also list the quotes, and all that ended lately.
     #[serde(default)]
     all: bool,
 }
@@ -97,7 +97,7 @@ pub async fn book(
     Ok(Json(BookReport::new(&rollup, market, prices, &rules)))
 }
 
-/// The open orders, other than quotes.
+/// The open orders. Quotes are among them only with `all`.
 #[utoipa::path(
     get, path = "/orders", params(Which),
     responses((status = 200, description = "Done", body = OrdersReport), Problems)

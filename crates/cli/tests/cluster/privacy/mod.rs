@@ -202,7 +202,7 @@ fn nothing_private_shows_in_posts_files_logs_metrics_errors_or_traffic() {
     watcher.note("refusals", block_on(refusals(&cluster, &alices)));
     bob.json("withdraw 546372819054637281 T737");
     watcher.look();
-    carol.json("exit --wait");
+    carol.json("exit --wait --force");
     bob.await_final();
 
     let planted = plant_leaks(&cluster);

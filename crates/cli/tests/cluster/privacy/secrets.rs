@@ -24,7 +24,8 @@ pub struct Secrets {
 
 impl Secrets {
     pub async fn of(cluster: &Cluster, phrases: &[String]) -> Self {
-        let (ledger, exchange) = (cluster.ledger(), cluster.target().exchange_url().unwrap());
+        let (ledger, exchange) =
+            (cluster.ledger(), cluster.target().exchange_urls().unwrap().remove(0));
         let rollup = Rollup::new(ledger.genesis().await.unwrap());
         let seeds = Vec::from_iter(phrases.iter().map(|it| it.parse::<Phrase>().unwrap().seed()));
         let batches: Vec<_> = ledger.scan(0).try_collect().await.unwrap();

@@ -2,13 +2,14 @@
 
 mod answers;
 mod daemon;
+mod immediate;
 mod quotes;
 mod record;
 mod switches;
 
 use serde_json::{Value, json};
 
-use self::daemon::Daemon;
+pub use self::daemon::Daemon;
 use crate::harness::{Cluster, await_deposits, sentence};
 
 #[test]

@@ -1,7 +1,6 @@
 //! A maker's quotes through `veil wallet serve`, while takers, other commands and faults come at them.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -31,7 +30,7 @@ pub fn await_book(anyone: &Trader, expected: &str) {
     eventually(expected, || (book(anyone)? == expected).then_some(()));
 }
 
-fn held(balance: &Value, symbol: &str) -> i64 {
+pub fn held(balance: &Value, symbol: &str) -> i64 {
     let funds = balance["balances"].as_array().unwrap().iter().find(|it| it["asset"] == symbol);
     funds.map_or(0, |funds| funds["units"].as_str().unwrap().parse().unwrap())
 }
@@ -142,8 +141,16 @@ fn a_call_whose_daemon_dies_before_the_answer_is_not_made_again() {
     daemon.set(&[quote("sell", 10, 101)]);
     let call = json!({ "request_id": "lost", "set": [quote("sell", 7, 100)] });
     cluster.signal("exchange-0", "STOP");
+    let logged = || {
+        let files = std::fs::read_dir(cluster.path("maker")).unwrap().flatten();
+        let calls = files.filter(|file| file.file_name().to_string_lossy().starts_with("quotes-"));
+        calls.map(|file| file.metadata().unwrap().len()).sum::<u64>()
+    };
+    let (before, mut last) = (logged(), 0);
     let unread = daemon.send("POST /quotes", &daemon.headers(), &call.to_string());
-    std::thread::sleep(Duration::from_secs(1));
+    eventually("the call to be logged and sent", || {
+        (std::mem::replace(&mut last, logged()) == last && last > before).then_some(())
+    });
     drop((daemon, unread));
     cluster.signal("exchange-0", "CONT");
     let filled = taker.json("buy 20 T0/T1 --price 100 --ioc")["filled"].clone();
@@ -272,6 +279,17 @@ fn repeating_a_call_that_timed_out_leaves_a_newer_quote_and_says_what_happened()
     let again = &daemon.done("POST /quotes", call)["results"][0];
     assert_eq!((&again["outcome"], &again["id"]), (&"done".into(), &id));
     assert_eq!(book(&taker).unwrap(), "none 103");
+}
+
+#[test]
+fn one_call_can_set_quotes_with_more_links_than_fit_in_one_request() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let mut quotes = [quote("sell", 3000, 101), quote("buy", 3000, 99)];
+    quotes.iter_mut().for_each(|quote| quote["fills"] = 2048.into());
+    let daemon = Daemon::start(&maker, "");
+    daemon.set(&quotes);
+    assert_eq!(book(&taker).unwrap(), "99 101");
 }
 
 #[test]

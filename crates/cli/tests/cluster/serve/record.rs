@@ -58,6 +58,15 @@ fn fills_are_numbered_once_across_kills_and_can_be_asked_for_again() {
     );
     assert_eq!(daemon.call("GET /fills?after=5", &Value::Null).0, 400);
     daemon.get("/history?last=65536");
+
+    let open = daemon.set(&[lasting("sell", 150)])["results"][0]["id"].clone();
+    let listed = daemon.get("/orders?all=true");
+    let row = |id: &Value| {
+        let row = listed["orders"].as_array().unwrap().iter().find(|it| it["id"] == *id).unwrap();
+        [row["status"].clone(), row["filled"].clone()]
+    };
+    assert_eq!(json!([row(&id), row(&open)]), json!([["cancelled", "3"], ["open", "0"]]));
+    assert_eq!(daemon.get("/orders")["orders"], json!([]));
 }
 
 #[test]
@@ -140,6 +149,50 @@ fn a_fill_that_the_exchange_has_forgotten_is_recorded_all_the_same() {
     let daemon = Daemon::start(&maker, "");
     let fill = daemon.feed("after=0").find("fill", |_| true);
     assert_eq!([&fill["order"], &fill["name"], &fill["receipt"]], [&id, &json!("sell"), &receipt]);
+}
+
+#[test]
+fn a_fill_that_a_dead_or_frozen_daemon_missed_has_the_time_at_which_it_was_made() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let take_unseen = || {
+        // Its batch has then been open for long, and it is long past when the daemon finds it.
+        let later = |start: SystemTime| {
+            eventually("time", || (start.elapsed().unwrap().as_secs() >= 4).then(SystemTime::now))
+        };
+        taker.json("withdraw 1 T0");
+        let before = later(SystemTime::now());
+        take(&taker);
+        let after = SystemTime::now();
+        later(after);
+        // The exchange keeps times to within a second.
+        before - Duration::from_secs(1)..after + Duration::from_secs(1)
+    };
+    let time = |row: &Value| humantime::parse_rfc3339(row["time"].as_str().unwrap()).unwrap();
+    let daemon = Daemon::start(&maker, "");
+    daemon.set(&[lasting("sell", 101)]);
+    daemon.signal("STOP");
+    let frozen = take_unseen();
+    daemon.signal("CONT");
+    assert!(frozen.contains(&time(&daemon.feed("after=0").find("fill", |_| true))));
+
+    // It wakes to an exchange that is down, and cannot ask.
+    daemon.signal("STOP");
+    let cut_off = take_unseen();
+    cluster.signal("exchange-0", "KILL");
+    daemon.signal("CONT");
+    let mut feed = daemon.feed("after=1");
+    feed.find("status", |news| news["exchange"] == false);
+    cluster.json("cluster start exchange-0");
+    assert!(cut_off.contains(&time(&daemon.feed("after=1").find("fill", |_| true))));
+
+    drop(daemon);
+    let dead = take_unseen();
+    let daemon = Daemon::start(&maker, "");
+    let missed = time(&daemon.feed("after=2").find("fill", |_| true));
+    assert!(dead.contains(&missed), "{missed:?} is not in {dead:?}");
+    let in_history = time(maker.history("trade").last().unwrap());
+    assert_eq!(missed.duration_since(in_history).unwrap().as_secs(), 0);
 }
 
 #[test]

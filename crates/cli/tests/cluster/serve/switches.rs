@@ -150,9 +150,16 @@ fn a_cancel_needs_only_the_exchange_and_takes_effect_once() {
         daemon.done("POST /cancel", json!({ "request_id": "one", "id": ids[0] }))["status"],
         "cancelled"
     );
+    let alone = maker.json(&format!("cancel {}", &ids[1].as_str().unwrap()[..8]));
     assert_eq!(
-        maker.json(&format!("cancel {}", &ids[1].as_str().unwrap()[..8]))["ended_orders"],
-        json!([ids[1]])
+        json!([
+            alone["ended_orders"],
+            alone["id"],
+            alone["status"],
+            alone["fee"]["amount"],
+            alone["moves"]
+        ]),
+        json!([[ids[1]], ids[1], "cancelled", "0", []])
     );
     daemon.done("POST /cancel", json!({ "request_id": "other", "all": true, "market": "T0/T2" }));
     assert_eq!(ask(), "103");

@@ -1,32 +1,15 @@
 //! Replacing damaged records with another replica's, while this one goes on working.
 
-use std::ops::Range;
-use std::{fmt, io};
+use std::io;
 
 use tokio::sync::mpsc;
 use veil_host::blocking;
 use veil_replication::Replica;
 
-use super::{ENTRY_BYTES, Records, checksum, parse_entries};
+use super::{ENTRY_BYTES, Flaw, Records, checksum, parse_entries};
 
 /// No record is larger than a block. The other replica's index may be damaged and say otherwise.
 const RECORD_BYTES_MAX: u64 = veil_chain::Limits::BLOCK_BYTES_MAX as u64;
-
-/// The cause inside the error of a failed read.
-#[derive(thiserror::Error)]
-#[error("{cause}")]
-pub struct Flaw {
-    pub(super) records: Records,
-    /// At least one of these could not be read.
-    pub(super) numbers: Range<u64>,
-    pub(super) cause: io::Error,
-}
-
-impl fmt::Debug for Flaw {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.cause.fmt(f)
-    }
-}
 
 /// Mends each flaw that readers report. One that cannot be mended yet is reported again by the
 /// next reader that meets it.

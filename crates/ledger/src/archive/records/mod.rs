@@ -6,6 +6,7 @@
 
 mod mending;
 
+use std::fmt;
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use veil_disk::durable::{self, at};
 use veil_disk::tiered;
 
-pub use self::mending::{Flaw, mend_flaws};
+pub use self::mending::mend_flaws;
 
 const ENTRY_BYTES: u64 = 16;
 
@@ -192,6 +193,22 @@ impl Part {
 
 fn checksum(record: &[u8]) -> [u8; 8] {
     blake3::hash(record).as_bytes().as_chunks().0[0]
+}
+
+/// The cause inside the error of a failed read.
+#[derive(thiserror::Error)]
+#[error("{cause}")]
+pub struct Flaw {
+    pub(super) records: Records,
+    /// At least one of these could not be read.
+    pub(super) numbers: Range<u64>,
+    pub(super) cause: io::Error,
+}
+
+impl fmt::Debug for Flaw {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.cause.fmt(f)
+    }
 }
 
 #[cfg(test)]

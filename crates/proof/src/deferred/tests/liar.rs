@@ -139,3 +139,24 @@ impl Scheme for HidingLiar {
         Some(self.0.clone())
     }
 }
+
+/// Proves with the real parameters.
+pub struct RealLiar(pub Hiding, pub HidingLiar);
+
+impl Scheme for RealLiar {
+    const NAME: &'static str = Hiding::NAME;
+    type Root = Digest;
+    type Pcs = HidingPcs<Lying<SaltedTree>>;
+
+    fn low_degree_test(&self, heights: Heights) -> LowDegreeTest {
+        self.0.low_degree_test(heights)
+    }
+
+    fn pcs(&self, test: LowDegreeTest, rng: StdRng) -> Self::Pcs {
+        self.1.pcs(test, rng)
+    }
+
+    fn sealing(&self) -> Option<FieldHash> {
+        self.1.sealing()
+    }
+}

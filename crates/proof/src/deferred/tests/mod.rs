@@ -2,7 +2,7 @@
 
 mod agreement;
 mod heads;
-mod liar;
+pub(crate) mod liar;
 pub(crate) mod toy;
 mod weights;
 

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod cheats;
+mod false_columns;
 mod forgeries;
 mod hiding;
 mod scene;

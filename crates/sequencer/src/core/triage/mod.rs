@@ -16,10 +16,11 @@ use veil_api::limits::{HELD_ACTIONS_MAX, LOGGED_REFUSALS_MAX, PARKING_TIME};
 use veil_monitor::Stage;
 use veil_protocol::{Commitment, Refusal, Unavailable};
 
-use self::parking::{Deadline, Parking};
+use self::parking::{Parking, Place};
 use super::messages::{Request, StreamId};
 use crate::ordering::{Entry, OrderingState, PREFETCHED_ACTIONS, Verdict};
-use crate::parcel::{ActionId, ActionRef};
+use crate::parcel::{ActionId, ActionRef, LegHeader};
+use crate::table::Table;
 
 /// What is kept of a request until it is answered.
 pub struct Ticket {
@@ -42,7 +43,7 @@ struct Unsorted {
     resend: bool,
     until: Option<u64>,
     decline: Option<Refusal>,
-    deadline: Deadline,
+    place: Option<Place>,
     parked_at: Option<Instant>,
 }
 
@@ -50,13 +51,12 @@ struct Unsorted {
 pub type Admit<'a> = &'a mut dyn FnMut(usize) -> Result<(), Refusal>;
 
 pub struct Triage {
-    arrivals: u64,
     to_sort: VecDeque<Unsorted>,
     parking: Parking<Unsorted>,
     parked_max: usize,
     parked_by_stream: BTreeMap<StreamId, usize>,
     /// The successors of admitted actions that the ordering state has not applied, with their copies.
-    expected: HashMap<Commitment, usize>,
+    expected: Table<Commitment>,
     admitted: usize,
     declined: usize,
     /// The successors of lately refused actions, in two generations. Nothing waits for these.
@@ -81,12 +81,11 @@ impl Logged {
 impl Triage {
     pub fn new(now: Instant) -> Self {
         Self {
-            arrivals: 0,
             to_sort: VecDeque::new(),
             parking: Parking::new(),
             parked_max: HELD_ACTIONS_MAX,
             parked_by_stream: BTreeMap::new(),
-            expected: HashMap::default(),
+            expected: Table::new(),
             admitted: 0,
             declined: 0,
             doomed: Default::default(),
@@ -96,27 +95,25 @@ impl Triage {
         }
     }
 
-    pub fn arrive(&mut self, stream: StreamId, request: Request, now: Instant) {
+    pub fn arrive(&mut self, stream: StreamId, request: Request) {
         let Request { id, action, resend, until, decline } = request;
         let ticket = Ticket { stream, id, action };
-        self.arrivals += 1;
-        let deadline = (now + PARKING_TIME, self.arrivals);
-        self.to_sort.push_back(Unsorted {
-            ticket,
-            resend,
-            until,
-            decline,
-            deadline,
-            parked_at: None,
-        });
+        let (place, parked_at) = (None, None);
+        self.to_sort.push_back(Unsorted { ticket, resend, until, decline, place, parked_at });
     }
 
     pub fn parked_of(&self, stream: StreamId) -> usize {
         self.parked_by_stream.get(&stream).copied().unwrap_or(0)
     }
 
-    /// Takes back an action with the verdict of the log.
-    pub fn logged(&mut self, logged: Logged, mut verdict: Verdict) {
+    /// Takes back the actions of one entry, with the verdicts of the log.
+    pub fn logged(&mut self, group: Vec<Logged>, verdicts: Vec<Verdict>) {
+        let legs = group.iter().flat_map(|it| it.ticket.action.legs());
+        self.expected.prefetch(legs.map(|leg| &leg.successor));
+        group.into_iter().zip(verdicts).for_each(|(it, verdict)| self.take_back(it, verdict));
+    }
+
+    fn take_back(&mut self, logged: Logged, mut verdict: Verdict) {
         let Logged { ticket, entry: (_, _, decline), lacks_tombstone } = logged;
         if lacks_tombstone && matches!(verdict, Verdict::Refused(Refusal::UnknownNote { .. })) {
             verdict = Verdict::Undecided;
@@ -148,7 +145,10 @@ impl Triage {
             self.parked_by_stream.retain(|_, parked| *parked > 0);
         }
         loop {
-            ordering.prefetch_inputs(self.to_sort.iter().map(|it| &*it.ticket.action));
+            let next = self.to_sort.iter().take(PREFETCHED_ACTIONS);
+            let legs = next.flat_map(|it| it.ticket.action.legs());
+            self.expected.prefetch(legs.clone().flat_map(LegHeader::notes));
+            ordering.prefetch(legs.flat_map(|leg| &leg.input));
             for _ in 0..self.to_sort.len().clamp(1, PREFETCHED_ACTIONS) {
                 let next = self.to_sort.pop_front().or_else(|| self.parking.pop_overdue(now));
                 let Some(mut next) = next else { return Ok(()) };
@@ -174,7 +174,7 @@ impl Triage {
         now: Instant,
     ) -> io::Result<()> {
         let (action, is_expected) =
-            (&request.ticket.action, |it: &_| self.expected.contains_key(it));
+            (&request.ticket.action, |it: &_| self.expected.get(it).is_some());
         let missing = ordering.missing_input(action, is_expected)?;
         let admitted = request.decline.take().map_or_else(|| admit(self.admitted), Err);
         // Nearly every action goes straight to the log, which looks its nullifiers up anyway.
@@ -184,10 +184,11 @@ impl Triage {
             self.decide(request.ticket, verdict);
             return Ok(());
         }
+        let may_wait = request.place.is_none_or(|place| place.until > now);
         match (admitted, missing) {
             (Err(refusal), _) => self.decline(ordering, request, refusal),
             (Ok(()), None) => self.admit(ordering, request),
-            (Ok(()), Some((leg, note))) => match (self.doom_of(&note), request.deadline.0 > now) {
+            (Ok(()), Some((leg, note))) => match (self.doom_of(&note), may_wait) {
                 (Some(Some(inherited)), _) => self.decline(ordering, request, inherited),
                 (Some(None), _) | (_, false) => {
                     self.decline(ordering, request, Refusal::UnknownNote { leg });
@@ -202,7 +203,8 @@ impl Triage {
                 (None, true) => {
                     request.parked_at = Some(now);
                     *self.parked_by_stream.entry(request.ticket.stream).or_default() += 1;
-                    self.parking.park(note, request.deadline, request);
+                    let place = *request.place.get_or_insert_with(|| self.parking.new_place(now));
+                    self.parking.park(note, place, request);
                 }
             },
         }
@@ -212,7 +214,9 @@ impl Triage {
     fn admit(&mut self, ordering: &OrderingState, request: Unsorted) {
         self.admitted += 1;
         for leg in request.ticket.action.legs() {
-            *self.expected.entry(leg.successor).or_default() += 1;
+            if let Some(copies) = self.expected.insert(leg.successor, 1) {
+                self.expected.insert(leg.successor, copies + 1);
+            }
             self.wake(&leg.successor);
         }
         self.log(ordering, request, None);
@@ -221,7 +225,7 @@ impl Triage {
     /// Refuses for a cause that may pass. Only the log can do that to an action with other copies.
     fn decline(&mut self, ordering: &OrderingState, mut request: Unsorted, refusal: Refusal) {
         let legs = request.ticket.action.legs();
-        request.resend |= legs.iter().any(|leg| self.expected.contains_key(&leg.successor));
+        request.resend |= legs.iter().any(|leg| self.expected.get(&leg.successor).is_some());
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
         } else if ordering.has_room_for_tombstone(request.ticket.action.expiry)

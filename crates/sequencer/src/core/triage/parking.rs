@@ -1,50 +1,80 @@
 //! Requests that wait for an input to be created.
+//!
+//! In a busy second a third of all requests wait here briefly, so parking and release must be cheap.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Instant;
 
 use foldhash::HashMap;
+use veil_api::limits::PARKING_TIME;
 use veil_protocol::Commitment;
 
-/// When a request stops waiting. The number tells apart those that arrived together.
-pub type Deadline = (Instant, u64);
+/// A request's own place, which it keeps if it has to wait again.
+#[derive(Clone, Copy)]
+pub struct Place {
+    number: usize,
+    pub until: Instant,
+}
 
-/// Values that each wait for one note, until a deadline.
+/// A value, after the note that it waits for.
+type Parked<T> = Box<(Commitment, T)>;
+
+/// Values that each wait for one note, for [`PARKING_TIME`] in all.
 pub struct Parking<T> {
-    by_deadline: BTreeMap<Deadline, (Commitment, T)>,
-    /// Sets, because anyone can fill the whole table with actions that wait for one note.
-    by_note: HashMap<Commitment, BTreeSet<Deadline>>,
+    /// Every place whose time has not run out, the oldest first.
+    places: VecDeque<(Instant, Option<Parked<T>>)>,
+    first_number: usize,
+    /// Heaps, because anyone can fill the whole table with actions that wait for one note.
+    by_note: HashMap<Commitment, BinaryHeap<Reverse<usize>>>,
+    len: usize,
 }
 
 impl<T> Parking<T> {
     pub fn new() -> Self {
-        Self { by_deadline: BTreeMap::new(), by_note: HashMap::default() }
+        Self { places: VecDeque::new(), first_number: 0, by_note: HashMap::default(), len: 0 }
     }
 
     pub fn len(&self) -> usize {
-        self.by_deadline.len()
+        self.len
     }
 
-    pub fn park(&mut self, note: Commitment, deadline: Deadline, value: T) {
-        self.by_note.entry(note).or_default().insert(deadline);
-        self.by_deadline.insert(deadline, (note, value));
+    pub fn new_place(&mut self, now: Instant) -> Place {
+        let (number, until) = (self.first_number + self.places.len(), now + PARKING_TIME);
+        self.places.push_back((until, None));
+        Place { number, until }
+    }
+
+    /// The time of `place` must not have run out.
+    pub fn park(&mut self, note: Commitment, place: Place, value: T) {
+        self.by_note.entry(note).or_default().push(Reverse(place.number));
+        self.places[place.number - self.first_number].1 = Some(Box::new((note, value)));
+        self.len += 1;
     }
 
     /// Takes out all that wait for `note`, in the order that they arrived.
     pub fn release(&mut self, note: &Commitment) -> impl Iterator<Item = T> {
-        let waiting = self.by_note.remove(note).into_iter().flatten();
-        waiting.filter_map(|deadline| Some(self.by_deadline.remove(&deadline)?.1))
+        let mut waiting = self.by_note.remove(note).unwrap_or_default();
+        self.len -= waiting.len();
+        std::iter::from_fn(move || {
+            Some(self.places[waiting.pop()?.0 - self.first_number].1.take()?.1)
+        })
     }
 
-    /// Takes out one whose deadline has come.
+    /// Takes out one whose time has run out.
     pub fn pop_overdue(&mut self, now: Instant) -> Option<T> {
-        let first = self.by_deadline.first_entry().filter(|first| first.key().0 <= now)?;
-        let (deadline, (note, value)) = first.remove_entry();
-        let waiting = self.by_note.get_mut(&note).expect("each value is in both maps");
-        waiting.remove(&deadline);
-        if waiting.is_empty() {
-            self.by_note.remove(&note);
+        loop {
+            let (_, parked) = self.places.pop_front_if(|(until, _)| *until <= now)?;
+            self.first_number += 1;
+            let Some((note, value)) = parked.map(|it| *it) else { continue };
+            let waiting = self.by_note.get_mut(&note).expect("each value is listed by its note");
+            // It is the oldest of all.
+            waiting.pop();
+            if waiting.is_empty() {
+                self.by_note.remove(&note);
+            }
+            self.len -= 1;
+            return Some(value);
         }
-        Some(value)
     }
 }

@@ -39,7 +39,7 @@ impl Leader {
     fn arrive(&mut self, id: usize, action: &ActionRef, resend: bool, until: Option<u64>) {
         let request =
             Request { id: id as u64, action: action.clone(), resend, until, decline: None };
-        self.triage.arrive(STREAM, request, self.now);
+        self.triage.arrive(STREAM, request);
     }
 
     fn send(&mut self, id: usize, action: &ActionRef, resend: bool) {
@@ -57,7 +57,7 @@ impl Leader {
         let (entries, tickets): (_, Vec<_>) = self.triage.for_log.drain(..).unzip();
         let verdicts = self.bench.apply(Command::Actions(entries));
         for (ticket, verdict) in tickets.into_iter().zip(verdicts) {
-            self.triage.logged(ticket, verdict);
+            self.triage.logged(vec![ticket], vec![verdict]);
         }
         self.wait(Duration::ZERO);
     }

@@ -16,7 +16,7 @@ use super::tree::Placed;
 use super::*;
 use crate::aged;
 use crate::key::{Key, KeySource};
-use crate::spent::{Checkpoints, KeyFile, index};
+use crate::spent::{Checkpoints, index};
 
 /// A set beside the plainest model of it: every key, by position.
 struct Fixture {

@@ -165,7 +165,7 @@ fn damage_while_the_set_is_open_stops_every_answer_until_a_rebuild() {
 #[test]
 fn a_spent_nullifier_whose_key_has_rotted_is_not_called_unspent() {
     let (fixture, state) = worn(0);
-    fixture.edit_file(|bytes| bytes[KeyFile::bytes_for(501) as usize - 1] ^= 1);
+    fixture.edit_file(|bytes| bytes[12 + 28 * 501 - 1] ^= 1);
     assert!(fixture.set.reader().index_of(&fixture.keys[500]).is_err());
     assert!(matches!(fixture.reopen(&state), Err(Error::DamagedKeyFile { .. })));
 }
@@ -175,7 +175,7 @@ fn a_large_set_finds_a_rotted_key_that_nothing_asks_for() {
     let mut fixture = Fixture::new(1_100_000, 1 << 30);
     let state = fixture.grow_and_save(1);
     fixture.close();
-    fixture.edit_file(|bytes| bytes[KeyFile::bytes_for(200_000) as usize] ^= 1);
+    fixture.edit_file(|bytes| bytes[12 + 28 * 200_000] ^= 1);
     fixture.set = fixture.reopen(&state).unwrap();
     let deadline = Instant::now() + Duration::from_secs(120);
     while fixture.path("checkpoint").exists() {

@@ -4,6 +4,7 @@ mod leaves;
 pub mod log;
 mod opening;
 pub mod page;
+mod reading;
 mod upper;
 
 use std::io;
@@ -12,13 +13,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
+use veil_protocol::Digest;
 use veil_protocol::tree::depth_for;
-use veil_protocol::{Digest, IndexedLeaf};
 
 pub use self::leaves::LeafFiles;
 use self::leaves::{Waiting, chunk_of};
 use self::log::{Log, Logged};
-pub use self::opening::Opening;
+pub use self::opening::{Opening, Placed};
 use self::page::{PAGE_LEAVES, PAGE_LEVELS};
 use self::upper::Upper;
 use crate::Error;
@@ -27,9 +28,6 @@ use crate::key::{Key, KeySource};
 use crate::spent::Addition;
 use crate::subtrees::Subtrees;
 use crate::sweep::Sweep;
-
-/// A leaf of the tree and its position.
-pub type Placed = (u64, IndexedLeaf);
 
 pub struct Tree {
     pub files: Arc<LeafFiles>,

@@ -6,19 +6,13 @@ use veil_api::exchange::OrderId;
 use veil_protocol::{ChainId, hash_of};
 
 use super::claim::{self, Claim, Standing};
-use super::{Command, Intent, Request, RequestId};
+use super::{Command, Intent, Request, RequestId, Running};
 use crate::wallet::orders::{OrderState, Tracked};
-use crate::wallet::{Error, Wallet, chain_tag};
+use crate::wallet::state::chain_tag;
+use crate::wallet::{Error, Wallet};
 use crate::{Rollup, VaultError};
 
 const UNREPORTED: &str = "unreported-";
-
-/// The command that a wallet is carrying out.
-pub(in crate::wallet) struct Running {
-    pub name: String,
-    /// It took an intent over, and has itself started nothing.
-    pub repeated: bool,
-}
 
 /// A command that has, or may have, taken effect without saying so.
 pub struct Unfinished {
@@ -33,6 +27,8 @@ pub struct Unfinished {
 pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
     let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
     claim::names(dir, &prefix).is_ok_and(|names| !names.is_empty())
+        // Only the wallet's key can read which ids a quoter has had.
+        || (id.is_some() && ["buy", "sell"].contains(&verb) && super::immediate::has_any(dir))
 }
 
 pub(in crate::wallet) fn unreported_name(
@@ -69,16 +65,7 @@ impl Wallet {
     pub(super) fn take_up(&mut self, command: Command) -> Result<Option<Claim>, Error> {
         let Command { request, id, .. } = command;
         let (name, claim, repeated) = match &id {
-            Some(id) => {
-                let earlier = self.intent_of(id)?;
-                if earlier
-                    .as_ref()
-                    .is_some_and(|earlier| !request.repeats(&earlier.request, self.account()))
-                {
-                    return Err(Error::OtherTerms);
-                }
-                (self.request_name(id), None, earlier.is_some())
-            }
+            Some(id) => (self.request_name(id), None, self.intent_of(id)?.is_some()),
             None => match self.abandoned(&request)? {
                 Some((name, claim)) => (name, Some(claim), true),
                 None => {
@@ -89,14 +76,21 @@ impl Wallet {
             },
         };
         if !repeated {
-            let intent = Intent::new(name.clone(), id, request);
+            let intent = Intent::new(name.clone(), id, request.clone());
             if intent.id.is_some() {
                 self.vault.save(&name, &intent)?;
             }
             self.state.intents.push(intent);
         }
-        self.running = Some(Running { name, repeated });
+        self.running = Some(Running { name: name.clone(), repeated });
         self.recall_running()?;
+        if self.adopt_immediate()? {
+            self.running = Some(Running { name, repeated: true });
+        }
+        if !request.repeats(&self.intent().request, self.account()) {
+            self.running = None;
+            return Err(Error::OtherTerms);
+        }
         Ok(claim)
     }
 

@@ -5,7 +5,9 @@
 //! a run of the same request takes the next step, and it chooses that step from the record alone. So a
 //! first run and a rerun are the same code.
 
+mod adopting;
 pub(super) mod claim;
+pub(super) mod immediate;
 mod keeping;
 mod outcome;
 mod request;
@@ -15,14 +17,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Market, OrderId};
 use veil_protocol::{Nullifier, Receipt, Withdrawal};
 
-pub(super) use self::keeping::{Running, request_name, unreported_name};
 pub use self::keeping::{Unfinished, may_have_run};
+pub(super) use self::keeping::{request_name, unreported_name};
 pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
 pub use self::request::{
     Amount, BadRequestId, Command, Limit, OfferRequest, OrderRequest, ReplaceRequest, Request,
     RequestId, RevokeRequest, WithdrawRequest,
 };
-use crate::wallet::transactions::add;
+use crate::note::add;
 use crate::{Offer, Totals};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -90,6 +92,14 @@ impl Intent {
         moved
     }
 
+    /// What its withdrawals pay in all.
+    pub fn withdrawn(&self) -> Totals {
+        let (mut withdrawn, paid) =
+            (Totals::new(), self.payments.iter().flat_map(|(_, paid)| paid));
+        add(&mut withdrawn, paid.map(|paid| (paid.asset, paid.amount.into())));
+        withdrawn
+    }
+
     /// Why none of its ledger transactions has moved anything, if the ledger refused one.
     pub fn refusal(&self) -> Option<veil_chain::Refusal> {
         self.calls.iter().find_map(|call| call.clone().err()).filter(|_| self.moved().is_empty())
@@ -105,5 +115,22 @@ impl Intent {
     pub fn needs(&self, order: OrderId) -> bool {
         self.conclusion.is_none()
             && (self.attempts.contains(&order) || self.orders.iter().any(|it| it.id == order))
+    }
+}
+
+/// The command that a wallet is carrying out.
+pub(in crate::wallet) struct Running {
+    pub name: String,
+    /// It took an intent over, and has itself started nothing.
+    pub repeated: bool,
+}
+
+impl SavedRefusal {
+    pub fn of(error: &crate::wallet::Error) -> Self {
+        Self {
+            cause: error.to_string(),
+            retry_after_ms: error.retry_after_ms(),
+            ended_orders: Vec::new(),
+        }
     }
 }

@@ -94,11 +94,14 @@ pub struct Withdrawn {
     pub payees: Vec<AccountId>,
 }
 
-/// How far a forced exit has come.
+/// How far an exit has come.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Exited {
     /// What the command asked the ledger for.
     pub demanded: Totals,
+    /// What it got receipts for withdrawing.
+    #[borsh(skip)]
+    pub withdrawn: Totals,
     /// The rollup is frozen, so the ledger itself pays.
     pub frozen: bool,
     /// Nothing is left in the rollup.
@@ -120,16 +123,13 @@ impl Untold {
 impl Outcome {
     /// Of a command that paid for no move.
     pub(in crate::wallet) fn done(effect: Effect, ended_orders: Vec<OrderId>) -> Self {
-        let (repeated, cost, warnings, untold) = Default::default();
-        Self {
-            result: Ok(effect),
-            verdict: Verdict::Done,
-            repeated,
-            cost,
-            ended_orders,
-            warnings,
-            untold,
-        }
+        Self { result: Ok(effect), ended_orders, ..Self::undone(Error::Unknown, Verdict::Done) }
+    }
+
+    /// Of one that paid for no move and ended no order.
+    pub(in crate::wallet) fn undone(error: Error, verdict: Verdict) -> Self {
+        let (repeated, cost, ended_orders, warnings, untold) = Default::default();
+        Self { result: Err(error), verdict, repeated, cost, ended_orders, warnings, untold }
     }
 
     /// Counts as reporting it, for a caller that keeps nothing across a crash.

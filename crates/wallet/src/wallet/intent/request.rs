@@ -22,7 +22,7 @@ pub struct Command {
 }
 
 /// A caller's name for one request.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RequestId(String);
 
 /// The terms of a command that moves money.
@@ -55,6 +55,8 @@ pub enum Request {
     Fund(Vec<Slot>),
     /// Pay a ledger account from the wallet's ledger accounts.
     Transfer(WithdrawRequest),
+    /// Withdraw everything if the operator works, and go on to [`Self::Exit`] with what it does not pay.
+    Leave,
 }
 
 /// How much of an asset.
@@ -163,13 +165,14 @@ impl Request {
             Self::Place(OrderRequest { side: Side::Sell, .. }) => "sell",
             Self::Replace(_) => "replace",
             Self::Cancel { .. } | Self::CancelIn(_) => "cancel",
-            Self::Exit => "exit",
+            Self::Exit | Self::Leave => "exit",
             Self::Fund(_) => "fund",
             Self::Transfer(_) => "transfer",
         }
     }
 
-    /// Whether it is a rerun of `earlier`. Up to release 0.3.0, withdrawals paid `own_account` by default.
+    /// Whether it is a rerun of `earlier`. Up to release 0.3.0, withdrawals paid `own_account` by default,
+    /// and every exit was forced.
     pub(super) fn repeats(&self, earlier: &Self, own_account: AccountId) -> bool {
         match (self, earlier) {
             (Self::Withdraw(this), Self::Withdraw(that))
@@ -177,6 +180,7 @@ impl Request {
             {
                 this == that || WithdrawRequest { payee: own_account, ..*this } == *that
             }
+            (Self::Leave, Self::Exit) => true,
             _ => self == earlier,
         }
     }
@@ -189,6 +193,7 @@ impl Request {
                 | Self::CancelIn(_)
                 | Self::Revoke(RevokeRequest::Offers | RevokeRequest::Everything)
                 | Self::Exit
+                | Self::Leave
         )
     }
 }

@@ -3,7 +3,8 @@
 use veil_protocol::Receipt;
 
 use super::{
-    Command, Cost, Effect, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn, may_have_run,
+    Command, Effect, Exited, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn,
+    may_have_run,
 };
 use crate::wallet::awaiting::Goal;
 use crate::wallet::{Error, OrderState, Wallet};
@@ -21,7 +22,10 @@ impl Wallet {
             Err(error) => {
                 let is_rerun = !matches!(error, Error::OtherTerms)
                     && may_have_run(self.vault.dir(), verb, id.as_ref());
-                return unstarted(error, if is_rerun { Verdict::Unknown } else { Verdict::Failed });
+                return Outcome::undone(
+                    error,
+                    if is_rerun { Verdict::Unknown } else { Verdict::Failed },
+                );
             }
         };
         let result = loop {
@@ -80,6 +84,7 @@ impl Wallet {
             Request::Fund(funds) => Effect::Deposited(self.fund(&funds).await?),
             Request::Transfer(request) => Effect::Transferred(self.transfer(request).await?),
             Request::Exit => Effect::Exited(self.exit(wait).await?),
+            Request::Leave => Effect::Exited(self.leave(wait).await?),
         })
     }
 
@@ -88,6 +93,9 @@ impl Wallet {
     fn brought_up_to_date(&self, effect: Effect) -> Effect {
         if let Effect::Withdrew(withdrawn) = effect {
             return Effect::Withdrew(Withdrawn { payees: self.payees(), ..withdrawn });
+        }
+        if let Effect::Exited(exited) = effect {
+            return Effect::Exited(Exited { withdrawn: self.intent().withdrawn(), ..exited });
         }
         let Effect::Placed(mut order) = effect else { return effect };
         let fills = order.fills.len();
@@ -140,7 +148,7 @@ impl Wallet {
     fn judge(&mut self, result: Result<Effect, Error>) -> Outcome {
         // Without the directory, the state is as it was before the wait.
         let Some(index) = self.running_index() else {
-            return Outcome { result, ..unstarted(Error::Unknown, Verdict::Unknown) };
+            return Outcome { result, ..Outcome::undone(Error::Unknown, Verdict::Unknown) };
         };
         let intent = &self.state.intents[index];
         let (cost, ended_orders) = (intent.cost.clone(), self.ended_orders(intent));
@@ -163,8 +171,8 @@ impl Wallet {
             && intent.id.is_some()
             && !repeated
         {
-            let (cause, retry_after_ms) = (error.to_string(), error.retry_after_ms());
-            let rebuff = SavedRefusal { cause, retry_after_ms, ended_orders: ended_orders.clone() };
+            let rebuff =
+                SavedRefusal { ended_orders: ended_orders.clone(), ..SavedRefusal::of(error) };
             self.state.intents[index].conclusion = Some(Err(rebuff));
             // A refusal that is not saved does not bind a rerun.
             if self.save().is_err() {
@@ -173,18 +181,5 @@ impl Wallet {
         }
         let warnings = std::mem::take(&mut *self.warnings.lock());
         Outcome { result, verdict, repeated, cost, ended_orders, warnings, untold: Untold(None) }
-    }
-}
-
-fn unstarted(error: Error, verdict: Verdict) -> Outcome {
-    let (cost, ended_orders) = (Cost::default(), Vec::new());
-    Outcome {
-        result: Err(error),
-        verdict,
-        repeated: false,
-        cost,
-        ended_orders,
-        warnings: Vec::new(),
-        untold: Untold(None),
     }
 }

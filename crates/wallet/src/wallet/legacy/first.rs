@@ -9,14 +9,13 @@ use veil_protocol::{
 };
 use veil_rpc::NodeUrl;
 
-use crate::wallet::flight::{self, withdrawal_in};
-use crate::wallet::history::{History, UndatedEntry};
+use crate::wallet::entries::{History, UndatedEntry};
+use crate::wallet::flight::withdrawal_in;
 use crate::wallet::intent::claim::{self, Claim};
 use crate::wallet::intent::{Intent, unreported_name};
-use crate::wallet::offers::OpenOffer;
 use crate::wallet::orders::{OrderState, Venue};
-use crate::wallet::transactions::Sending;
-use crate::wallet::{self, Amount, Limit, OrderRequest, Request, orders, receipts, state_file};
+use crate::wallet::state::{OpenOffer, Sending, state_file};
+use crate::wallet::{self, Amount, Limit, OrderRequest, Request, entries, orders, state};
 use crate::{Activity, Event, Offer, Rollup, Vault, VaultError};
 
 #[derive(BorshDeserialize)]
@@ -88,11 +87,11 @@ pub(super) fn migrate(
     if let Some(Flight { actions, request }) = first.flight {
         let index = request.map(|request| adopt(&mut state.intents, request.into())).transpose()?;
         let intent = index.map(|index| state.intents[index].name.clone());
-        state.flight = Some(flight::Flight { actions, fee: rollup.genesis().fee, intent });
+        state.flight = Some(state::Flight { actions, fee: rollup.genesis().fee, intent });
     }
     for Receipted { receipt, event, legs, withdrawal } in first.receipted {
-        let (disowned, spent) = (false, Vec::new());
-        state.receipted.push(receipts::Receipted {
+        let (disowned, spent) = (false, entries::Spent::new(&[]));
+        state.receipted.push(entries::Receipted {
             receipt,
             event,
             legs,

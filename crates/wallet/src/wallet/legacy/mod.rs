@@ -3,7 +3,7 @@
 mod first;
 mod second;
 
-use super::State;
+use super::state::State;
 use crate::vault::Stored;
 use crate::{Checkpoint, Rollup, Vault, VaultError};
 

@@ -4,19 +4,14 @@ use borsh::BorshDeserialize;
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{Receipt, Withdrawal};
 
+use crate::wallet::entries::{History, UndatedEntry};
 use crate::wallet::exposure::Exposures;
-use crate::wallet::flight::Flight;
-use crate::wallet::grievances::Grievance;
-use crate::wallet::history::{History, UndatedEntry};
 use crate::wallet::intent::Intent;
 use crate::wallet::leaving::Leaving;
-use crate::wallet::offers::OpenOffer;
 use crate::wallet::orders::Tracked;
-use crate::wallet::scanning::Unconfirmed;
 use crate::wallet::signed::Signatures;
-use crate::wallet::sync::Landmark;
-use crate::wallet::transactions::Sending;
-use crate::wallet::{self, receipts};
+use crate::wallet::state::{Flight, Grievance, Landmark, OpenOffer, Sending, Unconfirmed};
+use crate::wallet::{self, entries};
 use crate::{Event, OwnedNote};
 
 #[derive(BorshDeserialize)]
@@ -67,8 +62,9 @@ impl From<State> for wallet::State {
     }
 }
 
-impl From<Receipted> for receipts::Receipted {
+impl From<Receipted> for entries::Receipted {
     fn from(Receipted { receipt, event, legs, withdrawal, spent, disowned }: Receipted) -> Self {
+        let spent = entries::Spent::new(&spent);
         Self { receipt, event, legs, withdrawal, spent, disowned, order: None, unix_ms: None }
     }
 }

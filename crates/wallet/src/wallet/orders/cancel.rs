@@ -5,7 +5,7 @@ use veil_api::exchange::{Ending, ExchangeError, Market, OrderId};
 use super::visits::within;
 use super::{Cancel, CancelledAhead, OrderState, Tracked};
 use crate::wallet::intent::{Intent, Target};
-use crate::wallet::sync::View;
+use crate::wallet::view::View;
 use crate::wallet::{Effect, Error, Request, RequestId, Wallet};
 
 impl Wallet {

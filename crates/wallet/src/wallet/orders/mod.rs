@@ -7,6 +7,7 @@ mod replace;
 mod tracked;
 mod visits;
 
+use std::collections::HashSet;
 use std::str::FromStr;
 
 use veil_api::exchange::{
@@ -15,11 +16,13 @@ use veil_api::exchange::{
 use veil_api::gateway::Spend;
 
 pub use self::ahead::{Cancel, CancelledAhead, Canceller};
+pub(super) use self::place::{IMMEDIATE_LIFETIME_MS, limit_price, notes_of};
 pub use self::tracked::{Order, OrderFill, OrderState};
 pub(super) use self::tracked::{Tracked, Venue, ran_its_course};
-pub(super) use self::visits::{Visit, within};
+pub(super) use self::visits::{FETCHES_AT_ONCE, within};
 use super::connection::ask;
-use super::sync::View;
+use super::view::View;
+pub(super) use super::view::Visit;
 use super::{Error, RequestId, Wallet};
 
 const ID_DIGITS: usize = 16;
@@ -41,14 +44,15 @@ pub struct Orders {
 pub struct OrderName(String);
 
 impl Wallet {
-    /// Catches up, and lists the open orders on every exchange. `ended` adds those that ended lately.
+    /// Catches up, and lists the open orders on every exchange. `ended` adds those that ended lately,
+    /// and the quotes of a quoter that the wallet runs behind.
     pub async fn orders(&mut self, ended: bool) -> Result<Orders, Error> {
         let mut view = self.sync_to_read().await?;
         let mut orders = Vec::new();
         let mut up_to_date = !view.visits.is_empty() && view.silent_exchange().is_none();
         if ended {
             let known = self.state.orders.len();
-            up_to_date &= self.absorb_ended(&mut view, |_| true).await?.is_none();
+            up_to_date &= self.absorb_others(&mut view, None).await?.is_none();
             // Other devices' old orders must not push this directory's own out.
             orders.extend(self.state.orders.drain(known..).map(|order| order.shown()));
         }
@@ -151,7 +155,7 @@ impl Wallet {
         if fitting(self).is_empty() {
             silence = silence.or(match name.whole() {
                 Some(id) => self.look_up(view, id).await?,
-                None => self.absorb_ended(view, |id| name.fits(id)).await?,
+                None => self.absorb_others(view, Some(name)).await?,
             });
         }
         match (&fitting(self)[..], silence) {
@@ -178,25 +182,36 @@ impl Wallet {
         Ok(silence)
     }
 
-    /// Adds the ended orders that only the exchanges remember. Returns why one did not answer, if so.
-    async fn absorb_ended(
+    /// Adds the orders that only the exchanges or a quoter remember, or those of them that `name` fits.
+    /// Returns why an exchange did not answer, if so.
+    async fn absorb_others(
         &mut self,
         view: &mut View,
-        is_wanted: impl Fn(OrderId) -> bool,
+        name: Option<&OrderName>,
     ) -> Result<Option<ExchangeError>, Error> {
         let mut silence = None;
         for client in view.exchanges() {
             let absorbed = async {
-                let mut ended = within(client.orders(true)).await?;
-                ended.retain(|it| {
-                    is_wanted(it.id) && !self.is_quote(it.id) && self.tracked(it.id).is_none()
-                });
                 // A maker has left far more than anyone would read, and most never traded.
-                ended.sort_by_key(|report| report.fills == 0);
-                for report in ended.iter().take(ENDED_LISTED) {
-                    self.absorb(view, &client, report).await?;
+                let from = name.map_or(OrderId(0), OrderName::least);
+                let (mut ended, mut ids) = (Vec::new(), HashSet::new());
+                for is_traded in [true, false] {
+                    let mut next = Some(from);
+                    while let Some(from) = next.filter(|_| ended.len() < ENDED_LISTED) {
+                        let page;
+                        (page, next) = match is_traded {
+                            true => within(client.traded(from)).await?,
+                            false => within(client.ended(from)).await?,
+                        };
+                        ended.extend(page.into_iter().filter(|it| ids.insert(it.id)));
+                        next = next.filter(|id| name.is_none_or(|name| name.fits(*id)));
+                    }
                 }
-                Ok(())
+                ended.extend(view.listed_at(&client).into_iter().filter(|it| ids.insert(it.id)));
+                ended.retain(|it| {
+                    name.is_none_or(|name| name.fits(it.id)) && self.tracked(it.id).is_none()
+                });
+                self.absorb_all(view, &client, &ended).await
             };
             silence = silence_in(absorbed.await)?.or(silence);
         }
@@ -220,6 +235,11 @@ fn silence_in(asked: Result<(), Error>) -> Result<Option<ExchangeError>, Error> 
 impl OrderName {
     fn fits(&self, id: OrderId) -> bool {
         id.to_string().starts_with(&self.0)
+    }
+
+    /// The first id that it fits.
+    fn least(&self) -> OrderId {
+        format!("{:0<ID_DIGITS$}", self.0).parse().expect("it is hex digits")
     }
 
     fn whole(&self) -> Option<OrderId> {

@@ -7,7 +7,7 @@ use veil_api::exchange::{
     Chain, Conditions, Ending, ExchangeClient, ExchangeError, Flaw, Kind, LimitOrder, OrderId,
     Placement, Rate, Renewal, Report, Side,
 };
-use veil_protocol::{Asset, Nullifier};
+use veil_protocol::{Asset, Nullifier, Seed};
 
 use super::visits::within;
 use super::{Order, OrderState, Tracked, Venue};
@@ -15,12 +15,12 @@ use crate::planner::Shortfall;
 use crate::purse::LINKS_FEW;
 use crate::wallet::flight::{ANSWER_PATIENCE, explain_own};
 use crate::wallet::notes::Notes;
-use crate::wallet::sync::View;
+use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Limit, OrderRequest, Wallet};
 use crate::{Mark, OwnedNote, Purse, PurseError, Rollup, sign_chain};
 
 /// An exchange could hold even an immediate order back for as long as its signatures are good.
-const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
+pub(in crate::wallet) const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
 /// Signing is most of what an order costs, and few immediate ones need more. Those are renewed.
 const IMMEDIATE_LINKS: usize = 16;
 const MILLION: u128 = 1_000_000;
@@ -92,14 +92,7 @@ impl Wallet {
         let backed = match self.on_earlier_note(view) {
             Some(backed) => Backed { order: LimitOrder { expiry, ..backed.order }, ..backed },
             None => {
-                let (price, slippage) = match limit {
-                    Limit::Price(price) => (price, None),
-                    Limit::Slippage(parts) => {
-                        let prices = within(client.prices(market)).await?;
-                        let best = if side == Side::Buy { prices.ask } else { prices.bid };
-                        (best.ok_or(Error::NoPrice)?, Some(parts))
-                    }
-                };
+                let price = limit_price(&client, &request).await?;
                 let mut notes = self.spendable(view).await?;
                 if size == Amount::All {
                     notes.use_last_resort();
@@ -112,8 +105,7 @@ impl Wallet {
                         Amount::Units(units) => units,
                         Amount::All => all_to_sell(purse, &rollup, market.base, fills)? / lot * lot,
                     };
-                    let price = slippage.map_or(Ok(price), |it| slipped(price, side, size, it))?;
-                    Ok(LimitOrder { market, side, size, price, kind, expiry })
+                    Ok(LimitOrder { market, side, size, price: price(size)?, kind, expiry })
                 };
                 // A move for an order that the exchange would reject is a wasted fee.
                 if let Ok(order) = self.plan(&notes, |purse| order(purse))
@@ -195,14 +187,7 @@ impl Wallet {
                 renewed => renewed?,
             }
         }
-        match shown(self) {
-            Order { state: OrderState::Ended(ending), .. }
-                if !self.tracked(id).is_some_and(Tracked::was_placed) =>
-            {
-                Err(Error::NotPlaced(ending))
-            }
-            order => Ok(order),
-        }
+        self.tracked(id).expect("its intent needs it").judged()
     }
 
     async fn renew(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {
@@ -244,24 +229,46 @@ impl Wallet {
         self.save().and(result)
     }
 
-    /// Also returns the note that each link spends, and the last one's successor.
     fn sign(&mut self, backed: &Backed) -> Result<(Chain, Vec<Nullifier>), PurseError> {
         let chain =
             sign_chain(&self.seed, self.rollup(), &backed.note, backed.order, backed.links)?;
-        let last = chain.links.last().expect("a chain has links");
-        let mut successors =
-            self.seed.possible_successors(self.rollup().chain(), &last.key, &last.salt);
-        let last =
-            successors.find(|keys| keys.lock() == chain.last).expect("the seed made it").key();
-        drop(successors);
-        let keys = chain.links.iter().map(|link| link.key).chain([last]);
-        let notes = keys.map(|key| Nullifier::of_key(&key)).collect();
+        let notes = notes_of(&self.seed, self.rollup(), &chain);
         let (key, salt) = (backed.note.key(), chain.links[0].salt);
         let links = (backed.links, Mark::ordering(&backed.order));
         self.state.signatures.add_chain(key, salt, links, backed.order.expiry);
         self.state.exposures.show(backed.note.nullifier());
         Ok((chain, notes))
     }
+}
+
+/// The note that each link spends, and the last one's successor.
+pub(in crate::wallet) fn notes_of(seed: &Seed, rollup: &Rollup, chain: &Chain) -> Vec<Nullifier> {
+    let last = chain.links.last().expect("a chain has links");
+    let mut successors = seed.possible_successors(rollup.chain(), &last.key, &last.salt);
+    let last = successors.find(|keys| keys.lock() == chain.last).expect("the seed made it").key();
+    chain
+        .links
+        .iter()
+        .map(|link| link.key)
+        .chain([last])
+        .map(|key| Nullifier::of_key(&key))
+        .collect()
+}
+
+/// The worst price that `request` accepts, for each size.
+pub(in crate::wallet) async fn limit_price(
+    client: &ExchangeClient,
+    &OrderRequest { market, side, limit, .. }: &OrderRequest,
+) -> Result<impl Fn(u64) -> Result<Rate, PurseError> + use<>, Error> {
+    let (price, slippage) = match limit {
+        Limit::Price(price) => (price, None),
+        Limit::Slippage(parts) => {
+            let prices = within(client.prices(market)).await?;
+            let best = if side == Side::Buy { prices.ask } else { prices.bid };
+            (best.ok_or(Error::NoPrice)?, Some(parts))
+        }
+    };
+    Ok(move |size| slippage.map_or(Ok(price), |parts| slipped(price, side, size, parts)))
 }
 
 /// All of `asset` that one order can sell. Fee tokens have to pay for the order's moves and fills too.

@@ -5,7 +5,7 @@ use veil_api::exchange::{Conditions, Ending, LimitOrder, OrderId};
 use super::place::Backed;
 use super::{Order, Tracked};
 use crate::purse::LINKS_WANTED;
-use crate::wallet::sync::View;
+use crate::wallet::view::View;
 use crate::wallet::{Error, ReplaceRequest, Wallet};
 
 impl Wallet {

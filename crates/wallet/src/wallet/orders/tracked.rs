@@ -8,7 +8,7 @@ use veil_api::exchange::{Ending, ExchangeId, LimitOrder, OrderId, Report};
 use veil_protocol::{Nullifier, Receipt};
 
 use crate::Swap;
-use crate::wallet::sync::View;
+use crate::wallet::view::View;
 
 /// An exchange may count a remainder of at most one part in this many as filled.
 const DUST_PARTS: u64 = 1000;
@@ -125,6 +125,16 @@ impl Tracked {
         Order { id, terms, at_market, fills: self.fills.clone(), state: self.state() }
     }
 
+    /// The result of the request that placed it.
+    pub fn judged(&self) -> Result<Order, crate::wallet::Error> {
+        match self.state() {
+            OrderState::Ended(ending) if !self.was_placed() => {
+                Err(crate::wallet::Error::NotPlaced(ending))
+            }
+            _ => Ok(self.shown()),
+        }
+    }
+
     /// Whether it traded, rested or ran its course, as opposed to being turned away on arrival.
     pub fn was_placed(&self) -> bool {
         !self.fills.is_empty()
@@ -236,7 +246,8 @@ impl Tracked {
         }
     }
 
-    fn notes(&self) -> impl Iterator<Item = &Nullifier> {
+    /// The notes that its links spend.
+    pub fn notes(&self) -> impl Iterator<Item = &Nullifier> {
         let signed = self.chains.iter().flat_map(|chain| &chain[..chain.len() - 1]);
         signed.chain(&self.reported)
     }

@@ -1,9 +1,10 @@
 //! Asking exchanges about the owner's orders, and checking what they say.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use veil_api::exchange::{ExchangeClient, ExchangeError, Fill, OrderId, Rejection, Report};
 use veil_protocol::{Charter, Seed};
@@ -11,21 +12,15 @@ use veil_rpc::NodeUrl;
 
 use super::{OrderState, Tracked, Venue};
 use crate::OwnedNote;
-use crate::wallet::sync::View;
+use crate::wallet::view::{View, Visit};
 use crate::wallet::{Error, Wallet};
 
+/// Each takes a share of the stream's window, which quotes need too.
+pub(in crate::wallet) const FETCHES_AT_ONCE: usize = 16;
 /// How long an exchange may take over something that needs no receipt.
 const EXCHANGE_PATIENCE: Duration = Duration::from_secs(5);
 /// And over all that one sync asks of it, however many orders it lists.
 const VISIT_PATIENCE: Duration = Duration::from_secs(15);
-
-/// One exchange, as a sync found it.
-pub(in crate::wallet) struct Visit {
-    urls: Vec<NodeUrl>,
-    client: Result<ExchangeClient, ExchangeError>,
-    /// The orders that it called open, before the wallet caught up with the operator.
-    open: Vec<Report>,
-}
 
 /// What it takes to sign in, apart from the wallet, which is busy scanning meanwhile.
 pub(super) struct Caller {
@@ -49,6 +44,14 @@ impl View {
 
     pub(super) fn exchanges(&self) -> Vec<ExchangeClient> {
         self.visits.iter().filter_map(|visit| visit.client.clone().ok()).collect()
+    }
+
+    /// The orders that an exchange called open.
+    pub(super) fn listed_at(&self, client: &ExchangeClient) -> Vec<Report> {
+        let is_it = |visit: &&Visit| {
+            visit.client.as_ref().is_ok_and(|it| it.exchange() == client.exchange())
+        };
+        self.visits.iter().filter(is_it).flat_map(|visit| visit.open.clone()).collect()
     }
 
     pub(super) fn exchange_at(&self, venue: &Venue) -> Result<ExchangeClient, ExchangeError> {
@@ -77,7 +80,7 @@ impl Visit {
 }
 
 impl Venue {
-    pub(super) fn of(client: &ExchangeClient) -> Self {
+    pub(in crate::wallet) fn of(client: &ExchangeClient) -> Self {
         let urls = client.members().iter().map(ToString::to_string).collect();
         Self { id: Some(client.exchange()), urls }
     }
@@ -177,28 +180,19 @@ impl Wallet {
             }
         }
         for report in &visit.open {
-            let Some(known) = self.tracked(report.id) else {
-                if !self.is_quote(report.id) {
+            match self.tracked(report.id) {
+                None if self.is_quoters(report) => {}
+                // An old disk can bring back an order that its owner was told is over.
+                Some(known) if known.is_withdrawn() || known.state == OrderState::Rejected => {
+                    let answer = within(client.cancel(report.id)).await;
+                    self.absorb_answer(view, &client, report.id, answer).await?;
+                }
+                Some(known) if known.state == OrderState::Sent => unlisted.push(report.id),
+                _ => {
                     self.absorb(view, &client, report).await?;
                     // A fill since it was listed has moved it to a note that must be left alone too.
-                    unlisted
-                        .extend(report.note.filter(|note| !view.holds(note)).map(|_| report.id));
+                    unlisted.extend(report.note.filter(|it| !view.holds(it)).map(|_| report.id));
                 }
-                continue;
-            };
-            // An old disk can bring back an order that its owner was told is over.
-            if known.is_withdrawn() || known.state == OrderState::Rejected {
-                self.absorb_answer(
-                    view,
-                    &client,
-                    report.id,
-                    within(client.cancel(report.id)).await,
-                )
-                .await?;
-            } else if known.state == OrderState::Sent {
-                unlisted.push(report.id);
-            } else {
-                self.absorb(view, &client, report).await?;
             }
         }
         for id in unlisted {
@@ -240,58 +234,81 @@ impl Wallet {
         client: &ExchangeClient,
         report: &Report,
     ) -> Result<(), Error> {
-        let known = self.tracked(report.id).map_or(0, |order| order.fills.len());
+        self.absorb_all(view, client, std::slice::from_ref(report)).await
+    }
+
+    pub(super) async fn absorb_all(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        reports: &[Report],
+    ) -> Result<(), Error> {
+        let known = |id| self.tracked(id).map_or(0, |order| order.fills.len());
+        let behind = Vec::from_iter(
+            reports.iter().filter(|it| it.fills as usize > known(it.id)).map(|it| it.id),
+        );
         let mut fills = Vec::new();
-        if report.fills as usize > known {
-            fills = within(client.fills(report.id, 0)).await?;
+        for some in behind.chunks(FETCHES_AT_ONCE) {
+            let fetched = within(try_join_all(some.iter().map(|id| client.fills(*id, 0)))).await?;
+            fills.extend(
+                some.iter()
+                    .zip(fetched)
+                    .flat_map(|(&order, its)| its.into_iter().map(move |it| Fill { order, ..it })),
+            );
         }
-        if self.tracked(report.id).is_none() {
-            let venue = Venue::of(client);
-            self.state.orders.push(Tracked::new(report.id, report.order, venue, OrderState::Sent));
+        for report in reports {
+            if self.tracked(report.id).is_none() {
+                self.state.orders.push(Tracked::new(
+                    report.id,
+                    report.order,
+                    Venue::of(client),
+                    OrderState::Sent,
+                ));
+            }
         }
         if !fills.is_empty() {
-            self.count_fills(view, report.id, fills).await?;
+            self.count_fills(view, fills).await?;
         }
-        self.tracked_mut(report.id).expect("it was just found or added").hear(report);
+        for report in reports {
+            self.tracked_mut(report.id).expect("it was just found or added").hear(report);
+        }
         Ok(())
     }
 
     /// Counts those of `fills` that have the operator's receipt, and are the owner's own trades.
-    async fn count_fills(
-        &mut self,
-        view: &mut View,
-        id: OrderId,
-        fills: Vec<Fill>,
-    ) -> Result<(), Error> {
-        let mut genuine = Vec::new();
-        for Fill { receipt, leg, .. } in fills {
+    async fn count_fills(&mut self, view: &mut View, fills: Vec<Fill>) -> Result<(), Error> {
+        let denied = self.state.receipted.iter().filter(|it| it.disowned);
+        let (denied, mut genuine) =
+            (Vec::from_iter(denied.map(|it| it.receipt.clone())), Vec::new());
+        for Fill { order, receipt, leg, .. } in fills {
             let (spent, leg) = (leg.nullifier(), (&leg).into());
             // The receipt does not cover the ciphertext, and a false one would hide the note.
             let follows = |note: &OwnedNote| {
                 OwnedNote::successor(&self.seed, self.rollup().chain(), &note.balances, &leg)
                     .is_some()
             };
-            let is_denied =
-                self.state.receipted.iter().any(|it| it.disowned && it.receipt == receipt);
             if view.note(&spent).is_none_or(follows)
-                && !is_denied
+                && !denied.contains(&receipt)
                 && !self.state.history.is_broken(&receipt)
                 && self.record(view, receipt.clone(), vec![leg], None).await.is_ok()
             {
-                genuine.push((spent, receipt));
+                genuine.push((order, spent, receipt));
             }
         }
-        let earliest = genuine.iter().map(|(_, receipt)| receipt.promise.batch).min();
+        let earliest = genuine.iter().map(|(.., receipt)| receipt.promise.batch).min();
         let trades = self.own_trades_since(earliest.unwrap_or(u64::MAX))?;
-        let others = self.state.orders.iter().filter(|order| order.id != id);
-        let taken: Vec<_> = others.flat_map(|order| &order.fills).map(|fill| fill.spent).collect();
-        let order = self.tracked_mut(id).expect("the caller has added it");
-        for (spent, receipt) in genuine.iter().filter(|(spent, _)| !taken.contains(spent)) {
+        let orders = self.state.orders.iter();
+        let mut owners: HashMap<_, _> =
+            orders.flat_map(|it| it.fills.iter().map(|fill| (fill.spent, it.id))).collect();
+        for (id, spent, receipt) in genuine {
+            let order = self.tracked_mut(id).expect("the caller has added it");
             // An order that was signed here starts on its own note. Another device may have renewed it.
-            let can_be_its =
-                order.chains.is_empty() || order.is_on(spent) || !order.fills.is_empty();
-            if let Some(swap) = trades.get(spent).filter(|_| can_be_its) {
-                order.count_fill(*spent, *swap, Some(receipt));
+            let can_be_its = owners.get(&spent).is_none_or(|owner| *owner == id)
+                && (order.chains.is_empty() || order.is_on(&spent) || !order.fills.is_empty());
+            if let Some(swap) = trades.get(&spent).filter(|_| can_be_its)
+                && order.count_fill(spent, *swap, Some(&receipt))
+            {
+                owners.insert(spent, id);
             }
         }
         Ok(())

@@ -1,24 +1,25 @@
 //! The quotes and their notes, as far as the quoter has heard. It does no I/O.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use veil_api::exchange::{Ending, Fill, LimitOrder, Market, OrderId, Report};
-use veil_api::ledger::ScanLeg;
-use veil_protocol::{Nullifier, Receipt, Seed};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use veil_api::exchange::{
+    Chain, Ending, ExchangeClient, Fill, LimitOrder, Market, OrderId, Report,
+};
+use veil_protocol::{Asset, Balances, Nullifier, Seed};
 
-use super::calls::{Call, Calls};
+use super::calls::{Call, Calls, Signed};
 use super::switches::{Arrival, Placing, Switches};
+use super::takings::Takings;
 use super::{News, Quote, RecordedFill, StandingQuote};
-use crate::wallet::OrderTag;
-use crate::{Error, OrderFill, OwnedNote, Rollup};
+use crate::trading::{Followed, LiveOrder};
+use crate::wallet::intent::immediate::Writer;
+use crate::{Error, GenuineReceipt, OrderFill, OwnedNote, Rollup};
 
 const NAMES_MAX: usize = 4096;
-/// A command may be planning on notes that were a quote's this many fills ago.
-const SPENT_KEPT: usize = 64;
-/// A wallet that cannot take them finds the rest at the operator or on the ledger.
-const FILLS_KEPT: usize = 1 << 18;
 
 /// Whoever holds it is the only one to send for a name.
 pub(super) type Turn = Arc<tokio::sync::Mutex<()>>;
@@ -26,10 +27,12 @@ pub(super) type Turn = Arc<tokio::sync::Mutex<()>>;
 pub(super) struct Board {
     pub calls: Calls,
     pub switches: Switches,
+    pub immediates: Writer,
+    pub takings: Takings,
     slots: BTreeMap<String, Slot>,
     names: BTreeMap<OrderId, String>,
-    /// Checked, in order, and not yet given to the wallet.
-    fills: Vec<(Receipt, ScanLeg, OrderTag, u64)>,
+    /// By fills that the wallet has yet to take over.
+    spent: HashSet<Nullifier>,
     /// The other orders that have gone through the quoter, and are not known to have ended.
     pub orders: BTreeMap<OrderId, Market>,
 }
@@ -40,6 +43,10 @@ pub(super) struct Slot {
     turn: Turn,
     /// While the name has no order the wallet may spend it, which the next placement finds out.
     pub note: Option<OwnedNote>,
+    /// The most links of a quote on that note that an exit would cover.
+    links: usize,
+    /// Its next note is to hold no more than its quote needs.
+    is_trimmed: bool,
     /// The oldest first. There are two while one replaces the other.
     pub orders: Vec<Live>,
     /// Its orders may not be as they are here.
@@ -49,7 +56,16 @@ pub(super) struct Slot {
     pub stopped: Option<Instant>,
     /// The order that its last call left standing, and that call's arrival.
     pub last_set: Option<(OrderId, Arrival)>,
-    spent: VecDeque<Nullifier>,
+}
+
+/// How much a quote's new note holds beyond what the quote needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Room {
+    None,
+    /// It is the name's first.
+    Little,
+    /// The name has outgrown or used up a note before.
+    Much,
 }
 
 /// A change that has no result yet.
@@ -64,15 +80,11 @@ pub(super) struct Doubt {
 
 /// An order that is, or may be, on the book.
 pub(super) struct Live {
-    pub id: OrderId,
+    pub order: LiveOrder,
     pub quote: Quote,
-    pub signed: LimitOrder,
     pub signed_at: Instant,
     /// The note that each link spends.
     pub notes: Vec<Nullifier>,
-    pub revision: u64,
-    pub fills: u32,
-    pub filled: u64,
     /// It has a fill that could not be checked.
     pub is_behind: bool,
     /// It is being cancelled only to make way for another.
@@ -80,9 +92,9 @@ pub(super) struct Live {
 }
 
 impl Board {
-    pub fn new(calls: Calls) -> Self {
-        let (switches, slots, names, fills, orders) = Default::default();
-        Self { calls, switches, slots, names, fills, orders }
+    pub fn new(calls: Calls, immediates: Writer) -> Self {
+        let (switches, takings, slots, names, spent, orders) = Default::default();
+        Self { calls, switches, immediates, takings, slots, names, spent, orders }
     }
 
     /// Whether `order` is or was one of the quoter's.
@@ -92,22 +104,79 @@ impl Board {
 
     /// The notes that the wallet must leave alone.
     pub fn reserved(&self) -> HashSet<Nullifier> {
-        let mut reserved = HashSet::new();
+        let mut reserved = self.spent.clone();
+        reserved.extend(self.takings.orders.values().flat_map(|taking| &taking.notes));
         for slot in self.slots.values() {
             reserved.extend(slot.note.iter().filter(|_| slot.is_used()).map(OwnedNote::nullifier));
-            reserved.extend(slot.orders.iter().flat_map(|order| &order.notes).chain(&slot.spent));
+            reserved.extend(slot.orders.iter().flat_map(|order| &order.notes));
         }
         reserved
     }
 
-    pub fn take_fills(&mut self) -> Vec<(Receipt, ScanLeg, OrderTag, u64)> {
-        std::mem::take(&mut self.fills)
+    /// Gives immediate orders those of `notes` that no idle name keeps, or all if none of those `fits`.
+    pub fn stock(&mut self, mut notes: Vec<OwnedNote>, fits: impl Fn(&OwnedNote) -> bool) {
+        let (reserved, held) = (self.reserved(), self.slots.values().flat_map(|slot| &slot.note));
+        let kept: HashSet<_> = held.map(OwnedNote::key).collect();
+        notes.retain(|note| !reserved.contains(&note.nullifier()));
+        if notes.iter().any(|note| fits(note) && !kept.contains(&note.key())) {
+            notes.retain(|note| !kept.contains(&note.key()));
+        }
+        notes.iter().for_each(|note| self.take_from_names(note));
+        self.takings.stock(notes);
+    }
+
+    /// For each standing quote, its note as if that held only what the quote does not need.
+    pub fn surpluses(&self, rollup: &Rollup) -> Vec<(String, OwnedNote)> {
+        let surplus = |(name, slot): (&String, &Slot)| {
+            let [Live { order, quote, .. }] = &slot.orders[..] else { return None };
+            let rest =
+                LimitOrder { size: order.signed.size.checked_sub(order.filled)?, ..order.signed };
+            let (given, _) = rest.side.give_and_get(rest.size, rest.total().ok()?);
+            let spare = |asset| {
+                order.note.held(asset).saturating_sub(if asset == rest.assets().0 {
+                    given
+                } else {
+                    0
+                })
+            };
+            // Its fills and the move that frees the rest have to be paid for.
+            let fee_tokens =
+                spare(Asset::FEE).saturating_sub((u64::from(quote.fills) + 2) * rollup.fee() / 2);
+            let others = order.note.balances.held().map(|slot| (slot.asset, spare(slot.asset)));
+            let others =
+                Vec::from_iter(others.filter(|(asset, spare)| *asset != Asset::FEE && *spare > 0));
+            Some((
+                name.clone(),
+                OwnedNote { balances: Balances::of(fee_tokens, &others)?, ..order.note.clone() },
+            ))
+        };
+        self.slots.iter().filter_map(surplus).collect()
+    }
+
+    /// Has `send` put an order into the stream, wholly before or after any switch that fires.
+    pub fn past_switches<T>(
+        &mut self,
+        arrival: Arrival,
+        client: &ExchangeClient,
+        (id, market): (OrderId, Market),
+        send: impl FnOnce(&ExchangeClient) -> T,
+    ) -> Result<T, Error> {
+        let lease = self.switches.admit(arrival, Placing::Orders, market)?;
+        self.orders.insert(id, market);
+        Ok(send(&lease.map_or_else(|| client.clone(), |lease| client.under(lease))))
+    }
+
+    pub fn forget_spent(&mut self) {
+        self.spent.clear();
     }
 
     /// What is on the book or on its way there, in one market or in all.
     pub fn sent(&self, market: Option<Market>, placing: Placing) -> Vec<OrderId> {
-        let quotes =
-            self.slots.values().flat_map(|slot| &slot.orders).map(|it| (it.id, it.quote.market));
+        let quotes = self
+            .slots
+            .values()
+            .flat_map(|slot| &slot.orders)
+            .map(|it| (it.order.id, it.quote.market));
         let orders =
             self.orders.iter().filter(|_| placing == Placing::Orders).map(|(id, it)| (*id, *it));
         let is_in = |it: Market| market.is_none_or(|market| [it, it.inverse()].contains(&market));
@@ -158,15 +227,20 @@ impl Board {
     }
 
     /// Gives `note` to `name`, and takes it from any idle name that had it.
-    pub fn assign(&mut self, name: &str, note: OwnedNote) {
+    pub fn assign(&mut self, name: &str, note: OwnedNote, links: usize) {
+        self.take_from_names(&note);
+        let slot = self.slot(name);
+        (slot.note, slot.links) = (Some(note), links);
+    }
+
+    fn take_from_names(&mut self, note: &OwnedNote) {
         for slot in self.slots.values_mut() {
             slot.note.take_if(|held| held.key() == note.key());
         }
-        self.slot(name).note = Some(note);
     }
 
     pub fn add(&mut self, name: &str, order: Live) {
-        self.names.insert(order.id, name.into());
+        self.names.insert(order.order.id, name.into());
         self.slot(name).orders.push(order);
     }
 
@@ -177,44 +251,41 @@ impl Board {
 
     /// The number of fills that the board has, if `report` counts more.
     pub fn behind(&mut self, report: &Report) -> Option<u32> {
-        Some(self.live(report.id)?.fills).filter(|known| *known < report.fills)
+        let taken = self.takings.orders.get(&report.id).map(|taking| taking.order.fills);
+        taken
+            .or_else(|| Some(self.live(report.id)?.order.fills))
+            .filter(|known| *known < report.fills)
     }
 
     pub fn live(&mut self, order: OrderId) -> Option<&mut Live> {
         let slot = self.slots.get_mut(self.names.get(&order)?)?;
-        slot.orders.iter_mut().find(|live| live.id == order)
+        slot.orders.iter_mut().find(|live| live.order.id == order)
     }
 
-    /// Follows a quote's note through `fill`, if that is the next and the operator has signed it.
+    /// Follows an order's note through `fill`, if that is the next and its receipt is genuine.
     pub fn fill(
         &mut self,
         seed: &Seed,
         rollup: &Rollup,
-        fill: Fill,
+        fill: (Option<GenuineReceipt>, Fill),
         unix_ms: u64,
     ) -> Option<RecordedFill> {
-        let name = self.names.get(&fill.order)?;
-        let (slot, leg) = (self.slots.get_mut(name)?, ScanLeg::from(&fill.leg));
-        let order =
-            slot.orders.iter_mut().find(|it| it.id == fill.order && it.fills <= fill.index)?;
-        order.is_behind = true;
-        let note = slot.note.as_ref().filter(|note| note.key() == leg.key)?;
-        let (spent, receipt) = (note.nullifier(), rollup.verify(fill.receipt).ok()?);
-        let (successor, change) = OwnedNote::successor(seed, rollup.chain(), &note.balances, &leg)
-            .filter(|_| receipt.promises(&spent, &leg.commitment))?;
-        let Quote { market, side, .. } = order.quote;
-        let (size, value) = side.give_and_get(change.give, change.get);
-        (order.fills, order.filled) = (order.fills + 1, order.filled.saturating_add(size));
-        order.is_behind = false;
-        slot.note = Some(successor);
-        slot.spent.push_front(spent);
-        slot.spent.truncate(SPENT_KEPT);
-        if self.fills.len() < FILLS_KEPT {
-            self.fills.push(((*receipt).clone(), leg, OrderTag { id: order.id, market }, unix_ms));
+        let Fill { order: id, index, .. } = fill.1;
+        if let Some(taking) = self.takings.orders.get_mut(&id) {
+            let recorded = follow(&mut taking.order, seed, rollup, fill, unix_ms)?;
+            self.spent.insert(recorded.fill.spent);
+            taking.fills.send_modify(|fills| fills.push(recorded.fill.clone()));
+            return Some(recorded);
         }
-        let fill = OrderFill { size, value, receipt: Some((*receipt).clone()), spent };
-        let (order, quote, fee) = (order.id, Some(name.clone()), change.fee.units());
-        Some(RecordedFill { sequence: 0, unix_ms, order, quote, market, side, fee, fill })
+        let name = self.names.get(&id)?;
+        let slot = self.slots.get_mut(name)?;
+        let is_its = |it: &&mut Live| it.order.id == id && it.order.fills <= index;
+        let live = slot.orders.iter_mut().find(is_its)?;
+        live.is_behind = true;
+        let recorded = follow(&mut live.order, seed, rollup, fill, unix_ms)?;
+        (live.is_behind, slot.note) = (false, Some(live.order.note.clone()));
+        self.spent.insert(recorded.fill.spent);
+        Some(RecordedFill { quote: Some(name.clone()), ..recorded })
     }
 
     /// Takes in a report whose fills have been followed.
@@ -225,7 +296,7 @@ impl Board {
         };
         self.orders.remove(&report.id);
         let (name, order) = self.remove(report.id)?;
-        if order.fills != report.fills || *ending == Ending::NoteSpent {
+        if order.order.fills != report.fills || *ending == Ending::NoteSpent {
             self.slots.get_mut(&name)?.note = None;
         }
         let made_way = order.is_superseded && *ending == Ending::Cancelled;
@@ -246,14 +317,15 @@ impl Board {
 
     pub fn remove(&mut self, order: OrderId) -> Option<(String, Live)> {
         let name = self.names.remove(&order)?;
-        let live = self.slots.get_mut(&name)?.orders.extract_if(.., |it| it.id == order).next()?;
+        let live =
+            self.slots.get_mut(&name)?.orders.extract_if(.., |it| it.order.id == order).next()?;
         Some((name, live))
     }
 }
 
 impl Slot {
     pub fn order_ids(&self) -> Vec<OrderId> {
-        self.orders.iter().map(|order| order.id).collect()
+        self.orders.iter().map(|live| live.order.id).collect()
     }
 
     /// Its orders, which the caller is about to cancel.
@@ -262,13 +334,27 @@ impl Slot {
         self.order_ids()
     }
 
+    pub fn trim(&mut self) {
+        (self.note, self.is_trimmed) = (None, true);
+    }
+
+    /// Lets go of its note, and says what the next should be like.
+    pub fn outgrow_note(&mut self) -> Room {
+        match (self.note.take(), std::mem::take(&mut self.is_trimmed)) {
+            (_, true) => Room::None,
+            (None, _) => Room::Little,
+            (Some(_), _) => Room::Much,
+        }
+    }
+
     pub fn note_for(
         &self,
         rollup: &Rollup,
         order: &LimitOrder,
         quote: &Quote,
     ) -> Option<&OwnedNote> {
-        self.note.as_ref().filter(|note| note.links_for(rollup, order) >= quote.fills.into())
+        let links = |note: &OwnedNote| note.links_for(rollup, order).min(self.links);
+        self.note.as_ref().filter(|note| links(note) >= quote.fills.into())
     }
 
     fn is_used(&self) -> bool {
@@ -281,19 +367,35 @@ impl Slot {
 }
 
 impl Live {
+    pub fn new(order: LiveOrder, chain: &Chain, quote: Quote) -> Self {
+        let notes = (0..chain.links.len()).filter_map(|link| chain.nullifier(link)).collect();
+        Self {
+            order,
+            quote,
+            signed_at: Instant::now(),
+            notes,
+            is_behind: false,
+            is_superseded: false,
+        }
+    }
+
+    pub fn signed(&self) -> Signed {
+        Signed { id: self.order.id, terms: self.order.signed, notes: self.notes.clone() }
+    }
+
     /// Whether its signatures will do for `quote`.
     pub fn can_move_to(&self, quote: &Quote) -> bool {
         let is_young = self.signed_at.elapsed() < Duration::from_millis(quote.lifetime_ms / 2);
         let but_for_prices = Quote { price: self.quote.price, limit: self.quote.limit, ..*quote };
         is_young
-            && self.fills == 0
+            && self.order.fills == 0
             && !self.is_behind
             && but_for_prices == self.quote
-            && self.signed.improved_to(quote.price).is_some()
+            && self.order.signed.improved_to(quote.price).is_some()
     }
 
     fn standing(&self, name: &str) -> StandingQuote {
-        let Self { id, quote, filled, .. } = *self;
+        let Self { order: LiveOrder { id, filled, .. }, quote, .. } = *self;
         StandingQuote {
             name: name.into(),
             id,
@@ -303,4 +405,26 @@ impl Live {
             is_certain: !self.is_behind,
         }
     }
+}
+
+/// The quoter that a wallet runs behind, for one call.
+pub(in crate::wallet) struct Behind {
+    pub(super) board: Arc<Mutex<Board>>,
+    pub(super) client: watch::Receiver<Option<ExchangeClient>>,
+    pub(super) arrival: Arrival,
+    /// Its caller can [trim quotes](Error::InQuotes), and then ask again.
+    pub(super) may_trim: bool,
+}
+
+fn follow(
+    order: &mut LiveOrder,
+    seed: &Seed,
+    rollup: &Rollup,
+    (receipt, fill): (Option<GenuineReceipt>, Fill),
+    unix_ms: u64,
+) -> Option<RecordedFill> {
+    let Followed { spent, size, value, fee, leg } = order.follow(seed, rollup, &receipt?, &fill)?;
+    let (LimitOrder { market, side, .. }, fee, leg) = (order.signed, fee.units(), Some(leg));
+    let (order, fill) = (order.id, OrderFill { size, value, receipt: Some(fill.receipt), spent });
+    Some(RecordedFill { sequence: 0, unix_ms, order, quote: None, market, side, fee, fill, leg })
 }

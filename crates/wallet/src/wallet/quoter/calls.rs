@@ -1,6 +1,6 @@
 //! What a quoter remembers of its calls, so that none with one id takes effect twice.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
@@ -101,7 +101,7 @@ impl CallKey {
 }
 
 impl Calls {
-    /// Also returns the orders that may have stood when the last quoter stopped, each name's newest first.
+    /// Also returns the orders that may have stood when the last quoter stopped, the newest first.
     pub fn open(
         vault: &Vault,
         name: &str,
@@ -111,18 +111,19 @@ impl Calls {
         let mut calls = Self { log, salt: vault.identity(), kept, calls_a_file, names };
         let mut last = HashMap::new();
         for (file, records) in files.into_iter().enumerate() {
-            for record in records {
+            for (place, record) in records.into_iter().enumerate() {
                 let Fact::Signed(signed) = record.fact else {
                     calls.remember(file, record);
                     continue;
                 };
                 let orders: &mut Vec<_> = last.entry(calls.name_of(signed.id)).or_default();
-                orders.insert(0, signed);
+                orders.insert(0, ((file, place), signed));
                 // One may have been replacing the other.
                 orders.truncate(2);
             }
         }
-        Ok((calls, last.into_values().flatten().collect()))
+        let last = BTreeMap::from_iter(last.into_values().flatten());
+        Ok((calls, last.into_values().rev().collect()))
     }
 
     pub fn identify(&self, id: &RequestId, changes: &[Requote]) -> Call {

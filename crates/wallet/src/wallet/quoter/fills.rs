@@ -3,7 +3,7 @@
 //! The board checks a fill of its own quotes at once. Any other, and any that it cannot check yet,
 //! is held until the wallet has found the trade among its own.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,89 +16,18 @@ use veil_api::exchange::{
 use veil_chain::FINALITY_DEPTH;
 use veil_protocol::{Height, Nullifier, Receipt};
 
-use super::calls::Signed;
+use super::held::Claim;
 use super::{News, Quoter, RecordedFill, Shared};
 use crate::recovery::off_thread;
-use crate::wallet::orders::within;
+use crate::wallet::orders::{FETCHES_AT_ONCE, within};
 use crate::wallet::receipts::{in_ms, unix_ms};
-use crate::wallet::sync::View;
+use crate::wallet::view::View;
 use crate::wallet::{Notice, OrderTag};
-use crate::{Activity, Error, OrderFill, VaultError, Wallet};
+use crate::{Activity, Error, OrderFill, Rollup, VaultError, Wallet};
 
-/// Each takes a share of the stream's window, which quotes need too.
-const FETCHES_AT_ONCE: usize = 16;
+/// A quoter that runs has an answer twice a second.
+const PULSE_AGE_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// The orders that may have fills which the record lacks.
-#[derive(Default)]
-pub(super) struct Held {
-    /// With the time at which the quoter heard of each, by the note that it spent.
-    pub orders: BTreeMap<OrderId, HashMap<Nullifier, u64>>,
-    /// Those of `orders` that may have traded while events were missed.
-    missed: HashSet<OrderId>,
-    /// Every fill from before the stream began is in the record.
-    is_caught_up: bool,
-    /// When the stream last answered while that was so. No missed fill is older.
-    watched_until_ms: u64,
-    /// Events have been missed, so any order may have.
-    pub is_any: bool,
-    /// Quotes whose ends were not heard of. The exchange may have forgotten them and their fills.
-    pub unwatched: Vec<Signed>,
-}
-
-impl Held {
-    pub fn new(unwatched: Vec<Signed>) -> Self {
-        Self { unwatched, ..Self::default() }
-    }
-
-    /// A new stream has begun, and the events before it are lost.
-    pub fn note_gap(&mut self) {
-        (self.is_any, self.is_caught_up) = (true, false);
-    }
-
-    /// The exchange has answered a question that was asked at `asked_ms`.
-    pub fn note_pulse(&mut self, asked_ms: u64) {
-        if self.is_caught_up {
-            self.watched_until_ms = asked_ms;
-        }
-    }
-
-    /// When the fill of `claim` happened. `opened_ms` is when its batch opened, which can be minutes earlier.
-    fn date(&self, claim: &Claim, opened_ms: Option<u64>, is_linked: bool, now_ms: u64) -> u64 {
-        let earliest = match self.heard_ms(claim) {
-            Some(heard_ms) => return heard_ms,
-            None if claim.is_unwatched => 0,
-            // The wallet has seen it at the operator before the exchange's event has come.
-            None if self.is_caught_up && is_linked => now_ms,
-            None => self.watched_until_ms,
-        };
-        opened_ms.unwrap_or(now_ms).max(earliest).min(now_ms)
-    }
-
-    fn heard_ms(&self, claim: &Claim) -> Option<u64> {
-        self.orders.get(&claim.order)?.get(&claim.spent).copied()
-    }
-}
-
-/// Somebody's word that a trade filled an order.
-pub(super) struct Claim {
-    pub order: OrderId,
-    terms: LimitOrder,
-    spent: Nullifier,
-    /// If nobody has vouched for it, the note that it must have made.
-    successor: Option<Nullifier>,
-    receipt: Option<Receipt>,
-    is_unwatched: bool,
-}
-
-impl Claim {
-    fn each_link(Signed { id, terms, notes }: &Signed) -> impl Iterator<Item = Self> {
-        notes.iter().enumerate().map(|(link, &spent)| {
-            let successor = notes.get(link + 1).copied();
-            Self { order: *id, terms: *terms, spent, successor, receipt: None, is_unwatched: true }
-        })
-    }
-}
 
 impl Quoter {
     /// The number of the last fill that has been told of.
@@ -149,16 +78,39 @@ impl Shared {
         }
     }
 
-    /// Gives the board a fill, and holds it if the board cannot check it.
-    pub(super) fn take_fill(&self, fill: Fill) {
+    /// Whether the quoter has been frozen or cut off, so that what it hears now may be old.
+    fn was_away(&self) -> bool {
+        self.last_pulse.lock().elapsed() > PULSE_AGE_MAX
+    }
+
+    /// When each of `fills`, which follow one another, was made, if that is known.
+    pub(super) async fn times_of(
+        &self,
+        client: &ExchangeClient,
+        fills: &[Fill],
+    ) -> Vec<Option<u64>> {
+        let Some(first) = fills.first().filter(|_| self.was_away()) else {
+            return vec![Some(unix_ms()); fills.len()];
+        };
+        let times = within(client.fill_times(first.order, first.index)).await.unwrap_or_default();
+        (0..fills.len()).map(|at| believed(*times.get(at)?)).collect()
+    }
+
+    /// Gives the board a fill, and holds it if the board cannot check it or it has no time.
+    pub(super) fn take_fill(&self, fill: Fill, unix_ms: Option<u64>) {
         let (order, spent, rollup) = (fill.order, fill.leg.nullifier(), self.rollup());
+        // Only the wallet can vouch for a receipt that the final batches have passed.
+        let is_recorded = self.record.lock().has(&spent);
+        let verify = if is_recorded { Rollup::verify } else { Rollup::verify_unsettled };
+        let receipt = verify(&rollup, fill.receipt.clone()).ok();
+        let fill = (receipt.filter(|_| is_recorded || unix_ms.is_some()), fill);
         // Under the board's lock, so that a quote's fill is told before its end.
         let mut board = self.board.lock();
-        let checked = board.fill(&self.seed, &rollup, fill, unix_ms());
+        let checked = board.fill(&self.seed, &rollup, fill, unix_ms.unwrap_or(0));
         if checked.is_none_or(|fill| self.add_fill(fill).is_err())
             && !self.record.lock().has(&spent)
         {
-            self.held.lock().orders.entry(order).or_default().entry(spent).or_insert_with(unix_ms);
+            self.held.lock().hold(order, spent, unix_ms);
             self.look_again.notify_one();
         }
     }
@@ -211,17 +163,23 @@ impl Shared {
         order: OrderId,
         heard: HashMap<Nullifier, u64>,
     ) -> Result<Vec<Claim>, ExchangeError> {
-        let fetched =
-            within(async { tokio::try_join!(client.order(order), client.fills(order, 0)) });
+        let fetched = within(async {
+            tokio::try_join!(
+                client.order(order),
+                client.fills(order, 0),
+                client.fill_times(order, 0)
+            )
+        });
         let mut claims = match fetched.await {
             Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => Vec::new(),
             Err(error) => return Err(error),
-            Ok((report, fills)) => Vec::from_iter(fills.into_iter().map(|fill| Claim {
+            Ok((report, fills, times)) => Vec::from_iter(fills.into_iter().map(|fill| Claim {
                 order,
                 terms: report.order,
                 spent: fill.leg.nullifier(),
                 successor: None,
                 is_unwatched: false,
+                unix_ms: times.get(fill.index as usize).copied().and_then(believed),
                 receipt: Some(fill.receipt),
             })),
         };
@@ -250,7 +208,7 @@ impl Shared {
             claims.extend(held.unwatched.iter().filter(|_| is_due).flat_map(Claim::each_link));
             if is_due { held.unwatched.len() } else { 0 }
         };
-        let has_fetched = !claims.is_empty();
+        let fetched = claims.len();
         for order in &wallet.state.orders {
             let unrecorded = order.fills.iter().filter(|fill| !self.record.lock().has(&fill.spent));
             claims.extend(unrecorded.map(|fill| {
@@ -262,32 +220,40 @@ impl Shared {
                     successor: None,
                     receipt,
                     is_unwatched: false,
+                    unix_ms: None,
                 }
             }));
         }
+        // The wallet's own finds wait for the exchange, if that may yet say when they were made.
+        let is_linked = self.reach.borrow().exchange && !self.was_away();
+        let vouched: HashSet<_> = claims[..fetched].iter().map(|claim| claim.spent).collect();
+        claims.retain(|claim| {
+            vouched.contains(&claim.spent) || self.held.lock().can_date(claim, is_linked)
+        });
         claims.retain(|claim| !self.record.lock().has(&claim.spent));
         let batch = |claim: &Claim| claim.receipt.as_ref().map_or(0, |it| it.promise.batch);
         let Some(earliest) = claims.iter().map(batch).min() else {
             self.end_look(unwatched, view);
             return Ok(());
         };
-        let clock = match claims.iter().all(|claim| self.held.lock().heard_ms(claim).is_some()) {
+        let clock = match claims.iter().all(|claim| self.held.lock().known_ms(claim).is_some()) {
             true => None,
             false => Some(wallet.connection.ledger.clock().await?),
         };
         let block_time = wallet.rollup().genesis().block_time();
+        let mut times = HashMap::new();
         let date = |claim: &Claim, height: Option<Height>| {
             let opened = clock.as_ref().zip(height);
             let opened = opened.and_then(|(it, at)| it.time_of(at + FINALITY_DEPTH, block_time));
-            let is_linked = self.reach.borrow().exchange;
-            self.held.lock().date(claim, opened.map(in_ms), is_linked, unix_ms())
+            let time = self.held.lock().date(claim, opened.map(in_ms), is_linked, unix_ms());
+            // The history can do without a time, but the record cannot.
+            time.map_or_else(unix_ms, |time| *times.entry(claim.spent).or_insert(time))
         };
         let (mut found, mut tags) =
             (wallet.check_claims(claims, earliest, view, date)?, HashMap::new());
         found.sort_by_key(|it| {
             it.fill.receipt.as_ref().map(|it| (it.promise.batch, it.promise.index))
         });
-        let times = HashMap::from_iter(found.iter().map(|it| (it.fill.spent, it.unix_ms)));
         for fill in found {
             tags.insert(fill.fill.spent, OrderTag { id: fill.order, market: fill.market });
             let quote = self.board.lock().calls.name_of(fill.order);
@@ -299,7 +265,7 @@ impl Shared {
             wallet.date(&times);
             wallet.save()?;
         }
-        if has_fetched && !tags.is_empty() {
+        if fetched > 0 && !tags.is_empty() {
             // To let go of their orders.
             self.look_again.notify_one();
         }
@@ -322,7 +288,7 @@ impl Wallet {
         claims: Vec<Claim>,
         earliest: u64,
         view: &View,
-        date: impl Fn(&Claim, Option<Height>) -> u64,
+        mut date: impl FnMut(&Claim, Option<Height>) -> u64,
     ) -> Result<Vec<RecordedFill>, Error> {
         let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
         let settled = closed
@@ -338,8 +304,7 @@ impl Wallet {
             legs.map(|leg| leg.nullifier).chain(own.keys().copied()).collect();
         let check = |claim: Claim| {
             let (event, height, own_receipt) = own.get(&claim.spent)?;
-            let unix_ms = date(&claim, *height);
-            let Claim { order, terms, spent, successor, receipt, .. } = claim;
+            let Claim { order, terms, spent, successor, .. } = claim;
             if successor.is_some_and(|it| !view.holds(&it) && !ever_spent.contains(&it)) {
                 return None;
             }
@@ -349,6 +314,7 @@ impl Wallet {
                     && self.rollup().verify(it.clone()).is_ok()
             };
             let (size, value) = terms.side.give_and_get(swap.give.amount, swap.get.amount);
+            let (unix_ms, receipt) = (date(&claim, *height), claim.receipt);
             let receipt = receipt.filter(is_its).or_else(|| own_receipt.cloned());
             let fill = OrderFill { size, value, receipt, spent };
             let (LimitOrder { market, side, .. }, fee) = (terms, event.fee);
@@ -361,8 +327,14 @@ impl Wallet {
                 side,
                 fee,
                 fill,
+                leg: None,
             })
         };
         Ok(claims.into_iter().filter_map(check).collect())
     }
+}
+
+/// The exchange's word for when a fill was made, unless it has none. Its clock may be ahead.
+fn believed(time: u64) -> Option<u64> {
+    (time > 0).then(|| time.min(unix_ms()))
 }

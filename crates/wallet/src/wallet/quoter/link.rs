@@ -12,7 +12,6 @@ use veil_api::exchange::{
 use veil_protocol::Asset;
 use veil_rpc::NodeUrl;
 
-use super::calls::Signed;
 use super::{News, Quoter, Reach, Shared};
 use crate::wallet::orders::within;
 use crate::wallet::receipts::unix_ms;
@@ -127,7 +126,8 @@ impl Shared {
         match event {
             Event::Filled(fill) => {
                 self.leave_to_wallet(fill.order);
-                self.take_fill(*fill);
+                let time = self.times_of(client, std::slice::from_ref(&fill)).await[0];
+                self.take_fill(*fill, time);
             }
             Event::Ended(report) => {
                 // Another daemon may replace thousands a second.
@@ -136,6 +136,7 @@ impl Shared {
                 } else if !self.board.lock().is_quote(report.id) {
                     self.look_again.notify_one();
                 }
+                self.board.lock().takings.unended.remove(&report.id);
                 // Its fills came before it, so they are on the board or held.
                 self.take_ending(&report);
             }
@@ -143,6 +144,7 @@ impl Shared {
             Event::Reconnected => {
                 *self.streams.lock() += 1;
                 self.held.lock().note_gap();
+                self.board.lock().takings.forget_unended();
                 self.look_again.notify_one();
                 let names = self.board.lock().used_names();
                 self.settle_in_turn(client, names);
@@ -151,7 +153,8 @@ impl Shared {
     }
 
     fn leave_to_wallet(&self, order: OrderId) {
-        if !self.board.lock().is_quote(order) {
+        let board = self.board.lock();
+        if !board.is_quote(order) && !board.takings.unended.contains(&order) {
             self.changed.lock().insert(order);
             self.look_again.notify_one();
         }
@@ -170,8 +173,8 @@ impl Shared {
         &self,
         client: &ExchangeClient,
         order: OrderId,
-    ) -> Result<(), ExchangeError> {
-        self.hear_answer(client, order, within(client.ahead().cancel(order)).await).await.map(drop)
+    ) -> Result<Option<Report>, ExchangeError> {
+        self.hear_answer(client, order, within(client.ahead().cancel(order)).await).await
     }
 
     async fn hear_answer(
@@ -184,12 +187,7 @@ impl Shared {
             Ok(report) => self.hear(client, &report).await.map(|()| Some(report)),
             Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => {
                 let forgotten = self.board.lock().remove(order);
-                let signed = forgotten.map(|(_, it)| Signed {
-                    id: it.id,
-                    terms: it.signed,
-                    notes: it.notes,
-                });
-                self.held.lock().unwatched.extend(signed);
+                self.held.lock().unwatched.extend(forgotten.map(|(_, live)| live.signed()));
                 self.look_again.notify_one();
                 Ok(None)
             }
@@ -205,10 +203,9 @@ impl Shared {
     ) -> Result<(), ExchangeError> {
         let behind = self.board.lock().behind(report);
         if let Some(known) = behind {
-            within(client.fills(report.id, known))
-                .await?
-                .into_iter()
-                .for_each(|it| self.take_fill(it));
+            let fills = within(client.fills(report.id, known)).await?;
+            let times = self.times_of(client, &fills).await;
+            fills.into_iter().zip(times).for_each(|(fill, time)| self.take_fill(fill, time));
         }
         let mut board = self.board.lock();
         self.tell(board.hear(report));

@@ -9,16 +9,21 @@ mod calls;
 mod cancelling;
 mod doubts;
 mod fills;
+mod held;
+mod immediate;
 mod lease;
 mod lending;
 mod link;
 mod news;
+mod queue;
 mod quote;
 mod record;
 mod refilling;
 mod requote;
 mod round;
 mod switches;
+mod takings;
+mod trimming;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -31,17 +36,18 @@ use tokio::task::JoinSet;
 use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices, Rules};
 use veil_protocol::{Height, Seed};
 
+pub(super) use self::board::Behind;
 use self::board::Board;
-use self::fills::Held;
+use self::held::Held;
 pub use self::lease::CancelOnDisconnect;
-pub(super) use self::lending::Behind;
 pub use self::news::{News, Reach};
 pub use self::quote::{Quote, Quoted, Requote, Requoted, StandingQuote};
 use self::record::Record;
 pub use self::record::RecordedFill;
 use self::switches::{Arrival, Placing};
 use super::orders::within;
-use super::{Connection, Error, Notice, Wallet, chain_tag};
+use super::state::chain_tag;
+use super::{Connection, Error, Notice, Wallet};
 use crate::{RequestId, Rollup, Vault};
 
 /// A reader that falls this far behind is told so, and misses news.
@@ -89,6 +95,7 @@ struct Shared {
     changed: Mutex<BTreeSet<OrderId>>,
     look_again: Notify,
     commands: Arc<Semaphore>,
+    queue: queue::Queue,
     is_closing: latest::Sender<bool>,
     _only_quoter: std::fs::File,
 }
@@ -98,6 +105,8 @@ struct Shared {
 struct Terms {
     connection: Connection,
     height: Height,
+    /// How many are final.
+    batches: u64,
 }
 
 impl Quoter {
@@ -109,6 +118,8 @@ impl Quoter {
         let (calls, unwatched) = calls::Calls::open(&vault, &format!("quotes-{tag}"), calls::KEPT)?;
         let record = Record::open(&vault, &format!("fills-{tag}"), Record::FILE_FILLS)?;
         record.sync().await.map_err(crate::VaultError::from)?;
+        let immediates =
+            crate::wallet::intent::immediate::Writer::open(&vault, *connection.rollup().chain())?;
         let mut wallet = Wallet::open(vault, connection).await?;
         let view = wallet.sync_with_ledger().await?;
         wallet.save()?;
@@ -117,12 +128,16 @@ impl Quoter {
         let shared = Arc::new(Shared {
             vault: vault.share(),
             seed,
-            terms: latest::Sender::new(Terms { connection, height: view.height() }),
+            terms: latest::Sender::new(Terms {
+                connection,
+                height: view.height(),
+                batches: view.ledger.finalized.rollup.batches,
+            }),
             client: latest::Sender::new(None),
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
-            board: Arc::new(Board::new(calls).into()),
+            board: Arc::new(Board::new(calls, immediates).into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
             held: Held::new(unwatched).into(),
@@ -135,6 +150,7 @@ impl Quoter {
             changed: Mutex::default(),
             look_again: Notify::new(),
             commands: Semaphore::new(COMMANDS_MAX).into(),
+            queue: Default::default(),
             is_closing: latest::Sender::new(false),
             _only_quoter: only_quoter,
         });
@@ -185,7 +201,7 @@ impl Quoter {
 
     /// Whether a command with this id has been begun, at any time.
     pub fn may_have_run(&self, id: &RequestId) -> bool {
-        crate::may_have_run(self.shared.vault.dir(), "", Some(id))
+        self.shared.has_begun(id)
     }
 
     /// Has the news tell of whatever a command has just done to orders.
@@ -279,7 +295,8 @@ impl Shared {
     ) -> Result<T, Error> {
         let turn = self.commands.clone().try_acquire_owned().map_err(|_| Error::TooManyCommands)?;
         let (board, client) = (self.board.clone(), self.client.subscribe());
-        let (mut vault, behind) = (self.vault.share(), Behind { board, client, arrival });
+        let (mut vault, behind) =
+            (self.vault.share(), Behind { board, client, arrival, may_trim: false });
         let connection = self.terms.borrow().connection.clone();
         let ((reply, result), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
         let run = async move || {

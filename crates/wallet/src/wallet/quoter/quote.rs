@@ -91,7 +91,7 @@ impl Requoted {
 impl Quote {
     /// Short, so that the quotes of a maker that has died soon go.
     pub const USUAL_LIFETIME_MS: u64 = 60_000;
-    /// An exit cannot list a quoter's signatures, and has to wait for them to expire.
+    /// An exit from the phrase alone has to wait for a quote's signatures to expire.
     pub const LIFETIME_MS_MAX: u64 = 50 * 60_000;
     /// Each costs a signature at every requote that needs signing.
     pub const USUAL_FILLS: u16 = 4;

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Market, OrderId, Side};
+use veil_api::ledger::ScanLeg;
 use veil_protocol::Nullifier;
 
 use crate::vault::Log;
@@ -14,7 +15,7 @@ use crate::{OrderFill, Vault, VaultError};
 pub struct RecordedFill {
     /// One more than that of the fill before it in this directory.
     pub sequence: u64,
-    /// When the quoter heard of it, or for one that it missed, about when it happened.
+    /// When the quoter heard of it, or for one that it missed, when the exchange made it.
     pub unix_ms: u64,
     /// The exchange's name for the order.
     pub order: OrderId,
@@ -28,6 +29,8 @@ pub struct RecordedFill {
     pub fee: i64,
     /// The amounts and the receipt.
     pub fill: OrderFill,
+    /// What the wallet needs to follow its note, unless the wallet found it first.
+    pub(super) leg: Option<ScanLeg>,
 }
 
 pub(super) struct Record {
@@ -66,6 +69,25 @@ impl Record {
         }
         newest.iter().for_each(|fill| record.count(fill));
         Ok(Self { newest, ..record })
+    }
+
+    /// The fills after number `after`, for any process. One that a quoter is writing may be left out.
+    pub fn read_after(
+        vault: &Vault,
+        name: &str,
+        after: u64,
+    ) -> Result<Vec<RecordedFill>, VaultError> {
+        let put_away = (after / Self::FILE_FILLS..).map(|number| format!("{name}-{number}"));
+        let exists = |name: &String| vault.dir().join(name).exists();
+        let mut fills = Vec::new();
+        for file in put_away.take_while(exists).chain([name.into()]) {
+            for fill in vault.read_log::<RecordedFill>(&file)? {
+                if fill.sequence == after + fills.len() as u64 + 1 {
+                    fills.push(fill);
+                }
+            }
+        }
+        Ok(fills)
     }
 
     pub fn last(&self) -> u64 {
@@ -125,7 +147,7 @@ impl Page {
     pub fn read(self, vault: &Vault) -> Result<Vec<RecordedFill>, VaultError> {
         match self {
             Self::Here(fills) => Ok(fills),
-            Self::PutAway { name, fills } => match vault.read_put_away(&name)? {
+            Self::PutAway { name, fills } => match vault.read_log(&name)? {
                 read if read.len() as u64 == fills => Ok(read),
                 _ => Err(VaultError::Damaged(vault.dir().join(name))),
             },
@@ -152,6 +174,7 @@ mod tests {
             side: Side::Buy,
             fee: 0,
             fill,
+            leg: None,
         }
     }
 

@@ -9,7 +9,7 @@ use veil_api::exchange::{Ending, Report};
 use super::{Arrival, News, Quote, Requote, Requoted, Shared, StandingQuote};
 
 /// Another device cannot cancel a quote that is off the book, so the gap must be short.
-const GAP_MAX: Duration = Duration::from_secs(2);
+pub(super) const GAP_MAX: Duration = Duration::from_secs(2);
 
 impl Shared {
     /// Takes in the end of an order, and tells of it once it is known whether the rest is back.
@@ -44,13 +44,18 @@ impl Shared {
         let turns = self.take_turns([name].into_iter()).await.ok()?;
         let (_, arrival) =
             self.board.lock().slot(name).last_set.filter(|(order, _)| order == id)?;
-        let lifetime_ms = quote.lifetime_ms.checked_sub(signed_at.elapsed().as_millis() as u64)?;
-        let rest = Quote { size: quote.size.checked_sub(*filled)?, lifetime_ms, ..*quote };
-        let changes = [Requote { name: name.clone(), quote: Some(rest) }];
+        let changes =
+            [Requote { name: name.clone(), quote: Some(rest_of(quote, *filled, signed_at)?) }];
         let call =
             self.board.lock().calls.identify(&format!("the rest of {id}").parse().ok()?, &changes);
         let quoted =
             self.requote_in_turn(call, Arrival { until: Some(until), ..arrival }, &changes, turns);
         matches!(quoted.await.ok()?.results[..], [Requoted::Placed(_)]).then_some(())
     }
+}
+
+/// What is left of `quote`, until the time at which it would have ended.
+pub(super) fn rest_of(quote: &Quote, filled: u64, signed_at: Instant) -> Option<Quote> {
+    let lifetime_ms = quote.lifetime_ms.checked_sub(signed_at.elapsed().as_millis() as u64)?;
+    Some(Quote { size: quote.size.checked_sub(filled)?, lifetime_ms, ..*quote })
 }

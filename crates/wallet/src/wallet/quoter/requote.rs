@@ -177,7 +177,7 @@ impl Requoting<'_> {
         for round in 0..ROUNDS {
             if round > 0 {
                 try_join_all(self.open().into_iter().map(|index| self.clear(index))).await?;
-                self.borrow().await;
+                self.borrow(round + 1 < ROUNDS).await;
             }
             self.send_round().await?;
             if self.open().is_empty() {
@@ -262,8 +262,9 @@ impl Requoting<'_> {
         Ok(())
     }
 
-    /// Gets a note from the wallet for each open change whose own will not do.
-    async fn borrow(&mut self) {
+    /// Gets a note from the wallet for each open change whose own will not do. If other quotes are
+    /// trimmed for one, it stays open.
+    async fn borrow(&mut self, may_trim: bool) {
         let (mut indexes, mut wanted) = (Vec::new(), Vec::new());
         for index in self.open() {
             let Requote { name, quote: Some(quote) } = &self.changes[index] else { continue };
@@ -276,27 +277,34 @@ impl Requoting<'_> {
                 drop(board);
                 self.refuse(index, &error);
             } else if board.slot(name).note_for(&self.rollup, &order, quote).is_none() {
-                let is_refill = board.slot(name).note.take().is_some();
+                let room = board.slot(name).outgrow_note();
                 indexes.push(index);
-                wanted.push(Wanted {
-                    name: name.clone(),
-                    order,
-                    links: quote.fills.into(),
-                    is_refill,
-                });
+                wanted.push(Wanted { name: name.clone(), order, links: quote.fills.into(), room });
             }
         }
         if wanted.is_empty() {
             return;
         }
         self.release_finished();
-        let lend = async move |wallet: &mut crate::Wallet| wallet.lend(&wanted).await;
+        let lend = async move |wallet: &mut crate::Wallet| {
+            if may_trim {
+                wallet.ask_for_trims();
+            }
+            wallet.lend(&wanted).await
+        };
         let lent = self.shared.with_wallet(self.arrival, lend).await;
         match lent.flatten() {
             Ok((fee, lent)) => {
                 self.fee += fee;
                 let refused = indexes.into_iter().zip(lent).filter_map(|(at, it)| Some((at, it?)));
-                refused.for_each(|(index, error)| self.refuse(index, &error));
+                let mut roomy = BTreeSet::new();
+                for (index, error) in refused {
+                    match error {
+                        Error::InQuotes(names) => roomy.extend(names),
+                        error => self.refuse(index, &error),
+                    }
+                }
+                self.shared.trim(roomy.into_iter().collect()).await;
             }
             Err(error) => indexes.into_iter().for_each(|index| self.refuse(index, &error)),
         }

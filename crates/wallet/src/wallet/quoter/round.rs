@@ -1,25 +1,25 @@
 //! One round of a call: choosing what to send for each change, signing it, and taking the answers.
 
-use std::time::Instant;
-
+use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use rayon::prelude::*;
 use veil_api::exchange::{
-    Chain, Change, Changed, Conditions, ExchangeClient, ExchangeError, Flaw, LimitOrder, OrderId,
-    Placement, Rejection, Repricing, Side,
+    Chain, Change, Changed, Conditions, ExchangeClient, ExchangeError, Flaw, LINKS_MAX, LimitOrder,
+    OrderId, Placement, Rejection, Repricing, Side,
 };
 
 use super::board::{Board, Live};
 use super::doubts::was_turned_away;
 use super::requote::Requoting;
-use super::{Placing, Quote, Requote, Requoted, calls};
+use super::{Placing, Quote, Requote, Requoted};
 use crate::recovery::off_thread;
 use crate::wallet::orders::within;
-use crate::{Error, OwnedNote, PurseError, sign_chain};
+use crate::{Error, LiveOrder, OwnedNote, PurseError};
 
 /// By the index of the change. `None` cancels a name under which nothing stands.
 type Steps<Order> = Vec<(usize, Option<Step<Order>>)>;
 type Unsigned = (OwnedNote, LimitOrder);
-type Signed = Result<Chain, Flaw>;
+type Signed = Result<Box<(LiveOrder, Chain)>, Flaw>;
 
 /// What a round sends for one change.
 enum Step<Order> {
@@ -68,16 +68,13 @@ impl Requoting<'_> {
                 return None;
             }
             let old = slot.orders.first_mut();
-            let replaces = old.as_ref().map(|old| old.id);
+            let replaces = old.as_ref().map(|old| old.order.id);
             let Some(quote) = quote else { return Some((index, replaces.map(Step::Cancel))) };
             let is_same_side = old
                 .as_ref()
                 .is_none_or(|old| (old.quote.market, old.quote.side) == (quote.market, quote.side));
             if let Some(old) = old.filter(|old| old.can_move_to(quote)) {
-                old.revision += 1;
-                let repricing =
-                    Repricing { id: old.id, revision: old.revision, price: quote.price };
-                return Some((index, Some(Step::Reprice(repricing))));
+                return Some((index, Some(Step::Reprice(old.order.reprice(quote.price)))));
             }
             let order = self.order_for(quote);
             let step = match slot.note_for(&self.rollup, &order, quote).filter(|_| is_same_side) {
@@ -95,15 +92,15 @@ impl Requoting<'_> {
         let needs_signing = steps.iter().any(|(_, step)| matches!(step, Some(Step::Place { .. })));
         let links: Vec<_> =
             self.changes.iter().map(|it| it.quote.map_or(0, |it| it.fills)).collect();
-        let (shared, rollup) = (self.shared.clone(), self.rollup.clone());
+        let (shared, rollup, call) = (self.shared.clone(), self.rollup.clone(), self.call);
         let sign = move |(index, step): (usize, Option<Step<Unsigned>>)| {
             let signed = step.map(|step| match step {
                 Step::Reprice(repricing) => Step::Reprice(repricing),
                 Step::Cancel(order) => Step::Cancel(order),
                 Step::Place { order: (note, order), replaces } => {
-                    let order =
-                        sign_chain(&shared.seed, &rollup, &note, order, links[index].into());
-                    Step::Place { order, replaces }
+                    let (id, links) = (call.order(index), links[index].into());
+                    let order = LiveOrder::sign(&shared.seed, &rollup, &note, id, order, links);
+                    Step::Place { order: order.map(Box::new), replaces }
                 }
             });
             (index, signed)
@@ -125,16 +122,9 @@ impl Requoting<'_> {
                     changes.push(change);
                 }
             }
-            (!sent.is_empty()).then(|| {
-                let kinds: Vec<_> = changes.iter().map(Sent::of).collect();
-                (kinds, client.batch(changes))
-            })
+            (Vec::from_iter(changes.iter().map(Sent::of)), send_in_batches(&client, changes))
         };
-        let Some((kinds, answers)) = answers else { return Ok(()) };
-        let answers = match within(answers).await {
-            Err(ExchangeError::Rejected(rejection)) => vec![Err(rejection); sent.len()],
-            answers => answers?,
-        };
+        let (kinds, answers) = (answers.0, within(answers.1).await?);
         for ((index, kind), answer) in sent.into_iter().zip(kinds).zip(answers) {
             self.take_answer(index, kind, answer).await?;
         }
@@ -166,7 +156,7 @@ impl Requoting<'_> {
                 }
             }
         }
-        let (chain, replaces, quote) = match (step, *quote) {
+        let ((order, chain), replaces, quote) = match (step, *quote) {
             (Some(Step::Cancel(order)), _) => return Some(Change::Cancel(order)),
             (None, _) | (_, None) => {
                 self.results[index] = Some(Requoted::Cancelled);
@@ -180,8 +170,8 @@ impl Requoting<'_> {
                 self.placed(board, index, repricing.id);
                 return None;
             }
-            (Some(Step::Place { order: Ok(chain), replaces }), Some(quote)) => {
-                (chain, replaces, quote)
+            (Some(Step::Place { order: Ok(signed), replaces }), Some(quote)) => {
+                (*signed, replaces, quote)
             }
             (Some(Step::Place { order: Err(flaw), replaces }), Some(_)) => {
                 if replaces.is_none() {
@@ -190,29 +180,10 @@ impl Requoting<'_> {
                 return None;
             }
         };
-        let (id, signed, signed_at) = (self.call.order(index), chain.order, Instant::now());
-        let notes: Vec<_> =
-            (0..chain.links.len()).filter_map(|link| chain.nullifier(link)).collect();
+        let (id, live) = (order.id, Live::new(order, &chain, quote));
         // A log that fails makes the whole call unknown at its end.
-        let _ = board
-            .calls
-            .note_signed(&self.call, calls::Signed { id, terms: signed, notes: notes.clone() });
-        let (revision, fills, filled, is_behind, is_superseded) = Default::default();
-        board.add(
-            name,
-            Live {
-                id,
-                quote,
-                signed,
-                signed_at,
-                notes,
-                revision,
-                fills,
-                filled,
-                is_behind,
-                is_superseded,
-            },
-        );
+        let _ = board.calls.note_signed(&self.call, live.signed());
+        board.add(name, live);
         let (lifetime_ms, shown) = (Some(quote.lifetime_ms), Some(quote.price));
         let conditions = Conditions { lifetime_ms, shown, ..Conditions::default() };
         Some(Change::Place(Placement { id, replaces, chain }.into(), conditions))
@@ -264,6 +235,33 @@ impl Requoting<'_> {
         }
         Ok(())
     }
+}
+
+/// Sends `changes` at once: in one batch, unless their links are too many for one request.
+fn send_in_batches(
+    client: &ExchangeClient,
+    mut changes: Vec<Change>,
+) -> impl Future<Output = Result<Vec<Result<Changed, Rejection>>, ExchangeError>> + use<> {
+    let mut answers = Vec::new();
+    while !changes.is_empty() {
+        let mut links = 0;
+        let fitting = changes.iter().take_while(|change| {
+            links += if let Change::Place(placement, _) = change {
+                placement.chain.links.len()
+            } else {
+                0
+            };
+            links <= LINKS_MAX
+        });
+        let count = fitting.count();
+        answers.push(client.batch(changes.drain(..count).collect()).map(
+            move |answer| match answer {
+                Err(ExchangeError::Rejected(rejection)) => Ok(vec![Err(rejection); count]),
+                answer => answer,
+            },
+        ));
+    }
+    try_join_all(answers).map_ok(|answers| answers.concat())
 }
 
 /// Whether `new` is no nearer to the other side of the book than `old`.

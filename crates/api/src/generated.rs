@@ -1,0 +1,29 @@
+//! The messages, clients and servers that the build makes from the `.proto` files.
+
+pub mod building {
+    tonic::include_proto!("veil.v1.building");
+}
+
+pub mod custody {
+    tonic::include_proto!("veil.v1.custody");
+}
+
+pub mod exchange {
+    tonic::include_proto!("veil.v1.exchange");
+}
+
+pub mod gateway {
+    tonic::include_proto!("veil.v1.gateway");
+}
+
+pub mod ledger {
+    tonic::include_proto!("veil.v1.ledger");
+}
+
+pub mod proving {
+    tonic::include_proto!("veil.v1.proving");
+}
+
+pub mod sequencer {
+    tonic::include_proto!("veil.v1.sequencer");
+}

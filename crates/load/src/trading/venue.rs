@@ -1,0 +1,38 @@
+//! Where a trade is made.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use veil_api::gateway::Pending;
+use veil_api::gateways::Gateways;
+use veil_protocol::{Receipt, Refusal, Submission};
+
+use crate::events::{Reason, Turn};
+use crate::workload::Trade;
+
+/// Where actions go.
+pub(crate) trait Operator: Send + Sync + 'static {
+    type Answer: Future<Output = Result<Receipt, Refusal>> + Send + Unpin;
+
+    /// Sends without waiting. The actions of one turn take the same route.
+    fn submit(&self, turn: Turn, action: &Submission) -> Self::Answer;
+}
+
+impl Operator for Gateways {
+    type Answer = Pending;
+
+    fn submit(&self, turn: Turn, action: &Submission) -> Pending {
+        self.route(turn).submit(action)
+    }
+}
+
+/// A way to make trades.
+pub(crate) trait Venue: Send + Sync + 'static {
+    /// Tries once, and sets `first_sent` as the trade first leaves. After an error it has not happened.
+    fn attempt(
+        self: &Arc<Self>,
+        turn: Turn,
+        trade: &Trade,
+        first_sent: &mut Option<Duration>,
+    ) -> impl Future<Output = Result<Receipt, Reason>> + Send;
+}

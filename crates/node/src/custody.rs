@@ -1,0 +1,166 @@
+//! A node's keys and certificate, replaced while it runs.
+//!
+//! `veil operator rotate-key` hands a new key to every node that needs it, and only then names it in
+//! the chain's charter. So a node holds several keys of a kind, and the charter says which is in force.
+//! The charter also says which certificates no longer count.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status};
+use veil_api::custody::proto::custody_server::{self, CustodyServer};
+use veil_api::custody::proto::{DeliverRequest, Delivered, RevisionReply, RevisionRequest};
+use veil_api::custody::{Delivery, KeyKind};
+use veil_api::ledger::LedgerClient;
+use veil_disk::DataKey;
+use veil_protocol::UnsealingKey;
+use veil_rpc::keyfile::{self, Secret};
+use veil_rpc::{Credentials, Error, Identity, NodeUrl, Role, require_role};
+
+use crate::follower::{LedgerTip, follow};
+use crate::signing_keys::SigningKeys;
+
+/// Reads a node's key files. What it returns for each follows every later change.
+pub struct Custody {
+    identity: Identity,
+    ledger: LedgerClient,
+    files: HashMap<KeyKind, KeyFile>,
+    tips: watch::Receiver<Option<LedgerTip>>,
+    _following: AbortOnDropHandle<Infallible>,
+}
+
+struct KeyFile {
+    path: PathBuf,
+    /// Puts the file's keys to use. It is given at least one.
+    apply: Apply,
+}
+
+type Apply = Box<dyn Fn(&[Secret]) + Send + Sync>;
+
+impl Custody {
+    /// Follows the ledger for as long as this, or the routes that it is added to, last.
+    pub fn new(identity: &Identity, ledgers: &[NodeUrl]) -> Result<Self, Error> {
+        let (ledger, identity) = (LedgerClient::new(ledgers, Some(identity))?, identity.clone());
+        let (sender, tips) = watch::channel(None);
+        let following = tokio::spawn(follow(ledger.clone(), identity.clone(), sender));
+        let _following = AbortOnDropHandle::new(following);
+        Ok(Self { identity, ledger, files: HashMap::new(), tips, _following })
+    }
+
+    /// The ledger's latest status, once it has answered.
+    pub fn ledger_tips(&self) -> watch::Receiver<Option<LedgerTip>> {
+        self.tips.clone()
+    }
+
+    pub fn signing_keys(&mut self, kind: KeyKind, path: &Path) -> Result<SigningKeys, Error> {
+        let keys = SigningKeys::default();
+        let shared = keys.clone();
+        self.keep(kind, path, move |secrets| shared.replace(secrets)).map(|()| keys)
+    }
+
+    pub fn unsealing_key(&mut self, path: &Path) -> Result<watch::Receiver<UnsealingKey>, Error> {
+        let (sender, key) = watch::channel(UnsealingKey::from_bytes(&*keyfile::read(path)?));
+        let apply = move |secrets: &[Secret]| {
+            let all = secrets.iter().map(|secret| UnsealingKey::from_bytes(secret));
+            sender.send_replace(all.reduce(UnsealingKey::or).expect("a key file has a key"));
+        };
+        self.keep(KeyKind::Unsealing, path, apply).map(|()| key)
+    }
+
+    pub fn data_key(&mut self, path: &Path) -> Result<DataKey, Error> {
+        let key = DataKey::new(*keyfile::read(path)?);
+        let shared = key.clone();
+        let apply = move |secrets: &[Secret]| {
+            shared.replace(&secrets[0], secrets[1..].iter().map(|secret| &**secret));
+        };
+        self.keep(KeyKind::Data, path, apply).map(|()| key)
+    }
+
+    /// Adds the service that takes deliveries.
+    pub fn add_routes(self, routes: Routes) -> Routes {
+        let service = Service { custody: self.into(), writing: Arc::default() };
+        routes.add_service(CustodyServer::new(service))
+    }
+
+    fn keep(
+        &mut self,
+        kind: KeyKind,
+        path: &Path,
+        apply: impl Fn(&[Secret]) + Send + Sync + 'static,
+    ) -> Result<(), Error> {
+        apply(&keyfile::read_all(path)?);
+        self.files.insert(kind, KeyFile { path: path.into(), apply: Box::new(apply) });
+        Ok(())
+    }
+}
+
+/// Takes the keys and certificates that the governor sends.
+struct Service {
+    custody: Arc<Custody>,
+    /// Two deliveries at once could each write a file without the other's key.
+    writing: Arc<Mutex<()>>,
+}
+
+#[tonic::async_trait]
+impl custody_server::Custody for Service {
+    async fn deliver(
+        &self,
+        request: Request<DeliverRequest>,
+    ) -> Result<Response<Delivered>, Status> {
+        require_role(&request, &[Role::Admin])?;
+        let malformed = |_| Status::invalid_argument("the delivery is malformed");
+        let DeliverRequest { delivery, approval } = request.get_ref();
+        let delivery: Delivery = borsh::from_slice(delivery).map_err(malformed)?;
+        let approval = borsh::from_slice(approval).map_err(malformed)?;
+        let status = self.custody.ledger.status().await;
+        let charter = status.map_err(|error| Status::unavailable(error.to_string()))?.charter;
+        if !delivery.is_approved(&charter, &approval) {
+            return Err(Status::permission_denied("two of the governor's keys must approve this"));
+        }
+        let (custody, writing) = (self.custody.clone(), self.writing.clone());
+        let taken = veil_host::blocking(move || {
+            let _alone = writing.lock();
+            custody.take(delivery)
+        });
+        taken.await.map_err(|crash| Status::internal(crash.to_string()))??;
+        Ok(Response::new(Delivered {}))
+    }
+
+    async fn get_revision(
+        &self,
+        request: Request<RevisionRequest>,
+    ) -> Result<Response<RevisionReply>, Status> {
+        require_role(&request, &[Role::Admin])?;
+        let revision = self.custody.identity.trust().map_err(unusable)?.revision;
+        Ok(Response::new(RevisionReply { revision }))
+    }
+}
+
+impl Custody {
+    fn take(&self, delivery: Delivery) -> Result<(), Status> {
+        match delivery {
+            Delivery::Key { kind, secret, in_use } => {
+                let unwanted = || Status::invalid_argument("this role holds no such key");
+                let file = self.files.get(&kind).ok_or_else(unwanted)?;
+                (file.apply)(&keyfile::add(&file.path, &secret, in_use).map_err(unusable)?);
+                tracing::info!(?kind, in_use, "took a new key");
+            }
+            Delivery::Identity { key, certificates } => {
+                let credentials = Credentials { key: key.into(), certificates };
+                self.identity.renew(&credentials).map_err(unusable)?;
+                tracing::info!("took a new certificate");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn unusable(error: veil_rpc::Error) -> Status {
+    Status::failed_precondition(error.to_string())
+}

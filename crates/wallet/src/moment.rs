@@ -1,0 +1,61 @@
+//! When a leg was signed, kept in its salt so that every device gives its action the same time.
+
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_protocol::{PublicKey, Salt, Seed, hash_of};
+
+/// A retry follows a round trip, so ticks this short keep its salt apart as well as random bytes would.
+const TICK_MICROS: u64 = 250;
+/// Three bytes of ticks last 70 minutes, and a batch lives for ten.
+const PERIOD_TICKS: u64 = 1 << 24;
+
+/// A time by the signer's clock, modulo the period.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Moment(u32);
+
+impl Moment {
+    /// A fresh salt that starts with the present moment, masked so that only the seed can read it.
+    pub(crate) fn salt(seed: &Seed, key: &PublicKey) -> Salt {
+        let start = (ticks(SystemTime::now()) ^ mask(seed, key)) % PERIOD_TICKS;
+        Salt((start | (rand::random::<u64>() / PERIOD_TICKS * PERIOD_TICKS)).to_le_bytes())
+    }
+
+    pub(crate) fn of(seed: &Seed, key: &PublicKey, salt: &Salt) -> Self {
+        Self(((u64::from_le_bytes(salt.0) ^ mask(seed, key)) % PERIOD_TICKS) as u32)
+    }
+
+    /// The first time from `start` on that it can stand for.
+    pub(crate) fn first_from(self, start: SystemTime) -> SystemTime {
+        let start = ticks(start);
+        let wait = u64::from(self.0).wrapping_sub(start) % PERIOD_TICKS;
+        SystemTime::UNIX_EPOCH + Duration::from_micros((start + wait) * TICK_MICROS)
+    }
+}
+
+fn ticks(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |it| it.as_micros() as u64 / TICK_MICROS)
+}
+
+fn mask(seed: &Seed, key: &PublicKey) -> u64 {
+    u64::from_le_bytes(hash_of("veil/moment", &(seed, key)).as_chunks().0[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Mark;
+    use crate::testing::seed;
+
+    #[test]
+    fn the_moment_of_signing_is_read_back_under_any_mark_and_only_with_the_seed() {
+        let (key, before) = (PublicKey([1; 32]), SystemTime::now() - Duration::from_millis(1));
+        let salt = Moment::salt(&seed(1), &key);
+        let window = before..=SystemTime::now();
+        let start = before - Duration::from_hours(1);
+        for salt in [salt, Mark::Acceptance([7; 32]).stamped(&seed(1), &key, salt)] {
+            let read = |owner| Moment::of(&seed(owner), &key, &salt).first_from(start);
+            assert!(window.contains(&read(1)) && read(2) != read(1));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Reads a wallet from its directory, at the start and after a wait.
+
+use parking_lot::Mutex;
+use veil_protocol::Seed;
+
+use super::connection::Connection;
+use super::error::Error;
+use super::state::{State, state_file};
+use super::{Wallet, legacy};
+use crate::vault::Stored;
+use crate::{Checkpoint, Phrase, Scanner, Vault};
+
+impl Wallet {
+    /// Loads what `vault` knows of the chain behind `connection`.
+    pub async fn open(vault: Vault, connection: Connection) -> Result<Self, Error> {
+        let seed = vault.phrase().parse::<Phrase>()?.seed();
+        let (settled, state) = load(&vault, &connection, &seed).await?;
+        Ok(Self {
+            connection,
+            vault,
+            seed,
+            settled,
+            state,
+            running: None,
+            quoter: None,
+            cancelled_ahead: Vec::new(),
+            awaited: "",
+            warnings: Mutex::default(),
+        })
+    }
+
+    /// Locks the directory again after a wait, and reads what other commands have done meanwhile.
+    pub(super) async fn take_directory(&mut self) -> Result<(), Error> {
+        if self.vault.is_released() {
+            self.vault.take_back().await?;
+            let loaded = load(&self.vault, &self.connection, &self.seed).await;
+            // What is in memory is stale, and must not be saved.
+            (self.settled, self.state) = loaded.inspect_err(|_| self.vault.release())?;
+            self.recall_running()?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) async fn load(
+    vault: &Vault,
+    connection: &Connection,
+    seed: &Seed,
+) -> Result<(Scanner, State), Error> {
+    let rollup = connection.rollup();
+    let migrate = |stored: Stored| legacy::migrate(stored, vault, rollup);
+    let (checkpoint, state) = match vault.load_migrating(&state_file(rollup), migrate)? {
+        Some(saved) => saved,
+        None => (first_checkpoint(connection, seed).await?, State::default()),
+    };
+    let mut settled = Scanner::new(rollup, vec![seed.clone()], checkpoint);
+    state.payouts.iter().for_each(|it| settled.watch_payout(it.account(), it.watched_from));
+    settled.take_trail();
+    Ok((settled, state))
+}
+
+/// Every note descends from a deposit, so an account that has never been used has no past to scan.
+pub(super) async fn first_checkpoint(
+    connection: &Connection,
+    seed: &Seed,
+) -> Result<Checkpoint, Error> {
+    let status = connection.ledger.status().await?;
+    let unused = connection.ledger.account(&seed.account_key().public()).await?.next_nonce == 0;
+    let genesis = &connection.rollup.genesis().state;
+    Ok(Checkpoint::at(if unused { &status.finalized.rollup } else { genesis }))
+}

@@ -1,0 +1,112 @@
+//! What the quoter has heard of fills that are not in the record yet.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use veil_api::exchange::{LimitOrder, OrderId};
+use veil_protocol::{Nullifier, Receipt};
+
+use super::calls::Signed;
+
+/// The orders that may have fills which the record lacks.
+#[derive(Default)]
+pub(super) struct Held {
+    /// With the time at which the quoter heard of each, by the note that it spent.
+    pub orders: BTreeMap<OrderId, HashMap<Nullifier, u64>>,
+    /// Those of `orders` that may have traded while events were missed.
+    pub(super) missed: HashSet<OrderId>,
+    /// Every fill from before the stream began is in the record.
+    pub(super) is_caught_up: bool,
+    /// When the stream last answered while that was so. No missed fill is older.
+    watched_until_ms: u64,
+    /// Events have been missed, so any order may have.
+    pub is_any: bool,
+    /// Quotes whose ends were not heard of. The exchange may have forgotten them and their fills.
+    pub unwatched: Vec<Signed>,
+}
+
+impl Held {
+    pub fn new(unwatched: Vec<Signed>) -> Self {
+        Self { unwatched, ..Self::default() }
+    }
+
+    /// Holds the fill that spent `spent`. One with no time counts as missed.
+    pub fn hold(&mut self, order: OrderId, spent: Nullifier, unix_ms: Option<u64>) {
+        let heard = self.orders.entry(order).or_default();
+        match unix_ms {
+            Some(unix_ms) => _ = heard.entry(spent).or_insert(unix_ms),
+            None => (_, self.is_caught_up) = (self.missed.insert(order), false),
+        }
+    }
+
+    /// Whether waiting would bring no better time for `claim`.
+    pub fn can_date(&self, claim: &Claim, is_linked: bool) -> bool {
+        self.known_ms(claim).is_some()
+            || (is_linked && !self.is_any && !self.missed.contains(&claim.order))
+    }
+
+    /// A new stream has begun, and the events before it are lost.
+    pub fn note_gap(&mut self) {
+        (self.is_any, self.is_caught_up) = (true, false);
+    }
+
+    /// The exchange has answered a question that was asked at `asked_ms`.
+    pub fn note_pulse(&mut self, asked_ms: u64) {
+        if self.is_caught_up {
+            self.watched_until_ms = asked_ms;
+        }
+    }
+
+    /// When the fill of `claim` happened. If the exchange has forgotten, it goes by `opened_ms`, when
+    /// its batch opened, which can be minutes earlier. The blocks of release 0.3.0 have no times.
+    pub(super) fn date(
+        &self,
+        claim: &Claim,
+        opened_ms: Option<u64>,
+        is_linked: bool,
+        now_ms: u64,
+    ) -> Option<u64> {
+        let earliest = match self.known_ms(claim) {
+            Some(known_ms) => return Some(known_ms),
+            None if claim.is_unwatched => 0,
+            // The wallet has seen it at the operator before the exchange's event has come.
+            None if self.is_caught_up && is_linked => now_ms,
+            None => self.watched_until_ms,
+        };
+        Some(opened_ms.max((earliest > 0).then_some(earliest))?.min(now_ms))
+    }
+
+    pub(super) fn known_ms(&self, claim: &Claim) -> Option<u64> {
+        let heard = self.orders.get(&claim.order).and_then(|heard| heard.get(&claim.spent));
+        heard.copied().or(claim.unix_ms)
+    }
+}
+
+/// Somebody's word that a trade filled an order.
+pub(super) struct Claim {
+    pub order: OrderId,
+    pub terms: LimitOrder,
+    pub spent: Nullifier,
+    /// If nobody has vouched for it, the note that it must have made.
+    pub successor: Option<Nullifier>,
+    pub receipt: Option<Receipt>,
+    pub is_unwatched: bool,
+    /// When the exchange says that it was made.
+    pub unix_ms: Option<u64>,
+}
+
+impl Claim {
+    pub(super) fn each_link(Signed { id, terms, notes }: &Signed) -> impl Iterator<Item = Self> {
+        notes.iter().enumerate().map(|(link, &spent)| {
+            let successor = notes.get(link + 1).copied();
+            Self {
+                order: *id,
+                terms: *terms,
+                spent,
+                successor,
+                receipt: None,
+                is_unwatched: true,
+                unix_ms: None,
+            }
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::guide::Attestation;
+use veil_api::ledger::ScanLeg;
+use veil_chain::Hash;
+use veil_chain::{Refusal, Transaction};
+use veil_protocol::Height;
+use veil_protocol::Receipt;
+use veil_protocol::{Fee, Submission};
+use veil_protocol::{Nullifier, Withdrawal};
+
+use super::entries::{History, Receipted};
+use super::exposure::Exposures;
+use super::intent::Intent;
+use super::leaving::Leaving;
+use super::orders::Tracked;
+use super::signed::Signatures;
+use crate::{Offer, OwnedNote, Rollup};
+
+/// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct State {
+    pub history: History,
+    /// The last final block seen. A ledger without it has gone back.
+    pub landmark: Option<Landmark>,
+    /// Oldest first.
+    pub unconfirmed: Vec<Unconfirmed>,
+    /// Actions with a receipt that the scan has not reached. Each comes after those it builds on.
+    pub receipted: Vec<Receipted>,
+    /// Actions that may have been sent, and have no answer yet.
+    pub flight: Option<Flight>,
+    /// Ledger transactions whose nonces are not final, each account's in order. A reorg may drop them.
+    pub transactions: Vec<Sending>,
+    /// Offers whose notes are set aside.
+    pub offers: Vec<OpenOffer>,
+    /// The open orders, whose notes are set aside, and those that ended lately.
+    pub orders: Vec<Tracked>,
+    pub exposures: Exposures,
+    pub intents: Vec<Intent>,
+    pub signatures: Signatures,
+    pub leaving: Option<Leaving>,
+    /// Broken receipts whose compensation has not been collected.
+    pub grievances: Vec<Grievance>,
+    /// Payments that a gateway has refused, and that could still settle.
+    pub doubts: Vec<Doubt>,
+    pub reservations: Vec<Reservation>,
+    /// Oldest first.
+    pub payouts: Vec<Payout>,
+    /// The number of the last fill that has been taken from a quoter's record.
+    pub fills_taken: u64,
+    /// How many entries of its log of immediate orders an exit has added to `signatures`.
+    pub immediates_covered: u64,
+}
+
+/// One directory can serve several chains.
+pub(super) fn chain_tag(rollup: &Rollup) -> String {
+    hex::encode(&rollup.chain().0[..8])
+}
+
+pub(super) fn state_file(rollup: &Rollup) -> String {
+    format!("chain-{}", chain_tag(rollup))
+}
+
+/// A final block.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Landmark {
+    pub(super) height: Height,
+    pub(super) hash: Hash,
+}
+
+/// Actions that may have been sent, in order.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Flight {
+    pub actions: Vec<Submission>,
+    /// The flat fee that they were signed for.
+    pub fee: Fee,
+    pub intent: Option<String>,
+}
+
+/// An offer that this directory made.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct OpenOffer {
+    pub offer: Offer,
+    /// The Unix second after which the operator refuses it.
+    pub until: Option<u64>,
+}
+
+/// A trade or a withdrawal that was sent and got no receipt.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Doubt {
+    pub intent: Option<String>,
+    pub leg: ScanLeg,
+    pub withdrawal: Option<Withdrawal>,
+    /// The note of the offer that it takes.
+    pub counterparty: Option<Nullifier>,
+    pub expiry: Height,
+}
+
+/// A transaction whose nonce is not final.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(super) struct Sending {
+    pub transaction: Transaction,
+    pub intent: Option<String>,
+    /// Its place among the intent's calls.
+    pub part: usize,
+    pub signed_at: Height,
+    /// Once it has one, it is never sent again.
+    pub refusal: Option<Refusal>,
+    /// Whether it was in a block when the ledger was last asked.
+    #[borsh(skip)]
+    pub included: bool,
+}
+
+/// Notes that other commands must leave alone while a withdrawal waits.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Reservation {
+    pub intent: String,
+    pub notes: Vec<Nullifier>,
+    /// In Unix seconds.
+    pub made_at: u64,
+}
+
+/// A receipt that can be challenged.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Grievance {
+    pub receipt: Receipt,
+    /// The owner's notes that it spends. Only their keys can claim its compensation.
+    pub spent: Vec<OwnedNote>,
+}
+
+/// A final withdrawal to a fresh account.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Payout {
+    pub note: Nullifier,
+    pub withdrawal: Withdrawal,
+    /// The block that paid it.
+    pub block: Height,
+    /// The account has had no other movement up to this block. `None` once it may have.
+    pub untouched_to: Option<Height>,
+    /// Where the scan has got to with the account's deposits.
+    pub watched_from: u64,
+}
+
+/// What the wallet took on the operator's word when it skipped the batches from `from` on.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Unconfirmed {
+    pub(super) from: u64,
+    pub(super) attestation: Attestation,
+    /// An honest operator has settled the attested batches by this height.
+    pub deadline: Height,
+}

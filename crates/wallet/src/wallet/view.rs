@@ -1,0 +1,93 @@
+//! The present, as a command works it out from the saved state.
+
+use std::time::Instant;
+
+use veil_api::exchange::{ExchangeClient, ExchangeError, Report};
+use veil_api::ledger::LedgerStatus;
+use veil_api::sequencer::SequencerStatus;
+use veil_chain::Header;
+use veil_protocol::RollupState;
+use veil_protocol::{Height, Nullifier, Receipt};
+use veil_rpc::NodeUrl;
+
+use super::Error;
+use crate::{Activity, Event, OwnedNote, Scanner};
+
+/// The present, as far as it can be known.
+pub(super) struct View {
+    pub ledger: LedgerStatus,
+    /// The operator's status, or why there is none.
+    pub operator: Result<SequencerStatus, Error>,
+    /// The settled notes, with waiting deposits and receipted actions applied.
+    pub ahead: Scanner,
+    /// Deposits and exits that wait in the inbox, or the claims paid since a freeze.
+    pub unsettled: Vec<Event>,
+    /// One for each exchange, the connection's first among them first.
+    pub visits: Vec<Visit>,
+    /// The scan has not reached the last final batch of `ledger`.
+    pub is_behind: bool,
+    /// When the view was found to have every action that the operator had taken.
+    pub followed_at: Option<Instant>,
+}
+
+impl View {
+    pub fn notes(&self) -> impl Iterator<Item = &OwnedNote> {
+        self.ahead.notes().map(|found| &found.note)
+    }
+
+    pub fn note(&self, nullifier: &Nullifier) -> Option<&OwnedNote> {
+        self.ahead.note(nullifier)
+    }
+
+    pub fn holds(&self, nullifier: &Nullifier) -> bool {
+        self.ahead.holds(nullifier)
+    }
+
+    /// Whether the note's exit or revocation is in the inbox, or it is parked or claimed.
+    pub fn is_exiting(&self, nullifier: &Nullifier) -> bool {
+        let is_its = |it: &Event| matches!(it.activity, Activity::Exit(_)) && it.id == *nullifier;
+        self.unsettled.iter().any(is_its) || self.ahead.is_being_revoked(nullifier)
+    }
+
+    pub fn is_parked(&self, nullifier: &Nullifier) -> bool {
+        self.ahead.is_parked(nullifier)
+    }
+
+    /// Whether `note` is a deposit that no final batch has consumed.
+    pub fn is_queued(&self, note: &OwnedNote) -> bool {
+        let mut events = self.unsettled.iter();
+        events.any(|it| matches!(it.activity, Activity::Deposit(_)) && it.id == note.origin)
+    }
+
+    /// The least height that a batch opened from now on can have.
+    pub fn height(&self) -> Height {
+        self.ledger.finalized.height
+    }
+
+    /// The operator's clock, in Unix seconds. It is the one that offers end by.
+    pub fn now(&self) -> Option<u64> {
+        self.operator.as_ref().ok().map(|status| status.unix_ms / 1000)
+    }
+
+    /// Whether the last block that could have kept `receipt` has been made without it.
+    pub fn is_overdue(&self, receipt: &Receipt) -> bool {
+        is_overdue(receipt, &self.ledger.head)
+    }
+}
+
+/// Whether the last block that could have kept `receipt` has been made without it.
+pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
+    !has_filled(&head.rollup, receipt) && head.height >= receipt.promise.deadline
+}
+
+pub(super) fn has_filled(state: &RollupState, receipt: &Receipt) -> bool {
+    receipt.promise.legs.iter().any(|leg| leg.position < state.notes.leaves())
+}
+
+/// One exchange, as a sync found it.
+pub(in crate::wallet) struct Visit {
+    pub urls: Vec<NodeUrl>,
+    pub client: Result<ExchangeClient, ExchangeError>,
+    /// The orders that it called open, before the wallet caught up with the operator.
+    pub open: Vec<Report>,
+}

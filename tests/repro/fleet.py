@@ -1,0 +1,191 @@
+"""A cluster as docs/deployment.md makes it: `cluster init`, then one `veil node` for each folder, each on its own loopback address."""
+
+import random
+import urllib.error
+import urllib.request
+
+import lib
+from lib import *
+
+OLD = os.environ.get("VEIL_OLD")
+CONTROL = "control" in sys.argv[1:]
+STARTED = time.monotonic()
+
+
+def say(*what):
+    print(f"[{time.monotonic() - STARTED:6.1f}]", *what, flush=True)
+
+
+def use(program):
+    """Makes `program` the one that commands, wallets and new nodes run."""
+    lib.VEIL = program
+
+
+class Fleet(Cluster):
+    """`dir` is the operator's own directory, and `home(name)` is a node's folder on its host."""
+
+    def __init__(self, scratch):
+        super().__init__(scratch, ())
+        self.net, self.hosts, self.running = (
+            f"127.{random.randrange(130, 250)}.{random.randrange(250)}.",
+            0,
+            {},
+        )
+
+    def host(self):
+        self.hosts += 1
+        return f"{self.net}{self.hosts}"
+
+    def hosts_file(self, **roles):
+        lines = [
+            f"exchange {' '.join(self.host() for _ in range(count))}"
+            if role == "exchange"
+            else "\n".join(f"{role} {self.host()}" for _ in range(count))
+            for role, count in roles.items()
+            if count
+        ]
+        path = self.scratch / f"hosts-{self.hosts}.txt"
+        path.write_text("\n".join(lines) + "\n")
+        return path
+
+    def init(self, *flags, **roles):
+        made = veil(
+            "cluster", "init", "--hosts", self.hosts_file(**roles), "--out", self.dir, *flags
+        )
+        self.deploy(*(node["name"] for node in made["nodes"]))
+
+    def add(self, **roles):
+        names = [
+            node["name"]
+            for node in veil(
+                "cluster", "add", "--dir", self.dir, "--hosts", self.hosts_file(**roles)
+            )["nodes"]
+        ]
+        self.deploy(*names)
+        return names
+
+    def home(self, name):
+        return self.scratch / "hosts" / name
+
+    def deploy(self, *names):
+        for name in names:
+            shutil.copytree(self.dir / name, self.home(name))
+            self.start(name)
+
+    def start(self, *names):
+        for name in names:
+            with open(self.scratch / f"{name}.log", "a") as log:
+                self.running[name] = subprocess.Popen(
+                    [lib.VEIL, "node", "--config", self.home(name) / "node.toml"],
+                    env=ENV,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                )
+            self.children.append(self.running[name])
+
+    def stop(self, *names, how=signal.SIGTERM):
+        for name in names:
+            self.running[name].send_signal(how)
+        for name in names:
+            self.running[name].wait(30)
+
+    def kill(self, *names):
+        self.stop(*names, how=signal.SIGKILL)
+
+    def signal(self, how, *names):
+        for name in names:
+            self.running[name].send_signal(how)
+
+    def named(self, role):
+        return [name for name in self.running if name.startswith(role)]
+
+    def log(self, name):
+        return (self.scratch / f"{name}.log").read_text()
+
+    def wipe(self, *names):
+        for name in names:
+            shutil.rmtree(self.home(name) / "data")
+
+    def http(self, name, path):
+        text = (self.home(name) / "node.toml").read_text()
+        address = text.split(".monitor]")[1].split('listen = "')[1].split('"')[0]
+        try:
+            reply = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                f"http://{address}{path}", timeout=2
+            )
+        except urllib.error.HTTPError as error:
+            reply = error
+        except OSError as error:
+            return 0, str(error)
+        return reply.status, reply.read().decode()
+
+    def ready(self, *names, seconds=60):
+        for name in names:
+            until(lambda: self.http(name, "/ready")[0] == 200, f"/ready of {name}", seconds)
+
+    def back_up(self, name, label="backup"):
+        """The three steps of docs/operations.md."""
+        self.ready(*self.named(name.split("-")[0]))
+        self.stop(name)
+        subprocess.run(
+            ["cp", "-a", self.home(name) / "data", self.scratch / f"{label}-{name}"], check=True
+        )
+        self.start(name)
+        self.ready(name)
+
+    def restore(self, name, label="backup"):
+        self.wipe(name)
+        subprocess.run(
+            ["cp", "-a", self.scratch / f"{label}-{name}", self.home(name) / "data"], check=True
+        )
+
+    def trading(self, seconds=90):
+        until(
+            lambda: (status := self.status()).get("trading", status.get("accepting")),
+            "trading",
+            seconds,
+            0.3,
+        )
+
+    def quiet(self, *wallets):
+        """Waits until all that `wallets` did, and every sealed batch, is final."""
+        self.settle(*wallets)
+        until(lambda: len(set(self.status()["batches"].values())) == 1, "final batches", 120, 0.5)
+
+    def rebuild(self, *flags, **options):
+        return veil("cluster", "rebuild", "--dir", self.dir, *flags, must=False, **options)
+
+
+@contextmanager
+def fleet(*flags, block_time="1s", **roles):
+    with tempfile.TemporaryDirectory(prefix="veil-") as scratch:
+        running = Fleet(Path(scratch))
+        try:
+            running.init(
+                "--block-time",
+                block_time,
+                "--proof-cost",
+                "0s",
+                *flags,
+                **{"ledger": 1, "sequencer": 3, "gateway": 1, "prover": 1} | roles,
+            )
+            running.trading()
+            yield running
+        finally:
+            for child in running.children:
+                child.kill()
+                child.wait()
+            if keep := os.environ.get("KEEP_LOGS"):
+                os.makedirs(keep, exist_ok=True)
+                for log in running.scratch.glob("*.log"):
+                    shutil.copy(log, keep)
+
+
+def rows(wallet):
+    """The wallet's withdrawals and trades."""
+    return [
+        (row["kind"], row["gave_amount"], row["status"])
+        for row in wallet("history")["history"]
+        if row["kind"] in ("withdrawal", "trade")
+    ]

@@ -149,11 +149,11 @@ fn progress() -> impl FnMut(Progress) {
         Progress::Checked(report) if report.valid && printed.elapsed() >= PROGRESS_INTERVAL => {
             printed = Instant::now();
             let Report { height, batches, actions, late_batches, .. } = *report;
-            eprintln!(
+            notice!(
                 "valid up to block {height}: {batches} batches ({late_batches} late), {actions} actions"
             );
         }
         Progress::Checked(_) | Progress::Frozen(_) => {}
-        Progress::Waiting(error) => eprintln!("still trying: {error}"),
+        Progress::Waiting(error) => notice!("still trying: {error}"),
     }
 }

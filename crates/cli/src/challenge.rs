@@ -19,7 +19,7 @@ impl Command {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let receipt = read_receipt(&self.receipt)?;
         let ledger = LedgerClient::new(&self.target.ledger_urls()?, None)?;
-        eprintln!("submitting the receipt, and waiting for the ledger's verdict to be final");
+        notice!("submitting the receipt, and waiting for the ledger's verdict to be final");
         let height = ledger.challenge(&receipt).await?.context("no bond was taken")?;
         let (batch, bond) = (receipt.promise.batch, ledger.status().await?.finalized.bond);
         output.print(

@@ -56,7 +56,7 @@ impl Command {
             dir.display()
         );
         let up = Up { dir: dir.clone(), chain: self.chain, ..Up::default() };
-        // Printing to a closed pipe panics, and that must not leave the nodes running.
+        // A panic must not leave the nodes running.
         let demonstrating = AssertUnwindSafe(demonstrate(&up, scratch.path())).catch_unwind();
         let results = interrupted.run_until_cancelled(demonstrating).await;
         if ClusterDir::exists(&dir) {
@@ -184,7 +184,7 @@ async fn restore(
 }
 
 fn announce(step: impl std::fmt::Display) {
-    eprintln!("==> {step}");
+    notice!("==> {step}");
 }
 
 impl std::fmt::Display for Results {

@@ -1,5 +1,11 @@
 //! The subcommands of `veil`, one module each.
 
+// It panics when the write fails, and blocks when it hangs. Use `notice!`.
+#![deny(clippy::print_stderr)]
+
+#[macro_use]
+pub mod stderr;
+
 pub mod account;
 mod allocator;
 pub mod audit;
@@ -14,6 +20,7 @@ mod market_rules;
 pub mod node;
 pub mod operator;
 mod output;
+pub mod panics;
 mod pasted;
 pub mod receipt;
 mod settings;

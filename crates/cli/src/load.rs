@@ -135,7 +135,7 @@ pub async fn run_showing_progress(
     let mut running = std::pin::pin!(veil_load::run(options, workload, progress));
     loop {
         let shown = *changes.borrow_and_update();
-        eprintln!("[{:4} s] {shown}", began.elapsed().as_secs());
+        notice!("[{:4} s] {shown}", began.elapsed().as_secs());
         let next_phase = async { drop(changes.wait_for(|now| now.phase != shown.phase).await) };
         tokio::select! {
             summary = &mut running => return Ok(summary?),

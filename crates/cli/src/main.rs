@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, setrlimit};
-use veil::{Output, describe};
+use veil::{Output, describe, notice};
 
 // Proving allocates and frees gigabytes, and the system allocator faults all of it in each time.
 #[global_allocator]
@@ -67,6 +67,17 @@ fn forbid_core_dumps() {
 async fn run() -> ExitCode {
     forbid_core_dumps();
     let Cli { command, output } = Cli::parse();
+    veil::stderr::start();
+    // A demonstration must stop its nodes first.
+    if !matches!(command, Command::Demo(_)) {
+        veil::panics::end_the_process();
+    }
+    let status = perform(command, output).await;
+    veil::stderr::flush();
+    status
+}
+
+async fn perform(command: Command, output: Output) -> ExitCode {
     let result = match command {
         Command::Demo(command) => command.run(output).await,
         Command::Cluster(command) => command.run(output).await,
@@ -84,7 +95,7 @@ async fn run() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {}", describe(&error));
+            notice!("error: {}", describe(&error));
             if error.is::<veil::audit::Invalid>() {
                 return veil::audit::Invalid::EXIT_STATUS.into();
             }

@@ -16,6 +16,8 @@ impl Output {
     /// Prints `value` as JSON, or else `text`.
     pub fn print(self, value: &impl Serialize, text: impl std::fmt::Display) -> anyhow::Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        // On a terminal, the notices that led to it come first.
+        crate::stderr::flush();
         Ok(writeln!(std::io::stdout(), "{line}")?)
     }
 }

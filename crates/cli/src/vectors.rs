@@ -72,7 +72,7 @@ pub(crate) fn shortfall() -> Option<String> {
 /// For commands that prove or audit, or start provers whose logs the user may never read.
 pub(crate) fn warn_of_shortfall() {
     if let Some(warning) = shortfall() {
-        eprintln!("warning: {warning}");
+        notice!("warning: {warning}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
 
@@ -76,13 +76,29 @@ where
         tokio::spawn(host.as_task(work.map(|output| drop(done.send(output))).boxed()));
         return Ok(Thread(result));
     }
-    let runtime = builder.thread_name(name).enable_all().build()?;
+    let mut runtime = Unstarted(Some(builder.thread_name(name).enable_all().build()?));
     std::thread::Builder::new().name(name.into()).spawn(move || {
+        let runtime = runtime.take();
         let output = runtime.block_on(work);
         runtime.shutdown_timeout(LINGER);
         let _ = done.send(output);
     })?;
     Ok(Thread(result))
+}
+
+/// A runtime on its way to a thread. If that cannot start, it is dropped in a task, which may not wait for it.
+struct Unstarted(Option<Runtime>);
+
+impl Unstarted {
+    fn take(&mut self) -> Runtime {
+        self.0.take().expect("a thread starts once")
+    }
+}
+
+impl Drop for Unstarted {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use veil_rpc::{Client, Clients, Listener};
+use veil_rpc::{Client, Clients, Descriptors, Listener};
 
 use crate::Config;
 
@@ -38,7 +38,7 @@ pub async fn serve(config: Config, pages: Router, metrics: MethodRouter) {
     let for_others = pages.route("/metrics", any((StatusCode::FORBIDDEN, NOT_A_SCRAPER)));
     let clients = Clients::with_rate(config.requests_per_second, CONNECTIONS_PER_CLIENT);
     let mut listener = listen(config.listen).await;
-    let mut connections = JoinSet::new();
+    let (mut connections, descriptors) = (JoinSet::new(), Descriptors::for_connections());
     loop {
         let Ok(stream) = listener.accept().await else {
             sleep(RETRY_PAUSE).await;
@@ -46,6 +46,7 @@ pub async fn serve(config: Config, pages: Router, metrics: MethodRouter) {
         };
         while connections.try_join_next().is_some() {}
         if connections.len() < CONNECTIONS_MAX
+            && descriptors.allow(&*stream)
             && let Ok(peer) = stream.peer_addr()
             && let Ok(client) = clients.get(peer.ip(), Instant::now())
             && let Ok(place) = client.open_stream()

@@ -38,16 +38,31 @@ pub(crate) struct Caller {
     _place: Option<OwnedSemaphorePermit>,
 }
 
+/// The file descriptors that incoming connections may take, on all of a node's ports together.
+#[derive(Clone, Copy)]
+pub struct Descriptors(u64);
+
+impl Descriptors {
+    pub fn for_connections() -> Self {
+        Self(raise_descriptor_limit() / 4 * 3)
+    }
+
+    /// A new descriptor takes the lowest free number, so the last quarter stays free for files.
+    pub fn allow(self, socket: &dyn Socket) -> bool {
+        socket.descriptor() < Some(self.0)
+    }
+}
+
 pub(crate) struct Door {
     listener: Listener,
-    descriptors: u64,
+    descriptors: Descriptors,
     clients: Clients,
 }
 
 impl Door {
     pub fn new(port: Port) -> Self {
-        let descriptors = raise_descriptor_limit() / 4 * 3;
-        let per_client = u64::from(port.per_client.get()).min(descriptors / CLIENTS_TO_FILL);
+        let descriptors = Descriptors::for_connections();
+        let per_client = u64::from(port.per_client.get()).min(descriptors.0 / CLIENTS_TO_FILL);
         let clients = Clients::with_rate(NonZeroU32::MAX, per_client as usize);
         Self { listener: port.listener, descriptors, clients }
     }
@@ -68,8 +83,7 @@ impl Door {
     }
 
     fn admit(&self, socket: &dyn Socket) -> io::Result<Caller> {
-        // A new descriptor takes the lowest free number, so the last quarter stays free for files.
-        if socket.descriptor() >= Some(self.descriptors) {
+        if !self.descriptors.allow(socket) {
             return Err(io::Error::other("too many; raise the hard limit on open files"));
         }
         let (own, peer) = (socket.local_addr()?, socket.peer_addr()?);

@@ -29,7 +29,7 @@ mod traffic;
 mod trust;
 mod url;
 
-pub use accept::Port;
+pub use accept::{Descriptors, Port};
 pub use authority::Authority;
 pub use authority_key::AuthorityKey;
 pub use binding::{Binding, LaterBinding};

@@ -67,9 +67,9 @@ impl Command {
 
     fn measure(self) -> Result<Report> {
         let Batches { trades, batches, aged, .. } = self.batches;
-        eprintln!("Building {batches} x {trades} trades on top of {aged} nullifiers");
+        notice!("Building {batches} x {trades} trades on top of {aged} nullifiers");
         let witnesses = self.batches.build_apart()?;
-        eprintln!("Proving");
+        notice!("Proving");
         let groups = into_groups(witnesses.iter(), |it| veil_proof::group_rows(&it.statement));
         let proven = self.slowest_core(&groups)?;
 

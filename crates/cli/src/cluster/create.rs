@@ -157,7 +157,7 @@ fn new_genesis(
         |path: &Path| keyfile::generate(path).map(|key| SigningKey::from_bytes(&key).public());
     let aged = Aged { seed: rand::random(), count: options.aged.unwrap_or(0) };
     if aged.count > 0 {
-        eprintln!("Ageing the chain by {} nullifiers", aged.count);
+        notice!("Ageing the chain by {} nullifiers", aged.count);
     }
     Ok(Genesis {
         fee: options.terms.fee(),

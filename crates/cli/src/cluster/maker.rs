@@ -88,14 +88,9 @@ impl ClusterDir {
                 Ok(()) => fs::write(self.maker_progress(), QUOTING)?,
                 Err(Ok(Error::NoFunds | Error::NoFeeTokens | Error::SetAside)) => {
                     let more = Command { wait: true, ..fund.clone().into() };
-                    wallet
-                        .run(more)
-                        .await
-                        .into_result()
-                        .err()
-                        .inspect(|error| eprintln!("{error}"));
+                    wallet.run(more).await.into_result().err().inspect(|error| notice!("{error}"));
                 }
-                Err(Ok(error)) => eprintln!("{error}"),
+                Err(Ok(error)) => notice!("{error}"),
                 Err(Err(error)) => return Err(error),
             }
             tokio::time::sleep(ROUND).await;
@@ -115,7 +110,7 @@ impl ClusterDir {
         };
         let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
         let gateway = GatewayClient::new(&self.urls(Role::Gateway))?;
-        let connection = Connection::open(ledger, Some(gateway), |it| eprintln!("{it}")).await?;
+        let connection = Connection::open(ledger, Some(gateway), |it| notice!("{it}")).await?;
         let exchange = self.exchanges().next().context("the cluster has no exchange")?;
         Ok(Wallet::open(vault, connection.with_exchange(self.member_urls(exchange))).await?)
     }

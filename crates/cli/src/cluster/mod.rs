@@ -247,7 +247,7 @@ fn print_folders(cluster: &ClusterDir, nodes: &[Node], output: Output) -> anyhow
     for lone in
         nodes.iter().filter(|it| it.role == Role::Exchange && cluster.members(it).count() == 1)
     {
-        eprintln!(
+        notice!(
             "warning: {} has one member, so its book lasts only as long as one disk; for a \
              replicated exchange, put three hosts on its line",
             lone.name

@@ -46,7 +46,7 @@ pub async fn rebuild(
         return output.print(&serde_json::json!({"rebuilt": false}), text);
     }
     let (batches, actions) = (last.rollup.batches, last.rollup.actions);
-    eprintln!("The ledger has {batches} final batches, with {actions} actions.\n{GIVEN_UP}");
+    notice!("The ledger has {batches} final batches, with {actions} actions.\n{GIVEN_UP}");
     ensure!(is_confirmed, "nothing was rebuilt; to go ahead, add --yes");
     let mut has_begun = false;
     loop {
@@ -95,7 +95,7 @@ impl Progress {
     async fn wait(&mut self, reason: &str) {
         if self.0.elapsed() >= PROGRESS_INTERVAL {
             self.0 = Instant::now();
-            eprintln!("{reason}");
+            notice!("{reason}");
         }
         tokio::time::sleep(POLL).await;
     }

@@ -24,7 +24,7 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
     nodes.sort_by_key(|node| (node.role, status.leads(node)));
     for node in nodes {
         ensure_spare(cluster, node).await?;
-        eprintln!("Restarting {}", node.name);
+        notice!("Restarting {}", node.name);
         cluster.stop(node).await?;
         cluster.start(veil, node, true).await?;
         wait_until_ready(cluster, node, START_PATIENCE).await.context("the restart stops here")?;

@@ -174,7 +174,7 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
         }
         if last_progress.elapsed() >= PROGRESS_INTERVAL {
             last_progress = Instant::now();
-            eprintln!("still starting: {cause}");
+            notice!("still starting: {cause}");
         }
         tokio::time::sleep(POLL).await;
     }

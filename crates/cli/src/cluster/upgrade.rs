@@ -38,7 +38,7 @@ impl ClusterDir {
             self.upgrade_node(node, &upgrade).with_context(|| format!("in {}", node.name))?;
         }
         durable::write(&self.path.join(UPGRADE), &upgrade)?;
-        eprintln!(
+        notice!(
             "Upgraded the cluster. Its governor's keys are {}/governor-*.key; keep them apart, \
              and off the servers.",
             self.keys_dir().display()

@@ -150,11 +150,8 @@ where
 /// JSON lines on standard error, or plain text for a terminal. `RUST_LOG` sets the level.
 fn start_logging() {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    // A full disk must not turn a lost log line into a panic.
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false);
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| crate::stderr::Lines);
     if std::io::stderr().is_terminal() {
         logs.init()
     } else {

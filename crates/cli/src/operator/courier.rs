@@ -70,10 +70,7 @@ impl Courier {
                     }
                 };
                 if tokio::time::timeout(HEARING_PATIENCE, heard).await.is_err() {
-                    eprintln!(
-                        "warning: {} will learn of this once it reaches the ledger",
-                        node.name
-                    );
+                    notice!("warning: {} will learn of this once it reaches the ledger", node.name);
                 }
             }
             Ok(self.cluster.identity(node)?.adopt(&trust)?)

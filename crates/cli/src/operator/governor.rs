@@ -88,7 +88,7 @@ impl Quorum {
     }
 
     pub async fn try_to_enact(&self, decree: Decree) -> anyhow::Result<Result<Height, Refusal>> {
-        eprintln!("waiting for the change to be final");
+        notice!("waiting for the change to be final");
         let mut keys = self.keys.clone();
         loop {
             let outcome = self.ledger.decree(decree.clone(), keys.each_ref()).await?;

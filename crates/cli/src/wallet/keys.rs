@@ -17,7 +17,7 @@ pub fn new(session: &Session) -> anyhow::Result<()> {
     let words = Zeroizing::new(phrase.to_string());
     session.create(&words)?;
     if !session.output.json {
-        eprintln!(
+        notice!(
             "Write these words down. They alone bring the funds back, for anyone who has them."
         );
     }

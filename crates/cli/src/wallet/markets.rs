@@ -60,7 +60,7 @@ impl Book {
         let (prices, rules) = tokio::try_join!(wallet.prices(market), wallet.rules(market))?;
         let report = BookReport::new(rollup, market, prices, &rules);
         if !session.output.json {
-            eprintln!("{}", report.rules);
+            notice!("{}", report.rules);
         }
         session.output.print(&report, &report.prices)
     }
@@ -68,8 +68,7 @@ impl Book {
 
 pub async fn list(session: &Session) -> anyhow::Result<()> {
     let wallet = session.open().await?;
-    let markets =
-        wallet.markets().await.inspect_err(|it| eprintln!("the markets are unknown: {it}"));
+    let markets = wallet.markets().await.inspect_err(|it| notice!("the markets are unknown: {it}"));
     let report = MarketsReport::new(wallet.rollup(), markets.ok());
     let symbols: Vec<_> = report.tokens.iter().map(|token| token.symbol.as_str()).collect();
     let mut lines = Vec::from_iter(report.markets.iter().flatten().map(ToString::to_string));

@@ -195,7 +195,7 @@ impl Cancel {
 /// The tokens' names are the ledger's, so this has only the orders' ids and how they ended.
 fn report_alone(session: &Session, ahead: CancelledAhead) -> Ended {
     let outcome = ahead.outcome.context("an earlier run with this request id was refused")?;
-    eprintln!("{ALONE}");
+    notice!("{ALONE}");
     let ended: Vec<_> = outcome.ended_orders.iter().map(ToString::to_string).collect();
     let text = match ended.is_empty() {
         true => "No order is open.".into(),

@@ -121,7 +121,7 @@ pub async fn run_and(
     let outcome = wallet.run(command.clone()).await;
     let (Shown { value, text }, untold) = judge(wallet.rollup(), &command, outcome, finish)?;
     if value.repeated {
-        eprintln!("an earlier run of this command did this, so it is not done again");
+        notice!("an earlier run of this command did this, so it is not done again");
     }
     let printed = session.output.print(&value, text);
     printed.map_err(|cause| Failure { verdict: Verdict::Unknown, ..cause.into() })?;
@@ -171,7 +171,7 @@ impl Failure {
         }
         // One of the two streams is enough.
         let _ = output.json.then(|| output.print(&self.report(), ""));
-        eprintln!("error: {}", self.message());
+        notice!("error: {}", self.message());
         self.untold.into_iter().for_each(forget);
         if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
     }
@@ -236,7 +236,7 @@ impl From<Error> for Failure {
 
 fn forget(untold: Untold) {
     if let Err(error) = untold.reported() {
-        eprintln!("the next such command will be taken for a rerun of this one: {error}");
+        notice!("the next such command will be taken for a rerun of this one: {error}");
     }
 }
 

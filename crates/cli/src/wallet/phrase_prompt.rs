@@ -13,6 +13,8 @@ use rustix::termios::{
 use veil_wallet::Phrase;
 use zeroize::Zeroizing;
 
+use crate::stderr;
+
 use crate::pasted::TEXT_BYTES_MAX;
 
 /// A paste has ended when nothing more has come for this long.
@@ -30,7 +32,7 @@ struct Hidden {
 pub fn ask() -> anyhow::Result<Zeroizing<String>> {
     let terminal = Hidden::new().context("cannot hide what is typed; pipe the phrase in")?;
     let mut typed = Zeroizing::new(Vec::with_capacity(TEXT_BYTES_MAX + LINE_BYTES_MAX));
-    eprint!("Recovery phrase (not shown): ");
+    stderr::write(b"Recovery phrase (not shown): ");
     loop {
         let earlier = typed.len();
         terminal.read_until_quiet(&mut typed)?;
@@ -39,7 +41,8 @@ pub fn ask() -> anyhow::Result<Zeroizing<String>> {
         if words >= Phrase::WORDS || typed[earlier..].trim_ascii().is_empty() {
             return Ok(text);
         }
-        eprint!("\n{words} words so far. Go on, or press Enter if that is all: ");
+        let prompt = format!("\n{words} words so far. Go on, or press Enter if that is all: ");
+        stderr::write(prompt.as_bytes());
     }
 }
 
@@ -75,7 +78,7 @@ impl Drop for Hidden {
     fn drop(&mut self) {
         // The flush discards a last line that was never ended. A terminal that is gone needs none.
         let _ = tcsetattr(stdin(), OptionalActions::Flush, &self.before);
-        eprintln!();
+        notice!("");
     }
 }
 

@@ -66,7 +66,7 @@ impl Session {
     /// A command that cannot do so loses nothing but that.
     fn remember_target(&self) {
         if let Err(error) = remembered::keep(&self.dir, &self.target, &self.given) {
-            eprintln!("the wallet cannot remember its cluster: {error}");
+            notice!("the wallet cannot remember its cluster: {error}");
         }
     }
 
@@ -98,7 +98,7 @@ impl Session {
         let gateways = is_named.then(|| self.target.gateway_urls()).transpose()?;
         let gateway = gateways.map(|urls| GatewayClient::new(&urls)).transpose()?;
         let (ledger, exchanges) = (ledger.with_patience(LEDGER_PATIENCE), self.exchanges()?);
-        let connection = Connection::open(ledger, gateway, |notice| eprintln!("{notice}")).await?;
+        let connection = Connection::open(ledger, gateway, |notice| notice!("{notice}")).await?;
         let connection = exchanges.into_iter().fold(connection, Connection::with_exchange);
         let connection =
             self.auditor.get().cloned().into_iter().fold(connection, Connection::with_auditor);
@@ -166,6 +166,7 @@ impl Session {
 
 fn prompt_for_passphrase(is_new: bool) -> anyhow::Result<Zeroizing<String>> {
     let prompt = |text| {
+        crate::stderr::flush();
         let typed = rpassword::prompt_password(text).map(Zeroizing::new);
         typed.ok().with_context(|| {
             format!("no terminal to ask for the passphrase; set {PASSPHRASE_VARIABLE}")

@@ -31,7 +31,7 @@ pub use error::{InvalidProof, ProverFault};
 pub use parameters::Strength;
 pub use scheme::Scheme;
 pub use security::{Security, security};
-pub use system::{fresh_rng, prove, verify};
+pub use system::{fresh_rng, may_be_verifying, prove, verify};
 pub use table::{Builder, MIN_LOG_HEIGHT, Table, Trace, log_height_for};
 
 /// The longest encoding of one STARK. Decoding allocates at most a small multiple of it.

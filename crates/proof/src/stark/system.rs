@@ -1,5 +1,6 @@
 //! Proving and verifying a list of tables.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -102,8 +103,20 @@ where
         verify_batch(config, &airs, proof, &values, &common).map_err(InvalidProof::rejected)
     };
     // Plonky3 does not promise to survive a malformed proof.
-    catch_unwind(AssertUnwindSafe(verify))
-        .unwrap_or_else(|_| Err(InvalidProof::Rejected("it broke the verifier".into())))
+    let outer = IS_VERIFYING.replace(true);
+    let verdict = catch_unwind(AssertUnwindSafe(verify));
+    IS_VERIFYING.set(outer);
+    verdict.unwrap_or_else(|_| Err(InvalidProof::Rejected("it broke the verifier".into())))
+}
+
+thread_local! {
+    static IS_VERIFYING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread may be a malformed proof's doing, and so must not end the process.
+/// Rayon's threads may be working for a verifier, and pass their panics to whoever waits for them.
+pub fn may_be_verifying() -> bool {
+    IS_VERIFYING.get() || rayon::current_thread_index().is_some()
 }
 
 /// Fills the place of the generator for callers that make no proof, and so never draw from it.

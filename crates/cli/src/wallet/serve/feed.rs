@@ -227,7 +227,7 @@ impl Notices {
         let notices = self.0.clone();
         move |notice| {
             if !matches!(notice, Notice::Waiting(_)) {
-                eprintln!("{notice}");
+                notice!("{notice}");
                 let _ = notices.send(notice.to_string());
             }
         }

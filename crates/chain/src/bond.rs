@@ -1,7 +1,7 @@
 //! The operator's bond, and what lateness costs it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Charter, Height, LedgerParams, PublicKey};
+use veil_protocol::{Charter, Height, LedgerParams, PublicKey, hash_of};
 
 use crate::persistent::Map;
 use crate::{Refusal, ensure};
@@ -29,19 +29,17 @@ pub fn full_compensation(ledger: &LedgerParams) -> u64 {
     owners_share(penalty(ledger))
 }
 
-/// What a challenge can take from the bond.
-#[derive(Clone, Copy)]
-pub(crate) struct Liability {
-    signer: PublicKey,
-    /// What the signer can still cost. `None` for no limit.
-    own: Option<u64>,
-    /// What all replaced keys can still cost, if it is one of them.
-    shared: Option<u64>,
+/// Rule D10. Stands for `key` and the keys before it together, once a later one has been replaced.
+fn replaced_up_to(key: &PublicKey) -> PublicKey {
+    PublicKey(hash_of("veil/ledger/replaced-up-to", key))
 }
+
+/// What a challenge can take from the bond: all that is left of each liability that it counts against.
+pub(crate) struct Liability(Vec<(PublicKey, u64)>);
 
 impl Liability {
     pub fn cover(&self) -> u64 {
-        self.own.into_iter().chain(self.shared).fold(u64::MAX, u64::min)
+        self.0.iter().map(|(_, left)| *left).fold(u64::MAX, u64::min)
     }
 }
 
@@ -62,7 +60,7 @@ pub(crate) struct Bond {
     /// What challenges have taken for lateness that no batch has been charged for yet. They do not
     /// move `charged_to`, or the operator could skip old blocks by challenging a recent receipt.
     prepaid: u64,
-    /// What each receipt key can still cost, and [`REPLACED_KEYS`].
+    /// What each receipt key can still cost, and [`REPLACED_KEYS`], and each [`replaced_up_to`].
     liabilities: Map<PublicKey, u64>,
 }
 
@@ -107,13 +105,16 @@ impl Bond {
     pub fn retire(&mut self, charter: &Charter) {
         let ((key, _), earlier) =
             charter.retired_receipt_keys.split_last().expect("a key was replaced");
-        match charter.third {
-            None => self.liabilities.insert(*key, self.left),
-            Some(_) => {
-                let shared = self.left_for(key).max(self.left_for_all(earlier));
-                self.liabilities.insert(REPLACED_KEYS, shared)
-            }
-        };
+        if charter.third.is_none() {
+            self.liabilities.insert(*key, self.left);
+            return;
+        }
+        let before = self.left_for_all(earlier);
+        // What the outgoing key brings is not for the earlier ones to take.
+        let last = earlier.last().filter(|_| charter.fourth.is_some());
+        self.liabilities.extend(last.map(|(last, _)| (replaced_up_to(last), before)));
+        let shared = self.left_for(key).max(before);
+        self.liabilities.insert(REPLACED_KEYS, shared);
     }
 
     /// Rule D10. For keys that were replaced before the third rules, it starts as that of the last.
@@ -136,26 +137,29 @@ impl Bond {
         height: Height,
         exit_delay: Height,
     ) -> Liability {
-        let signer = *signer;
+        let recorded = |name: PublicKey| Some((name, *self.liabilities.get(&name)?));
         let Some(third) = &charter.third else {
-            return Liability { signer, own: self.liabilities.get(&signer).copied(), shared: None };
+            return Liability(Vec::from_iter(recorded(*signer)));
         };
-        let shared = charter.replaced_at(&signer).map(|replaced| {
+        let (retired, mut left) = (&charter.retired_receipt_keys, Vec::new());
+        left.push((*signer, self.left_for(signer)));
+        if let Some(replaced) = charter.replaced_at(signer) {
             let blocks = height.saturating_sub(replaced.max(third.since));
-            let has_lapsed = blocks > exit_delay.saturating_add(BLOCKS_TO_CHALLENGE);
-            if has_lapsed { 0 } else { self.left_for_all(&charter.retired_receipt_keys) }
-        });
-        Liability { signer, own: Some(self.left_for(&signer)), shared }
+            if blocks > exit_delay.saturating_add(BLOCKS_TO_CHALLENGE) {
+                return Liability(vec![(*signer, 0)]);
+            }
+            let from_signer = retired.iter().skip_while(|(key, _)| key != signer);
+            left.extend(from_signer.filter_map(|(key, _)| recorded(replaced_up_to(key))));
+            left.push((REPLACED_KEYS, self.left_for_all(retired)));
+        }
+        Liability(left)
     }
 
     /// As [`Self::take`], within `liability`. Refused if there is nothing to take.
     pub fn take_for(&mut self, liability: Liability, amount: u64) -> Result<u64, Refusal> {
-        let Liability { signer, own, shared } = liability;
         let taken = self.take(amount.min(liability.cover()));
         ensure(taken > 0, Refusal::NoBond)?;
-        for (key, left) in [(signer, own), (REPLACED_KEYS, shared)] {
-            self.liabilities.extend(left.map(|left| (key, left - taken)));
-        }
+        self.liabilities.extend(liability.0.into_iter().map(|(name, left)| (name, left - taken)));
         Ok(taken)
     }
 
@@ -163,15 +167,23 @@ impl Bond {
     /// discard `self`.
     pub fn charge_batch(
         &mut self,
+        charter: &Charter,
         deadline: Height,
         included: Height,
         exit_delay: Height,
     ) -> Result<(), Refusal> {
+        // No batch from here on can be late for the blocks that challenges have paid for.
+        if charter.fourth.is_some() && deadline >= self.challenged_to {
+            self.prepaid = 0;
+        }
         if included <= deadline {
             return Ok(());
         }
         let cost = self.cost_of_blocks(deadline.max(self.charged_to), included);
         let due = cost.saturating_sub(self.prepaid);
+        if charter.fourth.is_some() {
+            self.acquit(charter, cost - due);
+        }
         self.prepaid = self.prepaid.saturating_sub(cost);
         self.charged_to = included;
         self.late_batches += 1;
@@ -179,9 +191,19 @@ impl Bond {
         ensure(paid_in_full || included - deadline <= exit_delay, Refusal::LatenessUnpaid { due })
     }
 
+    /// Rule D9. A late batch has shown that challenges took `amount` for real lateness, which is the
+    /// operator's fault and not a key's.
+    fn acquit(&mut self, charter: &Charter, amount: u64) {
+        let key = &charter.receipt_key;
+        if let Some(left) = self.liabilities.get_mut(key).filter(|_| !charter.is_spent(key)) {
+            *left = left.saturating_add(amount);
+        }
+    }
+
     /// Rule C6, in block `height`, for a receipt that is still unsettled.
     pub fn charge_overdue(
         &mut self,
+        charter: &Charter,
         liability: Liability,
         deadline: Height,
         height: Height,
@@ -189,7 +211,10 @@ impl Bond {
         ensure(height > deadline, Refusal::ReceiptNotDue { deadline })?;
         let from = deadline.max(self.charged_to).max(self.challenged_to);
         ensure(height > from, Refusal::LatenessCharged)?;
-        let taken = self.take_for(liability, self.cost_of_blocks(from, height))?;
+        // Rule D9. Lateness alone never spends a key, or a long outage would keep trading shut.
+        let spared = if charter.fourth.is_some() { self.penalty } else { 0 };
+        let due = self.cost_of_blocks(from, height).min(liability.cover().saturating_sub(spared));
+        let taken = self.take_for(liability, due)?;
         self.prepaid = self.prepaid.saturating_add(taken);
         self.challenged_to = height;
         Ok(())

@@ -38,6 +38,8 @@ pub enum Decree {
     Governor(Governor),
     /// Starts the third rules, for batches whose height is at least this decree's block.
     ThirdRules,
+    /// Starts the fourth rules, and the third if the chain lacks them.
+    FourthRules,
 }
 
 /// A decree with the signatures of two of the governor's keys. Any account may send it.

@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use veil_protocol::{AccountId, Asset, Deposit, Height, InboxEntry, Nullifier, Revocation};
+use veil_protocol::{
+    AccountId, Asset, Charter, Deposit, Height, InboxEntry, Nullifier, Revocation,
+};
 
 use crate::accounts::Payment;
 use crate::postage::Postage;
@@ -51,6 +53,10 @@ impl OpenBlock {
         Self { state, effects: Effects::default(), postage, assumed: None }
     }
 
+    pub fn charter(&self) -> &Charter {
+        self.state.charter()
+    }
+
     /// The size of the transactions so far.
     pub fn bytes(&self) -> u64 {
         self.state.header.bytes
@@ -63,6 +69,7 @@ impl OpenBlock {
     pub fn push(&mut self, transaction: &Signed, verifier: &Verifier) -> Result<(), Refusal> {
         let limits = self.state.header.limits;
         self.state.screen(transaction, &limits)?;
+        transaction.call().check_key_kinds(self.state.charter())?;
         ensure(self.bytes() + transaction.size() <= limits.max_block_bytes.into(), Refusal::Busy)?;
 
         // Each call works on this copy of the account, and makes its last check before it changes
@@ -266,7 +273,7 @@ impl OpenBlock {
         Ok(payments)
     }
 
-    fn height(&self) -> Height {
+    pub fn height(&self) -> Height {
         self.state.header.height
     }
 }

@@ -12,8 +12,8 @@ use veil_protocol::{Encoded, Genesis};
 use crate::{Block, Header, Limits, Transaction, encode, ensure};
 
 const MAGIC: [u8; 8] = *b"VEILLEDG";
-/// Version 2 has the same frames, and may hold calls that version 1 could not.
-const VERSION: u8 = 2;
+/// Each version has the same frames, and may hold calls that the one before could not.
+const VERSION: u8 = 3;
 
 /// Why a file could not be read as an export.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! The governor's decrees. None of them touches a note, the escrow or a trader's account.
 
-use veil_protocol::{Asset, Governor, Height, PublicKey, ThirdRules};
+use veil_protocol::{Asset, FourthRules, Governor, Height, PublicKey, ThirdRules};
 
 use crate::accounts::Payment;
 use crate::decree::{CONSENT_DOMAIN, DECREE_DOMAIN, Decree, SignedDecree};
@@ -10,7 +10,7 @@ use crate::{ChainState, POSTING_FLOAT, Refusal, ensure};
 pub const FEE_NOTICE_BLOCKS: Height = 50;
 
 impl ChainState {
-    /// Rules D1 to D8, and U4. An error changes nothing.
+    /// Rules D1 to D8, U4 and U5. An error changes nothing.
     pub(crate) fn govern(&mut self, signed: &SignedDecree) -> Result<Vec<Payment>, Refusal> {
         let SignedDecree { revision, decree, approval } = signed;
         let charter = self.charter();
@@ -31,6 +31,7 @@ impl ChainState {
                 return ensure(*amount <= self.rollup.fees_earned, Refusal::NotEarned);
             }
             Decree::ThirdRules => return ensure(charter.third.is_none(), Refusal::OtherRules),
+            Decree::FourthRules => return ensure(charter.fourth.is_none(), Refusal::OtherRules),
             Decree::RevokeCertificate(_) => true,
             Decree::OperatorKey { key, consent } => {
                 key.has_signed(CONSENT_DOMAIN, charter.chain(), consent)
@@ -70,6 +71,7 @@ impl ChainState {
             Decree::ReceiptKey(key) => {
                 let retired = std::mem::replace(&mut charter.receipt_key, *key);
                 charter.retired_receipt_keys.push((retired, height));
+                charter.third.iter_mut().for_each(|third| third.receipt_key_spent = None);
                 rollup.bond.retire(&rollup.charter);
             }
             Decree::SealingKey(key) => charter.sealing_key = *key,
@@ -81,7 +83,13 @@ impl ChainState {
             }
             Decree::Governor(governor) => charter.governor = Some(*governor),
             Decree::ThirdRules => {
-                charter.third = Some(ThirdRules { since: height, spent_keys: Vec::new() })
+                charter.third = Some(ThirdRules { since: height, receipt_key_spent: None })
+            }
+            Decree::FourthRules => {
+                let since = charter.third.as_ref().map_or(height, |third| third.since);
+                charter.third = Some(ThirdRules { since, receipt_key_spent: None });
+                charter.fourth = Some(FourthRules { since: height, spent_keys: Vec::new() });
+                rollup.note_spent_keys(height);
             }
         }
         None

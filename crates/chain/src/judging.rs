@@ -27,21 +27,27 @@ impl Rollup {
         let deadline = charter.deadline(receipt.promise.height());
         match self.judge(challenge, leg, height)? {
             Finding::False => self.punish(liability, leg)?,
-            Finding::Unsettled => self.bond.charge_overdue(liability, deadline, height)?,
+            Finding::Unsettled => self.bond.charge_overdue(charter, liability, deadline, height)?,
         }
         self.note_spent_keys(height);
         Ok(())
     }
 
     /// Rule D9. The charter changes only once for a key, or its thief could void every decree that replaces it.
-    fn note_spent_keys(&mut self, height: Height) {
+    pub(crate) fn note_spent_keys(&mut self, height: Height) {
         let (charter, bond) = (&self.charter, &self.bond);
         let cover = |key: &_| bond.liability(charter, key, height, self.exit_delay).cover();
-        let replaced = charter.retired_receipt_keys.iter().map(|(key, _)| *key);
-        let keys = replaced.chain([charter.receipt_key]).filter(|key| !charter.is_spent(key));
-        let spent = Vec::from_iter(keys.filter(|key| cover(key) < bond.penalty()));
-        if charter.third.is_some() && !spent.is_empty() {
-            self.amend_charter().third.iter_mut().for_each(|it| it.spent_keys.extend(&spent));
+        let is_newly_spent = |key: &_| !charter.is_spent(key) && cover(key) < bond.penalty();
+        if charter.fourth.is_some() {
+            let replaced = charter.retired_receipt_keys.iter().map(|(key, _)| *key);
+            let spent =
+                Vec::from_iter(replaced.chain([charter.receipt_key]).filter(is_newly_spent));
+            if !spent.is_empty() {
+                self.amend_charter().fourth.iter_mut().for_each(|it| it.spent_keys.extend(&spent));
+            }
+        } else if charter.third.is_some() && is_newly_spent(&charter.receipt_key) {
+            let third = &mut self.amend_charter().third;
+            third.iter_mut().for_each(|it| it.receipt_key_spent = Some(height));
         }
     }
 

@@ -1,7 +1,7 @@
 //! A chain that starts in the middle, so that tests can judge one batch with no history before it.
 
 use veil_protocol::{
-    Asset, Genesis, Height, InboxEntry, RollupState, Rules, RulesVersion, ThirdRules,
+    Asset, FourthRules, Genesis, Height, InboxEntry, RollupState, Rules, RulesVersion, ThirdRules,
 };
 
 use crate::{Arrival, ChainState, FINALITY_DEPTH};
@@ -22,6 +22,7 @@ impl ChainState {
         let charter = state.rollup.amend_charter();
         charter.genesis_rules = *rules;
         charter.third = (rules.version == RulesVersion::Third).then(ThirdRules::default);
+        charter.fourth = charter.third.as_ref().map(|_| FourthRules::default());
         if rules.version == RulesVersion::First {
             // The batch opened just before the upgrade.
             charter.since = Some(height + 1);

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use veil_protocol::{
     Batch, DecodeError, Encoded, GROUP_BATCHES_MAX, Height, PostedBatch, PostedGroup, PostedProof,
-    RollupState, Statement,
+    RollupState, RulesVersion, Statement, Violation,
 };
 
 use crate::rollup::Rollup;
@@ -94,19 +94,20 @@ impl Rollup {
         Ok(Candidate::new(statements, places, PostedProof::Group(group), whole))
     }
 
-    /// Rule P8. It goes by the charter and not by a batch's height, which a thief could choose.
+    /// Rule P8. The fourth rules do not go by a batch's height, which a thief could choose.
     fn check_endorsements(
         &self,
         statements: &[Statement],
         group: &PostedGroup,
     ) -> Result<(), Refusal> {
-        if self.charter.third.is_none() {
-            return Ok(());
-        }
-        statements.iter().enumerate().try_for_each(|(place, Statement { batch, .. })| {
+        let needs_one = |it: &&Statement| {
+            self.charter.fourth.is_some() || it.rules.version >= RulesVersion::Third
+        };
+        let mut endorsements = group.endorsements.iter().rev();
+        statements.iter().rev().filter(needs_one).try_for_each(|Statement { batch, .. }| {
             let holds = |endorsement| batch.outline().is_endorsed(&self.charter, endorsement);
-            let endorsement = group.endorsements.get(place);
-            ensure(endorsement.is_some_and(holds), Refusal::NotEndorsed { batch: batch.number })
+            let is_endorsed = endorsements.next().is_some_and(holds);
+            ensure(is_endorsed, Refusal::NotEndorsed { batch: batch.number })
         })
     }
 
@@ -147,6 +148,8 @@ impl Rollup {
         // So an operator that holds the height back can take no later entry, and is frozen by F1.
         let arrived_by = if self.is_under_first_rules() { final_height } else { batch.height };
         let inbox = self.inbox.entries_by(parent.inbox_cursor, batch.inbox_entries, arrived_by)?;
+        let is_empty = inbox.is_empty() && batch.actions.is_empty();
+        ensure(!is_empty || self.charter.fourth.is_some(), Violation::WrongSize)?;
         Ok(parent.advance(&self.charter.rules_at(batch.height), inbox, batch)?)
     }
 }

@@ -154,6 +154,7 @@ impl Rollup {
             // A batch with no actions fills no orders, so its age harms nobody.
             if !batch.actions.is_empty() {
                 self.bond.charge_batch(
+                    &self.charter,
                     self.charter.deadline(batch.height),
                     included,
                     self.exit_delay,

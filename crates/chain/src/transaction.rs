@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
     AbsenceProof, AccountId, Asset, Balances, Batch, ChainId, Charter, CompensationClaim, Encoded,
-    Exit, Lock, NoteSignature, PostedGroup, Revocation, Signature, SigningKey,
+    Exit, KeyKind, Lock, PostedGroup, PublicKey, Revocation, Signature, SigningKey,
 };
 
 use crate::legacy::{BatchChallenge, Upgrade};
@@ -57,18 +57,26 @@ impl Call {
     /// Whether a block under `charter` may hold it (rule U2).
     pub(crate) fn is_known(&self, charter: &Charter) -> bool {
         let under_first_rules = charter.since.is_none();
-        // Not by the key: 0.3.0 pooled calls with any bytes there, and its log must replay alike.
-        let knows = |it: &NoteSignature| it.ed25519().is_some() || charter.third.is_some();
         match self {
             Self::Faucet(_) | Self::Transfer { .. } | Self::Deposit(_) => true,
-            Self::Exit(exit) | Self::Claim(exit, _) => knows(&exit.signature),
+            Self::Exit(_) | Self::Claim(..) => true,
             Self::BatchChallenge(_) | Self::Piece(_) | Self::Upgrade(_) => under_first_rules,
-            _ if under_first_rules => false,
-            Self::Revoke(keys) => keys.iter().all(|revocation| knows(&revocation.signature)),
-            Self::ClaimParked(exit) => knows(&exit.signature),
-            Self::Compensate(claim) => knows(&claim.signature),
-            _ => true,
+            _ => !under_first_rules,
         }
+    }
+
+    /// Rule U4: no call may name a Schnorr key before the third rules.
+    pub fn check_key_kinds(&self, charter: &Charter) -> Result<(), Refusal> {
+        let knows = |key: &PublicKey| key.kind() == KeyKind::Ed25519 || charter.third.is_some();
+        let are_known = match self {
+            Self::Exit(exit) | Self::Claim(exit, _) | Self::ClaimParked(exit) => {
+                knows(&exit.note.head.key)
+            }
+            Self::Revoke(keys) => keys.iter().all(|revocation| knows(&revocation.key)),
+            Self::Compensate(claim) => knows(&claim.key),
+            _ => true,
+        };
+        ensure(are_known, Refusal::OtherRules)
     }
 }
 

@@ -140,7 +140,11 @@ mod tests {
     }
 
     fn second_rules() -> Genesis {
-        Genesis { fee: Fee::ZERO, third_rules: false, ..veil_testkit::chain::genesis() }
+        Genesis {
+            fee: Fee::ZERO,
+            starts_under: veil_protocol::StartingRules::Earlier,
+            ..veil_testkit::chain::genesis()
+        }
     }
 
     /// The rules under which a resent `action` goes to the leader, and why it is to be declined.

@@ -40,11 +40,11 @@ pub enum Command {
 
 impl Encoded for Command {
     const FORMAT: Format =
-        Format { name: "ledger command", version: 3, bytes_max: 2 * SUBMIT_BYTES_MAX };
+        Format { name: "ledger command", version: 4, bytes_max: 2 * SUBMIT_BYTES_MAX };
 
     /// Each version only adds commands and calls.
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        matches!(version, 1 | 2).then(|| body.to_vec())
+        matches!(version, 1..=3).then(|| body.to_vec())
     }
 }
 
@@ -114,12 +114,15 @@ impl StateMachine for Machine {
 
     async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Output> {
         let decode = || Command::decode(&command);
-        let command =
-            if matches!(*command, [1 | 2, ..]) { before_schnorr(decode) } else { decode() };
+        let is_before_schnorr = matches!(*command, [1 | 2, ..]);
+        let command = if is_before_schnorr { before_schnorr(decode) } else { decode() };
         let command = command.map_err(|error| io::Error::new(ErrorKind::Unsupported, error))?;
         let mut ledger = self.shared.ledger.write();
         let ledger = ledger.as_mut().ok_or_else(not_restored)?;
         let output = match command {
+            Command::Submit(transactions) if is_before_schnorr => {
+                return Ok(Output::Submit(ledger.submit_before_schnorr(&transactions)));
+            }
             Command::Submit(transactions) => {
                 return Ok(Output::Submit(ledger.submit(&transactions)));
             }
@@ -198,14 +201,14 @@ mod tests {
     use veil_chain::Call;
     use veil_protocol::{
         Balances, Elements, Exit, MultiProof, Note, NoteHead, NoteSignature, Nullifier, PublicKey,
-        Secret, Signature, SigningKey,
+        Secret, Signature, SigningKey, StartingRules,
     };
 
     use super::*;
 
     fn machine(dir: &Path, bond: u64) -> Machine {
         let mut genesis = veil_testkit::chain::genesis();
-        (genesis.ledger.bond, genesis.third_rules) = (bond, false);
+        (genesis.ledger.bond, genesis.starts_under) = (bond, StartingRules::Earlier);
         let verifier = Verifier::without_threads(veil_proof::verify_posted);
         let mut machine = Machine::new(genesis.into(), verifier, dir.join(bond.to_string()));
         block_on(machine.restore(None)).unwrap();
@@ -272,6 +275,41 @@ mod tests {
             block_on(machine.restore(Some(dir.path()))).unwrap();
             let refused = Progress::Refused(Refusal::NonceUsed { expected: 1 });
             assert_eq!(submit(&mut machine, Call::Faucet(Vec::new())), [refused]);
+        }
+    }
+
+    /// Whether a claim keeps its nonce from the faucet call after it decides what the next block holds.
+    #[test]
+    fn each_releases_log_of_odd_claims_gives_the_blocks_that_it_gave() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let (plain_key, marked_key) = (key.public().0, PublicKey::of_name(&Elements::ZERO).0);
+        let (plain, marked) = (vec![0; 64], [&[0; 56][..], b"schnorr1"].concat());
+        let schnorr = [&marked[..], &[0; 16 + 28]].concat();
+        for (version, note_key, signature, holds_nonce) in [
+            (2, plain_key, &marked, true),
+            (2, marked_key, &plain, true),
+            (2, marked_key, &marked, true),
+            (3, plain_key, &schnorr, true),
+            (3, marked_key, &plain, false),
+            (3, marked_key, &schnorr, false),
+        ] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut machine = machine(dir.path(), 1);
+            let chain = machine.genesis.rules().chain;
+            let claim = [&note_key[..], &plain_key, signature].concat();
+            let write = || {
+                let calls =
+                    [Call::Compensate(borsh::from_slice(&claim).unwrap()), Call::Faucet(vec![])];
+                let signed = calls.map(|call| Transaction::sign(&key, &chain, 0, call));
+                borsh::to_vec(&(version as u8, Command::Submit(signed.into()))).unwrap()
+            };
+            let submit = if version == 2 { before_schnorr(write) } else { write() };
+            let head = machine.shared.view().unwrap().status.head.hash();
+            for command in [submit, Command::Block { revision: 0, head }.encode()] {
+                block_on(machine.apply(1, command.into())).unwrap();
+            }
+            let included = machine.shared.view().unwrap().status.head.transactions;
+            assert_eq!(included, u32::from(!holds_nonce), "version {version}, {claim:?}");
         }
     }
 

@@ -94,7 +94,7 @@ impl Action {
             }
             Self::Withdrawal { leg, withdrawal } => {
                 ensure(leg.terms().give_asset == withdrawal.asset, Breach::AssetMismatch)?;
-                ensure(named_by(leg).is_none(), Breach::WrongCounterparty)?;
+                ensure(leg.terms().named().is_none(), Breach::WrongCounterparty)?;
                 Ok(vec![fill(leg, Fill { give: withdrawal.amount, get: 0, fee: flat_fee })?])
             }
         }
@@ -106,8 +106,9 @@ impl Action {
             Self::Withdrawal { leg, .. } => leg.terms().max_fee == flat_fee,
             Self::Swap { legs, first } => {
                 let shares = legs.each_ref().map(|leg| leg.terms().max_fee);
-                let is_move = legs.iter().all(|leg| named_by(leg).is_some());
-                let is_offer = named_by(&legs[0]).is_some() && shares[1] == flat_fee.halves()[0];
+                let is_move = legs.iter().all(|leg| leg.terms().named().is_some());
+                let is_offer =
+                    legs[0].terms().named().is_some() && shares[1] == flat_fee.halves()[0];
                 (is_move || is_offer) && first.fee.rest_of(flat_fee) == Some(shares[1])
             }
         }
@@ -167,12 +168,10 @@ fn check_against(
         amount == 0 || leg.terms().give_asset == other.terms().get_asset,
         Breach::AssetMismatch,
     )?;
-    ensure(named_by(leg).is_none_or(|named| named == *other_nullifier), Breach::WrongCounterparty)
-}
-
-/// The digest writes "anyone" as a zero nullifier, so the two must mean the same here.
-fn named_by(leg: &Leg) -> Option<Nullifier> {
-    leg.terms().counterparty.filter(|named| *named != Nullifier::MIN)
+    ensure(
+        leg.terms().named().is_none_or(|named| named == *other_nullifier),
+        Breach::WrongCounterparty,
+    )
 }
 
 impl CheckedAction {

@@ -58,7 +58,7 @@ pub struct PostedGroup {
     pub heads: Vec<Vec<u8>>,
     /// The proof that answers the queries of all the heads.
     pub queries: Vec<u8>,
-    /// One for each batch, in order. A chain needs them once it has the third rules.
+    /// For its last batches, in order. Rule P8 says which need one.
     pub endorsements: Vec<Signature>,
 }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::invalid;
 use crate::{
     ChainId, DEADLINE_BLOCKS, Fee, Genesis, Governor, Height, KeyKind, PublicKey, Receipt,
-    RollupState, Rules, RulesVersion, SealingKey, Token,
+    RollupState, Rules, RulesVersion, SealingKey, StartingRules, Token,
 };
 
 /// Rule U3. A day of 12-second blocks, in which to start every node and prove again what was in flight.
@@ -30,6 +30,8 @@ pub struct Charter {
     pub since: Option<Height>,
     /// `None` until a chain that began with 0.3.0 or earlier is upgraded to the third rules.
     pub third: Option<ThirdRules>,
+    /// `None` until a chain that began under earlier rules is upgraded to the fourth.
+    pub fourth: Option<FourthRules>,
     /// `None` for as long as `since` is.
     pub governor: Option<Governor>,
     /// Each later flat fee, after the least height of a batch that charges it. The oldest is first.
@@ -56,6 +58,17 @@ pub struct Charter {
 pub struct ThirdRules {
     /// The least height of a batch that has them.
     pub since: Height,
+    /// The block in which the receipt key in force used up its part of the bond (rule D9). The
+    /// fourth rules keep a list instead.
+    pub receipt_key_spent: Option<Height>,
+}
+
+/// What a charter holds only under the fourth rules. They bind the ledger from their block on,
+/// whatever a batch's height, and leave actions and proofs as the third rules have them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FourthRules {
+    /// The block where they begin.
+    pub since: Height,
     /// The receipt keys, replaced or not, that have used up their part of the bond (rule D9).
     pub spent_keys: Vec<PublicKey>,
 }
@@ -66,7 +79,8 @@ impl Charter {
             revision: 0,
             genesis_rules: genesis.rules(),
             since: genesis.governor.map(|_| 0),
-            third: genesis.third_rules.then(ThirdRules::default),
+            third: (genesis.starts_under >= StartingRules::Third).then(ThirdRules::default),
+            fourth: (genesis.starts_under >= StartingRules::Fourth).then(FourthRules::default),
             governor: genesis.governor,
             fee_changes: Vec::new(),
             listed: Vec::new(),
@@ -175,7 +189,11 @@ impl Charter {
 
     /// Whether the bond no longer answers for a receipt key, which must then sign no receipts.
     pub fn is_spent(&self, key: &PublicKey) -> bool {
-        self.third.as_ref().is_some_and(|third| third.spent_keys.contains(key))
+        match (&self.fourth, &self.third) {
+            (Some(fourth), _) => fourth.spent_keys.contains(key),
+            (None, Some(third)) => *key == self.receipt_key && third.receipt_key_spent.is_some(),
+            (None, None) => false,
+        }
     }
 
     /// Whether the bond answers for the receipts of a batch of this height.
@@ -188,10 +206,13 @@ impl Charter {
 impl BorshSerialize for Charter {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         (self.revision, self.genesis_rules).serialize(writer)?;
-        match (self.since, &self.third) {
-            (since, None) => since.serialize(writer)?,
-            (Some(since), Some(third)) => (2_u8, since, third).serialize(writer)?,
-            (None, Some(_)) => return Err(invalid("the third rules follow the second")),
+        match (self.since, &self.third, &self.fourth) {
+            (since, None, None) => since.serialize(writer)?,
+            (Some(since), Some(third), None) => (2_u8, since, third).serialize(writer)?,
+            (Some(since), Some(third), Some(fourth)) => {
+                (3_u8, since, third, fourth).serialize(writer)?
+            }
+            _ => return Err(invalid("each version of the rules follows the one before")),
         }
         (self.governor, &self.fee_changes, &self.listed, self.operator).serialize(writer)?;
         (self.receipt_key, &self.retired_receipt_keys, self.sealing_key).serialize(writer)?;
@@ -205,7 +226,7 @@ impl BorshDeserialize for Charter {
             T::deserialize_reader(reader)
         }
         let (revision, genesis_rules, upgrades): (_, _, u8) = next(reader)?;
-        if upgrades > 2 {
+        if upgrades > 3 {
             return Err(invalid("the charter has later rules than this release knows"));
         }
         Ok(Self {
@@ -213,6 +234,7 @@ impl BorshDeserialize for Charter {
             genesis_rules,
             since: (upgrades >= 1).then(|| next(reader)).transpose()?,
             third: (upgrades >= 2).then(|| next(reader)).transpose()?,
+            fourth: (upgrades >= 3).then(|| next(reader)).transpose()?,
             governor: next(reader)?,
             fee_changes: next(reader)?,
             listed: next(reader)?,

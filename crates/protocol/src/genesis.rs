@@ -16,6 +16,8 @@ const EXIT_DELAY_MIN: Height = 10;
 /// One whole token must fit in a slot.
 const DECIMALS_MAX: u8 = 19;
 const SYMBOL_BYTES_MAX: usize = 32;
+/// The first version of a genesis that has every field.
+const FULL_LENGTH_VERSION: u8 = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Token {
@@ -75,8 +77,16 @@ pub struct Genesis {
     pub ledger: LedgerParams,
     /// `None` for a chain that began under the first rules.
     pub governor: Option<Governor>,
-    /// Whether the chain begins under the third rules, which need a governor.
-    pub third_rules: bool,
+    pub starts_under: StartingRules,
+}
+
+/// The rules that a chain begins under.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum StartingRules {
+    /// The second if it has a governor, and else the first. All later rules need a governor.
+    Earlier,
+    Third,
+    Fourth,
 }
 
 /// Why no chain can start from a genesis.
@@ -103,27 +113,32 @@ pub enum BadGenesis {
         "its state does not follow from its aged seed, so it could hide notes that nobody paid for"
     )]
     State,
-    #[error("it begins under the third rules, and has no governor")]
+    #[error("it begins under rules that need a governor, and has none")]
     NoGovernor,
 }
 
 impl Encoded for Genesis {
-    const FORMAT: Format = Format { name: "genesis", version: 3, bytes_max: 1 << 20 };
+    const FORMAT: Format = Format { name: "genesis", version: 4, bytes_max: 1 << 20 };
 
     /// Version 1 ends before the governor, and version 2 after it.
     fn own_version(&self) -> Option<u8> {
-        Some(if self.third_rules { 3 } else { 1 + u8::from(self.governor.is_some()) })
+        Some(match self.starts_under {
+            StartingRules::Earlier => 1 + u8::from(self.governor.is_some()),
+            StartingRules::Third => 3,
+            StartingRules::Fourth => 4,
+        })
     }
 
     fn encode_onto(&self, bytes: &mut Vec<u8>) {
         let version = self.own_version().expect("a genesis has one");
         bytes.push(version);
         self.serialize(bytes).expect("writing to memory cannot fail");
-        bytes.truncate(bytes.len() - usize::from(Self::FORMAT.version - version));
+        bytes.truncate(bytes.len() - usize::from(FULL_LENGTH_VERSION.saturating_sub(version)));
     }
 
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (1..=2).contains(&version).then(|| [body, &[0; 2][usize::from(version) - 1..]].concat())
+        let lengthened = || [body, &[0; 2][usize::from(version) - 1..]].concat();
+        (1..=FULL_LENGTH_VERSION).contains(&version).then(lengthened)
     }
 }
 
@@ -137,7 +152,7 @@ impl Genesis {
             operator: self.operator,
             version: match self.governor {
                 None => RulesVersion::First,
-                Some(_) if self.third_rules => RulesVersion::Third,
+                Some(_) if self.starts_under >= StartingRules::Third => RulesVersion::Third,
                 Some(_) => RulesVersion::Second,
             },
         }
@@ -146,7 +161,8 @@ impl Genesis {
     /// Checks all but the roots of an aged history, which take minutes. The auditor rebuilds those.
     pub fn check(&self) -> Result<(), BadGenesis> {
         ensure(self.fee.units() >= 0, BadGenesis::NegativeFee)?;
-        ensure(self.governor.is_some() || !self.third_rules, BadGenesis::NoGovernor)?;
+        let needs_governor = self.starts_under >= StartingRules::Third;
+        ensure(self.governor.is_some() || !needs_governor, BadGenesis::NoGovernor)?;
         self.check_keys()?;
         self.check_tokens()?;
         ensure(self.block_time() >= BLOCK_TIME_MIN, BadGenesis::BlockTime)?;
@@ -225,7 +241,7 @@ mod tests {
                 exit_delay: 10,
             },
             governor: None,
-            third_rules: false,
+            starts_under: StartingRules::Earlier,
         }
     }
 
@@ -240,7 +256,7 @@ mod tests {
             (|it| it.ledger.admin = PublicKey([0xff; 32]), WeakKey("admin")),
             (|it| it.sealing_key = SealingKey([0; 32]), WeakKey("sealing")),
             (|it| it.governor = Some(Governor([it.operator; 3])), WeakKey("governor")),
-            (|it| it.third_rules = true, NoGovernor),
+            (|it| it.starts_under = StartingRules::Third, NoGovernor),
             (|it| it.tokens.clear(), TokenCount),
             (|it| it.tokens = vec![it.tokens[0].clone(); 65_537], TokenCount),
             (|it| it.tokens[1].symbol = "fee".into(), Token(1)),

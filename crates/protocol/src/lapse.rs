@@ -34,7 +34,7 @@ impl Lapse {
 impl Order {
     pub fn lapse(&self) -> Option<Lapse> {
         let unmasked = || u64::from_le_bytes(self.salt.0) ^ mask(&self.head, &self.terms);
-        let time = self.terms.counterparty.is_none().then(unmasked)?;
+        let time = self.terms.named().is_none().then(unmasked)?;
         (time < PERIOD_SECONDS).then_some(Lapse(time as u32))
     }
 }
@@ -47,13 +47,28 @@ impl Action {
 }
 
 fn mask(head: &NoteHead, terms: &Terms) -> u64 {
-    let hash = hash_of("veil/lapse", &(head.secret, terms));
+    let hash =
+        hash_of("veil/lapse", &(head.secret, Terms { counterparty: terms.named(), ..*terms }));
     u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
 }
 
 #[cfg(test)]
 mod tests {
+    use borsh::BorshDeserialize;
+
     use super::*;
+
+    #[test]
+    fn an_offer_keeps_its_time_however_it_says_anyone() {
+        let mut order: Order = BorshDeserialize::deserialize(&mut &[0; 512][..]).unwrap();
+        let lapse = Lapse::new(1_800_000_000, 1_799_999_000).unwrap();
+        order.salt = lapse.salt(&order.head, &order.terms);
+        let signed = order.whole_digest();
+        assert_eq!(order.lapse(), Some(lapse));
+        order.terms.counterparty = Some(crate::Nullifier::MIN);
+        assert!(order.whole_digest() == signed);
+        assert_eq!(order.lapse(), Some(lapse));
+    }
 
     #[test]
     fn a_time_passes_after_its_second_also_across_the_end_of_a_period() {

@@ -129,6 +129,12 @@ impl Price {
 }
 
 impl Terms {
+    /// The only nullifier that the other leg may have. The digest writes "anyone" as the zero
+    /// nullifier, so one signature fits both ways to say it, and they must mean the same.
+    pub fn named(&self) -> Option<Nullifier> {
+        self.counterparty.filter(|named| *named != Nullifier::MIN)
+    }
+
     /// The 17 elements that stand for the terms, all but the counterparty.
     pub fn elements(&self) -> impl Iterator<Item = Element> {
         let flags = slot_bits(self.give_slot, self.get_slot) + 64 * u32::from(self.from_empty);

@@ -42,7 +42,7 @@ pub fn genesis(aged: Aged, scratch_dir: &Path) -> std::io::Result<Genesis> {
             exit_delay: 10_000,
         },
         governor: Some(Governor([2, 3, 4].map(|n| SigningKey::from_bytes(&[n; 32]).public()))),
-        third_rules: true,
+        starts_under: veil_protocol::StartingRules::Fourth,
     })
 }
 

@@ -6,7 +6,7 @@ use veil_api::ledger::ScanBatch;
 use veil_protocol::{
     Aged, Asset, Balances, Breach, Charter, CheckedAction, Commitment, Deposit, Fee, Genesis,
     Governor, Height, LedgerParams, Nullifier, PostedAction, Promise, Refusal, RollupState, Seed,
-    SigningKey, Slot, Submission, ThirdRules, Token, UnsealingKey,
+    SigningKey, Slot, StartingRules, Submission, ThirdRules, Token, UnsealingKey,
 };
 
 use crate::{GenuineReceipt, Outgoing, OwnedNote, Purse, Rollup, Swap};
@@ -69,7 +69,7 @@ impl Operator {
                 exit_delay: 100,
             },
             governor: Some(Governor([key.public(); 3])),
-            third_rules,
+            starts_under: if third_rules { StartingRules::Fourth } else { StartingRules::Earlier },
         };
         let (batches, leaves, live, spent) = Default::default();
         Self { rollup: Rollup::new(genesis), batches, leaves, key, unsealing, live, spent }

@@ -147,8 +147,10 @@ fn p7_data_far_ahead_waits_for_room_and_never_keeps_the_next_group_out() {
 #[test]
 fn u2_a_batch_with_a_proof_of_its_own_is_only_for_the_first_rules() {
     for governor in [testing::genesis().governor, None] {
-        let mut world =
-            World::credulous(|it| (it.governor, it.third_rules) = (governor, governor.is_some()));
+        let mut world = World::credulous(|it| {
+            (it.governor, it.starts_under) =
+                (governor, governor.map_or(StartingRules::Earlier, |_| StartingRules::Fourth))
+        });
         for (kind, call) in [Call::Data, Call::Group, Call::Piece].into_iter().enumerate() {
             let is_known = (kind == 2) == governor.is_none();
             let outcome = world.send(crumb(&world, call, 0, 0));

@@ -7,7 +7,9 @@ use super::receipts::{PENALTY, Receipted, false_promise};
 use super::*;
 
 fn old_chain() -> Receipted {
-    Receipted::new(|genesis| (genesis.governor, genesis.third_rules) = (None, false))
+    Receipted::new(|genesis| {
+        (genesis.governor, genesis.starts_under) = (None, StartingRules::Earlier)
+    })
 }
 
 fn upgrade(world: &World, signers: [&str; 2]) -> Call {

@@ -18,7 +18,7 @@ mod third_rules;
 use tempfile::TempDir;
 use veil_protocol::{
     AccountId, Action, Asset, Balances, ChainId, Digest, Encoded, Genesis, Height, InboxEntry,
-    Lock, PostedBatch, Statement, Witness,
+    Lock, PostedBatch, StartingRules, Statement, Witness,
 };
 use veil_sample::Held;
 

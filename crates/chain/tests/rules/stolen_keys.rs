@@ -1,5 +1,6 @@
-//! Thieves of the operator's keys, under the third rules.
+//! Thieves of the operator's keys, under the fourth rules, and what the third made of them.
 
+use veil_protocol::StartingRules::{Earlier, Fourth, Third};
 use veil_protocol::{Batch, DEADLINE_BLOCKS, PostedAction, PostedGroup, Promise};
 
 use super::receipts::{BOND, PENALTY, Receipted, false_promise};
@@ -13,9 +14,9 @@ struct Theft {
 }
 
 impl Theft {
-    fn new(third_rules: bool) -> Self {
+    fn new(rules: StartingRules) -> Self {
         let change =
-            |it: &mut Genesis| (it.third_rules, it.ledger.exit_delay) = (third_rules, EXIT_DELAY);
+            |it: &mut Genesis| (it.starts_under, it.ledger.exit_delay) = (rules, EXIT_DELAY);
         Self { case: Receipted::new(change), forged: 0 }
     }
 
@@ -52,7 +53,7 @@ impl Theft {
 
 #[test]
 fn d9_a_stolen_receipt_key_takes_a_quarter_of_the_bond_and_is_then_no_longer_believed() {
-    let mut theft = Theft::new(true);
+    let mut theft = Theft::new(Fourth);
     let revision = theft.case.world.state.charter().revision;
     assert_eq!(theft.drain("receipts"), BOND / 4);
     assert_eq!(theft.case.world.state.charter().revision, revision + 1);
@@ -73,7 +74,7 @@ fn d9_a_stolen_receipt_key_takes_a_quarter_of_the_bond_and_is_then_no_longer_bel
 
 #[test]
 fn d9_a_replaced_key_that_states_an_old_height_on_an_idle_chain_is_not_believed() {
-    let mut theft = Theft::new(true);
+    let mut theft = Theft::new(Fourth);
     theft.replace_key("second");
     let replaced = theft.case.world.height();
     assert!(theft.is_believed("receipts"));
@@ -85,7 +86,7 @@ fn d9_a_replaced_key_that_states_an_old_height_on_an_idle_chain_is_not_believed(
 
 #[test]
 fn d9_challenges_change_no_charter_before_the_third_rules() {
-    let mut theft = Theft::new(false);
+    let mut theft = Theft::new(Earlier);
     let charter = theft.case.world.state.charter().clone();
     assert_eq!(theft.drain("receipts"), BOND);
     assert_eq!(*theft.case.world.state.charter(), charter);
@@ -94,11 +95,11 @@ fn d9_challenges_change_no_charter_before_the_third_rules() {
 /// A sequencer's key file holds every key that the chain has had.
 #[test]
 fn d10_all_replaced_keys_together_take_no_more_than_one() {
-    for from_genesis in [true, false] {
-        let mut theft = Theft::new(from_genesis);
+    for rules in [Fourth, Third, Earlier] {
+        let mut theft = Theft::new(rules);
         ["second", "third", "after the theft"].into_iter().for_each(|key| theft.replace_key(key));
-        if !from_genesis {
-            theft.case.world.decree(Decree::ThirdRules).unwrap();
+        if rules != Fourth {
+            theft.case.world.decree(Decree::FourthRules).unwrap();
         }
         let lost = ["second", "receipts", "third"].map(|key| theft.drain(key));
         assert_eq!(lost, [BOND / 4, 0, 0]);
@@ -109,7 +110,7 @@ fn d10_all_replaced_keys_together_take_no_more_than_one() {
 
 #[test]
 fn d10_replacing_a_spent_key_takes_nothing_from_the_receipts_of_the_one_before() {
-    let mut theft = Theft::new(true);
+    let mut theft = Theft::new(Fourth);
     theft.replace_key("second");
     theft.drain("second");
     theft.replace_key("third");
@@ -118,7 +119,7 @@ fn d10_replacing_a_spent_key_takes_nothing_from_the_receipts_of_the_one_before()
 
 #[test]
 fn d9_a_spent_key_gains_nothing_from_the_keys_that_are_replaced_before_or_after_it() {
-    let mut theft = Theft::new(true);
+    let mut theft = Theft::new(Fourth);
     theft.replace_key("second");
     assert_eq!(theft.drain("second"), BOND / 4);
     for next in ["third", "fourth"] {
@@ -129,7 +130,7 @@ fn d9_a_spent_key_gains_nothing_from_the_keys_that_are_replaced_before_or_after_
 
 #[test]
 fn d10_a_replaced_keys_liability_ends_an_exit_delay_and_a_day_later() {
-    let mut theft = Theft::new(true);
+    let mut theft = Theft::new(Fourth);
     theft.replace_key("second");
     theft.case.world.wait(EXIT_DELAY + 7200 - 1);
     assert_eq!([theft.forge("receipts"), theft.forge("receipts")], [Ok(()), Err(Refusal::NoBond)]);
@@ -140,7 +141,7 @@ fn d10_a_replaced_keys_liability_ends_an_exit_delay_and_a_day_later() {
 
 #[test]
 fn p8_a_stolen_operator_key_settles_no_batch_but_those_that_the_sequencers_sealed() {
-    let Theft { case: Receipted { mut world, posted: honest, .. }, .. } = Theft::new(true);
+    let Theft { case: Receipted { mut world, posted: honest, .. }, .. } = Theft::new(Fourth);
     let (chain, number) = (world.chain, honest.batches[0].number);
     let sealed = honest.posted(&chain).endorsements;
     let other_note = |batch: &mut Batch| {
@@ -167,8 +168,8 @@ fn p8_a_stolen_operator_key_settles_no_batch_but_those_that_the_sequencers_seale
 
 #[test]
 fn p8_a_stolen_operator_key_gains_nothing_by_a_height_from_before_the_third_rules() {
-    let Theft { case: Receipted { mut world, posted, .. }, .. } = Theft::new(false);
-    world.decree(Decree::ThirdRules).unwrap();
+    let Theft { case: Receipted { mut world, posted, .. }, .. } = Theft::new(Earlier);
+    world.decree(Decree::FourthRules).unwrap();
     let (chain, batch) = (world.chain, posted.batches[0].number);
     world.block(&posted.data_pieces(&chain, 1 << 20));
     let group = PostedGroup { endorsements: Vec::new(), ..posted.posted(&chain) };
@@ -196,4 +197,70 @@ fn b4_c4_a_thief_of_both_keys_buys_no_lateness_from_before_the_last_empty_batch(
     world.post(&group).unwrap();
     let lost = BOND - world.state.header().bond;
     assert!((1..BOND * 3 / 100).contains(&lost), "{lost}");
+}
+
+/// What four keys that are already replaced take, if another is replaced after each `step` forgeries.
+fn lost_to_old_keys(rules: StartingRules, step: usize) -> u64 {
+    let (mut theft, stolen) = (Theft::new(rules), ["receipts", "second", "third", "fourth"]);
+    ["second", "third", "fourth", "fifth"].into_iter().for_each(|key| theft.replace_key(key));
+    for (round, key) in stolen.into_iter().cycle().take(8).enumerate() {
+        (0..step).take_while(|_| theft.forge(key).is_ok()).for_each(drop);
+        theft.replace_key(&format!("later {round}"));
+    }
+    BOND - theft.case.world.state.header().bond
+}
+
+#[test]
+fn d10_keys_that_were_replaced_before_gain_nothing_from_later_replacements() {
+    assert_eq!([250, 125, 40].map(|step| lost_to_old_keys(Fourth, step)), [BOND / 4; 3]);
+}
+
+#[test]
+fn u5_blocks_under_the_third_rules_treat_stolen_keys_as_they_always_did() {
+    assert_eq!(lost_to_old_keys(Third, 250), BOND);
+
+    let mut theft = Theft::new(Third);
+    theft.replace_key("second");
+    let charter = theft.case.world.state.charter().clone();
+    theft.drain("receipts");
+    assert_eq!(*theft.case.world.state.charter(), charter);
+    theft.drain("second");
+    assert_eq!(theft.case.world.state.charter().revision, charter.revision + 1);
+
+    theft.case.world.decree(Decree::FourthRules).unwrap();
+    let is_spent = |key| theft.case.world.state.charter().is_spent(&id(key));
+    assert_eq!(["receipts", "second"].map(is_spent), [true, true]);
+    assert_eq!(theft.case.world.decree(Decree::FourthRules), Err(Refusal::OtherRules));
+}
+
+#[test]
+fn u5_only_the_fourth_rules_take_an_empty_batch() {
+    let mut world = World::credulous(|it| it.starts_under = Third);
+    let group = world.batch(Vec::new());
+    assert_eq!(world.post(&group), Err(veil_protocol::Violation::WrongSize.into()));
+    world.decree(Decree::FourthRules).unwrap();
+    world.post(&group).unwrap();
+}
+
+#[test]
+fn u5_the_third_rules_need_no_endorsement_of_a_batch_from_before_them() {
+    let Theft { case: Receipted { mut world, posted, .. }, .. } = Theft::new(Earlier);
+    world.decree(Decree::ThirdRules).unwrap();
+    let (chain, batch) = (world.chain, posted.batches[0].number);
+    world.block(&posted.data_pieces(&chain, 1 << 20));
+    let group = PostedGroup { endorsements: Vec::new(), ..posted.posted(&chain) };
+    let pieces = Transaction::group_pieces(&key("operator"), &chain, batch, &group, 1 << 20);
+    assert_eq!(world.send(pieces[0].clone()), Ok(()));
+}
+
+#[test]
+fn d9_a_long_outage_neither_spends_the_honest_key_nor_lessens_its_cover() {
+    let mut theft = Theft::new(Fourth);
+    let promise = theft.case.promise.clone();
+    theft.case.world.wait(EXIT_DELAY * 3 / 4);
+    theft.case.challenge_by("receipts", &promise, None).unwrap();
+    assert_eq!(theft.case.world.state.header().bond, BOND - BOND / 4 + PENALTY);
+    theft.case.post();
+    assert!(theft.is_believed("receipts"));
+    assert_eq!(theft.drain("receipts"), BOND / 4);
 }

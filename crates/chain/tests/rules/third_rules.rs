@@ -8,8 +8,8 @@ use super::receipts::{Receipted, false_promise};
 use super::*;
 
 fn world(third_rules: bool) -> World {
-    let mut world =
-        World::credulous(|it| (it.third_rules, it.ledger.exit_delay) = (third_rules, 100));
+    let rules = if third_rules { StartingRules::Third } else { StartingRules::Earlier };
+    let mut world = World::credulous(|it| (it.starts_under, it.ledger.exit_delay) = (rules, 100));
     world.fund("relay", &[(Asset::FEE, 1 << 30), (USDC, 1)]);
     world
 }
@@ -146,7 +146,7 @@ fn i2_r1_r3_f3_a_schnorr_key_exits_revokes_and_claims_and_no_signature_serves_tw
 
 #[test]
 fn c7_a_schnorr_key_claims_what_its_false_leg_set_aside() {
-    let mut case = Receipted::new(|genesis| genesis.third_rules = true);
+    let mut case = Receipted::new(|genesis| genesis.starts_under = StartingRules::Third);
     let (keys, chain) = (case.spent.keys.clone(), case.world.chain);
     assert_eq!(keys.key().kind(), KeyKind::Schnorr);
     let mut promise: Promise = false_promise(0);

@@ -176,6 +176,6 @@ fn new_genesis(
             exit_delay: options.exit_delay.unwrap_or(EXIT_DELAY_BLOCKS),
         },
         governor: Some(cluster.new_governor()?),
-        third_rules: true,
+        starts_under: veil_protocol::StartingRules::Fourth,
     })
 }

@@ -60,7 +60,7 @@ enum Action {
         #[arg(long, value_name = "ACCOUNT")]
         to: Address,
     },
-    /// Give a chain of an earlier release the third rules, whose trades take under half the gas.
+    /// Give a chain of an earlier release the latest rules.
     Upgrade,
     /// Replace a key on every node that holds it, while the cluster goes on trading.
     RotateKey {
@@ -125,6 +125,7 @@ impl Session<'_> {
             "sealing_key": charter.sealing_key.to_string(),
             "rules_since_block": charter.since,
             "third_rules_since_block": charter.third.as_ref().map(|third| third.since),
+            "fourth_rules_since_block": charter.fourth.as_ref().map(|fourth| fourth.since),
         });
         self.output.print(&report, text)
     }
@@ -171,11 +172,11 @@ impl Session<'_> {
 
     /// A chain that has them already is left as it is, so an interrupted run can be repeated.
     async fn upgrade(&self) -> anyhow::Result<()> {
-        let since = match &self.ledger.status().await?.charter.third {
-            Some(third) => third.since,
-            None => self.governor().await?.enact(Decree::ThirdRules).await?,
+        let since = match &self.ledger.status().await?.charter.fourth {
+            Some(fourth) => fourth.since,
+            None => self.governor().await?.enact(Decree::FourthRules).await?,
         };
-        let text = format!("The chain has the third rules, from block {since}.");
+        let text = format!("The chain has the fourth rules, from block {since}.");
         self.output.print(&json!({ "from_block": since }), text)
     }
 

@@ -42,7 +42,9 @@ fn copy(from: &Path, to: &Path, host: &str) {
 
 #[test]
 fn each_releases_export_audits_as_it_did() {
-    for (release, actions) in [("0.1.0", 5), ("0.2.0", 6), ("0.3.0", 8), ("0.4.0", 11)] {
+    for (release, actions) in
+        [("0.1.0", 5), ("0.2.0", 6), ("0.3.0", 8), ("beddc04", 11), ("beddc04-upgraded", 11)]
+    {
         let files = unpack(release);
         let audit = files.json("audit --file ledger.export");
         let expected: Value =
@@ -63,7 +65,7 @@ fn resume(release: &str) -> Cluster {
     let upgraded =
         eventually("the upgrade", || success(&cluster.run("operator upgrade --json", "")));
     assert_eq!(cluster.json("operator upgrade"), upgraded);
-    assert_eq!(cluster.json("operator status")["third_rules_since_block"], upgraded["from_block"]);
+    assert_eq!(cluster.json("operator status")["fourth_rules_since_block"], upgraded["from_block"]);
     cluster.json("cluster up --dir cluster --detach");
     cluster
 }
@@ -148,7 +150,7 @@ fn trades_go_on_while_the_third_rules_begin() {
 
 #[test]
 fn the_fourth_releases_builder_rebuilt_sequencer_lease_and_fills_carry_on_where_they_stopped() {
-    let cluster = unpack("0.4.0");
+    let cluster = unpack("beddc04");
     cluster.json("cluster up --dir cluster --detach");
     assert!(has_short_legs(&cluster));
     assert_eq!(cluster.json("operator market ETH/USDC")["tick"], "5");
@@ -165,6 +167,31 @@ fn the_fourth_releases_builder_rebuilt_sequencer_lease_and_fills_carry_on_where_
     });
     assert_eq!((&fills[0]["sequence"], &fills[0]["name"]), (&1.into(), &"sold".into()));
     assert_eq!(fills[1]["sequence"], 2);
+}
+
+#[test]
+fn the_fourth_releases_receipt_orders_and_waiting_exit_outlive_its_rules() {
+    let cluster = resume("beddc04");
+    let erin = Trader { cluster: &cluster, name: "erin" };
+    eventually("the lease to end", || (erin.json("prices BTC/USDC")["ask"] == "50").then_some(()));
+    trade_on_the_third_release(&cluster);
+}
+
+/// Its one ledger replica has all of this in its log, and stops if it replays that into other blocks.
+#[test]
+fn an_upgraded_chains_odd_calls_challenges_and_transfer_in_flight_replay_as_they_did() {
+    let cluster = unpack("beddc04-upgraded");
+    cluster.json("cluster start ledger-0");
+    eventually("blocks", || success(&cluster.run("ledger set --stalled false --json", "")));
+    cluster.json("cluster up --dir cluster --detach");
+    cluster.json("operator upgrade");
+    assert_eq!(cluster.json("operator status")["bond"], "745000");
+
+    let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster: &cluster, name });
+    let payee = alice.json("balance")["account"].as_str().unwrap().to_owned();
+    bob.json(&format!("transfer 1 BTC --to {payee} --request-id in-flight --wait"));
+    assert_eq!(tokens(&alice.json("balance")), "1 BTC");
+    assert_eq!(cluster.json("audit")["valid"], true);
 }
 
 fn trade_on_the_third_release(cluster: &Cluster) {

@@ -113,7 +113,10 @@ fn a_link_that_no_operator_could_fill_ends_only_its_own_order() {
 fn a_schnorr_key_ends_only_its_own_order_before_the_upgrade() {
     let mut world = World::new();
     let early = world.trade(1, sell(10, 9));
-    let genesis = veil_protocol::Genesis { third_rules: false, ..veil_testkit::chain::genesis() };
+    let genesis = veil_protocol::Genesis {
+        starts_under: veil_protocol::StartingRules::Earlier,
+        ..veil_testkit::chain::genesis()
+    };
     (world.rollup, world.has_forgeries) = (Rollup::new(genesis), true);
     world.rules.version = RulesVersion::Second;
     let taker = world.trade(2, buy(2, 10));

@@ -18,8 +18,8 @@ use veil_api::ledger::{
     SignedAdminOrder,
 };
 use veil_chain::{
-    Arrival, ChainState, Effects, FINALITY_DEPTH, Hash, Header, Lookahead, Movement, OpenBlock,
-    Refusal, Settled, Signed, Transaction, Verifier,
+    Arrival, Call, ChainState, Effects, FINALITY_DEPTH, Hash, Header, Lookahead, Movement,
+    OpenBlock, Refusal, Settled, Signed, Transaction, Verifier,
 };
 use veil_protocol::{AccountId, Genesis, Nullifier};
 
@@ -133,11 +133,27 @@ impl Ledger {
 
     /// Puts transactions in the pool, and starts checking the groups that they complete.
     pub fn submit(&mut self, transactions: &[Transaction]) -> Vec<Progress> {
+        let charter = self.head().charter().clone();
+        self.submit_if(transactions, |call| call.check_key_kinds(&charter))
+    }
+
+    /// For the log of 0.3.0 and earlier, which knew one kind of key. A call with any bytes for a key
+    /// waited in the pool, and kept its nonce from others until a block refused it.
+    pub fn submit_before_schnorr(&mut self, transactions: &[Transaction]) -> Vec<Progress> {
+        self.submit_if(transactions, |_| Ok(()))
+    }
+
+    fn submit_if(
+        &mut self,
+        transactions: &[Transaction],
+        screen: impl Fn(&Call) -> Result<(), Refusal>,
+    ) -> Vec<Progress> {
         let head = self.head().clone();
         let checked = check_signatures(transactions, &head);
         let mut admit = |(transaction, signed): (&Transaction, Result<Signed, Refusal>)| {
             let (id, limits) = (transaction.id(), &self.controls.settings.limits);
             let is_new = !self.pool.contains(&id);
+            let signed = signed.and_then(|signed| screen(signed.call()).map(|()| signed));
             let admitted =
                 signed.and_then(|signed| self.pool.admit(signed, &head, limits, &self.verifier));
             if admitted.is_ok() && is_new {

@@ -18,7 +18,8 @@ use crate::outcomes::{Outcomes, REMEMBERED_MAX};
 use crate::pool::Pool;
 
 const FILE: &str = "ledger";
-const VERSION: u8 = 3;
+/// The fourth has the layout of the third, and its charter may have the fourth rules.
+const VERSION: u8 = 4;
 /// What the third version adds at the end, as it stands for an earlier one: no movements and no marks.
 const THIRD_PARTS: [u8; 12] = [0; 12];
 
@@ -49,7 +50,7 @@ impl Snapshot {
         let unusable = |why: String| at(&path)(io::Error::new(ErrorKind::Unsupported, why));
         let snapshot = match fs::read(&path).map_err(at(&path))?.split_first() {
             None => return Err(damaged("its snapshot is empty")),
-            Some((&VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
+            Some((3..=VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
             Some((2, body)) => Some(from_earlier(body)?),
             Some((1, body)) => Self::migrate(from_earlier(body)?, genesis),
             Some((version, _)) => {

@@ -109,7 +109,9 @@ impl Pool {
             held: HashSet::new(),
         };
         let capacity = u64::from(limits.max_block_bytes);
-        self.fill_calls(&mut filling, capacity / 4);
+        if !pieces_go_first(filling.block, limits) {
+            self.fill_calls(&mut filling, capacity / 4);
+        }
         for (piece, outcome) in self.pieces.drain(|piece| filling.block.push(piece, verifier)) {
             self.release(&piece);
             let Err(refusal) = outcome else { continue };
@@ -188,6 +190,14 @@ impl Pool {
             self.nonces.remove(&(transaction.sender(), transaction.nonce()));
         }
     }
+}
+
+/// Rule K2. Where users' quarter, and the call that ends it, may leave no room for a piece, blocks are
+/// shared out whole: users go first in one of four.
+fn pieces_go_first(block: &OpenBlock, limits: &Limits) -> bool {
+    let Limits { max_post_bytes, max_block_bytes } = *limits;
+    let is_tight = max_block_bytes / 4 + 2 * max_post_bytes > max_block_bytes;
+    is_tight && block.charter().fourth.is_some() && !block.height().is_multiple_of(4)
 }
 
 struct Filling<'a> {

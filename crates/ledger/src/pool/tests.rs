@@ -127,6 +127,20 @@ fn k2_neither_users_nor_the_operator_can_take_a_whole_block_from_the_other() {
 }
 
 #[test]
+fn k2_posts_as_large_as_a_block_and_small_calls_take_turns() {
+    let mut fixture = Fixture::new();
+    fixture.limits = Limits { max_post_bytes: 65_536, max_block_bytes: 65_536 };
+    (0..20).for_each(|n| fixture.admit_piece(0, n, 65_536 - 157).unwrap());
+    let kinds = (0..8).map(|nonce| {
+        fixture.admit("ann", nonce, Call::Faucet(Vec::new())).unwrap();
+        let block = fixture.block();
+        let pieces = block.iter().filter(|transaction| transaction.piece().is_some()).count();
+        (pieces, block.len() - pieces)
+    });
+    assert_eq!(Vec::from_iter(kinds), [(1, 0), (1, 0), (1, 0), (0, 4)].repeat(2));
+}
+
+#[test]
 fn i4_deposits_past_a_blocks_room_wait_with_their_accounts_later_calls() {
     let mut fixture = Fixture::new();
     let note = NewNote { lock: Lock(Digest::ZERO), balances: Balances::of(1, &[]).unwrap() };

@@ -83,7 +83,7 @@ impl FakeOperator {
                 exit_delay: 100,
             },
             governor: Some(veil_protocol::Governor([key; 3])),
-            third_rules: true,
+            starts_under: veil_protocol::StartingRules::Fourth,
         };
         let (settled, finals) = mpsc::channel();
         let state = State {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use veil_api::ledger::LedgerStatus;
-use veil_protocol::{BATCH_INBOX_MAX, Height, InboxEntry, RulesVersion};
+use veil_protocol::{BATCH_INBOX_MAX, Height, InboxEntry};
 use veil_settlement::{OPEN_BLOCKS_MAX, Outlook};
 
 use crate::ordering::{Chore, OrderingState};
@@ -107,7 +107,7 @@ impl Chores {
         let is_due = is_idle
             && self.sealing != Some(batch)
             && state.height > last.height
-            && charter.rules_at(state.height).version >= RulesVersion::Third
+            && charter.fourth.as_ref().is_some_and(|fourth| state.height >= fourth.since)
             && (state.height - last.height >= IDLE_BLOCKS_MAX
                 || terms(last.height) != terms(state.height));
         is_due.then(|| Chore::Seal { batch: *self.sealing.insert(batch) })

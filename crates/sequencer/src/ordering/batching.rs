@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Commitment, Height, InboxEntry, Nullifier, QueuedExit,
-    RulesVersion,
 };
 
 use super::{Chore, Draft, OrderingState, Placement, State};
@@ -44,8 +43,7 @@ impl OrderingState {
             }
             Chore::Inbox { from, entries } => self.log_inbox(from, entries),
             Chore::Seal { batch } if batch == self.state.open.number => {
-                let is_void =
-                    self.state.open.is_empty() && self.rules.version < RulesVersion::Third;
+                let is_void = self.state.open.is_empty() && self.state.charter.fourth.is_none();
                 if is_void { Ok(()) } else { self.next_batch() }
             }
             // The state machine carries out a rebuild.
@@ -122,7 +120,7 @@ impl OrderingState {
         // A batch left open must not pass its old deadline, or a spent key, on to new receipts.
         let is_outdated = height > open.height + open_blocks_max
             || charter.rules_at(open.height) != self.rules
-            || !charter.covers(open.height);
+            || (charter.fourth.is_some() && !charter.covers(open.height));
         if is_outdated && !open.actions.is_empty() {
             self.next_batch()?;
         }

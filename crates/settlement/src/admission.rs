@@ -1,5 +1,6 @@
 //! How many more trades would be final in time.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
@@ -51,7 +52,7 @@ impl Gate {
         shut_for: Option<Duration>,
     ) -> Result<usize, Refusal> {
         let Outlook { pool, build_pace, share_of_group, .. } = outlook;
-        let queues = [
+        let mut queues = [
             Queue {
                 backlog: outlook.wait_for_slot(),
                 per_batch: (pool.pace.time_for(Work::FULL) + *share_of_group)
@@ -69,6 +70,8 @@ impl Gate {
                 cause: Unavailable::Overloaded,
             },
         ];
+        // An action's own time counts in every queue, so the slower stage is the one to name.
+        queues[..2].sort_by_key(|queue| Reverse(queue.per_batch));
         queues.iter().try_fold(outlook.disk_room as usize - unbuilt, |room, queue| {
             Ok(room.min(Self::room_in(queue, outlook, unbuilt, shut_for)?))
         })
@@ -80,18 +83,18 @@ impl Gate {
         unbuilt: usize,
         shut_for: Option<Duration>,
     ) -> Result<usize, Refusal> {
-        let (block, allowed, pace) = (outlook.block_time, outlook.allowed(), outlook.pool.pace);
-        let full_proof = pace.time_for(Work::FULL);
+        let (block, allowed, pace) = (outlook.block_time, outlook.allowed(), outlook.own_pace());
+        let full_batch = pace.time_for(Work::FULL);
         let wait_behind = |batches: u32| queue.backlog + queue.per_batch.saturating_mul(batches);
 
         let full_batches = allowed
-            .checked_sub(queue.backlog + full_proof)
+            .checked_sub(queue.backlog + full_batch)
             .map_or(0, |spare| (spare.div_duration_f64(queue.per_batch) as u32).saturating_add(1));
         let in_last = pace.actions_in(allowed.saturating_sub(wait_behind(full_batches)));
         let room = (full_batches as usize * BATCH_ACTIONS_MAX + in_last).saturating_sub(unbuilt);
 
         // Where a proof takes most of the budget, waiting for that much room would idle the pool.
-        let reopen_at = allowed.saturating_sub(full_proof + block / 2).max(allowed / 2);
+        let reopen_at = allowed.saturating_sub(full_batch + block / 2).max(allowed / 2);
         let wait = wait_behind((unbuilt / BATCH_ACTIONS_MAX) as u32);
         // A long queue's wait jumps with each new estimate of its pace, so a dip does not count.
         let stays_shut = shut_for.is_some_and(|shut_for| {

@@ -63,7 +63,9 @@ impl Dispatcher {
         let assumed = Pace::of(Work::FULL, self.provers.claimed_cost(now).max(REAL_PROVING));
         // One proof for each slot, to notice a slowdown within a round.
         self.batches.estimate(now, assumed, self.slots(now));
-        self.groups.estimate(now, Pace::of(Work::FULL_GROUP, AGGREGATING), 0);
+        // Provers that are slow at batches will be as slow at their first groups.
+        let slowness = self.batches.pace().times_slower_than(assumed).max(1.0);
+        self.groups.estimate(now, Pace::of(Work::FULL_GROUP, AGGREGATING.mul_f64(slowness)), 0);
     }
 
     /// Returns whether the worker may work.
@@ -98,7 +100,8 @@ impl Dispatcher {
     pub fn finish(&mut self, now: Instant, worker: WorkerId, id: &JobId, took: Duration) -> bool {
         let is_batch = id.task == Task::Prove;
         let jobs = if is_batch { &mut self.batches } else { &mut self.groups };
-        let beaten = jobs.finish(now, worker, id, took);
+        let last_down = self.provers.get(worker).and_then(|prover| prover.last_down(now));
+        let beaten = jobs.finish(now, worker, id, took, last_down);
         for &slower in beaten.iter().flatten() {
             self.provers.update(slower, |prover| match id.task {
                 Task::Prove => prover.delivers = false,
@@ -109,6 +112,8 @@ impl Dispatcher {
             prover.delivers |= is_batch;
             prover.proofs += u64::from(is_batch && beaten.is_some());
         });
+        // The worker asks for its next job at once, and others' jobs must not look overdue by the old pace.
+        self.refresh(now);
         beaten.is_some()
     }
 

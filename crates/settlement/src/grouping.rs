@@ -40,12 +40,15 @@ pub struct Rhythm {
 }
 
 impl Rhythm {
+    pub fn is_behind(&self) -> bool {
+        self.oldest_age > self.block_time * BEHIND_BLOCKS
+    }
+
     /// The most rows that a group should have. When settlement is behind, one long job would keep
     /// the oldest receipts waiting and admission shut, so the work is cut up for several provers.
     pub fn rows_max(&self, pace: Pace) -> usize {
         let mut sizes = (0..4).map(|halvings| GROUP_ROWS_MAX >> halvings);
-        let is_behind = self.oldest_age > self.block_time * BEHIND_BLOCKS;
-        let limit = self.block_time * if is_behind { 1 } else { AGGREGATING_BLOCKS_MAX };
+        let limit = self.block_time * if self.is_behind() { 1 } else { AGGREGATING_BLOCKS_MAX };
         sizes
             .find(|rows| pace.time_for(Work::of_group(*rows)) <= limit)
             .unwrap_or(GROUP_ROWS_MAX >> 4)
@@ -122,7 +125,7 @@ impl Groups {
                 return;
             }
             let id = JobId { task: Task::Aggregate, first, ..last.id };
-            jobs.add(id, Work::of_group(members.iter().map(|built| built.rows).sum()));
+            jobs.add(id, Work::of_group(members.iter().map(|built| built.rows).sum()), true);
             self.closed.insert(first, Group { id, closed_at: now, proven_at: None });
             self.gathering = None;
         }

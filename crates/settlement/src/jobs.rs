@@ -31,6 +31,8 @@ impl Lease {
 
 pub struct Job {
     pub work: Work,
+    /// Whether its time tells how quick its worker is. A batch with no actions takes next to none.
+    is_telling: bool,
     pub leases: Vec<Lease>,
     /// When each certificate first held it. Passing the job on to another run does not make it newer.
     first_held: BTreeMap<u64, Instant>,
@@ -52,7 +54,7 @@ impl Job {
 pub struct Jobs {
     open: BTreeMap<JobId, Job>,
     timings: Timings,
-    /// The latest start of a lease that has ended in a proof.
+    /// The latest start of a lease that has ended in a proof, and was timed.
     newest_finished_lease: Option<Instant>,
     /// As of the last [`Self::estimate`].
     pace: Pace,
@@ -69,9 +71,10 @@ impl Jobs {
         }
     }
 
-    pub fn add(&mut self, id: JobId, work: Work) {
+    pub fn add(&mut self, id: JobId, work: Work, is_telling: bool) {
         self.open.entry(id).or_insert(Job {
             work,
+            is_telling,
             leases: Vec::new(),
             first_held: BTreeMap::new(),
             last_held: None,
@@ -162,11 +165,16 @@ impl Jobs {
         worker: WorkerId,
         id: &JobId,
         took: Duration,
+        last_down: Option<Instant>,
     ) -> Option<Vec<WorkerId>> {
         let job = self.open.remove(id)?;
         let since = job.held_since(worker);
-        self.newest_finished_lease = self.newest_finished_lease.max(since);
-        self.timings.record(now, job.work, took.max(now - since.unwrap_or(now)));
+        let took = took.max(now - since.unwrap_or(now));
+        // A hang says nothing of the pace, and could shut admission so that nothing else is timed.
+        if job.is_telling && last_down.is_none_or(|at| now - at > took) {
+            self.newest_finished_lease = self.newest_finished_lease.max(since);
+            self.timings.record(now, job.work, took);
+        }
         let beaten = job.leases.iter().filter(|lease| Some(lease.since) < since);
         Some(beaten.map(|lease| lease.worker).collect())
     }
@@ -214,7 +222,7 @@ mod tests {
         for honest in [WorkerId { certificate: 1, run: u64::MAX }, 2.into()] {
             let (mut jobs, start) = (Jobs::new(Duration::ZERO), Instant::now());
             let id = JobId::of_batch(0, [0; 32]);
-            jobs.add(id, Work::FULL);
+            jobs.add(id, Work::FULL, true);
             jobs.estimate(start, Pace::of(Work::FULL, Duration::from_secs(30)), 0);
             let granted_at = (0..600).find(|&second| {
                 let now = start + Duration::from_secs(second);
@@ -232,7 +240,7 @@ mod tests {
     fn after_an_outage_the_oldest_job_goes_to_one_prover() {
         let (mut jobs, start) = (Jobs::new(Duration::ZERO), Instant::now());
         let (id, later) = (JobId::of_batch(0, [0; 32]), start + Duration::from_secs(120));
-        jobs.add(id, Work::FULL);
+        jobs.add(id, Work::FULL, true);
         jobs.estimate(start, Pace::of(Work::FULL, Duration::from_secs(30)), 0);
         assert_eq!(jobs.grant(start, 1.into(), 0, 1), [id]);
         [start, later].into_iter().for_each(|now| jobs.end_leases(now, |_| true));

@@ -52,6 +52,8 @@ pub struct Posting {
     pub backlog: Duration,
     /// The same for one full batch.
     pub per_batch: Duration,
+    /// The same for a proof that its batch shares with no other.
+    pub lone_proof: Duration,
     /// How long the next group for the ledger has been ready without getting in.
     pub next_waited: Duration,
     /// The age of the oldest batch that is neither in a block nor on its way into one.
@@ -109,15 +111,25 @@ impl Outlook {
         if inbox_waiting || self.pool.trusted_slots == 0 {
             return block;
         }
-        let own_proof = self.pool.pace.time_for(Work::of(actions, 0));
-        let proving = self.wait_for_slot() + own_proof + self.aggregating;
-        let slack = (block * OPEN_BLOCKS_MAX - block / 2).saturating_sub(proving);
+        let own_work = self.own_pace().time_for(Work::of(actions, 0));
+        let settling = self.wait_for_slot() + own_work + self.own_group();
+        let slack = (block * OPEN_BLOCKS_MAX - block / 2).saturating_sub(settling);
         slack.min(block * (self.exit_delay / 4)).max(block)
     }
 
-    /// The time for an action's batch to be built and proven.
+    /// The time for an action's batch to be built and proven, and for its data to be posted.
     pub(crate) fn allowed(&self) -> Duration {
-        (self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)).saturating_sub(self.aggregating)
+        (self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)).saturating_sub(self.own_group())
+    }
+
+    /// Of proving a batch and then posting its data, with nothing in its way.
+    pub(crate) fn own_pace(&self) -> Pace {
+        self.pool.pace + Pace::of(Work::FULL, self.posting.unwrap_or_default().per_batch)
+    }
+
+    /// To make and post the proof of the next action's group, which may hold no other batch.
+    fn own_group(&self) -> Duration {
+        self.aggregating + self.posting.unwrap_or_default().lone_proof
     }
 
     /// Until the built batches have left a prover free.

@@ -14,8 +14,10 @@ const THIRD_SHARE_BYTES: u64 = 52_000;
 
 #[derive(Debug, Clone, Copy)]
 pub struct PostingCost {
-    /// In a full group, as when the ledger's capacity matters.
+    /// With its share of a full group's proof.
     pub bytes: u64,
+    /// Without any proof.
+    data_bytes: u64,
     /// At most, however small its group and the ledger's posts are.
     pub fee_tokens: u128,
 }
@@ -27,7 +29,16 @@ impl PostingCost {
         let pieces = alone.div_ceil(Limits::POST_BYTES.0.into()) + 1;
         let gas =
             gas::of_batch(long_legs as u64 + 1) + gas::BYTE * alone + gas::TRANSACTION * pieces;
-        let share = if version == RulesVersion::Third { THIRD_SHARE_BYTES } else { SHARE_BYTES };
-        Self { bytes: data + share, fee_tokens: gas::cost(gas).into() }
+        let share = if version >= RulesVersion::Third { THIRD_SHARE_BYTES } else { SHARE_BYTES };
+        Self { bytes: data + share, data_bytes: data, fee_tokens: gas::cost(gas).into() }
+    }
+
+    /// Of batches that share one proof, which has a least size however few they are.
+    pub fn bytes_of_group(members: impl Iterator<Item = Self>) -> u64 {
+        let add = |(shared, least), it: Self| {
+            (shared + it.bytes, LONE_BATCH_BYTES.max(least) + it.data_bytes)
+        };
+        let (shared, least) = members.fold((0, 0), add);
+        least.max(shared)
     }
 }

@@ -49,6 +49,8 @@ pub struct Prover {
     /// Its proofs of batches that were the first to arrive.
     pub proofs: u64,
     seen: Instant,
+    /// When it last checked in after being down.
+    back_at: Option<Instant>,
     barred_at: Option<Instant>,
     held_up_group_at: Option<Instant>,
 }
@@ -62,6 +64,11 @@ impl Prover {
         } else {
             ProverState::Up
         }
+    }
+
+    /// The last moment at which it counted as down.
+    pub fn last_down(&self, now: Instant) -> Option<Instant> {
+        if self.state(now) == ProverState::Down { Some(now) } else { self.back_at }
     }
 
     pub fn bar(&mut self, now: Instant) {
@@ -92,11 +99,13 @@ impl Provers {
             trial: None,
             proofs: 0,
             seen: now,
+            back_at: None,
             barred_at: None,
             held_up_group_at: None,
         });
         prover.claims =
             Claims { name: claims.name.chars().take(NAME_CHARS_MAX).collect(), ..*claims };
+        prover.back_at = prover.last_down(now);
         prover.seen = now;
         prover.state(now) == ProverState::Up
     }

@@ -58,10 +58,22 @@ impl Pace {
         self.0 * work.0
     }
 
+    pub fn times_slower_than(self, other: Self) -> f64 {
+        self.0.div_duration_f64(other.0)
+    }
+
     /// The most actions in one batch that `time` is enough for.
     pub fn actions_in(self, time: Duration) -> usize {
         let work = time.div_duration_f64(self.0) as usize;
         work.saturating_sub(Work::of(0, 0).0 as usize).min(BATCH_ACTIONS_MAX)
+    }
+}
+
+impl std::ops::Add for Pace {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
     }
 }
 

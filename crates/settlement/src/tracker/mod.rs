@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use veil_api::proving::{JobId, Task};
+use veil_chain::LONE_BATCH_BYTES;
 use veil_protocol::{BATCH_ACTIONS_MAX, DEADLINE_BLOCKS, Height, RulesVersion};
 
 use crate::admission::POSTING_PATIENCE_BLOCKS;
@@ -95,7 +96,7 @@ impl Tracker {
         }
         let is_new = number >= self.ledger().finalized;
         if is_new {
-            self.dispatcher.batches.add(built.id, built.work);
+            self.dispatcher.batches.add(built.id, built.work, built.actions > 0);
             self.batches.insert(number, Unsettled { built, built_at: now, proven_at: None });
         }
         is_new
@@ -137,7 +138,9 @@ impl Tracker {
         // A slot stays taken until its proof is in, so that it is free for the group that this closes.
         let free = claims.slots.saturating_sub(working.len() + deliver.len()).min(*room);
         let mut start = self.dispatcher.grant(now, *worker, included, free);
-        if free > 0 && start.is_empty() && working.is_empty() && deliver.is_empty() {
+        let is_idle = free > 0 && start.is_empty() && working.is_empty() && deliver.is_empty();
+        // Provers may share their cores, and then a trial would slow the proofs that are waited for.
+        if is_idle && !self.rhythm.is_behind() {
             start.extend(self.start_trial(*worker));
         }
         let abandon = working.iter().copied().filter(|id| self.is_moot(*worker, id)).collect();
@@ -296,10 +299,18 @@ impl Tracker {
             && !(on_trial && self.knows(id))
     }
 
+    /// Of the built batches that are in no block, with their proofs. Those in no group yet count as one.
+    fn bytes_waiting(&self) -> u64 {
+        let included = self.ledger().included;
+        let groups = self.groups.line(included).map(|group| group.id.batches());
+        let costs = |numbers| self.batches.range(numbers).map(|(_, batch)| batch.built.cost);
+        let ungrouped = self.groups.end_of_line(included)..u64::MAX;
+        groups.chain([ungrouped]).map(|numbers| PostingCost::bytes_of_group(costs(numbers))).sum()
+    }
+
     fn posting(&self, now: Instant) -> Posting {
         let ledger = self.ledger();
-        let built = || self.waiting().map(|batch| batch.built.cost);
-        let owed: u128 = built().map(|cost| cost.fee_tokens).sum();
+        let owed: u128 = self.waiting().map(|batch| batch.built.cost.fee_tokens).sum();
         let full = self.full_cost;
         let time_for =
             |bytes| self.rhythm.block_time.mul_f64(bytes as f64 / ledger.block_bytes as f64);
@@ -309,8 +320,9 @@ impl Tracker {
             funded_batches: (ledger.funds.saturating_sub(owed) / full.fee_tokens)
                 .try_into()
                 .unwrap_or(u64::MAX),
-            backlog: time_for(built().map(|cost| cost.bytes).sum::<u64>()),
+            backlog: time_for(self.bytes_waiting()),
             per_batch: time_for(full.bytes),
+            lone_proof: time_for(LONE_BATCH_BYTES),
             next_waited: self.next_waited(now),
             oldest_age: self.oldest_age(now),
         }
@@ -318,38 +330,4 @@ impl Tracker {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::provers::Claims;
-
-    #[test]
-    fn old_batches_are_excused_only_while_the_first_is_newly_proven_whoever_posts() {
-        let (start, block) = (Instant::now(), Duration::from_secs(12));
-        let (at, mut tracker) =
-            (|blocks: u32| start + block * blocks, Tracker::new(start, block, 7200));
-        tracker.observe(start, LedgerView { block_bytes: 1 << 20, ..LedgerView::default() });
-        let ids = [0, 1, 2].map(|number| JobId::of_batch(number, [0; 32]));
-        for (id, built_at) in ids.into_iter().zip([0, 1, 29]) {
-            let (cost, work, rows) = (tracker.full_cost, Work::FULL, FULL_BATCH_ROWS);
-            tracker
-                .batch_built(at(built_at), Built { id, height: 0, actions: 1, cost, work, rows });
-        }
-        let claims = Claims { name: "hung".into(), slots: 1, proof_cost: Duration::ZERO };
-        let (working, finished) = Default::default();
-        let report = Report { worker: 1.into(), claims, room: 0, working, finished };
-        // The builder loses the posting and gets it back, and no group is ever proven.
-        let age_at = |tracker: &mut Tracker, blocks| {
-            for leading in [false, true] {
-                tracker.check_in(at(blocks), &report, leading);
-            }
-            tracker.posting(at(blocks)).oldest_age
-        };
-
-        assert!(tracker.proven(at(20), report.worker, &ids[1], block));
-        assert_eq!(age_at(&mut tracker, 30), block * 30, "the first is not proven");
-        assert!(tracker.proven(at(30), report.worker, &ids[0], block));
-        assert_eq!(age_at(&mut tracker, 31), block * 2, "only the third counts");
-        assert_eq!(age_at(&mut tracker, 34), block * 5);
-        assert_eq!(age_at(&mut tracker, 35), block * 35, "posting has failed");
-    }
-}
+mod tests;

@@ -1,0 +1,164 @@
+use veil_protocol::{Refusal, Unavailable};
+
+use super::*;
+use crate::admission::Gate;
+use crate::posting_cost::ACTION_BYTES;
+use crate::provers::Claims;
+use crate::speed::Pace;
+
+#[test]
+fn old_batches_are_excused_only_while_the_first_is_newly_proven_whoever_posts() {
+    let (start, block) = (Instant::now(), Duration::from_secs(12));
+    let (at, mut tracker) =
+        (|blocks: u32| start + block * blocks, Tracker::new(start, block, 7200));
+    tracker.observe(start, LedgerView { block_bytes: 1 << 20, ..LedgerView::default() });
+    let ids = [0, 1, 2].map(|number| JobId::of_batch(number, [0; 32]));
+    for (id, built_at) in ids.into_iter().zip([0, 1, 29]) {
+        let (cost, work, rows) = (tracker.full_cost, Work::FULL, FULL_BATCH_ROWS);
+        tracker.batch_built(at(built_at), Built { id, height: 0, actions: 1, cost, work, rows });
+    }
+    let claims = Claims { name: "hung".into(), slots: 1, proof_cost: Duration::ZERO };
+    let (working, finished) = Default::default();
+    let report = Report { worker: 1.into(), claims, room: 0, working, finished };
+    // The builder loses the posting and gets it back, and no group is ever proven.
+    let age_at = |tracker: &mut Tracker, blocks| {
+        for leading in [false, true] {
+            tracker.check_in(at(blocks), &report, leading);
+        }
+        tracker.posting(at(blocks)).oldest_age
+    };
+
+    assert!(tracker.proven(at(20), report.worker, &ids[1], block));
+    assert_eq!(age_at(&mut tracker, 30), block * 30, "the first is not proven");
+    assert!(tracker.proven(at(30), report.worker, &ids[0], block));
+    assert_eq!(age_at(&mut tracker, 31), block * 2, "only the third counts");
+    assert_eq!(age_at(&mut tracker, 34), block * 5);
+    assert_eq!(age_at(&mut tracker, 35), block * 35, "posting has failed");
+}
+
+const BLOCK: Duration = Duration::from_secs(12);
+
+fn idle_report(worker: u64) -> Report {
+    let claims = Claims { name: "prover".into(), slots: 1, proof_cost: Duration::ZERO };
+    let (working, finished) = Default::default();
+    Report { worker: worker.into(), claims, room: 1, working, finished }
+}
+
+/// With one idle prover, on a ledger whose blocks hold `block_bytes`.
+fn idle_tracker(now: Instant, block_bytes: u64) -> Tracker {
+    let mut tracker = Tracker::new(now, BLOCK, 7200);
+    tracker.full_cost = PostingCost::of(RulesVersion::Third, BATCH_ACTIONS_MAX, 0);
+    tracker.observe(now, LedgerView { block_bytes, funds: u128::MAX, ..LedgerView::default() });
+    tracker.check_in(now, &idle_report(1), true);
+    tracker
+}
+
+fn build(tracker: &mut Tracker, now: Instant, number: u64, actions: usize) -> JobId {
+    let id = JobId::of_batch(number, [0; 32]);
+    let (cost, work) = (PostingCost::of(RulesVersion::Third, actions, 0), Work::of(actions, 0));
+    tracker.batch_built(now, Built { id, height: 0, actions, cost, work, rows: 1000 });
+    id
+}
+
+fn room(tracker: &mut Tracker, now: Instant) -> Result<usize, Refusal> {
+    Gate::default().room(now, &tracker.outlook(now), 0)
+}
+
+#[test]
+fn what_is_admitted_fits_the_blocks_of_the_budget_with_its_own_proof() {
+    let now = Instant::now();
+    for block_kib in [10, 12, 16, 24] {
+        let actions = room(&mut idle_tracker(now, block_kib << 10), now).unwrap() as u64;
+        let blocks = (actions * ACTION_BYTES + LONE_BATCH_BYTES).div_ceil(block_kib << 10);
+        assert!((15..=17).contains(&blocks), "{block_kib} KiB: {blocks} blocks");
+    }
+    let refusal = Unavailable::PostingBacklog.retry_after(BLOCK / 4);
+    assert_eq!(room(&mut idle_tracker(now, 8 << 10), now), Err(refusal));
+}
+
+#[test]
+fn each_small_group_that_waits_is_charged_a_whole_proof() {
+    let now = Instant::now();
+    let mut tracker = idle_tracker(now, 16 << 10);
+    for number in 0..3 {
+        let id = build(&mut tracker, now, number, 10);
+        tracker.proven(now, 1.into(), &id, Duration::ZERO);
+        tracker.check_in(now, &idle_report(1), true);
+    }
+    assert_eq!(tracker.bytes_waiting(), 3 * (LONE_BATCH_BYTES + 10 * ACTION_BYTES));
+}
+
+#[test]
+fn a_job_during_which_its_prover_hung_does_not_set_the_pace() {
+    for checks_in_first in [false, true] {
+        let (start, hang) = (Instant::now(), BLOCK * 55);
+        let mut tracker = idle_tracker(start, 128 << 20);
+        let before = tracker.outlook(start).pool;
+        let id = build(&mut tracker, start, 0, 80);
+        let mut now = start;
+        for task in [Task::Prove, Task::Aggregate] {
+            let job = JobId { task, ..id };
+            assert_eq!(tracker.check_in(now, &idle_report(1), true).start, [job]);
+            now += hang;
+            if checks_in_first {
+                let report = Report { finished: [job].into(), ..idle_report(1) };
+                tracker.check_in(now, &report, true);
+            }
+            assert!(tracker.proven(now, 1.into(), &job, hang));
+            let after = tracker.outlook(now).pool;
+            assert_eq!((after.pace, after.group_pace), (before.pace, before.group_pace));
+        }
+    }
+}
+
+#[test]
+fn a_slow_prover_that_keeps_checking_in_sets_the_pace() {
+    let start = Instant::now();
+    let mut tracker = idle_tracker(start, 128 << 20);
+    let id = build(&mut tracker, start, 0, BATCH_ACTIONS_MAX);
+    let (report, took) = (Report { working: [id].into(), ..idle_report(1) }, BLOCK * 5);
+    for second in 0..took.as_secs() {
+        tracker.check_in(start + Duration::from_secs(second), &report, true);
+    }
+    tracker.proven(start + took, 1.into(), &id, took);
+    assert_eq!(tracker.outlook(start + took).pool.pace, Pace::of(Work::FULL, took));
+}
+
+#[test]
+fn no_prover_is_given_a_trial_while_settlement_is_behind() {
+    for (age_blocks, trials) in [(1, 1), (15, 0)] {
+        let start = Instant::now();
+        let mut tracker = idle_tracker(start, 128 << 20);
+        let (id, now) = (build(&mut tracker, start, 0, 400), start + BLOCK * age_blocks);
+        assert_eq!(tracker.check_in(now, &idle_report(1), true).start, [id]);
+        assert_eq!(tracker.check_in(now, &idle_report(2), true).start.len(), trials);
+    }
+}
+
+/// As after an outage, with provers that share too few cores.
+#[test]
+fn a_pool_that_turns_out_slow_is_not_given_its_open_jobs_twice() {
+    let start = Instant::now();
+    let mut tracker = idle_tracker(start, 128 << 20);
+    let ids: Vec<_> = ([400, 130].into_iter().chain([0; 10]).zip(0..))
+        .map(|(actions, number)| build(&mut tracker, start, number, actions))
+        .collect();
+    let (mut now, took) = (start, Duration::from_secs(7));
+    while now < start + took {
+        for worker in [0, 1] {
+            let report = Report { working: [ids[worker]].into(), ..idle_report(worker as u64) };
+            tracker.check_in(now, &report, true);
+        }
+        now += Duration::from_secs(1);
+    }
+    tracker.outlook(now);
+    tracker.proven(now, 1.into(), &ids[1], took);
+    for empty in &ids[2..] {
+        assert_eq!(tracker.check_in(now, &idle_report(1), true).start, [*empty]);
+        tracker.proven(now, 1.into(), empty, Duration::ZERO);
+    }
+    let pool = tracker.outlook(now).pool;
+    assert_eq!(tracker.check_in(now, &idle_report(1), true).start, []);
+    assert_eq!(pool.pace, Pace::of(Work::of(130, 0), took));
+    assert_eq!(pool.group_pace.time_for(Work::FULL_GROUP).as_secs(), 26);
+}

@@ -120,6 +120,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not ready; its /ready says why"
 
+      - alert: ReplicaUnfit
+        expr: veil_replica_lacks == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} could not lead well, as it lacks: {{ $labels.need }}"
+
       - alert: NodeRestarting
         expr: changes(veil_start_time_seconds[15m]) > 2
         labels: { severity: ticket }

@@ -13,7 +13,7 @@ use veil_api::ledger::LedgerClient;
 use veil_disk::{Memory, owner};
 use veil_monitor::Monitor;
 use veil_node::{Custody, KeyKind};
-use veil_protocol::Genesis;
+use veil_protocol::{DEADLINE_BLOCKS, Genesis};
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
 use veil_store::Location;
@@ -93,7 +93,8 @@ impl Builder {
         };
         let (ledger, statuses) =
             (LedgerClient::new(setup.ledgers, Some(identity))?, custody.ledger_tips());
-        let sequencers = Arc::new(Sequencers::new(setup.sequencers, identity, own)?);
+        let deadline = genesis.block_time() * DEADLINE_BLOCKS;
+        let sequencers = Arc::new(Sequencers::new(setup.sequencers, identity, own, deadline)?);
         let settling = veil_settlement::Setup {
             genesis: genesis.clone(),
             operator_keys: operator_keys.clone(),
@@ -163,6 +164,7 @@ impl Builder {
         let outlook = || pipeline.outlook().within(*self.disk_room.borrow()).encode();
         let outlook = self.service.waiting_for().is_none().then(outlook);
         let (url, outlook) = (url.into(), outlook.unwrap_or_default().into());
-        BuilderReport { builder, url, outlook, posts: pipeline.leads(), rebuilt_at, stamp: None }
+        let (posts, is_stuck) = (pipeline.leads(), pipeline.is_stuck());
+        BuilderReport { builder, url, outlook, posts, is_stuck, rebuilt_at, stamp: None }
     }
 }

@@ -19,6 +19,7 @@ mod feed;
 mod final_batches;
 mod intake;
 mod leaves;
+mod mandate;
 mod metrics;
 pub mod recovery;
 mod relay;

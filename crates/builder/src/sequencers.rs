@@ -7,11 +7,14 @@ use std::sync::atomic::{
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use veil_api::building::proto::{BuilderReport, ReportReply};
 use veil_api::building::{FeedStub, LEASE};
 use veil_rpc::{Directory, Identity, NodeUrl, Route};
+
+use crate::mandate::Mandate;
 
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
 const FOLLOWER_INTERVAL: Duration = Duration::from_millis(400);
@@ -27,6 +30,7 @@ pub struct Sequencers {
     own: Option<usize>,
     /// Each one's answer to the last report.
     heard: watch::Sender<Vec<Option<ReportReply>>>,
+    mandate: Mutex<Mandate>,
     leads_until: watch::Sender<Option<Instant>>,
     /// The sequencers' last rebuild before this builder took its batches.
     rebuilt_at: AtomicU64,
@@ -37,6 +41,7 @@ impl Sequencers {
         urls: &[NodeUrl],
         identity: &Identity,
         own: Option<usize>,
+        deadline: Duration,
     ) -> Result<Self, veil_rpc::Error> {
         if urls.is_empty() {
             return Err(veil_rpc::Error::NoUrls);
@@ -50,13 +55,13 @@ impl Sequencers {
             _directory: directory,
             own,
             heard: watch::Sender::new(vec![None; urls.len()]),
+            mandate: Mutex::new(Mandate::new(deadline)),
             leads_until: watch::Sender::new(None),
             rebuilt_at: AtomicU64::new(0),
         })
     }
 
-    /// Until when this builder is to grant jobs and post. The word lapses, so a builder that is cut off
-    /// does not go on posting beside its successor.
+    /// Until when this builder is to grant jobs and post.
     pub fn leads_until(&self) -> watch::Receiver<Option<Instant>> {
         self.leads_until.subscribe()
     }
@@ -123,15 +128,13 @@ impl Sequencers {
                 if std::mem::replace(&mut stamp, answered).is_none() && answered.is_some() {
                     continue;
                 }
-                let Some(posts) = posts.flatten() else {
-                    sleep(FOLLOWER_INTERVAL).await;
-                    continue;
-                };
-                let before = self.leads_until.send_replace(posts.then_some(asked_at + LEASE));
-                if before.is_some() != posts {
+                let until = self.mandate.lock().renew(&self.heard.borrow(), member, asked_at);
+                if self.leads_until.send_replace(until).is_some() != until.is_some() {
+                    let posts = until.is_some();
                     tracing::info!(posts, "the lead among the builders has changed");
                 }
-                sleep(LEADER_INTERVAL).await;
+                let is_leader = posts.flatten().is_some();
+                sleep(if is_leader { LEADER_INTERVAL } else { FOLLOWER_INTERVAL }).await;
             }
         }))
         .await;

@@ -38,7 +38,7 @@ use veil_api::gateways::Gateways;
 use veil_monitor::Monitor;
 use veil_node::{Custody, serve_beside};
 use veil_protocol::hash_of;
-use veil_replication::Replica;
+use veil_replication::{Need, Replica};
 use veil_rpc::{Clients, keyfile};
 
 pub use crate::config::{Config, Error};
@@ -59,8 +59,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     monitor.watch_disks([replication.data_dir.clone()]);
-    let (operator, asking) =
-        Operator::new(&genesis, Gateways::connect(&config.gateways)?, custody.ledger_tips());
+    let gateways = Gateways::connect(&config.gateways)?;
+    let (operator, asking) = Operator::new(&genesis, gateways.clone(), custody.ledger_tips());
 
     let exchange =
         hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?).to_vec().into();
@@ -88,11 +88,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let _stop_on_return = stop.clone().drop_guard();
     let leading = stop.clone().run_until_cancelled_owned(member.run());
     let leading = veil_host::thread("leader", leading)?;
+    let reaches_gateway = || async { gateways.any().status().await.is_ok() };
     let working = async {
         tokio::select! {
             failure = replica.failed() => Err(failure.into()),
             ended = leading => ended.map_err(Error::Io).and_then(|it| it.map_or(Ok(()), Err)),
             never = describe_group(described, replica.members(), &shared) => match never {},
+            never = replica.watch_link(Need::Gateway, reaches_gateway) => match never {},
             () = asking => Ok(()),
             () = shutdown.cancelled() => Ok(()),
         }

@@ -135,6 +135,7 @@ pub async fn run_with(
     let routes = custody.add_routes(replica.add_routes(Routes::new(service.into_server())));
 
     let archive_files = || shared.view().iter().flat_map(|view| view.archive.files()).collect();
+    let set_lacking = |need, is_lacking| replica.set_lacking(need, is_lacking);
     let replicating = async {
         tokio::select! {
             () = shutdown.cancelled() => Ok(()),
@@ -145,7 +146,7 @@ pub async fn run_with(
             never = mover.run(&replica, archive_files) => match never {},
             never = indexing::keep_up(index_dir, &genesis.state, &shared, report_flaw) => match never {},
             never = saving::after_blocks(&replica, &shared) => match never {},
-            never = room.watch(dirs, config.reserve_mib, &peers) => match never {},
+            never = room.watch(dirs, config.reserve_mib, &peers, set_lacking) => match never {},
             error = replica.failed() => Err(error.into()),
         }
     };

@@ -2,6 +2,7 @@
 
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
+use veil_api::ledger::PASS_ON_HEADER;
 use veil_api::ledger::proto::ledger_client::LedgerClient;
 use veil_replication::Leadership;
 use veil_rpc::{Channel, Identity, Role, Route, caller_role};
@@ -46,11 +47,13 @@ impl Peers {
 
     /// The member to pass a write on to, unless this replica should answer it.
     ///
-    /// A write is passed on only once, so two replicas cannot send it round in a circle. A sequencer
-    /// knows every replica, and would double its traffic by staying with a follower.
+    /// A write is passed on only once, so two replicas cannot send it round in a circle. A builder
+    /// would double its traffic by staying with a follower, so it must ask.
     pub fn leader_for<T>(&self, write: &Request<T>) -> Option<usize> {
-        let finds_the_leader =
-            matches!(caller_role(write), Some(Role::Ledger | Role::Sequencer | Role::Builder));
+        let finds_the_leader = match caller_role(write) {
+            Some(Role::Sequencer | Role::Builder) => !write.metadata().contains_key(PASS_ON_HEADER),
+            role => role == Some(Role::Ledger),
+        };
         self.leader().filter(|&leader| leader != self.own && !finds_the_leader)
     }
 

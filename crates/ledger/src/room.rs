@@ -16,6 +16,7 @@ use tonic::Status;
 use veil_api::ledger::proto::RoomRequest;
 use veil_chain::Transaction;
 use veil_disk::{free_disk_bytes, total_disk_bytes};
+use veil_replication::Need;
 
 use crate::peers::{Peers, Stub};
 
@@ -67,13 +68,17 @@ impl Room {
         dirs: [PathBuf; 2],
         reserve_mib: Option<u64>,
         peers: &Peers,
+        set_lacking: impl Fn(Need, bool),
     ) -> Infallible {
         loop {
             let dirs = dirs.clone();
             let measure =
                 move || dirs.iter().filter_map(|dir| percent_left(dir, reserve_mib)).min();
             let own = veil_host::blocking(measure).await.ok().flatten();
-            self.own.store(own.unwrap_or(TRADES_PERCENT), Relaxed);
+            let own = own.unwrap_or(TRADES_PERCENT);
+            self.own.store(own, Relaxed);
+            set_lacking(Need::Room, own < TRADES_PERCENT);
+            set_lacking(Need::RoomForPosts, own < POSTS_PERCENT);
 
             let members = join_all(peers.others().map(|peer| self.ask(peer))).await;
             let (was_short, group) = (self.is_short(), of_group(members, peers.leader()));

@@ -6,6 +6,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::needs::Lacks;
+
 /// What is older than this counts for a third of an average, or less.
 const AVERAGED_OVER: Duration = Duration::from_secs(1);
 /// Timers are this late on an idle machine too.
@@ -33,14 +37,19 @@ pub(crate) struct Sample {
     pub synced: Count,
     pub committed: Count,
     pub applied: Count,
+    /// Of what the group has committed, though this member may not have it yet.
+    pub followed: Count,
 }
 
 #[derive(Default)]
 pub(crate) struct Fitness {
-    pub short_of_room: bool,
+    pub lacks: Lacks,
+    /// When another member last called this one.
+    pub called_at: Option<Instant>,
     sampled_at: Option<Instant>,
-    /// For syncing, committing and applying.
-    queues: [Queue; 3],
+    /// For syncing, committing, applying, and following the group.
+    queues: [Queue; 4],
+    behind: Duration,
     delay: Duration,
     commit_wait: Duration,
     gave_way: Option<(Instant, Duration)>,
@@ -48,9 +57,11 @@ pub(crate) struct Fitness {
 
 impl Fitness {
     pub fn note(&mut self, sample: Sample, now: Instant) {
-        let [syncing, committing, applying] = &mut self.queues;
+        let [syncing, committing, applying, following] = &mut self.queues;
+        let unsynced_for = syncing.wait(sample.synced, now);
+        self.behind = unsynced_for.max(following.wait(sample.followed, now));
         let delay = sample.lateness.saturating_sub(TIMER_GRAIN) * STALLS_PER_REQUEST
-            + syncing.wait(sample.synced, now)
+            + unsynced_for
             + applying.wait(sample.applied, now);
         let elapsed = now - self.sampled_at.replace(now).unwrap_or(now);
         let weight = elapsed.div_duration_f64(elapsed + AVERAGED_OVER);
@@ -62,6 +73,16 @@ impl Fitness {
 
     pub fn delay(&self) -> Duration {
         self.delay
+    }
+
+    /// For how long its oldest entry has waited to be received, synced or applied.
+    pub fn behind(&self) -> Duration {
+        self.behind
+    }
+
+    /// For how long the monitor has not run.
+    pub fn stalled_for(&self, now: Instant) -> Duration {
+        self.sampled_at.map_or(Duration::ZERO, |at| now - at)
     }
 
     /// On a leader: its delay, and the wait for a majority, which may be the others' fault.
@@ -77,6 +98,20 @@ impl Fitness {
 
     pub fn note_giving_way(&mut self, forecast: Duration, now: Instant) {
         self.gave_way = Some((now, forecast));
+    }
+}
+
+/// How a member would do as the leader.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Prospect {
+    pub lacks: Lacks,
+    /// What a command would wait.
+    pub wait_micros: u64,
+}
+
+impl Prospect {
+    pub fn wait(&self) -> Duration {
+        Duration::from_micros(self.wait_micros)
     }
 }
 

@@ -27,6 +27,7 @@ mod log;
 mod machine;
 mod machine_thread;
 mod monitor;
+mod needs;
 mod network;
 mod node;
 mod peers;
@@ -50,6 +51,7 @@ pub use error::{Error, ProposeError, ReadError};
 pub use machine::{
     EntryShortener, GrowingFile, HashedFile, Saved, SnapshotJob, StateMachine, snapshot_job,
 };
+pub use needs::{Lacks, Need};
 pub use proposal::Proposal;
 pub use replica::Replica;
 pub use snapshot::receive::arriving_files;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join};
+use futures::future::{OptionFuture, join_all, try_join};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -17,6 +17,7 @@ use crate::growth::Growth;
 use crate::join::Join;
 use crate::monitor::Monitor;
 use crate::node::{Node, Standing};
+use crate::peers::Client;
 use crate::proposal::{self, Proposer, Queued};
 use crate::roster::Roster;
 use crate::succession::Succession;
@@ -45,6 +46,7 @@ impl Life {
             replaced = node.roster.replaced(self.config.own_url().address()) => Err(replaced),
             outcome = self.work(&node, damage, queued) => outcome,
             never = ask_around_while_leaderless(&node) => match never {},
+            never = keep_calling_the_leader(&node) => match never {},
         };
         stop(&node).await;
         outcome.inspect_err(|error| tracing::error!(%error, "the replica stopped"))
@@ -123,6 +125,17 @@ async fn ask_around_while_leaderless(node: &Node) -> Infallible {
             let _ =
                 timeout(ASK_AROUND_INTERVAL, join_all(others.map(|(_, peer)| peer.report()))).await;
         }
+    }
+}
+
+/// Shows the leader that its port can be reached.
+async fn keep_calling_the_leader(node: &Node) -> Infallible {
+    let lease = node.config.tuning.lease;
+    loop {
+        let leader = node.leadership.borrow().leader.filter(|it| *it != node.config.member);
+        let echo = |mut client: Client, request| async move { client.echo(request).await };
+        let call = OptionFuture::from(leader.map(|it| node.peers[it].ask::<(), _>(&(), echo)));
+        let _ = tokio::join!(timeout(2 * lease, call), sleep(lease));
     }
 }
 

@@ -10,13 +10,15 @@ use crate::applier::Raft;
 use crate::fitness::{Count, Sample};
 use crate::node::{Metrics, Node, metrics};
 use crate::proposal::Epoch;
-use crate::{Error, Leadership};
+use crate::{Error, Leadership, Need};
 
 const TICK: Duration = Duration::from_millis(10);
 /// Between an election and the start of its epoch, each tick adds to the pause that clients see.
 const STARTING_TICK: Duration = Duration::from_millis(2);
 /// Followers commit without the leader's own disk, so what that has yet to write piles up in memory.
 const UNSYNCED_BYTES_MAX: u64 = 256 << 20;
+/// Each follower calls its leader once in a lease.
+const UNCALLED_LEASES: u32 = 5;
 
 pub(crate) struct Monitor<'a> {
     node: &'a Node,
@@ -40,6 +42,7 @@ impl<'a> Monitor<'a> {
             metrics.running_state.as_ref().map_err(Error::halted)?;
             self.publish_leadership(&metrics, idle);
             self.judge_fitness(&metrics, lateness)?;
+            self.judge_port();
             self.size_appends()?;
         }
     }
@@ -116,14 +119,29 @@ impl<'a> Monitor<'a> {
         Ok(())
     }
 
+    /// A leader's own calls keep it in the lead, even if nobody can call it. So its followers do.
+    fn judge_port(&self) {
+        let leads = self.node.size() > 1 && self.node.leadership.borrow().leading.is_some();
+        let called_at = self.node.fitness.lock().called_at;
+        let patience = self.node.config.tuning.lease * UNCALLED_LEASES;
+        self.node.set_lacking(
+            Need::Callers,
+            leads && called_at.is_some_and(|it| it.elapsed() > patience),
+        );
+    }
+
     fn judge_fitness(&mut self, metrics: &Metrics, lateness: Duration) -> Result<(), Error> {
         let unsynced = self.node.disk.log()?.unsynced();
         let committed = metrics.local_committed.map_or(0, |id| id.index);
+        let (applied, in_group) =
+            (self.node.applied_index.load(Relaxed), metrics.cluster_committed);
+        let covered = applied.max(metrics.snapshot.map_or(0, |id| id.index));
         let sample = Sample {
             lateness,
             synced: Count { done: unsynced.start, due: unsynced.end },
             committed: Count { done: committed, due: metrics.last_log_index.unwrap_or(0) },
-            applied: Count { done: self.node.applied_index.load(Relaxed), due: committed },
+            applied: Count { done: applied, due: committed },
+            followed: Count { done: covered, due: in_group.map_or(committed, |id| id.index) },
         };
         self.node.fitness.lock().note(sample, Instant::now());
         self.node.proposer.set_log_full(unsynced.end - unsynced.start > UNSYNCED_BYTES_MAX);

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use tonic::Status;
 
 use crate::applier::RaftSnapshot;
+use crate::fitness::Fitness;
 use crate::node::Node;
 use crate::peers::{Client, Peer};
 use crate::snapshot::{Snapshot, Snapshots, send::send};
@@ -34,6 +35,7 @@ use crate::{EntryShortener, Tuning, append};
 
 /// A transfer that fails on a working connection, as on a full disk, will not succeed at once.
 const FAILED_TRANSFER_PAUSE: Duration = Duration::from_millis(500);
+const STALLED_LEASES: u32 = 8;
 
 type CallResult<T> = Result<T, RPCError<Types>>;
 
@@ -44,6 +46,7 @@ pub(crate) struct Network {
     shortener: Option<Arc<dyn EntryShortener>>,
     tuning: Tuning,
     election: Arc<Mutex<ElectionClock>>,
+    fitness: Arc<Mutex<Fitness>>,
 }
 
 impl Network {
@@ -54,6 +57,7 @@ impl Network {
             shortener: node.shortener.clone(),
             tuning: node.config.tuning.clone(),
             election: Arc::default(),
+            fitness: node.fitness.clone(),
         }
     }
 
@@ -100,8 +104,13 @@ impl Link {
 
 async fn heartbeat(
     peer: Arc<Peer>,
+    network: Network,
     request: AppendEntriesRequest<Types>,
 ) -> Result<AppendResult<Types>, Status> {
+    // The monitor's task also passes commands on and hands over. Without it, the others must elect.
+    if network.fitness.lock().stalled_for(Instant::now()) > network.tuning.lease * STALLED_LEASES {
+        return Err(Status::unavailable("this leader has stalled"));
+    }
     let call = |mut client: Client, request| async move { client.heartbeat(request).await };
     peer.ask::<AppendReply, _>(&Append::new(request, None), call).await.map(Into::into)
 }
@@ -147,10 +156,12 @@ impl NetStreamAppend<Types> for Link {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let (peer, Network { shortener, tuning, .. }) = (self.peer.clone(), &self.network);
-        let for_heartbeats = self.for_heartbeats;
+        let (for_heartbeats, network) = (self.for_heartbeats, self.network.clone());
         Box::pin(async move {
             let replies = match for_heartbeats {
-                true => Ok(requests.then(move |it| heartbeat(peer.clone(), it)).boxed()),
+                true => Ok(requests
+                    .then(move |it| heartbeat(peer.clone(), network.clone(), it))
+                    .boxed()),
                 false => append::send::call(peer, requests, shortener.clone(), tuning).await,
             };
             replies.map(|replies| replies.map_err(unreachable).boxed()).map_err(unreachable)

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::applier::Raft;
 use crate::disk::Disk;
-use crate::fitness::Fitness;
+use crate::fitness::{Fitness, Prospect};
 use crate::growth::Growth;
 use crate::peers::Peer;
 use crate::proposal::Proposer;
@@ -23,7 +23,7 @@ use crate::silence::Silence;
 use crate::survey::{Condition, Report};
 use crate::types::{Position, Types};
 use crate::wire::Frame;
-use crate::{Config, EntryShortener, Leadership, ReadError, Status};
+use crate::{Config, EntryShortener, Leadership, Need, ReadError, Status};
 
 const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough to show a narrow link, and too little to hold up the heartbeats on it.
@@ -49,7 +49,7 @@ pub(crate) struct Node {
     /// Raft learns it only at the end of each run of entries, which may be long.
     pub applied_index: Arc<AtomicU64>,
     pub growth: Arc<Growth>,
-    pub fitness: Mutex<Fitness>,
+    pub fitness: Arc<Mutex<Fitness>>,
     pub silence: Mutex<Silence>,
     pub append_call_ended: Notify,
 }
@@ -71,12 +71,32 @@ impl Node {
         let condition = self.standing.lock().condition;
         let ballot = self.disk.extent().ballot.unwrap_or_default();
         let (last, fitness) = (self.disk.last(), self.fitness.lock());
-        let fit = !fitness.short_of_room && fitness.delay() < self.config.tuning.lease;
+        let fit = fitness.lacks.is_empty() && fitness.delay() < self.config.tuning.lease;
         Report { condition, ballot, last, era: self.disk.era.get(), fit }
     }
 
-    /// What a command would wait if this member led. Times an echo from a majority for that.
+    pub fn set_lacking(&self, need: Need, is_lacking: bool) {
+        let mut fitness = self.fitness.lock();
+        fitness.lacks = fitness.lacks.with(need, is_lacking);
+    }
+
+    /// How this member would do as the leader, unless it is stalled or could not ask a majority for votes.
+    pub async fn prospect(&self) -> Option<Prospect> {
+        let (link, now) = (self.time_echo().await?, Instant::now());
+        let fitness = self.fitness.lock();
+        let wait_micros = fitness.forecast(link, now).as_micros() as u64;
+        let is_quick = fitness.delay().max(fitness.stalled_for(now)) < self.config.tuning.lease;
+        is_quick.then_some(Prospect { lacks: fitness.lacks, wait_micros })
+    }
+
+    /// On the leader: what a command waits, as a [`Prospect`] counts it.
     pub async fn forecast(&self) -> Duration {
+        let link = self.time_echo().await.unwrap_or(2 * self.config.tuning.lease);
+        self.fitness.lock().forecast(link, Instant::now())
+    }
+
+    /// The round trip to a majority, if that answers within two leases.
+    async fn time_echo(&self) -> Option<Duration> {
         let (started, padding) = (Instant::now(), Frame { body: vec![0; ECHO_BYTES].into() });
         let others = self.peers.iter().enumerate().filter(|(at, _)| *at != self.config.member);
         let echoes: FuturesUnordered<_> = others
@@ -85,11 +105,7 @@ impl Node {
             .collect();
         let (needed, patience) = (self.size() / 2, 2 * self.config.tuning.lease);
         let heard = echoes.filter(|heard| ready(*heard)).take(needed).count();
-        let link = match tokio::time::timeout(patience, heard).await {
-            Ok(heard) if heard == needed => started.elapsed(),
-            _ => patience,
-        };
-        self.fitness.lock().forecast(link, Instant::now())
+        (tokio::time::timeout(patience, heard).await == Ok(needed)).then(|| started.elapsed())
     }
 
     /// The log that is committed here and not yet applied.
@@ -113,13 +129,29 @@ impl Node {
         let leaderless = || "a leader, which needs a majority of the members".to_owned();
         let waiting_for = self.standing.lock().waiting_for.clone();
         let snapshot_index = self.disk.snapshots.last().map_or(0, |last| last.index);
+        let waiting_for = waiting_for.or_else(|| leadership.leader.is_none().then(leaderless));
         Status {
             leadership,
-            waiting_for: waiting_for.or_else(|| leadership.leader.is_none().then(leaderless)),
+            waiting_for: waiting_for.or_else(|| self.holdup()),
+            lacks: self.fitness.lock().lacks,
             last_index: self.disk.last().index,
             applied_index: self.applied_index.load(Relaxed).max(snapshot_index),
             snapshot_index,
         }
+    }
+
+    /// What keeps a member that has caught up once from doing its part.
+    fn holdup(&self) -> Option<String> {
+        let fitness = self.fitness.lock();
+        let behind = fitness.behind().max(fitness.stalled_for(Instant::now()));
+        if behind > self.config.tuning.hung_after() / 2 {
+            return Some(format!(
+                "its disk, cores or links, as it is {} s behind",
+                behind.as_secs()
+            ));
+        }
+        let is_uncalled = fitness.lacks.contains(Need::Callers);
+        is_uncalled.then(|| format!("{}, which cannot reach its port", Need::Callers))
     }
 
     /// On the leader: confirms with a majority that it still leads, and returns the commit index.

@@ -1,9 +1,13 @@
+use std::convert::Infallible;
 use std::marker::PhantomData;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::service::Routes;
 use veil_rpc::{Identity, Route};
@@ -14,10 +18,13 @@ use crate::node::Node;
 use crate::service::Service;
 use crate::snapshot::excerpt;
 use crate::types::Command;
-use crate::{Config, Error, Leadership, Proposal, ReadError, StateMachine, Status};
+use crate::{Config, Error, Leadership, Need, Proposal, ReadError, StateMachine, Status};
 
 /// Consensus has threads of its own, so that the caller's tasks cannot delay its timers.
 const CONSENSUS_THREADS: usize = 2;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A client takes about this long to leave a node that hangs for one that does not.
+const LINK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One member of a group, whose machine has the output type `O`.
 ///
@@ -97,10 +104,30 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.read_barrier().await
     }
 
-    /// Says whether this node has the disk and memory to lead. Call it on every member. A leader that
-    /// has not hands over to a member that has, as soon as there is one.
-    pub fn set_fit_to_lead(&self, fit: bool) {
-        self.shared.node.fitness.lock().short_of_room = !fit;
+    /// Says whether this node lacks something that a leader needs. Call it on every member. A leader
+    /// hands over to a member that lacks less.
+    pub fn set_lacking(&self, need: Need, is_lacking: bool) {
+        self.shared.node.set_lacking(need, is_lacking);
+    }
+
+    /// Keeps trying a link with `answers`, and lacks `need` while that has long been false or silent.
+    pub async fn watch_link<F>(&self, need: Need, answers: impl Fn() -> F) -> Infallible
+    where
+        F: Future<Output = bool>,
+    {
+        loop {
+            let mut answered = pin!(async {
+                while !answers().await {
+                    sleep(PROBE_INTERVAL / 4).await;
+                }
+            });
+            if timeout(LINK_PATIENCE, &mut answered).await.is_err() {
+                self.set_lacking(need, true);
+                answered.await;
+                self.set_lacking(need, false);
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
     }
 
     /// Has a snapshot taken soon, however little the log has grown.

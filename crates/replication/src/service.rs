@@ -1,6 +1,6 @@
 //! Answers to the other members' calls.
 
-use std::{fmt::Display, io, pin::pin, sync::Arc};
+use std::{fmt::Display, io, pin::pin, sync::Arc, time::Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -49,6 +49,7 @@ impl Service {
     fn require_member<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
         self.require_role(request)?;
         let caller = Caller::of(request.metadata()).filter(|it| self.node.roster.counts(*it));
+        self.node.fitness.lock().called_at = Some(Instant::now());
         caller.ok_or_else(|| Status::failed_precondition("another machine has the caller's place"))
     }
 
@@ -165,7 +166,7 @@ impl Replication for Service {
 
     async fn forecast(&self, request: Request<Frame>) -> Answer {
         self.require_member(&request)?;
-        answer(&(self.node.forecast().await.as_micros() as u64))
+        answer(&self.node.prospect().await)
     }
 
     async fn echo(&self, request: Request<Frame>) -> Answer {

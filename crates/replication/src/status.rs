@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use veil_rpc::{Identity, NodeUrl};
 
+use crate::needs::{Lacks, Need};
 use crate::wire::Frame;
 use crate::wire::proto::replication_client::ReplicationClient;
 
@@ -39,6 +40,8 @@ pub struct Status {
     pub leadership: Leadership,
     /// What keeps the replica from working, if anything, and what to do about it.
     pub waiting_for: Option<String>,
+    /// What it lacks to lead well. A leader hands over to a member that lacks less.
+    pub lacks: Lacks,
     /// The last entry in its log.
     pub last_index: u64,
     /// The last entry that it has applied.
@@ -59,6 +62,8 @@ impl Status {
     pub(crate) fn report(&self, samples: &mut veil_monitor::Samples) {
         let leads = self.leadership.leading.is_some();
         samples.flag("replica_leader", "Whether this replica leads, with a quorum", leads);
+        let lacks = Need::ALL.map(|need| (need.name(), self.lacks.contains(need).into()));
+        samples.gauges("replica_lacks", "What this replica lacks to lead well", "need", lacks);
         samples.gauge("replica_last_index", "The last entry in the log", self.last_index);
         samples.gauge("replica_applied_index", "The last entry applied", self.applied_index);
         samples.gauge("replica_snapshot_index", "The last in a snapshot", self.snapshot_index);

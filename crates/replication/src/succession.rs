@@ -1,4 +1,4 @@
-//! A leader's part in handing over: when it stops, is short of room, or is much slower than another.
+//! A leader's part in handing over: when it stops, lacks what another has, or is much slower than another.
 
 use std::time::Duration;
 
@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::applier::Raft;
-use crate::fitness::is_outdone;
+use crate::fitness::{Prospect, is_outdone};
+use crate::needs::{Lacks, Outdone};
 use crate::node::{Metrics, Node, metrics};
 use crate::wire::Frame;
 
@@ -33,31 +34,35 @@ impl<'a> Succession<'a> {
     /// Runs until Raft fails. An unfit leader still sends heartbeats, so the others would never
     /// elect anyone.
     pub async fn run(&self) -> Result<(), Error> {
-        let (mut slow_for, tick) = (Duration::ZERO, self.lease / 4);
+        let (mut slow_for, mut outdone) = (Duration::ZERO, Outdone::default());
+        let tick = self.lease / 4;
         loop {
             sleep(tick).await;
-            let (short_of_room, wait) = {
-                let fitness = self.node.fitness.lock();
-                (fitness.short_of_room, fitness.wait_of_commands())
-            };
-            let is_slow = metrics(self.raft).state.is_leader() && wait > self.slow_wait();
+            let leads = metrics(self.raft).state.is_leader();
+            let is_slow = leads && self.node.fitness.lock().wait_of_commands() > self.slow_wait();
             // It need not be slow all the time, as when the commands are few.
             slow_for = if is_slow { slow_for + tick } else { slow_for.saturating_sub(tick / 2) };
-            let successor = if short_of_room && let Some(successor) = self.nearest(true).await {
-                tracing::warn!(successor, "handing over, as this node is short of disk or memory");
-                Some(successor)
-            } else if slow_for >= SLOW_FOR {
-                slow_for = SLOW_FOR / 2;
-                self.quicker().await
+            let mut successor = None;
+            if leads && !self.lacks().is_empty() {
+                successor = self.better_off(&mut outdone).await;
             } else {
-                None
-            };
+                outdone = Outdone::default();
+            }
+            if successor.is_none() && slow_for >= SLOW_FOR {
+                slow_for = SLOW_FOR / 2;
+                successor = self.quicker().await;
+            }
             if let Some(successor) = successor {
                 self.hand_over(successor).await?;
                 self.node.proposer.set_paused(false);
+                outdone = Outdone::default();
                 sleep(self.lease).await;
             }
         }
+    }
+
+    fn lacks(&self) -> Lacks {
+        self.node.fitness.lock().lacks
     }
 
     /// A wait below this is not worth a change of leader.
@@ -69,8 +74,8 @@ impl<'a> Succession<'a> {
     pub async fn leave(&self) -> Result<(), Error> {
         self.node.proposer.set_paused(true);
         wait_until(|| self.node.proposer.is_idle()).await;
-        match self.nearest(false).await {
-            Some(successor) => self.hand_over(successor).await,
+        match self.candidates().await.unwrap_or_default().first() {
+            Some(successor) => self.hand_over(*successor).await,
             None => Ok(()),
         }
     }
@@ -91,7 +96,7 @@ impl<'a> Succession<'a> {
     }
 
     /// On a leader: the followers that could take over, the best placed first.
-    async fn candidates(&self, only_if_fit: bool) -> Option<Vec<usize>> {
+    async fn candidates(&self) -> Option<Vec<usize>> {
         let Metrics { replication, heartbeat, last_log_index, .. } = metrics(self.raft);
         let (matched, heard, end) = (replication?, heartbeat?, last_log_index? + 1);
         let log = self.node.disk.log().ok()?;
@@ -102,31 +107,39 @@ impl<'a> Succession<'a> {
         });
         let ranked = candidates.map(|(member, lag)| async move {
             let report = timeout(self.lease, self.node.peers[member].report()).await.ok()?.ok()?;
-            (report.has_joined() && (report.fit || !only_if_fit)).then_some((
-                !report.fit,
-                lag,
-                member,
-            ))
+            report.has_joined().then_some((!report.fit, lag, member))
         });
         let mut ranked: Vec<_> = join_all(ranked).await.into_iter().flatten().collect();
         ranked.sort_unstable();
         Some(ranked.into_iter().map(|(_, _, member)| member).collect())
     }
 
-    async fn nearest(&self, only_if_fit: bool) -> Option<usize> {
-        self.candidates(only_if_fit).await?.first().copied()
-    }
-
-    /// The follower that would be the quickest leader, if that is by far quicker than this one.
-    async fn quicker(&self) -> Option<usize> {
-        let candidates = self.candidates(true).await?;
-        let own = Some(self.node.forecast().await).filter(|own| *own > self.slow_wait())?;
-        let forecasts = candidates.into_iter().map(|member| async move {
+    /// The candidates that could win an election now, each with how it would do.
+    async fn prospects(&self) -> Vec<(Prospect, usize)> {
+        let asked = self.candidates().await.into_iter().flatten().map(|member| async move {
             let mut client = self.node.peers[member].control.clone();
             let reply = timeout(3 * self.lease, client.forecast(Frame::of(&()))).await;
-            Some((Duration::from_micros(reply.ok()?.ok()?.get_ref().open().ok()?), member))
+            Some((reply.ok()?.ok()?.get_ref().open::<Option<Prospect>>().ok()??, member))
         });
-        let (best, successor) = join_all(forecasts).await.into_iter().flatten().min()?;
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// The follower that lacks the least, once that has been less than this member for long enough.
+    async fn better_off(&self, outdone: &mut Outdone) -> Option<usize> {
+        let (best, successor) = self.prospects().await.into_iter().min()?;
+        let own = self.lacks();
+        outdone.judge(own, best.lacks, Instant::now().into_std()).then(|| {
+            tracing::warn!(successor, "handing over, as this node lacks {own}");
+            successor
+        })
+    }
+
+    /// The follower that would be the quickest leader, if that is by far quicker than this one and
+    /// lacks no more.
+    async fn quicker(&self) -> Option<usize> {
+        let own = Some(self.node.forecast().await).filter(|own| *own > self.slow_wait())?;
+        let able = self.prospects().await.into_iter().filter(|(it, _)| it.lacks <= self.lacks());
+        let (best, successor) = able.map(|(it, member)| (it.wait(), member)).min()?;
         is_outdone(own, best).then(|| {
             tracing::warn!(
                 successor,

@@ -26,6 +26,7 @@ mod history;
 mod holders;
 mod io_requests;
 mod keeper;
+mod links;
 mod log;
 mod machine;
 mod metrics;
@@ -92,6 +93,7 @@ pub async fn run_with(
         node.builders.clone(),
         files,
         node.receipt_signer.clone(),
+        node.replica.leadership(),
     );
     if let Some(builder) = &builder {
         builder.report_to(&monitor);

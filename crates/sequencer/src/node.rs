@@ -16,6 +16,7 @@ use crate::builders::Builders;
 use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::io_requests::unix_time;
+use crate::links::Gateways;
 use crate::log::Codec;
 use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;
@@ -29,6 +30,7 @@ pub struct Node {
     pub core: CoreHandle,
     pub replica: Replica<()>,
     pub builders: Arc<Builders>,
+    pub gateways: Gateways,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
     pub second_check: SecondCheck,

@@ -90,8 +90,9 @@ impl Sequencer for Service {
                 Ok(())
             }
         });
-        let (ended, end) = mpsc::channel(1);
+        let ((ended, end), counted) = (mpsc::channel(1), self.node.gateways.count_in());
         tokio::spawn(async move {
+            let _counted = counted;
             tokio::select! {
                 result = shelving => drop(ended.send(result.map(|()| Nothing {})).await),
                 () = ended.closed() => {}

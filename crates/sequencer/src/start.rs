@@ -14,7 +14,7 @@ use veil_disk::durable;
 use veil_host::Workers;
 use veil_node::{Custody, KeyKind, SigningKeys};
 use veil_protocol::{Charter, Genesis, PublicKey, SigningKey};
-use veil_replication::Replica;
+use veil_replication::{Need, Replica};
 use veil_settlement::ProofCheck;
 
 use crate::archive::Archive;
@@ -22,6 +22,7 @@ use crate::batch_files::BatchFiles;
 use crate::builders::Builders;
 use crate::driver::Driver;
 use crate::io_requests::{self, Senses};
+use crate::links::{self, Gateways};
 use crate::log::Codec;
 use crate::machine::Machine;
 use crate::node::Node;
@@ -121,7 +122,7 @@ pub async fn start(
     };
     let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
     let member = replica.clone();
-    shells.spawn(resources.watch(move |is_fit| member.set_fit_to_lead(is_fit), refuse));
+    shells.spawn(resources.watch(move |is_fit| member.set_lacking(Need::Room, !is_fit), refuse));
     let own_url = &config.replication.members[config.replication.member];
     let own_builder = config.operator_key.as_ref().map(|_| own_url);
     let builders = Arc::new(Builders::new(config.identity.clone(), own_builder)?);
@@ -138,6 +139,9 @@ pub async fn start(
     ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
 
+    let (gateways, member, asked) = (Gateways::default(), replica.clone(), ledger.clone());
+    shells.spawn(links::watch(member, asked, builders.clone(), gateways.clone()));
+
     let own = config.replication.member;
     let node = Node {
         second_check: SecondCheck::start(parcel_cache, &replica, own, &config.identity)?,
@@ -149,6 +153,7 @@ pub async fn start(
         core,
         replica,
         builders,
+        gateways,
         ledger: tip,
         history,
         workers,

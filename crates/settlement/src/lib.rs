@@ -14,6 +14,7 @@ mod admission;
 mod batches;
 mod building;
 mod checks;
+mod delivery;
 mod dispatch;
 mod grouping;
 mod jobs;

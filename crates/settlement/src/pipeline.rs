@@ -43,7 +43,8 @@ impl Pipeline {
         let state = Mutex::new(State { tracker, pending_proofs: PendingProofs::default() });
         let threads = (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(2, 8);
         let (encoders, checks) = (pool("encoders", threads)?, pool("proof-checks", threads)?);
-        let shared = Arc::new(Shared { setup, state, news: Notify::new(), encoders, checks });
+        let (delivery, news) = (Mutex::default(), Notify::new());
+        let shared = Arc::new(Shared { setup, state, delivery, news, encoders, checks });
         let pipeline = Self { shared };
         let running = pipeline.clone();
         tokio::spawn(shutdown.run_until_cancelled_owned(async move {
@@ -110,6 +111,12 @@ impl Pipeline {
     /// Whether this builder grants jobs and posts.
     pub fn leads(&self) -> bool {
         self.shared.setup.leads()
+    }
+
+    /// Whether its posts have lately not been getting through, while the ledger made blocks.
+    pub fn is_stuck(&self) -> bool {
+        let height = self.shared.setup.statuses.borrow().as_ref().map(|it| it.status.head.height);
+        height.is_some_and(|height| self.shared.delivery.lock().is_stuck(Instant::now(), height))
     }
 
     pub fn status(&self) -> Progress {

@@ -27,9 +27,15 @@ pub(crate) async fn run(shared: &Shared) {
     loop {
         let status = shared.setup.statuses.borrow().clone().map(|tip| tip.status);
         let outcome = match status.filter(|_| shared.setup.leads()) {
-            Some(status) => poster.round(&status).await,
+            Some(status) => {
+                shared.delivery.lock().begin_round(Instant::now(), status.head.height);
+                poster.round(&status).await
+            }
             None => Ok(0),
         };
+        if outcome.is_ok() {
+            shared.delivery.lock().end_round();
+        }
         match outcome {
             // The pause also picks up a change of leader.
             Ok(0) => drop(tokio::time::timeout(RETRY_PAUSE, shared.news.notified()).await),

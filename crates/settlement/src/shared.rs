@@ -11,6 +11,7 @@ use veil_node::{LedgerTip, SigningKeys};
 use veil_protocol::Genesis;
 
 use crate::checks::ProofCheck;
+use crate::delivery::Delivery;
 use crate::pending_proofs::PendingProofs;
 use crate::tracker::Tracker;
 
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub setup: Setup,
     /// Read the clock after locking it, so that time never goes back for the tracker.
     pub state: Mutex<State>,
+    pub delivery: Mutex<Delivery>,
     /// Wakes the poster for a new proof or news from the ledger.
     pub news: Notify,
     /// They encode what provers and the ledger are sent.

@@ -1,6 +1,7 @@
 //! Sending transactions, and seeing them through reorgs, failovers and a full pool.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use veil_chain::{Call, Hash, Refusal, Transaction, encode};
 use veil_protocol::{Height, SigningKey};
@@ -87,7 +88,12 @@ impl LedgerClient {
                 continue;
             }
             let request = &proto::SubmitRequest { transactions: encode(&sending).into() };
-            let reply = self.call(|mut stub| async move { stub.submit(request.clone()).await });
+            let attempts = AtomicUsize::new(0);
+            let reply = self.call(|mut stub| {
+                let has_tried_all = attempts.fetch_add(1, Relaxed) >= self.replicas.nodes().len();
+                let request = self.detour.request(request.clone(), has_tried_all);
+                async move { stub.submit(request).await }
+            });
             let answers = one_each(decode(&reply.await?.progress)?, sending.len())?;
             let full = answers.contains(&busy);
             progress.extend(answers);

@@ -4,6 +4,7 @@ mod admin;
 mod challenge;
 mod clock;
 mod commit;
+mod detour;
 mod excerpt;
 mod governance;
 mod history;
@@ -16,6 +17,7 @@ mod types;
 pub use admin::{AdminOrder, Fate, Reorg, ReorgReport, SettingsChange, SignedAdminOrder};
 pub use clock::Clock;
 pub use commit::Until;
+pub use detour::PASS_ON_HEADER;
 pub use excerpt::{BatchHead, Excerpt, Item, ProvenExcerpt};
 pub use history::FinalBatch;
 pub use index::{NOTE_PATHS_MAX, Summary};
@@ -86,6 +88,7 @@ pub struct LedgerClient {
     patience: Duration,
     /// Whether it asks a second replica while the first is silent. A node's calls are too large for that.
     hedges: bool,
+    detour: detour::Detour,
 }
 
 impl LedgerClient {
@@ -93,7 +96,12 @@ impl LedgerClient {
     pub fn new(urls: &[NodeUrl], identity: Option<&Identity>) -> Result<Self, veil_rpc::Error> {
         let stub = |channel| Stub::new(channel).max_decoding_message_size(REPLY_BYTES_MAX);
         let replicas = Failover::new(urls, identity, stub)?;
-        Ok(Self { replicas, patience: PATIENCE, hedges: identity.is_none() })
+        Ok(Self {
+            replicas,
+            patience: PATIENCE,
+            hedges: identity.is_none(),
+            detour: Default::default(),
+        })
     }
 
     /// How long one request goes on trying the replicas in turn. The default is 30 seconds.
@@ -103,7 +111,7 @@ impl LedgerClient {
 
     /// For spreading long reads: a client that keeps to the `nth` replica until that fails.
     pub fn starting_at(&self, nth: usize) -> Self {
-        Self { replicas: self.replicas.starting_at(nth), ..*self }
+        Self { replicas: self.replicas.starting_at(nth), ..self.clone() }
     }
 
     /// Commands ask for this first, so it also steers the client away from a hung replica.

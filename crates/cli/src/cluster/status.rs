@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::sequencer::SequencerClient;
 use veil_protocol::{Refusal, Unavailable};
+use veil_replication::{Lacks, Need};
 use veil_rpc::{NodeUrl, Role};
 
 use super::dir::{ClusterDir, Node};
@@ -52,18 +53,27 @@ pub struct NodeStatus {
     pub group: Option<String>,
     /// What the node needs before it can take part.
     pub waiting_for: Option<String>,
+    /// What a replica lacks to lead well.
+    #[serde(serialize_with = "by_name")]
+    pub lacks: Lacks,
     pub data_dir: PathBuf,
     pub url: Option<NodeUrl>,
     /// The base of `health`, `ready` and `metrics`.
     pub monitor: String,
 }
 
+fn by_name<S: Serializer>(lacks: &Lacks, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(lacks.iter().map(Need::name))
+}
+
 /// Direct swaps go on without an exchange, so one that is dead does not show in `accepting`.
 #[derive(Serialize)]
 pub struct ExchangeStatus {
     pub name: String,
-    /// Whether a member leads, so that orders can be placed and cancelled.
+    /// Whether a member leads and reaches a gateway, so that orders can be placed and cancelled.
     pub trading: bool,
+    #[serde(skip)]
+    has_leader: bool,
     pub members: usize,
     /// The members that are down.
     pub down: Vec<String>,
@@ -196,7 +206,8 @@ impl ExchangeStatus {
         let members = Vec::from_iter(nodes.iter().filter(is_member));
         Self {
             name: first.group().unwrap_or(&first.name).into(),
-            trading: members.iter().any(|member| member.leader),
+            trading: members.iter().any(|it| it.leader && !it.lacks.contains(Need::Gateway)),
+            has_leader: members.iter().any(|member| member.leader),
             members: members.len(),
             down: members.iter().filter(|it| !it.up).map(|it| it.name.clone()).collect(),
         }
@@ -206,6 +217,10 @@ impl ExchangeStatus {
 impl fmt::Display for ExchangeStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { name, members, down, .. } = self;
+        if self.has_leader {
+            let advice = "check its links, and `gateways` in its members' node.toml";
+            return write!(f, "Exchange {name} takes no orders: it reaches no gateway; {advice}");
+        }
         write!(
             f,
             "Exchange {name} takes no orders and no cancels: none of its {members} members leads; "
@@ -225,10 +240,14 @@ impl NodeStatus {
             true => pid.is_some(),
             false => matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))),
         };
+        let mut lacks = Lacks::default();
         let (leader, waiting_for) = match (&node.url, node.role) {
             (Some(url), Role::Ledger | Role::Sequencer | Role::Exchange) if up => {
                 match veil_replication::status_of(url, &cluster.admin_identity()).await {
-                    Ok(status) => (status.leadership.leading.is_some(), status.waiting_for),
+                    Ok(status) => {
+                        lacks = status.lacks;
+                        (status.leadership.leading.is_some(), status.waiting_for)
+                    }
                     Err(_) => (false, Some("it does not answer yet".into())),
                 }
             }
@@ -239,19 +258,21 @@ impl NodeStatus {
         let (data_dir, monitor) = (cluster.data_dir(node), node.monitor_url());
         let Node { name, role, url, .. } = node.clone();
         let group = node.group().map(String::from);
-        Self { name, role, pid, up, leader, group, waiting_for, data_dir, url, monitor }
+        Self { name, role, pid, up, leader, group, waiting_for, lacks, data_dir, url, monitor }
     }
 }
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for node in &self.nodes {
-            let state = match (node.up, &node.waiting_for) {
+            let state: String = match (node.up, &node.waiting_for) {
                 (false, _) => "down".into(),
                 (_, Some(reason)) => format!("waiting: {reason}"),
                 _ if node.leader => "leader".into(),
                 _ => "up".into(),
             };
+            let lacks = node.lacks.iter().next().map(|_| format!(", lacks {}", node.lacks));
+            let state = state + &lacks.unwrap_or_default();
             let pid = node.pid.map_or(String::new(), |pid| pid.to_string());
             let address = node.url.as_ref().map_or("", NodeUrl::address);
             let other =

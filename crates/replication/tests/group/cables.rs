@@ -38,6 +38,13 @@ impl Cables {
         before.into_iter().for_each(|(position, flow)| self.proxies[position].2.release(flow));
     }
 
+    /// Nobody can call `member`, though its own calls get their answers.
+    pub fn close_port(&self, member: usize) {
+        for (_, _, proxy) in self.proxies.iter().filter(|(_, to, _)| *to == member) {
+            proxy.hold(Flow::Requests);
+        }
+    }
+
     pub fn heal(&self) {
         self.pass_only(|_, _| true);
     }

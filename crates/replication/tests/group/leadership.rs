@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use veil_replication::{ProposeError, ReadError, Tuning};
+use veil_replication::{Need, ProposeError, ReadError, Tuning};
 
 use crate::cables::Cables;
 use crate::client::Client;
@@ -118,4 +118,35 @@ fn a_leader_whose_machine_hangs_hands_over() {
     let _ = client.settle(sent);
     client.write(&group, 10);
     client.check(&group);
+}
+
+#[test]
+fn a_leader_that_nobody_can_call_hands_over() {
+    let ((group, cables), mut client) = (cabled_group(), Client::new(100));
+    client.write(&group, 20);
+    let (old, _) = group.roles();
+    cables.close_port(old);
+    eventually("another leader", || group.leaders().find(|member| *member != old));
+    client.write(&group, 20);
+}
+
+#[test]
+fn the_lead_goes_to_the_member_that_lacks_the_least() {
+    let group = Group::running(3, Tuning::default());
+    let (old, followers) = group.roles();
+    group.replica(followers[0]).set_lacking(Need::Builder, true);
+    group.replica(followers[1]).set_lacking(Need::Gateway, true);
+    group.replica(old).set_lacking(Need::Ledger, true);
+    eventually("the best leader", || group.leaders().find(|member| *member == followers[1]));
+}
+
+#[test]
+fn a_leader_that_is_too_stuck_to_hand_over_is_replaced() {
+    let group = Group::running(3, Tuning::default());
+    let (old, followers) = group.roles();
+    // The task that hands over also writes this, and so waits for the reader.
+    let leadership = group.replica(old).leadership();
+    let _stalling = leadership.borrow();
+    let leads = |member: &&usize| group.replica(**member).leadership().borrow().leading.is_some();
+    eventually("another leader", || followers.iter().find(leads));
 }

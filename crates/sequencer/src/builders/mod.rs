@@ -15,7 +15,7 @@ use veil_api::guide::SpendPlace;
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::Outlook;
 
-use self::roster::Roster;
+use self::roster::{Posting, Roster};
 pub use self::service::add_routes;
 use self::stamps::Stamps;
 
@@ -54,6 +54,10 @@ impl Builders {
     /// The most batches that any has built. `None` if none is working.
     pub fn most_built(&self) -> Option<u64> {
         self.roster.lock().most_built()
+    }
+
+    fn is_chosen(&self, builder: u64) -> bool {
+        self.roster.lock().is_chosen(builder)
     }
 
     /// How many could settle now.
@@ -99,7 +103,7 @@ impl Builders {
 
     /// Returns whether the builder is to post, if this sequencer leads.
     fn take_report(&self, report: BuilderReport) -> Result<Option<bool>, Status> {
-        let BuilderReport { builder, url, outlook, posts, stamp, .. } = report;
+        let BuilderReport { builder, url, outlook, posts, is_stuck, stamp, .. } = report;
         let at = stamp.and_then(|stamp| self.stamps.date_report(Instant::now(), stamp));
         let Some(at) = at else { return Ok(None) };
         let malformed = || Status::invalid_argument("the report is malformed");
@@ -113,7 +117,7 @@ impl Builders {
             let stub = url.parse().and_then(|url| connect(&url, &self.identity));
             Some((url, stub.map_err(|_| malformed())?))
         };
-        Ok(roster.take_report(at, builder, way, outlook, posts))
+        Ok(roster.take_report(at, builder, way, outlook, Posting { posts, is_stuck }))
     }
 
     /// With the URLs of the builders that it should take batches from.

@@ -26,9 +26,17 @@ struct Heard<Way> {
     way: Way,
     at: Instant,
     outlook: Option<Outlook>,
-    posts: bool,
+    posting: Posting,
     in_batches: Lag,
     in_blocks: Lag,
+}
+
+/// What a builder says of its posting.
+#[derive(Clone, Copy, Default)]
+pub struct Posting {
+    pub posts: bool,
+    /// Whether its posts have lately not been getting through, while the ledger made blocks.
+    pub is_stuck: bool,
 }
 
 impl<Way> Heard<Way> {
@@ -85,13 +93,17 @@ impl<Way> Roster<Way> {
         builder: u64,
         way: Way,
         outlook: Option<Outlook>,
-        posts: bool,
+        posting: Posting,
     ) -> Option<bool> {
         let (in_batches, in_blocks) = Default::default();
-        let new = Heard { way, at, outlook, posts, in_batches, in_blocks };
+        let new = Heard { way, at, outlook, posting, in_batches, in_blocks };
         let heard = self.builders.entry(builder).or_insert(new);
-        (heard.at, heard.outlook, heard.posts) = (at, outlook, posts);
-        self.leads.then_some(self.chosen == Some(builder))
+        (heard.at, heard.outlook, heard.posting) = (at, outlook, posting);
+        self.leads.then_some(self.is_chosen(builder))
+    }
+
+    pub fn is_chosen(&self, builder: u64) -> bool {
+        self.chosen == Some(builder)
     }
 
     /// Forgets the builders that have gone, and chooses among the rest. Call it many times a second.
@@ -137,11 +149,13 @@ impl<Way> Roster<Way> {
             let fitness = [
                 heard.is_recent(now),
                 heard.in_blocks.is_short(now),
+                outlook.slots() > 0,
+                !heard.posting.is_stuck,
                 2 * outlook.slots() > most_slots,
                 heard.in_batches.is_short(now),
                 outlook.disk_room >= DISK_ROOM_MIN,
             ];
-            Reverse((fitness, self.chosen == Some(*id), heard.posts, outlook.built))
+            Reverse((fitness, self.chosen == Some(*id), heard.posting.posts, outlook.built))
         });
         ranked.into_iter().map(|(id, ..)| id).collect()
     }
@@ -152,6 +166,9 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(100);
+
+    const IDLE: Posting = Posting { posts: false, is_stuck: false };
+    const POSTS: Posting = Posting { posts: true, is_stuck: false };
 
     struct World {
         roster: Roster<u64>,
@@ -182,7 +199,7 @@ mod tests {
             for _ in 0..steps {
                 (self.now, self.steps) = (self.now + STEP, self.steps + 1);
                 for (builder, outlook) in reports(self.steps) {
-                    self.roster.take_report(self.now, builder, builder, outlook, false);
+                    self.roster.take_report(self.now, builder, builder, outlook, IDLE);
                 }
                 self.roster.choose(self.now, true);
             }
@@ -211,6 +228,28 @@ mod tests {
     }
 
     #[test]
+    fn a_builder_whose_posts_are_stuck_loses_the_lead_only_to_one_whose_posts_are_not() {
+        let World { mut roster, now, .. } = World::new();
+        let mut chosen = |stuck: [bool; 2]| {
+            for (builder, is_stuck) in (1..).zip(stuck) {
+                roster.take_report(
+                    now,
+                    builder,
+                    builder,
+                    outlook(0, 8),
+                    Posting { is_stuck, ..IDLE },
+                );
+            }
+            roster.choose(now, true);
+            roster.chosen.unwrap()
+        };
+        assert_eq!(
+            [[true, true], [true, false], [true, true], [false, false]].map(&mut chosen),
+            [1, 2, 2, 2]
+        );
+    }
+
+    #[test]
     fn the_line_of_builders_passes_over_one_that_is_silent_or_slow_or_lacks_its_trees() {
         for (second, upstream) in
             [(Some(outlook(9, 8)), 2), (None, 1), (Some(outlook(0, 8)), 1), (Some(None), 1)]
@@ -236,11 +275,11 @@ mod tests {
     #[test]
     fn a_new_leader_keeps_the_builder_that_posts_and_a_follower_appoints_none() {
         let (mut roster, now) = (Roster::default(), Instant::now());
-        roster.take_report(now, 1, (), outlook(9, 8), false);
+        roster.take_report(now, 1, (), outlook(9, 8), IDLE);
         roster.choose(now, false);
-        assert_eq!(roster.take_report(now, 2, (), outlook(8, 8), true), None);
+        assert_eq!(roster.take_report(now, 2, (), outlook(8, 8), POSTS), None);
         roster.choose(now, true);
-        assert_eq!(roster.take_report(now, 2, (), outlook(8, 8), true), Some(true));
-        assert_eq!(roster.take_report(now, 1, (), outlook(9, 8), false), Some(false));
+        assert_eq!(roster.take_report(now, 2, (), outlook(8, 8), POSTS), Some(true));
+        assert_eq!(roster.take_report(now, 1, (), outlook(9, 8), IDLE), Some(false));
     }
 }

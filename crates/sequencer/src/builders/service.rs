@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 use veil_api::building::proto::feed_server::{Feed, FeedServer};
@@ -11,6 +12,7 @@ use veil_api::building::proto::{
     BuilderList, BuilderReport, FollowRequest, Nothing, Piece, ReportReply,
 };
 use veil_api::building::{Endorsed, LANES, SealedBatch};
+use veil_replication::Leadership;
 use veil_rpc::{Role, require_role};
 
 use super::Builders;
@@ -24,6 +26,7 @@ struct Service {
     builders: Arc<Builders>,
     files: Arc<BatchFiles>,
     signer: ReceiptSigner,
+    leadership: watch::Receiver<Leadership>,
 }
 
 pub fn add_routes(
@@ -31,8 +34,9 @@ pub fn add_routes(
     builders: Arc<Builders>,
     files: Arc<BatchFiles>,
     signer: ReceiptSigner,
+    leadership: watch::Receiver<Leadership>,
 ) -> Routes {
-    routes.add_service(FeedServer::new(Service { builders, files, signer }))
+    routes.add_service(FeedServer::new(Service { builders, files, signer, leadership }))
 }
 
 #[tonic::async_trait]
@@ -75,9 +79,23 @@ impl Feed for Service {
             report.outlook.clear();
         }
         let (place, upstream) = self.builders.place_of(report.builder);
+        let (builder, Leadership { leader, ready, .. }) =
+            (report.builder, *self.leadership.borrow());
         let posts = self.builders.take_report(report)?;
+        // One that has not caught up since it started may hold batches that its group has given up.
+        let stands_in = (ready && leader.is_none()).then(|| self.builders.is_chosen(builder));
+        let knows_leader = leader.is_some();
         let stamp = self.builders.stamps.at(std::time::Instant::now());
-        Ok(Response::new(ReportReply { stamp, stored_batches, posts, rebuilt_at, place, upstream }))
+        Ok(Response::new(ReportReply {
+            stamp,
+            stored_batches,
+            posts,
+            rebuilt_at,
+            place,
+            upstream,
+            stands_in,
+            knows_leader,
+        }))
     }
 
     async fn list_builders(

@@ -1,0 +1,90 @@
+//! Until when this builder is to grant jobs and post. Pure.
+//!
+//! The leading sequencer decides. Receipts fall due whether or not there is one, so without it a
+//! follower decides, and without any sequencer the builder that was posting goes on.
+
+use std::time::{Duration, Instant};
+
+use veil_api::building::LEASE;
+use veil_api::building::proto::ReportReply;
+
+pub struct Mandate {
+    /// When it asked for the latest word, if that told it to post.
+    told_at: Option<Instant>,
+    /// How long that lasts while no sequencer can give another.
+    unattended_for: Duration,
+}
+
+impl Mandate {
+    pub fn new(unattended_for: Duration) -> Self {
+        Self { told_at: None, unattended_for }
+    }
+
+    /// Takes `member`'s part of each sequencer's last answer, or silence, and returns the new end.
+    pub fn renew(
+        &mut self,
+        heard: &[Option<ReportReply>],
+        member: usize,
+        asked_at: Instant,
+    ) -> Option<Instant> {
+        let has_leader = heard.iter().flatten().any(|it| it.posts.is_some() || it.knows_leader);
+        let stands_in = |reply: &Option<ReportReply>| reply.as_ref()?.stands_in;
+        let deputy = heard.iter().position(|reply| stands_in(reply).is_some());
+        let word = match has_leader {
+            true => heard[member].as_ref().and_then(|reply| reply.posts),
+            false => stands_in(&heard[member]).filter(|_| deputy == Some(member)),
+        };
+        if let Some(posts) = word {
+            self.told_at = posts.then_some(asked_at);
+        }
+        let is_attended = has_leader || deputy.is_some();
+        Some(self.told_at? + if is_attended { LEASE } else { self.unattended_for.max(LEASE) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds that each round of answers leaves of the mandate, counted from the first.
+    fn ends(rounds: &[[Option<ReportReply>; 3]]) -> Vec<Option<u64>> {
+        let (mut mandate, start) = (Mandate::new(Duration::from_secs(600)), Instant::now());
+        let end = |(second, heard): (u64, &[_; 3])| {
+            let asked_at = start + Duration::from_secs(second);
+            let ends = [0, 1, 2].map(|member| mandate.renew(heard, member, asked_at));
+            ends[2].map(|end| (end - start).as_secs())
+        };
+        (0..).zip(rounds).map(end).collect()
+    }
+
+    fn leader(posts: bool) -> Option<ReportReply> {
+        Some(ReportReply { posts: Some(posts), knows_leader: true, ..Default::default() })
+    }
+
+    fn follower() -> Option<ReportReply> {
+        Some(ReportReply { knows_leader: true, ..Default::default() })
+    }
+
+    fn deputy(posts: bool) -> Option<ReportReply> {
+        Some(ReportReply { stands_in: Some(posts), ..Default::default() })
+    }
+
+    #[test]
+    fn the_first_sequencer_names_the_poster_only_while_none_knows_of_a_leader() {
+        let rounds = [
+            [leader(false), deputy(true), None],
+            [None, deputy(true), follower()],
+            [None, deputy(true), deputy(false)],
+            [deputy(false), deputy(true), None],
+        ];
+        assert_eq!(ends(&rounds), [None, None, Some(5), None]);
+    }
+
+    #[test]
+    fn the_poster_goes_on_with_no_sequencer_but_not_when_it_has_lost_only_the_leader() {
+        let silence = || [None, None, None];
+        let rounds = [[leader(true), None, None], silence(), [None, follower(), None]];
+        assert_eq!(ends(&rounds), [Some(3), Some(600), Some(3)]);
+        assert_eq!(ends(&[[leader(false), None, None], silence()]), [None, None]);
+    }
+}

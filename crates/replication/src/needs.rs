@@ -1,0 +1,139 @@
+//! What a leader needs for its job, and when one that lacks something should give way. Pure.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Members learn that an outage is over at different moments, and the first is no better off for that.
+const OUTDONE_FOR: Duration = Duration::from_secs(3);
+
+/// Something without which a leader cannot do all of its job. Each is graver than those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// A link with a gateway.
+    Gateway,
+    /// Its reserves of disk and memory, and its keys.
+    Room,
+    /// Enough of a ledger's reserve to take posts.
+    RoomForPosts,
+    /// A link to the ledger.
+    Ledger,
+    /// A builder that reports.
+    Builder,
+    /// A port that the other members can call.
+    Callers,
+}
+
+impl Need {
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Callers, Self::Builder, Self::Ledger, Self::RoomForPosts, Self::Room, Self::Gateway];
+
+    /// How metrics and JSON name it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway",
+            Self::Room => "room",
+            Self::RoomForPosts => "room_for_posts",
+            Self::Ledger => "ledger",
+            Self::Builder => "builder",
+            Self::Callers => "callers",
+        }
+    }
+}
+
+impl fmt::Display for Need {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Gateway => "a link with a gateway",
+            Self::Room => "disk, memory or a key",
+            Self::RoomForPosts => "disk for posts",
+            Self::Ledger => "a link to the ledger",
+            Self::Builder => "a builder",
+            Self::Callers => "calls from the other members",
+        })
+    }
+}
+
+/// The needs that a member lacks. The lesser of two makes the better leader, and as that is a total
+/// order, the lead cannot go round.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Lacks(u8);
+
+impl Lacks {
+    pub fn contains(self, need: Need) -> bool {
+        self.0 & 1 << need as u8 != 0
+    }
+
+    /// The gravest first.
+    pub fn iter(self) -> impl Iterator<Item = Need> {
+        Need::ALL.into_iter().filter(move |need| self.contains(*need))
+    }
+
+    pub(crate) fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub(crate) fn with(self, need: Need, is_lacking: bool) -> Self {
+        Self(self.0 & !(1 << need as u8) | u8::from(is_lacking) << need as u8)
+    }
+}
+
+impl fmt::Display for Lacks {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.iter().map(|need| need.to_string())).join(" and "))
+    }
+}
+
+/// Since when some follower has lacked less than this leader.
+#[derive(Default)]
+pub(crate) struct Outdone(Option<Instant>);
+
+impl Outdone {
+    /// Whether to give way now to the follower that lacks the `least`.
+    pub fn judge(&mut self, own: Lacks, least: Lacks, now: Instant) -> bool {
+        self.0 = (least < own).then(|| self.0.unwrap_or(now));
+        // Trades are refused a moment after room runs short.
+        let is_urgent = own.contains(Need::Room) && !least.contains(Need::Room);
+        self.0.is_some_and(|since| is_urgent || now - since >= OUTDONE_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Need::*;
+    use super::*;
+
+    /// The second at which a leader that lacks `own` gives way, if it does.
+    fn gives_way(own: &[Need], follower: impl Fn(u64) -> &'static [Need]) -> Option<u64> {
+        let of =
+            |needs: &[Need]| needs.iter().fold(Lacks::default(), |all, it| all.with(*it, true));
+        let (mut outdone, start) = (Outdone::default(), Instant::now());
+        (0..60)
+            .find(|&at| outdone.judge(of(own), of(follower(at)), start + Duration::from_secs(at)))
+    }
+
+    #[test]
+    fn a_leader_gives_way_only_to_a_member_that_stays_better_off() {
+        assert_eq!(gives_way(&[Ledger], |_| &[]), Some(3));
+        assert_eq!(gives_way(&[Room], |_| &[]), Some(0));
+        assert_eq!(gives_way(&[Builder], |_| &[Room, Gateway]), Some(3));
+        assert_eq!(gives_way(&[Room, Gateway], |_| &[Builder]), None);
+        assert_eq!(gives_way(&[Ledger], |_| &[Ledger]), None);
+        assert_eq!(gives_way(&[Ledger], |at| if at % 4 == 0 { &[Ledger] } else { &[] }), None);
+    }
+}

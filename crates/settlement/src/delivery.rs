@@ -1,0 +1,56 @@
+//! Whether this builder's posts get through to the ledger. Pure.
+
+use std::time::{Duration, Instant};
+
+use veil_protocol::{DEADLINE_BLOCKS, Height};
+
+/// A round holds a block and a half at most. Blocks are counted, so that a ledger that is down is no
+/// builder's fault.
+const ROUND_BLOCKS_MAX: Height = 3;
+/// With quick blocks, that would be less than it takes to leave a replica that hangs.
+const ROUND_TIME_MIN: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Delivery {
+    /// The start of the first round since the last that got through.
+    trying_since: Option<(Instant, Height)>,
+    stuck_at: Option<Height>,
+}
+
+impl Delivery {
+    pub fn begin_round(&mut self, now: Instant, height: Height) {
+        self.trying_since.get_or_insert((now, height));
+    }
+
+    /// For a round that got through, or a builder that no longer tries.
+    pub fn end_round(&mut self) {
+        self.trying_since = None;
+    }
+
+    /// It stays so for a deadline, as a builder that has given way cannot tell when it would do better.
+    pub fn is_stuck(&mut self, now: Instant, height: Height) -> bool {
+        let is_long = |(time, began): (Instant, Height)| {
+            height > began + ROUND_BLOCKS_MAX && now - time >= ROUND_TIME_MIN
+        };
+        if self.trying_since.is_some_and(is_long) {
+            self.stuck_at = Some(height);
+        }
+        self.stuck_at.is_some_and(|at| height < at + DEADLINE_BLOCKS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_builder_is_stuck_only_if_the_ledger_goes_on_without_its_posts() {
+        let (mut delivery, start) = (Delivery::default(), Instant::now());
+        let later = start + Duration::from_secs(60);
+        delivery.begin_round(start, 10);
+        delivery.begin_round(later, 13);
+        assert_eq!([10, 13, 14].map(|at| delivery.is_stuck(later, at)), [false, false, true]);
+        delivery.end_round();
+        assert_eq!([63, 64].map(|at| delivery.is_stuck(later, at)), [true, false]);
+    }
+}

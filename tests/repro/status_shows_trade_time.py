@@ -1,7 +1,6 @@
 """A gateway's public status must not show when a trade was made (P9). Needs grpcio."""
 
 import itertools
-import random
 import statistics
 
 from wire import *
@@ -32,7 +31,9 @@ def scenario():
         c.settle(alice, bob)
         delays = []
         for n in range(TRADES):
-            time.sleep(random.uniform(0, BLOCK))
+            # Early and late in a block by turns, so a watcher who sees only blocks is always far off.
+            c.blocks(1)
+            time.sleep(BLOCK * (0.1, 0.55)[n % 2])
             before = sealed()
             bob("accept", c.scratch / f"{n}.json")
             made = time.monotonic()

@@ -121,7 +121,12 @@ mod tests {
         let first = witnesses[0].statement.batch.number;
         let bytes = |count| witnesses[..count].iter().map(|it| it.encode().len() as u64).sum();
         let ((feed, to_execute), (executed, mut to_build)) = (mpsc::channel(6), mpsc::channel(6));
-        let sequencers = Sequencers::new(ledger.urls(), &authority.identity(Role::Builder), None);
+        let sequencers = Sequencers::new(
+            ledger.urls(),
+            &authority.identity(Role::Builder),
+            None,
+            Duration::ZERO,
+        );
         let intake = Intake {
             pipeline: pipeline.clone(),
             sequencers: sequencers.unwrap().into(),

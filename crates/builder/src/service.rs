@@ -86,6 +86,8 @@ impl builder_server::Builder for Service {
         request: Request<Nothing>,
     ) -> Result<Response<OverviewReply>, Status> {
         require_role(&request, CALLERS)?;
+        // Without its trees it lists no batch, however many are waiting.
+        self.waiting_for().map_or(Ok(()), |need| Err(Status::unavailable(need)))?;
         Ok(Response::new(OverviewReply { overview: self.pipeline.overview().encode().into() }))
     }
 

@@ -117,6 +117,26 @@ test("a proof's expected time is given only while it can still come true", async
   }
 });
 
+test("what no builder has told, or the list of late batches leaves out, is unknown", async () => {
+  const state = await (await page.request.get(`${address}api/state`)).json();
+  state.sequencer = { leads: true, refusing: "no_builder", final_batches: 9 };
+  state.late = [8, 7];
+  state.ledger.late_batches = 3;
+  for (const block of state.blocks) block.batches = 9;
+  const [alerts, oldest, batch] = await page.evaluate(
+    async ({ address, state }) => {
+      const summary = await import(`${address}summary.js`);
+      const { batchDetails } = await import(`${address}batch.js`);
+      const parts = [summary.alerts(state), summary.oldest(state), batchDetails(state, 6)];
+      return parts.map((part) => part.map((/** @type {Node} */ it) => it.textContent).join(" "));
+    },
+    { address, state },
+  );
+  assert.match(alerts ?? "", /No builder is working\. Whether receipts will settle in time is unk/);
+  assert.equal(oldest, "Unknown No builder answers");
+  assert.match(batch ?? "", /To learn whether it was late/);
+});
+
 test("a reorg is marked on the first block that it replaced", async () => {
   await veil("ledger reorg --depth 2");
   await shows("#ledger", "1 reorg so far");
@@ -142,6 +162,7 @@ test("an exchange that has lost its majority does not look like one that has los
   await shows("#trades", "Accepting");
   await veil("cluster stop exchange-1");
   await shows("#alerts", "An exchange has no leader");
+  await shows("#alerts", "so start exchange-0, exchange-1.");
   await shows("#trades", "Exchange down");
   await shows("#nodes", "exchange-2 waiting");
   await veil("cluster up --dir cluster");

@@ -4,6 +4,7 @@
 //! anyway, counts, and the state of nodes.
 
 mod nodes;
+mod provers;
 mod receipt;
 mod state;
 mod view;
@@ -63,6 +64,7 @@ pub fn routes(
         nodes: Nodes::new(nodes, identity)?,
         answers: Box::new(answers),
         latest: Mutex::default(),
+        provers: Default::default(),
         lookups: Semaphore::new(LOOKUPS_MAX),
     });
     let mut routes = Router::new().route("/api/state", get(state));
@@ -94,4 +96,19 @@ async fn harden(mut response: Response) -> Response {
     let headers = headers.map(|(name, value)| (name, HeaderValue::from_static(value)));
     response.headers_mut().extend(headers);
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_protocol::Unavailable;
+
+    #[test]
+    fn the_page_has_words_for_every_cause_of_unavailability() {
+        let causes = (0..=u8::MAX).filter_map(|tag| borsh::from_slice::<Unavailable>(&[tag]).ok());
+        let kinds = Vec::from_iter(causes.map(|it| it.retry_after(super::Duration::ZERO).kind()));
+        assert!(kinds.contains(&"no_builder"));
+        for kind in kinds {
+            assert!(include_str!("../web/summary.js").contains(&format!("  {kind}: ")), "{kind}");
+        }
+    }
 }

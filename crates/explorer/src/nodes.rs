@@ -1,5 +1,6 @@
 //! Asks every node at once, and waits only briefly for those that do not answer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,15 +13,24 @@ use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::overview::Overview;
 use veil_api::sequencer::{SequencerClient, SequencerStatus};
 use veil_chain::Header;
-use veil_rpc::{Channel, Identity, NodeUrl, Role};
+use veil_rpc::{Channel, Directory, Identity, NodeUrl, Role, Route};
 
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// Shorter, so that a builder that hangs is not taken for its sequencer.
+const BUILDER_PATIENCE: Duration = Duration::from_millis(1300);
 
-pub struct Nodes(Vec<Node>);
+pub struct Nodes {
+    identity: Identity,
+    /// Each as it was last connected.
+    nodes: Mutex<Vec<Arc<Node>>>,
+    _directories: Vec<Directory>,
+}
 
 struct Node {
     name: String,
-    address: String,
+    route: Route,
+    /// Where the route led when `source` was made.
+    url: NodeUrl,
     channel: Channel,
     source: Source,
 }
@@ -59,7 +69,7 @@ pub struct LedgerNews {
 }
 
 enum News {
-    Sequencer(SequencerStatus, Overview),
+    Sequencer(SequencerStatus, Option<Overview>),
     Ledger(LedgerNews),
     /// A leader's list of members, or `None` from any other member.
     Exchange(Option<Group>),
@@ -71,46 +81,50 @@ pub struct Survey {
     pub nodes: Vec<NodeState>,
     /// The members of each exchange that has no leader.
     pub stranded: Vec<String>,
-    /// From the leader, or else from any replica.
-    pub sequencer: Option<(SequencerStatus, Overview)>,
+    /// From the leader, or else from any replica. The overview is a builder's, if one answers.
+    pub sequencer: Option<(SequencerStatus, Option<Overview>)>,
     pub ledger: Option<LedgerNews>,
 }
 
 impl Nodes {
     /// Nodes are named as in `veil cluster status`, by role and position.
     pub fn new(urls: &[NodeUrl], identity: &Identity) -> Result<Self, veil_rpc::Error> {
+        let of_role = |role| Vec::from_iter(urls.iter().filter(|it| it.role() == role).cloned());
+        let groups = [Role::Sequencer, Role::Ledger, Role::Exchange].map(of_role);
+        let directories = groups.iter().map(|members| Directory::follow(members, None));
+        let _directories = directories.collect::<Result<Vec<_>, _>>()?;
         let node = |(position, url): (usize, &NodeUrl)| {
-            let (role, alone) = (url.role(), std::slice::from_ref(url));
+            let role = url.role();
             let number = urls[..position].iter().filter(|other| other.role() == role).count();
-            let channel = veil_rpc::channel(url, None)?;
-            let source = match role {
-                Role::Exchange => {
-                    Source::Exchange(ExchangeClient::new(channel.clone()), Mutex::default())
-                }
-                Role::Sequencer => Source::Sequencer(SequencerClient::new(alone, identity)?),
-                Role::Ledger => {
-                    Source::Ledger(LedgerClient::new(alone, None)?.with_patience(Duration::ZERO))
-                }
-                _ => Source::None,
-            };
-            Ok(Node {
-                name: format!("{role}-{number}"),
-                address: url.address().into(),
-                channel,
-                source,
-            })
+            let followed = _directories.iter().flat_map(Directory::routes);
+            let route = followed.filter(|it| it.url().role() == role).nth(number).cloned();
+            let route = route.unwrap_or_else(|| Route::new(url));
+            Node::connect(format!("{role}-{number}"), route, identity)
         };
-        urls.iter().enumerate().map(node).collect::<Result<_, _>>().map(Self)
+        let nodes = Mutex::new(urls.iter().enumerate().map(node).collect::<Result<_, _>>()?);
+        Ok(Self { identity: identity.clone(), nodes, _directories })
+    }
+
+    /// Every node, wherever it has moved.
+    fn current(&self) -> Vec<Arc<Node>> {
+        let mut nodes = self.nodes.lock();
+        for node in nodes.iter_mut().filter(|node| node.url != node.route.url()) {
+            if let Ok(moved) = Node::connect(node.name.clone(), node.route.clone(), &self.identity)
+            {
+                *node = moved;
+            }
+        }
+        nodes.clone()
     }
 
     pub async fn survey(&self) -> Survey {
-        let mut survey = Survey::default();
-        let answers = join_all(self.0.iter().map(ask)).await;
+        let (mut survey, nodes) = (Survey::default(), self.current());
+        let answers = join_all(nodes.iter().map(|node| ask(node))).await;
         let led = Vec::from_iter(answers.iter().filter_map(|(_, news)| match news {
             Some(News::Exchange(group)) => group.clone(),
             _ => None,
         }));
-        for (node, (mut condition, news)) in self.0.iter().zip(answers) {
+        for (node, (mut condition, news)) in nodes.iter().zip(answers) {
             if node.is_stranded(&led) {
                 survey.stranded.push(node.name.clone());
                 condition = if news.is_some() { Condition::Waiting } else { condition };
@@ -131,11 +145,31 @@ impl Nodes {
 }
 
 impl Node {
+    fn connect(
+        name: String,
+        route: Route,
+        identity: &Identity,
+    ) -> Result<Arc<Self>, veil_rpc::Error> {
+        let (url, channel) = (route.url(), route.channel(None)?);
+        let alone = std::slice::from_ref(&url);
+        let source = match url.role() {
+            Role::Exchange => {
+                Source::Exchange(ExchangeClient::new(channel.clone()), Mutex::default())
+            }
+            Role::Sequencer => Source::Sequencer(SequencerClient::new(alone, identity)?),
+            Role::Ledger => {
+                Source::Ledger(LedgerClient::new(alone, None)?.with_patience(Duration::ZERO))
+            }
+            _ => Source::None,
+        };
+        Ok(Arc::new(Self { name, route, url, channel, source }))
+    }
+
     /// Whether it is a member of an exchange other than those that are `led`.
     fn is_stranded(&self, led: &[Group]) -> bool {
         let Source::Exchange(_, exchange) = &self.source else { return false };
         let is_its = |group: &Group| {
-            group.members.contains(&self.address)
+            group.members.iter().any(|it| it == self.url.address())
                 || exchange.lock().as_deref() == Some(&group.exchange[..])
         };
         !led.iter().any(is_its)
@@ -164,9 +198,9 @@ impl Source {
     async fn news(&self) -> Option<News> {
         match self {
             Self::Sequencer(replica) => {
-                let (status, overview) =
-                    tokio::try_join!(replica.status(), replica.overview()).ok()?;
-                Some(News::Sequencer(status, overview))
+                let overview = timeout(BUILDER_PATIENCE, replica.overview());
+                let (status, overview) = tokio::join!(replica.status(), overview);
+                Some(News::Sequencer(status.ok()?, overview.ok().and_then(Result::ok)))
             }
             Self::Ledger(replica) => {
                 let (headers, status) =

@@ -37,8 +37,8 @@ pub async fn look_up(explorer: &Explorer, text: &str) -> Result<Finding, Failure
     let promise = &receipt.promise;
     let ReceiptStanding { status, block } =
         ledger.replica.standing(promise).await.map_err(|_| silent())?;
-    let mut listed =
-        snapshot.sequencer.iter().filter(|it| it.leads).flat_map(|it| &it.overview.batches);
+    let overview = snapshot.sequencer.iter().filter(|it| it.leads).flat_map(|it| &it.overview);
+    let mut listed = overview.flat_map(|it| &it.batches);
     let listed = listed.find(|batch| batch.number == promise.batch).map(|batch| batch.stage);
     let stage = if block.is_some() { Some(BatchStage::Included) } else { listed };
     let (standing, stage) = match status {

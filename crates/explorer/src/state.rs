@@ -70,8 +70,9 @@ pub struct Sequencer {
     /// The kind of refusal that a valid trade would get.
     refusing: Option<&'static str>,
     final_batches: u64,
+    /// Its fields are left out if no builder answers.
     #[serde(flatten)]
-    pub overview: Overview,
+    pub overview: Option<Overview>,
 }
 
 /// All but the height and the size count from genesis.
@@ -127,7 +128,7 @@ impl Snapshot {
 }
 
 impl Sequencer {
-    fn new(status: SequencerStatus, overview: Overview) -> Self {
+    fn new(status: SequencerStatus, overview: Option<Overview>) -> Self {
         Self {
             leads: status.leader,
             refusing: status.refusing.map(|refusal| refusal.kind()),

@@ -8,12 +8,14 @@ use tokio::time::timeout;
 use veil_protocol::{ChainId, Genesis};
 
 use crate::nodes::{LedgerNews, Nodes, Survey};
+use crate::provers::KnownProvers;
 use crate::state::{Answers, Snapshot};
 
 /// However many people are looking, the other nodes are asked no more often than this.
 pub(crate) const SNAPSHOT_LIFETIME: Duration = Duration::from_millis(500);
 
-pub(crate) const LATE_BATCHES_NAMED: usize = 5;
+/// As many as the page has buttons for final batches.
+pub(crate) const LATE_BATCHES_NAMED: usize = 6;
 
 pub(crate) struct Explorer {
     pub(crate) genesis: Genesis,
@@ -21,6 +23,7 @@ pub(crate) struct Explorer {
     pub(crate) nodes: Nodes,
     pub(crate) answers: Box<dyn Fn() -> Answers + Send + Sync>,
     pub(crate) latest: Mutex<Option<(Instant, Arc<Snapshot>)>>,
+    pub(crate) provers: parking_lot::Mutex<KnownProvers>,
     pub(crate) lookups: Semaphore,
 }
 
@@ -30,7 +33,10 @@ impl Explorer {
         match &*latest {
             Some((taken, snapshot)) if taken.elapsed() < SNAPSHOT_LIFETIME => snapshot.clone(),
             _ => {
-                let survey = self.nodes.survey().await;
+                let mut survey = self.nodes.survey().await;
+                if let Some((_, Some(overview))) = &mut survey.sequencer {
+                    self.provers.lock().complete(&mut overview.provers, Instant::now());
+                }
                 let late = timeout(SNAPSHOT_LIFETIME, late_batches(&survey)).await.ok().flatten();
                 let (late, answers) = (late.unwrap_or_default(), (self.answers)());
                 let snapshot = Snapshot::new(&self.genesis, self.chain, survey, late, answers);

@@ -30,9 +30,13 @@ export function batchChip(number, stage, job) {
 export function batchDetails(state, number) {
   if (number === null) return [note("Choose a batch to see its size and its deadline.")];
   const say = (/** @type {string} */ text) => [el("p", `Batch ${count(number)} ${text}`)];
-  if (number < (finalBlock(state)?.batches ?? 0))
-    return say(state.late.includes(number) ? "is final, and was late." : "is final.");
-  const batch = state.sequencer?.batches.find((listed) => listed.number === number);
+  if (number < (finalBlock(state)?.batches ?? 0)) {
+    if (state.late.includes(number)) return say("is final, and was late.");
+    const isListed = state.late.length === state.ledger?.late_batches;
+    if (isListed || number > Math.min(...state.late)) return say("is final.");
+    return say("is final. To learn whether it was late, look up one of its receipts.");
+  }
+  const batch = state.sequencer?.batches?.find((listed) => listed.number === number);
   if (!batch) return say("is not listed by a sequencer now.");
   const job = batch.jobs.at(-1);
   return say(

@@ -7,7 +7,7 @@
  */
 export function blocksUsed({ chain, sequencer, blocks }) {
   const isLost = ["behind_ledger", "ledger_rolled_back"].includes(sequencer?.refusing ?? "");
-  if (!sequencer?.leads || !blocks || isLost) return null;
+  if (!sequencer?.leads || !sequencer.batches || !blocks || isLost) return null;
   const next = (blocks.at(-1)?.height ?? 0) + 1;
   const final = finalBlock({ chain, blocks })?.batches ?? 0;
   return sequencer.batches

@@ -21,6 +21,7 @@ const STAGES = [
 export function batches(state) {
   const { sequencer, blocks } = state;
   if (!sequencer) return [note("No sequencer answers.")];
+  if (!sequencer.batches) return [note("No builder answers.")];
   const columns = STAGES.map(([stage, title, meaning]) => {
     const here = sequencer.batches.filter((batch) => batch.stage === stage);
     const chips = here
@@ -83,6 +84,7 @@ export function ledger({ chain, blocks }) {
 /** @param {State} state */
 export function provers({ sequencer }) {
   if (!sequencer) return [note("No sequencer answers.")];
+  if (!sequencer.batches) return [note("No builder answers.")];
   if (!sequencer.provers.length) return [note("No prover has checked in.")];
   const jobs = sequencer.batches.flatMap((batch) => batch.jobs.map((job) => ({ batch, job })));
   const rows = sequencer.provers.map(({ name, slots, state, proofs }, position) => {
@@ -104,7 +106,7 @@ export function provers({ sequencer }) {
   const pace =
     `Admission allows ${duration(sequencer.full_proof_ms)} to prove a full batch: an assumption, until large batches have been timed. ` +
     `${counted(sequencer.out_of_order, "proof")} arrived out of order.`;
-  return [table(["Prover", "Batches", "Slots", "Proofs"], rows), note(pace)];
+  return [table(["Prover", "Batches", "Slots", "Proofs for this builder"], rows), note(pace)];
 }
 
 /** @param {State} state */

@@ -10,6 +10,7 @@ const SWAP_GAS = 120_000;
 const REASONS = {
   proving_backlog: "Too many batches are waiting for proofs",
   posting_backlog: "Too many batches are waiting to be posted",
+  no_builder: "No builder is working",
   no_provers: "No prover is working",
   ledger_stalled: "The base ledger is stalled or out of reach",
   no_quorum: "The sequencer has no quorum",
@@ -43,8 +44,9 @@ export function alerts(state) {
   const { chain, nodes, sequencer, blocks, ledger, stranded } = state;
   const down = [
     ...nodes.filter((node) => node.condition === "down"),
-    ...(sequencer?.provers ?? []).filter((prover) => prover.state === "down"),
+    ...(sequencer?.batches ? sequencer.provers : []).filter((prover) => prover.state === "down"),
   ];
+  const missed = down.map((node) => node.name).filter((name) => stranded.includes(name));
   const refusal = refusing(state);
   const overdue = blocksUsed(state)?.filter((used) => used > chain.deadline_blocks).length;
   const late = ledger?.late_batches ?? 0;
@@ -54,7 +56,10 @@ export function alerts(state) {
     stranded.length > 0 &&
       el(
         "p.alert.bad",
-        `An exchange has no leader, so it takes no orders and no cancels. Its members: ${stranded.join(", ")}.`,
+        `An exchange has no leader, so it takes no orders and no cancels. Its members: ${stranded.join(", ")}.` +
+          (missed.length
+            ? ` A member that has restarted waits for all the others, so start ${missed.join(", ")}.`
+            : ""),
       ),
     !blocks && el("p.alert.bad", "The base ledger does not answer."),
     !!overdue &&
@@ -105,6 +110,7 @@ export function oldest(state) {
   const used = blocksUsed(state);
   if (!blocks) return unknown("The base ledger does not answer");
   if (!sequencer) return unknown("No sequencer answers");
+  if (!sequencer.batches) return unknown("No builder answers");
   if (!used)
     return unknown(sequencer.leads ? reason(sequencer.refusing ?? "") : "No sequencer leads");
   const [most, allowed] = [Math.max(0, ...used), chain.deadline_blocks];

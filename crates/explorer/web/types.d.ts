@@ -31,10 +31,13 @@ interface Ledger {
   stalled: boolean;
 }
 
-interface Sequencer {
-  leads: boolean;
-  refusing: string | null;
-  final_batches: number;
+type Sequencer = { leads: boolean; refusing: string | null; final_batches: number } & (
+  | Overview
+  | { batches?: undefined }
+);
+
+/** It comes from a builder, if one answers. */
+interface Overview {
   batches: Batch[];
   provers: { name: string; slots: number; state: "up" | "down" | "barred"; proofs: number }[];
   oldest_age_ms: number;

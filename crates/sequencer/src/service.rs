@@ -15,14 +15,13 @@ use veil_api::gateway::proto::{
     AreLiveReply, GuideReply, GuideRequest, LookupReply, LookupRequest, SequencerStatusReply,
     SequencerStatusRequest,
 };
-use veil_api::overview::Overview;
 use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
     Answers, CommitmentsRequest, Nothing, OverviewReply, OverviewRequest, Parcel, ParcelCopy,
     RebuildReply, RebuildRequest, Reports, ReportsRequest,
 };
-use veil_protocol::{Encoded, Nullifier};
+use veil_protocol::Nullifier;
 use veil_rpc::{Role, require_role};
 
 use crate::archive::Found;
@@ -205,9 +204,7 @@ impl Sequencer for Service {
     ) -> Result<Response<OverviewReply>, Status> {
         require_role(&request, CALLERS)?;
         let ask = async |mut builder: BuilderStub| builder.get_overview(building::Nothing {}).await;
-        // With no builder, the status says so.
-        let overview = self.node.builders.ask(ask).await.map(|reply| reply.overview);
-        let overview = overview.unwrap_or_else(|_| Overview::default().encode().into());
+        let overview = self.node.builders.ask(ask).await?.overview;
         Ok(Response::new(OverviewReply { overview }))
     }
 }

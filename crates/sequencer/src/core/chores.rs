@@ -28,7 +28,9 @@ pub struct Chores {
     inbox: VecDeque<InboxEntry>,
     /// `None` while a read is under way.
     may_read_at: Option<Instant>,
-    /// The open batch, and when it was first seen to hold anything.
+    /// The latest block's height, and when it came. While the ledger stalls, the clock stands in for it.
+    beat: (Height, Instant),
+    /// The open batch, and the beat in which it was first seen to hold anything.
     open_since: Option<(u64, Instant)>,
     sealing: Option<u64>,
 }
@@ -43,6 +45,7 @@ impl Chores {
             inbox_proposed: state.inbox_logged,
             inbox: VecDeque::new(),
             may_read_at: Some(now),
+            beat: (state.height, now),
             open_since: None,
             sealing: None,
         }
@@ -115,6 +118,9 @@ impl Chores {
 
     /// Seals the open batch once it has waited as long as `outlook` asks. Under load batches fill
     /// sooner, so this adds no partial ones.
+    ///
+    /// Anyone can see when a batch is sealed. So its wait begins and ends with a block, and tells no
+    /// more of its first trade's time than the ledger does.
     pub fn seal(
         &mut self,
         ordering: &OrderingState,
@@ -123,16 +129,20 @@ impl Chores {
         now: Instant,
     ) -> Option<Chore> {
         let (state, open) = (ordering.state(), &ordering.state().open);
+        let is_on_beat = state.height != self.beat.0 || now - self.beat.1 >= block_time;
+        if is_on_beat {
+            self.beat = (state.height, now);
+        }
         if open.is_empty() || self.sealing == Some(open.number) {
             return None;
         }
         self.open_since.take_if(|(batch, _)| *batch != open.number);
-        let (_, since) = *self.open_since.get_or_insert((open.number, now));
+        let (_, since) = *self.open_since.get_or_insert((open.number, self.beat.1));
         // The heights keep an election from starting the wait again.
         let blocks = if open.actions.is_empty() { 0 } else { state.height - open.height };
         let age = (now - since).max(block_time * blocks.saturating_sub(1));
         let wait = outlook.map(|it| it.seal_wait(open.actions.len(), !state.inbox.is_empty()));
-        if age < wait.unwrap_or(block_time) {
+        if !is_on_beat || age + block_time / 2 < wait.unwrap_or(block_time) {
             return None;
         }
         self.sealing = Some(open.number);

@@ -185,6 +185,25 @@ fn the_status_shows_nothing_of_a_trade_until_its_batch_is_sealed() {
 }
 
 #[test]
+fn the_time_of_a_seal_does_not_show_when_in_its_block_a_trade_was_made() {
+    let sealed_after = |tenths: u32| {
+        let (mut world, chain) = World::new(1);
+        let (start, sealed) = (world.now, world.core.summary(world.now).sealed_batches);
+        world.wait(Bench::new().genesis.block_time() * tenths / 10);
+        world.send(0, 0, &chain);
+        while world.core.summary(world.now).sealed_batches == sealed {
+            // The ledger stays within reach.
+            world.surroundings.ledger.as_mut().unwrap().asked_at = world.now;
+            world.commit();
+            world.wait(TICK);
+        }
+        assert_eq!(world.placed(), 1);
+        world.now - start
+    };
+    assert_eq!([sealed_after(4), sealed_after(8)], [sealed_after(1); 2]);
+}
+
+#[test]
 fn broadcasting_is_asked_for_in_heavy_traffic_only() {
     let (mut world, chain) = World::new(1000);
     world.send(0, 0, &chain[..50]);

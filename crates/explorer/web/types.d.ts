@@ -32,8 +32,7 @@ interface Ledger {
 }
 
 type Sequencer = { leads: boolean; refusing: string | null; final_batches: number } & (
-  | Overview
-  | { batches?: undefined }
+  Overview | { batches?: undefined }
 );
 
 /** It comes from a builder, if one answers. */

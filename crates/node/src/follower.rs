@@ -9,6 +9,7 @@ use veil_api::ledger::{LedgerClient, LedgerStatus, trust_in};
 use veil_rpc::Identity;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The ledger's latest status.
 #[derive(Debug, Clone)]
@@ -37,7 +38,11 @@ pub(crate) async fn follow(
     loop {
         let called_at = Instant::now();
         let answer = match seen.take() {
-            Some(seen) => ledger.next_status(&seen).await.inspect_err(|it| tracing::warn!("{it}")),
+            Some(seen) => {
+                let is_news = |status: &LedgerStatus| status.revision > seen.revision;
+                let next = or_by_polling(ledger.next_status(&seen), || ledger.status(), is_news);
+                next.await.inspect_err(|it| tracing::warn!("{it}"))
+            }
             None => ledger.status().await,
         };
         let Ok(status) = answer.map(Arc::new) else {
@@ -58,5 +63,42 @@ pub(crate) async fn follow(
             }
         }
         seen = Some(status);
+    }
+}
+
+/// A call that waits for news takes seconds to notice that its replica hangs, and a tip may go stale
+/// sooner. So this also keeps asking in a way that turns to another replica at once.
+async fn or_by_polling<T, E, F: Future<Output = Result<T, E>>>(
+    waiting: impl Future<Output = Result<T, E>>,
+    ask: impl Fn() -> F,
+    is_news: impl Fn(&T) -> bool,
+) -> Result<T, E> {
+    let polling = async {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if let Some(news) = ask().await.ok().filter(&is_news) {
+                return Ok(news);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        news = waiting => news,
+        news = polling => news,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_block_is_found_while_the_replica_that_was_to_tell_of_it_hangs() {
+        let start = tokio::time::Instant::now();
+        let height = || ready(Ok::<_, ()>(start.elapsed().as_secs() / 3));
+        assert_eq!(or_by_polling(pending(), height, |it| *it > 0).await, Ok(1));
+        assert_eq!(start.elapsed().as_secs(), 3);
     }
 }

@@ -133,7 +133,9 @@ pub(crate) fn decide(reports: &[Option<Report>], uptime: Duration) -> Result<Flo
     // A majority that has forgotten nothing knows of every finished election, and its leader knows
     // of every entry that the asker may have acknowledged.
     let current = members(&[Some(Condition::Current)]);
-    let led = floor.ballot.elected && current.contains(&floor.ballot.candidate);
+    // So a greater ballot of any other member is that of a candidate that was never elected.
+    let latest = current.iter().filter_map(|member| Some(reports[*member]?.ballot)).max();
+    let led = latest.is_some_and(|it| it.elected && current.contains(&it.candidate));
     if led && current.len() >= majority && uptime >= ELECTION_TIME_MAX {
         return Ok(floor);
     }
@@ -204,6 +206,15 @@ mod tests {
         assert_eq!(floor_index(&reports, LONG / 2), Err(Waiting::Silent(vec![4])));
         reports.swap(0, 4);
         assert_eq!(floor_index(&reports, LONG), Err(Waiting::Silent(vec![0])));
+    }
+
+    #[test]
+    fn a_member_that_died_as_a_candidate_rejoins_three_of_five_and_keeps_its_promise() {
+        let ballot = Ballot { term: 2, candidate: 3, elected: false };
+        let candidate = at(Restarted, 8).map(|report| Report { ballot, ..report });
+        let reports = [at(Current, 9), at(Current, 9), at(Current, 9), candidate, None];
+        let floor = decide(&reports, LONG).unwrap();
+        assert_eq!((floor.ballot, floor.last.index), (ballot, 9));
     }
 
     #[test]

@@ -168,10 +168,12 @@ fn worker_of<T>(request: &Request<T>, run: u64) -> Result<WorkerId, Status> {
 }
 
 fn read_report(worker: WorkerId, report: proto::Report) -> Result<Report, Status> {
-    let proto::Report { slots, proof_cost_ms, working, finished, name, room, .. } = report;
-    if slots as usize > SLOTS_MAX || working.len() + finished.len() > REPORTED_JOBS_MAX {
+    let proto::Report { slots, proof_cost_ms, working, mut finished, name, room, .. } = report;
+    if slots as usize > SLOTS_MAX || working.len() > REPORTED_JOBS_MAX {
         return Err(Status::invalid_argument("the report has too many slots or jobs"));
     }
+    // A prover learns which proofs it may drop only from the answer, so it must get one.
+    finished.truncate(REPORTED_JOBS_MAX);
     let proof_cost = Duration::from_millis(proof_cost_ms.into());
     Ok(Report {
         worker,
@@ -185,4 +187,18 @@ fn read_report(worker: WorkerId, report: proto::Report) -> Result<Report, Status
 fn chunks(mut rest: Bytes) -> Chunks {
     let next = move || (!rest.is_empty()).then(|| rest.split_to(rest.len().min(CHUNK_BYTES)));
     stream::iter(std::iter::from_fn(next).map(|bytes| Ok(proto::Chunk { bytes }))).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prover_that_holds_too_many_proofs_is_still_heard() {
+        let jobs = || (0..).map(|number| JobId::of_batch(number, [0; 32]));
+        let finished = JobId::to_wire(jobs().take(REPORTED_JOBS_MAX + 1));
+        let worker = WorkerId { certificate: 1, run: 1 };
+        let report = read_report(worker, proto::Report { finished, ..Default::default() }).unwrap();
+        assert!(report.finished.into_iter().eq(jobs().take(REPORTED_JOBS_MAX)));
+    }
 }

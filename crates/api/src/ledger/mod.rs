@@ -202,8 +202,8 @@ impl LedgerClient {
         unless_revision: Option<u64>,
     ) -> Result<LedgerStatus, LedgerError> {
         let request = proto::StatusRequest { unless_revision };
-        // Silence is to be expected while it waits for news.
-        let client = Self { hedges: self.hedges && unless_revision.is_none(), ..self.clone() };
+        // Silence is to be expected while it waits for news. Otherwise even a node's call is small.
+        let client = Self { hedges: unless_revision.is_none(), ..self.clone() };
         let reply = client.call(|mut stub| async move { stub.get_status(request).await });
         let status = LedgerStatus::from_reply(&reply.await?)?;
         // So no client that reads the ledger goes on calling a node whose certificate it has revoked.

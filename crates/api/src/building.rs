@@ -21,7 +21,7 @@ pub const LEASE: Duration = Duration::from_secs(3);
 /// more than the batches grow by.
 pub const LANES: u64 = 2;
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
-/// A builder that gets nothing for a second turns to another source, so this suits 0.5 Mbit/s.
+/// A builder judges its source by the time between two pieces.
 const PIECE_BYTES: usize = 32 << 10;
 
 /// What the builder at `url` says of itself, if it answers soon. `identity` must have the admin role.

@@ -8,19 +8,18 @@ use std::time::{Duration, Instant};
 use futures::future::{pending, select_all};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
-use tonic::{Status, Streaming};
+use tonic::{Code, Status, Streaming};
 use veil_api::building::proto::{FollowRequest, Piece};
 use veil_api::building::{BuilderStub, Endorsed, LANES, SealedBatch};
 use veil_node::LedgerTip;
 use veil_protocol::{BatchOutline, Encoded};
 use veil_rpc::Identity;
 
+use crate::patience::Patience;
 use crate::relay::Relay;
 use crate::sequencers::Sequencers;
 
-/// A source is left when it sends nothing for this long of a batch that some sequencer has.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
-/// Another builder is also left when a batch is this late, so that a slow one does not set the pace.
+/// Another builder is left when a batch is this late, so that a slow one does not set the pace.
 const LAG_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A source that is no longer the best, as when it has become the leader, is left after this long.
@@ -55,6 +54,8 @@ struct Lane {
     failed: Vec<Source>,
     /// A count of batches that the sequencers had stored, and when.
     goal: (u64, Instant),
+    /// With a source that sends nothing of a batch that some sequencer has.
+    patience: Patience,
 }
 
 struct Following {
@@ -95,8 +96,8 @@ pub async fn run(
 
 impl Lane {
     fn new(sources: Sources, next: u64) -> Self {
-        let goal = (next, Instant::now());
-        Self { sources, next, last: None, following: None, failed: Vec::new(), goal }
+        let (goal, patience) = ((next, Instant::now()), Patience::new());
+        Self { sources, next, last: None, following: None, failed: Vec::new(), goal, patience }
     }
 
     async fn run(mut self, arrived: mpsc::Sender<Endorsed>) -> io::Result<Infallible> {
@@ -121,6 +122,7 @@ impl Lane {
                 Ok((outline, batch)) if outline.number == self.next => {
                     (self.next, self.last) = (self.next + LANES, Some(outline));
                     self.failed.clear();
+                    self.patience.note_whole_batch();
                     return Ok(batch);
                 }
                 Ok((outline, _)) if Some(outline) == self.last => {}
@@ -131,6 +133,14 @@ impl Lane {
                         reason = status.message(),
                         "turning to another source"
                     );
+                    if status.code() == Code::DeadlineExceeded {
+                        self.patience.note_silence();
+                        if self.patience.is_strained() {
+                            tracing::warn!(
+                                "batches are slow to come; check the links to the sequencers"
+                            );
+                        }
+                    }
                     self.failed.truncate(FAILURES_KEPT - 1);
                     self.failed.insert(0, source);
                     // One sequencer may lack a batch that another still has.
@@ -173,7 +183,12 @@ impl Lane {
         let mut pieces = Vec::new();
         let (mut bytes, mut endorsement) = (0, None);
         while endorsement.is_none() && bytes <= SealedBatch::FORMAT.bytes_max {
+            let asked_at = Instant::now();
             let piece = self.unless_silent(following.pieces.message()).await?;
+            // The first piece also waits for its batch to be sealed.
+            if !pieces.is_empty() {
+                self.patience.note_gap(asked_at.elapsed());
+            }
             let piece = piece.ok_or_else(|| Status::unavailable("the source is stopping"))?;
             (bytes, endorsement) = (bytes + piece.bytes.len(), piece.endorsement);
             pieces.push(piece.bytes);
@@ -213,7 +228,7 @@ impl Lane {
     ) -> Result<T, Status> {
         let overdue = async {
             self.sources.sequencers.has_stored(self.next).await;
-            sleep(SILENCE_MAX).await;
+            sleep(self.patience.time()).await;
         };
         tokio::select! {
             biased;

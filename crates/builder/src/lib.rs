@@ -21,6 +21,7 @@ mod intake;
 mod leaves;
 mod mandate;
 mod metrics;
+mod patience;
 pub mod recovery;
 mod relay;
 mod room;

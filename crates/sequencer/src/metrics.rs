@@ -17,7 +17,9 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
         mismatch.map_or(Ok(()), |cause| Err(cause.to_string()))
     });
     monitor.sample(move |samples| {
-        report_status(&node.status(), samples);
+        let (has_state, has_ledger) =
+            (node.core.summary.borrow().is_some(), node.ledger.borrow().is_some());
+        report_status(&node.status(), has_state, has_ledger, samples);
         samples.gauge("builders", "Builders that could settle now", node.builders.working() as u64);
         // The ledger's own count, which no restart resets and no clock affects.
         if let Some(late) = node.ledger.borrow().as_ref().map(|tip| tip.status.late_batches) {
@@ -32,12 +34,20 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     });
 }
 
-fn report_status(status: &SequencerStatus, samples: &mut Samples) {
+fn report_status(
+    status: &SequencerStatus,
+    has_state: bool,
+    has_ledger: bool,
+    samples: &mut Samples,
+) {
     let BatchCounts { sealed, proven, included, finalized } = status.batches;
-    let stages =
-        [("sealed", sealed), ("proven", proven), ("included", included), ("final", finalized)];
+    let later = [("proven", proven), ("included", included), ("final", finalized)];
+    let sealed = has_state.then_some(("sealed", sealed));
+    let stages = sealed.into_iter().chain(later.into_iter().filter(|_| has_ledger));
     samples.gauges("batches", "Batches that have reached each stage", "stage", stages);
-    samples.gauge("nullifiers", "Nullifiers spent by sealed batches", status.nullifiers);
+    if has_state {
+        samples.gauge("nullifiers", "Nullifiers spent by sealed batches", status.nullifiers);
+    }
     samples.flag("accepting", "Whether this replica takes trades", status.refusing.is_none());
     let cause = status.refusing.iter().filter(|_| status.leader).map(|it| (it.kind(), 1));
     samples.gauges("refusing", "Why the leader refuses trades, while it does", "reason", cause);

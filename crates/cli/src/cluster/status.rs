@@ -126,7 +126,10 @@ impl Status {
             batches: Batches {
                 // The ledger may have answered a moment after the sequencer.
                 sealed: leader.as_ref().and_then(|it| included.max(Some(it.batches.sealed))),
-                proven: leader.as_ref().and_then(|it| included.max(Some(it.batches.proven))),
+                // A sequencer that has not heard from the ledger has none to report.
+                proven: leader.as_ref().and_then(|it| {
+                    included.max(Some(it.batches.proven).filter(|count| *count > 0))
+                }),
                 included,
                 finalized: ledger.as_ref().map(|ledger| ledger.finalized.rollup.batches),
             },

@@ -11,8 +11,11 @@ use crate::tree::LEAVES_MAX;
 use crate::{Asset, Encoded, Fee, Format, Governor, Height, PublicKey, RollupState, SealingKey};
 
 const BLOCK_TIME_MIN: Duration = Duration::from_millis(10);
-/// An entry takes 4 blocks to be final and consumed at best, so much less would freeze any chain.
-const EXIT_DELAY_MIN: Height = 10;
+/// An entry takes 6 blocks to be final, sealed and posted, and a reorg adds 3. Its batch must also be
+/// proven, which takes seconds however short the blocks are.
+const EXIT_DELAY_MIN: (Height, Duration) = (20, Duration::from_secs(20));
+/// The same for a chain that began before the fourth rules.
+const EARLIER_EXIT_DELAY_MIN: (Height, Duration) = (10, Duration::ZERO);
 /// One whole token must fit in a slot.
 const DECIMALS_MAX: u8 = 19;
 const SYMBOL_BYTES_MAX: usize = 32;
@@ -89,6 +92,14 @@ pub enum StartingRules {
     Fourth,
 }
 
+impl StartingRules {
+    /// Refuses a delay so short that a healthy operator could freeze its chain.
+    pub fn check_exit_delay(self, blocks: Height, block_time: Duration) -> Result<(), BadGenesis> {
+        let least = if self >= Self::Fourth { EXIT_DELAY_MIN } else { EARLIER_EXIT_DELAY_MIN };
+        ensure(blocks >= least.0 && block_time * blocks >= least.1, BadGenesis::ExitDelay)
+    }
+}
+
 /// Why no chain can start from a genesis.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadGenesis {
@@ -105,7 +116,7 @@ pub enum BadGenesis {
     Token(usize),
     #[error("its block time is under {BLOCK_TIME_MIN:?}")]
     BlockTime,
-    #[error("its exit delay is under {EXIT_DELAY_MIN} blocks")]
+    #[error("its exit delay must be at least {} blocks and {:?}", EXIT_DELAY_MIN.0, EXIT_DELAY_MIN.1)]
     ExitDelay,
     #[error("it has no bond, so it could take no deposit")]
     NoBond,
@@ -166,7 +177,7 @@ impl Genesis {
         self.check_keys()?;
         self.check_tokens()?;
         ensure(self.block_time() >= BLOCK_TIME_MIN, BadGenesis::BlockTime)?;
-        ensure(self.ledger.exit_delay >= EXIT_DELAY_MIN, BadGenesis::ExitDelay)?;
+        self.starts_under.check_exit_delay(self.ledger.exit_delay, self.block_time())?;
         ensure(self.ledger.bond > 0, BadGenesis::NoBond)?;
         self.check_state()
     }
@@ -242,6 +253,21 @@ mod tests {
             },
             governor: None,
             starts_under: StartingRules::Earlier,
+        }
+    }
+
+    #[test]
+    fn only_an_older_chain_may_have_an_exit_delay_that_leaves_no_time_for_a_proof() {
+        for (blocks, block_ms, is_enough) in
+            [(19, 12_000, false), (99, 200, false), (20, 1000, true)]
+        {
+            let passes = |rules: StartingRules| {
+                rules.check_exit_delay(blocks, Duration::from_millis(block_ms)).is_ok()
+            };
+            assert_eq!(
+                [StartingRules::Third, StartingRules::Fourth].map(passes),
+                [true, is_enough]
+            );
         }
     }
 

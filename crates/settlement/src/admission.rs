@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 
-use crate::outlook::{BUDGET_BLOCKS, Outlook, Posting};
+use crate::outlook::{Outlook, Posting};
 use crate::speed::Work;
 
 /// A group that is ready gets into the next block. After this many, posting has failed.
@@ -120,7 +120,7 @@ fn check_health(outlook: &Outlook, unbuilt: usize) -> Result<Posting, Refusal> {
             Unavailable::PostingBacklog
         }
         // Estimates can be wrong. The oldest receipt's age cannot.
-        Some(posting) if posting.oldest_age > block * BUDGET_BLOCKS => Unavailable::ProvingBacklog,
+        Some(posting) if posting.oldest_age > outlook.budget() => Unavailable::ProvingBacklog,
         Some(posting) => return Ok(posting),
     };
     Err(cause.retry_after(block))
@@ -129,6 +129,17 @@ fn check_health(outlook: &Outlook, unbuilt: usize) -> Result<Posting, Refusal> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_is_admitted_leaves_an_inbox_entry_half_of_a_short_exit_delay() {
+        // The one slot proves two full batches in a block time.
+        let at_rest = Outlook::at_rest(Duration::from_secs(41), 1);
+        let batches = |exit_delay| {
+            let room = Gate::default().room(Instant::now(), &Outlook { exit_delay, ..at_rest }, 0);
+            room.unwrap() / BATCH_ACTIONS_MAX
+        };
+        assert_eq!([10, 12, 20, 39, 21_600].map(batches), [5, 7, 15, 34, 34]);
+    }
 
     #[test]
     fn no_more_is_admitted_than_the_builders_disk_has_room_for() {

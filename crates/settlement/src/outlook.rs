@@ -113,13 +113,14 @@ impl Outlook {
         }
         let own_work = self.own_pace().time_for(Work::of(actions, 0));
         let settling = self.wait_for_slot() + own_work + self.own_group();
-        let slack = (block * OPEN_BLOCKS_MAX - block / 2).saturating_sub(settling);
+        let longest = (block * OPEN_BLOCKS_MAX - block / 2).min(self.working_time());
+        let slack = longest.saturating_sub(settling);
         slack.min(block * (self.exit_delay / 4)).max(block)
     }
 
     /// The time for an action's batch to be built and proven, and for its data to be posted.
     pub(crate) fn allowed(&self) -> Duration {
-        (self.block_time * (BUDGET_BLOCKS - FIXED_BLOCKS)).saturating_sub(self.own_group())
+        self.working_time().saturating_sub(self.own_group())
     }
 
     /// Of proving a batch and then posting its data, with nothing in its way.
@@ -130,6 +131,18 @@ impl Outlook {
     /// To make and post the proof of the next action's group, which may hold no other batch.
     fn own_group(&self) -> Duration {
         self.aggregating + self.posting.unwrap_or_default().lone_proof
+    }
+
+    /// The time in which an admitted action is to be final.
+    pub(crate) fn budget(&self) -> Duration {
+        self.working_time() + self.block_time * FIXED_BLOCKS
+    }
+
+    /// The most from a batch's sealing to its posting. An inbox entry waits behind all that has been
+    /// admitted, and freezes the rollup if it is late. So half of the exit delay is slack too.
+    fn working_time(&self) -> Duration {
+        let half_blocks = self.exit_delay.saturating_sub(FIXED_BLOCKS);
+        self.block_time * half_blocks.min(2 * (BUDGET_BLOCKS - FIXED_BLOCKS)) / 2
     }
 
     /// Until the built batches have left a prover free.

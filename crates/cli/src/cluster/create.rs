@@ -7,8 +7,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use veil_protocol::{Aged, Encoded, Genesis, LedgerParams, SigningKey, Token, UnsealingKey};
-use veil_rpc::{Authority, Role, keyfile};
+use veil_protocol::{
+    Aged, Encoded, Genesis, LedgerParams, SigningKey, StartingRules, Token, UnsealingKey,
+};
+use veil_rpc::{Authority, NodeUrl, Role, keyfile};
 
 use super::dir::{ClusterDir, GENESIS, Manifest, Node};
 use super::node_files::{self, DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
@@ -20,6 +22,7 @@ const BLOCK_TIME_MIN: Duration = Duration::from_millis(200);
 const PROOF_COST: Duration = Duration::from_secs(30);
 /// Three days of 12-second blocks.
 const EXIT_DELAY_BLOCKS: u32 = 21_600;
+const STARTS_UNDER: StartingRules = StartingRules::Fourth;
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Default, clap::Args)]
@@ -34,7 +37,7 @@ pub struct ChainOptions {
     #[arg(long, value_name = "N")]
     pub aged: Option<u64>,
     /// Blocks that a deposit or exit may wait before the rollup freezes [default: 21600].
-    #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u32).range(10..))]
+    #[arg(long, value_name = "BLOCKS")]
     pub exit_delay: Option<u32>,
     /// Base units of the fee token that the operator starts with [default: 10000000000].
     #[arg(long, value_name = "UNITS")]
@@ -80,6 +83,20 @@ impl ChainOptions {
         unchanged("--operator-funds", self.operator_funds, genesis.ledger.operator_funds)
     }
 
+    fn check_exit_delay(&self) -> anyhow::Result<()> {
+        let blocks = self.exit_delay.unwrap_or(EXIT_DELAY_BLOCKS);
+        let block_time = self.block_time.unwrap_or(BLOCK_TIME);
+        STARTS_UNDER
+            .check_exit_delay(blocks, block_time)
+            .context("this chain could freeze itself")?;
+        // A full batch of inbox entries takes about a quarter of the time of one of trades.
+        ensure!(
+            block_time * blocks >= self.proof_cost.unwrap_or(PROOF_COST) / 2,
+            "the exit delay must last at least half of --proof-cost, or deposits could freeze the chain"
+        );
+        Ok(())
+    }
+
     fn block_time_ms(&self) -> anyhow::Result<u32> {
         let block_time = self.block_time.unwrap_or(BLOCK_TIME);
         ensure!(block_time >= BLOCK_TIME_MIN, "--block-time must be at least {BLOCK_TIME_MIN:?}");
@@ -107,6 +124,7 @@ pub fn create(
     nodes: Vec<Placement>,
 ) -> anyhow::Result<ClusterDir> {
     let (block_time_ms, tokens) = (options.block_time_ms()?, options.terms.tokens()?);
+    options.check_exit_delay()?;
     veil_disk::durable::create_dir(path)?;
     let empty = fs::read_dir(path)?.next().is_none();
     ensure!(empty, "{} is not empty; a new cluster needs an empty directory", path.display());
@@ -130,12 +148,16 @@ pub fn add_nodes(
     placements: Vec<Placement>,
 ) -> anyhow::Result<Vec<Node>> {
     let authority = Authority::from_key_file(&cluster.authority_key_path())?;
+    // Traders' keys follow from the authority in a URL, and the newest may not be in force yet.
+    let in_force = cluster.nodes().iter().find_map(|node| Some(node.url.as_ref()?.authority()));
+    let pinned = in_force.unwrap_or(authority.key());
     let mut added = Vec::new();
     for Placement { role, address, monitor, joins, .. } in &placements {
         let removed = cluster.manifest.removed.iter().filter(|name| name.starts_with(role.name()));
         let name = format!("{role}-{}", cluster.with_role(*role).count() + removed.count());
         let joins = joins.map(|back| cluster.nodes()[cluster.nodes().len() - back].name.clone());
-        let url = address.as_ref().map(|address| authority.url(*role, address)).transpose()?;
+        let url =
+            address.as_ref().map(|address| NodeUrl::new(*role, address, pinned)).transpose()?;
         added.push(Node { name, role: *role, url, monitor: monitor.clone(), joins });
         cluster.manifest.nodes.extend(added.last().cloned());
     }
@@ -176,6 +198,6 @@ fn new_genesis(
             exit_delay: options.exit_delay.unwrap_or(EXIT_DELAY_BLOCKS),
         },
         governor: Some(cluster.new_governor()?),
-        starts_under: veil_protocol::StartingRules::Fourth,
+        starts_under: STARTS_UNDER,
     })
 }

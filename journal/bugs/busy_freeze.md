@@ -1,0 +1,15 @@
+# With a short exit delay, plain load froze the rollup
+
+**Found by.** A model that did not write the code.
+
+**How it showed.** With an exit delay of 12 blocks, more trades than the prover carried and one deposit, the chain froze and its receipts broke.
+
+**Cause.** Admission let 17 blocks of proving queue up whatever the exit delay, and an inbox entry waits behind that queue.
+
+**Fix.** The queue and the wait to seal now get at most half of what the exit delay has beyond 5 blocks, on old chains too. A new chain's exit delay must be at least 20 blocks, 20 s and half of the cost of a proof, as no admission helps if one deposit cannot be proven in time.
+
+**Tests.** `what_is_admitted_leaves_an_inbox_entry_half_of_a_short_exit_delay`, `only_an_older_chain_may_have_an_exit_delay_that_leaves_no_time_for_a_proof` and `busy_freeze.py`.
+
+**Cost.** Chains with a delay under 39 blocks refuse trades sooner.
+
+**What remains.** Nothing limits deposits to what the provers can do, and an outage longer than the exit delay freezes a chain by design.

@@ -117,6 +117,9 @@ impl Purse {
         if offer.chain != *rollup.chain() {
             return Err(PurseError::WrongChain);
         }
+        if offer.nullifier == Nullifier::MIN {
+            return Err(PurseError::NamesNoNote);
+        }
         let (expiry, mark) = (expiry.min(offer.expiry), Some(Mark::accepting(offer)));
         let drafted = self.draft_marked_acceptance(rollup, offer.swap, expiry, mark)?;
         Ok(drafted.map(|acceptance| acceptance.sign(rollup, offer.clone())))

@@ -41,6 +41,9 @@ pub enum PurseError {
     /// The offer is for another chain.
     #[error("the offer was made on another chain")]
     WrongChain,
+    /// The offer has the zero nullifier, which in the taker's order would mean anyone.
+    #[error("the offer names no note; ask the maker for a new one")]
+    NamesNoNote,
     /// The note named is not in the purse.
     #[error("the note is already spent")]
     NoSuchNote,

@@ -238,7 +238,7 @@ impl Scanner {
         first_position: Option<u64>,
         seen: &mut impl FnMut(usize, Event),
     ) {
-        let inputs = [0, 1].map(|side| self.take(&legs.get(side)?.key));
+        let mut inputs = [0, 1].map(|side| self.take(&legs.get(side)?.key));
         let Some(some_owner) = inputs.iter().flatten().map(|input| input.owner).next() else {
             return;
         };
@@ -250,7 +250,10 @@ impl Scanner {
             self.payouts.entry(*payee).or_insert(0);
         }
         let sides = [0, 1].map(|side| {
-            let (leg, input) = (legs.get(side)?, inputs[side].as_ref());
+            let leg = legs.get(side)?;
+            // Rule L1 lets the second leg spend the successor of the first.
+            let input = inputs[side].take().or_else(|| self.take(&leg.key));
+            let input = input.as_ref();
             // An unknown leg beside a known one may be the empty note of that owner's split.
             let (owner, before) =
                 input.map_or((some_owner, Balances::EMPTY), |i| (i.owner, i.note.balances));

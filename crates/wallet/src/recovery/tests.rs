@@ -212,3 +212,36 @@ fn a_deposit_is_found_by_what_became_final_and_only_under_the_owners_keys() {
 
     assert_eq!(commitments(&notes_of(&recover(&operator, &[1]).0, 0)), commitments(&[kept]));
 }
+
+/// Honest sequencers wait for an input, but a proof also covers one that its own action has just made.
+#[test]
+fn every_pairing_of_a_chain_of_orders_that_the_rules_allow_is_followed() {
+    for seed in 0..20 {
+        let (mut random, mut operator) = (StdRng::seed_from_u64(seed), Operator::new());
+        let rollup = operator.rollup.clone();
+        let mut purses = [0, 1].map(|owner| operator.purse(owner, 1000, &[(1, 500), (2, 500)]));
+        for _ in 0..12 {
+            let terms = swap((1, random.random_range(1..30)), (2, random.random_range(1..30)));
+            let legs = [terms, terms.mirrored()].map(|terms| {
+                let offered = purses[random.random_range(0..2)].offer(&rollup, terms, EXPIRY);
+                let offered = offered.unwrap();
+                assert!(offered.moves.is_empty());
+                offered.then.1.leg.into()
+            });
+            let (give, get) = (terms.give.amount, terms.get.amount);
+            let first = Fill { give, get, fee: rollup.maker_fee() };
+            let posted = operator.posted(&Action::Swap { legs, first }).unwrap();
+            match operator.batches.last_mut().filter(|_| random.random_bool(0.5)) {
+                Some(batch) => batch.actions.push((&posted).into()),
+                None => operator.next_batch().actions.push((&posted).into()),
+            }
+        }
+        for owners in [&[0, 1][..], &[0], &[1]] {
+            let scanner = recover(&operator, owners).0;
+            for (index, &owner) in owners.iter().enumerate() {
+                let found = totals(&notes_of(&scanner, index));
+                assert_eq!(found, purses[usize::from(owner)].totals(), "seed {seed}");
+            }
+        }
+    }
+}

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tonic::Status;
-use veil_api::ledger::ScanAction;
+use veil_api::ledger::ScanLeg;
 use veil_api::limits::PARCEL_ACTIONS_MAX;
 use veil_api::sequencer::proto;
 use veil_protocol::{
-    Action, Breach, CheckedAction, Commitment, Encoded, Height, Lapse, Nullifier, PostedAction,
-    Rules, Submission, hash_of,
+    Action, Breach, CheckedAction, Commitment, Encoded, Fee, FilledLeg, Height, Lapse, Nullifier,
+    PostedAction, PostedLeg, Rules, Submission, hash_of,
 };
 
 use crate::history::{History, Probe};
@@ -174,18 +174,43 @@ fn action_id(posted: &PostedAction) -> ActionId {
     hash_of("veil/action-id", &(earlier, last.key, last.salt, last.order, posted.withdrawal()))
 }
 
-/// Tells a retry by what a scan shows, as no more is kept of a final action.
-pub fn retry_id(posted: &PostedAction) -> ActionId {
-    let scanned = ScanAction::from(posted);
-    let (last, earlier) = scanned.legs().split_last().expect("an action has a leg");
-    hash_of("veil/retry-id", &(earlier, last.key, last.salt, posted.withdrawal()))
+/// Whether `action` is the one that was posted as `spender`, in a batch with this flat fee.
+///
+/// It goes by what a scan shows, as no more is kept of a final action. The last leg pays the rest
+/// of the fee, so a retry from after a change of fee has to be filled again.
+pub fn is_retry_of(action: &CheckedAction, spender: &PostedAction, fee: Fee) -> bool {
+    let is_same = |legs: &[PostedLeg]| {
+        legs.iter().map(ScanLeg::from).eq(spender.legs().iter().map(ScanLeg::from))
+    };
+    let refilled = || action.action().execute(fee).ok();
+    let posted = |filled: Vec<FilledLeg>| Vec::from_iter(filled.iter().map(|leg| leg.posted));
+    action.posted().withdrawal() == spender.withdrawal()
+        && (is_same(action.posted().legs()) || refilled().is_some_and(|it| is_same(&posted(it))))
 }
 
 #[cfg(test)]
 mod tests {
-    use veil_protocol::PostedLeg;
+    use veil_sample::Owner;
 
     use super::*;
+
+    #[test]
+    fn a_rival_spend_under_the_same_salt_is_no_retry_and_a_retry_at_another_fee_is() {
+        let rules = veil_testkit::chain::genesis().rules();
+        let mut owner = Owner::new(rules, 1);
+        let (_, note) = owner.deposit();
+        let (action, _) = owner.withdraw(&note);
+        let Action::Withdrawal { mut leg, withdrawal } = action.clone() else { unreachable!() };
+        let order = veil_protocol::Order { next: note.keys.lock(), ..leg.signed.order };
+        leg.signed = note.keys.sign(&rules.chain, order, Some(&withdrawal));
+        let rival = Action::Withdrawal { leg, withdrawal };
+
+        let spender = *action.clone().check(&rules).unwrap().posted();
+        for now in [rules, Rules { fee: Fee::ZERO, ..rules }] {
+            let is_retry = |it: Action| is_retry_of(&it.check(&now).unwrap(), &spender, rules.fee);
+            assert_eq!([action.clone(), rival.clone()].map(is_retry), [true, false]);
+        }
+    }
 
     #[test]
     fn an_actions_id_is_what_earlier_releases_stored() {

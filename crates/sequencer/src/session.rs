@@ -16,12 +16,12 @@ use veil_api::gateway::proto::ActionAnswer;
 use veil_api::limits::CREDIT_MAX;
 use veil_api::sequencer::proto::{self, Answers};
 use veil_monitor::Stage;
-use veil_protocol::{Encoded, Promise, Refusal};
+use veil_protocol::{CheckedAction, Encoded, Promise, Refusal};
 
 use crate::core::{Decision, Input, Reply, Request, StreamId, StreamStanding};
 use crate::node::Node;
 use crate::ordering::{Placement, Spender};
-use crate::parcel::{ActionId, ActionRef, BadParcel, Contents, Parcel, retry_id};
+use crate::parcel::{ActionRef, BadParcel, Contents, Parcel, is_retry_of};
 use crate::second_check::Punctual;
 
 /// The parcels being checked at once, and likewise the replies being signed.
@@ -180,7 +180,7 @@ impl Session {
 struct Signed {
     answers: Vec<ActionAnswer>,
     /// Retries may have to wait for a builder, so they are answered apart.
-    to_look_up: Vec<(u64, ActionId, Spender)>,
+    to_look_up: Vec<(u64, Arc<CheckedAction>, Spender)>,
     standing: StreamStanding,
     terms: Vec<u8>,
     made_at: Instant,
@@ -211,15 +211,25 @@ fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Re
 }
 
 /// The answer for an action whose first note `spender` has spent.
-async fn retry(node: Arc<Node>, id: u64, action: ActionId, spender: Spender) -> ActionAnswer {
+async fn retry(
+    node: Arc<Node>,
+    id: u64,
+    action: Arc<CheckedAction>,
+    spender: Spender,
+) -> ActionAnswer {
     let outcome = match node.archive.find(spender).await {
-        Ok(Some((placement, posted))) if retry_id(&posted) == action => {
-            let signer = node.clone();
-            Outcome::Receipted(
-                node.workers.run(move || signer.receipt_signer.receipt(placement, &posted)).await,
-            )
+        Ok(Some((placement, posted))) => {
+            let shared = node.clone();
+            let judge = move || {
+                let signer = &shared.receipt_signer;
+                match is_retry_of(&action, &posted, signer.charter().fee_at(placement.height)) {
+                    true => Outcome::Receipted(signer.receipt(placement, &posted)),
+                    false => Outcome::Refused(Refusal::Spent { leg: 0 }),
+                }
+            };
+            node.workers.run(judge).await
         }
-        Ok(_) => Outcome::Refused(Refusal::Spent { leg: 0 }),
+        Ok(None) => Outcome::Refused(Refusal::Spent { leg: 0 }),
         Err(_) => Outcome::Unknown,
     };
     outcome.to_answer(id)

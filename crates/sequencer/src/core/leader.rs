@@ -17,7 +17,6 @@ use super::messages::{Decision, Output, Reply, Request, StreamId, StreamStanding
 use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
 use crate::ordering::{Command, OrderingState, Verdict};
-use crate::parcel::retry_id;
 
 pub struct Leader {
     pub epoch: u64,
@@ -195,7 +194,7 @@ fn decision(ordering: &OrderingState, ticket: Ticket, verdict: Verdict) -> Decis
         Verdict::Placed(placement) => Decision::Placed(placement, ticket.action),
         Verdict::Refused(refusal) => Decision::Refused(refusal),
         Verdict::SpentTogether(place) => Decision::Retry(
-            retry_id(ticket.action.checked.posted()),
+            ticket.action.checked.clone(),
             ordering.spender(place, ticket.action.legs()[0].nullifier),
         ),
         Verdict::Undecided => Decision::Unknown,

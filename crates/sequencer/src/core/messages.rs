@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use veil_api::sequencer::LeaderTerms;
 use veil_node::LedgerTip;
-use veil_protocol::{Charter, Height, InboxEntry, Refusal, Rules, Unavailable};
+use veil_protocol::{Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, Unavailable};
 use veil_settlement::Outlook;
 
 use crate::ordering::{Command, Draft, Frontiers, Placement, Spender};
-use crate::parcel::{ActionId, ActionRef};
+use crate::parcel::ActionRef;
 
 /// Names one gateway's stream to this replica.
 pub type StreamId = u64;
@@ -106,7 +106,7 @@ pub enum Decision {
     Placed(Placement, ActionRef),
     Refused(Refusal),
     /// If the spender is this very action it gets that receipt, and otherwise a refusal.
-    Retry(ActionId, Spender),
+    Retry(Arc<CheckedAction>, Spender),
     Unknown,
 }
 

@@ -8,7 +8,7 @@ use veil_store::aged::spent_note;
 
 use super::*;
 use crate::archive::{Found, posted};
-use crate::parcel::{ActionRef, retry_id};
+use crate::parcel::{ActionRef, is_retry_of};
 use crate::testing::{AGED, Bench, observe};
 
 fn placed(verdict: Verdict) -> Placement {
@@ -309,11 +309,8 @@ fn an_action_is_placed_only_in_a_batch_with_the_rules_that_it_was_checked_under(
     placed(bench.submit(&bench.check_under(&later_rules, second)));
     let (found, posted) = found_again(&mut bench, &too_soon).unwrap();
     assert_ne!(posted, *too_soon.checked.posted());
-    assert_eq!(
-        (found, retry_id(&posted)),
-        (receipt, retry_id(too_soon.checked.posted())),
-        "a retry is recognised"
-    );
+    assert_eq!(found, receipt);
+    assert!(is_retry_of(&too_soon.checked, &posted, bench.genesis.fee), "a retry is recognised");
     bench.seal();
     let rules: Vec<_> = bench.built().iter().map(|built| built.rules).collect();
     assert_eq!(rules, [bench.genesis.rules(), later_rules]);

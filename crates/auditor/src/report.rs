@@ -11,7 +11,7 @@ use veil_wallet::format_amount;
 const LATE_LISTED: usize = 20;
 
 /// What was verified. The figures stop at the last good block.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
     pub valid: bool,
     pub batches: u64,
@@ -63,6 +63,12 @@ pub struct BadLink {
 }
 
 impl Report {
+    /// For a chain whose genesis cannot be had, so that nothing was verified.
+    pub(crate) fn without_genesis(fault: impl ToString) -> Self {
+        let bad_link = Some(BadLink { height: 0, batch: None, reason: fault.to_string() });
+        Self { bad_link, bond: "0".into(), bond_burned: "0".into(), ..Self::default() }
+    }
+
     /// `tokens` are those of genesis.
     pub(crate) fn new(
         chain: &ChainState,

@@ -46,7 +46,12 @@ pub fn audit_export(
     scratch: &Location,
     mut progress: impl FnMut(Progress),
 ) -> Result<Report, Error> {
-    let (genesis, mut blocks) = export::Reader::new(source)?;
+    let (genesis, mut blocks) = match export::Reader::new(source) {
+        Err(fault @ (export::Error::CutShort | export::Error::Malformed(_))) => {
+            return Ok(Report::without_genesis(fault));
+        }
+        read => read?,
+    };
     let Auditor { mut replayer, mut findings } = Auditor::new(&genesis, scratch)?;
     std::thread::scope(|scope| {
         let ((to_replay, read), (to_check, replayed)) =
@@ -89,6 +94,7 @@ pub async fn audit_ledger(
                 progress(Progress::Waiting(error));
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
+            Err(LedgerError::Genesis(fault)) => return Ok(Report::without_genesis(fault)),
             answer => break answer?,
         }
     };

@@ -176,6 +176,15 @@ fn a_cut_export_is_invalid_from_the_block_that_is_cut() {
 }
 
 #[test]
+fn an_export_that_is_cut_before_its_first_block_is_invalid_from_genesis() {
+    let start = export(&genesis(), &[]);
+    for length in [0, 5, 8, 9, 11, 13, start.len() / 2, start.len() - 5] {
+        let link = bad_link(&start[..length]);
+        assert!(link.height == 0 && link.reason.contains("cut short"), "{length}: {link}");
+    }
+}
+
+#[test]
 fn a_flipped_bit_anywhere_is_refused_or_changes_the_reported_hash() {
     let whole = export(&CHAIN.genesis, &CHAIN.blocks);
     let honest = audit(&whole).unwrap();

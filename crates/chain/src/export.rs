@@ -7,7 +7,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use borsh::BorshDeserialize;
-use veil_protocol::{Encoded, Genesis};
+use veil_protocol::{DecodeError, Encoded, Genesis};
 
 use crate::{Block, Header, Limits, Transaction, encode, ensure};
 
@@ -22,6 +22,8 @@ pub enum Error {
     NotAnExport,
     #[error("the export has format version {0}, and this release reads version {VERSION}")]
     UnknownVersion(u8),
+    #[error(transparent)]
+    LaterGenesis(DecodeError),
     #[error("the export is cut short; export it again")]
     CutShort,
     #[error("the export is malformed: {0}")]
@@ -76,10 +78,15 @@ impl<R: Read> Reader<R> {
     pub fn new(mut source: R) -> Result<(Genesis, Self), Error> {
         let mut start = Vec::new();
         source.by_ref().take(MAGIC.len() as u64 + 1).read_to_end(&mut start)?;
+        ensure(!MAGIC.starts_with(&start), Error::CutShort)?;
         let Some(&[version]) = start.strip_prefix(&MAGIC) else { return Err(Error::NotAnExport) };
         ensure((1..=VERSION).contains(&version), Error::UnknownVersion(version))?;
         let mut reader = Self { source, ended: false };
-        Ok((Genesis::decode(&reader.frame()?).map_err(malformed)?, reader))
+        match Genesis::decode(&reader.frame()?) {
+            Ok(genesis) => Ok((genesis, reader)),
+            Err(error @ DecodeError::UnknownVersion { .. }) => Err(Error::LaterGenesis(error)),
+            Err(error) => Err(malformed(error)),
+        }
     }
 
     fn block(&mut self) -> Result<Option<Block>, Error> {

@@ -1,6 +1,8 @@
 //! The TOML files `cluster.toml` and `node.toml`, which start with their format's version.
 
-use anyhow::ensure;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, Deserializer};
@@ -13,8 +15,16 @@ struct Header {
     version: Option<u32>,
 }
 
-pub(crate) fn to_text(settings: &impl Serialize) -> anyhow::Result<String> {
+fn to_text(settings: &impl Serialize) -> anyhow::Result<String> {
     Ok(format!("version = {VERSION}\n\n{}", toml::to_string(settings)?))
+}
+
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    from_text(&crate::pasted::read_file(path)?).with_context(|| format!("in {}", path.display()))
+}
+
+pub(crate) fn write(path: &Path, settings: &impl Serialize) -> anyhow::Result<()> {
+    Ok(veil_disk::durable::write(path, to_text(settings)?.as_bytes())?)
 }
 
 /// The version is checked first, so that a later release's keys are not reported as mistakes.
@@ -41,6 +51,14 @@ mod tests {
     #[serde(deny_unknown_fields)]
     struct Settings {
         slots: u8,
+    }
+
+    #[test]
+    fn a_file_that_an_editor_saved_as_utf_16_reads_the_same() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let units = "\u{feff}slots = 3\r\n".encode_utf16();
+        std::fs::write(&file, Vec::from_iter(units.flat_map(u16::to_le_bytes))).unwrap();
+        assert_eq!(read::<Settings>(file.path()).unwrap(), Settings { slots: 3 });
     }
 
     #[test]

@@ -34,7 +34,7 @@ pub(crate) async fn follow(
     identity: Identity,
     tips: watch::Sender<Option<LedgerTip>>,
 ) -> Infallible {
-    let (mut seen, mut adopted): (Option<Arc<LedgerStatus>>, _) = (None, 0);
+    let mut seen: Option<Arc<LedgerStatus>> = None;
     loop {
         let called_at = Instant::now();
         let answer = match seen.take() {
@@ -54,10 +54,11 @@ pub(crate) async fn follow(
             let asked_at = same_head.map_or(called_at, |it| it.asked_at);
             *tip = Some(LedgerTip { asked_at, status: status.clone() });
         });
-        if status.charter.revision > adopted {
+        // Each time, so that a file that is damaged or lost is mended.
+        if status.charter.revision > 0 {
             let (own, trust) = (identity.clone(), trust_in(&status.charter));
             match veil_host::blocking(move || own.adopt(&trust)).await {
-                Ok(Ok(())) => adopted = status.charter.revision,
+                Ok(Ok(())) => {}
                 Ok(Err(error)) => tracing::error!("revoked certificates may still work: {error}"),
                 Err(crash) => tracing::error!("{crash}"),
             }

@@ -13,7 +13,9 @@ use zeroize::Zeroizing;
 use crate::identity::{Chain, Credentials, not_pem};
 use crate::{AuthorityKey, Error, Identity, Role, keyfile, tls};
 
-const VERSION: u8 = 1;
+/// From this version on, the file ends with the hash of the rest.
+const VERSION: u8 = 2;
+const UNCHECKED_VERSION: u8 = 1;
 
 /// What clients with no certificate of their own go by, for the authority that their URLs name.
 static HEEDED: Mutex<BTreeMap<[u8; 32], Trust>> = Mutex::new(BTreeMap::new());
@@ -34,6 +36,13 @@ pub struct Trust {
     pub authority: Option<[u8; 32]>,
     pub kept: Vec<Fingerprint>,
     pub revoked: Vec<Fingerprint>,
+}
+
+/// What a node's file holds. Only a sound one's revision can keep the ledger's word out.
+enum Stored {
+    Sound(Trust),
+    Unchecked(Trust),
+    Damaged,
 }
 
 /// A node's certificate.
@@ -88,25 +97,41 @@ impl Trust {
 
 impl Identity {
     pub fn trust(&self) -> Result<Trust, Error> {
-        let path = self.trust_path();
-        let bytes = match std::fs::read(&path) {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Trust::default()),
-            read => read.map_err(|cause| Error::Read { path: path.clone(), cause })?,
-        };
-        match borsh::from_slice(&bytes) {
-            Ok((VERSION, trust)) => Ok(trust),
-            _ => Err(Error::MalformedTrust { path }),
+        match self.stored_trust()? {
+            Stored::Sound(trust) | Stored::Unchecked(trust) => Ok(trust),
+            Stored::Damaged => Err(Error::MalformedTrust { path: self.trust_path() }),
         }
     }
 
     /// Takes effect at once for new connections, and within a second for those that are open.
     /// An older revision is ignored, so that no stale answer can bring a certificate back.
     pub fn adopt(&self, trust: &Trust) -> Result<(), Error> {
-        if trust.revision <= self.trust()?.revision {
+        if matches!(self.stored_trust()?, Stored::Sound(held) if held.revision >= trust.revision) {
             return Ok(());
         }
-        let bytes = borsh::to_vec(&(VERSION, trust)).expect("writing to memory cannot fail");
+        let mut bytes = borsh::to_vec(&(VERSION, trust)).expect("writing to memory cannot fail");
+        bytes.extend(blake3::hash(&bytes).as_bytes());
         keyfile::replace_private(&self.trust_path(), &bytes)
+    }
+
+    fn stored_trust(&self) -> Result<Stored, Error> {
+        let path = self.trust_path();
+        let bytes = match std::fs::read(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                return Ok(Stored::Sound(Trust::default()));
+            }
+            read => read.map_err(|cause| Error::Read { path: path.clone(), cause })?,
+        };
+        match bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash) {
+            Some((body, _)) => match borsh::from_slice(body) {
+                Ok((VERSION, trust)) => Ok(Stored::Sound(trust)),
+                _ => Err(Error::MalformedTrust { path }),
+            },
+            None => match borsh::from_slice(&bytes) {
+                Ok((UNCHECKED_VERSION, trust)) => Ok(Stored::Unchecked(trust)),
+                _ => Ok(Stored::Damaged),
+            },
+        }
     }
 
     fn trust_path(&self) -> PathBuf {
@@ -172,6 +197,14 @@ fn revoked() -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, cause)
 }
 
+impl Credentials {
+    /// What names the certificate when it is revoked.
+    pub fn fingerprint(&self) -> Result<Fingerprint, Error> {
+        let certificate = self.parse().and_then(|(chain, _)| Certificate::of(&chain));
+        Ok(certificate.ok_or(Error::BadRenewal)?.fingerprint)
+    }
+}
+
 impl Identity {
     /// What names the certificate when it is revoked.
     pub fn fingerprint(&self) -> Result<Fingerprint, Error> {
@@ -198,5 +231,39 @@ impl Identity {
 
     fn certificate(&self) -> Result<Certificate, Error> {
         Certificate::of(&self.load()?.0).ok_or_else(|| not_pem(&self.certificate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_is_named_and_mended_and_keeps_no_revocation_out() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = Identity::in_dir(dir.path());
+        let trust = Trust { revision: 3, revoked: vec![[7; 32]], ..Trust::default() };
+        node.adopt(&trust).unwrap();
+        let sound = std::fs::read(node.trust_path()).unwrap();
+        for at in 0..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1 << (at % 8);
+            std::fs::write(node.trust_path(), damaged).unwrap();
+            assert!(matches!(node.trust(), Err(Error::MalformedTrust { .. })), "byte {at}");
+            node.adopt(&trust).unwrap();
+            assert_eq!(node.trust().unwrap(), trust);
+        }
+    }
+
+    #[test]
+    fn a_file_with_no_hash_holds_until_the_ledger_answers_whatever_its_revision() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = Identity::in_dir(dir.path());
+        let old = Trust { revision: 1 << 16, revoked: vec![[7; 32]], ..Trust::default() };
+        std::fs::write(node.trust_path(), borsh::to_vec(&(1_u8, &old)).unwrap()).unwrap();
+        assert_eq!(node.trust().unwrap(), old);
+        let current = Trust { revision: 2, revoked: vec![[7; 32], [8; 32]], ..old };
+        node.adopt(&current).unwrap();
+        assert_eq!(node.trust().unwrap(), current);
     }
 }

@@ -1,10 +1,9 @@
 //! A cluster's directory: the list of its nodes, and where their files are.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use veil_protocol::Genesis;
 use veil_rpc::{Identity, NodeUrl, Role};
@@ -84,21 +83,17 @@ impl ClusterDir {
     }
 
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let file = path.join(MANIFEST);
-        let text = fs::read_to_string(&file).with_context(|| {
-            format!(
-                "no cluster in {0}; create one with `veil cluster up --dir {0}`",
-                path.display()
-            )
-        })?;
-        let manifest =
-            settings::from_text(&text).with_context(|| format!("in {}", file.display()))?;
+        ensure!(
+            path.join(MANIFEST).try_exists().unwrap_or(true),
+            "no cluster in {0}; create one with `veil cluster up --dir {0}`",
+            path.display()
+        );
+        let manifest = settings::read(&path.join(MANIFEST))?;
         Ok(Self { path: std::path::absolute(path)?, manifest })
     }
 
     pub(super) fn save(&self) -> anyhow::Result<()> {
-        let text = settings::to_text(&self.manifest)?;
-        Ok(veil_disk::durable::write(&self.path.join(MANIFEST), text.as_bytes())?)
+        settings::write(&self.path.join(MANIFEST), &self.manifest)
     }
 
     pub fn path(&self) -> &Path {

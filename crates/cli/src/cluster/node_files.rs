@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use veil_disk::durable;
 use veil_rpc::{Authority, Identity, Role, keyfile};
 
@@ -32,12 +32,27 @@ pub(super) fn write(
 ) -> anyhow::Result<()> {
     let folder = cluster.node_dir(node);
     let keys = keys_of(cluster, node);
+    clear_unfinished(&folder, &keys)?;
     durable::create_dir(&folder.join(DATA))?;
     let identity = authority.issue(node.role, &node.name, &folder.join(&keys))?;
     identity.adopt(&cluster.admin_identity().trust()?)?;
     durable::write(&folder.join(GENESIS), &std::fs::read(cluster.path().join(GENESIS))?)?;
     let config = NodeFiles { cluster, node, keys }.config(slots)?;
-    Ok(durable::write(&folder.join(CONFIG), settings::to_text(&config)?.as_bytes())?)
+    settings::write(&folder.join(CONFIG), &config)
+}
+
+/// Removes what an interrupted run wrote for a node that is not listed yet.
+fn clear_unfinished(folder: &Path, keys: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !std::fs::read_dir(folder.join(DATA)).is_ok_and(|mut files| files.next().is_some()),
+        "{} holds the data of a node that cluster.toml does not list; restore the list, or move \
+         the folder away",
+        folder.display()
+    );
+    for written in [folder.join(keys), folder.into()].iter().filter(|path| path.exists()) {
+        std::fs::remove_dir_all(written).map_err(durable::at(written))?;
+    }
+    Ok(())
 }
 
 /// Relative to the node's folder. One that goes to another machine must hold its own keys.

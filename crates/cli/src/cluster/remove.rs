@@ -2,13 +2,15 @@
 
 use anyhow::ensure;
 use serde_json::json;
+use toml::{Table, Value};
 use veil_api::ledger::LedgerClient;
 use veil_chain::Decree;
-use veil_rpc::Role;
+use veil_rpc::{NodeUrl, Role};
 
 use super::dir::{ClusterDir, Node};
-use crate::Output;
+use crate::node::CONFIG;
 use crate::operator::{Courier, GovernorKeys};
+use crate::{Output, settings};
 
 /// The list of nodes changes last, so a run that is interrupted can be repeated.
 pub(super) async fn remove(
@@ -27,18 +29,22 @@ pub(super) async fn remove(
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
     let quorum = governor.convene(&ledger, Some(cluster.path())).await?;
     for node in &nodes {
-        let fingerprint = cluster.fingerprint(node)?;
+        let charter = quorum.charter().await?;
+        let fingerprints = cluster.fingerprints(node, &charter)?;
         if cluster.is_local() {
             cluster.stop(node).await?;
         }
-        if !quorum.charter().await?.revoked_certificates.contains(&fingerprint) {
-            quorum.enact(Decree::RevokeCertificate(fingerprint)).await?;
+        for fingerprint in fingerprints {
+            if !charter.revoked_certificates.contains(&fingerprint) {
+                quorum.enact(Decree::RevokeCertificate(fingerprint)).await?;
+            }
         }
     }
     cluster.manifest.nodes.retain(|node| !is_leaving(node));
     cluster.manifest.removed.extend(nodes.iter().map(|node| node.name.clone()));
     let courier = Courier { cluster, quorum, skipped: Vec::new() };
     courier.spread_trust().await?;
+    unlist_peers(&courier.cluster, &nodes)?;
     courier.cluster.save()?;
 
     let mut text = "No node accepts the certificate any more.".to_owned();
@@ -51,6 +57,28 @@ pub(super) async fn remove(
                  `veil operator rotate-key operator`.";
     }
     output.print(&json!({ "removed": names }), text)
+}
+
+/// Or the gateways' pages would call the removed nodes down for ever.
+fn unlist_peers(cluster: &ClusterDir, removed: &[Node]) -> anyhow::Result<()> {
+    let is_removed = |peer: &Value| {
+        let url = peer.as_str().and_then(|text| text.parse::<NodeUrl>().ok());
+        url.is_some_and(|url| {
+            removed.iter().flat_map(Node::addresses).any(|it| it == url.address())
+        })
+    };
+    for gateway in cluster.with_role(Role::Gateway) {
+        let path = cluster.node_dir(gateway).join(CONFIG);
+        let mut file: Table = settings::read(&path)?;
+        let peers = file.get_mut(gateway.role.name()).and_then(|config| config.get_mut("peers"));
+        if let Some(Value::Array(peers)) = peers
+            && peers.iter().any(is_removed)
+        {
+            peers.retain(|peer| !is_removed(peer));
+            settings::write(&path, &file)?;
+        }
+    }
+    Ok(())
 }
 
 fn check_spare(

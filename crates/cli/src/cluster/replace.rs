@@ -7,7 +7,6 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use toml::{Table, Value};
-use veil_disk::durable;
 use veil_rpc::NodeUrl;
 
 use super::dir::{ClusterDir, Node};
@@ -77,7 +76,7 @@ fn rewrite_configs(
                 set(config, "monitor", "listen", interface_for(&moved.monitor)?.to_string())?;
             }
         }
-        durable::write(&cluster.node_dir(node).join(CONFIG), settings::to_text(&file)?.as_bytes())?;
+        settings::write(&cluster.node_dir(node).join(CONFIG), &file)?;
     }
     Ok(())
 }
@@ -106,9 +105,7 @@ fn former_addresses(
 }
 
 fn read_config(cluster: &ClusterDir, node: &Node) -> anyhow::Result<Table> {
-    let path = cluster.node_dir(node).join(CONFIG);
-    let text = std::fs::read_to_string(&path).map_err(durable::at(&path))?;
-    settings::from_text(&text).with_context(|| format!("in {}", path.display()))
+    settings::read(&cluster.node_dir(node).join(CONFIG))
 }
 
 fn set(config: &mut Value, table: &str, key: &str, value: impl Into<Value>) -> anyhow::Result<()> {

@@ -3,9 +3,11 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use veil_api::custody::KeyKind;
-use veil_rpc::{Authority, Fingerprint, Identity, Role};
+use veil_disk::durable;
+use veil_protocol::Charter;
+use veil_rpc::{Authority, Fingerprint, Identity, Role, keyfile};
 
 use super::dir::{ClusterDir, Node};
 use super::node_files::{DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
@@ -81,6 +83,39 @@ impl ClusterDir {
         Ok(self.identity(node)?.fingerprint()?)
     }
 
+    /// Holds, for each node, the fingerprints of all its certificates while a new authority is not
+    /// in force yet. Until then, each of them works.
+    fn certificates_dir(&self) -> PathBuf {
+        self.keys_dir().join("certificates")
+    }
+
+    /// Call it before the node can have the certificate.
+    pub fn record_certificate(&self, node: &Node, certificate: &Fingerprint) -> anyhow::Result<()> {
+        durable::create_dir(&self.certificates_dir())?;
+        Ok(keyfile::add(&self.certificates_dir().join(&node.name), certificate, true).map(drop)?)
+    }
+
+    /// For when a decree has voided all but each node's present certificate.
+    pub fn forget_certificates(&self) -> anyhow::Result<()> {
+        Ok(std::fs::remove_dir_all(self.certificates_dir())?)
+    }
+
+    /// Every certificate of the node that may still work under `charter`, the oldest first.
+    pub fn fingerprints(&self, node: &Node, charter: &Charter) -> anyhow::Result<Vec<Fingerprint>> {
+        let lineage = Authority::from_key_file(&self.authority_key_path())?.lineage();
+        let is_in_force = lineage.len() == 1 || charter.authorities.first() == lineage.first();
+        ensure!(
+            is_in_force || self.certificates_dir().exists(),
+            "a `rotate-key authority` did not finish, so {} may have certificates that are not on \
+             record; run `veil operator rotate-key authority` first",
+            node.name
+        );
+        let path = self.certificates_dir().join(&node.name);
+        let recorded = if path.exists() { keyfile::read_all(&path)? } else { Vec::new() };
+        let (present, earlier) = (self.fingerprint(node)?, recorded.iter().rev().map(|it| **it));
+        Ok(earlier.filter(|it| *it != present).chain([present]).collect())
+    }
+
     /// Makes the nodes' URLs name `authority`.
     pub fn pin(&mut self, authority: &Authority) -> anyhow::Result<()> {
         for url in self.manifest.nodes.iter_mut().flat_map(|node| &mut node.url) {
@@ -91,9 +126,9 @@ impl ClusterDir {
 
     fn config(&self, node: &Node) -> anyhow::Result<NodeConfig> {
         let path = self.node_dir(node).join(CONFIG);
-        let text = std::fs::read_to_string(&path).with_context(|| {
-            format!("cannot read {}; copy the folder of {} back there", path.display(), node.name)
-        })?;
-        settings::from_text(&text).with_context(|| format!("in {}", path.display()))
+        let advice =
+            format!("there is no {}; copy the folder of {} back", path.display(), node.name);
+        ensure!(path.exists(), advice);
+        settings::read(&path)
     }
 }

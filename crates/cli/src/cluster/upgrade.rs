@@ -60,7 +60,7 @@ impl ClusterDir {
     /// Edits the configuration and does not write it anew, so that its owner's settings stay.
     fn upgrade_node(&self, node: &Node, upgrade: &[u8]) -> anyhow::Result<()> {
         let folder = self.node_dir(node);
-        let mut file: Table = settings::from_text(&std::fs::read_to_string(folder.join(CONFIG))?)?;
+        let mut file: Table = settings::read(&folder.join(CONFIG))?;
         let config = file.get_mut(node.role.name()).and_then(toml::Value::as_table_mut);
         let config = config.with_context(|| format!("{CONFIG} has no [{}] table", node.role))?;
         let ledgers = toml::Value::try_from(self.urls(Role::Ledger))?;
@@ -92,6 +92,6 @@ impl ClusterDir {
             Role::Exchange => drop(config.insert("ledgers".into(), ledgers)),
             _ => return Ok(()),
         }
-        Ok(durable::write(&folder.join(CONFIG), settings::to_text(&file)?.as_bytes())?)
+        settings::write(&folder.join(CONFIG), &file)
     }
 }

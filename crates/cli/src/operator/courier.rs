@@ -50,6 +50,8 @@ impl Courier {
             let (own, new) =
                 (self.cluster.identity(node)?, authority.certify(node.role, &node.name)?);
             let Credentials { key, certificates } = new.clone();
+            self.cluster.record_certificate(node, &own.fingerprint()?)?;
+            self.cluster.record_certificate(node, &new.fingerprint()?)?;
             // The node comes first, so that its folder never names a certificate that it lacks.
             self.deliver(node, &Delivery::Identity { key: key.to_vec(), certificates }).await?;
             own.renew(&new)?;

@@ -94,6 +94,9 @@ async fn replace_data_keys(courier: &Courier) -> anyhow::Result<()> {
 /// URLs work after it.
 async fn replace_authority(courier: &mut Courier) -> anyhow::Result<()> {
     let (cluster, path) = (&courier.cluster, courier.cluster.authority_key_path());
+    for node in cluster.nodes() {
+        cluster.record_certificate(node, &cluster.fingerprint(node)?)?;
+    }
     new_key(&path, true)?;
     let (authority, admin) = (Authority::from_key_file(&path)?, cluster.admin_identity());
     admin.renew(&authority.certify(Role::Admin, "admin")?)?;
@@ -105,6 +108,7 @@ async fn replace_authority(courier: &mut Courier) -> anyhow::Result<()> {
     let kept = kept.iter().map(|node| cluster.fingerprint(node)).collect::<Result<_, _>>()?;
     courier.hand_identities(&renewed, &authority).await?;
     courier.quorum.enact(Decree::Authority { keys: authority.lineage(), kept }).await?;
+    courier.cluster.forget_certificates()?;
     courier.cluster.pin(&authority)?;
     courier.spread_trust().await
 }

@@ -47,7 +47,7 @@ pub fn keep(dir: &Path, target: &Target, given: &Target) -> anyhow::Result<()> {
     let is_whole =
         given.cluster.is_some() || !(given.ledger.is_empty() || given.gateway.is_empty());
     if read(dir).ok().flatten().is_none_or(|old| is_whole && old != new) {
-        veil_disk::durable::write(&dir.join(FILE), settings::to_text(&new)?.as_bytes())?;
+        settings::write(&dir.join(FILE), &new)?;
     }
     Ok(())
 }

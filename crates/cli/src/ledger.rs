@@ -211,12 +211,14 @@ fn print_reorg(output: Output, report: ReorgReport) -> anyhow::Result<()> {
 
 fn print_status(output: Output, status: &LedgerStatus) -> anyhow::Result<()> {
     let LedgerStatus { head, finalized, settings, .. } = status;
+    // A freeze empties the inbox, and no batch consumes those entries.
+    let inbox_waiting = if head.frozen { 0 } else { head.inbox_entries - head.rollup.inbox_cursor };
     let fields = [
         ("height", json!(head.height)),
         ("final_height", json!(finalized.height)),
         ("included_batches", json!(head.rollup.batches)),
         ("final_batches", json!(finalized.rollup.batches)),
-        ("inbox_waiting", json!(head.inbox_entries - head.rollup.inbox_cursor)),
+        ("inbox_waiting", json!(inbox_waiting)),
         ("bond", json!(head.bond)),
         ("operator_funds", json!(u64::try_from(status.operator_funds).unwrap_or(u64::MAX))),
         ("frozen", json!(head.frozen)),

@@ -35,15 +35,20 @@ impl Authority {
     pub fn from_key_file(path: &Path) -> Result<Self, Error> {
         let seeds = keyfile::read_all(path)?;
         let mut authority = Self::from_seed(&seeds[0])?;
-        for seed in &seeds[1..] {
-            let earlier = Self::from_seed(seed)?;
-            let mut params = authority_params();
-            params.use_authority_key_identifier_extension = true;
-            authority.endorsements +=
-                &params.signed_by(authority.issuer.key(), &earlier.issuer)?.pem();
-            authority.predecessors.push(earlier);
-        }
+        let earlier = seeds[1..].iter().map(|seed| Self::from_seed(seed));
+        let earlier = earlier.collect::<Result<Vec<_>, _>>()?;
+        let direct = earlier.iter().map(|it| it.endorse(&authority));
+        // OpenSSL and BoringSSL try only the first of those, so they need a way on from there.
+        let stepwise = earlier.windows(2).map(|pair| pair[1].endorse(&pair[0]));
+        authority.endorsements = direct.chain(stepwise).collect::<Result<_, _>>()?;
+        authority.predecessors = earlier;
         Ok(authority)
+    }
+
+    fn endorse(&self, successor: &Self) -> Result<String, Error> {
+        let mut params = authority_params();
+        params.use_authority_key_identifier_extension = true;
+        Ok(params.signed_by(successor.issuer.key(), &self.issuer)?.pem())
     }
 
     /// The key that URLs pin.

@@ -15,6 +15,8 @@ mod restart;
 mod secrets;
 mod status;
 pub(crate) mod terms;
+#[cfg(test)]
+mod tests;
 mod up;
 mod upgrade;
 

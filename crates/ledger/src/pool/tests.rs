@@ -1,6 +1,9 @@
 use veil_chain::Call;
-use veil_chain::{DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Piece, Transaction};
-use veil_protocol::{Asset, Balances, Digest, Exit, Lock};
+use veil_chain::{
+    BLOCK_REVOCATIONS_MAX, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Piece, REVOCATIONS_MAX,
+    Transaction,
+};
+use veil_protocol::{Asset, Balances, Digest, Exit, KeyKind, Lock, Nullifier, Seed};
 use veil_testkit::chain::{self as testing, Group, TestRollup, key};
 
 use super::*;
@@ -184,4 +187,31 @@ fn k4_a_pool_full_of_invalid_exits_keeps_out_only_those_that_would_fail() {
     let (effects, refused) = fixture.block_with_refusals();
     assert_eq!((effects.arrivals.len(), refused.len()), (3, flood));
     assert!(fixture.pool.ids.is_empty() && fixture.pool.front.is_none());
+}
+
+/// An open bug: accounts and gas are free, so nothing ranks one valid revocation above another.
+#[test]
+#[should_panic(expected = "a flood kept a revocation waiting")]
+fn a_flood_of_valid_revocations_delays_no_other() {
+    let mut fixture = Fixture::new();
+    let (chain, seed) = (fixture.head.rules().chain, Seed::from_entropy(&[1; 32]));
+    let revoke = |nonce: u64, count: usize| {
+        let keys = |index| {
+            seed.deposit_keys(
+                &chain,
+                KeyKind::Ed25519,
+                &Nullifier::of_deposit(&key("flood").public(), nonce, index),
+            )
+        };
+        Call::Revoke((0..count as u32).map(|index| keys(index).revoke(&chain)).collect())
+    };
+    for who in ["flood", "ann"] {
+        fixture.admit(who, 0, Call::Faucet(vec![(Asset::FEE, 1 << 40)])).unwrap();
+    }
+    for nonce in 1..=BLOCK_REVOCATIONS_MAX / REVOCATIONS_MAX as u64 {
+        fixture.admit("flood", nonce, revoke(nonce, REVOCATIONS_MAX)).unwrap();
+    }
+    fixture.admit("ann", 1, revoke(0, 1)).unwrap();
+    fixture.block();
+    assert!(fixture.head.nonce(&key("ann").public()) == 2, "a flood kept a revocation waiting");
 }

@@ -11,11 +11,11 @@ def scenario():
     with cluster("1s", "--exchanges", 0, "--sequencers", 1) as c:
         trader = c.wallet("trader")
         trader("fund", 100, "USDC")
-        trader("exit", "--wait")
+        trader("exit", "--force", "--wait")
         c.blocks(40)
         began = time.time()
         trader("fund", 7, "ETH", 5 if CONTROL else 4, "FEE")
-        trader("exit", "--wait")
+        trader("exit", "--force", "--wait")
         c.blocks(5)
         [row] = [
             row for row in rows_of(trader) if (row["kind"], row["gave_asset"]) == ("exit", "ETH")

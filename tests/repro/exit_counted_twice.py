@@ -10,7 +10,9 @@ def scenario():
         trader = c.wallet("trader")
         trader("fund", 100, "USDC")
         c.settle(trader)
-        trader(*(("withdraw", 100, "USDC", "--to", trader.account) if CONTROL else ("exit",)))
+        trader(
+            *(("withdraw", 100, "USDC", "--to", trader.account) if CONTROL else ("exit", "--force"))
+        )
         twice, end = [], time.monotonic() + 120
         while time.monotonic() < end:
             seen = trader("balance")

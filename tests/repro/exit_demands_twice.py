@@ -9,7 +9,7 @@ def scenario():
         c.settle(alice)
         if "control" not in sys.argv:
             c.kill(*c.nodes("prover"))
-        left = alice("exit", "--wait")
+        left = alice("exit", "--force", "--wait")
         demanded, paid = amounts(left["demanded"]), amounts(left["ledger_balances"])
         print(left.json)
         check(

@@ -8,22 +8,24 @@ CONTROL = sys.argv[1:] == ["control"]
 def scenario():
     with cluster("1s", "--exchanges", 0, "--sequencers", 1) as c:
         named, stopped = c.funded(named="100 USDC 1 FEE", stopped="100 USDC 1 FEE")
-        named("exit", "--request-id", "leave")
+        named("exit", "--force", "--request-id", "leave")
         if CONTROL:
-            stopped("exit")
+            stopped("exit", "--force")
         else:
-            child = stopped.spawn("exit", "--wait")
+            child = stopped.spawn("exit", "--force", "--wait")
             c.blocks(2)
             child.send_signal(signal.SIGINT), child.wait()
         c.blocks(35)
         if not named.held("exiting") or not stopped.held("exiting"):
             raise Broken("no note is parked")
-        again = named.attempt("exit", "--wait", "--request-id", "leave-2" if CONTROL else "leave")
+        again = named.attempt(
+            "exit", "--force", "--wait", "--request-id", "leave-2" if CONTROL else "leave"
+        )
         check(
             again.code or again["finished"],
             "`exit --wait` under the first `exit`'s request id returns at once with status 0 and finished: false",
         )
-        again = stopped.attempt("exit")
+        again = stopped.attempt("exit", "--force")
         c.blocks(5)
         check(
             again.code or on_ledger(stopped, "USDC") == 100,

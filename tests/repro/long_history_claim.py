@@ -9,7 +9,7 @@ def scenario():
     with cluster("1s", "--exchanges", 0, "--sequencers", 1) as c:
         trader = c.wallet("trader")
         trader("fund", 100, "USDC")
-        trader("exit", "--wait")
+        trader("exit", "--force", "--wait")
         c.blocks(5)
         # Each deposit of 512 tokens is 256 notes, and so 256 entries.
         tokens = lambda amount: [word for nth in range(512) for word in (amount, f"T{nth}")]

@@ -10,7 +10,7 @@ def scenario():
         maker, taker = c.funded(maker="100 USDC 4 FEE", taker="1 ETH 1 FEE")
         maker("offer", "--give", 10, "USDC", "--get", 1, "ETH", "--out", c.scratch / "earlier.json")
         # These notes are in no final batch yet, so this revokes their keys, which parks them.
-        maker("exit", *(["--wait"] if CONTROL else []))
+        maker("exit", "--force", *(["--wait"] if CONTROL else []))
         c.blocks(25)
         maker("fund", 50, "USDC")
         offer = c.scratch / "offer.json"

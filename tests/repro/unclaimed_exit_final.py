@@ -11,7 +11,7 @@ def scenario():
         trader("fund", 100, "USDC")
         c.settle(trader)
         trader("offer", "--give", 10, "USDC", "--get", 1, "ETH", "--out", c.scratch / "offer.json")
-        trader("exit")
+        trader("exit", "--force")
         until(
             lambda: all(row["status"] != "receipted" for row in rows_of(trader)),
             "settlement",
@@ -20,7 +20,7 @@ def scenario():
         )
         c.blocks(25)
         if CONTROL:
-            trader("exit")
+            trader("exit", "--force")
         c.kill(*c.nodes("sequencer"))
         other("faucet", 1, "USDC")
         other("deposit", 1, "USDC")

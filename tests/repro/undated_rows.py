@@ -12,7 +12,7 @@ def scenario():
         c.settle(trader)
         if not CONTROL:
             c.kill(*c.nodes("prover"))
-        trader("exit", *(["--wait"] if CONTROL else []))
+        trader("exit", "--force", *(["--wait"] if CONTROL else []))
         c.blocks(5)
         exits = lambda *flags: [
             (row["status"], row["time"]) for row in rows_of(trader, *flags) if row["kind"] == "exit"

@@ -117,6 +117,13 @@ impl Transaction {
         Self::new(body, |id| key.sign(SIGNATURE_DOMAIN, &(chain, id)))
     }
 
+    /// [`Self::sign`] with a signature of its own. Two holders of a key may sign the same call with
+    /// the same nonce, and the signature in the block then shows whose took effect.
+    pub fn sign_afresh(key: &SigningKey, chain: &ChainId, nonce: u64, call: Call) -> Self {
+        let body = Body { sender: key.public(), nonce, call };
+        Self::new(body, |id| key.sign_afresh(SIGNATURE_DOMAIN, &(chain, id)))
+    }
+
     /// The posts of a batch's data. They are the same whoever makes them, with the same key and limit.
     pub fn data_pieces(
         operator: &SigningKey,
@@ -172,6 +179,10 @@ impl Transaction {
     /// The length of the encoding, which is what the size limits count.
     pub fn size(&self) -> u64 {
         self.0.size
+    }
+
+    pub fn signature(&self) -> &Signature {
+        &self.0.signature
     }
 
     pub fn sender(&self) -> AccountId {

@@ -66,7 +66,10 @@ fn forbid_core_dumps() {
 #[tokio::main]
 async fn run() -> ExitCode {
     forbid_core_dumps();
-    let Cli { command, output } = Cli::parse();
+    let Cli { command, output } = Cli::try_parse().unwrap_or_else(|error| {
+        veil::wallet::report_usage(&error);
+        error.exit()
+    });
     veil::stderr::start();
     // A demonstration must stop its nodes first.
     if !matches!(command, Command::Demo(_)) {

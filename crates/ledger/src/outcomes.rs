@@ -5,10 +5,20 @@
 use std::collections::{HashMap, VecDeque};
 
 use veil_chain::Hash;
-use veil_protocol::Height;
+use veil_protocol::{Height, Signature};
 
 /// Two full pools and three full blocks of small transactions, in about 100 MB.
 pub const REMEMBERED_MAX: usize = 1 << 20;
+
+/// Enough of a signature to tell it from the signer's others of the same transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stamp([u8; 8]);
+
+impl Stamp {
+    pub fn of(signature: &Signature) -> Self {
+        Self(signature.point.as_chunks().0[0])
+    }
+}
 
 /// A value for each of the latest transactions, and the block in which it got it.
 pub struct Outcomes<T> {

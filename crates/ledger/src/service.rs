@@ -9,11 +9,11 @@ use bytes::Bytes;
 use tonic::{Request, Response, Status};
 use veil_api::ledger::proto::ledger_server::{self, LedgerServer};
 use veil_api::ledger::{
-    Choice, LATEST_HEADERS, NOTE_PATHS_MAX, PAGE_BYTES, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX,
+    Choice, LATEST_HEADERS, NOTE_PATHS_MAX, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, Sent, Trace,
     WINDOW_BATCHES, proto,
 };
 use veil_chain::{Hash, encode};
-use veil_protocol::{AccountId, Encoded, Genesis, Nullifier};
+use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
 use veil_replication::Replica;
 
 use crate::index::{Index, Scans};
@@ -28,6 +28,7 @@ use crate::room::Room;
 const STATUS_HOLD: Duration = Duration::from_secs(2);
 
 type Reply<T> = Result<Response<T>, Status>;
+type ReadPage = fn(&Index, &[AccountId], (Height, u64)) -> io::Result<proto::AccountPageReply>;
 
 pub struct Service {
     genesis: Bytes,
@@ -57,10 +58,10 @@ impl Service {
     async fn read_account_page(
         &self,
         request: Request<proto::AccountPageRequest>,
-        read: fn(&Index, &[AccountId], u64) -> io::Result<proto::AccountPageReply>,
+        read: ReadPage,
     ) -> Reply<proto::AccountPageReply> {
         self.meter.charge(&request, PAGE)?;
-        let proto::AccountPageRequest { accounts, cursor, height } = request.into_inner();
+        let proto::AccountPageRequest { accounts, cursor, height, after } = request.into_inner();
         let accounts: Vec<AccountId> = decode(&accounts)?;
         if accounts.len() > REQUEST_ITEMS_MAX {
             return Err(Status::invalid_argument(format!(
@@ -69,7 +70,7 @@ impl Service {
         }
         let covers = |index: &Index| index.archive().height() >= height;
         self.reads
-            .index_once(covers, move |index| read(index, &accounts, cursor))
+            .index_once(covers, move |index| read(index, &accounts, (after, cursor)))
             .await
             .map(Response::new)
     }
@@ -129,15 +130,19 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::AccountsReply> {
         self.meter.charge(&request, cost_of(&request.get_ref().accounts))?;
         let ids: Vec<AccountId> = decode_list(&request.into_inner().accounts)?;
-        let page = self.reads.state(move |ledger| {
-            let mut bytes = 0;
-            let fitting = ids.iter().map(|id| ledger.account(id)).take_while(|account| {
-                bytes += size_of_val(account.balances.as_slice());
-                bytes <= PAGE_BYTES
-            });
-            encode(&fitting.collect::<Vec<_>>())
-        });
+        let page = self.reads.state(move |ledger| encode(&ledger.accounts(&ids)));
         Ok(Response::new(proto::AccountsReply { accounts: page.await?.into() }))
+    }
+
+    async fn get_present(
+        &self,
+        request: Request<proto::PresentRequest>,
+    ) -> Reply<proto::PresentReply> {
+        self.meter.charge(&request, PAGE + cost_of(&request.get_ref().accounts))?;
+        let proto::PresentRequest { accounts, with_dealings } = request.into_inner();
+        let ids: Vec<AccountId> = decode_list(&accounts)?;
+        let present = self.reads.state(move |ledger| encode(&ledger.present(&ids, with_dealings)));
+        Ok(Response::new(proto::PresentReply { present: present.await?.into() }))
     }
 
     async fn get_final_nonce(
@@ -192,6 +197,23 @@ impl ledger_server::Ledger for Service {
             .reads
             .state(move |ledger| ids.iter().map(|id| ledger.progress(id)).collect::<Vec<_>>());
         Ok(Response::new(proto::ProgressReply { progress: encode(&progress.await?).into() }))
+    }
+
+    async fn trace(&self, request: Request<proto::TraceRequest>) -> Reply<proto::TraceReply> {
+        self.meter.charge(&request, cost_of(&request.get_ref().transactions))?;
+        let sent: Vec<Sent> = decode_list(&request.get_ref().transactions)?;
+        let remembered = self.reads.state(move |ledger| {
+            let traces = Vec::from_iter(sent.iter().map(|sent| ledger.trace(sent)));
+            (sent, traces, ledger.archive().height())
+        });
+        let (sent, mut traces, height) = remembered.await?;
+        if traces.iter().any(|trace| matches!(trace, Trace::NotBy(_))) {
+            self.meter.charge(&request, PAGE)?;
+            let covers = |index: &Index| index.archive().height() >= height;
+            let search = move |index: &Index| index.trace(&sent, &mut traces).map(|()| traces);
+            traces = self.reads.index_once(covers, search).await?;
+        }
+        Ok(Response::new(proto::TraceReply { traces: encode(&traces).into() }))
     }
 
     async fn get_blocks(
@@ -282,16 +304,14 @@ impl ledger_server::Ledger for Service {
         self.read_account_page(request, Index::statement).await
     }
 
-    async fn get_movers(
+    async fn get_dealings(
         &self,
-        request: Request<proto::MoversRequest>,
-    ) -> Reply<proto::MoversReply> {
+        request: Request<proto::DealingsRequest>,
+    ) -> Reply<proto::DealingsReply> {
         self.meter.charge(&request, PAGE)?;
-        let proto::MoversRequest { after, height } = request.into_inner();
-        let covers = |index: &Index| index.archive().height() >= height;
-        let page =
-            self.reads.index_once(covers, move |index| Ok(index.movers(after, height))).await?;
-        Ok(Response::new(proto::MoversReply { blocks: encode(&page).into() }))
+        let request = request.into_inner();
+        let covers = |index: &Index| index.archive().height() >= request.height;
+        self.reads.index_once(covers, move |index| index.dealings(request)).await.map(Response::new)
     }
 
     async fn get_clock(&self, request: Request<proto::ClockRequest>) -> Reply<proto::ClockReply> {

@@ -1,16 +1,18 @@
 //! Ed25519 under the rules of ZIP 215, with weak and non-canonical keys ruled out.
 //!
 //! `ed25519-zebra` decides which signatures are valid. AWS-LC makes keys and signatures, which are
-//! the same bytes in any library, in under half the time.
+//! the same bytes in any library, in under half the time. Only `ed25519-dalek` can vary a signature.
 
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use zeroize::Zeroizing;
 
 use crate::encoding::tagged;
-use crate::{hex_display, hidden_debug};
+use crate::{hash_of, hex_display, hidden_debug};
 
 /// Rule V3. Bytes that end with this are the name of a Schnorr key, and never an Ed25519 key.
 pub(crate) const NAME_MARK: [u8; 12] = *b"veil/schnorr";
@@ -34,6 +36,7 @@ pub struct Signature {
 #[derive(Clone)]
 pub struct SigningKey {
     pair: Arc<Ed25519KeyPair>,
+    secret: Zeroizing<[u8; 32]>,
     public: PublicKey,
 }
 
@@ -44,7 +47,7 @@ impl SigningKey {
     pub fn from_bytes(bytes: &[u8; 32]) -> Self {
         let pair = Ed25519KeyPair::from_seed_unchecked(bytes).expect("any 32 bytes are a key");
         let public = pair.public_key().as_ref().try_into().expect("a public key has 32 bytes");
-        Self { pair: Arc::new(pair), public: PublicKey(public) }
+        Self { pair: Arc::new(pair), secret: Zeroizing::new(*bytes), public: PublicKey(public) }
     }
 
     pub fn public(&self) -> PublicKey {
@@ -54,6 +57,16 @@ impl SigningKey {
     /// Signs `value`. The domain keeps a signature from being used for another purpose.
     pub fn sign(&self, domain: &str, value: &impl BorshSerialize) -> Signature {
         self.sign_bytes(&tagged(domain, value))
+    }
+
+    /// [`Self::sign`] with another signature each time. Nobody without the key can turn one into another.
+    pub fn sign_afresh(&self, domain: &str, value: &impl BorshSerialize) -> Signature {
+        let mut key = ExpandedSecretKey::from(&*self.secret);
+        // The secret prefix stays in the hash, so poor randomness cannot give the key away.
+        let fresh = (key.hash_prefix, rand::random::<[u8; 32]>());
+        key.hash_prefix = hash_of("veil/fresh-signature", &fresh);
+        let signature = raw_sign::<sha2::Sha512>(&key, &tagged(domain, value), &(&key).into());
+        Signature { point: *signature.r_bytes(), scalar: *signature.s_bytes() }
     }
 
     pub(crate) fn sign_bytes(&self, message: &[u8]) -> Signature {
@@ -130,6 +143,14 @@ fn y_coordinate(mut point: [u8; 32]) -> [u8; 32] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn fresh_signatures_of_one_value_differ_and_are_both_good() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let [first, second] = [(); 2].map(|()| key.sign_afresh("test", &7u8));
+        assert_ne!(first.point, second.point);
+        assert!([first, second].iter().all(|it| key.public().has_signed("test", &7u8, it)));
+    }
 
     #[test]
     fn keys_and_signatures_are_those_of_the_library_that_checks_them() {

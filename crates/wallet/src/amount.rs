@@ -67,8 +67,13 @@ fn ungroup(whole: &str) -> Result<String, AmountError> {
 
 /// Writes base units as a decimal with no trailing zeros.
 pub fn format_amount(units: u128, decimals: u8) -> String {
+    with_point(&units.to_string(), decimals)
+}
+
+/// The same for a number of any length.
+pub(crate) fn with_point(digits: &str, decimals: u8) -> String {
     let width = usize::from(decimals) + 1;
-    let digits = format!("{units:0width$}");
+    let digits = format!("{:0>width$}", digits.trim_start_matches('0'));
     let (whole, fraction) = digits.split_at(digits.len() - usize::from(decimals));
     match fraction.trim_end_matches('0') {
         "" => whole.to_owned(),

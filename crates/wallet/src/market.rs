@@ -3,7 +3,8 @@
 use veil_api::exchange::{Market, Rate};
 use veil_protocol::Asset;
 
-use crate::{AmountError, FundsError, Rollup, format_amount, parse_amount};
+use crate::amount::with_point;
+use crate::{AmountError, FundsError, Rollup, parse_amount};
 
 /// The most decimal places in a price.
 const PLACES_MAX: u8 = 18;
@@ -65,16 +66,39 @@ impl Rollup {
 
     /// The price as a decimal, cut off after ten places beyond the quote asset's own.
     pub fn show_price(&self, price: Rate, market: Market) -> String {
-        const EXTRA_PLACES: u8 = 10;
-        let scale = 10u128.saturating_pow((self.decimals(market.base) + EXTRA_PLACES).into());
-        let digits = scale.saturating_mul(price.lot_value().into()) / u128::from(price.lot());
-        format_amount(digits, self.decimals(market.quote) + EXTRA_PLACES)
+        price_text(price, self.decimals(market.base), self.decimals(market.quote))
     }
+}
+
+fn price_text(price: Rate, base_decimals: u8, quote_decimals: u8) -> String {
+    const EXTRA_PLACES: u8 = 10;
+    // Long division, as the digits may not fit in 128 bits.
+    let (value, lot) = (u128::from(price.lot_value()), u128::from(price.lot()));
+    let (mut digits, mut rest) = ((value / lot).to_string(), value % lot);
+    for _ in 0..base_decimals + EXTRA_PLACES {
+        digits += &(10 * rest / lot).to_string();
+        rest = 10 * rest % lot;
+    }
+    with_point(&digits, quote_decimals + EXTRA_PLACES)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format_amount;
+
+    #[test]
+    fn a_price_is_exact_to_its_last_place_whatever_the_decimals() {
+        let uneven = Rate::new(1_232_962_951_866_296_295, 1_234_567_890_123_456_789).unwrap();
+        assert_eq!(price_text(uneven, 18, 18), "0.9986999999999999998588169987");
+        let (most, third) = (Rate::new(u64::MAX.into(), 1).unwrap(), Rate::new(1, 3).unwrap());
+        for (base, quote) in (0..=19).flat_map(|base| (0..=19).map(move |quote| (base, quote))) {
+            let whole = u128::from(u64::MAX) * 10u128.pow(base.into());
+            assert_eq!(price_text(most, base, quote), format_amount(whole, quote));
+            let thirds = 10u128.pow(u32::from(base) + 10) / 3;
+            assert_eq!(price_text(third, base, quote), format_amount(thirds, quote + 10));
+        }
+    }
 
     #[test]
     fn prices_are_read_exactly_and_shown_as_typed() {

@@ -6,9 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{Arrival, Evidence, Movement, encode};
 use veil_protocol::{AccountId, Commitment, Digest, Height, MultiProof};
 
-use super::{
-    Excerpt, Fingerprint, LedgerClient, LedgerError, REQUEST_ITEMS_MAX, decode, one_each, proto,
-};
+use super::{Excerpt, LedgerClient, LedgerError, REQUEST_ITEMS_MAX, decode, one_each, proto};
 use crate::guide::Attestation;
 
 /// The most notes whose paths one request may ask for.
@@ -82,14 +80,14 @@ impl LedgerClient {
                 async move { stub.get_own_inbox(request).await }
             })
         };
-        account_pages(accounts, cursor, height, ask).await
+        account_pages(accounts, cursor, (0, height), ask).await
     }
 
-    /// All that the final blocks up to `height`, and perhaps more, did to `accounts`.
+    /// All that the final blocks after `after` and up to `height`, and perhaps later ones, did to `accounts`.
     pub async fn statement(
         &self,
         accounts: &[AccountId],
-        height: Height,
+        (after, height): (Height, Height),
     ) -> Result<Vec<Movement>, LedgerError> {
         let ask = |request: proto::AccountPageRequest| {
             self.call(move |mut stub| {
@@ -99,21 +97,10 @@ impl LedgerClient {
         };
         let mut movements: Vec<Movement> = Vec::new();
         for accounts in accounts.chunks(REQUEST_ITEMS_MAX) {
-            movements.extend(account_pages(accounts, 0, height, ask).await?);
+            movements.extend(account_pages(accounts, 0, (after, height), ask).await?);
         }
         movements.sort_by_key(|movement| movement.height);
         Ok(movements)
-    }
-
-    /// A page of the blocks after `after` and up to `height` that have movements, with the
-    /// fingerprint of each movement's account. Empty if there is none.
-    pub async fn movers(
-        &self,
-        after: Height,
-        height: Height,
-    ) -> Result<Vec<(Height, Vec<Fingerprint>)>, LedgerError> {
-        let request = proto::MoversRequest { after, height };
-        decode(&self.call(|mut stub| async move { stub.get_movers(request).await }).await?.blocks)
     }
 
     /// The note at each position, and its path in the note tree of the first `batches`.
@@ -148,7 +135,7 @@ impl LedgerClient {
 async fn account_pages<T: BorshDeserialize, F>(
     accounts: &[AccountId],
     cursor: u64,
-    height: Height,
+    (after, height): (Height, Height),
     ask: impl Fn(proto::AccountPageRequest) -> F,
 ) -> Result<Vec<T>, LedgerError>
 where
@@ -157,7 +144,7 @@ where
     let (mut found, mut next) = (Vec::new(), Some(cursor));
     while let Some(cursor) = next {
         let accounts = encode(&accounts).into();
-        let reply = ask(proto::AccountPageRequest { accounts, cursor, height }).await?;
+        let reply = ask(proto::AccountPageRequest { accounts, cursor, height, after }).await?;
         found.extend(reply.records.iter().map(decode).collect::<Result<Vec<T>, _>>()?);
         next = reply.next_cursor;
     }

@@ -5,7 +5,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 use veil_protocol::{Address, Receipt};
 use veil_wallet::{
-    Command, Cost, Effect, Exited, Offer, Request, RevokeRequest, Rollup, Totals, Withdrawn,
+    Amount, Command, Cost, Effect, Exited, Offer, Request, RevokeRequest, Rollup, Totals, Withdrawn,
 };
 
 use super::balance::OpenOffer;
@@ -29,6 +29,8 @@ pub enum EffectRow {
 #[derive(Serialize, ToSchema)]
 pub struct Funded {
     funds: Vec<Funds>,
+    /// What was asked for and will never move, as one of several accounts' parts came to nothing.
+    missing: Vec<Funds>,
     /// Whether the command has waited until they can be used.
     usable: bool,
 }
@@ -36,7 +38,12 @@ pub struct Funded {
 #[derive(Serialize, ToSchema)]
 pub struct Withdrew {
     funds: Vec<Funds>,
+    /// The first of `payees`.
     payee: String,
+    /// One for each payment, as all of an asset may take several.
+    payees: Vec<String>,
+    /// What open offers, orders and deposits kept out of "all".
+    left_behind: Vec<Funds>,
     receipts: Vec<String>,
     /// Whether the command has waited until the payment is final.
     usable: bool,
@@ -57,7 +64,8 @@ pub struct Offered {
 pub struct Accepted {
     gave: Funds,
     got: Funds,
-    receipt: String,
+    /// `null` if the swap is final, and the operator cannot be asked for its receipt.
+    receipt: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -102,21 +110,15 @@ pub fn show(
     let (request, usable) = (&command.request, command.wait);
     Ok(match (effect, request) {
         (Effect::Minted(funds), _) => {
-            let (funds, when) =
-                (Funds::list(rollup, funds), if usable { "now" } else { "with the next block" });
-            let text = format!("{} in the ledger account {when}.", Funds::sentence(&funds));
-            Shown { value: EffectRow::Funded(Funded { funds, usable }), text }
+            let when = if usable { "now" } else { "with the next block" };
+            funded(rollup, command, funds, |funds| format!("{funds} in the ledger account {when}."))
         }
         (Effect::Deposited(funds), _) => {
-            let funds = Funds::list(rollup, funds);
             let when = if usable { "now" } else { "once three more blocks make it final" };
-            let text = format!("Deposited {}. It can be traded {when}.", Funds::sentence(&funds));
-            Shown { value: EffectRow::Funded(Funded { funds, usable }), text }
+            funded(rollup, command, funds, |it| format!("Deposited {it}. It can be traded {when}."))
         }
         (Effect::Transferred(funds), Request::Transfer(request)) => {
-            let funds = Funds::list(rollup, funds);
-            let text = format!("Paid {} to {}.", Funds::sentence(&funds), Address(request.payee));
-            Shown { value: EffectRow::Funded(Funded { funds, usable }), text }
+            funded(rollup, command, funds, |it| format!("Paid {it} to {}.", Address(request.payee)))
         }
         (Effect::Withdrew(withdrawn), Request::Withdraw(request)) => {
             withdrew(rollup, request, withdrawn, usable).map(EffectRow::Withdrew)
@@ -127,13 +129,14 @@ pub fn show(
             let (text, receipts) = (format!("Offered {terms}."), in_hex(&cost.moves));
             Shown { value: EffectRow::Offered(Offered { terms, receipts, file }), text }
         }
-        (Effect::Accepted(receipt), Request::Accept(offer)) => {
+        (Effect::Accepted(_) | Effect::Settled(_), Request::Accept(offer)) => {
             let [gave, got] = [offer.swap.get, offer.swap.give].map(|it| Funds::of(rollup, it));
-            let text = format!("Gave {gave} and got {got}. The wallet has the receipt.");
-            Shown {
-                value: EffectRow::Accepted(Accepted { gave, got, receipt: receipt.to_string() }),
-                text,
-            }
+            let (receipt, proof) = match effect {
+                Effect::Accepted(it) => (Some(it.to_string()), "The wallet has the receipt"),
+                _ => (None, "It is final"),
+            };
+            let text = format!("Gave {gave} and got {got}. {proof}.");
+            Shown { value: EffectRow::Accepted(Accepted { gave, got, receipt }), text }
         }
         (Effect::Revoked(offers), Request::Revoke(request)) => {
             revoked(rollup, request, offers, cost).map(EffectRow::Revoked)
@@ -161,6 +164,30 @@ pub fn show(
     })
 }
 
+fn funded(
+    rollup: &Rollup,
+    command: &Command,
+    moved: &Totals,
+    sentence: impl FnOnce(String) -> String,
+) -> Shown<EffectRow> {
+    let asked = match &command.request {
+        Request::Transfer(request) => [(request.asset, request.amount)].into(),
+        Request::Deposit(Some(funds)) => funds.clone(),
+        _ => Default::default(),
+    };
+    let short = asked.into_iter().filter_map(|(asset, amount)| {
+        let Amount::Units(units) = amount else { return None };
+        let short = u128::from(units).checked_sub(moved.get(&asset).map_or(0, |moved| *moved))?;
+        (short > 0).then(|| Funds::new(rollup, asset, short))
+    });
+    let (funds, missing) = (Funds::list(rollup, moved), Vec::from_iter(short));
+    let mut text = sentence(Funds::sentence(&funds));
+    if !missing.is_empty() {
+        text += &format!("\nThat is {} less than was asked for.", Funds::sentence(&missing));
+    }
+    Shown { value: EffectRow::Funded(Funded { funds, missing, usable: command.wait }), text }
+}
+
 pub fn in_hex(receipts: &[Receipt]) -> Vec<String> {
     receipts.iter().map(ToString::to_string).collect()
 }
@@ -173,20 +200,24 @@ fn withdrew(
 ) -> Shown<Withdrew> {
     let (funds, receipts) =
         (Funds::new(rollup, request.asset, withdrawn.units), in_hex(&withdrawn.receipts));
-    let (payee, when) = (
-        Address(*withdrawn.payees.first().unwrap_or(&request.payee)).to_string(),
-        if usable { "now" } else { "once its batch settles" },
-    );
-    let is_fresh = request.payee == veil_wallet::WithdrawRequest::FRESH_ACCOUNT;
-    let whose = if is_fresh { "this wallet's account " } else { "" };
-    let mut text = format!("Withdrew {funds} to {whose}{payee}. It is on the ledger {when}.");
-    if withdrawn.left_behind > 0 {
-        let left = rollup.show(request.asset, withdrawn.left_behind);
+    let payees = Vec::from_iter(withdrawn.payees.iter().map(|it| Address(*it).to_string()));
+    let payee = payees.first().cloned().unwrap_or_else(|| Address(request.payee).to_string());
+    let when = if usable { "now" } else { "once its batch settles" };
+    let to = match request.payee == veil_wallet::WithdrawRequest::FRESH_ACCOUNT {
+        true if payees.len() > 1 => format!("this wallet's accounts {}", payees.join(", ")),
+        true => format!("this wallet's account {payee}"),
+        false => payee.clone(),
+    };
+    let mut text = format!("Withdrew {funds} to {to}. It is on the ledger {when}.");
+    let left = Some(withdrawn.left_behind).filter(|units| *units > 0);
+    let left_behind = Vec::from_iter(left.map(|units| Funds::new(rollup, request.asset, units)));
+    for left in &left_behind {
         text += &format!(
             "\n{left} stays, in open offers or orders, or in deposits that cannot be used yet."
         );
     }
-    Shown { value: Withdrew { funds: vec![funds], payee, receipts, usable }, text }
+    let value = Withdrew { funds: vec![funds], payee, payees, left_behind, receipts, usable };
+    Shown { value, text }
 }
 
 fn revoked(

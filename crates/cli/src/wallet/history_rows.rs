@@ -40,7 +40,7 @@ pub struct Row {
     pub order: Option<String>,
     /// Where the wallet gave and got: `rollup` or `ledger`.
     pub place: &'static str,
-    /// The funds only passed between the rollup and one of the wallet's ledger accounts.
+    /// The funds only passed between the wallet's own notes and ledger accounts.
     pub own_account: bool,
 }
 
@@ -55,7 +55,7 @@ impl HistoryReport {
 fn rows(rollup: &Rollup, line: &Line) -> Vec<Row> {
     let (first, flows) = match &line.happening {
         Happening::Rollup { entry, gas, own_payee } => of_entry(rollup, entry, *gas, *own_payee),
-        Happening::Ledger(movement) => of_movement(rollup, movement),
+        Happening::Ledger { movement, is_internal } => of_movement(rollup, movement, *is_internal),
     };
     let flows = if flows.is_empty() { vec![[None; 2]] } else { flows };
     let row = |(nth, flow): (usize, Flow)| {
@@ -124,7 +124,7 @@ fn of_trade(rollup: &Rollup, entry: &Entry, Swap { give, get }: Swap) -> Row {
     }
 }
 
-fn of_movement(rollup: &Rollup, movement: &Movement) -> (Row, Vec<Flow>) {
+fn of_movement(rollup: &Rollup, movement: &Movement, own_account: bool) -> (Row, Vec<Flow>) {
     let own = Some(movement.account);
     let (kind, payee, is_outgoing) = match movement.cause {
         Cause::Faucet => ("faucet", own, false),
@@ -141,6 +141,7 @@ fn of_movement(rollup: &Rollup, movement: &Movement) -> (Row, Vec<Flow>) {
         block: Some(movement.height),
         payee: payee.map(|account| Address(account).to_string()),
         place: "ledger",
+        own_account,
         ..Row::default()
     };
     (row, movement.funds.iter().map(flow).collect())

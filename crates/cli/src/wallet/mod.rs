@@ -95,14 +95,22 @@ enum Verb {
 impl Command {
     /// Prints its own failure, because a script has to be told more than the cause.
     pub async fn run(self, output: Output) -> ExitCode {
-        let session = match Session::new(self.wallet, self.target, output) {
-            Ok(session) => session,
-            Err(error) => return Failure::from(error).print(output, None),
-        };
+        let session = Session::new(self.wallet, self.target, output);
         match self.verb.run(&session).await {
             Ok(()) => ExitCode::SUCCESS,
-            Err(failure) => failure.print(output, Some(&session)),
+            Err(failure) => failure.print(&session),
         }
+    }
+}
+
+/// Tells a script that asked for JSON why its command line was not understood.
+pub fn report_usage(error: &clap::Error) {
+    let has = |word| std::env::args_os().any(|argument| argument == word);
+    if error.use_stderr() && has("wallet") && has("--json") {
+        let text = error.to_string();
+        let cause = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+        let failure = Failure::from(anyhow::Error::msg(cause.to_owned()));
+        let _ = Output { json: true }.print(&failure.report(), "");
     }
 }
 

@@ -165,10 +165,9 @@ pub fn judge(
 
 impl Failure {
     /// Prints it, and returns the status with which `veil` ends.
-    pub fn print(mut self, output: crate::Output, session: Option<&Session>) -> ExitCode {
-        if let Some(session) = session {
-            self.cause = session.advise(self.cause);
-        }
+    pub fn print(mut self, session: &Session) -> ExitCode {
+        let output = session.output;
+        self.cause = session.advise(self.cause);
         // One of the two streams is enough.
         let _ = output.json.then(|| output.print(&self.report(), ""));
         notice!("error: {}", self.message());

@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 
 use super::remembered;
 use crate::cluster::ClusterDir;
-use crate::{Output, Target};
+use crate::{Output, Target, describe};
 
 const PASSPHRASE_VARIABLE: &str = "VEIL_PASSPHRASE";
 /// Outlasts a change of leader, without keeping a person long at a ledger that is down.
@@ -30,6 +30,8 @@ pub struct Session {
     pub target: Target,
     /// The part of it that the command line or the environment named.
     given: Target,
+    /// Why the remembered part cannot be read. Only a command knows how to report that, as it may be a rerun.
+    unrecalled: Option<String>,
     /// The URL that claims take their proofs from.
     pub auditor: OnceCell<String>,
     passphrase: OnceCell<Zeroizing<String>>,
@@ -46,16 +48,22 @@ pub struct Funds {
 }
 
 impl Session {
-    pub fn new(dir: PathBuf, given: Target, output: Output) -> anyhow::Result<Self> {
-        Ok(Self {
-            target: remembered::recall(&dir, &given)?,
+    pub fn new(dir: PathBuf, given: Target, output: Output) -> Self {
+        let recalled = remembered::recall(&dir, &given);
+        Self {
+            unrecalled: recalled.as_ref().err().map(describe),
+            target: recalled.unwrap_or_else(|_| given.clone()),
             dir,
             output,
             given,
             auditor: OnceCell::new(),
             passphrase: OnceCell::new(),
             connection: OnceCell::new(),
-        })
+        }
+    }
+
+    fn require_target(&self) -> anyhow::Result<()> {
+        self.unrecalled.clone().map_or(Ok(()), |cause| Err(anyhow::Error::msg(cause)))
     }
 
     pub async fn open(&self) -> anyhow::Result<Wallet> {
@@ -77,11 +85,13 @@ impl Session {
 
     /// [`Self::unlock`], without waiting for other commands to finish with the directory.
     pub fn peek(&self) -> anyhow::Result<Vault> {
+        self.require_target()?;
         ensure!(Vault::exists(&self.dir), VaultError::Missing(self.dir.clone()));
         Ok(Vault::open_unlocked(&self.dir, self.passphrase(false)?)?)
     }
 
     pub fn create(&self, phrase: &str) -> anyhow::Result<Vault> {
+        self.require_target()?;
         ensure!(!Vault::exists(&self.dir), VaultError::Exists(self.dir.clone()));
         let vault = Vault::create(&self.dir, self.passphrase(true)?, phrase)?;
         self.remember_target();
@@ -90,6 +100,7 @@ impl Session {
 
     /// Connects to the ledger, and to the operator and the exchanges if they are named.
     pub async fn connect(&self) -> anyhow::Result<Connection> {
+        self.require_target()?;
         if let Some(connection) = self.connection.get() {
             return Ok(connection.clone());
         }

@@ -54,7 +54,8 @@ pub struct Revoke {
 
 impl Offer {
     pub async fn run(self, session: &Session) -> Ended {
-        let path = self.path()?;
+        let unstarted = |cause| self.naming.unstarted(session, "offer", cause);
+        let path = self.path().map_err(unstarted)?;
         let mut wallet = self.naming.open(session, "offer").await?;
         let funds = |words: &[String]| wallet.rollup().funds(&words[0], &words[1]);
         let swap = Swap {
@@ -64,7 +65,6 @@ impl Offer {
         let label = path.to_string_lossy().into();
         let request = Request::Offer(OfferRequest { swap, lifetime_ms: self.expires, label });
         let command = self.naming.command(request, false);
-        let unstarted = |cause| self.naming.unstarted(session, "offer", cause);
         let is_free = is_free(&path, &mut wallet).await.map_err(unstarted)?;
         if !is_free && !wallet.is_rerun(&command)? {
             return Err(self.occupied().into());

@@ -151,6 +151,12 @@ impl Archive {
         decode(&self.ids.get(u64::from(height) - 1)?)
     }
 
+    /// The `index`th transaction of the final block at `height`.
+    pub fn transaction(&self, height: Height, index: u32) -> io::Result<Transaction> {
+        let block: StoredBlock = decode(&self.blocks.get(u64::from(height) - 1)?)?;
+        decode(&self.transactions.get(block.first_transaction + u64::from(index))?)
+    }
+
     /// The header of the final block at `height`. Genesis has no record.
     pub fn header(&self, height: Height) -> io::Result<Option<Header>> {
         let number = u64::from(height).checked_sub(1).filter(|it| *it < self.blocks.count());
@@ -237,9 +243,7 @@ impl Archive {
     fn posted(&self, settlement: &Settlement) -> io::Result<PostedBatch> {
         let mut pieces = Vec::new();
         for place in &settlement.pieces {
-            let block: StoredBlock = decode(&self.blocks.get(u64::from(place.height) - 1)?)?;
-            let record = self.transactions.get(block.first_transaction + u64::from(place.index))?;
-            pieces.push(decode::<Transaction>(&record)?);
+            pieces.push(self.transaction(place.height, place.index)?);
         }
         let encoded = Piece::join(pieces.iter().filter_map(Transaction::piece)).map_err(damaged)?;
         match pieces[0].call() {

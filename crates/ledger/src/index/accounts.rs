@@ -2,12 +2,12 @@
 
 use std::io;
 
-use veil_api::ledger::{Fingerprint, PAGE_BYTES, proto};
-use veil_chain::{Arrival, Movement};
+use veil_api::ledger::{Dealings, PAGE_BYTES, proto};
+use veil_chain::{Arrival, Movement, encode};
 use veil_protocol::{AccountId, Height, InboxEntry};
 
 use super::Index;
-use super::owners::{Owned, Owners};
+use super::owners::Owned;
 
 impl Owned for Movement {
     fn owner(&self) -> Option<AccountId> {
@@ -30,33 +30,36 @@ impl Owned for Arrival {
 }
 
 impl Index {
-    /// A page of the inbox without other accounts' deposits.
+    /// A page of the inbox without other accounts' deposits. `start` is a block to begin after, and a cursor.
     pub fn own_inbox(
         &self,
         accounts: &[AccountId],
-        cursor: u64,
+        start: (Height, u64),
     ) -> io::Result<proto::AccountPageReply> {
-        self.inbox.read().page::<Arrival>(self.archive.inbox(), accounts, cursor)
+        self.inbox.read().page::<Arrival>(self.archive.inbox(), accounts, start)
     }
 
     pub fn statement(
         &self,
         accounts: &[AccountId],
-        cursor: u64,
+        start: (Height, u64),
     ) -> io::Result<proto::AccountPageReply> {
-        self.movements.read().page::<Movement>(self.archive.movements(), accounts, cursor)
+        self.movements.read().page::<Movement>(self.archive.movements(), accounts, start)
     }
 
-    /// A page of [`veil_api::ledger::LedgerClient::movers`].
-    pub fn movers(&self, after: Height, last: Height) -> Vec<(Height, Vec<Fingerprint>)> {
-        let Owners { fingerprints, blocks, .. } = &*self.movements.read();
-        let blocks = &blocks[blocks.partition_point(|(height, _)| *height <= after)..];
-        let ends = blocks.iter().skip(1).map(|(_, start)| *start).chain([fingerprints.len()]);
-        let fits = |&&(height, start): &&(Height, usize)| {
-            height <= last && start - blocks[0].1 < PAGE_BYTES / 16
+    /// A page of [`veil_api::ledger::LedgerClient::dealings`].
+    pub fn dealings(&self, request: proto::DealingsRequest) -> io::Result<proto::DealingsReply> {
+        let [first, end] = {
+            let owners = self.movements.read();
+            [request.after, request.height].map(|height| owners.first_after(height))
         };
-        let page = blocks.iter().take_while(fits).zip(ends);
-        page.map(|(&(height, start), end)| (height, fingerprints[start..end].into())).collect()
+        let (first, mut dealings) = (first.max(request.cursor), Dealings::default());
+        let records = self.archive.movements().read(first..end, PAGE_BYTES as u64)?;
+        for record in &records {
+            dealings.add(&borsh::from_slice(record)?);
+        }
+        let next_cursor = Some(first + records.len() as u64).filter(|next| *next < end);
+        Ok(proto::DealingsReply { dealings: encode(&dealings).into(), next_cursor })
     }
 
     /// Takes in the archive's new inbox entries and movements.

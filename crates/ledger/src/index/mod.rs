@@ -8,6 +8,7 @@ mod growth;
 mod owners;
 mod paths;
 mod scans;
+mod trace;
 
 use std::io;
 use std::sync::Arc;

@@ -31,6 +31,23 @@ impl Owners {
         &self.fingerprints
     }
 
+    /// The number of the first record in a block after `height`.
+    pub(super) fn first_after(&self, height: Height) -> u64 {
+        let later = self.blocks.get(self.blocks.partition_point(|block| block.0 <= height));
+        later.map_or(self.fingerprints.len(), |(_, start)| *start) as u64
+    }
+
+    /// Each block after `height` that has records, and whose they are.
+    pub(super) fn blocks_after(
+        &self,
+        height: Height,
+    ) -> impl Iterator<Item = (Height, &[Fingerprint])> {
+        let blocks = &self.blocks[self.blocks.partition_point(|block| block.0 <= height)..];
+        let ends = blocks.iter().skip(1).map(|(_, start)| *start).chain([self.fingerprints.len()]);
+        let owners = |(&(height, start), end)| (height, &self.fingerprints[start..end]);
+        blocks.iter().zip(ends).map(owners)
+    }
+
     /// Returns whether there was one.
     pub(super) fn read_page<T: Owned>(
         &mut self,
@@ -54,8 +71,9 @@ impl Owners {
         &self,
         records: &Records,
         accounts: &[AccountId],
-        cursor: u64,
+        (after, cursor): (Height, u64),
     ) -> io::Result<proto::AccountPageReply> {
+        let cursor = cursor.max(self.first_after(after));
         let wanted: HashSet<_, foldhash::fast::RandomState> =
             accounts.iter().map(Fingerprint::from).collect();
         let known = self.fingerprints.iter().zip(0..records.count()).skip(cursor as usize);

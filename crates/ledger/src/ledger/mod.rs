@@ -1,8 +1,10 @@
 //! The replicated state: the chain, the blocks that can still be undone, the pool and the settings.
 
 mod admin;
+mod present;
 mod reorg;
 mod snapshot;
+mod trace;
 mod upgrade;
 
 pub use admin::AdminError;
@@ -24,7 +26,7 @@ use veil_chain::{
 use veil_protocol::{AccountId, Genesis, Nullifier};
 
 use crate::archive::{Archive, StoredBatch, StoredBlock};
-use crate::outcomes::Outcomes;
+use crate::outcomes::{Outcomes, Stamp};
 use crate::pool::Pool;
 
 pub struct Ledger {
@@ -38,7 +40,8 @@ pub struct Ledger {
     pool: Pool,
     archive: Archive,
     lookahead: Lookahead,
-    included: Outcomes<()>,
+    /// Those from before the start have no stamp.
+    included: Outcomes<Option<Stamp>>,
     refused: Outcomes<Refusal>,
 }
 
@@ -230,14 +233,15 @@ impl Ledger {
     fn push(&mut self, state: ChainState, stored: StoredBlock, effects: Effects) {
         let Effects { transactions, settled, arrivals, movements } = effects;
         for transaction in &transactions {
-            self.included.record(state.header().height, transaction.id(), ());
+            let stamp = Stamp::of(transaction.signature());
+            self.included.record(state.header().height, transaction.id(), Some(stamp));
         }
         let batches = settled.into_iter().map(stored_batch).collect();
         self.recent.push_back(Recent { state, stored, transactions, batches, arrivals, movements });
     }
 
     fn inclusion(&self, id: &Hash) -> Option<Progress> {
-        let &(height, ()) = self.included.get(id)?;
+        let &(height, _) = self.included.get(id)?;
         let is_final = height <= self.finalized.header().height;
         Some(if is_final { Progress::Final { height } } else { Progress::Included { height } })
     }

@@ -157,7 +157,7 @@ impl Ledger {
             }
         }
         for (height, id) in newest_first.into_iter().rev() {
-            self.included.record(height, id, ());
+            self.included.record(height, id, None);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ mod front;
 mod lane;
 mod pieces;
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use veil_chain::{ChainState, Hash, Limits, OpenBlock, Refusal, Signed, Verifier};
 use veil_protocol::AccountId;
@@ -20,14 +20,18 @@ pub struct Pool {
     /// Worked out when a remedy first finds no room, and good until the next block.
     front: Option<Front>,
     pieces: Pieces,
-    ids: HashSet<Hash>,
+    ids: HashMap<Hash, Signed>,
     nonces: BTreeSet<(AccountId, u64)>,
     loads: [Load; 3],
 }
 
 impl Pool {
     pub fn contains(&self, id: &Hash) -> bool {
-        self.ids.contains(id)
+        self.ids.contains_key(id)
+    }
+
+    pub fn get(&self, id: &Hash) -> Option<&Signed> {
+        self.ids.get(id)
     }
 
     /// Everything, in an order in which [`Self::insert`] rebuilds the same pool.
@@ -76,9 +80,10 @@ impl Pool {
 
     /// `place` is in the queue of calls. Pieces have an order of their own.
     fn insert_at(&mut self, place: usize, transaction: Signed) {
-        if !self.ids.insert(transaction.id()) {
+        if self.contains(&transaction.id()) {
             return;
         }
+        self.ids.insert(transaction.id(), transaction.clone());
         let load = &mut self.loads[Lane::of(&transaction) as usize];
         load.count += 1;
         load.bytes += transaction.size();

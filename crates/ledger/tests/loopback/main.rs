@@ -6,6 +6,7 @@ mod index;
 mod reorgs;
 mod requests;
 mod settlement;
+mod traces;
 mod writes;
 
 use futures::TryStreamExt;

@@ -1,10 +1,12 @@
 //! Feeding scanners from the ledger. No request names a note that is not leaving by force.
 
+use std::collections::HashMap;
+
 use futures::StreamExt;
 use rayon::prelude::*;
 use veil_api::ledger::{LedgerClient, LedgerError, NoteFate};
-use veil_chain::Header;
-use veil_protocol::{AccountId, InboxEntry, Nullifier, Seed};
+use veil_chain::{Arrival, Header};
+use veil_protocol::{AccountId, Height, InboxEntry, Nullifier, Seed};
 
 use super::{Activity, Checkpoint, Event, Scanner};
 use crate::{Rollup, Totals, totals};
@@ -54,13 +56,14 @@ pub async fn recover_all(
 ///
 /// A waiting exit is shown to `seen`, but its note stays, since the exit may yet turn out void.
 /// A wallet gives the accounts that it has `named` to the ledger anyway, and then reads no other deposits.
+/// Returns the block of each of everyone's waiting exits.
 pub(crate) async fn add_unsettled(
     ledger: &LedgerClient,
     scanners: &mut [Scanner],
     finalized: &Header,
     named: Option<&[AccountId]>,
     mut seen: impl FnMut(usize, Event),
-) -> Result<(), LedgerError> {
+) -> Result<HashMap<Nullifier, Height>, LedgerError> {
     let frozen = finalized.frozen;
     for scanner in scanners.iter_mut() {
         // The freeze refunded the inbox. All that is left is to claim, which shows a note anyway.
@@ -78,28 +81,29 @@ pub(crate) async fn add_unsettled(
             }
         }
     }
-    if frozen {
-        return Ok(());
+    let (mut cursor, mut demanded_in) = (scanners[0].cursor.inbox, HashMap::new());
+    if frozen || cursor >= finalized.inbox_entries {
+        return Ok(demanded_in);
     }
-    let mut cursor = scanners[0].cursor.inbox;
-    if cursor >= finalized.inbox_entries {
-        return Ok(());
-    }
-    if let ([scanner], Some(accounts)) = (&mut *scanners, named)
+    let mut take = |Arrival { height, entry }| {
+        scanners.iter_mut().for_each(|scanner| scanner.waiting(&entry, &mut seen));
+        if let InboxEntry::Exit(exit) = entry {
+            demanded_in.insert(exit.nullifier, height);
+        }
+    };
+    if let Some(accounts) = named
         && let Ok(own) = ledger.own_inbox(accounts, cursor, finalized.height).await
     {
-        own.iter().for_each(|arrival| scanner.waiting(&arrival.entry, &mut seen));
-        return Ok(());
+        own.into_iter().for_each(take);
+        return Ok(demanded_in);
     }
     loop {
         let page = ledger.inbox(cursor).await?;
         if page.is_empty() {
-            return Ok(());
+            return Ok(demanded_in);
         }
         cursor += page.len() as u64;
-        for scanner in scanners.iter_mut() {
-            page.iter().for_each(|arrival| scanner.waiting(&arrival.entry, &mut seen));
-        }
+        page.into_iter().for_each(&mut take);
     }
 }
 

@@ -23,7 +23,7 @@ use crate::recovery::off_thread;
 const MAGIC: &[u8] = b"veilwallet";
 const KEY_VERSION: u8 = 1;
 /// Of every other file.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const KEY_FILE: &str = "key";
 const LOCK_FILE: &str = "lock";
 /// A damaged header must not make the wallet allocate or hash without bound.

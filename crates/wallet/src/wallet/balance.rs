@@ -2,7 +2,6 @@
 
 use veil_protocol::AccountId;
 
-use super::transactions::staying_in;
 use super::{Error, Unfinished, Wallet};
 use crate::{Offer, Totals, totals};
 
@@ -16,7 +15,7 @@ pub struct Balance {
     pub in_orders: Totals,
     /// The part of the total that a forced exit is about to pay out.
     pub exiting: Totals,
-    /// Deposits that are not final yet. They are in neither the total nor the account.
+    /// Any device's deposits that are not final yet. They are in neither the total nor the account.
     pub arriving: Totals,
     /// What the wallet's ledger accounts hold: its own, and the fresh ones that withdrawals paid.
     pub account: Totals,
@@ -47,21 +46,22 @@ impl Wallet {
         let (notes, ordered) = (self.sort(&view), self.notes_in_orders(&view));
         let (in_orders, in_offers): (Vec<_>, Vec<_>) =
             notes.set_aside.iter().partition(|note| ordered.contains(&note.nullifier()));
-        let accounts = self.accounts_ahead().await?;
-        let held = accounts.iter().map(|account| (account.id, account.staying()));
+        let accounts = self.accounts_ahead(&view).await?;
+        let held = accounts.each.iter().map(|account| (account.id, account.staying()));
         Ok(Balance {
             total: totals(view.notes()),
             in_offers: totals(in_offers),
             in_orders: totals(in_orders.into_iter().chain(&notes.maybe_ordered)),
             exiting: totals(&notes.exiting),
-            arriving: totals(&notes.arriving),
-            account: staying_in(&accounts),
+            arriving: accounts.arriving.clone(),
+            account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),
-            offers: self.state.offers.iter().map(|open| open.offer.clone()).collect(),
+            offers: self.listed_offers(&view).cloned().collect(),
             unfinished: self.unfinished(),
             up_to_date: view.operator.is_ok()
                 && view.silent_exchange().is_none()
                 && !view.is_behind
+                && accounts.is_exact
                 && self.state.unconfirmed.is_empty(),
         })
     }

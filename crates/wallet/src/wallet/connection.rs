@@ -67,6 +67,14 @@ pub enum Notice {
     Disowned,
     /// The ledger refused a transaction that an earlier command sent.
     Dropped(veil_chain::Refusal),
+    /// The ledger refused one account's part of the command, and took the others.
+    OnlyInPart(veil_chain::Refusal),
+    /// A freeze gave some or all of a deposit back.
+    Refunded,
+    /// A limit on dates met lines that have no time.
+    Undated,
+    /// What the command learned could not be saved, for this reason.
+    Unsaved(String),
     /// A receipt's deadline, this block, has passed.
     Overdue(Height),
     /// A receipted action will never settle.
@@ -222,6 +230,21 @@ impl fmt::Display for Notice {
             ),
             Self::Dropped(refusal) => {
                 write!(f, "the ledger refused an earlier transaction, which will never take effect: {refusal}")
+            }
+            Self::OnlyInPart(refusal) => write!(
+                f,
+                "only the funds that are listed were moved, as the ledger refused the rest: {refusal}"
+            ),
+            Self::Refunded => f.write_str(
+                "the rollup froze before it took all of a deposit in, so those funds are back in the \
+                 ledger account",
+            ),
+            Self::Undated => f.write_str(
+                "some rows are from before the ledger kept times, and count as older than any date; \
+                 leave the dates out to see them all",
+            ),
+            Self::Unsaved(cause) => {
+                write!(f, "the wallet cannot save, so the next command catches up again: {cause}")
             }
             Self::Overdue(deadline) => {
                 write!(f, "a receipt was due by block {deadline} and has not settled; {CHALLENGE}")

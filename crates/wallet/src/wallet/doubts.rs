@@ -12,10 +12,25 @@ use super::connection::ask;
 use super::flight::{ACTION_LIFETIME, is_move, own_legs, withdrawal_in};
 use super::state::{Doubt, Flight};
 use super::view::View;
-use super::{Entry, Error, Status, Wallet};
+use super::{Effect, Entry, Error, Request, Status, Wallet};
+use crate::recovery::Succession;
 use crate::{Activity, Outgoing};
 
 impl Doubt {
+    /// `None` unless `action` of `flight` is a payment.
+    fn of(flight: &Flight, action: &Submission) -> Option<Self> {
+        let Envelope::Open(own) = &action.legs()[0] else { return None };
+        let &[leg] = own_legs(action, flight.fee).ok()?.as_slice() else { return None };
+        let terms = own.signed.order.terms;
+        (!is_move(action)).then(|| Self {
+            intent: flight.intent.clone(),
+            leg,
+            withdrawal: withdrawal_in(action),
+            counterparty: terms.counterparty,
+            expiry: terms.expiry,
+        })
+    }
+
     fn note(&self) -> Nullifier {
         Nullifier::of_key(&self.leg.key)
     }
@@ -89,19 +104,7 @@ impl Wallet {
 
     /// Remembers `action` of `flight`, if it is a payment, as one that may yet settle.
     pub(super) fn doubt(&mut self, flight: &Flight, action: &Submission) {
-        if !is_move(action)
-            && let Envelope::Open(own) = &action.legs()[0]
-            && let Ok([leg]) = own_legs(action, flight.fee).as_deref()
-        {
-            let terms = own.signed.order.terms;
-            self.state.doubts.push(Doubt {
-                intent: flight.intent.clone(),
-                leg: *leg,
-                withdrawal: withdrawal_in(action),
-                counterparty: terms.counterparty,
-                expiry: terms.expiry,
-            });
-        }
+        self.state.doubts.extend(Doubt::of(flight, action));
     }
 
     /// Ends each doubt that a receipt decides. If it is the payment's own, its intent gets it.
@@ -124,8 +127,7 @@ impl Wallet {
             if self.rollup().verify(receipt.clone())?.promises(&doubt.note(), &doubt.leg.commitment)
             {
                 self.record(view, receipt.clone(), vec![doubt.leg], doubt.withdrawal).await?;
-                let mut intents = self.state.intents.iter_mut();
-                if let Some(intent) = intents.find(|it| Some(&it.name) == doubt.intent.as_ref()) {
+                if let Some(intent) = self.intent_named(doubt.intent.as_ref()) {
                     intent.payments.push((receipt, doubt.withdrawal));
                 }
             }
@@ -154,6 +156,40 @@ impl Wallet {
             self.state.doubts.retain(|other| !is_void || *other != doubt);
         }
         Ok(())
+    }
+
+    /// Remembers which of these settled legs are of payments that have no answer.
+    pub(super) fn note_landed(&mut self, trail: &[Succession]) {
+        let flown = self.state.flight.iter().flat_map(|flight| {
+            flight.actions.iter().filter_map(|action| Doubt::of(flight, action))
+        });
+        let doubts = self.state.doubts.iter().cloned().chain(flown);
+        let open = Vec::from_iter(doubts.map(|doubt| doubt.leg.commitment));
+        self.state.landed.extend(trail.iter().map(|step| step.leg.commitment));
+        self.state.landed.retain(|made| open.contains(made));
+    }
+
+    /// Concludes the intents whose payments have settled, for when the operator gives no receipt.
+    /// Returns whether the running one is among them.
+    pub(super) fn conclude_landed(&mut self) -> bool {
+        let (landed, mut is_running) = (self.state.landed.clone(), false);
+        let has_landed = |doubt: &Doubt| landed.contains(&doubt.leg.commitment);
+        let is_over = |flight: &mut Flight| {
+            flight.actions.iter().all(|it| Doubt::of(flight, it).is_some_and(|it| has_landed(&it)))
+        };
+        if let Some(flight) = self.state.flight.take_if(is_over) {
+            flight.actions.iter().for_each(|action| self.doubt(&flight, action));
+        }
+        for doubt in Vec::from_iter(self.state.doubts.extract_if(.., |it| has_landed(it))) {
+            let is_its = self.running_name() == doubt.intent.as_ref();
+            // An exit goes on with whatever is left.
+            let intent = self.intent_named(doubt.intent.as_ref());
+            if let Some(intent) = intent.filter(|it| it.request != Request::Leave) {
+                intent.conclusion = Some(Ok(Effect::Settled(doubt.withdrawal)));
+                is_running |= is_its;
+            }
+        }
+        is_running
     }
 
     async fn void(&mut self, view: &mut View, notes: &[Nullifier]) -> Result<(), Error> {

@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Market, OrderId};
 use veil_api::ledger::BatchHead;
 use veil_api::ledger::ScanLeg;
+use veil_chain::final_height;
 use veil_protocol::Withdrawal;
-use veil_protocol::{Height, Origin, Receipt, ReceiptLeg};
+use veil_protocol::{DEADLINE_BLOCKS, Height, Origin, Receipt, ReceiptLeg};
 
 use crate::moment::Moment;
 use crate::recovery::Succession;
@@ -73,6 +74,10 @@ pub struct OrderTag {
 #[derive(BorshDeserialize)]
 pub(super) struct UndatedEntry(Event, Status, Option<u64>, Option<Height>, Option<Receipt>);
 
+/// An entry in format version 3.
+#[derive(BorshDeserialize)]
+pub(super) struct UnsignedEntry(UndatedEntry, Option<Height>, Option<OrderTag>, Option<u64>);
+
 /// The entries whose status can no longer change.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct History<E = Entry> {
@@ -86,9 +91,19 @@ impl Default for History {
     }
 }
 
-impl From<History<UndatedEntry>> for History {
-    fn from(History { segments, recent }: History<UndatedEntry>) -> Self {
-        Self { segments, recent: recent.into_iter().map(Entry::from).collect() }
+impl<E: Into<Entry>> History<E> {
+    pub(super) fn migrated(self) -> History {
+        History { segments: self.segments, recent: migrated(self.recent) }
+    }
+}
+
+fn migrated(entries: Vec<impl Into<Entry>>) -> Vec<Entry> {
+    entries.into_iter().map(Into::into).collect()
+}
+
+impl From<UnsignedEntry> for Entry {
+    fn from(UnsignedEntry(entry, height, order, unix_ms): UnsignedEntry) -> Self {
+        Self { height, order, unix_ms, ..entry.into() }.judged()
     }
 }
 
@@ -121,6 +136,16 @@ impl Entry {
         }
     }
 
+    /// An action is late by its batch alone, whether or not the wallet has its receipt.
+    fn judged(self) -> Self {
+        let is_action = !matches!(self.event.activity, Activity::Deposit(_) | Activity::Exit(_));
+        let is_late = self.height.is_some_and(|height| self.block > Some(height + DEADLINE_BLOCKS));
+        match self.status {
+            Status::Final if is_action && is_late => Self { status: Status::Late, ..self },
+            _ => self,
+        }
+    }
+
     pub(super) fn promised(held: &Receipted, status: Status) -> Self {
         let (promise, receipt) = (&held.receipt.promise, Some(held.receipt.clone()));
         let (batch, height) = (Some(promise.batch), Some(promise.height()));
@@ -132,13 +157,8 @@ impl Entry {
 impl History {
     pub fn settled(&mut self, event: Event, head: &BatchHead, signed: Option<Moment>) {
         let (batch, block, height) = (Some(head.number), Some(head.included), Some(head.height));
-        self.recent.push(Entry {
-            batch,
-            block,
-            height,
-            signed,
-            ..Entry::new(event, Status::Final)
-        });
+        let entry = Entry { batch, block, height, signed, ..Entry::new(event, Status::Final) };
+        self.recent.push(entry.judged());
     }
 
     pub fn claimed(&mut self, event: Event) {
@@ -149,10 +169,11 @@ impl History {
         self.recent.push(Entry::promised(held, Status::Broken));
     }
 
-    pub fn dropped(&mut self, deposit: &OwnedNote) {
+    pub fn dropped(&mut self, deposit: &OwnedNote, signed_at: Height) {
         let event =
             Event { activity: Activity::Deposit(deposit.balances), fee: 0, id: deposit.origin };
-        self.recent.push(Entry::new(event, Status::Dropped));
+        let height = Some(final_height(signed_at));
+        self.recent.push(Entry { height, ..Entry::new(event, Status::Dropped) });
     }
 
     /// The number of files that hold the older entries.
@@ -236,8 +257,10 @@ pub(super) fn read_segment(
     state_file: &str,
     segment: u32,
 ) -> Result<Vec<Entry>, VaultError> {
-    let migrate =
-        |old: Stored| Ok(old.parse::<Vec<UndatedEntry>>()?.into_iter().map(Entry::from).collect());
+    let migrate = |old: Stored| match old.version {
+        3 => old.parse::<Vec<UnsignedEntry>>().map(migrated),
+        _ => old.parse::<Vec<UndatedEntry>>().map(migrated),
+    };
     let name = segment_file(state_file, segment);
     vault.load_migrating(&name, migrate)?.ok_or_else(|| VaultError::Damaged(vault.dir().join(name)))
 }
@@ -331,10 +354,12 @@ mod tests {
         operator.batches[2].included = receipts[0].promise.deadline;
         operator.batches[3].included = receipts[1].promise.deadline + 1;
         let mut history = history_of_maker(&operator);
-        receipts.iter().for_each(|receipt| history.attach(receipt, None, None));
+        let statuses =
+            |history: &History| Vec::from_iter(history.recent.iter().map(|it| it.status));
+        assert_eq!(statuses(&history), [Status::Final, Status::Final, Status::Late]);
 
-        let statuses: Vec<_> = history.recent.iter().map(|entry| entry.status).collect();
-        assert_eq!(statuses, [Status::Final, Status::Final, Status::Late]);
+        receipts.iter().for_each(|receipt| history.attach(receipt, None, None));
+        assert_eq!(statuses(&history), [Status::Final, Status::Final, Status::Late]);
         assert_eq!(history.recent[1].receipt.as_ref(), Some(&receipts[0]));
     }
 

@@ -151,10 +151,18 @@ pub enum Error {
     NothingToDeposit,
     #[error("one deposit can hold up to {0} assets; make several")]
     TooManyAssets(usize),
+    #[error(
+        "one deposit holds under 2^64 base units of an asset, and there is more; give an amount"
+    )]
+    TooMuchForOneDeposit,
     #[error("the ledger refused: {0}")]
     LedgerRefused(#[from] veil_chain::Refusal),
     #[error("a reorg undid the transaction, and the ledger then refused it: {0}")]
     Dropped(veil_chain::Refusal),
+    #[error(
+        "the rollup froze before it took the deposit in, so the funds are in the ledger account"
+    )]
+    Refunded,
     #[error("the ledger makes no blocks")]
     LedgerStalled,
     #[error(
@@ -208,6 +216,7 @@ impl Error {
                 | Self::AccountShort { .. }
                 | Self::NothingToDeposit
                 | Self::TooManyAssets(_)
+                | Self::TooMuchForOneDeposit
                 | Self::LedgerRefused(_)
         )
     }

@@ -8,10 +8,11 @@ use veil_api::exchange::LINKS_MAX;
 use veil_chain::{BLOCK_REVOCATIONS_MAX, Call, Limits, REVOCATIONS_MAX, Refusal};
 use veil_protocol::{Asset, NoteKeys, Revocation};
 
+use super::accounts::AccountAhead;
 use super::awaiting::Goal;
 use super::exposure::Exposure;
 use super::signed::SHORT_LIFETIME;
-use super::transactions::{AccountAhead, CALL_OVERHEAD_BYTES, cost_of, staying_in};
+use super::transactions::{CALL_OVERHEAD_BYTES, cost_of};
 use super::view::View;
 use super::{Error, Exited, Wallet};
 use crate::{Mark, OwnedNote, totals};
@@ -40,16 +41,13 @@ impl Wallet {
                 continue;
             }
             let before = self.intent().calls.len();
-            if until_empty || before == 0 {
-                self.demand_notes(&view).await?;
-            }
+            self.demand_notes(&view).await?;
             if !self.intent().calls.is_empty() {
                 self.await_inclusion().await?;
                 view = self.glance_at_ledger().await?;
                 self.apply_receipts(&mut view);
             }
-            let calls = &self.intent().calls;
-            let round = &calls[if until_empty { before } else { 0 }..];
+            let round = &self.intent().calls[before..];
             let mut refusals = round.iter().filter_map(|call| call.as_ref().err());
             if let Some(refusal) = refusals.find(|refusal| !is_overtaken(refusal)) {
                 return Err(refusal.clone().into());
@@ -133,8 +131,9 @@ impl Wallet {
         // A receipted withdrawal of everything empties the view, and may still never settle.
         let settled_out =
             frozen || (self.settled.notes().next().is_none() && self.state.receipted.is_empty());
-        let finished = settled_out && view.notes().next().is_none() && self.depositing().is_empty();
-        let account = staying_in(&self.accounts_ahead().await?);
+        let accounts = self.accounts_ahead(view).await?;
+        let finished = settled_out && view.notes().next().is_none() && accounts.arriving.is_empty();
+        let account = accounts.staying();
         Ok(Exited {
             demanded,
             withdrawn: self.intent().withdrawn(),
@@ -206,7 +205,7 @@ impl Wallet {
     /// must not keep an owner in. So her first account then pays if it can, though that names her.
     async fn transact_with_gas(&mut self, view: &View, mut calls: Vec<Call>) -> Result<(), Error> {
         let cost: u64 = calls.iter().map(|call| cost_of(call, &view.ledger.settings.limits)).sum();
-        let accounts = self.accounts_ahead().await?;
+        let accounts = self.accounts_ahead(view).await?.each;
         // Twice, because the inbox's price rises as it fills.
         let can_pay = |id| {
             let funds = accounts.iter().find(|it| it.id == id).map(AccountAhead::available);

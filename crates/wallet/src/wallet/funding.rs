@@ -6,9 +6,10 @@ use veil_api::ledger::Settings;
 use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote, gas};
 use veil_protocol::{AccountId, Asset, Balances, Digest, Lock, SLOTS, Slot};
 
+use super::accounts::AccountAhead;
 use super::awaiting::Goal;
 use super::state::Sending;
-use super::transactions::{AccountAhead, CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
+use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
 use super::view::View;
 use super::{Amount, Error, Wallet, WithdrawRequest};
 use crate::Totals;
@@ -58,7 +59,7 @@ impl Wallet {
             let view = self.sync_to_deposit().await?;
             let settings = &view.ledger.settings;
             let deposit = |funds: &Wanted, held: &Totals| affordable_deposit(funds, held, settings);
-            let calls = self.draw(funds, deposit).await?;
+            let calls = self.draw(&view, funds, deposit).await?;
             self.transact(&view, calls).await?;
         }
         self.moved_once_included().await
@@ -78,7 +79,7 @@ impl Wallet {
                 let call = Some(Call::Transfer { to, asset, amount }).filter(|_| amount > 0);
                 affordable(call.ok_or(Error::NothingToDeposit)?, held, &view.ledger.settings)
             };
-            let calls = self.draw(Some(&[(asset, amount)].into()), transfer).await?;
+            let calls = self.draw(&view, Some(&[(asset, amount)].into()), transfer).await?;
             self.transact(&view, calls).await?;
         }
         self.moved_once_included().await
@@ -98,10 +99,11 @@ impl Wallet {
     /// gets its gas from the faucet, as gas from another would show that they have one owner.
     async fn draw(
         &mut self,
+        view: &View,
         funds: Option<&Wanted>,
         call: impl Fn(&Wanted, &Totals) -> Result<Call, Error>,
     ) -> Result<Vec<(AccountId, Call)>, Error> {
-        let accounts = self.accounts_ahead().await?;
+        let accounts = self.accounts_ahead(view).await?.each;
         let held = Vec::from_iter(accounts.iter().map(AccountAhead::available));
         let mut calls = Vec::new();
         for (index, share) in shares(funds, &held) {
@@ -125,6 +127,12 @@ impl Wallet {
         let mut view = self.sync_with_ledger().await?;
         if self.state.transactions.iter().any(Sending::is_deposit) {
             view = self.await_final_transactions().await?;
+        }
+        // Those of other devices.
+        let last_deposit = self.accounts_ahead(&view).await?.last_deposit;
+        while Some(view.height()) < last_deposit {
+            self.wait_for(Goal::Finality(view.ledger.into())).await?;
+            view = self.glance_at_ledger().await?;
         }
         let queued: Vec<_> = view.notes().filter(|note| view.is_queued(note)).cloned().collect();
         if queued.is_empty() || self.connection.gateway().is_err() {
@@ -179,13 +187,14 @@ fn affordable_deposit(
     let held = |asset| units_of(account, asset);
     let call_leaving = |gas: u64| {
         let units = |(&asset, &amount): (&Asset, &Amount)| match amount {
-            Amount::Units(units) => (asset, units),
+            Amount::Units(units) => Ok((asset, units)),
             Amount::All => {
                 let kept = if asset == Asset::FEE { gas } else { 0 };
-                (asset, u64::try_from(held(asset).saturating_sub(kept.into())).unwrap_or(u64::MAX))
+                let all = u64::try_from(held(asset).saturating_sub(kept.into()));
+                all.map(|units| (asset, units)).map_err(|_| Error::TooMuchForOneDeposit)
             }
         };
-        layout(&funds.iter().map(units).collect::<Vec<_>>(), settings)
+        layout(&funds.iter().map(units).collect::<Result<Vec<_>, _>>()?, settings)
     };
     // Twice, because the inbox's price rises as it fills.
     affordable(call_leaving(2 * cost_of(&call_leaving(0)?, &settings.limits))?, account, settings)
@@ -248,6 +257,14 @@ mod tests {
         assert_eq!(drawn(Amount::Units(25)), [(1, Some(10)), (2, Some(15))]);
         assert_eq!(drawn(Amount::Units(40)), [(0, Some(10)), (1, Some(10)), (2, Some(20))]);
         assert_eq!(drawn(Amount::All), [(0, None), (1, None), (2, None)]);
+    }
+
+    #[test]
+    fn all_of_more_than_a_deposit_can_hold_is_refused_and_not_cut_short() {
+        let account = Totals::from([(Asset::FEE, 1_000_000), (Asset(1), 1 << 64)]);
+        let all = [(Asset(1), Amount::All)].into();
+        let deposit = affordable_deposit(&all, &account, &Settings::default());
+        assert!(matches!(deposit, Err(Error::TooMuchForOneDeposit)));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Everything that has happened to a wallet, and how far each thing has come.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 use veil_api::gateway::Spend;
 use veil_api::ledger::ScanLeg;
+use veil_chain::final_height;
 use veil_protocol::Nullifier;
 
 use super::entries::{Entry, OrderTag, Status, read_segment};
@@ -37,14 +38,13 @@ impl Wallet {
         let view = self.sync_to_read().await?;
         if view.operator.is_ok() {
             self.fetch_receipts(last, moves).await?;
-            self.save()?;
+            self.save_progress()?;
         }
         Ok(view)
     }
 
     /// The entries that come after the history's own, as their status may still change.
     pub(super) fn open_entries(&self, view: &View) -> Vec<Entry> {
-        let status = if view.ledger.finalized.frozen { Status::Final } else { Status::Queued };
         let receipted = self.state.receipted.iter().map(|held| {
             let status = match held.disowned {
                 true => Status::Broken,
@@ -54,7 +54,16 @@ impl Wallet {
             let leg = held.legs.iter().find(|leg| Nullifier::of_key(&leg.key) == held.event.id);
             Entry { signed: self.moment_of(&held.event, leg), ..Entry::promised(held, status) }
         });
-        view.unsettled.iter().map(|&event| Entry::new(event, status)).chain(receipted).collect()
+        // The exit of a note that a receipt has spent will pay nothing.
+        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let legs = standing.flat_map(|held| &held.receipt.promise.legs);
+        let spent: HashSet<_> = legs.map(|leg| leg.nullifier).collect();
+        let queued =
+            view.unsettled.iter().filter(|event| !spent.contains(&event.id)).map(|&event| {
+                let height = view.demanded_in.get(&event.id).copied().map(final_height);
+                Entry { height, ..Entry::new(event, Status::Queued) }
+            });
+        queued.chain(receipted).collect()
     }
 
     /// When `leg` of `event` was signed. That is not when an offer or an order filled.

@@ -4,8 +4,10 @@
 //! settled yet. Every command works out the present from those, so nothing is ever rolled back.
 
 mod absence;
+mod accounts;
 mod awaiting;
 mod balance;
+mod claims;
 mod connection;
 mod departure;
 mod doubts;
@@ -26,6 +28,7 @@ mod offers;
 mod openings;
 mod orders;
 mod payouts;
+mod queued;
 mod quoter;
 mod receipts;
 mod revoke;
@@ -62,7 +65,7 @@ pub use self::quoter::{
 };
 use self::state::{State, state_file};
 pub use self::statement::{Happening, Line, Selection};
-use crate::{Rollup, Scanner, Vault};
+use crate::{Rollup, Scanner, Vault, VaultError};
 
 /// One owner's funds on one chain. It keeps its directory locked until it is dropped, except while a
 /// command waits for the ledger.
@@ -102,6 +105,24 @@ impl Wallet {
             warnings.push(text);
         }
         self.connection.notify(notice);
+    }
+
+    /// Saves what could be learned again. A command that only reads goes on if the disk is full.
+    fn save_progress(&mut self) -> Result<(), Error> {
+        let saved = self.save();
+        self.unless_only_reading(saved)
+    }
+
+    fn unless_only_reading(&self, written: Result<(), Error>) -> Result<(), Error> {
+        match written {
+            Err(Error::Vault(VaultError::Io(cause)))
+                if self.running.is_none() && self.quoter.is_none() =>
+            {
+                self.connection.notify(Notice::Unsaved(cause.to_string()));
+                Ok(())
+            }
+            other => other,
+        }
     }
 
     fn save(&mut self) -> Result<(), Error> {

@@ -122,7 +122,7 @@ impl Wallet {
 
     pub(super) fn sort(&self, view: &View) -> Notes {
         let mut aside = self.notes_in_orders(view);
-        aside.extend(self.state.offers.iter().map(|open| open.offer.nullifier));
+        aside.extend(self.listed_offers(view).map(|offer| offer.nullifier));
         let all_answered = !view.visits.is_empty() && view.silent_exchange().is_none();
         let is_unaccounted =
             |note| !all_answered && !self.state.orders.iter().any(|it| it.is_on(note));

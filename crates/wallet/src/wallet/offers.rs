@@ -8,6 +8,7 @@ use veil_protocol::{Breach, Lapse, PostedLeg, Receipt, Refusal};
 use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
+use super::receipts::unix_ms;
 use super::state::OpenOffer;
 use super::view::View;
 use super::{Error, OfferRequest, Wallet};
@@ -15,19 +16,29 @@ use crate::{BadAnswer, Mark, Offer, OwnedNote, Purse};
 
 impl OpenOffer {
     /// Past its expiry an offer could be filled only late, and spending its note ends even that.
-    pub fn can_be_taken(&self, view: &View) -> bool {
-        let has_lapsed = view.now().zip(self.until).is_some_and(|(now, until)| now > until);
-        view.holds(&self.offer.nullifier) && self.offer.expiry >= view.height() && !has_lapsed
+    pub fn may_be_taken(&self, view: &View) -> bool {
+        view.holds(&self.offer.nullifier) && self.offer.expiry >= view.height()
+    }
+
+    /// A clock can be put back, so this never lets the wallet forget the offer.
+    fn has_lapsed(&self, view: &View) -> bool {
+        let by_both_clocks = view.now().map(|now| now.min(unix_ms() / 1000));
+        by_both_clocks.zip(self.until).is_some_and(|(now, until)| now > until)
     }
 }
 
 impl Wallet {
+    /// This directory's offers that the operator would take now.
+    pub(super) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
+        self.state.offers.iter().filter(|open| !open.has_lapsed(view)).map(|open| &open.offer)
+    }
+
     /// Whether anyone could still take `offer`, whoever made it.
     pub async fn is_open(&mut self, offer: &Offer) -> Result<bool, Error> {
         self.running = None;
         let mut view = self.sync_to_act().await?;
         if self.state.exposures.of(&offer.nullifier) == Some(Exposure::Shown) {
-            return Ok(self.state.offers.iter().any(|open| open.offer == *offer));
+            return Ok(self.listed_offers(&view).any(|open| open == offer));
         }
         view.operator = Ok(view.operator?);
         let spend = ask(self.connection.gateway()?.lookup(&[offer.nullifier])).await?.pop();

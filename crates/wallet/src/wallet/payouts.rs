@@ -1,19 +1,22 @@
 //! The fresh ledger accounts that withdrawals pay.
 //!
 //! Asking a replica about one would show it whose the withdrawal was. So the wallet works out what each
-//! holds, and reads everyone's fingerprints to learn when that stops being enough.
+//! holds, from everyone's dealings, until the account itself sends a transaction. A payment to it
+//! changes nothing in what the wallet asks.
 
 use std::collections::HashMap;
+use std::iter::once;
 
 use futures::future::try_join_all;
-use veil_api::ledger::{Excerpt, Fingerprint, Item, ScanAction};
-use veil_protocol::{AccountId, Height, Nullifier, SigningKey};
+use veil_api::ledger::{Dealings, Excerpt, Item, ScanAction};
+use veil_chain::{Cause, Movement};
+use veil_protocol::{AccountId, Height, Nullifier, SigningKey, Withdrawal};
 
 use super::state::Payout;
 use super::{Error, Wallet};
 use crate::recovery::{exit_key, payout_key};
 
-/// The first look at fingerprints starts at a multiple of this, which hides the withdrawal's block.
+/// The first look at dealings starts at a multiple of this, which hides the withdrawal's block.
 const HIDING_BLOCKS: Height = 7200;
 
 impl Payout {
@@ -21,9 +24,39 @@ impl Payout {
         self.withdrawal.payee
     }
 
-    /// Whether the account holds just what the withdrawal paid.
-    pub fn is_untouched(&self) -> bool {
-        self.untouched_to.is_some()
+    /// Whether the account has only been paid.
+    pub fn is_unused(&self) -> bool {
+        self.unused_to.is_some()
+    }
+
+    /// The statement of an unused account.
+    pub fn movements(&self) -> impl Iterator<Item = Movement> {
+        once(self.payment()).chain(self.received.iter().cloned())
+    }
+
+    pub fn watch_senders(&mut self, dealings: &Dealings) {
+        if dealings.senders.contains(&self.account()) {
+            self.put_to_use();
+        }
+    }
+
+    fn put_to_use(&mut self) {
+        (self.unused_to, self.received) = (None, Vec::new());
+    }
+
+    fn payment(&self) -> Movement {
+        let Withdrawal { payee: account, asset, amount } = self.withdrawal;
+        let funds = vec![(asset, amount.into())];
+        Movement { account, height: self.block, cause: Cause::Payout, funds, fee: 0 }
+    }
+
+    /// Takes in its `payments` up to the block at `height`, some of which it may have had.
+    fn advance(&mut self, height: Height, mut payments: Vec<Movement>) {
+        let Some(reviewed) = self.unused_to else { return };
+        let own = payments.iter().position(|payment| *payment == self.payment());
+        own.map(|at| payments.remove(at));
+        self.received.extend(payments.into_iter().filter(|payment| payment.height > reviewed));
+        self.unused_to = Some(height.max(reviewed));
     }
 }
 
@@ -34,8 +67,16 @@ impl Wallet {
 
     /// The wallet's own account, its exit account, and the fresh ones that have been used since.
     pub(super) fn named_accounts(&self) -> Vec<AccountId> {
-        let used = self.state.payouts.iter().filter(|payout| !payout.is_untouched());
+        let used = self.state.payouts.iter().filter(|payout| !payout.is_unused());
         [self.account(), self.exit_account()].into_iter().chain(used.map(Payout::account)).collect()
+    }
+
+    /// Also the unused ones, and those that withdrawals with receipts are about to pay.
+    pub(super) fn all_accounts(&self) -> impl Iterator<Item = AccountId> {
+        let withdrawing = self.state.receipted.iter().filter(|held| held.withdrawal.is_some());
+        let coming = withdrawing.map(|held| payout_key(&self.seed, &held.event.id).public());
+        let paid = self.state.payouts.iter().map(Payout::account);
+        [self.account(), self.exit_account()].into_iter().chain(paid).chain(coming)
     }
 
     /// The key of one of the wallet's accounts, which from now on is named to the ledger.
@@ -47,20 +88,29 @@ impl Wallet {
                 exit_key(&self.seed)
             };
         };
-        payout.untouched_to = None;
+        payout.put_to_use();
         payout_key(&self.seed, &payout.note)
     }
 
     pub(super) fn payouts_in<'a>(&'a self, excerpt: &'a Excerpt) -> impl Iterator<Item = Payout> {
-        let block = excerpt.head.included;
+        // Nobody can have known the account before its batch opened.
+        let (block, opened) = (excerpt.head.included, excerpt.head.height);
         excerpt.items.iter().filter_map(move |(_, item)| {
             let Item::Action { action: ScanAction::Withdrawal(leg, withdrawal), .. } = *item else {
                 return None;
             };
-            let (note, untouched_to) =
-                (Nullifier::of_key(&leg.key), Some(block - 1 - (block - 1) % HIDING_BLOCKS));
+            let (note, unused_to) =
+                (Nullifier::of_key(&leg.key), Some(opened - opened % HIDING_BLOCKS));
             let is_own = payout_key(&self.seed, &note).public() == withdrawal.payee;
-            is_own.then_some(Payout { note, withdrawal, block, untouched_to, watched_from: 0 })
+            let received = Vec::new();
+            is_own.then_some(Payout {
+                note,
+                withdrawal,
+                block,
+                unused_to,
+                watched_from: 0,
+                received,
+            })
         })
     }
 
@@ -79,7 +129,7 @@ impl Wallet {
         height: Height,
     ) -> Result<Vec<Excerpt>, Error> {
         let made = Vec::from_iter(excerpts.iter().flat_map(|excerpt| self.payouts_in(excerpt)));
-        let used = self.reviewed(made, height).await?.into_iter().filter(|it| !it.is_untouched());
+        let used = self.reviewed(made, height).await?.into_iter().filter(|it| !it.is_unused());
         self.deposits_by(Vec::from_iter(used.map(|it| it.account())), (inbox, batches)).await
     }
 
@@ -97,30 +147,44 @@ impl Wallet {
         mut payouts: Vec<Payout>,
         height: Height,
     ) -> Result<Vec<Payout>, Error> {
-        let mut by_fingerprint = HashMap::<_, Vec<_>>::new();
-        for (index, payout) in payouts.iter().enumerate() {
-            by_fingerprint.entry(Fingerprint::from(&payout.account())).or_default().push(index);
-        }
-        while let Some(after) =
-            payouts.iter().filter_map(|it| it.untouched_to).min().filter(|it| *it < height)
-        {
-            let page = self.connection.ledger.movers(after, height).await?;
-            for (block, movers) in &page {
-                let mut counts = HashMap::<usize, usize>::new();
-                let own = movers.iter().filter_map(|mover| by_fingerprint.get(mover)).flatten();
-                own.for_each(|&index| *counts.entry(index).or_default() += 1);
-                for (index, count) in counts {
-                    if count > usize::from(*block == payouts[index].block) {
-                        payouts[index].untouched_to = None;
-                    }
-                }
+        let earliest = payouts.iter().filter_map(|it| it.unused_to).min();
+        let Some(after) = earliest.filter(|after| *after < height) else { return Ok(payouts) };
+        let mut paid = HashMap::<_, _>::from_iter(payouts.iter().map(|it| (it.account(), vec![])));
+        let take = |dealings: Dealings| {
+            payouts.iter_mut().for_each(|payout| payout.watch_senders(&dealings));
+            for payment in dealings.payments {
+                paid.entry(payment.account).and_modify(|own| own.push(payment));
             }
-            let reached = page.last().map_or(height, |(block, _)| *block);
-            payouts
-                .iter_mut()
-                .flat_map(|it| &mut it.untouched_to)
-                .for_each(|to| *to = reached.max(*to));
+        };
+        self.connection.ledger.dealings((after, height), take).await?;
+        for payout in &mut payouts {
+            payout.advance(height, paid.remove(&payout.account()).unwrap_or_default());
         }
         Ok(payouts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_protocol::{Asset, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn an_account_stays_unused_and_counts_each_payment_once_until_it_sends_itself() {
+        let withdrawal = Withdrawal { payee: PublicKey([1; 32]), asset: Asset(1), amount: 37 };
+        let (note, unused_to, received) = (Nullifier::MIN, Some(0), Vec::new());
+        let mut payout =
+            Payout { note, withdrawal, block: 5, unused_to, watched_from: 0, received };
+        let own = payout.payment();
+        let gift = |height| Movement { height, cause: Cause::Payment, ..own.clone() };
+        payout.advance(6, vec![own.clone(), gift(6)]);
+        payout.advance(9, vec![own.clone(), gift(6), gift(8)]);
+        payout.watch_senders(&Dealings { payments: vec![gift(10)], ..Dealings::default() });
+        assert!(payout.is_unused());
+        assert_eq!(Vec::from_iter(payout.movements()), [own.clone(), gift(6), gift(8)]);
+
+        payout.watch_senders(&Dealings { senders: [own.account].into(), ..Dealings::default() });
+        assert!(!payout.is_unused());
     }
 }

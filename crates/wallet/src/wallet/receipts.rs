@@ -8,7 +8,7 @@ use veil_api::gateway::Spend;
 use veil_api::ledger::{Excerpt, Item, ScanAction, ScanLeg};
 use veil_chain::Header;
 use veil_protocol::{
-    Height, Nullifier, PostedAction, Receipt, ReceiptLeg, RollupState, Withdrawal,
+    Balances, Height, Nullifier, PostedAction, Receipt, ReceiptLeg, RollupState, Withdrawal,
 };
 
 use super::connection::ask;
@@ -192,7 +192,10 @@ impl Wallet {
     /// Moves into the history the receipts whose notes `batch` spent, in `events`.
     pub(super) fn close_receipts(&mut self, batch: &Excerpt, events: &[Event]) {
         let spent: HashSet<_> = events.iter().map(|event| event.id).collect();
-        let due = self.state.receipted.extract_if(.., |held| spent.contains(&held.event.id));
+        let is_due = |held: &mut Receipted| {
+            held.receipt.promise.legs.iter().any(|leg| spent.contains(&leg.nullifier))
+        };
+        let due = self.state.receipted.extract_if(.., is_due);
         for held in Vec::from_iter(due) {
             if keeps(batch, &held.receipt) {
                 self.state.history.attach(&held.receipt, held.order, held.unix_ms);
@@ -218,9 +221,19 @@ impl Wallet {
         let started = Instant::now();
         // A note that was unspent since the start is up to date, however fast a daemon trades on.
         let mut behind: HashSet<_> = view.notes().map(OwnedNote::nullifier).collect();
+        let mut unexplained = None;
         while started.elapsed() < FOLLOW_FOR {
             let asked = Instant::now();
             let (spends, spent) = self.next_spends(view).await?;
+            // It may be a deposit that has become final since the ledger was read.
+            if let Some(note) = spends.first().and_then(|(_, it)| self.unknown_input(view, it)) {
+                if unexplained.replace(note) == Some(note) {
+                    return Err(BadAnswer::HiddenSpend.into());
+                }
+                self.read_ledger_again(view).await?;
+                behind = view.notes().map(OwnedNote::nullifier).collect();
+                continue;
+            }
             behind.retain(|note| spent.contains(note));
             for (receipt, posted) in spends {
                 let parents = Vec::from_iter(posted.legs().iter().map(|leg| leg.nullifier()));
@@ -267,6 +280,17 @@ impl Wallet {
         Ok(held.iter().zip(spends).map(is_other).collect())
     }
 
+    /// The note of the owner's that `posted` merges, if `view` lacks it. A split's second note is empty.
+    fn unknown_input(&self, view: &View, posted: &PostedAction) -> Option<Nullifier> {
+        let (action, chain) = (ScanAction::from(posted), self.rollup().chain());
+        let is_unknown = |leg: &&ScanLeg| {
+            !view.holds(&Nullifier::of_key(&leg.key))
+                && are_both_own(&self.seed, chain, action.legs())
+                && OwnedNote::successor(&self.seed, chain, &Balances::EMPTY, leg).is_none()
+        };
+        action.legs().iter().find(is_unknown).map(|leg| Nullifier::of_key(&leg.key))
+    }
+
     /// The actions that spend the notes in `view` and can be applied now, in order. Also all
     /// the notes that actions have spent.
     async fn next_spends(
@@ -285,7 +309,7 @@ impl Wallet {
             Spend::Other => None,
         });
         // An own leg on an unknown note is a split, or a merge with a note that is yet to be found.
-        // Only in the earliest action can it not be the second.
+        // Only the earliest action cannot be waiting for an action before it.
         let has_unfound = |posted: &PostedAction| {
             posted.legs().iter().any(|leg| !view.holds(&leg.nullifier()))
                 && are_both_own(&self.seed, self.rollup().chain(), ScanAction::from(posted).legs())

@@ -1,7 +1,9 @@
 //! Making signed offers and orders unusable, by spending their notes.
 
+use veil_api::gateway::Spend;
 use veil_protocol::{Nullifier, Refusal};
 
+use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
 use super::view::View;
@@ -50,10 +52,13 @@ impl Wallet {
     ) -> Result<(), Error> {
         for _ in 0..TRIES {
             let mut doomed = doomed(self, view);
+            doomed.retain(|note| !view.is_parked(note));
             if doomed.is_empty() {
                 return Ok(());
             }
             self.require_operator(view)?;
+            let gone = self.taken_by_exits(view, &doomed).await?;
+            doomed.retain(|note| !gone.contains(note));
             let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
             let mut notes = self.spendable(view).await?;
             notes.release(&doomed);
@@ -75,6 +80,22 @@ impl Wallet {
             }
         }
         Err(Error::SpentElsewhere)
+    }
+
+    /// Those of `notes` whose exits the operator has taken in. No action can spend them any more.
+    async fn taken_by_exits(
+        &self,
+        view: &View,
+        notes: &[Nullifier],
+    ) -> Result<Vec<Nullifier>, Error> {
+        let exiting = Vec::from_iter(notes.iter().copied().filter(|note| view.is_exiting(note)));
+        if exiting.is_empty() {
+            return Ok(exiting);
+        }
+        let spends = ask(self.connection.gateway()?.lookup(&exiting)).await?;
+        let gone =
+            exiting.into_iter().zip(spends).filter(|(_, it)| matches!(it, Some(Spend::Other)));
+        Ok(gone.map(|(note, _)| note).collect())
     }
 
     /// Whether the running intent's last list of notes was spent whole.

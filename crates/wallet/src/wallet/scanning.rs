@@ -204,7 +204,7 @@ impl Wallet {
             };
             batches.iter().for_each(|batch| self.take_excerpt(&batch.excerpt(|_| true)));
             self.settled.advance(Cursor { batch: span.end, inbox: inbox_cursor });
-            self.save()?;
+            self.save_progress()?;
         }
         Ok(())
     }
@@ -231,7 +231,7 @@ impl Wallet {
         while let Some(batch) = stream.try_next().await? {
             self.take_excerpt(&batch.excerpt(|_| true));
             if saved.elapsed() >= self.connection.checkpoint_every {
-                self.save()?;
+                self.save_progress()?;
                 self.connection
                     .notify(Notice::Scanning { batch: batch.number + 1, batches: span.end });
                 saved = Instant::now();
@@ -264,6 +264,7 @@ impl Wallet {
         // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(excerpt, &events);
         self.state.history.mend(&trail);
+        self.note_landed(&trail);
         let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);
         trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));
         let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));

@@ -4,11 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
-use veil_chain::{Refusal, Transaction};
+use veil_chain::{Movement, Refusal, Transaction};
 use veil_protocol::Height;
 use veil_protocol::Receipt;
+use veil_protocol::{Commitment, Nullifier, Withdrawal};
 use veil_protocol::{Fee, Submission};
-use veil_protocol::{Nullifier, Withdrawal};
 
 use super::entries::{History, Receipted};
 use super::exposure::Exposures;
@@ -32,7 +32,7 @@ pub(super) struct State {
     pub flight: Option<Flight>,
     /// Ledger transactions whose nonces are not final, each account's in order. A reorg may drop them.
     pub transactions: Vec<Sending>,
-    /// Offers whose notes are set aside.
+    /// Offers whose notes are unspent, until the block at which they expire.
     pub offers: Vec<OpenOffer>,
     /// The open orders, whose notes are set aside, and those that ended lately.
     pub orders: Vec<Tracked>,
@@ -51,6 +51,10 @@ pub(super) struct State {
     pub fills_taken: u64,
     /// How many entries of its log of immediate orders an exit has added to `signatures`.
     pub immediates_covered: u64,
+    /// Final deposits and exits that wait in the inbox.
+    pub queued: Vec<Sending>,
+    /// What the legs of the flight and the doubts have made in final batches.
+    pub landed: Vec<Commitment>,
 }
 
 /// One directory can serve several chains.
@@ -136,10 +140,12 @@ pub(super) struct Payout {
     pub withdrawal: Withdrawal,
     /// The block that paid it.
     pub block: Height,
-    /// The account has had no other movement up to this block. `None` once it may have.
-    pub untouched_to: Option<Height>,
+    /// The account has sent nothing up to this block. `None` once it may have.
+    pub unused_to: Option<Height>,
     /// Where the scan has got to with the account's deposits.
     pub watched_from: u64,
+    /// What else an unused account has been paid up to that block.
+    pub received: Vec<Movement>,
 }
 
 /// What the wallet took on the operator's word when it skipped the batches from `from` on.

@@ -7,10 +7,11 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use veil_api::ledger::Clock;
-use veil_chain::{Cause, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, Movement};
+use veil_chain::{Cause, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, Movement, final_height};
 use veil_protocol::{AccountId, Asset, DEADLINE_BLOCKS, Height, Nullifier};
 
-use super::{Entry, Error, Status, Wallet};
+use super::claims::{Claimed, claimed_funds, take_claims};
+use super::{Entry, Error, Notice, Status, Wallet};
 use crate::Activity;
 use crate::recovery::payout_key;
 
@@ -30,7 +31,7 @@ pub struct Selection {
 /// One change of the wallet's funds.
 #[derive(Clone)]
 pub struct Line {
-    /// `None` for what happened under a release before 0.4.0, or in no block.
+    /// `None` for what happened under a release before 0.4.0.
     pub time: Option<SystemTime>,
     /// What it was.
     pub happening: Happening,
@@ -49,7 +50,12 @@ pub enum Happening {
         own_payee: Option<AccountId>,
     },
     /// In a ledger account, and no entry tells of it.
-    Ledger(Movement),
+    Ledger {
+        /// What happened.
+        movement: Movement,
+        /// It is one side of a transfer between the wallet's own accounts.
+        is_internal: bool,
+    },
 }
 
 /// Puts entries and movements together, a part of the history at a time.
@@ -62,12 +68,21 @@ struct Collator<'a> {
     deposits: HashMap<Nullifier, (Height, u64)>,
     /// The payments to own accounts that entries tell of, and whose movements are yet to come.
     explained: HashMap<Payment, usize>,
+    /// The same for the transfers between own accounts.
+    transferred: HashMap<Payment, usize>,
+    /// The claims that have not been listed, oldest first. They go by their blocks, wherever their entries are.
+    claims: VecDeque<Claimed>,
+    /// The notes of all those, listed or not.
+    claimed: HashSet<Nullifier>,
+    accounts: HashSet<AccountId>,
+    /// The block of the latest exit, revocation or claim that the wallet's accounts sent.
+    last_demand: Option<Height>,
     /// When the last entry happened.
     block: Height,
 }
 
-/// The account, the block unless a claim paid, and the funds.
-type Payment = (AccountId, Option<Height>, Asset, u128);
+/// The account, the block and the funds.
+type Payment = (AccountId, Height, Asset, u128);
 
 impl Wallet {
     /// Catches up, and shows `each` the chosen lines, oldest first and a few thousand at a time.
@@ -79,16 +94,20 @@ impl Wallet {
         let newest = selection.last.filter(|_| selection.before.is_none()).unwrap_or(usize::MAX);
         let view = self.sync_for_history(newest, selection.moves).await?;
         let (ledger, accounts) = (&self.connection.ledger, self.named_accounts());
-        let asked = tokio::try_join!(ledger.clock(), ledger.statement(&accounts, view.height()));
+        let asked =
+            tokio::try_join!(ledger.clock(), ledger.statement(&accounts, (0, view.height())));
         let (clock, mut movements) = asked.map_err(Error::from)?;
+        let unused = self.state.payouts.iter().filter(|payout| payout.is_unused());
+        movements.extend(unused.flat_map(|payout| payout.movements()));
+        movements.sort_by_key(|movement| movement.height);
         // The scan has yet to say which of these are the wallet's own withdrawals.
         movements.retain(|it| {
             it.height <= view.height() && !(view.is_behind && it.cause == Cause::Payout)
         });
-        let mut collator = Collator::new(self, clock, movements);
+        let mut collator = Collator::new(self, clock, movements)?;
         let (first, segments) =
             (collator.skip_segments(&selection)?, self.state.history.segments());
-        let mut latest = Vec::new();
+        let (mut latest, mut has_undated) = (Vec::new(), false);
         for segment in first..=segments {
             let mut lines = match segment < segments {
                 true => {
@@ -99,6 +118,7 @@ impl Wallet {
                     true,
                 ),
             };
+            has_undated |= lines.iter().any(|line| line.time.is_none());
             lines.retain(|line| selection.has(line));
             match selection.last {
                 None => each(lines)?,
@@ -107,6 +127,9 @@ impl Wallet {
                     latest.drain(..latest.len().saturating_sub(last));
                 }
             }
+        }
+        if has_undated && selection.since.or(selection.before).is_some() {
+            self.connection.notify(Notice::Undated);
         }
         selection.last.map_or(Ok(()), |_| each(latest))
     }
@@ -125,7 +148,7 @@ impl Selection {
 }
 
 impl<'a> Collator<'a> {
-    fn new(wallet: &'a Wallet, clock: Clock, movements: Vec<Movement>) -> Self {
+    fn new(wallet: &'a Wallet, clock: Clock, mut movements: Vec<Movement>) -> Result<Self, Error> {
         let mut deposits = HashMap::new();
         for Movement { account, height, cause, fee, .. } in &movements {
             let Cause::Deposit { nonce } = *cause else { continue };
@@ -134,14 +157,28 @@ impl<'a> Collator<'a> {
                 (Nullifier::of_deposit(account, nonce, index), (*height, gas))
             }));
         }
-        Self {
+        let (history, mut exits) = (&wallet.state.history, Vec::new());
+        if movements.iter().any(|movement| movement.cause == Cause::Claim) {
+            for segment in 0..history.segments() {
+                let entries = wallet.history_segment(segment)?.into_iter();
+                exits.extend(entries.filter(|entry| claimed_funds(entry).is_some()));
+            }
+            exits.extend_from_slice(history.recent());
+        }
+        let claims = take_claims(&mut movements, exits);
+        Ok(Self {
             wallet,
             clock,
+            last_demand: movements.iter().rfind(|it| it.cause == Cause::Call).map(|it| it.height),
             movements: movements.into(),
             deposits,
             explained: HashMap::new(),
+            transferred: HashMap::new(),
+            claimed: claims.iter().map(|claim| claim.entry.event.id).collect(),
+            claims: claims.into(),
+            accounts: wallet.all_accounts().collect(),
             block: 0,
-        }
+        })
     }
 
     /// Passes over the files that `selection` cannot need, and returns the number of the first that it may.
@@ -164,6 +201,7 @@ impl<'a> Collator<'a> {
             wanted = wanted.saturating_sub(chosen.count());
             if wanted == 0 || self.time_of(Some(start)) < selection.since {
                 self.movements.retain(|movement| movement.height > start);
+                self.claims.retain(|claim| claim.block > start);
                 return Ok(segment);
             }
             entries = self.wallet.history_segment(segment - 1)?;
@@ -171,7 +209,9 @@ impl<'a> Collator<'a> {
         Ok(0)
     }
 
-    fn collate(&mut self, entries: Vec<Entry>, is_last: bool) -> Vec<Line> {
+    fn collate(&mut self, mut entries: Vec<Entry>, is_last: bool) -> Vec<Line> {
+        entries.retain(|it| claimed_funds(it).is_none() || !self.claimed.contains(&it.event.id));
+        place_undated(&mut entries);
         let deposited: HashSet<_> = entries.iter().map(|entry| entry.event.id).collect();
         let seen = self.seen_times(&entries);
         let mut lines =
@@ -190,14 +230,22 @@ impl<'a> Collator<'a> {
                         && !deposited.contains(&Nullifier::of_deposit(&movement.account, nonce, 0))
                 }
                 Cause::Refund => false,
-                Cause::Payout | Cause::Claim => !self.is_explained(&movement),
+                Cause::Payout => !use_up(&mut self.explained, &movement),
                 _ => true,
             };
+            let is_internal = self.is_internal(&movement);
             let (block, time) = (movement.height, self.time_of(Some(movement.height)));
-            lines.extend(
-                is_shown
-                    .then_some(((block, 0), Line { time, happening: Happening::Ledger(movement) })),
-            );
+            lines.extend(is_shown.then_some((
+                (block, 0),
+                Line { time, happening: Happening::Ledger { movement, is_internal } },
+            )));
+        }
+        while let Some(Claimed { entry, payee, block }) =
+            self.claims.pop_front_if(|it| it.block <= end)
+        {
+            let happening =
+                Happening::Rollup { entry: entry.into(), gas: 0, own_payee: Some(payee) };
+            lines.push(((block, 1), Line { time: self.time_of(Some(block)), happening }));
         }
         lines.sort_by_key(|(place, _)| *place);
         lines.into_iter().map(|(_, line)| line).collect()
@@ -226,16 +274,19 @@ impl<'a> Collator<'a> {
 
     /// With its place: within a block, movements come first.
     fn of_entry(&mut self, entry: Entry, mut seen: Option<SystemTime>) -> ((Height, u8), Line) {
-        let (wallet, id) = (self.wallet, entry.event.id);
+        let id = entry.event.id;
         let (mut block, mut gas) = (happened_in(&entry), 0);
         let (own_payee, paid) = match entry.event.activity {
             Activity::Withdrawal(paid) => {
-                let is_own = paid.payee == wallet.account()
-                    || paid.payee == payout_key(&wallet.seed, &id).public();
+                // A fresh account is on no list if the withdrawal's receipt was broken.
+                let is_own = self.accounts.contains(&paid.payee)
+                    || paid.payee == payout_key(&self.wallet.seed, &id).public();
                 (is_own.then_some(paid.payee), vec![(paid.asset, paid.amount)])
             }
             Activity::Exit(note) => {
                 let paid = Vec::from_iter(note.held().map(|it| (it.asset, it.amount)));
+                // A parked note has left the inbox, which had the block of its demand.
+                block = block.or(self.last_demand.filter(|_| entry.status == Status::Queued));
                 (Some(self.exit_payee(&entry, &paid)), paid)
             }
             _ => (None, Vec::new()),
@@ -245,18 +296,10 @@ impl<'a> Collator<'a> {
         {
             (block, gas, seen) = (Some(height), fee, None);
         }
-        if let Some(payee) =
-            own_payee.filter(|_| matches!(entry.status, Status::Final | Status::Late))
-        {
-            let payments = Vec::from_iter(
-                paid.into_iter().map(|(asset, units)| (payee, entry.block, asset, units.into())),
-            );
-            let claim =
-                || self.movements.iter().find(|it| payments.first().copied() == payment_in(it));
-            block = block.or_else(|| claim().map(|movement| movement.height));
-            payments
-                .into_iter()
-                .for_each(|payment| *self.explained.entry(payment).or_default() += 1);
+        if let Some((payee, paid_in)) = own_payee.zip(entry.block) {
+            for (asset, units) in paid {
+                *self.explained.entry((payee, paid_in, asset, units.into())).or_default() += 1;
+            }
         }
         self.block = self.block.max(block.or(entry.block).unwrap_or(0));
         // Its batch may have opened while the ledger's clock was ahead.
@@ -270,15 +313,25 @@ impl<'a> Collator<'a> {
     /// Exits that a release before 0.4.0 sent pay the first account.
     fn exit_payee(&self, entry: &Entry, paid: &[(Asset, u64)]) -> AccountId {
         let account = self.wallet.exit_account();
-        let payment =
-            paid.first().map(|&(asset, units)| (account, entry.block, asset, units.into()));
-        let is_paid = self.movements.iter().any(|movement| payment_in(movement) == payment);
+        let payment = paid.first().zip(entry.block);
+        let payment = payment.map(|(&(asset, units), block)| (account, block, asset, units.into()));
+        let mut payouts = self.movements.iter().filter(|movement| movement.cause == Cause::Payout);
+        let is_paid = payouts.any(|movement| payment_in(movement) == payment);
         if is_paid || entry.status == Status::Queued { account } else { self.wallet.account() }
     }
 
-    fn is_explained(&mut self, movement: &Movement) -> bool {
-        let count = payment_in(movement).and_then(|payment| self.explained.get_mut(&payment));
-        count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    /// A transfer's movement comes before that of its payment.
+    fn is_internal(&mut self, movement: &Movement) -> bool {
+        match movement.cause {
+            Cause::Transfer { to } if self.accounts.contains(&to) => {
+                for &(asset, units) in &movement.funds {
+                    *self.transferred.entry((to, movement.height, asset, units)).or_default() += 1;
+                }
+                true
+            }
+            Cause::Payment => use_up(&mut self.transferred, movement),
+            _ => false,
+        }
     }
 
     fn time_of(&self, block: Option<Height>) -> Option<SystemTime> {
@@ -292,12 +345,24 @@ fn happened_in(entry: &Entry) -> Option<Height> {
 }
 
 fn payment_in(movement: &Movement) -> Option<Payment> {
-    let block = match movement.cause {
-        Cause::Payout => Some(movement.height),
-        Cause::Claim => None,
-        _ => return None,
-    };
-    movement.funds.first().map(|&(asset, units)| (movement.account, block, asset, units))
+    movement.funds.first().map(|&(asset, units)| (movement.account, movement.height, asset, units))
+}
+
+/// Whether `movement` is one of the `expected` payments, which it then takes off.
+fn use_up(expected: &mut HashMap<Payment, usize>, movement: &Movement) -> bool {
+    let count = payment_in(movement).and_then(|payment| expected.get_mut(&payment));
+    count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+}
+
+/// Up to release 0.3.0 only a receipt kept a batch's height. An entry without one is no later than
+/// its settlement, nor than the entries that settled after it.
+fn place_undated(entries: &mut [Entry]) {
+    let mut later = Height::MAX;
+    for entry in entries.iter_mut().rev().filter(|entry| entry.batch.is_some()) {
+        let settled = entry.block.map(|block| final_height(block).min(later));
+        entry.height = entry.height.or(settled);
+        later = entry.height.unwrap_or(later);
+    }
 }
 
 /// A time outside the life of its batch is that of a wrong clock. But if that life ends before it
@@ -309,6 +374,20 @@ fn is_in_life(time: SystemTime, from: Option<SystemTime>, until: Option<SystemTi
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_deposit_that_an_earlier_release_saved_comes_before_the_action_that_spent_it() {
+        let event = crate::Event { activity: Activity::Move, fee: 0, id: Nullifier::MIN };
+        let entry = |(batch, block, height)| Entry {
+            batch: Some(batch),
+            block: Some(block),
+            height,
+            ..Entry::new(event, Status::Final)
+        };
+        let mut entries = [(0, 8, None), (1, 20, None), (2, 21, Some(10))].map(entry);
+        place_undated(&mut entries);
+        assert_eq!(entries.map(|entry| happened_in(&entry)), [8, 13, 13].map(Some));
+    }
 
     #[test]
     fn a_wallets_own_time_stands_when_the_ledgers_clock_goes_back_and_not_when_it_is_wrong_itself()

@@ -10,7 +10,6 @@ use veil_protocol::{Nullifier, Receipt};
 use super::connection::OPERATOR_PATIENCE;
 use super::orders::Visit;
 use super::state::Landmark;
-use super::transactions::FinalNonces;
 use super::view::View;
 use super::{Error, Notice, OrderTag, Wallet};
 use crate::recovery::{Succession, add_unsettled};
@@ -114,13 +113,17 @@ impl Wallet {
         // Those that follow a fill which the quoter missed have only now been found.
         self.label(&labels);
         self.follow_exchanges(&mut view, visits).await?;
-        self.state.offers.retain(|open| open.can_be_taken(&view));
+        self.state.offers.retain(|open| open.may_be_taken(&view));
         self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
         self.attribute_fills();
         self.follow_orders(&view);
         self.drop_void_doubts(&view)?;
-        self.retire_intents()?;
-        self.save()?;
+        let concludes_running = view.operator.is_err() && self.conclude_landed();
+        let written = self.retire_intents().map_err(Error::from).and_then(|()| self.save());
+        self.unless_only_reading(written)?;
+        if concludes_running {
+            return Err(Error::ConcludedMeanwhile);
+        }
         Ok(view)
     }
 
@@ -133,7 +136,6 @@ impl Wallet {
     /// Catches up with the ledger alone. The view lacks the actions that are not final.
     pub(super) async fn sync_with_ledger(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        let final_nonces = self.final_nonces().await?;
         let mut ledger = self.connection.ledger.status().await?;
         loop {
             self.check_landmark(&ledger.finalized).await?;
@@ -151,29 +153,38 @@ impl Wallet {
                 break;
             }
         }
-        self.view_of(ledger, final_nonces).await
+        self.view_of(ledger).await
+    }
+
+    /// Brings `view` up to the ledger's present. What it has from the operator and exchanges stays.
+    pub(super) async fn read_ledger_again(&mut self, view: &mut View) -> Result<(), Error> {
+        let stale = std::mem::replace(view, Box::pin(self.sync_with_ledger()).await?);
+        (view.operator, view.visits) = (stale.operator, stale.visits);
+        self.apply_receipts(view);
+        Ok(())
     }
 
     /// [`Self::sync_with_ledger`] without the scan, for a command that only follows its transactions.
     pub(super) async fn glance_at_ledger(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        let final_nonces = self.final_nonces().await?;
-        match self.connection.ledger.status().await? {
-            ledger if ledger.finalized.frozen => self.sync_with_ledger().await,
-            ledger => self.view_of(ledger, final_nonces).await,
+        let ledger = self.connection.ledger.status().await?;
+        if ledger.finalized.frozen {
+            return self.sync_with_ledger().await;
         }
+        self.check_landmark(&ledger.finalized).await?;
+        self.view_of(ledger).await
     }
 
     fn unread(&self, ledger: &LedgerStatus) -> u64 {
         ledger.finalized.rollup.batches.saturating_sub(self.settled.cursor().batch)
     }
 
-    async fn view_of(
-        &mut self,
-        ledger: LedgerStatus,
-        final_nonces: FinalNonces,
-    ) -> Result<View, Error> {
+    async fn view_of(&mut self, ledger: LedgerStatus) -> Result<View, Error> {
         self.connection.follow(&ledger);
+        // Any device may have claimed any note.
+        if ledger.finalized.frozen {
+            self.settled.doubt_all();
+        }
         let history = &mut self.state.history;
         self.settled
             .close_claims(&self.connection.ledger, |_, event| history.claimed(event))
@@ -186,12 +197,28 @@ impl Wallet {
         self.review_payouts(ledger.finalized.height).await?;
         let named = self.named_accounts();
         let seen = |_, event| unsettled.push(event);
-        add_unsettled(&self.connection.ledger, &mut ahead, &ledger.finalized, Some(&named), seen)
-            .await?;
+        let demanded_in = add_unsettled(
+            &self.connection.ledger,
+            &mut ahead,
+            &ledger.finalized,
+            Some(&named),
+            seen,
+        )
+        .await?;
         let ([ahead], operator) = (ahead, Err(Error::NoGateway));
         let (visits, followed_at) = (Vec::new(), None);
-        let view = View { ledger, operator, ahead, unsettled, visits, is_behind, followed_at };
-        self.follow_transactions(&view, &final_nonces).await?;
+        let view = View {
+            ledger,
+            operator,
+            ahead,
+            unsettled,
+            demanded_in,
+            visits,
+            is_behind,
+            followed_at,
+        };
+        self.follow_transactions(&view).await?;
+        self.follow_queued(&view)?;
         Ok(view)
     }
 

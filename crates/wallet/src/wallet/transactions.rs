@@ -2,27 +2,25 @@
 //!
 //! A refused or dropped transaction can still be included, until another takes its nonce. So its fate
 //! is known only when that nonce is final, and the wallet gives the nonce of a refused one to a blank.
+//!
+//! Another device may sign the very same call. So each signature is made afresh, and a transaction has
+//! taken effect only if the ledger holds its signature.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use veil_api::ledger::{AccountStatus, Progress};
+use veil_api::ledger::{AccountStatus, Progress, Sent};
 use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
-use veil_protocol::{AccountId, Asset, Balances, Height, Nullifier};
+use veil_protocol::{AccountId, Asset, Balances, Nullifier};
 
 use super::awaiting::Goal;
 use super::state::Sending;
 use super::view::View;
 use super::{Error, Notice, Request, Wallet};
 use crate::note::add;
-use crate::{Activity, OwnedNote, Totals};
-
-/// The ledger can tell what became of a transaction for at least this many blocks, unless it is flooded.
-const REMEMBERED_BLOCKS: Height = 7200;
+use crate::{OwnedNote, Totals};
 
 /// More than a transaction takes beside its call's list.
 pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
-
-pub(super) type FinalNonces = BTreeMap<AccountId, u64>;
 
 impl Wallet {
     /// Signs `calls` for the running intent, each by the account beside it, saves them and sends them.
@@ -43,7 +41,6 @@ impl Wallet {
             intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(&call) }));
             self.enqueue(view, (sender, &account), &call, Some(name), part);
         }
-        self.save()?;
         self.send_transactions().await
     }
 
@@ -57,15 +54,6 @@ impl Wallet {
         let nonce = self.next_nonce(sender, &account);
         let trial = self.sign_call(sender, nonce, call);
         Ok(self.connection.ledger.submit(&[trial]).await? != [Progress::Refused(Refusal::Busy)])
-    }
-
-    /// For each account with a transaction on its way, the number of its final ones.
-    pub(super) async fn final_nonces(&self) -> Result<FinalNonces, Error> {
-        let mut nonces = FinalNonces::new();
-        for sender in self.senders() {
-            nonces.insert(sender, self.connection.ledger.final_nonce(&sender).await?);
-        }
-        Ok(nonces)
     }
 
     /// Returns once each of the running intent's transactions is in a block, or has come to nothing.
@@ -99,73 +87,50 @@ impl Wallet {
         }
     }
 
-    /// Closes the transactions below `final_nonces`, and sends again whichever others need it.
-    /// `view` must be no older than those.
-    pub(super) async fn follow_transactions(
-        &mut self,
-        view: &View,
-        final_nonces: &FinalNonces,
-    ) -> Result<(), Error> {
-        let is_closed =
-            |it: &Sending| final_nonces.get(&it.sender()).is_some_and(|next| it.nonce() < *next);
-        if self.state.transactions.iter().any(is_closed) {
-            let (progress, mut fates) = (self.progress().await?, Vec::new());
-            for (sending, progress) in self.state.transactions.iter().zip(progress) {
-                if is_closed(sending) {
-                    let is_done = matches!(progress, Progress::Final { .. })
-                        || self.has_left_traces(view, sending)?;
-                    fates.push(match is_done {
-                        true => None,
-                        false => Some(self.connection.ledger.account(&sending.sender()).await?),
-                    });
+    /// Closes the transactions whose nonces are final, and sends again whichever others need it.
+    pub(super) async fn follow_transactions(&mut self, view: &View) -> Result<(), Error> {
+        let (traces, sent) = (self.trace().await?, std::mem::take(&mut self.state.transactions));
+        let (count, mut displaced) = (sent.len(), Vec::new());
+        for (sending, trace) in sent.into_iter().zip(traces) {
+            match trace {
+                // Until the view has its block, only the transaction accounts for its funds.
+                Some(Progress::Final { height }) if height <= view.height() => self.queue(sending),
+                None => {
+                    displaced.push(sending.transaction.clone());
+                    self.state.transactions.push(sending);
+                }
+                Some(_) => self.state.transactions.push(sending),
+            }
+        }
+        let has_closed = self.state.transactions.len() < count || !displaced.is_empty();
+        let senders = Vec::from_iter(displaced.iter().map(Transaction::sender));
+        let accounts = self.connection.ledger.accounts(&senders).await?;
+        let is_displaced = |it: &mut Sending| displaced.contains(&it.transaction);
+        let displaced = Vec::from_iter(self.state.transactions.extract_if(.., is_displaced));
+        for (sending, account) in displaced.into_iter().zip(accounts) {
+            let is_gone = |note| view.is_exiting(&note) || !self.settled.holds(&note);
+            match sending.refusal.clone() {
+                // Another device has demanded the note.
+                _ if demanded(sending.transaction.call()).is_some_and(is_gone) => {
+                    self.queue(sending);
+                }
+                Some(refusal) => self.drop_transaction(&sending, refusal),
+                None => {
+                    let Sending { transaction, intent, part, .. } = sending;
+                    let sender = (transaction.sender(), &account);
+                    self.enqueue(view, sender, transaction.call(), intent, part);
                 }
             }
-            let closed = Vec::from_iter(self.state.transactions.extract_if(.., |it| is_closed(it)));
-            for (sending, account) in closed.into_iter().zip(fates) {
-                match (account, sending.refusal.clone()) {
-                    (None, _) => {}
-                    (_, Some(refusal)) => self.drop_transaction(&sending, refusal),
-                    // Another device has taken its nonce.
-                    (Some(account), None) => {
-                        let Sending { transaction, intent, part, .. } = sending;
-                        let sender = (transaction.sender(), &account);
-                        self.enqueue(view, sender, transaction.call(), intent, part);
-                    }
-                }
-            }
-            self.save()?;
+        }
+        if has_closed {
+            self.save_progress()?;
         }
         self.send_transactions().await
     }
 
-    /// The wallet's ledger accounts, its own first, with its transactions that are in no block yet.
-    pub(super) async fn accounts_ahead(&mut self) -> Result<Vec<AccountAhead>, Error> {
-        let in_blocks = |progress: Vec<_>| progress.iter().map(is_included).collect::<Vec<_>>();
-        let (named, mut included) = (self.named_accounts(), in_blocks(self.progress().await?));
-        let statuses = loop {
-            let statuses = self.connection.ledger.accounts(&named).await?;
-            let since = in_blocks(self.progress().await?);
-            // Otherwise a block came in between, and the accounts may or may not show it.
-            if std::mem::replace(&mut included, since) == included {
-                break statuses;
-            }
-        };
-        let untouched =
-            self.state.payouts.iter().filter(|it| it.is_untouched()).map(|it| it.withdrawal);
-        let held = named.into_iter().zip(statuses.into_iter().map(|status| status.balances));
-        let held =
-            held.chain(untouched.map(|paid| (paid.payee, vec![(paid.asset, paid.amount.into())])));
-        let ahead = |(id, held): (_, Vec<_>)| {
-            let (held, coming, going) = (held.into_iter().collect(), Totals::new(), Totals::new());
-            let mut ahead = AccountAhead { id, held, coming, going };
-            for (sending, included) in self.state.transactions.iter().zip(&included) {
-                if sending.sender() == id && !included && sending.refusal.is_none() {
-                    ahead.expect(sending.transaction.call(), &self.connection.limits);
-                }
-            }
-            ahead
-        };
-        Ok(held.map(ahead).collect())
+    /// For each transaction, whether it is in a block.
+    pub(super) async fn inclusions(&self) -> Result<Vec<bool>, Error> {
+        Ok(self.progress().await?.iter().map(is_included).collect())
     }
 
     /// The notes of deposits that are not final yet.
@@ -223,14 +188,20 @@ impl Wallet {
                 );
             }
         }
+        if outgoing.is_empty() {
+            return Ok(());
+        }
+        // Saved first: a copy that is out and forgotten would be signed a second time.
+        self.save()?;
         let answers = self.connection.ledger.submit(&outgoing).await?;
-        let answer = |sending: &Sending| {
+        // An answer goes by the id, so only a refusal is sure to be about this signature.
+        let refusal = |sending: &Sending| {
             let at = outgoing.iter().position(|sent| *sent == sending.transaction)?;
-            Some(answers[at].clone())
+            Some(answers[at].clone()).filter(is_lost)
         };
-        let latest = self.state.transactions.iter().zip(progress);
-        let latest: Vec<_> = latest.map(|(it, before)| answer(it).unwrap_or(before)).collect();
-        self.note_progress(&latest)
+        let latest = self.state.transactions.iter().zip(self.progress().await?);
+        let latest = latest.map(|(it, now)| refusal(it).filter(|_| is_lost(&now)).unwrap_or(now));
+        self.note_progress(&Vec::from_iter(latest))
     }
 
     fn note_progress(&mut self, progress: &[Progress]) -> Result<(), Error> {
@@ -250,27 +221,10 @@ impl Wallet {
         if refused { self.save() } else { Ok(()) }
     }
 
-    /// Whether a transaction that the ledger does not call final is only too old to be remembered.
-    fn has_left_traces(&self, view: &View, sending: &Sending) -> Result<bool, Error> {
-        let call = sending.transaction.call();
-        if let Some(note) = self.notes_of(sending).first() {
-            let closed = self.closed_since(|entry| entry.block < Some(sending.signed_at))?;
-            let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
-            let mut events = settled.chain(&view.unsettled);
-            let made = Activity::Deposit(note.balances);
-            return Ok(events.any(|event| event.id == note.origin && event.activity == made));
-        }
-        if let Some(note) = demanded(call) {
-            return Ok(view.is_exiting(&note) || !self.settled.holds(&note));
-        }
-        Ok(sending.refusal.is_none() && view.height() >= sending.signed_at + REMEMBERED_BLOCKS)
-    }
-
     /// Records that a transaction will never take effect.
     fn drop_transaction(&mut self, sending: &Sending, refusal: Refusal) {
         let is_running = self.running.as_ref().map(|it| &it.name) == sending.intent.as_ref();
-        let mut intents = self.state.intents.iter_mut();
-        let intent = intents.find(|intent| Some(&intent.name) == sending.intent.as_ref());
+        let intent = self.intent_named(sending.intent.as_ref());
         let was_done = intent.as_ref().is_none_or(|intent| intent.conclusion.is_some());
         if let Some(intent) = intent {
             intent.calls[sending.part] = Err(refusal.clone());
@@ -280,7 +234,7 @@ impl Wallet {
         }
         if was_done {
             for note in self.notes_of(sending) {
-                self.state.history.dropped(&note);
+                self.state.history.dropped(&note, sending.signed_at);
             }
         }
         if !(is_running && sending.intent.is_some()) {
@@ -288,9 +242,15 @@ impl Wallet {
         }
     }
 
+    async fn trace(&self) -> Result<Vec<Option<Progress>>, Error> {
+        let sent =
+            self.state.transactions.iter().map(|it| Sent::new(&it.transaction, it.signed_at));
+        Ok(self.connection.ledger.trace(sent.collect()).await?)
+    }
+
+    /// One that is displaced counts as lost, until [`Self::follow_transactions`] closes it.
     async fn progress(&self) -> Result<Vec<Progress>, Error> {
-        let ids: Vec<_> = self.state.transactions.iter().map(|it| it.transaction.id()).collect();
-        Ok(self.connection.ledger.progress(&ids).await?)
+        Ok(self.trace().await?.into_iter().map(|it| it.unwrap_or(Progress::Unknown)).collect())
     }
 
     /// The cheapest call that `account` can make.
@@ -319,7 +279,7 @@ impl Wallet {
 
     fn sign_call(&mut self, sender: AccountId, nonce: u64, call: Call) -> Transaction {
         let key = self.use_account(sender);
-        Transaction::sign(&key, self.rollup().chain(), nonce, call)
+        Transaction::sign_afresh(&key, self.rollup().chain(), nonce, call)
     }
 
     fn deposit_notes(&self, account: AccountId, nonce: u64, call: &Call) -> Vec<OwnedNote> {
@@ -335,50 +295,16 @@ impl Wallet {
     }
 }
 
-/// A ledger account, and what this wallet's transactions that are in no block will do to it.
-pub(super) struct AccountAhead {
-    pub id: AccountId,
-    held: Totals,
-    coming: Totals,
-    going: Totals,
-}
-
-impl AccountAhead {
-    fn expect(&mut self, call: &Call, limits: &Limits) {
-        add(&mut self.going, [(Asset::FEE, cost_of(call, limits).into())]);
-        match call {
-            Call::Faucet(_) => {
-                add(&mut self.coming, funds_of(call));
-                add(&mut self.coming, [(Asset::FEE, gas::FAUCET_ALLOWANCE.into())]);
-            }
-            Call::Deposit(_) | Call::Transfer { .. } => add(&mut self.going, funds_of(call)),
-            _ => {}
-        }
-    }
-
-    /// What is in the account and will stay.
-    pub fn staying(&self) -> Totals {
-        less(self.held.clone(), &self.going)
-    }
-
-    /// What a transaction that is signed now will find there.
-    pub fn available(&self) -> Totals {
-        let mut all = self.held.clone();
-        add(&mut all, self.coming.clone());
-        less(all, &self.going)
-    }
-}
-
 impl Sending {
     pub fn is_deposit(&self) -> bool {
         deposited(self.transaction.call()).is_some()
     }
 
-    fn sender(&self) -> AccountId {
+    pub fn sender(&self) -> AccountId {
         self.transaction.sender()
     }
 
-    fn nonce(&self) -> u64 {
+    pub fn nonce(&self) -> u64 {
         self.transaction.nonce()
     }
 }
@@ -398,7 +324,7 @@ pub(super) fn deposit_call(notes: Vec<NewNote>) -> Call {
     Call::Deposit(notes)
 }
 
-fn deposited(call: &Call) -> Option<&[NewNote]> {
+pub(super) fn deposited(call: &Call) -> Option<&[NewNote]> {
     if let Call::Deposit(notes) = call { Some(notes) } else { None }
 }
 
@@ -410,13 +336,6 @@ pub(super) fn demanded(call: &Call) -> Option<Nullifier> {
         }
         _ => None,
     }
-}
-
-/// What is in all of `accounts`, and will stay.
-pub(super) fn staying_in(accounts: &[AccountAhead]) -> Totals {
-    let mut totals = Totals::new();
-    accounts.iter().for_each(|account| add(&mut totals, account.staying()));
-    totals
 }
 
 /// What `call` mints, pays, deposits or demands.
@@ -436,14 +355,6 @@ pub(super) fn funds_of(call: &Call) -> Totals {
     };
     let mut totals = Totals::new();
     add(&mut totals, amounts.into_iter().map(|(asset, amount)| (asset, amount.into())));
-    totals
-}
-
-fn less(mut totals: Totals, taken: &Totals) -> Totals {
-    totals.retain(|asset, units| {
-        *units = units.saturating_sub(taken.get(asset).map_or(0, |taken| *taken));
-        *units > 0
-    });
     totals
 }
 

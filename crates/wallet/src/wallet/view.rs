@@ -1,5 +1,6 @@
 //! The present, as a command works it out from the saved state.
 
+use std::collections::HashMap;
 use std::time::Instant;
 
 use veil_api::exchange::{ExchangeClient, ExchangeError, Report};
@@ -22,6 +23,8 @@ pub(super) struct View {
     pub ahead: Scanner,
     /// Deposits and exits that wait in the inbox, or the claims paid since a freeze.
     pub unsettled: Vec<Event>,
+    /// The block of each exit or revocation that waits in the inbox, whoever sent it.
+    pub demanded_in: HashMap<Nullifier, Height>,
     /// One for each exchange, the connection's first among them first.
     pub visits: Vec<Visit>,
     /// The scan has not reached the last final batch of `ledger`.
@@ -55,8 +58,13 @@ impl View {
 
     /// Whether `note` is a deposit that no final batch has consumed.
     pub fn is_queued(&self, note: &OwnedNote) -> bool {
+        self.has_queued(&note.origin)
+    }
+
+    /// The same, for the note with this origin.
+    pub fn has_queued(&self, origin: &Nullifier) -> bool {
         let mut events = self.unsettled.iter();
-        events.any(|it| matches!(it.activity, Activity::Deposit(_)) && it.id == note.origin)
+        events.any(|it| matches!(it.activity, Activity::Deposit(_)) && it.id == *origin)
     }
 
     /// The least height that a batch opened from now on can have.

@@ -56,22 +56,21 @@ impl Wallet {
                 sent?;
             }
         }
+        Ok(self.withdrawn(match request.amount {
+            Amount::All => self.left_behind(&view, request.asset),
+            Amount::Units(_) => 0,
+        }))
+    }
+
+    /// What the running intent has receipts for.
+    pub(super) fn withdrawn(&self, left_behind: u128) -> Withdrawn {
         let paid = self.intent().payments.iter();
         let (receipts, amounts): (Vec<_>, Vec<_>) = paid
             .filter_map(|(receipt, payment)| {
                 Some((receipt.clone(), u128::from(payment.as_ref()?.amount)))
             })
             .unzip();
-        let left_behind = match request.amount {
-            Amount::All => self.left_behind(&view, request.asset),
-            Amount::Units(_) => 0,
-        };
-        Ok(Withdrawn {
-            units: amounts.into_iter().sum(),
-            receipts,
-            left_behind,
-            payees: self.payees(),
-        })
+        Withdrawn { units: amounts.into_iter().sum(), receipts, left_behind, payees: self.payees() }
     }
 
     /// The accounts that the running intent has paid.

@@ -26,7 +26,8 @@ pub struct Unfinished {
 /// `dir` must then not say that it has had no effect.
 pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
     let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
-    claim::names(dir, &prefix).is_ok_and(|names| !names.is_empty())
+    let is_unreadable = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
+    claim::names(dir, &prefix).map_or_else(is_unreadable, |names| !names.is_empty())
         // Only the wallet's key can read which ids a quoter has had.
         || (id.is_some() && ["buy", "sell"].contains(&verb) && super::immediate::has_any(dir))
 }
@@ -87,7 +88,7 @@ impl Wallet {
         if self.adopt_immediate()? {
             self.running = Some(Running { name, repeated: true });
         }
-        if !request.repeats(&self.intent().request, self.account()) {
+        if !self.is_repeat(&request, self.intent()) {
             self.running = None;
             return Err(Error::OtherTerms);
         }
@@ -111,6 +112,10 @@ impl Wallet {
     pub(in crate::wallet) fn intent_mut(&mut self) -> &mut Intent {
         let index = self.running_index().expect("a command is running");
         &mut self.state.intents[index]
+    }
+
+    pub(in crate::wallet) fn intent_named(&mut self, name: Option<&String>) -> Option<&mut Intent> {
+        self.state.intents.iter_mut().find(|intent| Some(&intent.name) == name)
     }
 
     pub(in crate::wallet) fn running_name(&self) -> Option<&String> {
@@ -216,7 +221,11 @@ impl Wallet {
                 return Ok(!self.is_awaited(intent));
             }
             let orders = intent.attempts.len() + intent.orders.len();
-            let is_still = !self.is_awaited(intent) && (intent.conclusion.is_some() || orders == 0);
+            let is_queued =
+                self.state.queued.iter().any(|it| it.intent.as_ref() == Some(&intent.name));
+            let is_still = !self.is_awaited(intent)
+                && !is_queued
+                && (intent.conclusion.is_some() || orders == 0);
             return is_still
                 .then(|| self.vault.save(&intent.name, intent))
                 .transpose()
@@ -231,10 +240,16 @@ impl Wallet {
         }
     }
 
+    /// An earlier release's defaults count only for what has begun, so that nothing new is done under them.
+    fn is_repeat(&self, request: &Request, intent: &Intent) -> bool {
+        let has_begun =
+            || intent.conclusion.is_some() || self.is_awaited(intent) || self.is_committed(intent);
+        *request == intent.request
+            || (request.repeats(&intent.request, self.account()) && has_begun())
+    }
+
     fn abandoned(&self, request: &Request) -> Result<Option<(String, Claim)>, VaultError> {
-        let equal = |intent: &&Intent| {
-            intent.id.is_none() && request.repeats(&intent.request, self.account())
-        };
+        let equal = |intent: &&Intent| intent.id.is_none() && self.is_repeat(request, intent);
         for intent in self.state.intents.iter().filter(equal) {
             if let Standing::Abandoned(claim) = Claim::take(&self.vault.dir().join(&intent.name))? {
                 return Ok(Some((intent.name.clone(), claim)));

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::OrderId;
-use veil_protocol::{AccountId, Receipt};
+use veil_protocol::{AccountId, Receipt, Withdrawal};
 
 use super::claim::Claim;
 use crate::wallet::Error;
@@ -78,6 +78,9 @@ pub enum Effect {
     Exited(Exited),
     /// The payment is in a block.
     Transferred(Totals),
+    /// The swap is final, and the operator cannot be asked for its receipt. So is a withdrawal, if this
+    /// has one, but that is reported as [`Self::Withdrew`].
+    Settled(Option<Withdrawal>),
 }
 
 /// A withdrawal that has its receipts.
@@ -85,7 +88,7 @@ pub enum Effect {
 pub struct Withdrawn {
     /// The base units that the payee gets.
     pub units: u128,
-    /// One, unless the amount did not fit a note.
+    /// One, unless the amount did not fit a note, or it settled and the operator is gone.
     pub receipts: Vec<Receipt>,
     /// Base units of the asset that offers, orders and unfinished deposits kept out of "all".
     pub left_behind: u128,

@@ -7,7 +7,7 @@ use super::{
     may_have_run,
 };
 use crate::wallet::awaiting::Goal;
-use crate::wallet::{Error, OrderState, Wallet};
+use crate::wallet::{Error, Notice, OrderState, Wallet};
 
 impl Wallet {
     /// Carries `command` out, or finishes an earlier run of it. Others can use the directory during
@@ -40,8 +40,12 @@ impl Wallet {
     }
 
     async fn carry_out(&mut self, wait: bool) -> Result<Effect, Error> {
+        let intent = self.intent();
         // "All are cancelled" must be true when it is said, whatever was signed since an earlier run.
-        if self.intent().id.is_none() && self.intent().request.is_sweeping() {
+        let is_stale = intent.id.is_none() && intent.request.is_sweeping();
+        let is_half_way =
+            matches!(&intent.conclusion, Some(Ok(Effect::Exited(it))) if !it.finished);
+        if is_stale || (wait && is_half_way) {
             self.intent_mut().conclusion = None;
         }
         let effect = match self.intent().conclusion.clone() {
@@ -50,6 +54,10 @@ impl Wallet {
             }
             Some(Ok(effect)) => {
                 self.sync().await?;
+                // A reorg may have dropped it.
+                if matches!(effect, Effect::Deposited(_) | Effect::Transferred(_)) {
+                    self.await_inclusion().await?;
+                }
                 self.brought_up_to_date(effect)
             }
             None => {
@@ -66,7 +74,26 @@ impl Wallet {
             self.await_funds(&effect).await?;
             self.check_standing(&effect).await?;
         }
-        Ok(effect)
+        self.as_the_ledger_has_it(effect)
+    }
+
+    /// What the transactions of `effect` come to by now, whatever they were when it was saved.
+    fn as_the_ledger_has_it(&self, effect: Effect) -> Result<Effect, Error> {
+        let with_funds = match effect {
+            Effect::Minted(_) => Effect::Minted,
+            Effect::Deposited(_) => Effect::Deposited,
+            Effect::Transferred(_) => Effect::Transferred,
+            other => return Ok(other),
+        };
+        let intent = self.intent();
+        match intent.refusal() {
+            Some(veil_chain::Refusal::Frozen) => return Err(Error::Refunded),
+            Some(refusal) => return Err(Error::Dropped(refusal)),
+            None => {}
+        }
+        let refused = intent.calls.iter().filter_map(|call| call.clone().err());
+        refused.for_each(|refusal| self.warn(Notice::OnlyInPart(refusal)));
+        Ok(with_funds(intent.moved()))
     }
 
     async fn perform(&mut self, wait: bool) -> Result<Effect, Error> {
@@ -93,6 +120,12 @@ impl Wallet {
     fn brought_up_to_date(&self, effect: Effect) -> Effect {
         if let Effect::Withdrew(withdrawn) = effect {
             return Effect::Withdrew(Withdrawn { payees: self.payees(), ..withdrawn });
+        }
+        if let Effect::Settled(Some(last)) = effect {
+            let mut withdrawn = self.withdrawn(0);
+            withdrawn.units += u128::from(last.amount);
+            withdrawn.payees.push(last.payee);
+            return Effect::Withdrew(withdrawn);
         }
         if let Effect::Exited(exited) = effect {
             return Effect::Exited(Exited { withdrawn: self.intent().withdrawn(), ..exited });
@@ -134,11 +167,6 @@ impl Wallet {
 
     /// An effect may be old, and must not be reported if it has since been undone.
     async fn check_standing(&mut self, effect: &Effect) -> Result<(), Error> {
-        if let (Effect::Minted(_) | Effect::Deposited(_) | Effect::Transferred(_), Some(refusal)) =
-            (effect, self.intent().refusal())
-        {
-            return Err(Error::Dropped(refusal));
-        }
         if matches!(self.check_receipts_stand(&effect.receipts()), Err(Error::BrokenReceipt)) {
             self.void_broken().await?;
         }
@@ -154,9 +182,12 @@ impl Wallet {
         let (cost, ended_orders) = (intent.cost.clone(), self.ended_orders(intent));
         let mut verdict = match &result {
             Ok(_) => Verdict::Done,
-            Err(Error::RefusedEarlier { .. } | Error::Dropped(_) | Error::BrokenReceipt) => {
-                Verdict::Refused
-            }
+            Err(
+                Error::RefusedEarlier { .. }
+                | Error::Dropped(_)
+                | Error::Refunded
+                | Error::BrokenReceipt,
+            ) => Verdict::Refused,
             Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
             Err(error) if error.is_refusal() => Verdict::Refused,
             Err(_) if self.has_acted(intent) => Verdict::Unknown,

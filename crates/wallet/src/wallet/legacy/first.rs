@@ -67,7 +67,7 @@ pub(super) fn migrate(
     vault: &Vault,
     rollup: &Rollup,
 ) -> Result<wallet::State, VaultError> {
-    let mut state = wallet::State { history: first.history.into(), ..Default::default() };
+    let mut state = wallet::State { history: first.history.migrated(), ..Default::default() };
     let adopt = |intents: &mut Vec<Intent>, request: Request| {
         let name = unreported_name(&request, intents.len() as u64, rollup);
         Claim::create(&vault.dir().join(&name))?;

@@ -2,6 +2,7 @@
 
 mod first;
 mod second;
+mod third;
 
 use super::state::State;
 use crate::vault::Stored;
@@ -16,6 +17,10 @@ pub(super) fn migrate(
         let ((cursor, notes), state) = stored.parse()?;
         let checkpoint = Checkpoint { cursor, notes, doubted: Default::default() };
         return Ok((checkpoint, first::migrate(state, vault, rollup)?));
+    }
+    if stored.version == 3 {
+        let (checkpoint, state): (_, third::State) = stored.parse()?;
+        return Ok((checkpoint, state.into()));
     }
     let (checkpoint, state): (_, second::State) = stored.parse()?;
     Ok((checkpoint, state.into()))

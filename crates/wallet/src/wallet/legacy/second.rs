@@ -32,7 +32,7 @@ pub(super) struct State {
 }
 
 #[derive(BorshDeserialize)]
-struct Receipted {
+pub(super) struct Receipted {
     receipt: Receipt,
     event: Event,
     legs: Vec<ScanLeg>,
@@ -44,7 +44,7 @@ struct Receipted {
 impl From<State> for wallet::State {
     fn from(old: State) -> Self {
         Self {
-            history: old.history.into(),
+            history: old.history.migrated(),
             landmark: old.landmark,
             unconfirmed: old.unconfirmed,
             receipted: old.receipted.into_iter().map(Into::into).collect(),

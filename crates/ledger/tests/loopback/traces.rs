@@ -1,0 +1,51 @@
+use veil_api::ledger::{Progress, Sent};
+use veil_chain::{Cause, Refusal};
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_signature_in_the_block_is_final_also_once_the_replica_has_forgotten_it() {
+    let mut cluster = Cluster::start();
+    let sign = |nonce, units| {
+        Transaction::sign_afresh(
+            &key("ann"),
+            &cluster.chain,
+            nonce,
+            Call::Faucet(vec![(USDC, units)]),
+        )
+    };
+    let (own, twin, rival, later) = (sign(0, 1), sign(0, 1), sign(0, 2), sign(1, 1));
+    let head = cluster.stall(true).await.head.height;
+    let sent = [&own, &twin, &rival, &later].map(|it| Sent::new(it, head)).to_vec();
+    cluster.client.submit(&[own.clone(), twin]).await.unwrap();
+    let taken = Progress::Refused(Refusal::NonceUsed { expected: 1 });
+    assert_eq!(
+        cluster.client.trace(sent.clone()).await.unwrap(),
+        [Progress::Pending, taken, Progress::Unknown, Progress::Unknown].map(Some)
+    );
+
+    cluster.stall(false).await;
+    let height = cluster.commit(&[own]).await[0];
+    let truth = [Some(Progress::Final { height }), None, None, Some(Progress::Unknown)];
+    assert_eq!(cluster.client.trace(sent.clone()).await.unwrap(), truth);
+
+    // A replica that starts from a later snapshot has only the archive.
+    cluster.commit(&cluster.payments("bob", 600)).await;
+    cluster.ledger.stop_replica(0).await;
+    cluster.ledger.start_replica(0);
+    assert_eq!(cluster.replica(0).trace(sent).await.unwrap(), truth);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dealings_tell_senders_from_payees_and_leave_out_payments_of_nothing() {
+    let cluster = Cluster::start();
+    let mut transactions = cluster.payments("ann", 1);
+    let dust = Call::Transfer { to: key("dusted").public(), asset: USDC, amount: 0 };
+    transactions.push(Transaction::sign(&key("ann"), &cluster.chain, 2, dust));
+    let last = cluster.commit(&transactions).await[2];
+    let mut pages = Vec::new();
+    cluster.client.dealings((0, last), |page| pages.push(page)).await.unwrap();
+    assert_eq!(pages[0].senders, [key("ann").public()].into());
+    let paid = pages[0].payments.iter().map(|it| (it.account, it.cause, it.funds.clone()));
+    assert_eq!(Vec::from_iter(paid), [(key("sink").public(), Cause::Payment, vec![(USDC, 1)])]);
+}

@@ -25,6 +25,7 @@ mod outbox;
 mod patience;
 mod session;
 mod snapshot;
+mod stopwatch;
 mod task;
 #[cfg(test)]
 mod tests;

@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,18 +15,23 @@ use veil_disk::DataKey;
 use veil_protocol::{ChainId, Encoded, Fee, Format, before_schnorr};
 use veil_replication::{Saved, SnapshotJob, StateMachine, snapshot_job};
 
-use crate::engine::{Command, Effects, Engine, EngineV2, OrderKey};
+use crate::engine::{Command, Effects, Engine, EngineV2, EngineV3, OrderKey};
 use crate::snapshot::Pieces;
+use crate::stopwatch::{Stopwatch, Witness};
 
 /// One entry of the log.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Entry {
-    /// With the leader's time of day, in milliseconds since 1970.
+    /// With the leader's time of day, in milliseconds since 1970, which moves the engine's clock.
     Commands { wall_ms: u64, commands: Vec<Command> },
     /// [`Self::OldBook`], as release 0.3.0 encoded an engine.
     OldBookV2 { first: bool, last: bool, part: Vec<u8> },
+    /// The same, as an entry of version 3 encoded one.
+    OldBookV3 { first: bool, last: bool, part: Vec<u8> },
     /// Part of an encoded engine that holds the book of release 0.1.0 or 0.2.0.
     OldBook { first: bool, last: bool, part: Vec<u8> },
+    /// With the engine's time as the leader has measured it. The time of day only dates fills.
+    Timed { now: u64, wall_ms: u64, commands: Vec<Command> },
 }
 
 /// All that the members replicate.
@@ -56,6 +62,7 @@ pub struct Shared {
     pub fee: Mutex<Fee>,
     /// The entries that this member has proposed lately, which its engine need not decrypt again.
     pub proposed: Mutex<VecDeque<(Bytes, Entry)>>,
+    pub witness: Mutex<Witness>,
     pub chain: ChainId,
     pub key: DataKey,
     /// Since this member started.
@@ -74,24 +81,28 @@ pub struct Machine {
 impl Encoded for Entry {
     const FORMAT: Format = Format {
         name: "exchange's log entry",
-        version: 3,
+        version: 4,
         bytes_max: veil_replication::COMMAND_BYTES_MAX,
     };
 
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        let old = (version == 2).then(|| before_schnorr(|| Self::try_from_slice(body)).ok())?;
-        borsh::to_vec(&old?).ok()
+        match version {
+            2 => borsh::to_vec(&before_schnorr(|| Self::try_from_slice(body)).ok()?).ok(),
+            3 => Some(body.into()),
+            _ => None,
+        }
     }
 }
 
 impl Encoded for State {
-    const FORMAT: Format = Format { name: "order book", version: 3, bytes_max: usize::MAX };
+    const FORMAT: Format = Format { name: "order book", version: 4, bytes_max: usize::MAX };
 
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        let decode = || borsh::from_slice::<(EngineV2, _, _)>(body).ok();
-        let old = (version == 2).then(|| before_schnorr(decode))?;
-        let (engine, has_old_book, old_book_parts) = old?;
-        borsh::to_vec(&Self { engine: engine.into(), has_old_book, old_book_parts }).ok()
+        match version {
+            2 => borsh::to_vec(&before_schnorr(|| Self::stored_as::<EngineV2>(body))?).ok(),
+            3 => borsh::to_vec(&Self::stored_as::<EngineV3>(body)?).ok(),
+            _ => None,
+        }
     }
 }
 
@@ -103,6 +114,7 @@ impl Shared {
             state,
             fee,
             proposed: Mutex::default(),
+            witness: Mutex::default(),
             chain,
             key,
             fills: 0.into(),
@@ -137,14 +149,19 @@ impl Shared {
 }
 
 impl State {
+    fn stored_as<Stored: BorshDeserialize + Into<Engine>>(body: &[u8]) -> Option<Self> {
+        let (engine, has_old_book, old_book_parts) =
+            borsh::from_slice::<(Stored, _, _)>(body).ok()?;
+        Some(Self { engine: engine.into(), has_old_book, old_book_parts })
+    }
+
     fn for_saving(&self) -> Self {
         let (engine, old_book_parts) = (self.engine.for_saving(), self.old_book_parts.clone());
         Self { engine, old_book_parts, ..*self }
     }
 
-    fn apply(&mut self, wall_ms: u64, commands: Vec<Command>) -> Applied {
+    fn apply(&mut self, commands: Vec<Command>) -> Applied {
         let engine = &mut self.engine;
-        engine.pass_time(wall_ms);
         let results = commands.into_iter().map(|command| engine.apply(command)).collect();
         let mut effects = engine.take_effects();
         let mut asked = std::mem::take(&mut effects.touched);
@@ -189,7 +206,17 @@ impl StateMachine for Machine {
         let entry = own.map_or_else(|| self.shared.decrypt(&entry), |(_, own)| Ok(own))?;
         let mut state = self.shared.state.lock();
         let applied = match entry {
-            Entry::Commands { wall_ms, commands } => state.apply(wall_ms, commands),
+            Entry::Commands { wall_ms, commands } => {
+                state.engine.pass_time(wall_ms);
+                state.apply(commands)
+            }
+            Entry::Timed { now, wall_ms, commands } => {
+                state.engine.set_time(now, wall_ms);
+                state.apply(commands)
+            }
+            Entry::OldBookV3 { first, last, part } => {
+                state.add_old_book::<EngineV3>(first, last, &part)?
+            }
             Entry::OldBookV2 { first, last, part } => {
                 before_schnorr(|| state.add_old_book::<EngineV2>(first, last, &part))?
             }
@@ -198,6 +225,8 @@ impl StateMachine for Machine {
             }
         };
         *self.shared.fee.lock() = state.engine.fee();
+        let time = Stopwatch { ms: state.engine.now(), at: Instant::now() };
+        self.shared.witness.lock().note_applied(time);
         let sides =
             applied.effects.events.iter().filter(|(_, event)| matches!(event, Event::Filled(_)));
         self.shared.fills.fetch_add(sides.count() as u64 / 2, Relaxed);

@@ -90,12 +90,13 @@ impl Operator {
         })
     }
 
-    /// The fee stays `known` until the ledger has answered.
-    pub async fn status(&self, known: Fee) -> Option<OperatorStatus> {
+    /// Only a leader's counts, as a sequencer that is starting has an old height. The fee stays
+    /// `known` until the ledger has answered, and is never that of a height below the one `reached`.
+    pub async fn status(&self, known: Fee, reached: Height) -> Option<OperatorStatus> {
         let status = timeout(PATIENCE, self.gateways.any().status()).await.ok()?.ok()?;
-        let accepting = status.leader && status.refusing.is_none();
-        let fee = self.charter().map_or(known, |it| it.fee_at(status.height));
-        Some(OperatorStatus { height: status.height, accepting, fee })
+        let (height, accepting) = (status.height.max(reached), status.refusing.is_none());
+        let fee = self.charter().map_or(known, |it| it.fee_at(height));
+        status.leader.then_some(OperatorStatus { height, accepting, fee })
     }
 }
 

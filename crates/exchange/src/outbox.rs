@@ -12,6 +12,7 @@ use veil_api::exchange::{Answer, Changed, Event, LeaseId, MESSAGE_BYTES_FULL, Re
 use veil_protocol::{Encoded, PublicKey};
 use veil_rpc::Unsent;
 
+use crate::engine::Guards;
 use crate::lookup_allowance::LookupAllowance;
 
 /// What an item takes in memory beside its bytes.
@@ -20,6 +21,7 @@ const ITEM_BYTES: usize = 128;
 pub type Messages = mpsc::Sender<Result<ExchangeMessage, Status>>;
 
 enum Outgoing {
+    Sweep(u64),
     Event(Bytes),
     /// It keeps its request's share of the window until it is sent.
     Answer(Tagged, Option<OwnedSemaphorePermit>),
@@ -39,8 +41,8 @@ pub struct Outbox {
 pub struct ReplyTo {
     pub trader: PublicKey,
     pub outbox: Arc<Outbox>,
-    /// The one that the request was sent under.
-    pub lease: Option<LeaseId>,
+    /// Those that the request was sent under.
+    pub guards: Guards,
     asker: Asker,
 }
 
@@ -58,8 +60,10 @@ struct Batch {
 
 impl Outgoing {
     fn bytes(&self) -> usize {
-        let (Self::Event(body) | Self::Answer(Tagged { body, .. }, _)) = self;
-        ITEM_BYTES + body.len()
+        match self {
+            Self::Sweep(_) => ITEM_BYTES,
+            Self::Event(body) | Self::Answer(Tagged { body, .. }, _) => ITEM_BYTES + body.len(),
+        }
     }
 }
 
@@ -93,6 +97,10 @@ impl Outbox {
         self.send(Outgoing::Event(encoded(event)));
     }
 
+    pub fn tell_sweep(&self, number: u64) {
+        self.send(Outgoing::Sweep(number));
+    }
+
     fn send(&self, outgoing: Outgoing) {
         if self.unsent.lock().add(outgoing.bytes()).is_err() || self.queue.send(outgoing).is_err() {
             self.overflowed.cancel();
@@ -105,22 +113,22 @@ impl ReplyTo {
     pub fn new(
         trader: PublicKey,
         outbox: Arc<Outbox>,
-        &Tagged { tag, lease, .. }: &Tagged,
+        &Tagged { tag, lease, sweep, .. }: &Tagged,
         room: Option<OwnedSemaphorePermit>,
     ) -> Self {
-        let lease = (lease != 0).then_some(LeaseId(lease));
-        Self { trader, outbox, lease, asker: Asker::Request { tag, room } }
+        let guards = Guards { lease: (lease != 0).then_some(LeaseId(lease)), sweep };
+        Self { trader, outbox, guards, asker: Asker::Request { tag, room } }
     }
 
     /// One for each change of a batch. The last to be answered answers this one.
     pub fn split(self, changes: usize) -> impl Iterator<Item = Self> {
-        let Self { trader, lease, .. } = self;
+        let Self { trader, guards, .. } = self;
         let outbox = self.outbox.clone();
         let batch = Batch { results: vec![Ok(None); changes], missing: changes, whole: Some(self) };
         let batch = Arc::new(Mutex::new(batch));
         (0..changes).map(move |index| {
             let asker = Asker::Change { batch: batch.clone(), index };
-            Self { trader, outbox: outbox.clone(), lease, asker }
+            Self { trader, outbox: outbox.clone(), guards, asker }
         })
     }
 
@@ -160,6 +168,7 @@ async fn write(
         while let Some(outgoing) = next {
             bytes += outgoing.bytes();
             match outgoing {
+                Outgoing::Sweep(number) => message.sweep = Some(number),
                 Outgoing::Event(event) => message.events.push(event),
                 Outgoing::Answer(answer, _room) => message.answers.push(answer),
             }

@@ -75,6 +75,7 @@ pub enum Query {
         from: OrderId,
     },
     Rules(Market),
+    LinksLeft(OrderId),
 }
 
 impl Input {
@@ -124,6 +125,7 @@ impl Task {
             }
             Request::Traded { from } => Self::Read(Query::Traded { from }),
             Request::Rules(market) => Self::Read(Query::Rules(market)),
+            Request::LinksLeft(id) => Self::Read(Query::LinksLeft(id)),
             Request::Batch(_) => unreachable!("a session takes each batch apart"),
             Request::Order(id) => Self::Read(Query::Order(id)),
             Request::Orders { ended, from } => Self::Read(Query::Orders { ended, from }),

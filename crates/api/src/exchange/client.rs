@@ -9,10 +9,10 @@ use veil_rpc::NodeUrl;
 use super::error::{ExchangeError, closed, unreachable};
 use super::group::{FORMER_KEYS_MAX, Group, Keys};
 use super::proto::Tagged;
-use super::pump::{self, Answered, Asked, Events};
+use super::pump::{self, Answered, Asked, Events, Heard};
 use super::{
     Change, Changed, Conditions, ExchangeId, Fill, LeaseId, LeaseStep, Market, OrderId, PAGE_ITEMS,
-    Placement, Prices, Rejection, Renewal, Reply, Report, Repricing, Request, Rules,
+    Placement, Prices, Rejection, Renewal, Reply, Report, Repricing, Request, Rules, Sweep,
 };
 
 /// A signed-in trader, shared by its clones. Once it [is closed](Self::is_closed),
@@ -25,6 +25,8 @@ pub struct ExchangeClient {
     members: watch::Receiver<Vec<NodeUrl>>,
     lease: Option<LeaseId>,
     is_ahead: bool,
+    sweeps: watch::Receiver<Option<Heard>>,
+    as_of: Option<u64>,
 }
 
 impl ExchangeClient {
@@ -39,6 +41,17 @@ impl ExchangeClient {
         seed: &Seed,
         former_addresses: &[String],
     ) -> Result<(Self, Events), ExchangeError> {
+        Self::connect_to(None, members, charter, seed, former_addresses).await
+    }
+
+    /// [`Self::connect`], to no other than the `expected` exchange, whoever has its addresses now.
+    pub async fn connect_to(
+        expected: Option<ExchangeId>,
+        members: &[NodeUrl],
+        charter: &Charter,
+        seed: &Seed,
+        former_addresses: &[String],
+    ) -> Result<(Self, Events), ExchangeError> {
         let keys = |group: &Group| {
             let authority = charter.first_authority(group.authority().to_bytes());
             let listed = group.members();
@@ -46,7 +59,7 @@ impl ExchangeClient {
             let addresses = former_addresses.iter().map(String::as_str).chain(known);
             keys_of(seed, (*charter.chain(), authority, group.exchange()), addresses)
         };
-        Self::start(members, keys, true).await
+        Self::start(members, expected, keys, true).await
     }
 
     /// [`Self::connect`] with no ledger to ask. It takes the exchange's word for its chain, which
@@ -59,7 +72,7 @@ impl ExchangeClient {
             let ((chain, authority), known) = (group.claims(), group.members());
             keys_of(seed, (chain, authority, group.exchange()), known.iter().map(NodeUrl::address))
         };
-        Self::start(members, keys, true).await
+        Self::start(members, None, keys, true).await
     }
 
     /// Opens one stream as the trader whose key is `trader`, to the leader of the group that `url`
@@ -70,19 +83,21 @@ impl ExchangeClient {
         trader: &SigningKey,
     ) -> Result<(Self, Events), ExchangeError> {
         let keys = |_: &Group| Keys { chain: *chain, trader: trader.clone(), former: Vec::new() };
-        Self::start(std::slice::from_ref(url), keys, false).await
+        Self::start(std::slice::from_ref(url), None, keys, false).await
     }
 
     async fn start(
         members: &[NodeUrl],
+        expected: Option<ExchangeId>,
         keys: impl FnOnce(&Group) -> Keys,
         fails_over: bool,
     ) -> Result<(Self, Events), ExchangeError> {
-        let (group, stream) = Group::reach(members).await?;
+        let (group, stream) = Group::reach(members, expected).await?;
         let (keys, exchange, members) = (keys(&group), group.exchange(), group.follow());
-        let chain = keys.chain;
-        let (requests, events) = pump::start(stream, keys, fails_over.then_some(group));
-        Ok((Self { requests, exchange, chain, members, lease: None, is_ahead: false }, events))
+        let (chain, (heard, sweeps)) = (keys.chain, watch::channel(None));
+        let (requests, events) = pump::start(stream, keys, fails_over.then_some(group), heard);
+        let (lease, is_ahead, as_of) = Default::default();
+        Ok((Self { requests, exchange, chain, members, lease, is_ahead, sweeps, as_of }, events))
     }
 
     /// Which exchange this is.
@@ -103,6 +118,19 @@ impl ExchangeClient {
     /// A clone whose orders end with `lease`.
     pub fn under(&self, lease: LeaseId) -> Self {
         Self { lease: Some(lease), ..self.clone() }
+    }
+
+    /// The latest sweep that it has heard of. It has heard by the time of its first answer.
+    pub fn sweep(&self) -> Option<Sweep> {
+        self.sweeps.borrow().map(|heard| Sweep { exchange: self.exchange, number: heard.latest })
+    }
+
+    /// A clone whose orders and renewals are rejected if a sweep later than `known` covers their
+    /// market. Without one of this exchange, any sweep since the client signed in counts.
+    pub fn as_of(&self, known: Option<Sweep>) -> Self {
+        let known = known.filter(|it| it.exchange == self.exchange).map(|it| it.number);
+        let first = self.sweeps.borrow().map(|heard| heard.first);
+        Self { as_of: known.or(first), ..self.clone() }
     }
 
     /// A clone whose requests overtake all that is waiting, [if they may](Request::may_go_ahead). So
@@ -270,6 +298,14 @@ impl ExchangeClient {
         self.page(Request::Traded { from }).await
     }
 
+    /// How many more times an open order can fill.
+    pub async fn links_left(&self, order: OrderId) -> Result<u32, ExchangeError> {
+        match self.ask(Request::LinksLeft(order)).await? {
+            Reply::LinksLeft(links) => Ok(links),
+            _ => Err(wrong_reply()),
+        }
+    }
+
     /// What `market` asks of an order.
     pub async fn rules(&self, market: Market) -> Result<Rules, ExchangeError> {
         match self.ask(Request::Rules(market)).await? {
@@ -363,7 +399,8 @@ impl ExchangeClient {
         let watched = if let Request::Watch(market) = request { Some(market) } else { None };
         let (lease, ahead) =
             (self.lease.map_or(0, |it| it.0), self.is_ahead && request.may_go_ahead());
-        let request = Tagged { tag: 0, body: request.encode().into(), lease, ahead };
+        let request =
+            Tagged { tag: 0, body: request.encode().into(), lease, ahead, sweep: self.as_of };
         let _ = self.requests.send(Asked { request, watched, reply });
         async { answer.await.map_err(|_| closed())? }
     }

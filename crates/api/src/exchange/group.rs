@@ -1,11 +1,12 @@
 //! Finding the member of an exchange that leads, and signing in there.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 use veil_protocol::{ChainId, SigningKey};
@@ -26,6 +27,8 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(4);
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
 /// The first URL is given this long to say which exchange is meant.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// The URLs that an exchange does not call its own are given this long to name another.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(1);
 /// Bounds the addresses that an exchange can have its clients call.
 const MEMBERS_MAX: usize = 16;
 
@@ -52,6 +55,10 @@ pub(super) struct Group {
     members: Vec<Member>,
     addresses: Addresses,
     exchange: Option<ExchangeId>,
+    /// Whether any member has answered yet.
+    has_met: bool,
+    /// The known URLs that are not among its members, by its leader's word.
+    strangers: Vec<NodeUrl>,
     /// The chain and its first authority, as the leader names them.
     claims: (ChainId, Option<[u8; 32]>),
 }
@@ -97,14 +104,47 @@ impl Keys {
 
 impl Group {
     /// Finds the leader through any of `urls`. Fails at once if none of them is running.
-    pub async fn reach(urls: &[NodeUrl]) -> Result<(Self, Stream), ExchangeError> {
+    ///
+    /// Another exchange may have taken an address that a member has left. So unless one is
+    /// `expected`, the one that has most of the URLs is meant.
+    pub async fn reach(
+        urls: &[NodeUrl],
+        expected: Option<ExchangeId>,
+    ) -> Result<(Self, Stream), ExchangeError> {
+        let found = Self::first_at(urls, expected).await?;
+        let others =
+            Vec::from_iter(urls.iter().filter(|it| found.0.strangers.contains(it)).cloned());
+        let own = urls.len() - others.len();
+        if expected.is_some() || own == 0 || own > others.len() {
+            return Ok(found);
+        }
+        match timeout(RIVAL_PATIENCE, Self::first_at(&others, None)).await {
+            Ok(Ok(rival)) if rival.0.exchange != found.0.exchange => {
+                let rivals = others.iter().filter(|it| !rival.0.strangers.contains(it)).count();
+                match rivals.cmp(&own) {
+                    Ordering::Greater => Ok(rival),
+                    Ordering::Less => Ok(found),
+                    Ordering::Equal => Err(unreachable(
+                        "its addresses lead to two exchanges; get the cluster's present ones",
+                    )),
+                }
+            }
+            _ => Ok(found),
+        }
+    }
+
+    async fn first_at(
+        urls: &[NodeUrl],
+        exchange: Option<ExchangeId>,
+    ) -> Result<(Self, Stream), ExchangeError> {
         let first = urls.first().ok_or_else(|| unreachable("no URL was given"))?;
         if urls.iter().any(|url| url.authority() != first.authority()) {
             return Err(unreachable("the URLs belong to different clusters"));
         }
         let addresses = Addresses { given: urls.len(), urls: watch::Sender::new(urls.into()) };
         let claims = (ChainId([0; 32]), None);
-        let mut group = Self { members: Vec::new(), addresses, exchange: None, claims };
+        let (members, strangers) = Default::default();
+        let mut group = Self { members, addresses, exchange, strangers, claims, has_met: false };
         let stream = group.find_leader(None).await?;
         Ok((group, stream))
     }
@@ -145,7 +185,7 @@ impl Group {
         }
         while let Ok(Some((position, greeting))) = timeout_at(deadline, calls.next()).await {
             let (mut called, was_unknown) = (self.members.len(), self.exchange.is_none());
-            match greeting.and_then(|greeting| self.learn(greeting)) {
+            match greeting.and_then(|greeting| self.learn(position, greeting)) {
                 Ok(Some(stream)) if Some(stream.term) > after => return Ok(stream),
                 Ok(_) => self.members[position].failure = None,
                 // Its channel may have had its one connection.
@@ -154,7 +194,7 @@ impl Group {
                     self.members[position] = Member { failure: Some(failure), ..anew };
                 }
             }
-            if self.exchange.is_none() && self.members.iter().all(|it| it.failure.is_some()) {
+            if !self.has_met && self.members.iter().all(|it| it.failure.is_some()) {
                 break;
             }
             // The head start has done its work, so the others need not sit it out.
@@ -172,11 +212,20 @@ impl Group {
         Err(failure.unwrap_or_else(|| unreachable("no member leads; a majority must be running")))
     }
 
-    fn learn(&mut self, greeting: Greeting) -> Result<Option<Stream>, ExchangeError> {
+    fn learn(&mut self, from: usize, greeting: Greeting) -> Result<Option<Stream>, ExchangeError> {
         if *self.exchange.get_or_insert(greeting.exchange) != greeting.exchange {
             return Err(unreachable("another exchange is at its address"));
         }
         let Greeting { group, stream, .. } = greeting;
+        self.has_met = true;
+        if stream.is_some() {
+            // A lone member lists nobody.
+            let is_own = |url: &NodeUrl| match &group.members[..] {
+                [] => *url == self.members[from].url,
+                listed => listed.iter().any(|it| it == url.address()),
+            };
+            self.strangers = self.members().into_iter().filter(|url| !is_own(url)).collect();
+        }
         let chain = ChainId(group.chain[..].try_into().unwrap_or_default());
         self.claims = (chain, group.first_authority[..].try_into().ok());
         self.addresses.learn(&group.members, stream.is_some())?;

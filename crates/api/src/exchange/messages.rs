@@ -39,6 +39,14 @@ pub enum LeaseStep {
     Cover(LeaseId, Vec<OrderId>),
 }
 
+/// How far one exchange's sweeps of a trader's orders have come. A sweep is a
+/// [`Request::CancelAll`], or a timer that runs out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sweep {
+    pub(super) exchange: ExchangeId,
+    pub(super) number: u64,
+}
+
 /// Names an exchange, whatever addresses its members have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ExchangeId(pub [u8; 32]);
@@ -48,7 +56,8 @@ pub struct ExchangeId(pub [u8; 32]);
 pub struct Placement {
     /// A second placement with the same id changes nothing, and gets the first one's report.
     pub id: OrderId,
-    /// An open order that ends as this one arrives. Either both happen or neither does.
+    /// An open order that ends as this one arrives. Either both happen or neither does, and neither
+    /// does if this one would be turned away for meeting the other side.
     pub replaces: Option<OrderId>,
     pub chain: Chain,
 }
@@ -57,7 +66,8 @@ pub struct Placement {
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Conditions {
     /// The order ends this long after it arrives, even if the ledger has halted. `None` allows the
-    /// time that the blocks up to its expiry should take.
+    /// time that the blocks up to its expiry should take. A replacement with no later expiry then
+    /// lasts no longer than the order that it replaces.
     pub lifetime_ms: Option<u64>,
     /// The order that it replaces must have exactly this many fills. With `None`, that order's
     /// present note must be the first of the new chain.
@@ -141,6 +151,8 @@ pub enum Request {
     Rules(Market),
     /// When each of a page of [`Self::Fills`] was made.
     FillTimes { order: OrderId, from: u32 },
+    /// How many more times an open order can fill.
+    LinksLeft(OrderId),
 }
 
 /// The answer to a request that was not rejected.
@@ -162,6 +174,7 @@ pub enum Reply {
     Rules(Rules),
     /// In milliseconds since 1970, to within a second. One that is not known is 0.
     Times(Vec<u64>),
+    LinksLeft(u32),
 }
 
 /// The order's report after a placement or a cancel, and nothing after a repricing.
@@ -303,6 +316,8 @@ pub enum Rejection {
     FeeRaised,
     #[error(transparent)]
     Misfit(#[from] Misfit),
+    #[error("the trader's orders were all cancelled while this one was on its way")]
+    Swept,
 }
 
 impl Request {

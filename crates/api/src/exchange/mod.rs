@@ -20,7 +20,7 @@ pub use lease::CancelOnDisconnect;
 pub use messages::{
     Answer, BATCH_ITEMS_MAX, Change, Changed, Conditions, Ending, Event, ExchangeId, Fill, LEASE,
     LeaseId, LeaseStep, OrderId, PAGE_ITEMS, Placement, Prices, Rejection, Renewal, Reply, Report,
-    Repricing, Request,
+    Repricing, Request, Sweep,
 };
 pub use order::LINKS_MAX;
 pub use order::{Flaw, Kind, LimitOrder, Market, Rate, Side};

@@ -24,6 +24,13 @@ const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(250);
 /// closed when too many lie unread.
 pub type Events = mpsc::Receiver<Event>;
 
+/// The numbers of the trader's latest sweep when the client signed in, and now.
+#[derive(Clone, Copy)]
+pub(super) struct Heard {
+    pub first: u64,
+    pub latest: u64,
+}
+
 pub(super) struct Asked {
     /// Without its tag.
     pub request: Tagged,
@@ -57,6 +64,7 @@ struct Pump {
     fresh: u64,
     watched: BTreeSet<Market>,
     addresses: Option<Addresses>,
+    sweeps: watch::Sender<Option<Heard>>,
 }
 
 /// With no `group`, the pump ends with its first stream.
@@ -64,12 +72,14 @@ pub(super) fn start(
     stream: Stream,
     keys: Keys,
     group: Option<Group>,
+    sweeps: watch::Sender<Option<Heard>>,
 ) -> (mpsc::UnboundedSender<Asked>, Events) {
     let (requests, queue) = mpsc::unbounded_channel();
     let (events, unread) = mpsc::channel(EVENTS_QUEUED);
     let (unanswered, next_tag, unsent, fresh, watched) = Default::default();
     let addresses = group.as_ref().map(Group::addresses);
-    let mut pump = Pump { queue, events, unanswered, next_tag, unsent, fresh, watched, addresses };
+    let mut pump =
+        Pump { queue, events, unanswered, next_tag, unsent, fresh, watched, addresses, sweeps };
     tokio::spawn(async move {
         let error = pump.run(stream, &keys, group).await;
         pump.queue.close();
@@ -170,6 +180,11 @@ impl Pump {
     fn deliver(&mut self, message: ExchangeMessage) -> Result<(), ExchangeError> {
         if let (Some(group), Some(addresses)) = (message.group, &self.addresses) {
             addresses.learn(&group.members, true)?;
+        }
+        if let Some(latest) = message.sweep {
+            self.sweeps.send_modify(|heard| {
+                *heard = Some(Heard { first: heard.map_or(latest, |it| it.first), latest });
+            });
         }
         for event in message.events {
             self.tell(Event::decode(&event)?)?;

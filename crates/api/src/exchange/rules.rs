@@ -79,6 +79,11 @@ impl Rules {
         })
     }
 
+    /// The most of `size` that an order in `market` may have.
+    pub fn in_lots(&self, market: Market, size: u64) -> u64 {
+        if market == self.market { size - size % self.lot } else { size }
+    }
+
     /// Checks an order that moves to a new price.
     pub fn check_price(&self, order: &LimitOrder) -> Result<(), Misfit> {
         Err(if self.halted {

@@ -16,6 +16,14 @@ pub const BOOK_WEIGHT_MAX: usize = 1 << 23;
 /// A market with this many matches unanswered, or orders waiting, refuses new orders.
 const BACKLOG_MAX: usize = 1 << 14;
 
+/// The rules for a replacement. Old entries must replay as they did.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Replacing {
+    /// It is rejected if it would end on arrival, and keeps the old order's deadline.
+    Safely,
+    AsUpToVersion3,
+}
+
 impl Engine {
     /// For an id that it does not know.
     pub(super) fn place(
@@ -24,6 +32,7 @@ impl Engine {
         Placement { id, replaces, chain }: Placement,
         Conditions { lifetime_ms, replaced_after, shown, self_trade }: Conditions,
         fee: Fee,
+        replacing: Replacing,
     ) -> Result<(), Rejection> {
         let key = OrderKey { trader, id };
         if self.ended.is_barred(&key) {
@@ -39,6 +48,18 @@ impl Engine {
         let replaced = replaces.map(|id| self.idle_order(OrderKey { trader, id }, is_unchanged));
         let replaced = replaced.transpose()?;
         self.admit(trader, &chain, fee, replaced)?;
+        let lifetime = lifetime_ms.unwrap_or_else(|| self.time_until(chain.order.expiry));
+        let mut deadline = self.clock.now().saturating_add(lifetime);
+        if let Some(replaced) = replaced.filter(|_| replacing == Replacing::Safely) {
+            let (old, first_met) = (&self.book[replaced], self.first_met(&shown, replaced));
+            let is_own = |met: &OpenOrder| met.key.trader == trader && !self_trade;
+            if first_met.is_some_and(|met| shown.kind == Kind::PostOnly || is_own(met)) {
+                return Err(Rejection::WouldTake);
+            }
+            if lifetime_ms.is_none() && chain.order.expiry <= old.order.expiry {
+                deadline = deadline.min(old.deadline);
+            }
+        }
 
         let mut arrival = self.next_arrival();
         if let Some(replaced) = replaced {
@@ -50,8 +71,6 @@ impl Engine {
             }
             self.end(replaced, Ending::Replaced);
         }
-        let lifetime = lifetime_ms.unwrap_or_else(|| self.time_until(chain.order.expiry));
-        let deadline = self.clock.now().saturating_add(lifetime);
         let order = OpenOrder::new(key, chain, fee, arrival, deadline).shown_as(shown);
         self.start(OpenOrder { self_trade, ..order });
         Ok(())
@@ -103,6 +122,14 @@ impl Engine {
     pub(super) fn next_arrival(&mut self) -> u64 {
         self.arrivals += 1;
         self.arrivals
+    }
+
+    /// The resting order that `order` would meet first, once the one that is `leaving` has gone.
+    fn first_met(&self, order: &LimitOrder, leaving: Serial) -> Option<&OpenOrder> {
+        let place = Place::new(order, 0);
+        let mut other_side = self.book.queue.side(place.pair, order.assets().1);
+        let (best, serial) = other_side.find(|(_, serial)| *serial != leaving)?;
+        place.crosses(best.wants).then(|| &self.book[serial])
     }
 
     fn check_renewal(

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{
-    self, Conditions, Event, LeaseId, LeaseStep, Market, OrderId, Placement, Rejection, Renewal,
-    Repricing, RuleChange, Side,
+    self, Chain, Conditions, Event, LeaseId, LeaseStep, Market, OrderId, Placement, Rejection,
+    Renewal, Repricing, RuleChange, Side,
 };
 use veil_protocol::{
     Action, Breach, Fee, Fill, Height, Leg, Nullifier, PostedLeg, PublicKey, Receipt, Refusal,
@@ -73,7 +73,7 @@ pub struct Settings {
 /// Everything but time that changes the engine.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Command {
-    /// These three are [`Step`]s, as release 0.3.0 logged them.
+    /// These three are [`Step`]s, as entries up to version 3 have them.
     Place {
         trader: PublicKey,
         placement: Box<Placement>,
@@ -125,14 +125,28 @@ pub enum Command {
         id: LeaseId,
         step: LeaseStep,
     },
-    /// They share what would be most of a repricing's bytes. Their results are among the effects.
-    Steps {
+    /// One of the first three under a lease, in entries of version 3.
+    Under {
         trader: PublicKey,
-        lease: Option<LeaseId>,
-        steps: Vec<Step>,
+        lease: LeaseId,
+        command: Box<Command>,
     },
     Configure(Settings),
     ChangeRules(RuleChange),
+    /// They share what would be most of a repricing's bytes. Their results are among the effects.
+    Steps {
+        trader: PublicKey,
+        guards: Guards,
+        steps: Vec<Step>,
+    },
+}
+
+/// What keeps a step from taking effect too late.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Guards {
+    pub lease: Option<LeaseId>,
+    /// The latest sweep that its trader knew of.
+    pub sweep: Option<u64>,
 }
 
 /// What a trader can do under a lease. A chain is sound under the flat fee that comes with it.
@@ -155,6 +169,8 @@ pub struct Effects {
     pub touched: Vec<OrderKey>,
     /// Markets whose best prices may have changed.
     pub markets: Vec<Pair>,
+    /// Traders that have had a sweep.
+    pub swept: Vec<PublicKey>,
 }
 
 impl OrderKey {
@@ -164,6 +180,15 @@ impl OrderKey {
 }
 
 impl Step {
+    /// The chain that it would put on a book.
+    pub fn chain(&self) -> Option<&Chain> {
+        match self {
+            Self::Place(placement, ..) => Some(&placement.chain),
+            Self::Renew(renewal, _) => Some(&renewal.chain),
+            Self::Reprice(_) => None,
+        }
+    }
+
     /// The order whose report answers it.
     pub fn reported(&self) -> Option<OrderId> {
         match self {

@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use veil_api::exchange::{Fill, Report};
+use veil_api::exchange::{Fill, OrderId, Report, Rules};
 use veil_chain::persistent::Map;
 use veil_protocol::{ChainId, Fee, Height, Leg, PublicKey};
 
 use super::Engine;
 use super::book::Book;
-use super::command::OrderKey;
+use super::command::{OrderKey, Settings};
 use super::deal::{Deal, MAKER};
 use super::ended::{Ended, EndedOrder};
 use super::flow::{Flow, Match};
+use super::leases::Leases;
 use super::order::{OpenOrder, Standing};
 use super::queue::Pair;
-use super::timers::{Clock, Timers};
+use super::timers::{Clock, TimerKey, Timers};
 
 /// An engine as release 0.3.0 stored it.
 #[derive(BorshDeserialize)]
@@ -28,16 +29,50 @@ pub struct EngineV2 {
     legacy_disconnects: Map<PublicKey, ()>,
 }
 
+/// An engine as a book of version 3 stores it.
+#[derive(BorshDeserialize)]
+pub struct EngineV3 {
+    counters: (ChainId, u64, Fee, Height, Clock, u64, u64),
+    book: Book,
+    ended: Ended,
+    flows: BTreeMap<Pair, Flow>,
+    timers: Timers,
+    leases: (Timers, Map<(TimerKey, OrderId), ()>),
+    settings: Option<Settings>,
+    rules: Map<Pair, Rules>,
+    legacy_disconnects: Map<PublicKey, ()>,
+}
+
 impl From<EngineV2> for Engine {
     fn from(
         EngineV2 { counters, book, ended, flows, timers, legacy_disconnects }: EngineV2,
     ) -> Self {
-        let (chain, block_time_ms, fee, height, clock, arrivals, matches) = counters;
         let (due, mut timers) = (timers.0, Timers::default());
         for (trader, due) in due.iter() {
             timers.set((*trader, 0), Some(*due), true).expect("a trader has one");
         }
-        let (fill_times, leases, settings, rules, effects) = Default::default();
+        let (leases, settings, rules) = Default::default();
+        EngineV3 {
+            counters,
+            book,
+            ended,
+            flows,
+            timers,
+            leases,
+            settings,
+            rules,
+            legacy_disconnects,
+        }
+        .into()
+    }
+}
+
+impl From<EngineV3> for Engine {
+    fn from(old: EngineV3) -> Self {
+        let EngineV3 { book, ended, flows, timers, settings, rules, legacy_disconnects, .. } = old;
+        let (chain, block_time_ms, fee, height, clock, arrivals, matches) = old.counters;
+        let leases = Leases::from_version_3(old.leases.0, &old.leases.1);
+        let (fill_times, sweeps, effects) = Default::default();
         Self {
             chain,
             block_time_ms,
@@ -52,6 +87,7 @@ impl From<EngineV2> for Engine {
             flows,
             timers,
             leases,
+            sweeps,
             settings,
             rules,
             legacy_disconnects,

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use veil_api::exchange::{LEASE, LeaseId, OrderId, Rejection};
+use veil_chain::persistent::Map;
 
 use super::command::OrderKey;
 use super::timers::{TimerKey, Timers};
@@ -22,6 +23,15 @@ pub struct Leases {
 }
 
 impl Leases {
+    /// Those of a book of version 3.
+    pub fn from_version_3(deadlines: Timers, orders: &Map<(TimerKey, OrderId), ()>) -> Self {
+        let mut leases = Self { deadlines, ..Self::default() };
+        for &((trader, lease), id) in orders.keys() {
+            leases.cover(OrderKey { trader, id }, LeaseId(lease));
+        }
+        leases
+    }
+
     /// A copy that is good only for encoding.
     pub fn for_saving(&self) -> Self {
         Self { deadlines: self.deadlines.clone(), orders: self.orders.clone(), ..Self::default() }

@@ -19,6 +19,8 @@ mod queries;
 mod queue;
 mod repricing;
 mod slots;
+mod steps;
+mod sweeps;
 mod switches;
 mod timers;
 
@@ -32,16 +34,17 @@ use veil_protocol::{ChainId, Fee, Height, PublicKey};
 pub use self::admission::BOOK_WEIGHT_MAX;
 use self::book::Book;
 pub use self::command::{
-    Command, Effects, MatchId, OperatorStatus, OrderKey, Receipted, Settings, Step, Swap,
+    Command, Effects, Guards, MatchId, OperatorStatus, OrderKey, Receipted, Settings, Step, Swap,
 };
 pub use self::deal::{Deal, balances_after, posted_leg};
 use self::ended::Ended;
 use self::fill_times::FillTimes;
 use self::flow::Flow;
-pub use self::import::EngineV2;
+pub use self::import::{EngineV2, EngineV3};
 use self::leases::Leases;
 pub use self::order::{LargeLinks, OpenOrder, Progress, Standing};
 pub use self::queue::{Pair, Serial};
+use self::sweeps::Sweeps;
 use self::timers::{Clock, Timers};
 
 /// Every market of one exchange.
@@ -63,6 +66,7 @@ pub struct Engine {
     flows: BTreeMap<Pair, Flow>,
     timers: Timers,
     leases: Leases,
+    sweeps: Sweeps,
     settings: Option<Settings>,
     /// Only those that the operator has set.
     rules: Map<Pair, Rules>,
@@ -88,6 +92,7 @@ impl Engine {
             flows: BTreeMap::new(),
             timers: Timers::default(),
             leases: Leases::default(),
+            sweeps: Sweeps::default(),
             settings: None,
             rules: Map::default(),
             legacy_disconnects: Map::default(),
@@ -105,6 +110,7 @@ impl Engine {
             flows: self.flows.clone(),
             timers: self.timers.clone(),
             leases: self.leases.for_saving(),
+            sweeps: self.sweeps.clone(),
             settings: self.settings.clone(),
             rules: self.rules.clone(),
             legacy_disconnects: self.legacy_disconnects.clone(),
@@ -126,15 +132,10 @@ impl Engine {
     /// changes nothing.
     pub fn apply(&mut self, command: Command) -> Result<Vec<OrderId>, Rejection> {
         match command {
-            Command::Place { trader, placement, conditions, fee } => {
-                self.take_steps(trader, None, vec![Step::Place(placement, conditions, fee)]);
+            Command::Place { .. } | Command::Renew { .. } | Command::Reprice { .. } => {
+                self.take_old_step(command, None);
             }
-            Command::Renew { trader, renewal, fee } => {
-                self.take_steps(trader, None, vec![Step::Renew(renewal, fee)]);
-            }
-            Command::Reprice { trader, repricing } => {
-                self.take_steps(trader, None, vec![Step::Reprice(repricing)]);
-            }
+            Command::Under { lease, command, .. } => self.take_old_step(*command, Some(lease)),
             Command::Cancel(key) | Command::Resolve(key) => {
                 self.effects.touched.push(key);
                 match (self.book.find(&key), command) {
@@ -149,7 +150,7 @@ impl Engine {
             Command::CancelAfter { trader, ms } => self.set_timer((trader, 0), ms)?,
             Command::CancelAfterOn { trader, timer, ms } => self.set_timer((trader, timer), ms)?,
             Command::Lease { trader, id, step } => self.step_lease(trader, id, step)?,
-            Command::Steps { trader, lease, steps } => self.take_steps(trader, lease, steps),
+            Command::Steps { trader, guards, steps } => self.take_steps(trader, guards, steps),
             Command::Configure(settings) => self.configure(settings),
             Command::ChangeRules(change) => self.change_rules(change),
             Command::LegacyFlag { trader, wanted: true } => {

@@ -1,7 +1,7 @@
 //! Reading the engine.
 
 use veil_api::exchange::{Chain, Fill, Market, PAGE_ITEMS, Prices, Rejection, Report};
-use veil_protocol::{Fee, Note, PublicKey};
+use veil_protocol::{Fee, Height, Note, PublicKey};
 
 use super::command::{OperatorStatus, OrderKey, Swap};
 use super::queue::Pair;
@@ -114,11 +114,23 @@ impl Engine {
             || status.accepting && self.is_paused()
     }
 
-    /// Whether this time of day has to be logged even if nothing else happens.
-    pub fn is_due(&self, wall_ms: u64) -> bool {
-        let now = self.clock.at(wall_ms);
-        self.clock.is_ahead_of(wall_ms)
-            || self.book.first_overdue(now).is_some()
+    /// The number of the trader's latest sweep.
+    pub fn sweep_of(&self, trader: PublicKey) -> u64 {
+        self.sweeps.latest(trader)
+    }
+
+    pub fn links_left(&self, key: &OrderKey) -> Result<u32, Rejection> {
+        let order = self.book.get(key).ok_or(Rejection::Overtaken)?;
+        Ok(order.chain.links.len().saturating_sub(order.receipted.link) as u32)
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// Whether this time has to be logged even if nothing else happens.
+    pub fn is_due(&self, now: u64) -> bool {
+        self.book.first_overdue(now).is_some()
             || self.timers.first_due(now).is_some()
             || self.leases.deadlines.first_due(now).is_some()
     }

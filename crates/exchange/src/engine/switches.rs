@@ -4,7 +4,7 @@ use veil_api::exchange::{Ending, LeaseId, LeaseStep, Market, OrderId, Rejection}
 use veil_protocol::PublicKey;
 
 use super::Engine;
-use super::command::{OrderKey, Step};
+use super::command::OrderKey;
 use super::queue::Pair;
 use super::timers::TimerKey;
 
@@ -12,10 +12,18 @@ use super::timers::TimerKey;
 const CLOCKS_DIFFER_MS: u64 = 250;
 
 impl Engine {
-    /// Takes the leader's time of day, and ends the orders whose time is up.
+    /// Moves the clock by the gap between two times of day, for lack of a better measure.
     pub fn pass_time(&mut self, wall_ms: u64) {
         let is_set_back = self.clock.is_ahead_of(wall_ms.saturating_add(CLOCKS_DIFFER_MS));
-        let now = self.clock.advance(wall_ms);
+        self.set_time(self.clock.at(wall_ms), wall_ms);
+        if is_set_back {
+            self.end_leases_due_by(u64::MAX);
+        }
+    }
+
+    /// Moves the clock on to `now`, and ends the orders whose time is up.
+    pub fn set_time(&mut self, now: u64, wall_ms: u64) {
+        let now = self.clock.set(now, wall_ms);
         while let Some(serial) = self.book.first_overdue(now) {
             self.end(serial, Ending::Expired);
         }
@@ -23,8 +31,11 @@ impl Engine {
             self.timers.stop(timer);
             self.end_all(timer.0, None, Ending::TimerFired);
         }
-        let lapsed_by = if is_set_back { u64::MAX } else { now };
-        while let Some(lease) = self.leases.deadlines.first_due(lapsed_by) {
+        self.end_leases_due_by(now);
+    }
+
+    fn end_leases_due_by(&mut self, time: u64) {
+        while let Some(lease) = self.leases.deadlines.first_due(time) {
             self.end_lease(lease);
         }
     }
@@ -35,6 +46,8 @@ impl Engine {
         market: Option<Market>,
         ending: Ending,
     ) -> Vec<OrderId> {
+        self.sweeps.add(trader, market.map(Pair::of), self.clock.now());
+        self.effects.swept.push(trader);
         let serials = self.book.live_orders(trader, market.map(Pair::of));
         let ids = serials.iter().map(|serial| self.book[*serial].key.id).collect();
         serials.into_iter().for_each(|serial| self.end(serial, ending.clone()));
@@ -67,37 +80,7 @@ impl Engine {
         }
     }
 
-    /// Each succeeds or fails by itself.
-    pub(super) fn take_steps(
-        &mut self,
-        trader: PublicKey,
-        lease: Option<LeaseId>,
-        steps: Vec<Step>,
-    ) {
-        let leased = lease.map_or(Ok(()), |lease| self.leases.check((trader, lease.0)));
-        for step in steps {
-            let order = step.reported().map(|id| OrderKey { trader, id });
-            self.effects.touched.extend(order);
-            // The repeat of a placement gets the first one's report, whatever has happened since.
-            if matches!(step, Step::Place(..)) && order.is_some_and(|order| self.knows(&order)) {
-                self.effects.steps.push(Ok(()));
-                continue;
-            }
-            let result = leased.clone().and_then(|()| match step {
-                Step::Place(placement, conditions, fee) => {
-                    self.place(trader, *placement, conditions, fee)
-                }
-                Step::Renew(renewal, fee) => self.renew(trader, *renewal, fee),
-                Step::Reprice(repricing) => self.reprice(trader, repricing),
-            });
-            if let (Ok(()), Some(order), Some(lease)) = (&result, order, lease) {
-                self.cover(order, lease);
-            }
-            self.effects.steps.push(result);
-        }
-    }
-
-    fn cover(&mut self, order: OrderKey, lease: LeaseId) {
+    pub(super) fn cover(&mut self, order: OrderKey, lease: LeaseId) {
         if self.book.find(&order).is_some() {
             self.leases.cover(order, lease);
         }

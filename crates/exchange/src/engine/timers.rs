@@ -12,8 +12,7 @@ const TIMERS_A_TRADER: usize = 64;
 /// A trader, and its number for one of its timers.
 pub type TimerKey = (PublicKey, u64);
 
-/// Milliseconds that have passed, by the leaders' clocks. One that is set back makes no order live
-/// longer, because only steps forward count.
+/// Milliseconds that have passed, as the leaders have measured them. It never goes back.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Clock {
     now: u64,
@@ -36,17 +35,17 @@ impl Clock {
         self.wall_ms.unwrap_or(0)
     }
 
-    /// What [`Self::advance`] would return.
+    /// What it would show if as much time had passed as up to this time of day.
     pub fn at(&self, wall_ms: u64) -> u64 {
         self.now.saturating_add(self.wall_ms.map_or(0, |last| wall_ms.saturating_sub(last)))
     }
 
-    pub fn advance(&mut self, wall_ms: u64) -> u64 {
-        *self = Self { now: self.at(wall_ms), wall_ms: Some(wall_ms) };
+    pub fn set(&mut self, now: u64, wall_ms: u64) -> u64 {
+        *self = Self { now: now.max(self.now), wall_ms: Some(wall_ms) };
         self.now
     }
 
-    /// Whether the wall clock has been set back, so that no time would pass until it is logged.
+    /// Whether the wall clock has been set back.
     pub fn is_ahead_of(&self, wall_ms: u64) -> bool {
         self.wall_ms.is_none_or(|last| last > wall_ms)
     }

@@ -83,6 +83,11 @@ impl Audience {
         }
     }
 
+    pub fn tell_sweep(&self, trader: PublicKey, number: u64) {
+        let streams = self.streams.get(&trader).into_iter().flat_map(BTreeMap::values);
+        streams.for_each(|stream| stream.outbox.tell_sweep(number));
+    }
+
     pub fn await_report(&mut self, key: OrderKey, to: ReplyTo) {
         let waiters = self.waiters.entry(key).or_default();
         // Now and then, so that many waiters do not cost their square.
@@ -117,6 +122,7 @@ impl Audience {
             Query::FillTimes { order, from } => {
                 engine.fill_times(&key(order), from).map(Reply::Times)
             }
+            Query::LinksLeft(id) => engine.links_left(&key(id)).map(Reply::LinksLeft),
             Query::Traded { from } => Ok(Reply::Orders(engine.traded(key(from)))),
             Query::Rules(market) => {
                 engine.rules(market).map(Reply::Rules).ok_or(Rejection::Overloaded)
@@ -152,9 +158,10 @@ impl Audience {
                 return Err(Rejection::TooManyWatched);
             }
             let watcher = Watcher { outbox: to.outbox.clone(), shown };
-            self.watchers.entry(market).or_default().insert(to.outbox.stream, watcher);
+            let before = self.watchers.entry(market).or_default().insert(to.outbox.stream, watcher);
+            stream.watched.insert(market);
             // A later stream of a client that fails over learns the prices only in this way.
-            if stream.watched.insert(market) {
+            if before.is_none_or(|before| before.shown != shown) {
                 to.outbox.tell(&Event::Prices(market, shown));
             }
         }

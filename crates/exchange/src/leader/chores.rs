@@ -32,9 +32,13 @@ async fn follow_status(
     operator: &Operator,
     inputs: &mpsc::Sender<Input>,
 ) -> Infallible {
+    // The engine learns of a height only some time after it has been sent there.
+    let mut reached = 0;
     loop {
         let fee = *shared.fee.lock();
-        let status = operator.status(fee).await;
+        reached = reached.max(shared.state.lock().engine.height());
+        let status = operator.status(fee, reached).await;
+        reached = status.map_or(reached, |status| status.height);
         if let Some(status) = status.filter(|status| shared.state.lock().engine.is_news(status)) {
             let _ = inputs.send(Input::Command(Command::Status(status))).await;
         }

@@ -8,7 +8,7 @@ mod proposer;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
@@ -23,6 +23,7 @@ use crate::engine::Command;
 use crate::legacy::OldBook;
 use crate::machine::{Applied, Entry, Shared};
 use crate::operator::Operator;
+use crate::stopwatch::Stopwatch;
 use crate::task::Lead;
 
 /// Inputs that wait for the leader. Past this, streams are not read.
@@ -30,6 +31,7 @@ const INPUTS_QUEUED: usize = 4096;
 /// They all go into one entry.
 const AHEAD_QUEUED: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Member {
     pub replica: Replica<Applied>,
@@ -45,7 +47,16 @@ impl Member {
         tokio::select! {
             Err(error) = self.lead_when_elected() => error,
             Err(error) = self.old_book.remove_once_logged() => error,
+            never = self.note_when_caught_up() => match never {},
         }
+    }
+
+    async fn note_when_caught_up(&self) -> Infallible {
+        while self.replica.read_barrier().await.is_err() {
+            sleep(CATCH_UP_PAUSE).await;
+        }
+        self.shared.witness.lock().note_caught_up();
+        std::future::pending().await
     }
 
     async fn lead_when_elected(&self) -> Result<Infallible, Error> {
@@ -70,16 +81,23 @@ impl Member {
         // The last of these comes after every entry of an earlier attempt in this term, so the
         // engine then knows all the matches that those have made.
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
-        let commands = vec![Command::Configure(settings)];
-        let first = Entry::Commands { wall_ms: proposer::wall_ms(), commands };
+        let (commands, wall_ms, at) =
+            (vec![Command::Configure(settings)], proposer::wall_ms(), Instant::now());
+        let first = match self.shared.witness.lock().time(at) {
+            Some(now) => Entry::Timed { now, wall_ms, commands },
+            None => Entry::Commands { wall_ms, commands },
+        };
+        let mut clock = Stopwatch { ms: 0, at };
         for entry in self.old_book.entries()?.iter().chain([&first]) {
-            if self.replica.propose_in(term, self.shared.encrypt(entry)).await.is_err() {
-                return Ok(());
+            match self.replica.propose_in(term, self.shared.encrypt(entry)).await {
+                Ok(applied) => clock.ms = applied.now,
+                Err(_) => return Ok(()),
             }
         }
         let (inputs, queue) = mpsc::channel(INPUTS_QUEUED);
         let (ahead, first) = mpsc::channel(AHEAD_QUEUED);
-        let proposer = Proposer::new(&self.replica, &self.shared, &self.operator.gateways, term);
+        let proposer =
+            Proposer::new(&self.replica, &self.shared, &self.operator.gateways, term, clock);
         self.lead.send_replace(Some(Lead { term, inputs: inputs.clone(), ahead }));
         // They wait for the engine's lock, which the proposer's thread must not do for them.
         let (shared, operator) = (self.shared.clone(), self.operator.clone());

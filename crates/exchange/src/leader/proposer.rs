@@ -19,6 +19,7 @@ use crate::engine::{Command, OrderKey, Step};
 use crate::machine::{Applied, Entry, Shared};
 use crate::outbox::ReplyTo;
 use crate::patience::Patience;
+use crate::stopwatch::Stopwatch;
 use crate::task::{Input, Query, Task};
 
 /// Sizes are in bytes, with this many more for each command, step or query.
@@ -58,7 +59,7 @@ struct Waiting {
 struct Gathered {
     commands: Vec<Command>,
     waiting: Waiting,
-    /// It is needed for its time of day, even if it has no commands.
+    /// It is needed for its time, even if it has no commands.
     is_due: bool,
 }
 
@@ -67,11 +68,13 @@ pub struct Proposer<'a> {
     shared: &'a Shared,
     gateways: &'a Gateways,
     term: u64,
+    /// The engine's time.
+    clock: Stopwatch,
     next: Gathered,
     proposed: FuturesOrdered<BoxFuture<'a, Option<(Applied, Waiting)>>>,
     /// The size of those.
     in_log: usize,
-    /// Whether an entry has carried the time of day since the last tick.
+    /// Whether an entry has carried the time since the last tick.
     has_proposed: bool,
     patience: Patience,
     submitted: FuturesUnordered<BoxFuture<'static, Answered>>,
@@ -96,17 +99,17 @@ impl Gathered {
 
     fn add_step(&mut self, to: ReplyTo, step: Step) {
         self.waiting.size += ITEM_SIZE + borsh::object_length(&step).unwrap_or(0);
-        let (ReplyTo { trader, lease, .. }, order) = (&to, step.reported());
+        let (ReplyTo { trader, guards, .. }, order) = (&to, step.reported());
         match self.commands.last_mut() {
-            Some(Command::Steps { trader: its, lease: under, steps })
-                if (&*its, &*under) == (trader, lease) =>
+            Some(Command::Steps { trader: its, guards: under, steps })
+                if (&*its, &*under) == (trader, guards) =>
             {
                 steps.push(step)
             }
             _ => {
                 self.commands.push(Command::Steps {
                     trader: *trader,
-                    lease: *lease,
+                    guards: *guards,
                     steps: vec![step],
                 });
                 self.waiting.owed.push(Owed::Nothing);
@@ -128,6 +131,7 @@ impl<'a> Proposer<'a> {
         shared: &'a Shared,
         gateways: &'a Gateways,
         term: u64,
+        clock: Stopwatch,
     ) -> Self {
         let (mut early_fills, submitted) = (EarlyFills::default(), FuturesUnordered::new());
         for swap in shared.state.lock().engine.unanswered() {
@@ -141,6 +145,7 @@ impl<'a> Proposer<'a> {
             shared,
             gateways,
             term,
+            clock,
             next,
             proposed,
             in_log,
@@ -163,7 +168,7 @@ impl<'a> Proposer<'a> {
                 _ = ticks.tick() => {
                     // A busy engine would keep this thread waiting, and hears the time anyway.
                     let state = &self.shared.state;
-                    self.next.is_due |= !std::mem::take(&mut self.has_proposed) && state.lock().engine.is_due(wall_ms());
+                    self.next.is_due |= !std::mem::take(&mut self.has_proposed) && state.lock().engine.is_due(self.clock.read());
                     if self.audience.has_new_prices() {
                         self.audience.push_prices(&state.lock().engine);
                     }
@@ -211,6 +216,7 @@ impl<'a> Proposer<'a> {
     fn take(&mut self, input: Input) {
         match input {
             Input::SignedIn { trader, mut former, outbox } => {
+                outbox.tell_sweep(self.shared.state.lock().engine.sweep_of(trader));
                 self.audience.join(trader, outbox);
                 former.retain(|former| self.shared.state.lock().engine.can_adopt(*former, trader));
                 for former in former {
@@ -275,7 +281,7 @@ impl<'a> Proposer<'a> {
         self.in_log += waiting.size;
         if is_due || !commands.is_empty() {
             self.has_proposed = true;
-            let plain = Entry::Commands { wall_ms: wall_ms(), commands };
+            let plain = Entry::Timed { now: self.clock.read(), wall_ms: wall_ms(), commands };
             let entry = self.shared.encrypt(&plain);
             self.shared.proposed.lock().push_back((entry.clone(), plain));
             let proposal = self.replica.propose_in(self.term, entry);
@@ -294,6 +300,9 @@ impl<'a> Proposer<'a> {
         for swap in effects.swaps {
             self.early_fills.expect(swap.id);
             self.submitted.push(submit(self.gateways, swap));
+        }
+        for trader in effects.swept {
+            self.audience.tell_sweep(trader, self.shared.state.lock().engine.sweep_of(trader));
         }
         effects.events.retain(|event| self.early_fills.is_news(event));
         self.audience.tell(&effects.events, effects.markets);

@@ -33,12 +33,14 @@ pub async fn describe_group(
     }
 }
 
-/// So a client that stays connected can find the group after any number of moves.
-pub async fn announce_moves(mut group: watch::Receiver<Group>, messages: &Messages) {
+/// So a client that stays connected can find the group after any number of moves. It outlasts
+/// `group`, as a stream that closed before its member had handed over would end its leases.
+pub async fn announce_moves(mut group: watch::Receiver<Group>, messages: &Messages) -> Infallible {
     while group.changed().await.is_ok() {
         let group = Some(group.borrow().clone());
         let _ = messages.send(Ok(ExchangeMessage { group, ..ExchangeMessage::default() })).await;
     }
+    std::future::pending().await
 }
 
 /// The trader's key and its former ones, if all have signed the challenge.
@@ -58,4 +60,18 @@ pub fn signers(
     };
     let former = Some(&first.former).filter(|former| former.len() <= FORMER_KEYS_MAX)?;
     Some((signer(first.sign_in.as_ref()?)?, former.iter().map(signer).collect::<Option<_>>()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_stream_stays_open_while_its_member_hands_over() {
+        let ((_, group), (messages, _)) =
+            (watch::channel(Group::default()), tokio::sync::mpsc::channel(1));
+        assert!(announce_moves(group, &messages).now_or_never().is_none());
+    }
 }

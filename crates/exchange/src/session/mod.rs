@@ -123,7 +123,7 @@ impl Service {
         let ended = tokio::select! {
             ended = session.read(first.requests, inbound, checking) => ended,
             ended = writing => ended,
-            () = announce_moves(self.group, messages) => Ok(()),
+            never = announce_moves(self.group, messages) => match never {},
             () = forward(checked, &inputs) => Err(not_leading()),
             () = inputs.closed() => Err(not_leading()),
         };

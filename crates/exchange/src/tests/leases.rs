@@ -46,7 +46,7 @@ fn a_lease_ends_its_own_orders_and_no_other_session_keeps_them() {
     world.renew_until(2, u64::MAX).unwrap();
     world.step(2, LeaseStep::Cover(LeaseId(2), vec![first.id])).unwrap();
     world.engine = world.engine.restored();
-    assert!(world.ending(first).is_none() && world.engine.is_due(NOON + LASTS));
+    assert!(world.ending(first).is_none() && world.engine.is_due(LASTS));
 
     world.engine.pass_time(NOON + LASTS);
     assert_eq!(

@@ -37,7 +37,7 @@ fn an_order_ends_by_the_clock_while_the_ledger_stands_still() {
     let five_blocks = 5 * u64::from(world.rollup.genesis().ledger.block_time_ms);
     for (order, lifetime) in [(timed, 100), (plain, five_blocks)] {
         world.engine.pass_time(NOON + lifetime - 1);
-        assert!(world.ending(order).is_none() && world.engine.is_due(NOON + lifetime));
+        assert!(world.ending(order).is_none() && world.engine.is_due(lifetime));
         world.engine.pass_time(NOON + lifetime);
         assert_eq!(world.ending(order), Some(Ending::Expired));
     }
@@ -51,11 +51,34 @@ fn a_clock_that_is_set_back_makes_no_order_live_longer() {
     world.engine.pass_time(NOON);
     let order = world.place_for(1000);
     world.engine.pass_time(NOON + 600);
-    assert!(world.engine.is_due(5));
     world.engine.pass_time(5);
     assert_eq!(world.ending(order), None);
     world.engine.pass_time(405);
     assert_eq!(world.ending(order), Some(Ending::Expired));
+}
+
+#[test]
+fn a_leaders_time_of_day_ends_no_order_while_it_measures_the_time() {
+    let mut world = World::new();
+    world.engine.set_time(0, NOON);
+    let order = world.place_for(1000);
+    world.engine.set_time(999, NOON + 7_200_000);
+    assert_eq!(world.ending(order), None);
+    world.engine.set_time(1000, NOON);
+    assert_eq!(world.ending(order), Some(Ending::Expired));
+}
+
+#[test]
+fn a_replacement_ends_when_the_old_order_would_have() {
+    let mut world = World::new();
+    let old = world.place_for(1000);
+    world.engine.set_time(900, NOON);
+    let placement = Placement { replaces: Some(old.id), ..world.sign(1, sell(5, 11), 4) };
+    let conditions = Conditions { replaced_after: Some(0), ..Default::default() };
+    let new = world.hand_in_with(1, placement, conditions).unwrap();
+    assert_eq!([999, 1000].map(|now| world.engine.is_due(now)), [false, true]);
+    world.engine.set_time(1000, NOON);
+    assert_eq!(world.ending(new), Some(Ending::Expired));
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod refusals;
 mod replacing;
 mod repricing;
 mod rules;
+mod sweeps;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
@@ -25,7 +26,7 @@ use veil_protocol::{
 use veil_wallet::{OwnedNote, Rollup, sign_chain};
 
 use crate::engine::{
-    Command, Effects, Engine, MatchId, OperatorStatus, OrderKey, Receipted, Step, Swap,
+    Command, Effects, Engine, Guards, MatchId, OperatorStatus, OrderKey, Receipted, Step, Swap,
 };
 
 const MARKET: Market = Market { base: Asset(2), quote: Asset(1) };
@@ -175,7 +176,16 @@ impl World {
         lease: Option<LeaseId>,
         step: Step,
     ) -> Result<(), Rejection> {
-        self.apply(Command::Steps { trader, lease, steps: vec![step] }).unwrap();
+        self.take_guarded(trader, Guards { lease, sweep: None }, step)
+    }
+
+    fn take_guarded(
+        &mut self,
+        trader: PublicKey,
+        guards: Guards,
+        step: Step,
+    ) -> Result<(), Rejection> {
+        self.apply(Command::Steps { trader, guards, steps: vec![step] }).unwrap();
         self.effects.last().unwrap().steps[0].clone()
     }
 

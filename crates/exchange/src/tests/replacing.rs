@@ -67,3 +67,28 @@ fn a_renewal_cannot_change_an_order_or_bring_back_one_that_was_cancelled() {
     assert_eq!(world.renew(maker, late), Err(Rejection::Overtaken));
     assert_eq!((world.ending(maker), world.shown()), (Some(Ending::OutOfLinks), [None; 2]));
 }
+
+#[test]
+fn a_replacement_that_would_be_turned_away_leaves_the_old_order_except_in_an_old_log() {
+    for (asker, kind, ending) in
+        [(2, Kind::PostOnly, Ending::WouldTake), (1, Kind::GoodTillTime, Ending::SelfTrade)]
+    {
+        let mut world = World::new();
+        world.trade(asker, sell(5, 12));
+        let old = world.trade(1, LimitOrder { kind, ..buy(5, 10) });
+        let moved = world.sign(1, LimitOrder { kind, ..buy(5, 12) }, 4);
+        let moved = Placement { replaces: Some(old.id), ..moved };
+        let conditions = Conditions { replaced_after: Some(0), ..Default::default() };
+        assert_eq!(
+            world.hand_in_with(1, moved.clone(), conditions).err(),
+            Some(Rejection::WouldTake)
+        );
+        assert_eq!((world.ending(old), world.shown()), (None, [Some(10), Some(12)]));
+
+        let (new, fee) = (OrderKey { id: moved.id, ..old }, world.rollup.genesis().fee);
+        let logged =
+            Command::Place { trader: old.trader, placement: moved.into(), conditions, fee };
+        world.apply(logged).unwrap();
+        assert_eq!([old, new].map(|it| world.ending(it)), [Some(Ending::Replaced), Some(ending)]);
+    }
+}

@@ -1,0 +1,77 @@
+//! The engine's time, as one member measures it. Machines disagree on the time of day, and it can
+//! be set, so time is measured on the monotonic clock wherever that has seen it pass.
+
+use std::time::{Duration, Instant};
+
+/// Two monotonic clocks drift apart by less than one part in this many.
+const DRIFT_PARTS: u64 = 1000;
+
+/// The engine's time at one instant.
+#[derive(Clone, Copy)]
+pub struct Stopwatch {
+    pub ms: u64,
+    pub at: Instant,
+}
+
+/// What a member knows of the engine's time from the entries that it has applied.
+#[derive(Default)]
+pub struct Witness {
+    /// Of the entry that was applied the least late.
+    best: Option<Stopwatch>,
+    is_caught_up: bool,
+    /// An entry was logged while this process ran, so its clock has missed no outage since.
+    has_seen_new: bool,
+}
+
+impl Stopwatch {
+    pub fn read(self) -> u64 {
+        self.ms.saturating_add(millis(self.at.elapsed()))
+    }
+
+    fn at_least(self, now: Instant) -> u64 {
+        let passed = millis(now.saturating_duration_since(self.at));
+        self.ms.saturating_add(passed - passed / DRIFT_PARTS)
+    }
+}
+
+impl Witness {
+    /// Every entry from now on is a new one.
+    pub fn note_caught_up(&mut self) {
+        self.is_caught_up = true;
+    }
+
+    pub fn note_applied(&mut self, entry: Stopwatch) {
+        self.has_seen_new |= self.is_caught_up;
+        if self.best.is_none_or(|best| best.at_least(entry.at) <= entry.ms) {
+            self.best = Some(entry);
+        }
+    }
+
+    /// The engine's time, unless only the time of day can tell how long this member was down.
+    pub fn time(&self, now: Instant) -> Option<u64> {
+        self.best.filter(|_| self.has_seen_new).map(|best| best.at_least(now))
+    }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_counts_the_time_that_it_has_seen_pass_and_no_other() {
+        let (start, mut witness) = (Instant::now(), Witness::default());
+        let after = |ms| start + Duration::from_millis(ms);
+        witness.note_applied(Stopwatch { ms: 500, at: after(0) });
+        witness.note_caught_up();
+        assert_eq!(witness.time(after(100)), None);
+
+        witness.note_applied(Stopwatch { ms: 9000, at: after(200) });
+        // The dead leader's last entry is applied only after the outage.
+        witness.note_applied(Stopwatch { ms: 9001, at: after(10_200) });
+        assert_eq!(witness.time(after(10_200)), Some(18_990));
+    }
+}

@@ -185,10 +185,11 @@ impl Cancel {
             false => {
                 let mut failure = Failure::from(cause.context("the orders are off the book, but"));
                 failure.verdict = Verdict::Unknown;
-                failure
+                failure.after_ending(&ahead.ended)
             }
         })?;
-        outcome::run(session, &mut wallet, self.naming.command(request, false)).await
+        let ran = outcome::run(session, &mut wallet, self.naming.command(request, false)).await;
+        ran.map_err(|failure| failure.after_ending(&ahead.ended))
     }
 }
 

@@ -175,6 +175,17 @@ impl Failure {
         if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
     }
 
+    /// For a command that had taken the orders `ended` off the book before it failed.
+    pub fn after_ending(mut self, ended: &[veil_api::exchange::OrderId]) -> Self {
+        if !ended.is_empty() && self.verdict == Verdict::Failed {
+            self.verdict = Verdict::Unknown;
+        }
+        let ended = ended.iter().map(ToString::to_string);
+        let unlisted = Vec::from_iter(ended.filter(|id| !self.ended_orders.contains(id)));
+        self.ended_orders.extend(unlisted);
+        self
+    }
+
     fn message(&self) -> String {
         let mut lines = vec![describe(&self.cause)];
         if self.verdict == Verdict::Unknown {

@@ -60,6 +60,11 @@ impl LiveOrder {
         ))
     }
 
+    /// The note that its last link makes.
+    pub fn last_note(&self) -> Option<Nullifier> {
+        self.successors.last().map(|keys| Nullifier::of_key(&keys.key()))
+    }
+
     /// The request that moves it to `price`. Send these in the order in which they are made.
     pub fn reprice(&mut self, price: Rate) -> Repricing {
         self.revision += 1;

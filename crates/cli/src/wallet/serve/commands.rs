@@ -229,6 +229,7 @@ pub async fn cancel(State(quoter): State<Quoter>, Body(call): Body<CancelCall>) 
         return Ok(Json(judge(&rollup, &command, outcome, |_, _| Ok(()))?.0.value));
     }
     let quotes = (call.all && !ahead.is_whole).then(|| quoter.clone());
+    let ended = ahead.ended.clone();
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
         // The wallet leaves quotes alone, and a repeat must leave those that have come since.
         if let Some(quoter) = quotes.filter(|_| !wallet.has_outcome(id).unwrap_or(false)) {
@@ -236,7 +237,8 @@ pub async fn cancel(State(quoter): State<Quoter>, Body(call): Body<CancelCall>) 
         }
         Ok(wallet.finish_cancel(&cancel, &ahead, Some(id)).await?)
     };
-    run(&quoter, &call.request_id, false, request).await
+    let ran = carry_out(&quoter, &call.request_id, false, request).await;
+    Ok(Json(ran.map_err(|failure| failure.after_ending(&ended))?))
 }
 
 async fn run(
@@ -245,12 +247,21 @@ async fn run(
     wait: bool,
     request: impl AsyncFnOnce(&mut Wallet, &RequestId) -> Result<Request, Failure> + Send + 'static,
 ) -> Ended {
+    Ok(Json(carry_out(quoter, id, wait, request).await?))
+}
+
+async fn carry_out(
+    quoter: &Quoter,
+    id: &str,
+    wait: bool,
+    request: impl AsyncFnOnce(&mut Wallet, &RequestId) -> Result<Request, Failure> + Send + 'static,
+) -> Result<Done<EffectRow>, Failure> {
     let id: RequestId = id.parse().context("request_id")?;
     let rerun = id.clone();
     let make = async move |wallet: &mut Wallet| {
         Ok(Command { request: request(wallet, &id).await?, id: Some(id), wait })
     };
-    Ok(Json(report(quoter, &rerun, quoter.run(make).await)?))
+    report(quoter, &rerun, quoter.run(make).await)
 }
 
 /// Puts into words how the command with this id ran.

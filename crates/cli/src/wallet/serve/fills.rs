@@ -42,6 +42,9 @@ pub struct NumberedFill {
     fee: Funds,
     /// The batch that the receipt promises.
     batch: Option<u64>,
+    /// The `sequence` of a fill that the operator has given up. This entry is then no trade, but takes
+    /// that one back: it has the same amounts and the other `side`. That fill's fee was not paid.
+    voids: Option<u64>,
     #[serde(flatten)]
     fill: FillRow,
 }
@@ -53,7 +56,7 @@ pub struct FillsReport {
     last: u64,
     /// Ask again, after the last of these.
     more: bool,
-    /// If not, the exchange is out of reach or a fill has yet to be checked, so others may follow.
+    /// If not, an exchange is out of reach or a fill has yet to be checked, so others may follow.
     up_to_date: bool,
 }
 
@@ -84,8 +87,9 @@ pub fn check_after(quoter: &Quoter, after: u64) -> anyhow::Result<()> {
 
 impl NumberedFill {
     pub fn new(rollup: &Rollup, recorded: RecordedFill) -> Self {
-        let RecordedFill { sequence, unix_ms, order, quote, market, side, fee, fill, .. } =
-            recorded;
+        let RecordedFill {
+            sequence, unix_ms, order, quote, market, side, fee, fill, voids, ..
+        } = recorded;
         let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
         Self {
             sequence,
@@ -96,6 +100,7 @@ impl NumberedFill {
             side: side.into(),
             fee: Funds::new(rollup, Asset::FEE, fee.unsigned_abs().into()),
             batch: fill.receipt.as_ref().map(|receipt| receipt.promise.batch),
+            voids,
             fill: FillRow::new(rollup, market, &fill),
         }
     }

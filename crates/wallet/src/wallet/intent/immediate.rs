@@ -148,11 +148,14 @@ impl Writer {
         self.all.contains(&digest(id))
     }
 
-    /// From now on other processes see it. After [`Self::sync`] it outlives the machine.
+    /// Other processes see it once it is [saved](Self::saved).
     pub fn add(&mut self, id: &RequestId, fact: Fact) -> Result<(), VaultError> {
         if self.newest.len() == FILE_ENTRIES {
             let stored = Immediates::of(&self.vault, &self.chain);
-            self.vault.save_unlocked(&stored.digests_file(self.files), &self.newest)?;
+            let (vault, name) = (self.vault.share(), stored.digests_file(self.files));
+            let digests = self.newest.clone();
+            self.log
+                .first_do(move || vault.save_unlocked(&name, &digests).map_err(io::Error::other))?;
             self.log.put_away(&stored.file(self.files))?;
             (self.files, self.newest) = (self.files + 1, Vec::new());
         }
@@ -162,8 +165,9 @@ impl Writer {
         Ok(())
     }
 
-    pub fn sync(&self) -> impl Future<Output = io::Result<()>> + use<> {
-        self.log.sync()
+    /// Saved `durably`, the entries so far outlive the machine too.
+    pub fn saved(&self, durably: bool) -> impl Future<Output = io::Result<()>> + use<> {
+        self.log.confirm(durably)
     }
 }
 

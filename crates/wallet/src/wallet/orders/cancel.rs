@@ -61,6 +61,7 @@ impl Wallet {
         for id in &ids {
             let order = self.tracked_mut(*id).expect("its intent needs it");
             order.follow(&view);
+            order.forget_dead_links(&view);
             if order.state().is_open() {
                 // Another device's, on a note that the wallet has not found.
                 return Err(Error::OrderUnknown(*id));

@@ -21,9 +21,10 @@ pub use self::tracked::{Order, OrderFill, OrderState};
 pub(super) use self::tracked::{Tracked, Venue, ran_its_course};
 pub(super) use self::visits::{FETCHES_AT_ONCE, within};
 use super::connection::ask;
+use super::intent::Intent;
 use super::view::View;
 pub(super) use super::view::Visit;
-use super::{Error, RequestId, Wallet};
+use super::{Error, Request, RequestId, Wallet};
 
 const ID_DIGITS: usize = 16;
 /// Ended orders are forgotten, oldest first, beyond about this many bytes of the state file.
@@ -58,6 +59,7 @@ impl Wallet {
         }
         orders.extend(self.state.orders.iter().map(Tracked::shown));
         orders.retain(|it| it.state.is_open() || (ended && it.state != OrderState::Rejected));
+        orders.retain(|order| ended || !self.is_quote(order.id));
         orders.sort_by_key(|order| order.state.is_open());
         Ok(Orders { orders, up_to_date })
     }
@@ -128,8 +130,18 @@ impl Wallet {
 
     /// Ends the orders that can never fill again, and forgets those that ended long ago.
     pub(super) fn follow_orders(&mut self, view: &View) {
-        self.state.orders.iter_mut().for_each(|order| order.follow(view));
         let (intents, mut bytes) = (&self.state.intents, 0);
+        for order in &mut self.state.orders {
+            order.follow(view);
+            // Its replacement is to have no more links than it had left.
+            let is_replaced = |it: &Intent| {
+                it.conclusion.is_none()
+                    && matches!(it.request, Request::Replace(its) if its.order == order.id)
+            };
+            if !intents.iter().any(is_replaced) {
+                order.forget_dead_links(view);
+            }
+        }
         self.state.orders.reverse();
         self.state.orders.retain(|order| {
             if order.state().is_open() || intents.iter().any(|intent| intent.needs(order.id)) {
@@ -220,7 +232,7 @@ impl Wallet {
 
     async fn sign_in(&self) -> Result<ExchangeClient, Error> {
         let members = self.connection.exchanges.first().ok_or(Error::NoExchange)?;
-        Ok(self.caller().sign_in(members).await?)
+        Ok(self.caller().sign_in(members, None).await?)
     }
 }
 
@@ -242,7 +254,7 @@ impl OrderName {
         format!("{:0<ID_DIGITS$}", self.0).parse().expect("it is hex digits")
     }
 
-    fn whole(&self) -> Option<OrderId> {
+    pub(super) fn whole(&self) -> Option<OrderId> {
         self.0.parse().ok().filter(|_| self.0.len() == ID_DIGITS)
     }
 }

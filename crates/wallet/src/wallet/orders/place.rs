@@ -7,7 +7,7 @@ use veil_api::exchange::{
     Chain, Conditions, Ending, ExchangeClient, ExchangeError, Flaw, Kind, LimitOrder, OrderId,
     Placement, Rate, Renewal, Report, Side,
 };
-use veil_protocol::{Asset, Nullifier, Seed};
+use veil_protocol::{Asset, Breach, Nullifier, Seed};
 
 use super::visits::within;
 use super::{Order, OrderState, Tracked, Venue};
@@ -99,11 +99,12 @@ impl Wallet {
                 }
                 let (rollup, rules) =
                     (self.connection.rollup.clone(), within(client.rules(market)).await?);
-                let lot = if rules.market == market { rules.lot.get() } else { 1 };
                 let order = |purse: &Purse| {
                     let size = match size {
                         Amount::Units(units) => units,
-                        Amount::All => all_to_sell(purse, &rollup, market.base, fills)? / lot * lot,
+                        Amount::All => {
+                            rules.in_lots(market, all_to_sell(purse, &rollup, market.base, fills)?)
+                        }
                     };
                     Ok(LimitOrder { market, side, size, price: price(size)?, kind, expiry })
                 };
@@ -281,7 +282,7 @@ fn all_to_sell(
     let actions = purse.notes().len() as u64 + 1 + fills.map_or(LINKS_FEW, u64::from);
     let kept = if asset == Asset::FEE { actions * rollup.fee() } else { 0 };
     let held = purse.totals().get(&asset).map_or(0, |held| held.saturating_sub(kept.into()));
-    let size = u64::try_from(held).unwrap_or(u64::MAX - kept);
+    let size = u64::try_from(held).map_err(|_| Flaw::from(Breach::Overflow))?;
     (size > 0).then_some(size).ok_or(Shortfall::Funds.into())
 }
 

@@ -1,10 +1,14 @@
 //! Putting a new order in the place of an open one.
 
-use veil_api::exchange::{Conditions, Ending, LimitOrder, OrderId};
+use veil_api::exchange::{
+    Conditions, Ending, ExchangeClient, ExchangeError, Kind, LimitOrder, OrderId, Rate, Rejection,
+    Side,
+};
 
 use super::place::Backed;
+use super::visits::within;
 use super::{Order, Tracked};
-use crate::purse::LINKS_WANTED;
+use crate::purse::LINKS_FEW;
 use crate::wallet::view::View;
 use crate::wallet::{Error, ReplaceRequest, Wallet};
 
@@ -23,7 +27,8 @@ impl Wallet {
         };
         // Its arrival has ended the old order, even if it then ended itself.
         self.tracked_mut(request.order).expect("its intent needs it").withdraw(Ending::Replaced);
-        self.see_through(&mut view, id, true).await
+        // A renewal could take it past the old order's limit on fills.
+        self.see_through(&mut view, id, false).await
     }
 
     async fn replace_anew(
@@ -32,53 +37,99 @@ impl Wallet {
         request: ReplaceRequest,
     ) -> Result<OrderId, Error> {
         let old = self.tracked(request.order).expect("its intent needs it").clone();
-        let has_ended_it = self.intent().doomed.iter().any(|note| self.intent().has_spent(note));
-        if !old.state().is_open() && !has_ended_it {
+        if !old.state().is_open() && !self.has_ended_it() {
             return Err(Error::OrderNotOpen);
         }
         self.require_operator(view)?;
         let client = view.exchange_at(&old.venue)?;
-        let (size, price) = (request.size.unwrap_or(old.left()), request.price);
-        let order = LimitOrder { size, price: price.unwrap_or(old.terms.price), ..old.terms };
+        let rules = within(client.rules(old.terms.market)).await?;
+        let size = request.size.unwrap_or(rules.in_lots(old.terms.market, old.left()));
+        let order =
+            LimitOrder { size, price: request.price.unwrap_or(old.terms.price), ..old.terms };
+        // A move for an order that the exchange would reject is a wasted fee, and may end the old one.
+        if order.total().is_ok() {
+            rules.check(&order).map_err(|it| ExchangeError::Rejected(it.into()))?;
+        }
         let earlier = self.on_earlier_note(view).filter(|earlier| earlier.order == order);
-        let backed = match earlier.or_else(|| self.on_old_note(view, &old, order)) {
-            Some(backed) => backed,
-            None => self.on_another_note(view, &old, order).await?,
+        let links = match old.links_left() {
+            Some(links) => links,
+            None if self.has_ended_it() => earlier.as_ref().map_or(1, |earlier| earlier.links),
+            None => within(client.links_left(old.id)).await? as usize,
         };
-        let is_live = !old.live_notes(view).is_empty();
-        if !is_live {
+        if links == 0 {
+            return Err(Error::OrderNotOpen);
+        }
+        let backed = match earlier.or_else(|| self.on_old_note(view, &old, order, links)) {
+            Some(backed) => backed,
+            None => self.on_another_note(view, &client, &old, (order, links)).await?,
+        };
+        let backed = Backed { links: backed.links.min(links), ..backed };
+        // A note that the wallet lacks proves nothing, as the order may have moved on to the next.
+        let stands = !self.has_ended_it();
+        if !stands {
             self.tell_exchanges_of_endings(view).await;
         }
-        let replaced_after = is_live.then_some(old.fills.len() as u32);
+        let replaced_after = stands.then_some(old.fills.len() as u32);
         let conditions = Conditions { replaced_after, ..Conditions::default() };
-        self.hand_in(view, &client, backed, false, (is_live.then_some(old.id), conditions)).await
+        self.hand_in(view, &client, backed, false, (stands.then_some(old.id), conditions)).await
     }
 
-    /// The old note will do if it pays for at least half as many fills as before.
-    fn on_old_note(&self, view: &View, old: &Tracked, order: LimitOrder) -> Option<Backed> {
+    /// Whether a move of the running intent has spent the old order's note.
+    fn has_ended_it(&self) -> bool {
+        self.intent().doomed.iter().any(|note| self.intent().has_spent(note))
+    }
+
+    /// The old note will do if it pays for at least half of the `wanted` links.
+    fn on_old_note(
+        &self,
+        view: &View,
+        old: &Tracked,
+        order: LimitOrder,
+        wanted: usize,
+    ) -> Option<Backed> {
         let is_fit = |note: &&_| !self.unfit_until(view, order.expiry).contains(*note);
         let note = view.note(old.live_notes(view).first().filter(is_fit)?)?;
-        let signed = old.chains.last().map(|chain| chain.len() - 1);
         let links = note.links_for(self.rollup(), &order);
-        let links = (links >= signed.unwrap_or(1).div_ceil(2)).then_some(links)?;
-        let links = links.min(signed.unwrap_or(LINKS_WANTED as usize));
-        Some(Backed { order, note: note.clone(), links })
+        (links >= wanted.div_ceil(2)).then(|| Backed { order, note: note.clone(), links })
     }
 
     async fn on_another_note(
         &mut self,
         view: &mut View,
+        client: &ExchangeClient,
         old: &Tracked,
-        order: LimitOrder,
+        (order, links): (LimitOrder, usize),
     ) -> Result<Backed, Error> {
+        // Past a few, it gets as many as the fee tokens allow.
+        let links = Some(links).filter(|links| *links as u64 <= LINKS_FEW);
         let mut notes = self.spendable(view).await?;
-        match self.back(view, &notes, |_| Ok(order), None).await {
+        match self.back(view, &notes, |_| Ok(order), links).await {
             Err(Error::SetAside) => {}
             backed => return backed,
         }
+        check_way_is_clear(view, client, &order).await?;
         let doomed = old.live_notes(view);
         notes.release(&doomed);
         self.intent_mut().doomed.extend(doomed);
-        self.back(view, &notes, |_| Ok(order), None).await
+        self.back(view, &notes, |_| Ok(order), links).await
     }
+}
+
+/// Fails if `order` would be turned away for what it meets on the other side just now.
+async fn check_way_is_clear(
+    view: &View,
+    client: &ExchangeClient,
+    order: &LimitOrder,
+) -> Result<(), ExchangeError> {
+    let prices = within(client.prices(order.market)).await?;
+    let best = if order.side == Side::Buy { prices.ask } else { prices.bid };
+    let Some(met) = best.filter(|best| order.improved_to(*best).is_some()) else { return Ok(()) };
+    let price_of = |own: &LimitOrder| -> Rate {
+        if own.market == order.market { own.price } else { own.price.inverse() }
+    };
+    let (give, get) = order.assets();
+    let listed = view.listed_at(client);
+    let is_own =
+        listed.iter().any(|it| it.order.assets() == (get, give) && price_of(&it.order) == met);
+    if order.kind == Kind::PostOnly || is_own { Err(Rejection::WouldTake.into()) } else { Ok(()) }
 }

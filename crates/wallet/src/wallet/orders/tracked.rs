@@ -216,6 +216,10 @@ impl Tracked {
     /// Takes an exchange's word for whether the order is on its book.
     pub fn hear(&mut self, report: &Report) {
         self.reported = report.note.filter(|note| !self.chains.iter().any(|it| it.contains(note)));
+        // An order that was signed elsewhere can move within its limit.
+        if self.chains.is_empty() && self.state.is_open() {
+            self.terms.price = report.order.price;
+        }
         if !self.is_withdrawn() {
             self.state = report.ending.clone().map_or(OrderState::Open, OrderState::Ended);
         }
@@ -224,9 +228,7 @@ impl Tracked {
     /// Ends the order if it can never fill again, whatever its exchange says.
     pub fn follow(&mut self, view: &View) {
         let is_expired = self.terms.expiry < view.height();
-        // The note of another device's order may be one that the wallet has yet to hear of.
-        let is_gone = self.reported.is_none() && self.live_notes(view).is_empty();
-        if self.state == OrderState::Open && (is_expired || is_gone) {
+        if self.state == OrderState::Open && (is_expired || self.is_gone(view)) {
             let is_last = |chain: &Vec<_>| chain.last().is_some_and(|note| view.holds(note));
             self.state = OrderState::Ended(match () {
                 () if is_expired => Ending::Expired,
@@ -240,10 +242,26 @@ impl Tracked {
                 false => OrderState::Ended(Ending::Expired),
             };
         }
+    }
+
+    /// Forgets the links of an ended order, once none of them can fill.
+    pub fn forget_dead_links(&mut self, view: &View) {
+        let is_dead = self.terms.expiry < view.height() || self.is_gone(view);
         // Without the operator, its last fills may not have been seen yet.
-        if !self.state().is_open() && view.operator.is_ok() && (is_expired || is_gone) {
+        if !self.state().is_open() && view.operator.is_ok() && is_dead {
             self.chains.clear();
         }
+    }
+
+    /// How many more times it can fill, if its last links were signed here.
+    pub fn links_left(&self) -> Option<usize> {
+        let (_, notes) = self.chains.last().filter(|_| self.reported.is_none())?.split_last()?;
+        Some(notes.iter().filter(|note| self.fills.iter().all(|it| it.spent != **note)).count())
+    }
+
+    fn is_gone(&self, view: &View) -> bool {
+        // The note of another device's order may be one that the wallet has yet to hear of.
+        self.reported.is_none() && self.live_notes(view).is_empty()
     }
 
     /// The notes that its links spend.

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
-use veil_api::exchange::{ExchangeClient, ExchangeError, Fill, OrderId, Rejection, Report};
-use veil_protocol::{Charter, Seed};
+use veil_api::exchange::{
+    ExchangeClient, ExchangeError, ExchangeId, Fill, OrderId, Rejection, Report,
+};
+use veil_protocol::{Charter, Nullifier, Seed};
 use veil_rpc::NodeUrl;
 
 use super::{OrderState, Tracked, Venue};
-use crate::OwnedNote;
 use crate::wallet::view::{View, Visit};
 use crate::wallet::{Error, Wallet};
+use crate::{Activity, OwnedNote};
 
 /// Each takes a share of the stream's window, which quotes need too.
 pub(in crate::wallet) const FETCHES_AT_ONCE: usize = 16;
@@ -64,17 +66,22 @@ impl View {
 
 impl Visit {
     fn is_at(&self, venue: &Venue) -> bool {
+        let shares =
+            |urls: &[NodeUrl]| urls.iter().any(|url| venue.urls.contains(&url.to_string()));
         match (&self.client, venue.id) {
-            (Ok(client), Some(id)) if client.exchange() == id => true,
-            _ => self.urls.iter().any(|url| venue.urls.contains(&url.to_string())),
+            // Another exchange may have taken over its address.
+            (Ok(client), Some(id)) => client.exchange() == id,
+            (Ok(client), None) => shares(&client.members()),
+            (Err(_), _) => shares(&self.urls),
         }
     }
 
-    fn covers(&self, other: &Self) -> bool {
+    /// One that `is_remembered` is of an exchange that no other visit has found.
+    fn covers(&self, other: &Self, is_remembered: bool) -> bool {
         let Ok(client) = &self.client else { return false };
         match &other.client {
             Ok(others) => others.exchange() == client.exchange(),
-            Err(_) => other.urls.iter().any(|url| client.members().contains(url)),
+            Err(_) => !is_remembered && other.urls.iter().any(|url| client.members().contains(url)),
         }
     }
 }
@@ -91,19 +98,30 @@ impl Venue {
 }
 
 impl Caller {
-    pub async fn sign_in(&self, urls: &[NodeUrl]) -> Result<ExchangeClient, ExchangeError> {
-        if let Some((_, client)) = self.shared.as_ref().filter(|(its, _)| its == urls) {
+    pub async fn sign_in(
+        &self,
+        urls: &[NodeUrl],
+        expected: Option<ExchangeId>,
+    ) -> Result<ExchangeClient, ExchangeError> {
+        if let Some((_, client)) =
+            self.shared.as_ref().filter(|(its, _)| its == urls && expected.is_none())
+        {
             return client.clone();
         }
-        let signing_in =
-            ExchangeClient::connect(urls, &self.charter, &self.seed, &self.former_addresses);
+        let signing_in = ExchangeClient::connect_to(
+            expected,
+            urls,
+            &self.charter,
+            &self.seed,
+            &self.former_addresses,
+        );
         Ok(within(signing_in).await?.0)
     }
 
-    async fn visit(&self, urls: Vec<NodeUrl>) -> Visit {
+    async fn visit(&self, urls: Vec<NodeUrl>, expected: Option<ExchangeId>) -> Visit {
         let mut open = Vec::new();
         let client = async {
-            let client = self.sign_in(&urls).await?;
+            let client = self.sign_in(&urls, expected).await?;
             open = within(client.orders(false)).await?;
             Ok(client)
         };
@@ -130,15 +148,19 @@ impl Wallet {
     /// Lists the open orders on the connection's exchanges, and on any other that holds signatures.
     pub(in crate::wallet) fn visit_exchanges(&self) -> impl Future<Output = Vec<Visit>> + use<> {
         let (caller, named) = (self.caller(), self.connection.exchanges.clone());
-        let open = self.state.orders.iter().filter(|order| order.state().is_open());
+        // Whoever names only the ledger wants nobody else to be asked.
+        let may_call = !named.is_empty() || self.connection.gateway().is_ok();
+        let open = self.state.orders.iter().filter(|order| may_call && order.state().is_open());
         let mut remembered = Vec::new();
         for venue in open.map(|order| &order.venue) {
             remembered.extend((!remembered.contains(venue)).then(|| venue.clone()));
         }
         async move {
-            let mut visits = join_all(named.into_iter().map(|urls| caller.visit(urls))).await;
+            let mut visits = join_all(named.into_iter().map(|urls| caller.visit(urls, None))).await;
             remembered.retain(|venue| !visits.iter().any(|visit| visit.is_at(venue)));
-            visits.extend(join_all(remembered.iter().map(|it| caller.visit(it.members()))).await);
+            visits.extend(
+                join_all(remembered.iter().map(|it| caller.visit(it.members(), it.id))).await,
+            );
             visits
         }
     }
@@ -152,7 +174,9 @@ impl Wallet {
         // Several addresses may lead to one exchange.
         for index in (1..visits.len()).rev() {
             let mut others = visits.iter().enumerate().filter(|(other, _)| *other != index);
-            if others.any(|(_, other)| other.covers(&visits[index])) {
+            if others.any(|(_, other)| {
+                other.covers(&visits[index], index >= self.connection.exchanges.len())
+            }) {
                 visits.remove(index);
             }
         }
@@ -176,7 +200,12 @@ impl Wallet {
             let is_listed = visit.open.iter().any(|report| report.id == order.id);
             if is_listed || visit.is_at(&order.venue) {
                 order.venue = Venue::of(&client);
-                unlisted.extend((!is_listed && order.state.is_open()).then_some(order.id));
+                let lacks_fills = order.state() == OrderState::Lost
+                    && order.state != OrderState::Lost
+                    && order.terms.expiry >= view.height();
+                unlisted.extend(
+                    (!is_listed && (order.state.is_open() || lacks_fills)).then_some(order.id),
+                );
             }
         }
         for report in &visit.open {
@@ -267,12 +296,47 @@ impl Wallet {
             }
         }
         if !fills.is_empty() {
-            self.count_fills(view, fills).await?;
+            self.count_fills(view, fills.clone()).await?;
+            // Another device may have made the order's note since the operator was last asked.
+            let is_short = |it: &Report| {
+                self.tracked(it.id).is_some_and(|own| own.fills.len() < it.fills as usize)
+            };
+            if view.operator.is_ok() && reports.iter().any(is_short) {
+                match self.follow_operator(view).await {
+                    Ok(()) => self.count_fills(view, fills).await?,
+                    Err(Error::OperatorDown(_) | Error::BadAnswer(_)) => {}
+                    Err(other) => return Err(other),
+                }
+            }
         }
         for report in reports {
-            self.tracked_mut(report.id).expect("it was just found or added").hear(report);
+            let note = report.note.map(|it| self.traded_on_from(view, it, report).unwrap_or(it));
+            let order = self.tracked_mut(report.id).expect("it was just found or added");
+            order.hear(&Report { note, ..report.clone() });
         }
         Ok(())
+    }
+
+    /// The note that trades have made of an open order's `note`, if its report is older than they are.
+    fn traded_on_from(
+        &self,
+        view: &View,
+        mut note: Nullifier,
+        report: &Report,
+    ) -> Option<Nullifier> {
+        if report.ending.is_some() || view.holds(&note) {
+            return None;
+        }
+        let is_fill = |activity| matches!(activity, Activity::Trade(swap) if (swap.give.asset, swap.get.asset) == report.order.assets());
+        let mut fills =
+            self.state.receipted.iter().filter(|it| !it.disowned && is_fill(it.event.activity));
+        fills.find(|fill| fill.event.id == note)?;
+        for later in fills {
+            if later.spent.origin == Some(note) {
+                note = later.event.id;
+            }
+        }
+        view.notes().find(|it| it.origin == note).map(OwnedNote::nullifier)
     }
 
     /// Counts those of `fills` that have the operator's receipt, and are the owner's own trades.

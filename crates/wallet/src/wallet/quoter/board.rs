@@ -41,7 +41,7 @@ pub(super) struct Board {
 #[derive(Default)]
 pub(super) struct Slot {
     turn: Turn,
-    /// While the name has no order the wallet may spend it, which the next placement finds out.
+    /// While the name has no order the wallet may use it, and then takes it away.
     pub note: Option<OwnedNote>,
     /// The most links of a quote on that note that an exit would cover.
     links: usize,
@@ -52,6 +52,8 @@ pub(super) struct Slot {
     /// Its orders may not be as they are here.
     pub is_in_doubt: bool,
     pub unanswered: Option<Doubt>,
+    /// A task waits for its turn to settle it.
+    pub awaits_settling: bool,
     /// When a cancel last overtook the calls that have its turn or wait for it.
     pub stopped: Option<Instant>,
     /// The order that its last call left standing, and that call's arrival.
@@ -83,6 +85,8 @@ pub(super) struct Live {
     pub order: LiveOrder,
     pub quote: Quote,
     pub signed_at: Instant,
+    /// When the call that placed it arrived.
+    set_at: Instant,
     /// The note that each link spends.
     pub notes: Vec<Nullifier>,
     /// It has a fill that could not be checked.
@@ -163,6 +167,7 @@ impl Board {
     ) -> Result<T, Error> {
         let lease = self.switches.admit(arrival, Placing::Orders, market)?;
         self.orders.insert(id, market);
+        let client = client.as_of(arrival.sweep);
         Ok(send(&lease.map_or_else(|| client.clone(), |lease| client.under(lease))))
     }
 
@@ -183,12 +188,49 @@ impl Board {
         quotes.chain(orders).filter(|(_, market)| is_in(*market)).map(|(id, _)| id).collect()
     }
 
-    /// If a call has the name's turn, stops it and returns the name's orders.
+    /// Stops the calls that have the name's turn or wait for it, and returns its orders.
     pub fn overtake(&mut self, name: &str) -> Vec<OrderId> {
-        let slot = self.slots.get_mut(name).filter(|slot| slot.turn.try_lock().is_err());
-        let Some(slot) = slot else { return Vec::new() };
+        let Some(slot) = self.slots.get_mut(name) else { return Vec::new() };
         slot.stopped = Some(Instant::now());
         slot.order_ids()
+    }
+
+    /// Keeps the rest of the quote `order` from being put back, unless another has taken its place.
+    pub fn stop_rest_of(&mut self, order: OrderId) {
+        let slot = self.calls.name_of(order).and_then(|name| self.slots.get_mut(&name));
+        if let Some(slot) = slot.filter(|slot| slot.order_ids().iter().all(|id| *id == order)) {
+            slot.stopped = Some(Instant::now());
+        }
+    }
+
+    /// The name's order, unless a cancel or a switch has come since it was set.
+    pub fn unstopped(&self, name: &str) -> Option<OrderId> {
+        let slot = &self.slots[name];
+        let live = slot.orders.last()?;
+        let is_stopped = slot.stopped >= Some(live.set_at)
+            || self.switches.has_stopped(live.set_at, Placing::Quotes, live.quote.market);
+        (!is_stopped).then_some(live.order.id)
+    }
+
+    /// The notes of the names under which nothing stands.
+    pub fn idle_notes(&self) -> HashSet<Nullifier> {
+        let idle = self.slots.values().filter(|slot| slot.orders.is_empty());
+        idle.flat_map(|slot| &slot.note).map(OwnedNote::nullifier).collect()
+    }
+
+    pub fn drop_idle_notes(&mut self, taken: &HashSet<Nullifier>) {
+        for slot in self.slots.values_mut().filter(|slot| slot.orders.is_empty()) {
+            slot.note.take_if(|note| taken.contains(&note.nullifier()));
+        }
+    }
+
+    /// Fails if no quote can be added under `name`.
+    pub fn check_room(&self, name: &str) -> Result<(), Error> {
+        let standing = || self.slots.values().filter(|slot| !slot.orders.is_empty()).count();
+        let is_full = self.names.len() >= NAMES_MAX
+            && self.slots[name].orders.is_empty()
+            && standing() >= NAMES_MAX;
+        if is_full { Err(Error::BadQuotes("up to 4,096 quotes can stand at once")) } else { Ok(()) }
     }
 
     /// The names whose quotes are not known for certain.
@@ -198,14 +240,11 @@ impl Board {
     }
 
     /// The slot of `name` lives for as long as this does.
-    pub fn turn(&mut self, name: &str) -> Result<Turn, Error> {
+    pub fn turn(&mut self, name: &str) -> Turn {
         if !self.slots.contains_key(name) && self.slots.len() >= NAMES_MAX {
             self.slots.retain(|_, slot| slot.is_used());
-            if self.slots.len() >= NAMES_MAX {
-                return Err(Error::BadQuotes("up to 4,096 quotes can stand at once"));
-            }
         }
-        Ok(self.slots.entry(name.into()).or_default().turn.clone())
+        self.slots.entry(name.into()).or_default().turn.clone()
     }
 
     /// The caller holds the name's turn.
@@ -241,6 +280,7 @@ impl Board {
 
     pub fn add(&mut self, name: &str, order: Live) {
         self.names.insert(order.order.id, name.into());
+        self.calls.note_standing(order.signed());
         self.slot(name).orders.push(order);
     }
 
@@ -317,6 +357,7 @@ impl Board {
 
     pub fn remove(&mut self, order: OrderId) -> Option<(String, Live)> {
         let name = self.names.remove(&order)?;
+        self.calls.note_left(order);
         let live =
             self.slots.get_mut(&name)?.orders.extract_if(.., |it| it.order.id == order).next()?;
         Some((name, live))
@@ -367,20 +408,20 @@ impl Slot {
 }
 
 impl Live {
-    pub fn new(order: LiveOrder, chain: &Chain, quote: Quote) -> Self {
-        let notes = (0..chain.links.len()).filter_map(|link| chain.nullifier(link)).collect();
+    pub fn new(order: LiveOrder, chain: &Chain, quote: Quote, set_at: Instant) -> Self {
         Self {
             order,
             quote,
             signed_at: Instant::now(),
-            notes,
+            set_at,
+            notes: spent_by(chain).collect(),
             is_behind: false,
             is_superseded: false,
         }
     }
 
     pub fn signed(&self) -> Signed {
-        Signed { id: self.order.id, terms: self.order.signed, notes: self.notes.clone() }
+        signed(&self.order, self.notes.iter().copied())
     }
 
     /// Whether its signatures will do for `quote`.
@@ -416,6 +457,15 @@ pub(in crate::wallet) struct Behind {
     pub(super) may_trim: bool,
 }
 
+/// The note that each link spends.
+pub(super) fn spent_by(chain: &Chain) -> impl Iterator<Item = Nullifier> {
+    (0..chain.links.len()).filter_map(|link| chain.nullifier(link))
+}
+
+pub(super) fn signed(order: &LiveOrder, spent: impl Iterator<Item = Nullifier>) -> Signed {
+    Signed { id: order.id, terms: order.signed, notes: spent.chain(order.last_note()).collect() }
+}
+
 fn follow(
     order: &mut LiveOrder,
     seed: &Seed,
@@ -426,5 +476,16 @@ fn follow(
     let Followed { spent, size, value, fee, leg } = order.follow(seed, rollup, &receipt?, &fill)?;
     let (LimitOrder { market, side, .. }, fee, leg) = (order.signed, fee.units(), Some(leg));
     let (order, fill) = (order.id, OrderFill { size, value, receipt: Some(fill.receipt), spent });
-    Some(RecordedFill { sequence: 0, unix_ms, order, quote: None, market, side, fee, fill, leg })
+    Some(RecordedFill {
+        sequence: 0,
+        unix_ms,
+        order,
+        quote: None,
+        market,
+        side,
+        fee,
+        fill,
+        leg,
+        voids: None,
+    })
 }

@@ -52,11 +52,11 @@ enum Fact {
 }
 
 /// What it takes to tell an order's fills among the owner's trades, without its exchange.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Signed {
     pub id: OrderId,
     pub terms: LimitOrder,
-    /// The note that each link spends.
+    /// The note that each link spends, and the last one's successor. Version 3 lacks that.
     pub notes: Vec<Nullifier>,
 }
 
@@ -76,6 +76,10 @@ pub(super) struct Calls {
     /// Those of the log's older file, and of its newer one.
     kept: [HashMap<CallKey, Known>; 2],
     calls_a_file: usize,
+    /// The orders that may be on the book. Each new file is told of them, however old their calls.
+    standing: BTreeMap<OrderId, Signed>,
+    /// How many calls the newer file has only for that.
+    carried: usize,
     /// Most calls have the same names as many others.
     names: HashSet<Arc<[String]>>,
 }
@@ -108,7 +112,8 @@ impl Calls {
         calls_a_file: usize,
     ) -> Result<(Self, Vec<Signed>), VaultError> {
         let ((log, files), (kept, names)) = (vault.log::<Record>(name)?, Default::default());
-        let mut calls = Self { log, salt: vault.identity(), kept, calls_a_file, names };
+        let (salt, standing) = (vault.identity(), BTreeMap::new());
+        let mut calls = Self { log, salt, kept, calls_a_file, standing, carried: 0, names };
         let mut last = HashMap::new();
         for (file, records) in files.into_iter().enumerate() {
             for (place, record) in records.into_iter().enumerate() {
@@ -117,11 +122,13 @@ impl Calls {
                     continue;
                 };
                 let orders: &mut Vec<_> = last.entry(calls.name_of(signed.id)).or_default();
+                orders.retain(|(_, earlier): &(_, Signed)| earlier.id != signed.id);
                 orders.insert(0, ((file, place), signed));
                 // One may have been replacing the other.
                 orders.truncate(2);
             }
         }
+        calls.carried = calls.kept[1].values().filter(|it| it.progress.is_none()).count();
         let last = BTreeMap::from_iter(last.into_values().flatten());
         Ok((calls, last.into_values().rev().collect()))
     }
@@ -171,12 +178,25 @@ impl Calls {
         self.note(call, Fact::Signed(signed))
     }
 
+    /// Has the order remembered until it has [left](Self::note_left).
+    pub fn note_standing(&mut self, signed: Signed) {
+        self.standing.insert(signed.id, signed);
+    }
+
+    pub fn note_left(&mut self, order: OrderId) {
+        self.standing.remove(&order);
+    }
+
     pub fn end(&mut self, call: &Call, results: Vec<Requoted>, fee: u64) -> io::Result<()> {
         self.note(call, Fact::Ended { results, fee })
     }
 
     pub fn sync(&self) -> impl Future<Output = io::Result<()>> + use<> {
         self.log.sync()
+    }
+
+    pub fn written(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        self.log.written()
     }
 
     /// Whether a call has placed `order`, or was to.
@@ -190,14 +210,33 @@ impl Calls {
     }
 
     fn note(&mut self, &Call { key, terms }: &Call, fact: Fact) -> io::Result<()> {
-        if self.kept[1].len() >= self.calls_a_file && !self.kept[1].contains_key(&key) {
-            self.log.turn_over()?;
-            self.kept.swap(0, 1);
-            let forgotten = (std::mem::take(&mut self.kept[1]), std::mem::take(&mut self.names));
-            // Freeing them all would hold up every call.
-            rayon::spawn(move || drop(forgotten));
+        let is_full = self.kept[1].len() >= self.calls_a_file + self.carried;
+        if is_full && !self.kept[1].contains_key(&key) {
+            self.turn_over()?;
         }
-        let record = Record { key, terms, fact };
+        self.append(Record { key, terms, fact })
+    }
+
+    fn turn_over(&mut self) -> io::Result<()> {
+        let carry = |signed: &Signed| {
+            let key = CallKey::of(signed.id);
+            let (terms, names) =
+                self.known(key).find_map(|it| Some((it.terms, it.names.clone()?)))?;
+            let facts = [Fact::Names(names.to_vec()), Fact::Signed(signed.clone())];
+            Some(facts.map(|fact| Record { key, terms, fact }))
+        };
+        let carried = Vec::from_iter(self.standing.values().filter_map(carry).flatten());
+        self.log.turn_over()?;
+        self.kept.swap(0, 1);
+        let forgotten = (std::mem::take(&mut self.kept[1]), std::mem::take(&mut self.names));
+        // Freeing them all would hold up every call.
+        rayon::spawn(move || drop(forgotten));
+        carried.into_iter().try_for_each(|record| self.append(record))?;
+        self.carried = self.kept[1].len();
+        Ok(())
+    }
+
+    fn append(&mut self, record: Record) -> io::Result<()> {
         self.log.append(&record)?;
         self.remember(1, record);
         Ok(())
@@ -222,7 +261,43 @@ impl Calls {
 
 #[cfg(test)]
 mod tests {
+    use veil_api::exchange::{Kind, Market, Rate, Side};
+    use veil_protocol::Asset;
+
     use super::*;
+
+    #[test]
+    fn a_standing_quote_is_known_after_any_number_of_other_calls() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
+        let mut calls = Calls::open(&vault, "quotes", 2).unwrap().0;
+        let (market, price) =
+            (Market { base: Asset(1), quote: Asset(2) }, Rate::new(1, 1).unwrap());
+        let terms = LimitOrder {
+            market,
+            side: Side::Sell,
+            size: 1,
+            price,
+            kind: Kind::PostOnly,
+            expiry: 0,
+        };
+        let orders = Vec::from_iter((0..10).map(|number| {
+            let changes = [Requote { name: format!("ask {number}"), quote: None }];
+            let call = calls.identify(&number.to_string().parse().unwrap(), &changes);
+            let signed = Signed { id: call.order(0), terms, notes: Vec::new() };
+            calls.begin(&call, &changes, vec![None]).unwrap();
+            calls.note_signed(&call, signed.clone()).unwrap();
+            calls.note_standing(signed);
+            (number > 0).then(|| calls.note_left(call.order(0)));
+            call.order(0)
+        }));
+        drop(calls);
+
+        let (calls, unwatched) = Calls::open(&vault, "quotes", 2).unwrap();
+        assert_eq!([0, 1].map(|at| calls.has_made(orders[at])), [true, false]);
+        assert_eq!(calls.name_of(orders[0]).unwrap(), "ask 0");
+        assert_eq!(unwatched.iter().filter(|it| it.id == orders[0]).count(), 1);
+    }
 
     #[test]
     fn the_latest_calls_outlive_the_quoter_and_bind_their_terms() {
@@ -241,6 +316,7 @@ mod tests {
             calls.end(&call, Vec::new(), id.into()).unwrap();
         }
 
+        drop(calls);
         let calls = Calls::open(&vault, "quotes", 2).unwrap().0;
         let fee = |id| match calls.earlier(&call(&calls, id, "bid")).unwrap()? {
             Progress::Ended { fee, .. } => Some(fee),

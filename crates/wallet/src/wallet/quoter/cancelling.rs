@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use veil_api::exchange::{Market, OrderId};
 
 use super::{Placing, Quoter};
-use crate::wallet::orders::{Cancel, CancelledAhead, Canceller};
+use crate::wallet::orders::{Cancel, CancelledAhead, Canceller, OrderName};
 use crate::{Error, RequestId};
 
 impl Quoter {
@@ -30,6 +30,12 @@ impl Quoter {
         if let Some(earlier) = canceller.earlier(&chain)? {
             return Ok(earlier);
         }
+        if shared.board.lock().immediates.may_have(id) {
+            return Err(Error::OtherTerms);
+        }
+        if let Some(order) = cancel.order.as_ref().and_then(OrderName::whole) {
+            shared.board.lock().stop_rest_of(order);
+        }
         let sent = if cancel.order.is_none() {
             self.stop(Placing::Orders, cancel.market)
         } else {
@@ -38,10 +44,11 @@ impl Quoter {
         let others =
             Vec::from_iter(shared.terms.borrow().connection.exchanges.iter().skip(1).cloned());
         let mut ahead = canceller
-            .send(shared.client().ok().map(|own| (own, sent)), &others, &shared.seed)
+            .send(shared.client().ok().map(|own| (own, sent)), &others, &shared.seed, |_| false)
             .await;
         ahead.is_whole &= shared.client().is_ok() && !*shared.has_other_venues.lock();
-        if cancel.order.is_none() {
+        // The wallet spends the notes only of the orders that it is told of.
+        if cancel.order.is_none() && !cancel.hard {
             ahead.leave_out(|order| shared.board.lock().is_quote(order));
         }
         self.look_again();

@@ -13,11 +13,17 @@ impl Shared {
     /// Settles each name once no call has it.
     pub(super) fn settle_in_turn(self: &Arc<Self>, client: &ExchangeClient, names: Vec<String>) {
         for name in names {
+            let mut board = self.board.lock();
+            let turn = board.turn(&name);
+            // One may take seconds, and calls would queue behind them all.
+            if std::mem::replace(&mut board.slot(&name).awaits_settling, true) {
+                continue;
+            }
             let (shared, client) = (self.clone(), client.clone());
             tokio::spawn(async move {
-                if let Ok(_turn) = shared.take_turns([&name].into_iter()).await {
-                    let _ = shared.settle(&client, &name).await;
-                }
+                let _turn = turn.lock().await;
+                shared.board.lock().slot(&name).awaits_settling = false;
+                let _ = shared.settle(&shared.client().unwrap_or(client), &name).await;
             });
         }
     }

@@ -14,16 +14,18 @@ use veil_api::exchange::{
     ExchangeClient, ExchangeError, Fill, LimitOrder, OrderId, Rejection, Report,
 };
 use veil_chain::FINALITY_DEPTH;
-use veil_protocol::{Height, Nullifier, Receipt};
+use veil_protocol::{Height, Nullifier};
 
 use super::held::Claim;
+use super::record::Page;
+use super::trades::Trades;
 use super::{News, Quoter, RecordedFill, Shared};
 use crate::recovery::off_thread;
 use crate::wallet::orders::{FETCHES_AT_ONCE, within};
 use crate::wallet::receipts::{in_ms, unix_ms};
 use crate::wallet::view::View;
 use crate::wallet::{Notice, OrderTag};
-use crate::{Activity, Error, OrderFill, Rollup, VaultError, Wallet};
+use crate::{Error, OrderFill, Rollup, VaultError, Wallet};
 
 /// A quoter that runs has an answer twice a second.
 const PULSE_AGE_MAX: Duration = Duration::from_secs(2);
@@ -40,19 +42,20 @@ impl Quoter {
         let (mut fills, last) = (Vec::<RecordedFill>::new(), self.last_fill());
         while fills.len() < most && after.saturating_add(fills.len() as u64) < last {
             let from = after + fills.len() as u64;
-            let (page, shared) = (self.shared.record.lock().page(from), self.shared.clone());
-            let page = off_thread(move || page.read(&shared.vault)).await?.into_iter();
+            let page = self.shared.page_after(from).await?.into_iter();
             let wanted = page.filter(|fill| (from + 1..=last).contains(&fill.sequence));
             fills.extend(wanted.take(most - fills.len()));
         }
         Ok(fills)
     }
 
-    /// Whether the exchange is in reach, and every fill that it has reported is in the record.
+    /// Whether every exchange is in reach, and every fill that they have reported is in the record.
     pub fn has_every_fill(&self) -> bool {
         let is_told = self.last_fill() == self.shared.record.lock().last();
+        let has_others = self.shared.other_clients().iter().all(Result::is_ok);
         let held = self.shared.held.lock();
         is_told
+            && has_others
             && self.reach().exchange
             && !held.is_any
             && held.orders.is_empty()
@@ -78,6 +81,18 @@ impl Shared {
         }
     }
 
+    /// Some fills, among them the one after number `after`.
+    pub(super) async fn page_after(
+        self: &Arc<Self>,
+        after: u64,
+    ) -> Result<Vec<RecordedFill>, VaultError> {
+        let (page, shared) = (self.record.lock().page(after), self.clone());
+        if let Page::PutAway { .. } = page {
+            { self.record.lock().written() }.await?;
+        }
+        off_thread(move || page.read(&shared.vault)).await
+    }
+
     /// Whether the quoter has been frozen or cut off, so that what it hears now may be old.
     fn was_away(&self) -> bool {
         self.last_pulse.lock().elapsed() > PULSE_AGE_MAX
@@ -100,16 +115,16 @@ impl Shared {
     pub(super) fn take_fill(&self, fill: Fill, unix_ms: Option<u64>) {
         let (order, spent, rollup) = (fill.order, fill.leg.nullifier(), self.rollup());
         // Only the wallet can vouch for a receipt that the final batches have passed.
-        let is_recorded = self.record.lock().has(&spent);
+        let told = fill.receipt.clone();
+        let is_recorded = self.record.lock().has(&spent, Some(&told));
         let verify = if is_recorded { Rollup::verify } else { Rollup::verify_unsettled };
         let receipt = verify(&rollup, fill.receipt.clone()).ok();
         let fill = (receipt.filter(|_| is_recorded || unix_ms.is_some()), fill);
         // Under the board's lock, so that a quote's fill is told before its end.
         let mut board = self.board.lock();
         let checked = board.fill(&self.seed, &rollup, fill, unix_ms.unwrap_or(0));
-        if checked.is_none_or(|fill| self.add_fill(fill).is_err())
-            && !self.record.lock().has(&spent)
-        {
+        let _ = checked.map(|fill| self.add_fill(fill));
+        if !self.record.lock().has(&spent, Some(&told)) {
             self.held.lock().hold(order, spent, unix_ms);
             self.look_again.notify_one();
         }
@@ -121,24 +136,29 @@ impl Shared {
         Ok(())
     }
 
-    /// Asks the exchange for the fills that the record lacks, and lets go of orders that have none.
+    /// Asks the exchanges for the fills that the record lacks, and lets go of orders that have none.
     pub(super) async fn fetch_claims(&self) -> Result<Vec<Claim>, Error> {
-        let client = self.client()?;
+        // An exchange that is out of reach is asked about everything once it is back.
+        let streams = *self.streams.lock();
+        let others = self.other_clients().into_iter().flatten();
+        let clients = Vec::from_iter([self.client()?].into_iter().chain(others));
         let is_any = self.held.lock().is_any;
         if is_any {
-            let streams = *self.streams.lock();
-            // In this order, so that an order which ends meanwhile is in one of them.
-            let (mut reports, mut next) = (within(client.orders(false)).await?, Some(OrderId(0)));
-            self.hold_unrecorded(&reports);
-            while let Some(from) = next {
-                (reports, next) = within(client.traded(from)).await?;
+            for client in &clients {
+                // In this order, so that an order which ends meanwhile is in one of them.
+                let (mut reports, mut next) =
+                    (within(client.orders(false)).await?, Some(OrderId(0)));
                 self.hold_unrecorded(&reports);
+                while let Some(from) = next {
+                    (reports, next) = within(client.traded(from)).await?;
+                    self.hold_unrecorded(&reports);
+                }
             }
             let mut held = self.held.lock();
             held.is_any = *self.streams.lock() != streams;
         }
         let held = self.held.lock().orders.clone();
-        let fetches = held.into_iter().map(|(order, heard)| self.claims_of(&client, order, heard));
+        let fetches = held.into_iter().map(|(order, heard)| self.claims_of(&clients, order, heard));
         let (mut fetches, mut claims) =
             (stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE), Vec::new());
         // Past a silence or a rate limit, the rest wait for the next look.
@@ -159,32 +179,21 @@ impl Shared {
 
     async fn claims_of(
         &self,
-        client: &ExchangeClient,
+        clients: &[ExchangeClient],
         order: OrderId,
         heard: HashMap<Nullifier, u64>,
     ) -> Result<Vec<Claim>, ExchangeError> {
-        let fetched = within(async {
-            tokio::try_join!(
-                client.order(order),
-                client.fills(order, 0),
-                client.fill_times(order, 0)
-            )
-        });
-        let mut claims = match fetched.await {
-            Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => Vec::new(),
-            Err(error) => return Err(error),
-            Ok((report, fills, times)) => Vec::from_iter(fills.into_iter().map(|fill| Claim {
-                order,
-                terms: report.order,
-                spent: fill.leg.nullifier(),
-                successor: None,
-                is_unwatched: false,
-                unix_ms: times.get(fill.index as usize).copied().and_then(believed),
-                receipt: Some(fill.receipt),
-            })),
-        };
-        claims.retain(|claim| !self.record.lock().has(&claim.spent));
+        let mut claims = Vec::new();
+        for client in clients {
+            match Claim::fetch(client, order).await {
+                Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => continue,
+                fetched => claims = fetched?,
+            }
+            break;
+        }
+        claims.retain(|claim| !self.is_recorded(claim));
         let mut held = self.held.lock();
+        claims.retain(|claim| !held.dismissed.contains(&(order, claim.spent)));
         if claims.iter().all(|claim| heard.contains_key(&claim.spent)) {
             held.missed.remove(&order);
         }
@@ -194,9 +203,13 @@ impl Shared {
         Ok(claims)
     }
 
+    fn is_recorded(&self, claim: &Claim) -> bool {
+        self.record.lock().has(&claim.spent, claim.receipt.as_ref())
+    }
+
     /// Adds the fills of the wallet's own orders to `claims`, and records all that it has traded.
     pub(super) async fn record_claims(
-        &self,
+        self: &Arc<Self>,
         wallet: &mut Wallet,
         mut claims: Vec<Claim>,
         view: &View,
@@ -210,7 +223,10 @@ impl Shared {
         };
         let fetched = claims.len();
         for order in &wallet.state.orders {
-            let unrecorded = order.fills.iter().filter(|fill| !self.record.lock().has(&fill.spent));
+            let unrecorded = order
+                .fills
+                .iter()
+                .filter(|fill| !self.record.lock().has(&fill.spent, fill.receipt.as_ref()));
             claims.extend(unrecorded.map(|fill| {
                 let (spent, receipt) = (fill.spent, fill.receipt.clone());
                 Claim {
@@ -218,6 +234,7 @@ impl Shared {
                     terms: order.terms,
                     spent,
                     successor: None,
+                    amounts: None,
                     receipt,
                     is_unwatched: false,
                     unix_ms: None,
@@ -230,7 +247,7 @@ impl Shared {
         claims.retain(|claim| {
             vouched.contains(&claim.spent) || self.held.lock().can_date(claim, is_linked)
         });
-        claims.retain(|claim| !self.record.lock().has(&claim.spent));
+        claims.retain(|claim| !self.is_recorded(claim));
         let batch = |claim: &Claim| claim.receipt.as_ref().map_or(0, |it| it.promise.batch);
         let Some(earliest) = claims.iter().map(batch).min() else {
             self.end_look(unwatched, view);
@@ -242,20 +259,35 @@ impl Shared {
         };
         let block_time = wallet.rollup().genesis().block_time();
         let mut times = HashMap::new();
-        let date = |claim: &Claim, height: Option<Height>| {
+        let mut date = |claim: &Claim, height: Option<Height>| {
             let opened = clock.as_ref().zip(height);
             let opened = opened.and_then(|(it, at)| it.time_of(at + FINALITY_DEPTH, block_time));
             let time = self.held.lock().date(claim, opened.map(in_ms), is_linked, unix_ms());
             // The history can do without a time, but the record cannot.
             time.map_or_else(unix_ms, |time| *times.entry(claim.spent).or_insert(time))
         };
-        let (mut found, mut tags) =
-            (wallet.check_claims(claims, earliest, view, date)?, HashMap::new());
+        let (trades, mut found, mut tags) =
+            (wallet.trades_since(earliest)?, Vec::new(), HashMap::new());
+        for claim in claims {
+            match claim.check(wallet.rollup(), (&trades, view), &mut date) {
+                Some(fill) => found.push(fill),
+                None if claim.receipt.is_some_and(|it| wallet.can_judge(view, &it.promise)) => {
+                    let is_new = self.held.lock().dismissed.insert((claim.order, claim.spent));
+                    // To let go of its order.
+                    is_new.then(|| self.look_again.notify_one());
+                }
+                None => {}
+            }
+        }
         found.sort_by_key(|it| {
             it.fill.receipt.as_ref().map(|it| (it.promise.batch, it.promise.index))
         });
         for fill in found {
             tags.insert(fill.fill.spent, OrderTag { id: fill.order, market: fill.market });
+            let rival = self.record.lock().rival(&fill.fill.spent, fill.fill.receipt.as_ref());
+            if let Some(rival) = rival {
+                self.void(rival).await?;
+            }
             let quote = self.board.lock().calls.name_of(fill.order);
             self.add_fill(RecordedFill { quote, ..fill })?;
         }
@@ -281,56 +313,59 @@ impl Shared {
     }
 }
 
-impl Wallet {
-    /// Those of `claims` that are trades of the owner's, with the amounts that its notes show.
-    fn check_claims(
-        &self,
-        claims: Vec<Claim>,
-        earliest: u64,
-        view: &View,
-        mut date: impl FnMut(&Claim, Option<Height>) -> u64,
-    ) -> Result<Vec<RecordedFill>, Error> {
-        let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
-        let settled = closed
-            .iter()
-            .filter(|it| it.block.is_some())
-            .map(|it| (it.event, it.height, it.receipt.as_ref()));
-        let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
-        let receipted = receipted
-            .map(|held| (held.event, Some(held.receipt.promise.height()), Some(&held.receipt)));
-        let own: HashMap<_, _> = settled.chain(receipted).map(|it| (it.0.id, it)).collect();
-        let legs = own.values().flat_map(|it| it.2).flat_map(|receipt| &receipt.promise.legs);
-        let ever_spent: HashSet<_> =
-            legs.map(|leg| leg.nullifier).chain(own.keys().copied()).collect();
-        let check = |claim: Claim| {
-            let (event, height, own_receipt) = own.get(&claim.spent)?;
-            let Claim { order, terms, spent, successor, .. } = claim;
-            if successor.is_some_and(|it| !view.holds(&it) && !ever_spent.contains(&it)) {
-                return None;
-            }
-            let Activity::Trade(swap) = event.activity else { return None };
-            let is_its = |it: &Receipt| {
-                it.promise.legs.iter().any(|leg| leg.nullifier == spent)
-                    && self.rollup().verify(it.clone()).is_ok()
-            };
-            let (size, value) = terms.side.give_and_get(swap.give.amount, swap.get.amount);
-            let (unix_ms, receipt) = (date(&claim, *height), claim.receipt);
-            let receipt = receipt.filter(is_its).or_else(|| own_receipt.cloned());
-            let fill = OrderFill { size, value, receipt, spent };
-            let (LimitOrder { market, side, .. }, fee) = (terms, event.fee);
-            ((swap.give.asset, swap.get.asset) == terms.assets()).then_some(RecordedFill {
-                sequence: 0,
-                unix_ms,
-                order,
-                quote: None,
-                market,
-                side,
-                fee,
-                fill,
-                leg: None,
-            })
+impl Claim {
+    async fn fetch(client: &ExchangeClient, order: OrderId) -> Result<Vec<Self>, ExchangeError> {
+        let (report, fills, times) = within(async {
+            tokio::try_join!(
+                client.order(order),
+                client.fills(order, 0),
+                client.fill_times(order, 0)
+            )
+        })
+        .await?;
+        let claim = |fill: Fill| Self {
+            order,
+            terms: report.order,
+            spent: fill.leg.nullifier(),
+            successor: None,
+            amounts: Some((fill.size, fill.value)),
+            is_unwatched: false,
+            unix_ms: times.get(fill.index as usize).copied().and_then(believed),
+            receipt: Some(fill.receipt),
         };
-        Ok(claims.into_iter().filter_map(check).collect())
+        Ok(fills.into_iter().map(claim).collect())
+    }
+
+    /// The fill, with the amounts that the owner's notes show, if it is a trade of the owner's.
+    fn check(
+        &self,
+        rollup: &Rollup,
+        (trades, view): (&Trades, &View),
+        date: impl FnOnce(&Self, Option<Height>) -> u64,
+    ) -> Option<RecordedFill> {
+        let Self { order, terms, spent, successor, .. } = *self;
+        let (trade, LimitOrder { market, side, .. }) = (trades.of(&spent)?, terms);
+        let (size, value) = trade.amounts(side);
+        let has_amounts = self.amounts.is_none_or(|it| it == (size, value));
+        let receipt = self.receipt.clone().filter(|it| {
+            it.promise.legs.iter().any(|leg| leg.nullifier == spent)
+                && rollup.verify(it.clone()).is_ok()
+        });
+        let is_it = successor.is_none_or(|it| view.holds(&it) || trades.has_spent(&it))
+            && receipt.as_ref().is_none_or(|it| trade.keeps(&it.promise).unwrap_or(has_amounts))
+            && (trade.swap.give.asset, trade.swap.get.asset) == terms.assets();
+        is_it.then(|| RecordedFill {
+            sequence: 0,
+            unix_ms: date(self, trade.height),
+            order,
+            quote: None,
+            market,
+            side,
+            fee: trade.fee,
+            fill: OrderFill { size, value, receipt: receipt.or(trade.receipt.clone()), spent },
+            leg: None,
+            voids: None,
+        })
     }
 }
 

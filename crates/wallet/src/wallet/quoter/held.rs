@@ -22,6 +22,8 @@ pub(super) struct Held {
     pub is_any: bool,
     /// Quotes whose ends were not heard of. The exchange may have forgotten them and their fills.
     pub unwatched: Vec<Signed>,
+    /// Fills that an exchange reports and that can no longer come true, by their orders and notes.
+    pub dismissed: HashSet<(OrderId, Nullifier)>,
 }
 
 impl Held {
@@ -89,6 +91,8 @@ pub(super) struct Claim {
     /// If nobody has vouched for it, the note that it must have made.
     pub successor: Option<Nullifier>,
     pub receipt: Option<Receipt>,
+    /// Its size and value, if an exchange has given them.
+    pub amounts: Option<(u64, u64)>,
     pub is_unwatched: bool,
     /// When the exchange says that it was made.
     pub unix_ms: Option<u64>,
@@ -96,17 +100,15 @@ pub(super) struct Claim {
 
 impl Claim {
     pub(super) fn each_link(Signed { id, terms, notes }: &Signed) -> impl Iterator<Item = Self> {
-        notes.iter().enumerate().map(|(link, &spent)| {
-            let successor = notes.get(link + 1).copied();
-            Self {
-                order: *id,
-                terms: *terms,
-                spent,
-                successor,
-                receipt: None,
-                is_unwatched: true,
-                unix_ms: None,
-            }
+        notes.iter().zip(notes.iter().skip(1)).map(|(&spent, &successor)| Self {
+            order: *id,
+            terms: *terms,
+            spent,
+            successor: Some(successor),
+            amounts: None,
+            receipt: None,
+            is_unwatched: true,
+            unix_ms: None,
         })
     }
 }

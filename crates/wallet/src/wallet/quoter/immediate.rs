@@ -291,14 +291,12 @@ impl Shared {
     /// `None` if it is not saved, or a command has taken `id` up meanwhile.
     async fn note_immediate(&self, id: &RequestId, fact: Fact, must_last: bool) -> Option<()> {
         // Under the board's lock, which also keeps an order's news behind that of its fills.
-        let synced = {
+        let saved = {
             let log = &mut self.board.lock().immediates;
             log.add(id, fact).ok()?;
-            must_last.then(|| log.sync())
+            log.saved(must_last)
         };
-        if let Some(synced) = synced {
-            synced.await.ok()?;
-        }
+        saved.await.ok()?;
         (!self.has_file(id)).then_some(())
     }
 }

@@ -20,7 +20,8 @@ use crate::wallet::notes::Notes;
 use crate::wallet::state::chain_tag;
 use crate::wallet::view::View;
 use crate::{
-    Cost, Error, NotePool, Outgoing, OwnedNote, Purse, RequestId, Rollup, Totals, Wallet, totals,
+    Cost, Error, NotePool, Outgoing, OwnedNote, Purse, RequestId, Rollup, Totals, VaultError,
+    Wallet, totals,
 };
 
 /// The note of an order that takes longer stays set aside.
@@ -165,6 +166,21 @@ impl Wallet {
         }
     }
 
+    /// An idle name must not set its next quote on a note that a command has spent or signed for.
+    pub(super) fn take_used_notes_from_names(&self) {
+        let idle = self.behind().board.lock().idle_notes();
+        if idle.is_empty() {
+            return;
+        }
+        let legs = self.state.receipted.iter().flat_map(|held| &held.receipt.promise.legs);
+        let open = self.state.orders.iter().filter(|order| order.state().is_open());
+        let used = (legs.map(|leg| leg.nullifier))
+            .chain(open.flat_map(|order| order.notes().copied()))
+            .chain(self.state.offers.iter().map(|open| open.offer.nullifier));
+        let used = used.filter(|note| idle.contains(note)).collect();
+        self.behind().board.lock().drop_idle_notes(&used);
+    }
+
     pub(super) fn ask_for_trims(&mut self) {
         self.quoter.iter_mut().for_each(|quoter| quoter.may_trim = true);
     }
@@ -209,13 +225,19 @@ impl Wallet {
     ) -> Result<Labels, Error> {
         self.quoter.iter().for_each(|it| it.board.lock().forget_spent());
         let name = format!("fills-{}", chain_tag(self.rollup()));
-        let fills = Record::read_after(&self.vault, &name, self.state.fills_taken)?;
+        let fills = match Record::read_after(&self.vault, &name, self.state.fills_taken) {
+            // The wallet finds the trades by itself, and only a quoter needs their numbers.
+            Err(VaultError::Damaged(_)) => Vec::new(),
+            read => read?,
+        };
         let Some(last) = fills.last().map(|fill| fill.sequence) else {
             return Ok(Labels::default());
         };
         let held: HashSet<_> = self.state.receipted.iter().map(|held| held.event.id).collect();
         let (mut tags, mut times) = (HashMap::new(), HashMap::new());
-        for RecordedFill { order: id, market, unix_ms, fill, leg, .. } in fills {
+        for RecordedFill { order: id, market, unix_ms, fill, leg, .. } in
+            fills.into_iter().filter(|it| it.voids.is_none())
+        {
             tags.insert(fill.spent, OrderTag { id, market });
             // One that the wallet found first got its time then, if it has a true one.
             times.extend(leg.map(|_| (fill.spent, unix_ms)));
@@ -261,7 +283,9 @@ impl Wallet {
         (id, market): (OrderId, Market),
         send: impl FnOnce(&ExchangeClient) -> T,
     ) -> Result<T, Error> {
-        let Some(Behind { board, arrival, .. }) = &self.quoter else { return Ok(send(client)) };
+        let Some(Behind { board, arrival, .. }) = &self.quoter else {
+            return Ok(send(&client.as_of(None)));
+        };
         board.lock().past_switches(*arrival, client, (id, market), send)
     }
 

@@ -16,8 +16,9 @@ use super::{News, Quoter, Reach, Shared};
 use crate::wallet::orders::within;
 use crate::wallet::receipts::unix_ms;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
-const PULSE: Duration = Duration::from_millis(500);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const PULSE: Duration = Duration::from_millis(500);
+pub(super) const ANY_MARKET: Market = Market { base: Asset::FEE, quote: Asset::FEE };
 /// Outlasts a change of leader.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
@@ -93,11 +94,11 @@ impl Shared {
 
     /// An exchange that hangs closes nothing, so only a question shows whether it is there.
     async fn take_pulse(&self, client: &ExchangeClient) {
-        let (client, market) = (client.ahead(), Market { base: Asset::FEE, quote: Asset::FEE });
+        let client = client.ahead();
         while !client.is_closed() {
             sleep(PULSE).await;
             let (since, asked_ms) = (std::time::Instant::now(), unix_ms());
-            let mut asked = std::pin::pin!(client.prices(market));
+            let mut asked = std::pin::pin!(client.prices(ANY_MARKET));
             let mut answer = timeout(SILENCE_MAX, &mut asked).await.ok();
             if answer.is_none() {
                 self.note_reach(|reach| reach.exchange = false);
@@ -122,7 +123,7 @@ impl Shared {
         try_join_all(open.iter().map(|report| within(client.cancel(report.id)))).await.map(drop)
     }
 
-    async fn take(self: &Arc<Self>, client: &ExchangeClient, event: Event) {
+    pub(super) async fn take(self: &Arc<Self>, client: &ExchangeClient, event: Event) {
         match event {
             Event::Filled(fill) => {
                 self.leave_to_wallet(fill.order);
@@ -142,17 +143,22 @@ impl Shared {
             }
             Event::Prices(market, prices) => self.tell([News::Prices(market, prices)]),
             Event::Reconnected => {
-                *self.streams.lock() += 1;
-                self.held.lock().note_gap();
                 self.board.lock().takings.forget_unended();
-                self.look_again.notify_one();
+                self.note_new_stream();
                 let names = self.board.lock().used_names();
                 self.settle_in_turn(client, names);
             }
         }
     }
 
-    fn leave_to_wallet(&self, order: OrderId) {
+    /// The events before it are lost.
+    pub(super) fn note_new_stream(&self) {
+        *self.streams.lock() += 1;
+        self.held.lock().note_gap();
+        self.look_again.notify_one();
+    }
+
+    pub(super) fn leave_to_wallet(&self, order: OrderId) {
         let board = self.board.lock();
         if !board.is_quote(order) && !board.takings.unended.contains(&order) {
             self.changed.lock().insert(order);

@@ -8,6 +8,7 @@ mod board;
 mod calls;
 mod cancelling;
 mod doubts;
+mod elsewhere;
 mod fills;
 mod held;
 mod immediate;
@@ -23,13 +24,16 @@ mod requote;
 mod round;
 mod switches;
 mod takings;
+mod trades;
 mod trimming;
+mod voiding;
 mod watch;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, broadcast, mpsc, oneshot, watch as latest};
 use tokio::task::JoinSet;
@@ -71,6 +75,8 @@ struct Shared {
     terms: latest::Sender<Terms>,
     /// `None` while the exchange is out of reach.
     client: latest::Sender<Option<ExchangeClient>>,
+    /// The same for each of the connection's other exchanges.
+    others: Mutex<Vec<Option<ExchangeClient>>>,
     reach: latest::Sender<Reach>,
     /// Counts the streams that it has had, between which events may have been missed.
     streams: Mutex<u64>,
@@ -117,7 +123,6 @@ impl Quoter {
         let only_quoter = vault.lock_alone(&format!("quotes-{tag}-lock"))?;
         let (calls, unwatched) = calls::Calls::open(&vault, &format!("quotes-{tag}"), calls::KEPT)?;
         let record = Record::open(&vault, &format!("fills-{tag}"), Record::FILE_FILLS)?;
-        record.sync().await.map_err(crate::VaultError::from)?;
         let immediates =
             crate::wallet::intent::immediate::Writer::open(&vault, *connection.rollup().chain())?;
         let mut wallet = Wallet::open(vault, connection).await?;
@@ -134,6 +139,7 @@ impl Quoter {
                 batches: view.ledger.finalized.rollup.batches,
             }),
             client: latest::Sender::new(None),
+            others: Mutex::default(),
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
@@ -158,7 +164,9 @@ impl Quoter {
         let (mut tasks, (tried, has_tried)) = (JoinSet::new(), oneshot::channel());
         tasks.spawn(shared.clone().publish(to_tell));
         tasks.spawn(shared.clone().keep_linked(tried));
-        let _ = has_tried.await;
+        let (tried, mut have_tried) = mpsc::channel(1);
+        tasks.spawn(shared.clone().follow_other_exchanges(tried));
+        let _ = tokio::join!(has_tried, have_tried.recv());
         let known = shared.survey().await?;
         // The fills that it has found are past, and no news for whoever listens from now on.
         let last = shared.record.lock().last();
@@ -172,7 +180,7 @@ impl Quoter {
     /// A clone for a call that has just arrived, from a program that has been `connected` since then.
     /// It places nothing after a cancel that arrives later, nor after that program's session has ended.
     pub fn for_call(&self, connected: Instant) -> Self {
-        Self { arrival: Some(Arrival { connected, ..Arrival::now() }), ..self.clone() }
+        Self { arrival: Some(Arrival { connected, ..self.shared.arrival() }), ..self.clone() }
     }
 
     /// Cuts every command off, as a kill would, and takes the quotes off the book. Call it before the
@@ -249,26 +257,37 @@ impl Quoter {
         Ok(prices)
     }
 
-    /// Has the exchange cancel all of the owner's orders after `silence`, unless this is called again
+    /// Has every exchange cancel all of the owner's orders after `silence`, unless this is called again
     /// before then. `None` stops the timer. Each directory has a timer of its own.
     pub async fn cancel_after(&self, silence: Option<Duration>) -> Result<(), Error> {
-        let (client, identity) = (self.shared.client()?.ahead(), self.shared.vault.identity());
-        let timer = veil_protocol::hash_of("veil/timer", &identity);
+        let timer = veil_protocol::hash_of("veil/timer", &self.shared.vault.identity());
         let timer = u64::from_le_bytes(*timer.first_chunk().expect("a hash is longer"));
         let due = silence.and_then(|silence| Instant::now().checked_add(silence));
-        within(client.cancel_after_on(timer, silence)).await?;
-        self.shared.board.lock().switches.set_timer(due);
-        Ok(())
+        let set = async |client: Result<ExchangeClient, Error>| {
+            Ok::<_, Error>(within(client?.ahead().cancel_after_on(timer, silence)).await?)
+        };
+        let at_first = async {
+            set(self.shared.client()).await?;
+            self.shared.board.lock().switches.set_timer(due);
+            Ok(())
+        };
+        let at_others = join_all(self.shared.other_clients().into_iter().map(set));
+        let (at_first, at_others) = tokio::join!(at_first, at_others);
+        at_others.into_iter().chain([at_first]).collect()
     }
 
     fn arrival(&self) -> Arrival {
-        self.arrival.unwrap_or_else(Arrival::now)
+        self.arrival.unwrap_or_else(|| self.shared.arrival())
     }
 }
 
 impl Shared {
     fn rollup(&self) -> Arc<Rollup> {
         self.terms.borrow().connection.rollup.clone()
+    }
+
+    fn arrival(&self) -> Arrival {
+        Arrival::now(self.client.borrow().as_ref().and_then(ExchangeClient::sweep))
     }
 
     fn client(&self) -> Result<ExchangeClient, Error> {
@@ -303,7 +322,9 @@ impl Shared {
             vault.take_back().await?;
             let mut wallet =
                 Wallet { quoter: Some(behind), ..Wallet::open(vault, connection).await? };
-            Ok(command(&mut wallet).await)
+            let result = command(&mut wallet).await;
+            wallet.take_used_notes_from_names();
+            Ok(result)
         };
         let mut is_closing = self.is_closing.subscribe();
         let until_closing = async move || {

@@ -1,14 +1,18 @@
 //! Every fill that a quoter has told of, numbered from 1, on disk.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Market, OrderId, Side};
 use veil_api::ledger::ScanLeg;
-use veil_protocol::Nullifier;
+use veil_protocol::{Commitment, Nullifier, Promise, Receipt};
 
 use crate::vault::Log;
 use crate::{OrderFill, Vault, VaultError};
+
+/// How far past their deadlines a start looks at fills again, in case the last quoter was behind.
+const RECHECKED_BLOCKS: u32 = 50;
 
 /// A trade of an order or quote, checked against the owner's own note.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -30,7 +34,20 @@ pub struct RecordedFill {
     /// The amounts and the receipt.
     pub fill: OrderFill,
     /// What the wallet needs to follow its note, unless the wallet found it first.
+    #[borsh(deserialize_with = "since_version_4")]
     pub(super) leg: Option<ScanLeg>,
+    /// The number of an earlier fill that the operator has given up. This entry is then no trade, but
+    /// takes that one back: it has the same amounts, the other side, and no fee or receipt.
+    #[borsh(deserialize_with = "since_version_4")]
+    pub voids: Option<u64>,
+}
+
+/// A fill that may yet be given up.
+#[derive(Clone)]
+pub(super) struct Unsettled {
+    pub sequence: u64,
+    pub spent: Nullifier,
+    pub promise: Promise,
 }
 
 pub(super) struct Record {
@@ -41,8 +58,9 @@ pub(super) struct Record {
     /// Those of the file that grows.
     newest: Vec<RecordedFill>,
     last: u64,
-    /// The note that each fill spent.
-    spent: HashSet<Nullifier>,
+    /// The number of each fill that stands, by the note that it spent.
+    spent: HashMap<Nullifier, u64>,
+    unsettled: BTreeMap<u64, Unsettled>,
     counts: HashMap<OrderId, u32>,
 }
 
@@ -57,17 +75,18 @@ impl Record {
 
     pub fn open(vault: &Vault, name: &str, file_fills: u64) -> Result<Self, VaultError> {
         let (log, [_, newest]) = vault.log::<RecordedFill>(name)?;
-        let (last, spent, counts) = Default::default();
+        let (last, spent, unsettled, counts) = Default::default();
         let name = name.to_owned();
-        let mut record = Self { name, log, file_fills, newest: Vec::new(), last, spent, counts };
+        let mut record =
+            Self { name, log, file_fills, newest: Vec::new(), last, spent, unsettled, counts };
         while vault.dir().join(record.file_after(record.last)).exists() {
             let page = Page::PutAway { name: record.file_after(record.last), fills: file_fills };
-            page.read(vault)?.iter().for_each(|fill| record.count(fill));
+            page.read(vault)?.iter().for_each(|fill| record.recount(fill));
         }
         if newest.first().is_some_and(|first| first.sequence != record.last + 1) {
             return Err(VaultError::Damaged(vault.dir().join(record.file_after(record.last))));
         }
-        newest.iter().for_each(|fill| record.count(fill));
+        newest.iter().for_each(|fill| record.recount(fill));
         Ok(Self { newest, ..record })
     }
 
@@ -94,17 +113,35 @@ impl Record {
         self.last
     }
 
-    pub fn has(&self, spent: &Nullifier) -> bool {
-        self.spent.contains(spent)
+    /// Whether it has the fill that spent `spent`. A rebuild can free a note for another trade, which
+    /// only their receipts tell apart.
+    pub fn has(&self, spent: &Nullifier, receipt: Option<&Receipt>) -> bool {
+        self.spent.contains_key(spent) && self.rival(spent, receipt).is_none()
+    }
+
+    /// The number of another fill of the same note. Only one of the two can settle.
+    pub fn rival(&self, spent: &Nullifier, receipt: Option<&Receipt>) -> Option<u64> {
+        let Unsettled { sequence, promise, .. } = self.unsettled.get(self.spent.get(spent)?)?;
+        (successor_in(promise, spent) != successor_in(&receipt?.promise, spent))
+            .then_some(*sequence)
+    }
+
+    pub fn unsettled(&self) -> impl Iterator<Item = &Unsettled> {
+        self.unsettled.values()
+    }
+
+    pub fn note_settled(&mut self, sequence: u64) {
+        self.unsettled.remove(&sequence);
     }
 
     pub fn fills_of(&self, order: OrderId) -> u32 {
         self.counts.get(&order).map_or(0, |count| *count)
     }
 
-    /// Gives `fill` its number, unless it has one. Tell nobody of it before a [`Self::sync`].
+    /// Gives `fill` its number, unless its note has a fill. Tell nobody of it before a [`Self::sync`].
     pub fn add(&mut self, fill: RecordedFill) -> std::io::Result<Option<RecordedFill>> {
-        if self.has(&fill.fill.spent) {
+        let standing = self.spent.get(&fill.fill.spent).copied();
+        if standing != fill.voids {
             return Ok(None);
         }
         if self.newest.len() as u64 == self.file_fills {
@@ -122,6 +159,10 @@ impl Record {
         self.log.sync()
     }
 
+    pub fn written(&self) -> impl Future<Output = std::io::Result<()>> + use<> {
+        self.log.written()
+    }
+
     /// The page that has the fill after number `after`.
     pub fn page(&self, after: u64) -> Page {
         match after.checked_sub(self.last - self.newest.len() as u64) {
@@ -134,12 +175,57 @@ impl Record {
 
     fn count(&mut self, fill: &RecordedFill) {
         self.last = fill.sequence;
-        self.spent.insert(fill.fill.spent);
-        *self.counts.entry(fill.order).or_default() += 1;
+        let (sequence, spent) = (fill.sequence, fill.fill.spent);
+        let count = self.counts.entry(fill.order).or_default();
+        if let Some(voided) = fill.voids {
+            *count -= 1;
+            self.spent.remove(&spent);
+            self.unsettled.remove(&voided);
+            return;
+        }
+        *count += 1;
+        self.spent.insert(spent, sequence);
+        if let Some(Receipt { promise, .. }) = fill.fill.receipt.clone() {
+            self.unsettled.insert(sequence, Unsettled { sequence, spent, promise });
+        }
+    }
+
+    /// The quoter that recorded `fill` had judged those whose deadlines had passed by then.
+    fn recount(&mut self, fill: &RecordedFill) {
+        let height = fill.fill.receipt.as_ref().map_or(0, |receipt| receipt.promise.height());
+        while let Some(oldest) = self.unsettled.first_entry()
+            && oldest.get().promise.deadline + RECHECKED_BLOCKS < height
+        {
+            oldest.remove();
+        }
+        self.count(fill);
     }
 
     fn file_after(&self, sequence: u64) -> String {
         format!("{}-{}", self.name, sequence / self.file_fills)
+    }
+}
+
+impl RecordedFill {
+    /// The entry that takes it back.
+    pub(super) fn voided(self, unix_ms: u64) -> Self {
+        let (side, voids) = (self.side.opposite(), Some(self.sequence));
+        let fill = OrderFill { receipt: None, ..self.fill };
+        Self { unix_ms, side, fee: 0, fill, leg: None, voids, ..self }
+    }
+}
+
+/// What the action of `promise` makes of the note `spent`.
+pub(super) fn successor_in(promise: &Promise, spent: &Nullifier) -> Option<Commitment> {
+    promise.legs.iter().find(|leg| leg.nullifier == *spent).map(|leg| leg.commitment)
+}
+
+/// An entry of version 3 ends before this field.
+fn since_version_4<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
+    let mut tag = [0];
+    match reader.read(&mut tag)? {
+        0 => Ok(None),
+        _ => Option::deserialize_reader(&mut tag.chain(reader)),
     }
 }
 
@@ -157,7 +243,7 @@ impl Page {
 
 #[cfg(test)]
 mod tests {
-    use veil_protocol::{Asset, PublicKey};
+    use veil_protocol::{Asset, ChainId, PublicKey, ReceiptLeg, SigningKey};
 
     use super::*;
 
@@ -175,7 +261,42 @@ mod tests {
             fee: 0,
             fill,
             leg: None,
+            voids: None,
         }
+    }
+
+    #[test]
+    fn a_fill_that_was_given_up_is_taken_back_and_its_note_can_fill_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
+        let [given_up, real] = [1, 2].map(|made| {
+            let mut fill = fill(1);
+            let commitment = borsh::from_slice(&[made; 32]).unwrap();
+            let legs = vec![ReceiptLeg { nullifier: fill.fill.spent, commitment, position: 0 }];
+            let promise = Promise { batch: 0, index: 0, deadline: 60, legs };
+            fill.fill.receipt =
+                Some(promise.sign(&ChainId([0; 32]), &SigningKey::from_bytes(&[1; 32])));
+            fill
+        });
+        let open = || Record::open(&vault, "fills", 3).unwrap();
+        let has =
+            || [&given_up, &real].map(|it| open().has(&it.fill.spent, it.fill.receipt.as_ref()));
+        let first = open().add(given_up.clone()).unwrap().unwrap();
+        assert_eq!(has(), [true, false]);
+        assert_eq!(open().rival(&real.fill.spent, real.fill.receipt.as_ref()), Some(1));
+
+        let void = open().add(first.clone().voided(0)).unwrap().unwrap();
+        assert_eq!((void.sequence, void.voids, void.side), (2, Some(1), Side::Sell));
+        assert_eq!(open().add(real.clone()).unwrap().unwrap().sequence, 3);
+        assert!(open().add(first.voided(0)).unwrap().is_none());
+        assert_eq!((has(), open().fills_of(OrderId(7))), ([false, true], 1));
+    }
+
+    #[test]
+    fn an_entry_of_version_3_is_read_as_a_fill() {
+        let whole = borsh::to_vec(&fill(5)).unwrap();
+        let old: RecordedFill = borsh::from_slice(&whole[..whole.len() - 2]).unwrap();
+        assert_eq!(borsh::to_vec(&old).unwrap(), whole);
     }
 
     #[test]
@@ -195,6 +316,7 @@ mod tests {
         assert_eq!([2, 3, 7, 8].map(sizes), [vec![1, 2, 3], vec![4, 5, 6], vec![8], vec![]]);
         assert_eq!(record.fills_of(OrderId(7)), 8);
 
+        drop(record);
         std::fs::remove_file(dir.path().join("fills-1")).unwrap();
         assert!(matches!(open(), Err(VaultError::Damaged(_))));
     }

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use veil_api::exchange::{Ending, Report};
 
 use super::{Arrival, News, Quote, Requote, Requoted, Shared, StandingQuote};
+use crate::wallet::orders::within;
 
-/// Another device cannot cancel a quote that is off the book, so the gap must be short.
+/// A quote that is off the book for longer may be wanted no more.
 pub(super) const GAP_MAX: Duration = Duration::from_secs(2);
 
 impl Shared {
@@ -41,21 +42,30 @@ impl Shared {
         until: Instant,
     ) -> Option<()> {
         let StandingQuote { name, id, quote, filled, .. } = ended;
-        let turns = self.take_turns([name].into_iter()).await.ok()?;
+        let turns = self.take_turns([name].into_iter()).await;
         let (_, arrival) =
             self.board.lock().slot(name).last_set.filter(|(order, _)| order == id)?;
-        let changes =
-            [Requote { name: name.clone(), quote: Some(rest_of(quote, *filled, signed_at)?) }];
+        let changes = [Requote {
+            name: name.clone(),
+            quote: Some(self.rest_of(quote, *filled, signed_at).await?),
+        }];
         let call =
             self.board.lock().calls.identify(&format!("the rest of {id}").parse().ok()?, &changes);
         let quoted =
             self.requote_in_turn(call, Arrival { until: Some(until), ..arrival }, &changes, turns);
         matches!(quoted.await.ok()?.results[..], [Requoted::Placed(_)]).then_some(())
     }
-}
 
-/// What is left of `quote`, until the time at which it would have ended.
-pub(super) fn rest_of(quote: &Quote, filled: u64, signed_at: Instant) -> Option<Quote> {
-    let lifetime_ms = quote.lifetime_ms.checked_sub(signed_at.elapsed().as_millis() as u64)?;
-    Some(Quote { size: quote.size.checked_sub(filled)?, lifetime_ms, ..*quote })
+    /// What is left of `quote` in whole lots, until the time at which it would have ended.
+    pub(super) async fn rest_of(
+        &self,
+        quote: &Quote,
+        filled: u64,
+        signed_at: Instant,
+    ) -> Option<Quote> {
+        let rules = within(self.client().ok()?.rules(quote.market)).await.ok()?;
+        let size = rules.in_lots(quote.market, quote.size.checked_sub(filled)?);
+        let lifetime_ms = quote.lifetime_ms.checked_sub(signed_at.elapsed().as_millis() as u64)?;
+        Some(Quote { size, lifetime_ms, ..*quote })
+    }
 }

@@ -66,23 +66,17 @@ impl Quoter {
 
 impl Shared {
     /// Waits until no earlier call has any of `names`.
-    pub(super) async fn take_turns(
-        &self,
-        names: impl Iterator<Item = &String>,
-    ) -> Result<Turns, Error> {
+    pub(super) async fn take_turns(&self, names: impl Iterator<Item = &String>) -> Turns {
         // In one order for all calls, so that no two wait for each other.
-        let turns: Result<Vec<_>, Error> = {
+        let turns = {
             let mut board = self.board.lock();
-            BTreeSet::from_iter(names)
-                .into_iter()
-                .map(|name| Ok((name, board.turn(name)?)))
-                .collect()
+            Vec::from_iter(BTreeSet::from_iter(names).into_iter().map(|it| (it, board.turn(it))))
         };
         let mut held = Turns::new();
-        for (name, turn) in turns? {
+        for (name, turn) in turns {
             held.insert(name.clone(), turn.lock_owned().await);
         }
-        Ok(held)
+        held
     }
 
     async fn requote(
@@ -91,9 +85,10 @@ impl Shared {
         arrival: Arrival,
         changes: &[Requote],
     ) -> Result<Quoted, Error> {
-        self.cancel_out_of_turn(&call, changes)?;
-        let turns = self.take_turns(changes.iter().map(|change| &change.name)).await?;
-        self.requote_in_turn(call, arrival, changes, turns).await
+        let has_cancelled = self.cancel_out_of_turn(&call, changes)?;
+        let turns = self.take_turns(changes.iter().map(|change| &change.name)).await;
+        let quoted = self.requote_in_turn(call, arrival, changes, turns).await;
+        quoted.map_err(|error| if has_cancelled { Error::Unknown } else { error })
     }
 
     pub(super) async fn requote_in_turn(
@@ -112,10 +107,10 @@ impl Shared {
         };
         let repeated = earlier.is_some();
         let client = self
-            .settle_doubts(&turns)
+            .settle_doubts(&turns, repeated)
             .await
             .map_err(|it| if repeated { Error::Unknown } else { it })?;
-        let (before, synced) = {
+        let before = {
             let mut board = self.board.lock();
             let stood = |it: &Requote| board.slot(&it.name).order_ids().pop();
             let before = earlier.unwrap_or_else(|| changes.iter().map(stood).collect());
@@ -123,8 +118,7 @@ impl Shared {
                 turns.keys().for_each(|name| board.slot(name).last_set = None);
                 board.calls.begin(&call, changes, before.clone()).map_err(VaultError::from)?;
             }
-            // The exchange knows a repeat by its orders' ids, so the disk need not be waited for first.
-            (before, board.calls.sync())
+            before
         };
         let (shared, rollup, results) = (self, self.rollup(), vec![None; changes.len()]);
         let mut run = Requoting {
@@ -140,9 +134,15 @@ impl Shared {
             fee: 0,
         };
         let ran = if repeated { run.find_out().await } else { run.carry_out().await };
-        if ran.is_ok() && synced.await.is_ok() {
+        if ran.is_ok() {
             let results: Vec<_> = run.results.iter().flatten().cloned().collect();
-            if self.board.lock().calls.end(&call, results.clone(), run.fee).is_ok() {
+            let written = {
+                let calls = &mut self.board.lock().calls;
+                calls.end(&call, results.clone(), run.fee).map(|()| calls.written())
+            };
+            if let Ok(written) = written
+                && written.await.is_ok()
+            {
                 return Ok(Quoted { results, repeated, fee: run.fee });
             }
         }
@@ -152,24 +152,34 @@ impl Shared {
         Err(Error::Unknown)
     }
 
-    /// A cancel does not wait for an earlier call on its name, which may be waiting for a note.
-    fn cancel_out_of_turn(&self, call: &Call, changes: &[Requote]) -> Result<(), Error> {
+    /// A cancel waits for no earlier call on its name, no other name and no disk. Returns whether
+    /// it has sent any.
+    fn cancel_out_of_turn(&self, call: &Call, changes: &[Requote]) -> Result<bool, Error> {
         let (client, mut board) = (self.client(), self.board.lock());
-        if let (None, Ok(client)) = (board.calls.earlier(call)?, client) {
-            let cancels = changes.iter().filter(|change| change.quote.is_none());
-            let orders = cancels.flat_map(|change| board.overtake(&change.name));
-            orders.for_each(|order| drop(client.ahead().cancel(order)));
-        }
-        Ok(())
+        let (None, Ok(client)) = (board.calls.earlier(call)?, client) else { return Ok(false) };
+        let cancels = changes.iter().filter(|change| change.quote.is_none());
+        let orders = Vec::from_iter(cancels.flat_map(|change| board.overtake(&change.name)));
+        Ok(send_cancels(&client, orders))
     }
 
-    async fn settle_doubts(&self, turns: &Turns) -> Result<ExchangeClient, Error> {
+    async fn settle_doubts(&self, turns: &Turns, repeated: bool) -> Result<ExchangeClient, Error> {
         let client = self.client()?;
         let doubted =
             Vec::from_iter(turns.keys().filter(|it| self.board.lock().slot(it).is_in_doubt));
-        try_join_all(doubted.into_iter().map(|name| self.settle(&client, name))).await?;
-        Ok(client)
+        let settled =
+            try_join_all(doubted.into_iter().map(|name| self.settle(&client, name))).await;
+        let Err(error) = settled else { return Ok(client) };
+        // One name's fill may wait for the operator, and must not keep the others at their old prices.
+        let names = turns.keys().filter(|_| !repeated);
+        let orders = names.flat_map(|name| self.board.lock().slot(name).order_ids()).collect();
+        Err(if send_cancels(&client, orders) { Error::Unknown } else { error.into() })
     }
+}
+
+/// Their ends come as events. Returns whether there are any.
+fn send_cancels(client: &ExchangeClient, orders: Vec<OrderId>) -> bool {
+    orders.iter().for_each(|order| drop(client.ahead().cancel(*order)));
+    !orders.is_empty()
 }
 
 impl Requoting<'_> {
@@ -271,8 +281,9 @@ impl Requoting<'_> {
             let shared = self.shared;
             let (order, mut board) = (self.order_for(quote), shared.board.lock());
             let admitted = board.switches.admit(self.arrival, Placing::Quotes, quote.market);
-            if let Err(error) =
-                admitted.and(order.total().map_err(|it| PurseError::from(it).into()))
+            if let Err(error) = admitted
+                .and(board.check_room(name))
+                .and(order.total().map_err(|it| PurseError::from(it).into()))
             {
                 drop(board);
                 self.refuse(index, &error);

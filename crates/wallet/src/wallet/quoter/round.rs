@@ -8,7 +8,7 @@ use veil_api::exchange::{
     OrderId, Placement, Rejection, Repricing, Side,
 };
 
-use super::board::{Board, Live};
+use super::board::{Board, Live, signed, spent_by};
 use super::doubts::was_turned_away;
 use super::requote::Requoting;
 use super::{Placing, Quote, Requote, Requoted};
@@ -48,7 +48,23 @@ impl Sent {
 impl Requoting<'_> {
     pub(super) async fn send_round(&mut self) -> Result<(), ExchangeError> {
         let steps = self.sign(self.plan()).await;
-        self.send(steps).await
+        let unsaved = |error: std::io::Error| ExchangeError::Unreachable(error.to_string());
+        let mut places = false;
+        for (_, step) in &steps {
+            if let Some(Step::Place { order: Ok(placing), .. }) = step {
+                let order = signed(&placing.0, spent_by(&placing.1));
+                self.shared.board.lock().calls.note_signed(&self.call, order).map_err(unsaved)?;
+                places = true;
+            }
+        }
+        let synced = self.shared.board.lock().calls.sync().map_err(unsaved);
+        // Only the log tells the next quoter that an order is one of its own to cancel.
+        if places {
+            synced.await?;
+            return self.send(steps).await;
+        }
+        self.send(steps).await?;
+        synced.await
     }
 
     /// What can be sent at once. A change that cannot, for lack of a note, has its old quote cancelled.
@@ -61,6 +77,9 @@ impl Requoting<'_> {
             let old = board.slot(name).orders.first().map(|old| old.quote);
             quote.is_some_and(|new| !old.is_some_and(|old| is_retreat(&old, &new)))
         });
+        let stands =
+            |index: &usize| Some(board.slot(&self.changes[*index].name).orders.first()?.quote);
+        let leaving = Vec::from_iter(open.iter().filter_map(stands));
         let step = |index: usize| {
             let Requote { name, quote } = &self.changes[index];
             let slot = board.slot(name);
@@ -70,6 +89,10 @@ impl Requoting<'_> {
             let old = slot.orders.first_mut();
             let replaces = old.as_ref().map(|old| old.order.id);
             let Some(quote) = quote else { return Some((index, replaces.map(Step::Cancel))) };
+            // The old quote in its way may outlast this round. Only a replacement could try again then.
+            if old.is_none() && leaving.iter().any(|other| would_meet(quote, other)) {
+                return None;
+            }
             let is_same_side = old
                 .as_ref()
                 .is_none_or(|old| (old.quote.market, old.quote.side) == (quote.market, quote.side));
@@ -115,7 +138,8 @@ impl Requoting<'_> {
         let (shared, mut sent, mut changes) = (self.shared, Vec::new(), Vec::new());
         let answers = {
             // Held until the batch is in the stream, so that a "cancel all" is wholly before or after it.
-            let (mut board, mut client) = (shared.board.lock(), self.client.ahead());
+            let (mut board, mut client) =
+                (shared.board.lock(), self.client.ahead().as_of(self.arrival.sweep));
             for (index, step) in steps {
                 if let Some(change) = self.enter(&mut board, &mut client, index, step) {
                     sent.push(index);
@@ -162,14 +186,8 @@ impl Requoting<'_> {
                 self.results[index] = Some(Requoted::Cancelled);
                 return None;
             }
-            (Some(Step::Reprice(repricing)), Some(quote)) => {
-                // Moving it to where it stands would cost it its place in the queue.
-                if board.live(repricing.id)?.quote.price != quote.price {
-                    return Some(Change::Reprice(repricing));
-                }
-                self.placed(board, index, repricing.id);
-                return None;
-            }
+            // Even at its present price, as only the exchange knows that it still stands.
+            (Some(Step::Reprice(repricing)), Some(_)) => return Some(Change::Reprice(repricing)),
             (Some(Step::Place { order: Ok(signed), replaces }), Some(quote)) => {
                 (*signed, replaces, quote)
             }
@@ -180,9 +198,14 @@ impl Requoting<'_> {
                 return None;
             }
         };
-        let (id, live) = (order.id, Live::new(order, &chain, quote));
-        // A log that fails makes the whole call unknown at its end.
-        let _ = board.calls.note_signed(&self.call, live.signed());
+        if let Err(full) = board.check_room(name) {
+            // A cancel of this call may yet make room.
+            if self.open().iter().all(|other| self.changes[*other].quote.is_some()) {
+                self.refuse(index, &full);
+            }
+            return None;
+        }
+        let (id, live) = (order.id, Live::new(order, &chain, quote, self.arrival.at));
         board.add(name, live);
         let (lifetime_ms, shown) = (Some(quote.lifetime_ms), Some(quote.price));
         let conditions = Conditions { lifetime_ms, shown, ..Conditions::default() };
@@ -226,7 +249,9 @@ impl Requoting<'_> {
                 match rejection {
                     Rejection::NoSuchNote | Rejection::NoteInUse => board.slot(name).note = None,
                     _ if replaces.is_some() => {}
-                    Rejection::Barred => self.refuse(index, &Error::CancelledMeanwhile),
+                    Rejection::Barred | Rejection::Swept => {
+                        self.refuse(index, &Error::CancelledMeanwhile)
+                    }
                     rejection => self.refuse(index, &ExchangeError::from(rejection).into()),
                 }
             }
@@ -262,6 +287,15 @@ fn send_in_batches(
         ));
     }
     try_join_all(answers).map_ok(|answers| answers.concat())
+}
+
+fn would_meet(new: &Quote, old: &Quote) -> bool {
+    let (side, price) = match old.market {
+        market if market == new.market => (old.side, old.price),
+        market if market == new.market.inverse() => (old.side.opposite(), old.price.inverse()),
+        _ => return false,
+    };
+    side != new.side && if new.side == Side::Buy { new.price >= price } else { new.price <= price }
 }
 
 /// Whether `new` is no nearer to the other side of the book than `old`.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use veil_api::exchange::{CancelOnDisconnect, LEASE, LeaseId, Market};
+use veil_api::exchange::{CancelOnDisconnect, LEASE, LeaseId, Market, Sweep};
 
 use crate::Error;
 
@@ -22,6 +22,8 @@ pub(in crate::wallet) struct Arrival {
     pub connected: Instant,
     /// It places nothing after this.
     pub until: Option<Instant>,
+    /// The latest that the quoter had heard of. After a later one, the exchange takes nothing of it.
+    pub sweep: Option<Sweep>,
 }
 
 /// What a call places, or a cancel stops.
@@ -49,9 +51,9 @@ pub(super) struct Switches {
 }
 
 impl Arrival {
-    pub fn now() -> Self {
+    pub fn now(sweep: Option<Sweep>) -> Self {
         let at = Instant::now();
-        Self { at, connected: at, until: None }
+        Self { at, connected: at, until: None, sweep }
     }
 }
 
@@ -63,13 +65,8 @@ impl Switches {
         placing: Placing,
         market: Market,
     ) -> Result<Option<LeaseId>, Error> {
-        let stopped = |kind| {
-            let markets = [None, Some(market), Some(market.inverse())];
-            markets.iter().any(|market| self.stops.get(&(kind, *market)) >= Some(&call.at))
-        };
-        let timer_fired = self.timer.is_some_and(|due| (call.at..Instant::now()).contains(&due));
         let is_late = call.until.is_some_and(|until| until < Instant::now());
-        if is_late || stopped(placing) || stopped(Placing::Orders) || timer_fired {
+        if is_late || self.has_stopped(call.at, placing, market) {
             return Err(Error::CancelledMeanwhile);
         }
         match (self.lease(), self.holders) {
@@ -80,6 +77,16 @@ impl Switches {
             (None, 0) if self.last_lapse >= Some(call.connected) => Err(Error::Disconnected),
             (None, 0) => Ok(None),
         }
+    }
+
+    /// Whether a cancel or the timer has ended such orders `since` then.
+    pub fn has_stopped(&self, since: Instant, placing: Placing, market: Market) -> bool {
+        let stopped = |kind| {
+            let markets = [None, Some(market), Some(market.inverse())];
+            markets.iter().any(|market| self.stops.get(&(kind, *market)) >= Some(&since))
+        };
+        let timer_fired = self.timer.is_some_and(|due| (since..Instant::now()).contains(&due));
+        stopped(placing) || stopped(Placing::Orders) || timer_fired
     }
 
     pub fn stop(&mut self, placing: Placing, market: Option<Market>) {

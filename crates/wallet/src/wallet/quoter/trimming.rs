@@ -10,8 +10,9 @@ use futures::future::{BoxFuture, join_all};
 use tokio::time::timeout;
 use veil_api::exchange::{BATCH_ITEMS_MAX, Ending, Report};
 
-use super::refilling::{GAP_MAX, rest_of};
-use super::{Arrival, News, Quoter, Requote, Requoted, Shared, StandingQuote};
+use super::refilling::GAP_MAX;
+use super::{Arrival, News, Quote, Quoter, Requote, Requoted, Shared, StandingQuote};
+use crate::wallet::orders::within;
 use crate::{Command, Error, Outcome, Wallet};
 
 /// The call that has a name may be waiting for one of the caller's.
@@ -57,9 +58,12 @@ impl Shared {
     }
 
     async fn trim_some(self: Arc<Self>, names: Vec<String>) -> Option<()> {
-        let turns = timeout(TURN_PATIENCE, self.take_turns(names.iter())).await.ok()?.ok()?;
-        let (client, arrival) = (self.client().ok()?, Arrival::now());
+        let turns = timeout(TURN_PATIENCE, self.take_turns(names.iter())).await.ok()?;
+        let (client, arrival) = (self.client().ok()?, self.arrival());
         let take_off = async |name: &String| {
+            // One that an earlier cancel has ended reads just like one that this has, and must stay off.
+            let id = self.board.lock().unstopped(name)?;
+            within(client.is_open(id)).await.ok().filter(|is_open| *is_open)?;
             let (id, quote, signed_at) = {
                 let mut board = self.board.lock();
                 let slot = board.slot(name);
@@ -69,7 +73,11 @@ impl Shared {
                 found
             };
             let report = self.cancel(&client, id).await.ok()??;
-            let rest = rest_of(&quote, report.filled, signed_at)
+            let used = if quote.refills { 0 } else { report.fills.try_into().ok()? };
+            let left = Quote { fills: quote.fills.checked_sub(used)?, ..quote };
+            let rest = self
+                .rest_of(&left, report.filled, signed_at)
+                .await
                 .filter(|_| report.ending == Some(Ending::Cancelled))?;
             self.board.lock().slot(name).trim();
             let Report { filled, ending, .. } = report;

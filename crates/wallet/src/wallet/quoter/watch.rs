@@ -9,7 +9,7 @@ use veil_api::exchange::OrderId;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::Height;
 
-use super::{Arrival, News, Quoter, Shared};
+use super::{News, Quoter, Shared};
 use crate::wallet::orders::Tracked;
 use crate::{Error, Order, OrderState};
 
@@ -102,6 +102,7 @@ impl Shared {
             if !changed.is_empty() {
                 wallet.save()?;
             }
+            shared.void_broken_fills(wallet, &view).await?;
             shared.record_claims(wallet, claims, &view).await?;
             *shared.has_other_venues.lock() = view.visits.len() > wallet.connection.exchanges.len();
             let orders = wallet.state.orders.iter().filter(|order| !wallet.is_quote(order.id));
@@ -111,7 +112,7 @@ impl Shared {
             }
             Ok(Survey { orders, height: view.height(), batches: wallet.settled.cursor().batch })
         };
-        self.with_wallet(Arrival::now(), survey).await?
+        self.with_wallet(self.arrival(), survey).await?
     }
 }
 

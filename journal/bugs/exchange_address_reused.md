@@ -1,0 +1,15 @@
+# A cancel went to another exchange at a reused address
+
+Found by a model, testing the released code on real processes.
+
+**How it showed.** A member moved, a new exchange took its address, and a wallet with the old list called `cancel --all` done. Its order then filled.
+
+**Cause.** The first URL decided which exchange was meant, and a shared address counted as the same exchange though the ids differed.
+
+**Fix.** An order's exchange is known by its id, and a wallet signs in there or says that it cannot. Where no id is known, the exchange that has most of the given URLs is meant, and a tie is an error.
+
+**Tests.** `tests/repro/exchange_address_reused.py`.
+
+**Cost.** A list that is mostly out of date can add a second to a sign-in.
+
+**Left.** `cluster.toml` holds no ids. So a device that has never seen the order, and whose addresses all lead to the new exchange or to nothing, cannot tell.

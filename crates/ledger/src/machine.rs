@@ -12,9 +12,9 @@ use tokio::sync::watch;
 use veil_api::ledger::{LedgerStatus, Progress, ReorgReport, SUBMIT_BYTES_MAX, SignedAdminOrder};
 use veil_chain::{Hash, Refusal, Transaction, Verifier};
 use veil_protocol::{Encoded, Format, Genesis, before_schnorr};
-use veil_replication::{GrowingFile, Saved, SnapshotJob, StateMachine, snapshot_job};
+use veil_replication::{GrowingFile, Inspector, Saved, SnapshotJob, StateMachine, snapshot_job};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Checksums};
 use crate::index::Index;
 use crate::ledger::{AdminError, Ledger};
 
@@ -170,6 +170,10 @@ impl StateMachine for Machine {
 
     fn growing_dir(&self) -> PathBuf {
         self.archive_dir.clone()
+    }
+
+    fn inspector(&self) -> Option<Arc<dyn Inspector>> {
+        Some(Arc::new(Checksums))
     }
 
     async fn close(&mut self) {

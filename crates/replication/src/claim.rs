@@ -1,6 +1,6 @@
 //! Taking a member's directories, unless they are in use or hold another's data.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -9,6 +9,7 @@ use veil_disk::durable::{self, at};
 use veil_disk::owner;
 
 use crate::error::is_damage;
+use crate::files::holds_data;
 use crate::{Config, Error, record};
 
 /// Holds a [`Seat`]. Written once the member has first caught up, and removed before anything is
@@ -86,14 +87,6 @@ fn lock(dir: &Path) -> Result<(PathBuf, File), Error> {
         Err(TryLockError::WouldBlock) => Err(Error::Locked(dir.into())),
         Err(TryLockError::Error(error)) => Err(at(dir)(error).into()),
     }
-}
-
-fn holds_data(dir: &Path) -> io::Result<bool> {
-    let mut entries = fs::read_dir(dir).map_err(at(dir))?.flatten();
-    Ok(entries.any(|entry| {
-        let is_hidden = entry.file_name().as_encoded_bytes().starts_with(b".");
-        !is_hidden && entry.metadata().is_ok_and(|file| file.is_file() && file.len() > 0)
-    }))
 }
 
 fn unknown_data(dir: &Path) -> Error {

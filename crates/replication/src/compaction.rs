@@ -1,13 +1,15 @@
-//! Keeps the log short: takes snapshots, and deletes what they cover.
+//! Keeps the log short: takes snapshots, has them checked, and deletes what they cover.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::sleep;
 
 use crate::Error;
 use crate::applier::Raft;
 use crate::node::{Metrics, Node, metrics};
+use crate::snapshot::scrub;
 
 const TRIGGER_INTERVAL: Duration = Duration::from_millis(10);
 /// No log is kept for others below this, which is 1 GiB more than any node reserves by default.
@@ -16,7 +18,8 @@ const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs until Raft or the disk fails.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Result<(), Error> {
-    tokio::try_join!(take_snapshots(node, raft), purge(node, raft)).map(drop)
+    let scrubbing = scrub::run(node).map(Ok);
+    tokio::try_join!(take_snapshots(node, raft), purge(node, raft), scrubbing).map(drop)
 }
 
 /// openraft ignores the trigger while a snapshot is being built, so they never pile up.

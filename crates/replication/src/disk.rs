@@ -17,7 +17,7 @@ use crate::snapshot::Snapshots;
 use crate::survey::Condition;
 use crate::timing::Timers;
 use crate::types::{Ballot, Payload, Position};
-use crate::{Config, Error, StateMachine, record};
+use crate::{Config, Error, Inspector, StateMachine, record};
 
 /// What is wrong with a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ pub(crate) struct Disk {
     claim: Claim,
     log_file_bytes: u64,
     pub machine: MachineThread,
+    pub inspector: Option<Arc<dyn Inspector>>,
     pub era: Arc<Era>,
     pub snapshots: Arc<Snapshots>,
     /// Held while a snapshot is built or installed, because both work on the growing files.
@@ -53,6 +54,7 @@ impl Disk {
             dir,
             claim,
             log_file_bytes: config.tuning.log_file_bytes(),
+            inspector: machine.inspector(),
             machine: MachineThread::spawn(machine, era.clone())?,
             era,
             snapshots: snapshots.into(),
@@ -69,17 +71,25 @@ impl Disk {
             Ok(seat) => seat.is_some(),
             Err(error) => return self.damaged(Damage::State, error),
         };
-        let (restored, log) = tokio::join!(self.restore(), self.read_log(seated));
-        if let Err(error) = restored {
-            if let Ok(log) = log {
-                log.close().await;
-            }
+        if let Err(error) = self.load_snapshot().await {
+            return self.damaged(Damage::State, error);
+        }
+        // Restoring cuts the growing files, so the log must first prove able to bring the rest back.
+        let log = match self.read_log(seated).await {
+            Ok(log) => log,
+            Err(error) => return self.damaged(Damage::Log, error),
+        };
+        if let Err(error) = async {
+            self.check_start(&log)?;
+            self.restore().await
+        }
+        .await
+        {
+            log.close().await;
             return self.damaged(Damage::State, error);
         }
         self.claim.mark()?;
-        if let Err(error) = async { self.use_log(log?).await }.await {
-            return self.damaged(Damage::Log, error);
-        }
+        self.use_log(log).await?;
         Ok(Ok(match (seated, self.last() == Position::default()) {
             (true, _) => Condition::Restarted,
             (false, true) => Condition::Blank,
@@ -98,9 +108,31 @@ impl Disk {
         Ok(Err(damage))
     }
 
+    async fn load_snapshot(&self) -> io::Result<()> {
+        let (snapshots, era, log) = (self.snapshots.clone(), self.era.clone(), self.dir.join(LOG));
+        blocking(move || {
+            era.load()?;
+            if !log.exists() && snapshots.has_loose_files()? {
+                return Err(damage(format!(
+                    "{} is missing, though this member has other data; check that its disk is mounted",
+                    log.display()
+                )));
+            }
+            snapshots.load()
+        })
+        .await
+    }
+
+    fn check_start(&self, log: &Log) -> io::Result<()> {
+        match log.extent().purged > self.snapshots.last() {
+            true => Err(damage("the snapshot that the log starts from is missing")),
+            false => Ok(()),
+        }
+    }
+
     async fn restore(&self) -> io::Result<()> {
-        let (snapshots, era) = (self.snapshots.clone(), self.era.clone());
-        blocking(move || era.load().and_then(|()| snapshots.load())).await?;
+        let snapshots = self.snapshots.clone();
+        blocking(move || snapshots.sweep()).await?;
         self.machine.restore(self.snapshots.current().map(|snapshot| snapshot.dir.clone())).await
     }
 
@@ -113,13 +145,8 @@ impl Disk {
         blocking(move || Log::open(&dir, file_bytes, timer)).await
     }
 
-    /// The snapshot must have been loaded.
     async fn use_log(&self, log: Log) -> io::Result<()> {
-        let extent = log.extent();
-        if extent.purged > self.snapshots.last() {
-            return Err(damage("the snapshot that the log starts from is missing"));
-        }
-        if extent.last.is_none() {
+        if log.extent().last.is_none() {
             let members = (Position::default(), Payload::Members(self.claim.seat.size as u8));
             log.append_synced(vec![members]).await?;
         }
@@ -132,7 +159,12 @@ impl Disk {
         let (dir, snapshots, era) = (self.dir.clone(), self.snapshots.clone(), self.era.clone());
         self.claim.mark()?;
         blocking(move || discard_log(&dir)).await?;
-        if damage == Damage::State {
+        let is_restored = damage == Damage::Log
+            && match self.restore().await {
+                Err(error) if is_damage(&error) => false,
+                restored => restored.map(|()| true)?,
+            };
+        if !is_restored {
             self.machine.close().await?;
             blocking(move || snapshots.discard().and_then(|()| era.discard())).await?;
             self.machine.restore(None).await?;

@@ -18,3 +18,11 @@ pub(crate) fn remove_tree(dir: &Path) -> io::Result<()> {
         removed => removed.map_err(at(dir)),
     }
 }
+
+pub(crate) fn holds_data(dir: &Path) -> io::Result<bool> {
+    let mut entries = fs::read_dir(dir).map_err(at(dir))?.flatten();
+    Ok(entries.any(|entry| {
+        let is_hidden = entry.file_name().as_encoded_bytes().starts_with(b".");
+        !is_hidden && entry.metadata().is_ok_and(|file| file.is_file() && file.len() > 0)
+    }))
+}

@@ -54,6 +54,7 @@ pub use machine::{
 pub use needs::{Lacks, Need};
 pub use proposal::Proposal;
 pub use replica::Replica;
+pub use snapshot::inspection::{Finding, GrowingFiles, Inspector};
 pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};
 

@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+use crate::Inspector;
+
 /// The state that a group replicates. Its methods run on a thread of their own, one at a time, and
 /// may compute or wait for the disk.
 ///
@@ -38,6 +40,11 @@ pub trait StateMachine: Send + 'static {
     /// The directory that holds the [growing files](GrowingFile), and no other files but the mark
     /// of [its owner](veil_disk::owner).
     fn growing_dir(&self) -> PathBuf;
+
+    /// What checks the growing files, which a machine that has any needs. Asked once, at the start.
+    fn inspector(&self) -> Option<Arc<dyn Inspector>> {
+        None
+    }
 
     /// How the names start of the snapshot's files that the machine checks whenever it reads them.
     /// A start checks only their lengths.

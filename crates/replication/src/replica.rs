@@ -135,6 +135,11 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.growth.request_snapshot();
     }
 
+    /// Has the growing files checked and mended soon, as after bytes were put into them unchecked.
+    pub fn request_scrub(&self) {
+        self.shared.node.disk.snapshots.suspected.notify_one();
+    }
+
     /// The log applied since the start, in units of what sets off a snapshot. So while it rises by
     /// one, a snapshot is taken without a request.
     pub fn log_growth(&self) -> f64 {

@@ -10,16 +10,18 @@ use tonic::{Request, Response, Status, Streaming};
 use veil_rpc::Directory;
 
 use crate::applier::{Raft, for_raft};
+use crate::error::is_damage;
 use crate::files::blocking;
 use crate::node::Node;
 use crate::roster::Caller;
 use crate::snapshot::Manifest;
+use crate::snapshot::inspection::check_received;
 use crate::snapshot::receive::Transfer;
 use crate::types::Ballot;
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
-    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Piece, SurveyReply,
-    SurveyRequest, VoteReply, VoteRequest,
+    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Piece,
+    SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
 use crate::{append, takeover};
 
@@ -62,13 +64,15 @@ impl Service {
         self.node.raft.get().ok_or_else(|| unavailable("this member has not rejoined yet"))
     }
 
-    async fn install(self, install: Install) -> Result<Ballot, Status> {
+    async fn install(self, install: Install) -> Result<Installed, Status> {
         let mut slot = self.transfer.lock().await;
         let transfer = slot.take_if(|transfer| transfer.snapshot_id() == install.snapshot);
         let transfer = transfer.ok_or_else(not_offered)?;
         let snapshots = self.node.disk.snapshots.clone();
         let staged =
             blocking(move || transfer.finish(&snapshots)).await.map_err(transfer_failed)?;
+        let met_damage =
+            check_received(&self.node, staged.clone()).await.map_err(transfer_failed)?;
 
         let snapshot = for_raft(staged, self.node.size());
         let response = self.raft()?.install_full_snapshot(install.ballot.into(), snapshot).await;
@@ -78,7 +82,7 @@ impl Service {
             let snapshots = self.node.disk.snapshots.clone();
             blocking(move || snapshots.clear_incoming()).await?;
         }
-        Ok(ballot)
+        Ok(Installed { ballot, met_damage })
     }
 }
 
@@ -97,7 +101,7 @@ fn not_offered() -> Status {
 /// Nothing in use was touched, so the replica carries on and the leader tries again.
 fn transfer_failed(error: io::Error) -> Status {
     tracing::warn!(%error, "cannot receive a snapshot");
-    error.into()
+    if is_damage(&error) { Status::data_loss(error.to_string()) } else { error.into() }
 }
 
 #[tonic::async_trait]

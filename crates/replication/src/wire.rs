@@ -250,6 +250,13 @@ pub(crate) struct Install {
     pub snapshot: u64,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Installed {
+    pub ballot: Ballot,
+    /// The receiver had to mend the files, so the sender's may be damaged.
+    pub met_damage: bool,
+}
+
 /// Names up to one chunk of a growing file.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Excerpt {

@@ -1,12 +1,14 @@
 //! A key file that is written first and indexed afterwards, which is many times quicker than inserting.
 
+use std::io;
+
 use veil_disk::durable;
 use veil_protocol::{Aged, Nullifier, RollupState};
 
 use crate::nullifiers::root_of;
 use crate::spent::KeyFile;
 use crate::spent::open::{Derived, write_aged_keys};
-use crate::{Error, Location, NullifierSet, Seal, SpentSet};
+use crate::{Error, KeyFileCopy, Location, NullifierSet, Seal, SpentSet};
 
 pub struct Filling {
     location: Location,
@@ -57,6 +59,17 @@ impl Filling {
 }
 
 impl SpentSet {
+    /// Whether [`Self::upgrade`] would take the keys in `copy`.
+    pub fn can_upgrade(
+        location: &Location,
+        copy: &KeyFileCopy,
+        state: &RollupState,
+    ) -> io::Result<bool> {
+        durable::create_dir(&location.cache_dir)?;
+        let root = || root_of(copy, state.nullifiers + 1, &location.cache_dir);
+        Ok(copy.has_header()? && root()? == state.nullifier_root)
+    }
+
     /// Opens the keys that a set with a tree left behind, and deletes that tree. They have no seal, so
     /// they are checked against the root in `state`.
     pub fn upgrade(location: &Location, aged: &Aged, state: &RollupState) -> Result<Self, Error> {

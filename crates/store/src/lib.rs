@@ -28,5 +28,5 @@ pub use notes::NoteTree;
 pub use nullifiers::NullifierSet;
 pub use refill::Refill;
 pub use room::Location;
-pub use spent::{Checkpoint, NullifierReader, Seal, SpentSet};
+pub use spent::{Checkpoint, KeyFileCopy, NullifierReader, Seal, SpentSet};
 pub use trees::Trees;

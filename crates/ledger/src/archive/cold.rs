@@ -179,7 +179,7 @@ impl Mover {
         look.await
     }
 
-    /// The other replica's copy may be damaged, which the records' checksums show when they are read.
+    /// The other replica's copy may be damaged, so the archive is checked afterwards.
     async fn fetch_lost_parts<O: Send + Sync + 'static>(
         &self,
         replica: &Replica<O>,
@@ -189,6 +189,7 @@ impl Mover {
         if !lost.is_empty() && self.health.borrow().is_ok() {
             self.health.send_replace(Err("fetching lost parts of the archive".into())).ok();
         }
+        let has_lost = !lost.is_empty();
         for (name, part) in lost {
             let path = part.copy()?.unwrap_or_default();
             let missing = |why: &str| {
@@ -213,6 +214,9 @@ impl Mover {
             })
             .await?;
             tracing::warn!(part = %path.display(), "fetched a lost part of the archive again");
+        }
+        if has_lost {
+            replica.request_scrub();
         }
         self.health.send_replace(Ok(())).ok();
         Ok(())

@@ -22,7 +22,7 @@ use veil_disk::durable;
 use veil_protocol::{Batch, Digest, Encoded, Height, PostedBatch};
 
 pub use self::cold::{ColdStorage, Mover};
-pub use self::records::{Flaw, Records, mend_flaws};
+pub use self::records::{Checksums, Flaw, Records, mend_flaws};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 const PAGE_BLOCKS_MAX: usize = 1024;

@@ -5,8 +5,10 @@
 
 mod chunk_size;
 pub(crate) mod excerpt;
+pub(crate) mod inspection;
 mod pace;
 pub(crate) mod receive;
+pub(crate) mod scrub;
 pub(crate) mod send;
 #[cfg(test)]
 mod tests;
@@ -23,12 +25,13 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use veil_disk::durable::{self, at};
 use veil_disk::{owner, tiered, uncached};
 
 use self::pace::{Pace, length_of};
 use crate::error::damage;
-use crate::files::remove_tree;
+use crate::files::{holds_data, remove_tree};
 use crate::growth::Growth;
 use crate::types::Position;
 use crate::{GrowingFile, HashedFile, Saved, SnapshotJob, record};
@@ -161,6 +164,8 @@ pub(crate) struct Snapshots {
     growing_dir: PathBuf,
     self_checked_prefix: Option<&'static str>,
     current: Mutex<Option<Arc<Snapshot>>>,
+    /// Told of each sign that the current one may be damaged.
+    pub suspected: Notify,
 }
 
 impl Snapshots {
@@ -169,7 +174,8 @@ impl Snapshots {
         growing_dir: PathBuf,
         self_checked_prefix: Option<&'static str>,
     ) -> Self {
-        Self { root, growing_dir, self_checked_prefix, current: Mutex::default() }
+        let (current, suspected) = Default::default();
+        Self { root, growing_dir, self_checked_prefix, current, suspected }
     }
 
     pub fn current(&self) -> Option<Arc<Snapshot>> {
@@ -180,7 +186,12 @@ impl Snapshots {
         self.current.lock().as_ref().map(|snapshot| snapshot.manifest.last)
     }
 
-    /// Finds and checks the current snapshot, and deletes those that a crash left behind.
+    /// Whether the growing files hold anything that no snapshot accounts for.
+    pub fn has_loose_files(&self) -> io::Result<bool> {
+        Ok(!self.root.join(CURRENT).exists() && holds_data(&self.growing_dir)?)
+    }
+
+    /// Finds and checks the current snapshot.
     pub fn load(&self) -> io::Result<()> {
         durable::create_dir(&self.root)?;
         durable::create_dir(&self.growing_dir)?;
@@ -190,13 +201,19 @@ impl Snapshots {
             snapshot.manifest.check_fixed(&snapshot.dir, self.self_checked_prefix)?;
             snapshot.manifest.check_growing(&self.growing_dir)?;
         }
+        *self.current.lock() = current;
+        Ok(())
+    }
+
+    /// Deletes the snapshots that a crash left behind.
+    pub fn sweep(&self) -> io::Result<()> {
+        let current = self.current();
         for path in list(&self.root)? {
             let in_use = current.as_ref().is_some_and(|snapshot| snapshot.dir == path);
             if path.is_dir() && !in_use && !path.ends_with(INCOMING) {
                 remove_tree(&path)?;
             }
         }
-        *self.current.lock() = current;
         Ok(())
     }
 

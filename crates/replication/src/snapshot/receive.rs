@@ -86,7 +86,7 @@ impl Transfer {
         written.and_then(|()| file.sync_data()).map_err(at(&part.path))
     }
 
-    /// Checks that everything has arrived, and returns a snapshot for [`Snapshots::adopt`].
+    /// Checks that everything has arrived. The snapshot's growing files have yet to be inspected.
     pub fn finish(self, snapshots: &Snapshots) -> io::Result<Arc<Snapshot>> {
         for part in &self.parts {
             if part.received_to()? < part.end {
@@ -105,7 +105,7 @@ impl Transfer {
 
 impl Snapshots {
     /// Where the tail of growing file `name` is staged, and the offset at which that starts.
-    fn staged_tail(&self, name: &str) -> io::Result<(PathBuf, u64)> {
+    pub(super) fn staged_tail(&self, name: &str) -> io::Result<(PathBuf, u64)> {
         let dir = self.growing_dir.join(INCOMING).join(name);
         let held = length_of(&self.growing_dir.join(name))?;
         durable::create_dir(&dir)?;

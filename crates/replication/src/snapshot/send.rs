@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
-use tonic::Status;
+use tonic::{Code, Status};
 use veil_disk::durable::at;
 
 use super::chunk_size::ChunkSize;
@@ -20,7 +20,7 @@ use crate::config::{INSTALL_TIME_MAX, Tuning};
 use crate::files::blocking;
 use crate::peers::Peer;
 use crate::types::Ballot;
-use crate::wire::{Chunk, Frame, Install};
+use crate::wire::{Chunk, Frame, Install, Installed};
 
 /// Sends what the receiver lacks of `snapshot`. Then has it installed and returns the receiver's
 /// ballot, or returns `None` if the latest snapshot should be offered next.
@@ -43,7 +43,8 @@ pub(crate) async fn send(
     let lacked: u64 = growing.iter().map(|part| part.end.saturating_sub(part.start)).sum();
     // Unless each round halves what is lacking, the rounds would never end.
     let is_gaining = lacked < peer.lacked_bytes.swap(lacked, Relaxed) / 2;
-    let sender = Sender { peer, tuning, snapshot: manifest.id, due: Instant::now().into() };
+    let sender =
+        Sender { peer, snapshots, tuning, snapshot: manifest.id, due: Instant::now().into() };
     if is_gaining && lacked > tuning.snapshot_every_bytes {
         peer.needs_log_after.store(u64::MAX, Relaxed);
         drop(snapshot);
@@ -65,9 +66,14 @@ pub(crate) async fn send(
     drop(snapshot);
     peer.feed_for(INSTALL_TIME_MAX);
     let install = Install { ballot, snapshot: manifest.id };
-    let reply = client.install_snapshot(Frame::of(&install)).await?;
+    let reply = client.install_snapshot(Frame::of(&install)).await;
+    let reply = reply.and_then(|reply| reply.get_ref().open::<Installed>());
+    if reply.as_ref().map_or_else(|status| status.code() == Code::DataLoss, |it| it.met_damage) {
+        snapshots.suspected.notify_one();
+    }
+    let ballot = reply?.ballot;
     peer.lacked_bytes.store(u64::MAX, Relaxed);
-    reply.get_ref().open().map(Some)
+    Ok(Some(ballot))
 }
 
 /// What the receiver lacks of one file.
@@ -80,6 +86,7 @@ struct Part {
 
 struct Sender<'a> {
     peer: &'a Peer,
+    snapshots: &'a Snapshots,
     tuning: &'a Tuning,
     snapshot: u64,
     /// When the pace allows the next chunk.
@@ -110,8 +117,8 @@ impl Sender<'_> {
             self.peer.feed_for(self.tuning.hung_after());
             let (path, started) = (part.path.clone(), Instant::now());
             let data = blocking(move || read_part(&path, offset, length).map_err(at(&path)));
-            let chunk =
-                Chunk { snapshot: self.snapshot, file: part.file, offset, data: data.await? };
+            let data = data.await.inspect_err(|_| self.snapshots.suspected.notify_one())?;
+            let chunk = Chunk { snapshot: self.snapshot, file: part.file, offset, data };
             self.peer.snapshot.clone().send_chunk(Frame::of(&chunk)).await?;
             size.note(length, started.elapsed());
             offset += length;

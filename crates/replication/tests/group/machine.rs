@@ -2,13 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use veil_replication::{GrowingFile, Saved, SnapshotJob, StateMachine, snapshot_job};
+use veil_replication::{
+    Finding, GrowingFile, GrowingFiles, Inspector, Saved, SnapshotJob, StateMachine, snapshot_job,
+};
 
 pub const GROWING_FILE: &str = "commands";
 /// Applying the command with this number fails, as on a full disk.
@@ -24,6 +27,8 @@ pub fn command(number: u64, bytes: usize) -> Bytes {
 pub struct Recorder {
     dir: PathBuf,
     file: Option<File>,
+    /// Of all that was written to the file.
+    hasher: blake3::Hasher,
     /// The numbers of the commands applied so far.
     numbers: Arc<Mutex<Vec<u64>>>,
     restore_time: Duration,
@@ -31,7 +36,7 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(dir: PathBuf, numbers: Arc<Mutex<Vec<u64>>>, restore_time: Duration) -> Self {
-        Self { dir, file: None, numbers, restore_time }
+        Self { dir, file: None, hasher: blake3::Hasher::new(), numbers, restore_time }
     }
 
     fn file(&mut self) -> &mut File {
@@ -49,6 +54,7 @@ impl StateMachine for Recorder {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.file().write_all(&command)?;
+        self.hasher.update(&command);
         let mut numbers = self.numbers.lock();
         numbers.push(number);
         Ok(numbers.len() - 1)
@@ -56,7 +62,8 @@ impl StateMachine for Recorder {
 
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let length = self.file().metadata()?.len();
-        let state = (length, self.numbers.lock().clone());
+        let (numbers, hash) = (self.numbers.lock().clone(), *self.hasher.finalize().as_bytes());
+        let state = (hash, length, numbers);
         Ok(snapshot_job(move |dir| async move {
             fs::write(dir.join("state"), borsh::to_vec(&state)?)?;
             let growing = vec![GrowingFile { name: GROWING_FILE.into(), length }];
@@ -65,13 +72,14 @@ impl StateMachine for Recorder {
     }
 
     async fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
-        let (length, numbers) = match snapshot {
+        let (_, length, numbers): ([u8; 32], _, _) = match snapshot {
             Some(dir) => borsh::from_slice(&fs::read(dir.join("state"))?)?,
-            None => (0, Vec::new()),
+            None => ([0; 32], 0, Vec::new()),
         };
         snapshot.inspect(|_| std::thread::sleep(self.restore_time));
         let file = File::options().append(true).create(true).open(self.dir.join(GROWING_FILE))?;
         file.set_len(length)?;
+        self.hasher.reset().update_reader(File::open(self.dir.join(GROWING_FILE))?)?;
         self.file = Some(file);
         *self.numbers.lock() = numbers;
         Ok(())
@@ -81,7 +89,34 @@ impl StateMachine for Recorder {
         self.dir.clone()
     }
 
+    fn inspector(&self) -> Option<Arc<dyn Inspector>> {
+        Some(Arc::new(WholeHash))
+    }
+
     async fn close(&mut self) {
         self.file = None;
+    }
+}
+
+struct WholeHash;
+
+impl Inspector for WholeHash {
+    fn inspect(
+        &self,
+        snapshot: &Path,
+        files: &GrowingFiles,
+        name: &str,
+        bytes: Range<u64>,
+    ) -> io::Result<Finding> {
+        let mut copy = vec![0; bytes.end as usize];
+        files.read(name, 0, &mut copy)?;
+        let is_sound =
+            fs::read(snapshot.join("state"))?.starts_with(blake3::hash(&copy).as_slice());
+        let suspects = Vec::from_iter((!is_sound).then(|| (name.to_owned(), 0..bytes.end)));
+        Ok(Finding { until: bytes.end, suspects })
+    }
+
+    fn needs_every_byte(&self) -> bool {
+        true
     }
 }

@@ -1,10 +1,11 @@
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use veil_replication::Tuning;
 
-use crate::client::Client;
+use crate::client::{Client, assert_waits};
 use crate::disks::{flip_a_bit, flip_a_bit_in_the_log};
 use crate::hanging::hang;
 use crate::harness::{Group, eventually};
@@ -77,6 +78,52 @@ fn a_damaged_snapshot_a_short_growing_file_and_a_damaged_log_are_each_replaced()
     group.kill(2);
     flip_a_bit_in_the_log(&group, 2);
     group.start_all();
+    client.check(&group);
+}
+
+#[test]
+fn members_that_start_without_their_log_or_its_snapshot_cut_nothing() {
+    let (mut group, mut client) = (Group::running(3, forgetful()), Client::new(1000));
+    outrun_the_log(&group, &mut client);
+    for missing in ["raft", "raft/snapshots/current", "raft/log"] {
+        (0..3).for_each(|member| group.kill(member));
+        let disks = [0, 1, 2].map(|member| group.disk(member));
+        let lengths = || disks.each_ref().map(|disk| bytes_under(&disk.join("growing")));
+        let before = lengths();
+        disks.iter().for_each(|disk| fs::rename(disk.join(missing), disk.join("away")).unwrap());
+        (0..3).for_each(|member| group.start(member).unwrap());
+        assert_waits(&group, 0, "trust_disk");
+        (0..3).for_each(|member| group.kill(member));
+        assert_eq!(lengths(), before, "without {missing}");
+        for disk in &disks {
+            let _ = fs::remove_dir_all(disk.join(missing));
+            fs::rename(disk.join("away"), disk.join(missing)).unwrap();
+        }
+        group.start_all();
+        client.check(&group);
+    }
+}
+
+#[test]
+fn damage_on_the_leader_reaches_no_member_that_is_refilled_and_is_mended() {
+    let (mut group, mut client) = (Group::running(3, forgetful()), Client::new(1000));
+    outrun_the_log(&group, &mut client);
+    let (leader, followers) = group.roles();
+    let paths = [0, 1, 2].map(|member| group.disk(member).join("growing").join(GROWING_FILE));
+    let start_of = |member: usize| fs::read(&paths[member]).unwrap()[..1000].to_vec();
+    let sound = start_of(leader);
+    let file = fs::File::options().write(true).open(&paths[leader]).unwrap();
+    file.write_all_at(&[!sound[40]], 40).unwrap();
+    let snapshots = files_under(&group.configs[leader].data_dir.join("snapshots"));
+    snapshots.iter().filter(|path| path.ends_with("state")).for_each(|path| flip_a_bit(path));
+
+    for member in followers {
+        group.kill(member);
+        group.wipe(member);
+        group.start_all();
+        assert!(start_of(member) == sound);
+    }
+    eventually("the leader to be mended", || (start_of(leader) == sound).then_some(()));
     client.check(&group);
 }
 

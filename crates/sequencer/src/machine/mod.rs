@@ -15,11 +15,11 @@ use tokio::sync::watch;
 use veil_api::ledger::LedgerClient;
 use veil_host::background;
 use veil_protocol::{Genesis, Height, RollupState};
-use veil_replication::{EntryShortener, Saved, SnapshotJob, StateMachine, snapshot_job};
+use veil_replication::{EntryShortener, Inspector, Saved, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, SpentSet};
 
 use self::rebuilt::{Rebuilt, Sets};
-use self::snapshot::Loaded;
+use self::snapshot::{Loaded, Seals};
 use crate::batch_files::{self, BatchFiles};
 use crate::core::{Admission, Core, Input, Summary};
 use crate::driver::CoreHandle;
@@ -221,6 +221,11 @@ impl StateMachine for Machine {
     /// takes it from another replica.
     fn self_checked_prefix(&self) -> Option<&'static str> {
         Some(batch_files::PREFIX)
+    }
+
+    fn inspector(&self) -> Option<Arc<dyn Inspector>> {
+        let (key, genesis) = (self.codec.key.clone(), self.genesis.clone());
+        Some(Arc::new(Seals { key, genesis, nullifiers: self.nullifiers.clone() }))
     }
 
     fn growing_dir(&self) -> PathBuf {

@@ -15,7 +15,7 @@ use veil_store::{Error, Filling, Location, Seal, SpentSet};
 use crate::history::old_note_key;
 use crate::ordering::{Draft, State};
 
-const OLD_NOTES: &str = "old-notes";
+pub const OLD_NOTES: &str = "old-notes";
 
 /// What a snapshot says of the last rebuild.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -1,15 +1,18 @@
 //! A snapshot's two files beside the batches. Both are encrypted: they show which notes are spent.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::{DataKey, uncached};
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
-use veil_store::{Location, Seal, SpentSet};
+use veil_replication::{Finding, GrowingFiles, Inspector};
+use veil_store::{KeyFileCopy, Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
-use super::rebuilt::{Rebuilt, Sets};
+use super::rebuilt::{OLD_NOTES, Rebuilt, Sets};
 use crate::batch_files::BatchFiles;
 use crate::ordering::{Backlog, Frontiers, LiveNote, State};
 
@@ -80,9 +83,7 @@ pub fn read(
     nullifiers: &Location,
     files: &BatchFiles,
 ) -> io::Result<Loaded> {
-    let read =
-        |name: &str| key.read_file(&dir.join(name), name.as_bytes()).map_err(io::Error::other);
-    let plain = read(BOOK_FILE)?;
+    let plain = read_file(dir, key, BOOK_FILE)?;
     if let Some(SecondSavedBook { chain, sealed, state }) = legacy::book(&plain, genesis)? {
         check_chain(chain, genesis)?;
         let backlog = legacy::restore_batches(dir, key, state.open.number, files)?;
@@ -94,10 +95,49 @@ pub fn read(
         SavedBook::decode(&plain).map_err(io::Error::other)?;
     check_chain(chain, genesis)?;
     files.restore(dir, state.open.number)?;
-    let LiveNotes(live) = LiveNotes::decode(&read(LIVE_FILE)?).map_err(io::Error::other)?;
+    let LiveNotes(live) =
+        LiveNotes::decode(&read_file(dir, key, LIVE_FILE)?).map_err(io::Error::other)?;
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
     let era = rebuilt.map_or(0, |it| it.height);
     Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers, era })
+}
+
+fn read_file(dir: &Path, key: &DataKey, name: &str) -> io::Result<Vec<u8>> {
+    key.read_file(&dir.join(name), name.as_bytes()).map_err(io::Error::other)
+}
+
+/// Checks a snapshot's key files against its seals.
+pub struct Seals {
+    pub key: DataKey,
+    pub genesis: Arc<Genesis>,
+    pub nullifiers: Location,
+}
+
+impl Inspector for Seals {
+    fn inspect(
+        &self,
+        snapshot: &Path,
+        files: &GrowingFiles,
+        name: &str,
+        bytes: Range<u64>,
+    ) -> io::Result<Finding> {
+        let read = |offset, into: &mut [u8]| files.read(name, offset, into);
+        let (copy, plain) = (KeyFileCopy(&read), read_file(snapshot, &self.key, BOOK_FILE)?);
+        let is_sound = match legacy::book(&plain, &self.genesis)? {
+            Some(book) => SpentSet::can_upgrade(&self.nullifiers, &copy, &book.sealed)?,
+            None => {
+                let book = SavedBook::decode(&plain).map_err(io::Error::other)?;
+                let rebuilt = book.rebuilt.filter(|_| name.starts_with(OLD_NOTES));
+                rebuilt.map_or(book.seal, |it| it.old_notes).fits(&copy)?
+            }
+        };
+        let suspects = Vec::from_iter((!is_sound).then(|| (name.to_owned(), 0..bytes.end)));
+        Ok(Finding { until: bytes.end, suspects })
+    }
+
+    fn needs_every_byte(&self) -> bool {
+        true
+    }
 }
 
 fn check_chain(chain: ChainId, genesis: &Genesis) -> io::Result<()> {

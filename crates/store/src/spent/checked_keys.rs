@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 
-use super::key_file::KeyFile;
+use super::key_file::{KeyFile, KeyFileCopy};
 use crate::Error;
 use crate::file::DataFile;
 use crate::key::{Key, KeySource, key_ranges};
@@ -76,6 +76,11 @@ fn hash_checksums(file: &DataFile, len: u64) -> io::Result<blake3::Hasher> {
 }
 
 impl Seal {
+    /// Whether a set with this seal would open from `copy`.
+    pub fn fits(&self, copy: &KeyFileCopy) -> io::Result<bool> {
+        Ok(copy.has_header()? && Self::of(copy, self.count)? == *self)
+    }
+
     /// That of the first `count` nullifiers of `source`. It reads them all, on every core.
     pub(crate) fn of(source: &impl KeySource, count: u64) -> io::Result<Self> {
         let ranges = key_ranges(0..count + 1).map_init(Vec::new, |keys, (start, len)| {

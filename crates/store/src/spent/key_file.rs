@@ -154,3 +154,20 @@ impl KeySource for KeyFile {
         self.to_read(start, keys).map_or(Ok(()), |read| read.file.read(read.offset, read.into))
     }
 }
+
+/// Reads a key file with no seed at an offset, wherever its bytes are.
+pub struct KeyFileCopy<'a>(pub &'a (dyn Fn(u64, &mut [u8]) -> io::Result<()> + Sync));
+
+impl KeyFileCopy<'_> {
+    pub(crate) fn has_header(&self) -> io::Result<bool> {
+        let mut header = [0; HEADER_BYTES as usize];
+        self.0(0, &mut header)?;
+        Ok(borsh::to_vec(&(MAGIC, VERSION))? == header)
+    }
+}
+
+impl KeySource for KeyFileCopy<'_> {
+    fn read_keys(&self, start: u64, keys: &mut [Key]) -> io::Result<()> {
+        self.0(HEADER_BYTES + start * KEY_BYTES as u64, keys.as_flattened_mut())
+    }
+}

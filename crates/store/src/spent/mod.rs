@@ -28,6 +28,7 @@ pub use self::checked_keys::Seal;
 pub(crate) use self::checkpoint::{Addition, Checkpoints, Manifest};
 use self::index::{Index, SHARDS, Shard, Space};
 pub(crate) use self::key_file::KeyFile;
+pub use self::key_file::KeyFileCopy;
 use self::open::Derived;
 pub(crate) use self::shared::Shared;
 pub use self::shared::{Checkpoint, NullifierReader};

@@ -6,10 +6,7 @@ use tokio::sync::mpsc;
 use veil_host::blocking;
 use veil_replication::Replica;
 
-use super::{ENTRY_BYTES, Flaw, Records, checksum, parse_entries};
-
-/// No record is larger than a block. The other replica's index may be damaged and say otherwise.
-const RECORD_BYTES_MAX: u64 = veil_chain::Limits::BLOCK_BYTES_MAX as u64;
+use super::{ENTRY_BYTES, Flaw, RECORD_BYTES_MAX, Records, checksum, parse_entries};
 
 /// Mends each flaw that readers report. One that cannot be mended yet is reported again by the
 /// next reader that meets it.

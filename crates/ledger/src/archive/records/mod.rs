@@ -4,6 +4,7 @@
 //! and its checksum. Nothing is synced on append: a snapshot syncs and records the count, opening
 //! cuts the files back to that count, and the replicated log supplies the rest again.
 
+mod inspection;
 mod mending;
 
 use std::fmt;
@@ -18,9 +19,12 @@ use bytes::Bytes;
 use veil_disk::durable::{self, at};
 use veil_disk::tiered;
 
+pub use self::inspection::Checksums;
 pub use self::mending::mend_flaws;
 
 const ENTRY_BYTES: u64 = 16;
+/// No record is larger than a block. A damaged index may say otherwise.
+const RECORD_BYTES_MAX: u64 = veil_chain::Limits::BLOCK_BYTES_MAX as u64;
 
 /// Small records are gathered into writes of about this size.
 const WRITE_BYTES: usize = 1 << 20;

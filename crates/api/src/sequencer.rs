@@ -131,6 +131,8 @@ pub enum RebuildStep {
     Waiting(String),
     /// No sequencer answers as the leader until it is done.
     Begun,
+    /// It is the ledger that has lost data, which no rebuild brings back.
+    LedgerRolledBack,
 }
 
 /// Queries a sequencer group.

@@ -13,7 +13,7 @@ use veil_api::ledger::LedgerClient;
 use veil_disk::{Memory, owner};
 use veil_monitor::Monitor;
 use veil_node::{Custody, KeyKind};
-use veil_protocol::{DEADLINE_BLOCKS, Genesis};
+use veil_protocol::{DEADLINE_BLOCKS, Genesis, RollupState};
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
 use veil_store::Location;
@@ -64,6 +64,7 @@ pub struct Builder {
     service: Service,
     sequencers: Arc<Sequencers>,
     disk_room: watch::Receiver<usize>,
+    built: watch::Receiver<Option<RollupState>>,
 }
 
 impl Builder {
@@ -128,12 +129,14 @@ impl Builder {
             unsettled_bytes_max: (memory / 100 * UNSETTLED_MEMORY_PERCENT).max(UNSETTLED_BYTES_MIN),
             leaf_requests,
             has_trees: trees_open,
+            built: watch::Sender::default(),
         };
+        let built = stages.built.subscribe();
         let working = veil_host::thread("trees", stages.run(stop.clone()))?;
 
         let service =
             Service { pipeline, relay, opener, final_batches, has_trees, statuses, operator_keys };
-        let builder = Self { service, sequencers, disk_room };
+        let builder = Self { service, sequencers, disk_room, built };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
             reporter.sequencers.keep_reporting(|| reporter.report(id, &url)).await
@@ -165,6 +168,8 @@ impl Builder {
         let outlook = self.service.waiting_for().is_none().then(outlook);
         let (url, outlook) = (url.into(), outlook.unwrap_or_default().into());
         let (posts, is_stuck) = (pipeline.leads(), pipeline.is_stuck());
-        BuilderReport { builder, url, outlook, posts, is_stuck, rebuilt_at, stamp: None }
+        let encode = |built| borsh::to_vec(built).expect("writing to memory cannot fail");
+        let built = self.built.borrow().clone().as_ref().map(encode).unwrap_or_default().into();
+        BuilderReport { builder, url, outlook, built, posts, is_stuck, rebuilt_at, stamp: None }
     }
 }

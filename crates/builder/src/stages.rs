@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
 use veil_host::background::{self, Pool};
 use veil_node::LedgerTip;
-use veil_protocol::{Genesis, Witness};
+use veil_protocol::{Genesis, RollupState, Witness};
 use veil_settlement::Pipeline;
 use veil_store::{Location, Trees};
 
@@ -37,6 +37,8 @@ pub struct Stages {
     pub unsettled_bytes_max: u64,
     pub leaf_requests: mpsc::Receiver<LeafRequest>,
     pub has_trees: watch::Sender<bool>,
+    /// The state of the trees, while they are open.
+    pub built: watch::Sender<Option<RollupState>>,
 }
 
 impl Stages {
@@ -91,6 +93,7 @@ impl Stages {
             veil_host::thread("intake", ended.clone().run_until_cancelled_owned(executing))?;
         let publishing = veil_host::thread("publisher", publish(to_publish, pipeline))?;
 
+        self.built.send_replace(Some(trees.state().clone()));
         self.has_trees.send_replace(true);
         let changed = tokio::select! {
             biased;
@@ -99,6 +102,7 @@ impl Stages {
             changed = self.change(trees, pool, to_build, built) => changed,
         };
         self.has_trees.send_replace(false);
+        self.built.send_replace(None);
         ended.cancel();
         let (fetched, executed, ()) = (fetching.await?, executing.await?, publishing.await?);
         // Its batches may be why it has ended.
@@ -133,6 +137,7 @@ impl Stages {
             };
             let Some(batch) = batch else { return Ok(()) };
             let witness = pool.install(|| build(&mut trees, batch))?;
+            self.built.send_replace(Some(trees.state().clone()));
             if let Some(LedgerTip { status, .. }) = self.sources.statuses.borrow().as_ref() {
                 trees.settled(status.finalized.rollup.nullifiers);
             }

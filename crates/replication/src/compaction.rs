@@ -67,10 +67,11 @@ async fn needless(
 ) -> Result<Option<u64>, Error> {
     let bytes = node.disk.extent().bytes;
     let has_room = has_room(bytes, node.disk.free_bytes().await?);
-    let mut needless = Some(u64::MAX);
+    let (mut needless, is_erasing) = (Some(u64::MAX), node.growth.is_erasing.swap(false, Relaxed));
     for (&member, matched) in metrics.replication.iter().flatten() {
         let peer = &node.peers[member];
-        let is_awaited = !given_up[member] && bytes < node.config.tuning.log_bytes_max;
+        let is_awaited =
+            !given_up[member] && !is_erasing && bytes < node.config.tuning.log_bytes_max;
         given_up[member] = !(has_room && (peer.is_being_fed() || is_awaited));
         if !given_up[member] && member != node.config.member {
             let held = matched.map_or(0, |id| id.index).max(peer.needs_log_after.load(Relaxed));

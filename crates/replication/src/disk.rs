@@ -172,6 +172,12 @@ impl Disk {
         self.use_log(self.read_log(false).await?).await
     }
 
+    /// For a member that has caught up. What cannot be deleted goes with the next transfer.
+    pub async fn drop_abandoned_transfer(&self) {
+        let snapshots = self.snapshots.clone();
+        let _ = blocking(move || snapshots.clear_incoming()).await;
+    }
+
     /// Makes this member refuse every ballot below `floor`, as it may once have promised.
     pub async fn promise(&self, floor: Ballot) -> io::Result<()> {
         if Some(floor) <= self.extent().ballot || floor.term == 0 {

@@ -11,6 +11,8 @@ pub(crate) struct Growth {
     at_snapshot: AtomicU64,
     requested: AtomicBool,
     due: Notify,
+    /// The next cut of the log is not to wait for members that are away.
+    pub is_erasing: AtomicBool,
 }
 
 impl Growth {
@@ -21,6 +23,7 @@ impl Growth {
             at_snapshot: 0.into(),
             requested: false.into(),
             due: Notify::new(),
+            is_erasing: false.into(),
         }
     }
 

@@ -83,6 +83,7 @@ impl<'a> Join<'a> {
         while self.node.read_barrier().await.is_err() {
             sleep(RETRY_PAUSE).await;
         }
+        self.node.disk.drop_abandoned_transfer().await;
         let mut standing = self.node.standing.lock();
         (standing.condition, standing.waiting_for) = (Condition::Current, None);
         self.node.leadership.send_modify(|leadership| leadership.ready = true);

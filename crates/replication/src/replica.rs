@@ -3,6 +3,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use veil_rpc::{Identity, Route};
 
 use crate::disk::Disk;
 use crate::life::Life;
+use crate::log::Log;
 use crate::node::Node;
 use crate::service::Service;
 use crate::snapshot::excerpt;
@@ -133,6 +135,17 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// Has a snapshot taken soon, however little the log has grown.
     pub fn request_snapshot(&self) {
         self.shared.node.growth.request_snapshot();
+    }
+
+    /// Has a snapshot taken, so that the log so far leaves the disk with the one after it. That does
+    /// not wait for members that are away.
+    pub async fn erase_log(&self) {
+        let node = &self.shared.node;
+        node.disk.log().iter().for_each(Log::close_file);
+        // The snapshot is to cover all of the closed file.
+        let _ = node.read_barrier().await;
+        node.growth.is_erasing.store(true, Relaxed);
+        self.request_snapshot();
     }
 
     /// Has the growing files checked and mended soon, as after bytes were put into them unchecked.

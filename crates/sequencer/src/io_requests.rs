@@ -15,6 +15,7 @@ use veil_replication::{Leadership, ProposeError, Replica};
 use crate::builders::Builders;
 use crate::core::{Input, Surroundings};
 use crate::driver::{CoreHandle, IoRequest};
+use crate::final_blocks::FinalBlocks;
 use crate::log::Codec;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -24,7 +25,7 @@ const PURGE_BLOCKS: u32 = 10;
 /// Where each part of the core's [`Surroundings`] comes from.
 pub struct Senses {
     pub leadership: watch::Receiver<Leadership>,
-    pub ledger: watch::Receiver<Option<LedgerTip>>,
+    pub ledger: watch::Receiver<(Option<LedgerTip>, FinalBlocks)>,
     pub builders: Arc<Builders>,
     pub short_of_room: watch::Receiver<bool>,
 }
@@ -37,9 +38,12 @@ impl Senses {
             if std::mem::replace(&mut led, leading.is_some()) != led {
                 tracing::info!(leading, "the lead has changed");
             }
+            let (ledger, final_blocks) = self.ledger.borrow_and_update().clone();
             let surroundings = Surroundings {
                 leading,
-                ledger: self.ledger.borrow_and_update().clone(),
+                ledger,
+                final_blocks,
+                holdings: self.builders.holdings.at(std::time::Instant::now()),
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),
@@ -93,13 +97,14 @@ async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {
 }
 
 /// The log and the last snapshot still hold the private data of settled batches. Load replaces
-/// them soon, and this does so on a quiet replica. The log is cut one snapshot late, so it takes two.
+/// them soon, and this does so on a quiet replica. The log is cut one snapshot late, so it takes two, and a
+/// third in case the first left part of its file uncovered.
 pub async fn purge_settled(
     core: CoreHandle,
     replica: Replica<()>,
     block_time: Duration,
 ) -> Infallible {
-    let (mut earlier, mut grown) = ([0, 0], 0.0);
+    let (mut earlier, mut grown) = ([0; 3], 0.0);
     loop {
         tokio::time::sleep(block_time * PURGE_BLOCKS).await;
         let Some(now) = core.summary.borrow().as_ref().map(|it| it.final_batches) else { continue };
@@ -109,8 +114,8 @@ pub async fn purge_settled(
             continue;
         }
         if now > earlier[0] {
-            replica.request_snapshot();
+            replica.erase_log().await;
         }
-        earlier = [earlier[1], now];
+        earlier = [earlier[1], earlier[2], now];
     }
 }

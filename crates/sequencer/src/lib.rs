@@ -21,6 +21,7 @@ mod config;
 mod core;
 mod driver;
 mod error;
+mod final_blocks;
 mod guide;
 mod history;
 mod holders;

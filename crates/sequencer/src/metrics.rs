@@ -5,6 +5,7 @@ use std::sync::Arc;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_monitor::{Monitor, Samples};
 use veil_protocol::DEADLINE_BLOCKS;
+use veil_protocol::Unavailable;
 
 use crate::node::Node;
 
@@ -13,7 +14,10 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     monitor.register("bad_parcels", bad_parcels, &node.bad_parcels);
     let checked = node.clone();
     monitor.ready_when(move || {
-        let mismatch = checked.core.summary.borrow().as_ref().and_then(|it| it.mismatch);
+        let mismatch = checked.core.summary.borrow().as_ref().and_then(|it| it.doubt);
+        // A node that has yet to be heard may be waiting for this one to be ready.
+        let mismatch = mismatch
+            .filter(|it| matches!(it, Unavailable::BehindLedger | Unavailable::LedgerRolledBack));
         mismatch.map_or(Ok(()), |cause| Err(cause.to_string()))
     });
     monitor.sample(move |samples| {

@@ -5,7 +5,7 @@ use veil_api::sequencer::RebuildStep;
 use veil_protocol::Unavailable;
 
 use crate::node::Node;
-use crate::ordering::{Chore, Command};
+use crate::ordering::{Chore, Command, FinalBlock};
 
 impl Node {
     /// Only sequencers that could never settle another batch take the order, so it loses nothing that
@@ -19,13 +19,12 @@ impl Node {
             return Ok(RebuildStep::Waiting("the ledger to answer".into()));
         };
         let (head, last) = (&ledger.head, &ledger.finalized);
-        match summary.mismatch {
+        match summary.doubt {
             Some(Unavailable::BehindLedger) => {}
-            // The core may not have heard from the ledger yet.
-            _ if summary.deadline_used.is_none() => {
-                return Ok(RebuildStep::Waiting("the ledger to answer".into()));
-            }
-            _ => return Ok(RebuildStep::NotNeeded),
+            Some(Unavailable::LedgerRolledBack) => return Ok(RebuildStep::LedgerRolledBack),
+            Some(Unavailable::NoBuilder) => return Ok(RebuildStep::Waiting("a builder".into())),
+            Some(_) => return Ok(RebuildStep::Waiting("the ledger to answer".into())),
+            None => return Ok(RebuildStep::NotNeeded),
         }
         if !is_confirmed {
             return Ok(RebuildStep::Needed);
@@ -35,12 +34,18 @@ impl Node {
             Some(built) if built > head.rollup.batches => {
                 "a builder to settle the batches that it still holds"
             }
+            Some(_) if !summary.lacks_batches => "a builder to drop batches that cannot settle",
             Some(_) if head.rollup != last.rollup => "the ledger's last batches to be final",
             Some(_) => {
                 let chore = Chore::Rebuild {
                     sealed: summary.sealed_batches,
                     height: last.height,
                     rollup: last.rollup.clone(),
+                    block: Some(FinalBlock {
+                        hash: last.hash(),
+                        charter: ledger.charter.clone(),
+                        inbox_waiting: last.inbox_entries - last.rollup.inbox_cursor,
+                    }),
                 };
                 // The answer would come only when it is done.
                 drop(self.replica.propose_in(epoch, self.codec.encode(&Command::Chore(chore))));

@@ -50,6 +50,18 @@ impl Service {
         let caught_up = self.node.replica.read_barrier().await;
         caught_up.map_err(|error| Status::unavailable(error.to_string()))
     }
+
+    /// Looks at the ordering state, unless that may not be the chain's.
+    async fn read<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&OrderingState) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T, Status> {
+        let seen = self.node.core.read(look).await.ok_or_else(loading)??;
+        match self.node.core.summary.borrow().as_ref().ok_or_else(loading)?.doubt {
+            Some(cause) => Err(Status::unavailable(format!("the sequencers cannot tell: {cause}"))),
+            None => Ok(seen),
+        }
+    }
 }
 
 #[tonic::async_trait]
@@ -121,8 +133,7 @@ impl Sequencer for Service {
         let (node, nullifiers) = (self.node.clone(), request.get_ref().parse()?);
         let history = node.history.borrow().clone().ok_or_else(loading)?;
         let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
-        let spenders =
-            node.core.read(|ordering| spenders(ordering, probed)).await.ok_or_else(loading)??;
+        let spenders = self.read(|ordering| spenders(ordering, probed)).await?;
         let mut found = Vec::with_capacity(spenders.len());
         for spender in spenders {
             found.push(match spender {
@@ -161,7 +172,7 @@ impl Sequencer for Service {
             };
             probed.map(is_live).collect::<std::io::Result<_>>()
         };
-        let live = self.node.core.read(look).await.ok_or_else(loading)??;
+        let live = self.read(look).await?;
         Ok(Response::new(AreLiveReply { live }))
     }
 

@@ -30,7 +30,7 @@ use crate::parcel_cache::ParcelCache;
 use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unstored_batches_max};
 use crate::second_check::SecondCheck;
-use crate::{Config, Error};
+use crate::{Config, Error, final_blocks};
 
 /// A replica whose state is loaded.
 pub struct Started {
@@ -126,7 +126,9 @@ pub async fn start(
     let own_url = &config.replication.members[config.replication.member];
     let own_builder = config.operator_key.as_ref().map(|_| own_url);
     let builders = Arc::new(Builders::new(config.identity.clone(), own_builder)?);
-    let (leadership, ledger_tip) = (replica.leadership(), tip.clone());
+    let (leadership, (traced, ledger_tip)) =
+        (replica.leadership(), watch::channel(Default::default()));
+    shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));
     let senses =
         Senses { leadership, ledger: ledger_tip, builders: builders.clone(), short_of_room };
     shells.spawn(senses.tick(core.clone()));

@@ -28,7 +28,13 @@ pub struct Bench {
 }
 
 pub fn observe(height: Height, final_batches: u64) -> Command {
-    Command::Chore(Chore::Observe { height, final_batches, charter: None, open_blocks_max: 1 })
+    Command::Chore(Chore::Observe {
+        height,
+        final_batches,
+        charter: None,
+        open_blocks_max: 1,
+        block: None,
+    })
 }
 
 /// As a gateway would send them.

@@ -22,6 +22,9 @@ owners as they were before, and each such receipt can be challenged, which costs
 The ledger does not show how many there are. Deposits and exits are not lost.
 If you have the sequencers' latest data anywhere, start them on that instead.";
 
+const LEDGER_ROLLED_BACK: &str = "the ledger has lost final blocks that the sequencers have seen, and \
+no rebuild can cure that; start the ledger on its latest data";
+
 /// A local cluster's stopped nodes are started first, with the program `veil`.
 pub async fn rebuild(
     cluster: &ClusterDir,
@@ -52,6 +55,7 @@ pub async fn rebuild(
     loop {
         match sequencers.rebuild(true).await {
             Ok(RebuildStep::NotNeeded) => break,
+            Ok(RebuildStep::LedgerRolledBack) => bail!(LEDGER_ROLLED_BACK),
             Ok(RebuildStep::Waiting(what)) => progress.wait(&format!("waiting for {what}")).await,
             Ok(RebuildStep::Needed | RebuildStep::Begun) => {
                 has_begun = true;
@@ -75,6 +79,7 @@ async fn is_needed(sequencers: &SequencerClient, progress: &mut Progress) -> any
     loop {
         match sequencers.rebuild(false).await {
             Ok(RebuildStep::Waiting(what)) => progress.wait(&format!("waiting for {what}")).await,
+            Ok(RebuildStep::LedgerRolledBack) => bail!(LEDGER_ROLLED_BACK),
             Ok(step) => return Ok(step != RebuildStep::NotNeeded),
             Err(_) if started.elapsed() < LEADER_PATIENCE => {
                 progress.wait("waiting for a sequencer to lead").await;

@@ -57,6 +57,8 @@ struct Shared {
 
 struct State {
     index: Index,
+    /// The next record starts a new file.
+    is_file_closed: bool,
     /// `None` once the log is closed.
     writer: Option<(UnboundedSender<Vec<Step>>, Thread<()>)>,
 }
@@ -70,7 +72,8 @@ impl Log {
         let Recovered { index, open_file: file, mark } = recover(&dir, &mark_path)?;
         let (end, synced) = (index.end(), Arc::new(AtomicU64::new(index.end())));
         let writer = Writer { dir: dir.clone(), file, mark, synced: synced.clone(), end, timer };
-        let state = Mutex::new(State { index, writer: Some(writer.start()?) });
+        let state =
+            Mutex::new(State { index, is_file_closed: false, writer: Some(writer.start()?) });
         Ok(Self(Arc::new(Shared {
             dir,
             file_bytes,
@@ -87,6 +90,11 @@ impl Log {
             drop(steps);
             let _ = thread.await;
         }
+    }
+
+    /// Lets what has been written so far be deleted without waiting for its file to fill.
+    pub fn close_file(&self) {
+        self.0.state.lock().is_file_closed = true;
     }
 
     /// Where the log stands, counting what is not synced yet.
@@ -132,11 +140,13 @@ impl Log {
 
     fn write(&self, records: impl IntoIterator<Item = Record>, done: OnSynced) -> io::Result<()> {
         let Shared { file_bytes, state, synced, .. } = &*self.0;
-        let State { index, writer } = &mut *state.lock();
+        let State { index, is_file_closed, writer } = &mut *state.lock();
         let (queue, _) = writer.as_ref().ok_or_else(closed)?;
         let mut steps = Vec::new();
         let added = records.into_iter().try_for_each(|record| {
-            if index.open_file().is_none_or(|start| index.end() - start >= *file_bytes) {
+            if std::mem::take(is_file_closed)
+                || index.open_file().is_none_or(|start| index.end() - start >= *file_bytes)
+            {
                 let checkpoint = index.checkpoint();
                 steps.push(Step::StartFile(index.end()));
                 index.start_file(index.end());

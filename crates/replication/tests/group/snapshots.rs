@@ -8,7 +8,7 @@ use veil_replication::Tuning;
 use crate::client::{Client, assert_waits};
 use crate::disks::{flip_a_bit, flip_a_bit_in_the_log};
 use crate::hanging::hang;
-use crate::harness::{Group, eventually};
+use crate::harness::{Group, block_on, eventually};
 use crate::machine::GROWING_FILE;
 
 const MIB: u64 = 1 << 20;
@@ -168,6 +168,21 @@ fn old_log_and_old_snapshots_are_deleted() {
         (bytes_under(dir) < 30 * MIB).then_some(())
     });
     eventually("one snapshot", || (files_under(&dir.join("snapshots")).len() == 2).then_some(()));
+}
+
+#[test]
+fn an_erased_log_leaves_the_disk_though_its_file_is_not_full_and_a_member_is_away() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(8));
+    let away = group.roles().1[0];
+    group.kill(away);
+    Client::new(100_000).write(&group, 10);
+    eventually("the logs to be erased", || {
+        client.write(&group, 1);
+        group.up().for_each(|member| block_on(group.replica(member).erase_log()));
+        std::thread::sleep(Duration::from_millis(100));
+        let log_bytes = |member: usize| bytes_under(&group.configs[member].data_dir.join("log"));
+        group.up().all(|member| log_bytes(member) < 100_000).then_some(())
+    });
 }
 
 #[test]

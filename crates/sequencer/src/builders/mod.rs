@@ -1,5 +1,6 @@
 //! The builders, as a sequencer knows them from their reports.
 
+mod holdings;
 mod roster;
 mod service;
 mod stamps;
@@ -15,6 +16,7 @@ use veil_api::guide::SpendPlace;
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::Outlook;
 
+use self::holdings::Holdings;
 use self::roster::{Posting, Roster};
 pub use self::service::add_routes;
 use self::stamps::Stamps;
@@ -25,6 +27,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Builders {
     identity: Identity,
     stamps: Stamps,
+    pub holdings: Holdings,
     /// The one that runs inside this sequencer.
     own: Option<BuilderStub>,
     /// Each with the way to it, unless it runs inside a sequencer.
@@ -35,7 +38,13 @@ impl Builders {
     /// `own` is this sequencer's URL, if it runs a builder.
     pub fn new(identity: Identity, own: Option<&NodeUrl>) -> Result<Self, veil_rpc::Error> {
         let own = own.map(|url| connect(url, &identity)).transpose()?;
-        Ok(Self { identity, stamps: Stamps::new(Instant::now()), own, roster: Mutex::default() })
+        Ok(Self {
+            identity,
+            stamps: Stamps::new(Instant::now()),
+            holdings: Holdings::default(),
+            own,
+            roster: Mutex::default(),
+        })
     }
 
     /// Looks again at which builder should post, and returns its outlook. Only the choice of a

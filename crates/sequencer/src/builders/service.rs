@@ -77,7 +77,10 @@ impl Feed for Service {
         // Its batches are void, and it is about to drop them.
         if report.rebuilt_at < rebuilt_at {
             report.outlook.clear();
+            report.built.clear();
         }
+        let built = (!report.built.is_empty()).then(|| borsh::from_slice(&report.built));
+        self.builders.holdings.note(report.builder, built.transpose()?, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);
         let (builder, Leadership { leader, ready, .. }) =
             (report.builder, *self.leadership.borrow());

@@ -3,21 +3,21 @@
 use std::time::{Duration, Instant};
 
 use veil_node::LedgerTip;
-use veil_protocol::{BATCH_ACTIONS_MAX, Height, Refusal, Unavailable};
+use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 use veil_settlement::Gate;
 
+use super::agreement::{Agreement, is_anchored};
 use super::messages::Surroundings;
 use crate::ordering::OrderingState;
 
 /// For causes that an operator must put right.
 const LONG_WAIT: Duration = Duration::from_secs(60);
-/// More than can pass while a tip is fresh, even at the shortest block time.
-const LAG_BLOCKS_MAX: Height = 10;
 
 /// The latest surroundings, and settlement's rule for judging them.
 pub struct Admission {
     block_time: Duration,
     gate: Gate,
+    agreement: Agreement,
     unstored_batches_max: usize,
     /// `None` until the first tick, before which nothing leads.
     surroundings: Option<Surroundings>,
@@ -26,10 +26,12 @@ pub struct Admission {
 impl Admission {
     /// At most `unstored_batches_max` may wait for the keeper.
     pub fn new(block_time: Duration, unstored_batches_max: usize) -> Self {
-        Self { block_time, gate: Gate::default(), unstored_batches_max, surroundings: None }
+        let (gate, agreement) = Default::default();
+        Self { block_time, gate, agreement, unstored_batches_max, surroundings: None }
     }
 
-    pub(super) fn observe(&mut self, surroundings: Surroundings) {
+    pub(super) fn observe(&mut self, surroundings: Surroundings, ordering: &OrderingState) {
+        self.agreement.observe(&surroundings, ordering);
         self.surroundings = Some(surroundings);
     }
 
@@ -45,17 +47,21 @@ impl Admission {
         self.surroundings.as_ref()?.ledger.as_ref()
     }
 
-    /// Which of the log and the ledger has gone back to an earlier copy of its data, if either has.
-    pub(super) fn mismatch(&self, ordering: &OrderingState, now: Instant) -> Option<Unavailable> {
-        let (tip, logged) = (self.ledger()?, ordering.state());
-        let included = &tip.status.head.rollup;
-        if !ordering.leads_to(included) {
-            return Some(Unavailable::BehindLedger);
-        }
-        // The leader may have seen a few blocks more than this replica has.
-        let lost_blocks = tip.status.finalized.height + LAG_BLOCKS_MAX < logged.height;
-        let has_lost = lost_blocks || included.batches < logged.final_batches;
-        (has_lost && tip.is_fresh(now, self.block_time)).then_some(Unavailable::LedgerRolledBack)
+    /// See [`Agreement::doubt`].
+    pub(super) fn doubt(&self, ordering: &OrderingState, now: Instant) -> Option<Unavailable> {
+        let Some(surroundings) = &self.surroundings else {
+            return Some(Unavailable::LedgerStalled);
+        };
+        self.agreement.doubt(surroundings, ordering, self.is_fresh(now))
+    }
+
+    /// Whether the ledger's news continues what the log has.
+    pub(super) fn is_anchored(&self, ordering: &OrderingState) -> bool {
+        self.surroundings.as_ref().and_then(|it| is_anchored(it, ordering)) == Some(true)
+    }
+
+    fn is_fresh(&self, now: Instant) -> bool {
+        self.ledger().is_some_and(|tip| tip.is_fresh(now, self.block_time))
     }
 
     /// How many more actions can be promised, at least one, after `in_flight` that `ordering` lacks.
@@ -65,15 +71,15 @@ impl Admission {
         in_flight: usize,
         now: Instant,
     ) -> Result<usize, Refusal> {
-        let is_fresh = self.ledger().is_some_and(|tip| tip.is_fresh(now, self.block_time));
-        if let Some(cause) = self.mismatch(ordering, now).filter(|_| is_fresh) {
+        let is_fresh = self.is_fresh(now);
+        if let Some(cause) = self.doubt(ordering, now).filter(|_| is_fresh) {
             return Err(cause.retry_after(self.block_time));
         }
         let is_ledger_full = self.ledger().is_some_and(|tip| tip.status.short_of_room);
         // The log's height chooses the key, and the ledger's charter may be the later one.
         let height = ordering.state().height;
         let is_covered = self.ledger().is_some_and(|tip| tip.status.charter.covers(height));
-        match self.surroundings.as_ref().filter(|_| is_fresh) {
+        match self.surroundings.as_ref().filter(|_| is_fresh && self.is_anchored(ordering)) {
             None => Err(Unavailable::LedgerStalled.retry_after(self.block_time)),
             Some(_) if !is_covered => Err(Unavailable::WindingDown.retry_after(LONG_WAIT)),
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),

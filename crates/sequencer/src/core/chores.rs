@@ -63,7 +63,8 @@ impl Chores {
         self.final_batches = self.final_batches.max(final_batches);
         self.charter_revision = self.charter_revision.max(status.charter.revision);
         let (charter, open_blocks_max) = (charter.cloned(), OPEN_BLOCKS_MAX);
-        Some(Chore::Observe { height, final_batches, charter, open_blocks_max })
+        let block = Some(status.finalized.hash());
+        Some(Chore::Observe { height, final_batches, charter, open_blocks_max, block })
     }
 
     /// Where to read the ledger's inbox from, if that is due.

@@ -103,6 +103,8 @@ impl Leader {
     ) -> io::Result<()> {
         self.do_chores(ordering, admission, now, outputs);
         let unix_seconds = admission.surroundings().map_or(0, |it| it.unix_time.as_secs());
+        let doubt = admission.doubt(ordering, now);
+        self.triage.doubt = doubt.map(|cause| cause.retry_after(admission.block_time()));
         let mut limit = 0;
         let mut admit = |in_flight| {
             // Credit keeps far below this, unless gateways are very many or ignore it.
@@ -128,22 +130,25 @@ impl Leader {
         outputs: &mut Vec<Output>,
     ) {
         // More batches would hide that this log has lost some, and could never settle.
-        let is_behind = admission.mismatch(ordering, now) == Some(Unavailable::BehindLedger);
-        let usable = admission.surroundings().filter(|_| !is_behind);
+        let doubt = admission.doubt(ordering, now);
+        let may_seal = matches!(doubt, None | Some(Unavailable::LedgerRolledBack));
+        let usable = admission.surroundings().filter(|_| may_seal);
         let Some((outlook, ledger)) =
             usable.and_then(|it| Some((it.outlook.as_ref(), it.ledger.as_ref()?)))
         else {
             return;
         };
+        // And the news of a ledger that has lost blocks would hide that.
+        let news = (doubt.is_none() && admission.is_anchored(ordering)).then_some(&*ledger.status);
         let chores = [
-            self.chores.observe(&ledger.status),
-            self.chores.log_inbox(ordering, &ledger.status, outlook),
+            news.and_then(|status| self.chores.observe(status)),
+            news.and_then(|status| self.chores.log_inbox(ordering, status, outlook)),
             self.chores.seal(ordering, outlook, admission.block_time(), now),
-            self.chores.renew(ordering, &ledger.status),
+            news.and_then(|status| self.chores.renew(ordering, status)),
         ];
         let commands = chores.into_iter().flatten().map(Command::Chore);
         outputs.extend(commands.map(|command| Output::Propose { epoch: self.epoch, command }));
-        let read = self.chores.read_inbox(&ledger.status, now);
+        let read = news.and_then(|status| self.chores.read_inbox(status, now));
         outputs.extend(read.map(|from| Output::ReadInbox { from }));
     }
 

@@ -5,9 +5,12 @@ use std::time::{Duration, Instant};
 
 use veil_api::sequencer::LeaderTerms;
 use veil_node::LedgerTip;
-use veil_protocol::{Charter, CheckedAction, Height, InboxEntry, Refusal, Rules, Unavailable};
+use veil_protocol::{
+    Charter, CheckedAction, Height, InboxEntry, Refusal, RollupState, Rules, Unavailable,
+};
 use veil_settlement::Outlook;
 
+use crate::final_blocks::FinalBlocks;
 use crate::ordering::{Command, Draft, Frontiers, Placement, Spender};
 use crate::parcel::ActionRef;
 
@@ -52,6 +55,9 @@ pub struct Surroundings {
     /// The epoch in which this replica leads. Every earlier command has been given to the core.
     pub leading: Option<u64>,
     pub ledger: Option<LedgerTip>,
+    pub final_blocks: FinalBlocks,
+    /// The state that each builder has built to. `None` until the first has reported.
+    pub holdings: Option<Vec<(u64, Arc<RollupState>)>>,
     /// That of the builder that posts. `None` if no builder is working.
     pub outlook: Option<Outlook>,
     pub short_of_room: bool,
@@ -124,8 +130,12 @@ pub struct Summary {
     pub leading: Option<u64>,
     /// The refusal that a valid new action would get.
     pub refusing: Option<Refusal>,
-    /// Why the ledger would take none of the batches that follow from this state, if that is so.
-    pub mismatch: Option<Unavailable>,
+    /// Why this state may not be the chain's, if it may not. Nothing is answered from it then.
+    pub doubt: Option<Unavailable>,
+    /// The ledger has a batch that the log lacks.
+    pub lacks_batches: bool,
+    /// The height of the block that the ledger must be seen to have.
+    pub anchor: Option<Height>,
     pub height: Height,
     pub charter: Arc<Charter>,
     pub sealed_batches: u64,

@@ -5,6 +5,7 @@
 //! is the read-only [`History`](crate::history::History), for exits and for probes that have aged.
 
 mod admission;
+mod agreement;
 mod chores;
 mod leader;
 mod messages;
@@ -86,7 +87,12 @@ impl Core {
                 Some(_) => self.admission.room(ordering, 0, now).err(),
                 None => Some(Unavailable::NoQuorum.retry_after(ELECTION_WAIT)),
             },
-            mismatch: self.admission.mismatch(ordering, now),
+            doubt: self.admission.doubt(ordering, now),
+            lacks_batches: self
+                .admission
+                .ledger()
+                .is_some_and(|tip| !ordering.leads_to(&tip.status.head.rollup)),
+            anchor: state.anchor.map(|(height, _)| height),
             height: state.height.max(ledger_height),
             charter: state.charter.clone(),
             sealed_batches: state.open.number,
@@ -108,7 +114,7 @@ impl Core {
                 outputs.extend(ended.streams().map(|stream| Output::Close { stream }));
             }
         }
-        self.admission.observe(surroundings);
+        self.admission.observe(surroundings, &self.ordering);
         self.ordering.tidy(now);
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use veil_api::ledger::{LedgerStatus, Settings};
 use veil_chain::ChainState;
 use veil_node::LedgerTip;
-use veil_protocol::{Charter, Height, PublicKey, Refusal};
+use veil_protocol::{Charter, Height, PublicKey, Refusal, RollupState};
 use veil_settlement::Outlook;
 
 use super::*;
@@ -58,6 +58,8 @@ impl World {
         let surroundings = Surroundings {
             leading: Some(EPOCH),
             ledger: Some(LedgerTip { asked_at: now, status: Arc::new(status) }),
+            final_blocks: Arc::default(),
+            holdings: Some(Vec::new()),
             outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,
             unix_time: Duration::ZERO,
@@ -87,15 +89,23 @@ impl World {
     fn wait(&mut self, time: Duration) {
         for _ in 0..time.div_duration_f64(TICK).ceil() as u32 {
             self.now += TICK;
+            if let Some(tip) = &self.surroundings.ledger {
+                let (blocks, last) = (&mut self.surroundings.final_blocks, &tip.status.finalized);
+                Arc::make_mut(blocks).entry(last.height).or_insert(last.hash());
+            }
             self.step(Input::Tick(self.surroundings.clone()));
         }
     }
 
     fn send(&mut self, stream: StreamId, first_id: u64, actions: &[ActionRef]) {
+        self.submit(stream, first_id, actions, false);
+    }
+
+    fn submit(&mut self, stream: StreamId, first_id: u64, actions: &[ActionRef], resend: bool) {
         let request = |(action, id): (&ActionRef, _)| Request {
             id,
             action: action.clone(),
-            resend: false,
+            resend,
             until: None,
             decline: None,
         };
@@ -123,6 +133,20 @@ impl World {
             self.wait(TICK);
             self.commit();
         }
+    }
+
+    /// Checks that nothing is decided or logged, for this `cause`.
+    #[track_caller]
+    fn assert_in_doubt(&mut self, action: &[ActionRef], cause: Unavailable) {
+        self.wait(TICK);
+        self.send(0, 100, action);
+        self.submit(0, 101, action, true);
+        let Decision::Refused(Refusal::Unavailable { cause: given, .. }) = self.decisions[&100]
+        else {
+            panic!("the first copy was not turned away");
+        };
+        assert_eq!((given, self.core.summary(self.now).doubt), (cause, Some(cause)));
+        assert!(matches!(self.decisions[&101], Decision::Unknown) && self.log.is_empty());
     }
 
     fn placed(&self) -> usize {
@@ -249,6 +273,80 @@ fn a_stale_view_of_the_ledger_closes_admission_and_a_fresh_one_opens_it() {
     world.send(0, 1, &chain);
     world.commit();
     assert_eq!(world.placed(), 1);
+}
+
+#[test]
+fn nothing_is_decided_until_the_ledger_and_a_builder_have_been_heard() {
+    let (mut world, chain) = World::new(1);
+    let (tip, holdings) = (world.surroundings.ledger.take(), world.surroundings.holdings.take());
+    world.assert_in_doubt(&chain, Unavailable::LedgerStalled);
+    world.surroundings.ledger = tip;
+    world.assert_in_doubt(&chain, Unavailable::NoBuilder);
+    world.surroundings.holdings = holdings;
+    world.wait(TICK);
+    world.submit(0, 0, &chain, true);
+    world.commit();
+    assert_eq!(world.placed(), 1);
+}
+
+#[test]
+fn nothing_is_decided_while_the_ledger_or_a_builder_has_a_batch_that_the_log_lacks() {
+    let (mut world, chain) = World::new(1);
+    let first = world.status().head.rollup.clone();
+    let later = RollupState { batches: 9, ..first.clone() };
+    let mut other = first.clone();
+    other.notes.extend(&[chain[0].legs()[0].successor]);
+    for built in [&later, &other] {
+        world.surroundings.holdings =
+            Some(vec![(1, first.clone().into()), (2, built.clone().into())]);
+        world.assert_in_doubt(&chain, Unavailable::BehindLedger);
+    }
+    // The first builder has taken its batches from a replica that is quicker to apply them.
+    world.surroundings.holdings = Some(vec![(1, later.clone().into())]);
+    world.wait(TICK);
+    assert_eq!(world.core.summary(world.now).doubt, None);
+    world.status().head.rollup = later;
+    world.assert_in_doubt(&chain, Unavailable::BehindLedger);
+}
+
+#[test]
+fn a_ledger_that_has_lost_a_final_block_is_never_trusted_again_however_far_it_grows() {
+    let (mut world, chain) = World::new(1);
+    world.reach(5, |_| ());
+    let (seen, shown) =
+        (world.surroundings.final_blocks.clone(), &mut world.surroundings.final_blocks);
+    Arc::make_mut(shown).clear();
+    world.status().finalized.height = 4;
+    world.wait(TICK);
+    world.send(0, 0, &chain);
+    assert!(matches!(world.decisions[&0], Decision::Refused(Refusal::Unavailable { .. })));
+    world.status().finalized.fork = 1;
+    for height in [5, 6, 60] {
+        world.status().finalized.height = height;
+        world.assert_in_doubt(&chain, Unavailable::LedgerRolledBack);
+    }
+    world.surroundings.final_blocks = seen;
+    world.wait(TICK);
+    world.send(0, 0, &chain);
+    world.commit();
+    assert_eq!(world.placed(), 1);
+}
+
+#[test]
+fn after_a_rebuild_a_resend_on_an_earlier_note_is_refused_and_others_are_taken() {
+    for (resend, placed) in [(true, 0), (false, 2)] {
+        let (mut world, chain) = World::new(2);
+        world.core.ordering.pretend_rebuilt();
+        world.submit(0, 0, &chain[..1], resend);
+        world.commit();
+        world.submit(0, 1, &chain[1..], true);
+        world.commit();
+        assert_eq!(world.placed(), placed);
+        assert_eq!(
+            matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)),
+            resend
+        );
+    }
 }
 
 fn replace_receipt_key(charter: &mut Charter, block: Height) {

@@ -23,7 +23,13 @@ impl Encoded for FirstCommand {
 
 pub fn decode(plain: &[u8], rules: Rules, history: &History) -> io::Result<Vec<Command>> {
     let observe = |height, final_batches| {
-        Command::Chore(Chore::Observe { height, final_batches, charter: None, open_blocks_max: 1 })
+        Command::Chore(Chore::Observe {
+            height,
+            final_batches,
+            charter: None,
+            open_blocks_max: 1,
+            block: None,
+        })
     };
     Ok(match FirstCommand::decode(plain).map_err(io::Error::other)? {
         FirstCommand::Actions { height, entries } => {

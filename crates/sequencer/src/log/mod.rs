@@ -26,7 +26,13 @@ const CHORE_CONTEXT: &[u8] = b"sequencer command";
 
 impl Encoded for Chore {
     const FORMAT: Format =
-        Format { name: "log entry", version: 2, bytes_max: veil_replication::COMMAND_BYTES_MAX };
+        Format { name: "log entry", version: 3, bytes_max: veil_replication::COMMAND_BYTES_MAX };
+
+    /// Version 3 adds a last field to `Observe` and `Rebuild`.
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        let no_block: &[u8] = if matches!(body, [0 | 3, ..]) { &[0] } else { &[] };
+        (version == 2).then(|| [body, no_block].concat())
+    }
 }
 
 /// What an entry says.

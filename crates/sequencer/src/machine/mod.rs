@@ -18,7 +18,7 @@ use veil_protocol::{Genesis, Height, RollupState};
 use veil_replication::{EntryShortener, Inspector, Saved, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, SpentSet};
 
-use self::rebuilt::{Rebuilt, Sets};
+use self::rebuilt::{FIRST_ERA, Rebuilt, Sets};
 use self::snapshot::{Loaded, Seals};
 use crate::batch_files::{self, BatchFiles};
 use crate::core::{Admission, Core, Input, Summary};
@@ -26,7 +26,7 @@ use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::keeper::{Keeper, RunningKeeper, key_file};
 use crate::log::{ActionRefs, Codec, Decoded};
-use crate::ordering::{Chore, Command, Frontiers, OrderingState, State};
+use crate::ordering::{Chore, Command, FinalBlock, Frontiers, OrderingState, State};
 use crate::parcel_cache::ParcelCache;
 use crate::shortener::Outlines;
 
@@ -96,6 +96,7 @@ impl Machine {
         sealed: u64,
         height: Height,
         rollup: &RollupState,
+        block: Option<FinalBlock>,
     ) -> io::Result<()> {
         let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
         // A snapshot may be waiting for the keeper, which is about to be stopped.
@@ -104,16 +105,23 @@ impl Machine {
         if is_repeat || state.open.number != sealed {
             return Ok(());
         }
+        let tombstones = (state.tombstones, state.first_tombstones);
         tracing::warn!(batches = rollup.batches, "rebuilding the state from the ledger");
         self.close().await;
         self.files.clear(rollup.batches)?;
         // The builders start again meanwhile.
         self.files.set_rebuilt_at(rollup.batches);
         let Self { ledger, genesis, nullifiers, .. } = &*self;
-        let (state, sets) =
+        let (mut state, sets) =
             rebuilt::from_ledger(ledger, genesis, nullifiers, height, rollup).await?;
+        let mut era = FIRST_ERA;
+        if let Some(FinalBlock { hash, charter, inbox_waiting }) = block {
+            state.notes_before_rebuild = state.notes + inbox_waiting;
+            (state.tombstones, state.first_tombstones) = tombstones;
+            (state.anchor, state.charter, era) = (Some((height, hash)), charter, height);
+        }
         let (live, frontiers) = (Vec::new(), Frontiers::starting_at(rollup));
-        self.start(Loaded { state, sets, live, frontiers, era: height }).await
+        self.start(Loaded { state, sets, live, frontiers, era }).await
     }
 
     async fn start(&mut self, loaded: Loaded) -> io::Result<()> {
@@ -163,8 +171,8 @@ impl StateMachine for Machine {
         };
         for command in commands {
             match command {
-                Command::Chore(Chore::Rebuild { sealed, height, rollup }) => {
-                    self.rebuild(sealed, height, &rollup).await?;
+                Command::Chore(Chore::Rebuild { sealed, height, rollup, block }) => {
+                    self.rebuild(sealed, height, &rollup, block).await?;
                 }
                 command => self.core.send(Input::Committed(command)).await,
             }
@@ -176,12 +184,9 @@ impl StateMachine for Machine {
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
         let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
         let (key, files) = (self.codec.key.clone(), self.files.clone());
-        let (old_notes, height) = (self.old_notes.as_ref(), self.era);
-        let rebuilt = old_notes.map(|(batches, set)| Rebuilt {
-            batches: *batches,
-            height,
-            old_notes: set.seal(),
-        });
+        let (old_notes, era) = (self.old_notes.as_ref(), self.era);
+        let rebuilt =
+            old_notes.map(|(batches, set)| Rebuilt { batches: *batches, old_notes: set.seal() });
         let old_notes = old_notes.map(|(_, set)| key_file(set));
         // The last snapshot is whole by now, so the files of the ones before it can go.
         let last = std::mem::replace(&mut self.snapshot_rebuilt_at, files.rebuilt_at());
@@ -192,7 +197,15 @@ impl StateMachine for Machine {
             let sealed = state.open.number;
             let hashed = files.save(state.final_batches.min(sealed)..sealed, &dir)?;
             let write = || {
-                snapshot::write(&dir, &key, state, kept.seal, rebuilt, kept.frontiers, kept.live)
+                snapshot::write(
+                    &dir,
+                    &key,
+                    state,
+                    kept.seal,
+                    (rebuilt, era),
+                    kept.frontiers,
+                    kept.live,
+                )
             };
             background::pool("snapshot", 1)?.install(write)?;
             Ok(Saved { growing: [kept.nullifiers].into_iter().chain(old_notes).collect(), hashed })

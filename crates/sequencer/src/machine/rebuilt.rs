@@ -16,14 +16,14 @@ use crate::history::old_note_key;
 use crate::ordering::{Draft, State};
 
 pub const OLD_NOTES: &str = "old-notes";
+/// The era of each rebuild whose height a snapshot before version 4 would not have kept.
+pub const FIRST_ERA: Height = 1;
 
 /// What a snapshot says of the last rebuild.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Rebuilt {
     /// The final batches that it began from. It is never zero.
     pub batches: u64,
-    /// The final block that it began from.
-    pub height: Height,
     pub old_notes: Seal,
 }
 
@@ -40,7 +40,7 @@ impl Sets {
         seal: &Seal,
         rebuilt: Option<Rebuilt>,
     ) -> Result<Self, Error> {
-        let Some(Rebuilt { batches, old_notes, .. }) = rebuilt else {
+        let Some(Rebuilt { batches, old_notes }) = rebuilt else {
             return SpentSet::open(location, aged, seal).map(Self::from);
         };
         let [spent_at, old_notes_at] = locations(location, batches);

@@ -6,13 +6,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_chain::Hash;
 use veil_disk::{DataKey, uncached};
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_replication::{Finding, GrowingFiles, Inspector};
 use veil_store::{KeyFileCopy, Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
-use super::rebuilt::{OLD_NOTES, Rebuilt, Sets};
+use super::rebuilt::{FIRST_ERA, OLD_NOTES, Rebuilt, Sets};
 use crate::batch_files::BatchFiles;
 use crate::ordering::{Backlog, Frontiers, LiveNote, State};
 
@@ -28,10 +29,18 @@ struct SavedBook {
     frontiers: Frontiers,
     backlog: Backlog,
     state: State,
+    anchor: Option<(Height, Hash)>,
+    notes_before_rebuild: u64,
+    era: Height,
 }
 
 impl Encoded for SavedBook {
-    const FORMAT: Format = Format { name: "snapshot", version: 3, bytes_max: usize::MAX };
+    const FORMAT: Format = Format { name: "snapshot", version: 4, bytes_max: usize::MAX };
+
+    /// Version 4 adds what follows `state`.
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 3).then(|| [body, &[0; 13]].concat())
+    }
 }
 
 /// After the last sealed batch, by position.
@@ -57,12 +66,28 @@ pub fn write(
     key: &DataKey,
     mut state: State,
     seal: Seal,
-    rebuilt: Option<Rebuilt>,
+    (rebuilt, era): (Option<Rebuilt>, Height),
     frontiers: Frontiers,
     live: Vec<LiveNote>,
 ) -> io::Result<()> {
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
-    write_file(dir, key, BOOK_FILE, SavedBook { chain, seal, rebuilt, frontiers, backlog, state })?;
+    let State { anchor, notes_before_rebuild, .. } = state;
+    write_file(
+        dir,
+        key,
+        BOOK_FILE,
+        SavedBook {
+            chain,
+            seal,
+            rebuilt,
+            frontiers,
+            backlog,
+            state,
+            anchor,
+            notes_before_rebuild,
+            era,
+        },
+    )?;
     write_file(dir, key, LIVE_FILE, LiveNotes(live))
 }
 
@@ -91,15 +116,30 @@ pub fn read(
         let (live, frontiers) = (legacy::live_notes(dir, key)?, Frontiers::starting_at(&sealed));
         return Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers, era: 0 });
     }
-    let SavedBook { chain, seal, rebuilt, frontiers, backlog, state } =
-        SavedBook::decode(&plain).map_err(io::Error::other)?;
+    let SavedBook {
+        chain,
+        seal,
+        rebuilt,
+        frontiers,
+        backlog,
+        state,
+        anchor,
+        notes_before_rebuild,
+        era,
+    } = SavedBook::decode(&plain).map_err(io::Error::other)?;
     check_chain(chain, genesis)?;
     files.restore(dir, state.open.number)?;
     let LiveNotes(live) =
         LiveNotes::decode(&read_file(dir, key, LIVE_FILE)?).map_err(io::Error::other)?;
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
-    let era = rebuilt.map_or(0, |it| it.height);
-    Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers, era })
+    let era = rebuilt.map_or(0, |_| era.max(FIRST_ERA));
+    Ok(Loaded {
+        state: State { backlog, anchor, notes_before_rebuild, ..state },
+        sets,
+        live,
+        frontiers,
+        era,
+    })
 }
 
 fn read_file(dir: &Path, key: &DataKey, name: &str) -> io::Result<Vec<u8>> {

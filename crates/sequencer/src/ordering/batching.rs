@@ -32,8 +32,11 @@ impl OrderingState {
 
     pub(super) fn do_chore(&mut self, chore: Chore) -> io::Result<()> {
         match chore {
-            Chore::Observe { height, final_batches, charter, open_blocks_max } => {
+            Chore::Observe { height, final_batches, charter, open_blocks_max, block } => {
                 let state = &mut self.state;
+                if height > state.height {
+                    state.anchor = block.map(|hash| (height, hash));
+                }
                 state.final_batches = state.final_batches.max(final_batches);
                 if let Some(later) = charter.filter(|it| it.revision > state.charter.revision) {
                     state.charter = later;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_chain::Hash;
 use veil_protocol::{Charter, Height, InboxEntry, Refusal, RollupState};
 
 use crate::parcel::ActionRef;
@@ -33,6 +34,8 @@ pub enum Chore {
         charter: Option<Arc<Charter>>,
         /// An open batch that is more than this many blocks behind `height` is sealed.
         open_blocks_max: Height,
+        /// The block's hash, from version 3 of the log on.
+        block: Option<Hash>,
     },
     /// Final inbox entries, the first of which has the number `from`.
     Inbox { from: u64, entries: Vec<InboxEntry> },
@@ -40,5 +43,20 @@ pub enum Chore {
     Seal { batch: u64 },
     /// Replaces the whole state by that of the ledger's final block at `height`, if exactly
     /// `sealed` batches are sealed. A leader that saw fewer had only fallen behind in applying the log.
-    Rebuild { sealed: u64, height: Height, rollup: RollupState },
+    Rebuild {
+        sealed: u64,
+        height: Height,
+        rollup: RollupState,
+        /// From version 3 of the log on.
+        block: Option<FinalBlock>,
+    },
+}
+
+/// What a rebuild takes from the ledger beside its batches.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalBlock {
+    pub hash: Hash,
+    pub charter: Arc<Charter>,
+    /// The inbox entries that no batch has taken yet.
+    pub inbox_waiting: u64,
 }

@@ -21,7 +21,7 @@ use veil_api::guide::SpendPlace;
 use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Refusal, RollupState, Rules};
 
 pub use self::backlog::Backlog;
-pub use self::command::{Chore, Command, Entry};
+pub use self::command::{Chore, Command, Entry, FinalBlock};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
 pub use self::frontiers::Frontiers;
 use self::spent::Spent;
@@ -242,11 +242,26 @@ impl OrderingState {
         Ok(None)
     }
 
+    /// Whether `action` may have been refused for good by a log that a rebuild has given up.
+    pub fn may_predate_rebuild(&self, action: &Prepared) -> io::Result<bool> {
+        let mut may = self.state.notes_before_rebuild > 0;
+        for input in action.legs().iter().filter_map(|leg| leg.input) {
+            may = may
+                && self.position_of(&input)?.is_some_and(|it| it < self.state.notes_before_rebuild);
+        }
+        Ok(may)
+    }
+
     /// Whether a leader may ask for a tombstone with this `expiry`. The log itself knows only the
     /// whole limit, so that old entries keep their verdicts.
     pub fn has_room_for_tombstone(&self, expiry: Height) -> bool {
         let is_far = expiry > self.state.height + NEAR_EXPIRY_BLOCKS;
         self.state.tombstones.len() < self.tombstones_max >> u8::from(is_far)
+    }
+
+    #[cfg(test)]
+    pub fn pretend_rebuilt(&mut self) {
+        self.state.notes_before_rebuild = self.state.notes;
     }
 
     #[cfg(test)]

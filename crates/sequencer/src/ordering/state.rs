@@ -5,6 +5,7 @@ use std::io::{Read, Result, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_chain::Hash;
 use veil_protocol::{Charter, Genesis, Height, InboxEntry};
 
 use super::backlog::Backlog;
@@ -40,6 +41,13 @@ pub struct State {
     /// A snapshot stores it apart, as those before version 3 have none.
     #[borsh(skip)]
     pub backlog: Backlog,
+    /// The latest final block in the log, on which all that the log has of the ledger rests. A
+    /// snapshot stores it apart too.
+    #[borsh(skip)]
+    pub anchor: Option<(Height, Hash)>,
+    /// The notes before this position may be older than the last rebuild. Also stored apart.
+    #[borsh(skip)]
+    pub notes_before_rebuild: u64,
 }
 
 impl State {
@@ -57,6 +65,8 @@ impl State {
             tombstones: imbl::OrdSet::new(),
             first_tombstones: imbl::OrdSet::new(),
             backlog: Backlog::default(),
+            anchor: None,
+            notes_before_rebuild: 0,
         }
     }
 

@@ -289,7 +289,8 @@ fn lower_fee_at_five(bench: &mut Bench) -> Rules {
     charter.revision += 1;
     charter.fee_changes.push((5, Fee::new(bench.genesis.fee.units() - 1).unwrap()));
     let (later, charter) = (charter.rules_at(5), Some(Arc::new(charter)));
-    let chore = Chore::Observe { height: 4, final_batches: 0, charter, open_blocks_max: 12 };
+    let chore =
+        Chore::Observe { height: 4, final_batches: 0, charter, open_blocks_max: 12, block: None };
     bench.apply(Command::Chore(chore));
     later
 }

@@ -63,6 +63,8 @@ pub struct Triage {
     /// A refusal that says when to retry is kept, for the actions built on them.
     doomed: [HashMap<Commitment, Option<Refusal>>; 2],
     doomed_since: Instant,
+    /// While it is set, the log may not be the chain's, so nothing is decided from it.
+    pub doubt: Option<Refusal>,
     /// For the log, in order. Each must come back through [`Self::logged`].
     pub for_log: VecDeque<(Entry, Logged)>,
     /// Ready to be answered.
@@ -90,6 +92,7 @@ impl Triage {
             declined: 0,
             doomed: Default::default(),
             doomed_since: now,
+            doubt: None,
             for_log: VecDeque::new(),
             decided: Vec::new(),
         }
@@ -173,9 +176,18 @@ impl Triage {
         mut request: Unsorted,
         now: Instant,
     ) -> io::Result<()> {
+        if let Some(refusal) = self.doubt.clone() {
+            let has_copies = self.has_copies(&request);
+            let verdict = if has_copies { Verdict::Undecided } else { Verdict::Refused(refusal) };
+            self.decide(request.ticket, verdict);
+            return Ok(());
+        }
         let (action, is_expected) =
             (&request.ticket.action, |it: &_| self.expected.get(it).is_some());
         let missing = ordering.missing_input(action, is_expected)?;
+        if request.resend && ordering.may_predate_rebuild(action)? {
+            request.decline.get_or_insert(Refusal::RefusedBefore);
+        }
         let admitted = request.decline.take().map_or_else(|| admit(self.admitted), Err);
         // Nearly every action goes straight to the log, which looks its nullifiers up anyway.
         let is_plain = admitted.is_ok() && missing.is_none() && ordering.looks_fresh(action);
@@ -224,8 +236,7 @@ impl Triage {
 
     /// Refuses for a cause that may pass. Only the log can do that to an action with other copies.
     fn decline(&mut self, ordering: &OrderingState, mut request: Unsorted, refusal: Refusal) {
-        let legs = request.ticket.action.legs();
-        request.resend |= legs.iter().any(|leg| self.expected.get(&leg.successor).is_some());
+        request.resend = self.has_copies(&request);
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
         } else if ordering.has_room_for_tombstone(request.ticket.action.expiry)
@@ -236,6 +247,11 @@ impl Triage {
         } else {
             self.decide(request.ticket, Verdict::Undecided);
         }
+    }
+
+    fn has_copies(&self, request: &Unsorted) -> bool {
+        let legs = request.ticket.action.legs();
+        request.resend || legs.iter().any(|leg| self.expected.get(&leg.successor).is_some())
     }
 
     fn log(&mut self, ordering: &OrderingState, request: Unsorted, decline: Option<Refusal>) {

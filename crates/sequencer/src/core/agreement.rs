@@ -1,0 +1,61 @@
+//! Whether the log's history is the ledger's and the builders'. Each may have gone back to a backup.
+
+use std::collections::BTreeSet;
+
+use veil_protocol::{Height, Unavailable};
+
+use super::messages::Surroundings;
+use crate::ordering::OrderingState;
+
+/// More than can pass while a tip is fresh, even at the shortest block time.
+const LAG_BLOCKS_MAX: Height = 10;
+
+#[derive(Default)]
+pub struct Agreement {
+    /// The builders that have been seen to hold nothing but this log's batches. One of them may get
+    /// ahead of this replica, through a quicker one.
+    followers: BTreeSet<u64>,
+}
+
+impl Agreement {
+    pub fn observe(&mut self, surroundings: &Surroundings, ordering: &OrderingState) {
+        let holdings = surroundings.holdings.iter().flatten();
+        let follows = holdings.filter(|(builder, built)| {
+            self.followers.contains(builder) || ordering.leads_to(built)
+        });
+        self.followers = follows.map(|(builder, _)| *builder).collect();
+    }
+
+    /// Why nothing may be said from this log, if that is so: another node has a different history, or
+    /// has yet to be heard.
+    pub fn doubt(
+        &self,
+        surroundings: &Surroundings,
+        ordering: &OrderingState,
+        is_fresh: bool,
+    ) -> Option<Unavailable> {
+        let Some(tip) = &surroundings.ledger else { return Some(Unavailable::LedgerStalled) };
+        let (included, logged) = (&tip.status.head.rollup, ordering.state());
+        if !ordering.leads_to(included) {
+            return Some(Unavailable::BehindLedger);
+        }
+        // The leader may have seen a few blocks more than this replica has.
+        let lost_blocks = tip.status.finalized.height + LAG_BLOCKS_MAX < logged.height;
+        let has_lost = is_fresh && (lost_blocks || included.batches < logged.final_batches);
+        if has_lost || is_anchored(surroundings, ordering) == Some(false) {
+            return Some(Unavailable::LedgerRolledBack);
+        }
+        let Some(holdings) = &surroundings.holdings else { return Some(Unavailable::NoBuilder) };
+        let holds_other_batches = holdings.iter().any(|(builder, built)| {
+            let is_ahead = built.batches > logged.open.number && self.followers.contains(builder);
+            !is_ahead && !ordering.leads_to(built)
+        });
+        holds_other_batches.then_some(Unavailable::BehindLedger)
+    }
+}
+
+/// Whether the ledger has the log's latest final block. `None` until it has shown one at that height.
+pub fn is_anchored(surroundings: &Surroundings, ordering: &OrderingState) -> Option<bool> {
+    let Some((height, hash)) = ordering.state().anchor else { return Some(true) };
+    surroundings.final_blocks.get(&height).map(|shown| *shown == hash)
+}

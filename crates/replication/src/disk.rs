@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use veil_disk::durable;
@@ -14,7 +15,7 @@ use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
 use crate::machine_thread::MachineThread;
 use crate::snapshot::Snapshots;
-use crate::survey::Condition;
+use crate::survey::{Condition, next_reign};
 use crate::timing::Timers;
 use crate::types::{Ballot, Payload, Position};
 use crate::{Config, Error, Inspector, StateMachine, record};
@@ -184,6 +185,12 @@ impl Disk {
             return Ok(());
         }
         self.log()?.save_ballot(floor).await
+    }
+
+    /// Ranks what the group does from now on above every disk that is given up for this one.
+    pub async fn begin_reign(&self, member: usize) -> io::Result<()> {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.promise(next_reign(self.extent().ballot.unwrap_or_default(), member, unix_time)).await
     }
 
     /// Records that the directory holds all that it should.

@@ -38,7 +38,7 @@ impl<'a> Join<'a> {
             }
             sleep(RETRY_PAUSE).await;
         };
-        if self.node.report().is_before(floor.era) {
+        if self.node.report().is_before(&floor) {
             tracing::warn!(
                 "the group has given up this data, so it will be copied from the others"
             );

@@ -64,6 +64,7 @@ impl Life {
             tracing::warn!(
                 "trust_disk is set, so this disk is not checked; unset it after this start"
             );
+            disk.begin_reign(self.config.member).await?;
             condition = Condition::Vouched;
         }
         let (proposer, queued) = Proposer::new(disk.timers.commit.clone());

@@ -65,6 +65,12 @@ pub trait StateMachine: Send + 'static {
         0
     }
 
+    /// Follows each command, once the era is on the disk. Long work that begins an era belongs here,
+    /// or a member that is stopped during it would count as lost.
+    fn enter_era(&mut self) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
+
     /// A way to send commands in fewer bytes. Asked once, at the start.
     fn shortener(&self) -> Option<Arc<dyn EntryShortener>> {
         None

@@ -103,6 +103,7 @@ async fn apply(
             bytes += command.cost() as u64;
             output = Some(Box::new(machine.apply(entry.log_id.index, command.0).await?));
             era.reach(machine.era())?;
+            machine.enter_era().await?;
         }
         if let Some(proposer) = proposer {
             proposer.send(output);

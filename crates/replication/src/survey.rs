@@ -63,9 +63,24 @@ impl Report {
     }
 
     /// Whether the group has given up all that the member's disk holds.
-    pub fn is_before(&self, era: u64) -> bool {
-        self.era < era && !matches!(self.condition, Condition::Blank | Condition::Current)
+    pub fn is_before(&self, floor: &Floor) -> bool {
+        let (reign, own) =
+            (reign_of(floor.last.term), [self.last.term, self.ballot.term].map(reign_of));
+        (self.era < floor.era || (own[0] < reign && own[1] != reign))
+            && !matches!(self.condition, Condition::Blank | Condition::Current)
     }
+}
+
+/// The upper half of a term. It rises only when the operator vouches for a disk, as the disks that
+/// are given up then may have any later terms of the same reign, and may have applied other entries.
+fn reign_of(term: u64) -> u64 {
+    term >> 32
+}
+
+/// What a member promises when it is vouched for. The time ranks it above reigns that it never saw.
+pub(crate) fn next_reign(own: Ballot, member: usize, unix_time: Duration) -> Ballot {
+    let reign = (reign_of(own.term) + 1).max(unix_time.as_secs().min(u64::from(u32::MAX) - 1));
+    Ballot { term: reign << 32, candidate: member, elected: false }
 }
 
 /// An upper bound on what a member may have promised before it started.
@@ -107,7 +122,10 @@ impl fmt::Display for Waiting {
 pub(crate) fn decide(reports: &[Option<Report>], uptime: Duration) -> Result<Floor, Waiting> {
     let majority = reports.len() / 2 + 1;
     let era = reports.iter().flatten().map(|report| report.era).max().unwrap_or_default();
-    let weigh = |report: Report| match report.is_before(era) {
+    let of_this_era = reports.iter().flatten().filter(|report| report.era == era);
+    let last = of_this_era.map(|report| report.last).max().unwrap_or_default();
+    let newest = Floor { era, last, ballot: Ballot::default() };
+    let weigh = |report: Report| match report.is_before(&newest) {
         true => {
             let (ballot, last) = Default::default();
             Report { condition: Condition::Lost, ballot, last, ..report }
@@ -224,6 +242,29 @@ mod tests {
         let mostly_old = [rebuilt, at(Restarted, 99), at(Restarted, 99)];
         assert_eq!(floor_index(&mostly_old, LONG), Err(Waiting::TooManyLost(vec![1, 2])));
         assert_eq!(floor_index(&[rebuilt, rebuilt, at(Current, 10)], LONG), Ok(10));
+    }
+
+    #[test]
+    fn a_disk_that_was_given_up_for_a_vouched_one_counts_as_lost_once_the_group_has_gone_on() {
+        let old = at(Restarted, 99);
+        let ballot = next_reign(old.unwrap().ballot, 0, Duration::ZERO);
+        let vouched = at(Vouched, 9).map(|report| Report { ballot, ..report });
+        assert_eq!(floor_index(&[vouched, at(Blank, 0), old], LONG), Ok(99));
+
+        let promised = at(Restarted, 9).map(|report| Report { ballot, ..report });
+        let last = Position { term: ballot.term, leader: 0, index: 10 };
+        let gone_on = promised.map(|report| Report { last, ..report });
+        let floor = decide(&[gone_on, promised, old], LONG).unwrap();
+        assert_eq!(floor.last, last);
+        assert_eq!([promised, old].map(|it| it.unwrap().is_before(&floor)), [false, true]);
+    }
+
+    #[test]
+    fn a_member_of_five_that_stopped_as_a_candidate_rejoins_the_three_that_have_a_leader() {
+        let ballot = Ballot { term: 2, candidate: 3, elected: false };
+        let candidate = at(Restarted, 8).map(|report| Report { ballot, ..report });
+        let reports = [at(Current, 9), at(Current, 9), at(Current, 9), candidate, None];
+        assert_eq!(decide(&reports, LONG).map(|it| (it.ballot, it.last.index)), Ok((ballot, 9)));
     }
 
     #[test]

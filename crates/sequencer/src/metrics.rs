@@ -14,7 +14,8 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     monitor.register("bad_parcels", bad_parcels, &node.bad_parcels);
     let checked = node.clone();
     monitor.ready_when(move || {
-        let mismatch = checked.core.summary.borrow().as_ref().and_then(|it| it.doubt);
+        let mismatch =
+            checked.core.summary.borrow().as_ref().ok_or("its state is being loaded")?.doubt;
         // A node that has yet to be heard may be waiting for this one to be ready.
         let mismatch = mismatch
             .filter(|it| matches!(it, Unavailable::BehindLedger | Unavailable::LedgerRolledBack));

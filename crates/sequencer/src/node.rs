@@ -52,7 +52,9 @@ impl Node {
         let loading = Some(Unavailable::NoQuorum.retry_after(LOADING_WAIT));
         SequencerStatus {
             leader: summary.is_some_and(|it| it.leading.is_some()),
-            waiting_for: replication.waiting_for,
+            waiting_for: replication
+                .waiting_for
+                .or_else(|| summary.is_none().then(|| "its state to be loaded".into())),
             refusing: summary.map_or(loading, |it| it.refusing.clone()),
             batches: BatchCounts {
                 sealed: summary.map_or(0, |it| it.sealed_batches),

@@ -107,6 +107,7 @@ pub async fn start(
         old_notes: None,
         snapshot_rebuilt_at: 0,
         era: 0,
+        due_rebuild: None,
     };
     durable::create_dir(&machine.nullifiers.dir)?;
     let group = format!("chain {}", genesis_rules.chain);

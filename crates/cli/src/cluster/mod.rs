@@ -87,7 +87,7 @@ pub enum Command {
     Rebuild {
         #[command(flatten)]
         dir: Dir,
-        /// Go ahead. Without this, nothing is changed.
+        /// Go ahead. Without this, it only starts a local cluster's stopped nodes, and asks them.
         #[arg(long)]
         yes: bool,
     },

@@ -9,11 +9,14 @@ use veil_api::sequencer::{RebuildStep, SequencerClient};
 use veil_rpc::Role;
 
 use super::dir::ClusterDir;
+use super::status::Status;
 use super::up::{POLL, wait_until_accepting};
 use crate::Output;
 
 /// How long the sequencers get to choose a leader, unless they are rebuilding.
 const LEADER_PATIENCE: Duration = Duration::from_secs(60);
+/// How long the other nodes get to be ready, once trades are taken.
+const OTHERS_PATIENCE: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 
 const GIVEN_UP: &str = "\
@@ -69,9 +72,26 @@ pub async fn rebuild(
             return Err(cluster.stopped(node));
         }
     }
-    let status = wait_until_accepting(cluster).await?;
+    let status = tokio::select! {
+        status = wait_until_accepting(cluster) => status?,
+        status = until_long_accepting(cluster) => status?,
+    };
     let text = format!("The sequencers go on from the ledger, and take trades again.\n\n{status}");
     output.print(&serde_json::json!({"rebuilt": true, "status": status}), text)
+}
+
+/// After a disaster, some gateway or exchange may stay down.
+async fn until_long_accepting(cluster: &ClusterDir) -> anyhow::Result<Status> {
+    let mut refused_at = Instant::now();
+    loop {
+        let status = Status::of(cluster).await?;
+        if !status.accepting {
+            refused_at = Instant::now();
+        } else if refused_at.elapsed() >= OTHERS_PATIENCE {
+            return Ok(status);
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 async fn is_needed(sequencers: &SequencerClient, progress: &mut Progress) -> anyhow::Result<bool> {

@@ -23,6 +23,7 @@ use crate::timing::Timer;
 const GROUP_BYTES: usize = 2 << 20;
 /// A deletion can hold up a sync for some milliseconds, so they are spread out to this pace.
 const DELETED_BYTES_PER_S: f64 = 640e6;
+const DELETE_RETRY_SECONDS: u32 = 5;
 
 pub(super) type OnSynced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -148,8 +149,14 @@ async fn tidy(mut chores: UnboundedReceiver<Chore>) {
             Chore::Delete(path) => {
                 let bytes = path.metadata().map_or(0, |file| file.len());
                 // Each deletion is synced, and none follows a failure: a gap would look like damage.
-                if let Err(error) = durable::remove(&path) {
-                    return tracing::error!(%error, "old log is kept until the next start");
+                while let Err(error) = durable::remove(&path) {
+                    tracing::error!(%error, "cannot delete old log");
+                    for _ in 0..DELETE_RETRY_SECONDS {
+                        if chores.is_closed() {
+                            return;
+                        }
+                        tokio::time::sleep(Duration::from_secs(1)).await;
+                    }
                 }
                 if !chores.is_closed() {
                     tokio::time::sleep(Duration::from_secs(bytes).div_f64(DELETED_BYTES_PER_S))

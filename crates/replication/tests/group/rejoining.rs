@@ -5,7 +5,8 @@ use veil_replication::Tuning;
 use crate::cables::Cables;
 use crate::client::{Client, assert_waits};
 use crate::disks::{Fault, backed_up, restart_with};
-use crate::harness::{Group, eventually};
+use crate::harness::{Group, block_on, eventually};
+use crate::machine::command;
 
 /// The member must be refilled, and then be good for a majority without the first leader.
 fn rejoins_under_a_live_leader(fault: Fault) {
@@ -169,6 +170,39 @@ fn two_wiped_members_of_three_wait_until_the_operator_vouches_for_the_third() {
     group.configs[2].trust_disk = true;
     group.start_all();
     client.check(&group);
+}
+
+#[test]
+fn a_disk_that_was_given_up_for_a_vouched_one_undoes_nothing_when_it_returns() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
+    client.write(&group, 10);
+    client.check(&group);
+    let (vouched, others) = group.roles();
+    group.kill(vouched);
+    let given_up = group.replica(group.roles().0).clone();
+    for number in 0..200 {
+        let _ = block_on(given_up.propose(command(1_000_000 + number, 8)));
+    }
+    drop(given_up);
+    group.replica(others[0]).request_snapshot();
+    eventually("a snapshot", || {
+        (group.replica(others[0]).status().snapshot_index > 0).then_some(())
+    });
+    let old_disk = group.disk(others[0]).with_extension("old");
+    others.iter().for_each(|&member| group.kill(member));
+    fs::rename(group.disk(others[0]), &old_disk).unwrap();
+    group.wipe(others[1]);
+    group.configs[vouched].trust_disk = true;
+    group.start_all();
+    client.write(&group, 10);
+
+    group.kill(others[0]);
+    group.wipe(others[0]);
+    fs::rename(old_disk, group.disk(others[0])).unwrap();
+    group.start_all();
+    client.write(&group, 10);
+    client.check(&group);
+    assert!(group.members.iter().flatten().all(|it| !it.numbers.lock().contains(&1_000_000)));
 }
 
 #[test]

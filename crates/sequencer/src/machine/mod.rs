@@ -45,11 +45,19 @@ pub struct Machine {
     /// These two are `None` while no state is loaded.
     pub history: watch::Sender<Option<History>>,
     pub keeper: Option<RunningKeeper>,
-    /// These four are for rebuilds. See [`Sets::old_notes`] and [`BatchFiles::rebuilt_at`].
+    /// These five are for rebuilds. See [`Sets::old_notes`] and [`BatchFiles::rebuilt_at`].
     pub ledger: LedgerClient,
     pub old_notes: Option<(u64, SpentSet)>,
     pub snapshot_rebuilt_at: u64,
     pub era: Height,
+    pub due_rebuild: Option<Order>,
+}
+
+/// See [`Chore::Rebuild`].
+pub struct Order {
+    height: Height,
+    rollup: RollupState,
+    block: Option<FinalBlock>,
 }
 
 impl Machine {
@@ -91,21 +99,21 @@ impl Machine {
         Ok(Loaded { state: State::at_genesis(genesis), sets, live, frontiers, era: 0 })
     }
 
-    async fn rebuild(
-        &mut self,
-        sealed: u64,
-        height: Height,
-        rollup: &RollupState,
-        block: Option<FinalBlock>,
-    ) -> io::Result<()> {
-        let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
+    /// Begins the era of a rebuild, unless the order is void.
+    async fn take_order(&mut self, sealed: u64, order: Order) -> io::Result<()> {
+        let batches = self.core.read(|it| it.state().open.number).await.ok_or_else(not_restored)?;
+        let is_repeat = self.files.rebuilt_at() >= order.rollup.batches;
+        if !is_repeat && batches == sealed {
+            self.era = order.block.as_ref().map_or(FIRST_ERA, |_| order.height);
+            self.due_rebuild = Some(order);
+        }
+        Ok(())
+    }
+
+    async fn rebuild(&mut self, Order { height, rollup, block }: Order) -> io::Result<()> {
+        let (old, kept) = self.core.save().await.ok_or_else(not_restored)?;
         // A snapshot may be waiting for the keeper, which is about to be stopped.
         drop(kept.await);
-        let is_repeat = self.files.rebuilt_at() >= rollup.batches;
-        if is_repeat || state.open.number != sealed {
-            return Ok(());
-        }
-        let tombstones = (state.tombstones, state.first_tombstones);
         tracing::warn!(batches = rollup.batches, "rebuilding the state from the ledger");
         self.close().await;
         self.files.clear(rollup.batches)?;
@@ -113,15 +121,14 @@ impl Machine {
         self.files.set_rebuilt_at(rollup.batches);
         let Self { ledger, genesis, nullifiers, .. } = &*self;
         let (mut state, sets) =
-            rebuilt::from_ledger(ledger, genesis, nullifiers, height, rollup).await?;
-        let mut era = FIRST_ERA;
+            rebuilt::from_ledger(ledger, genesis, nullifiers, height, &rollup).await?;
         if let Some(FinalBlock { hash, charter, inbox_waiting }) = block {
+            (state.anchor, state.charter) = (Some((height, hash)), charter);
             state.notes_before_rebuild = state.notes + inbox_waiting;
-            (state.tombstones, state.first_tombstones) = tombstones;
-            (state.anchor, state.charter, era) = (Some((height, hash)), charter, height);
+            (state.tombstones, state.first_tombstones) = (old.tombstones, old.first_tombstones);
         }
-        let (live, frontiers) = (Vec::new(), Frontiers::starting_at(rollup));
-        self.start(Loaded { state, sets, live, frontiers, era }).await
+        let (live, frontiers) = (Vec::new(), Frontiers::starting_at(&rollup));
+        self.start(Loaded { state, sets, live, frontiers, era: self.era }).await
     }
 
     async fn start(&mut self, loaded: Loaded) -> io::Result<()> {
@@ -172,7 +179,7 @@ impl StateMachine for Machine {
         for command in commands {
             match command {
                 Command::Chore(Chore::Rebuild { sealed, height, rollup, block }) => {
-                    self.rebuild(sealed, height, &rollup, block).await?;
+                    self.take_order(sealed, Order { height, rollup, block }).await?;
                 }
                 command => self.core.send(Input::Committed(command)).await,
             }
@@ -221,6 +228,13 @@ impl StateMachine for Machine {
 
     fn era(&self) -> u64 {
         self.era.into()
+    }
+
+    async fn enter_era(&mut self) -> io::Result<()> {
+        match self.due_rebuild.take() {
+            Some(order) => self.rebuild(order).await,
+            None => Ok(()),
+        }
     }
 
     fn shortener(&self) -> Option<Arc<dyn EntryShortener>> {

@@ -38,6 +38,7 @@ impl Replica {
             old_notes: None,
             snapshot_rebuilt_at: 0,
             era: 0,
+            due_rebuild: None,
             core,
             history,
         };
@@ -239,6 +240,22 @@ async fn a_snapshot_does_without_the_batches_that_became_final_while_it_was_take
     replica.machine.restore(Some(snapshot.path())).await.unwrap();
     replica.apply(&[observe(9, 2)]).await;
     assert!(stored.len() == 1 && replica.stored().await == stored);
+}
+
+#[tokio::test]
+async fn a_rebuild_begins_its_era_before_it_reads_the_ledger() {
+    let mut replica = Replica::new().await;
+    let genesis = replica.bench.genesis.clone();
+    let rollup = RollupState { batches: 1, ..genesis.state.clone() };
+    let charter = veil_protocol::Charter::at_genesis(&genesis).into();
+    let block = Some(FinalBlock { hash: Default::default(), charter, inbox_waiting: 0 });
+    for (sealed, era) in [(3, 0), (0, 70)] {
+        let (rollup, block) = (rollup.clone(), block.clone());
+        replica
+            .apply(&[Command::Chore(Chore::Rebuild { sealed, height: 70, rollup, block })])
+            .await;
+        assert_eq!(replica.machine.era(), era);
+    }
 }
 
 #[tokio::test]

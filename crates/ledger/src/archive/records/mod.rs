@@ -186,8 +186,13 @@ impl Part {
             return Err(self.damaged());
         }
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        tiered::read(&self.file, &self.path, range.start, &mut bytes)?;
-        Ok(bytes)
+        match tiered::read(&self.file, &self.path, range.start, &mut bytes) {
+            // A moved part is lost, which must not keep the replica from starting and fetching it.
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Err(io::Error::new(ErrorKind::InvalidData, error))
+            }
+            read => read.map(|()| bytes),
+        }
     }
 
     fn damaged(&self) -> io::Error {

@@ -33,7 +33,7 @@ def scenario():
             say(archive.stat().st_size, goal)
         time.sleep(3)
         c.stop("ledger-2")
-        say(len(parts := list((cold / "ledger-2").glob("*-v1.*"))), "parts were moved")
+        say(len(list((cold / "ledger-2").glob("*-v1.*"))), "parts were moved")
         if FLIP:
             part = cold / "ledger-2/transactions-v1.data.0"
             data = bytearray(part.read_bytes())

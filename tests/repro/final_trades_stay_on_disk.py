@@ -3,9 +3,9 @@
 import struct
 import tomllib
 
+from blake3 import blake3
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
-from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lib import *
 
@@ -13,14 +13,10 @@ CONTROL, AMOUNT, WAIT_BLOCKS = sys.argv[1:] == ["control"], 731_942_856_107_353,
 
 
 def unseal(key, context, sealed):
-    """XChaCha20-Poly1305, as docs/spec/storage.md has it. None if it does not open."""
-    block = Cipher(algorithms.ChaCha20(key, sealed[1:17]), None).encryptor().update(bytes(64))
-    start = struct.unpack("<8I", b"expand 32-byte k" + sealed[1:17])
-    words = struct.unpack("<8I", block[:16] + block[48:])
+    """As docs/spec/storage.md has it. None if it does not open."""
+    own = blake3(key + sealed[1:25], derive_key_context="veil/data-key/2").digest()
     try:
-        return ChaCha20Poly1305(
-            struct.pack("<8I", *((a - b) % 2**32 for a, b in zip(words, start, strict=False)))
-        ).decrypt(bytes(4) + sealed[17:25], sealed[25:], context)
+        return AESGCM(own).decrypt(bytes(12), sealed[25:], context)
     except InvalidTag:
         return None
 
@@ -28,7 +24,7 @@ def unseal(key, context, sealed):
 def plain_texts(path, key):
     """All that the key opens in one file: the whole of it, or its log entries of actions."""
     data = path.read_bytes()
-    if len(data) > 41 and data[0] == 1 and (plain := unseal(key, path.name.encode(), data)):
+    if len(data) > 41 and data[0] == 2 and (plain := unseal(key, path.name.encode(), data)):
         yield plain
     at = 0
     while path.suffix == ".wal" and (at := data.find(b"\0", at + 1)) > 0:

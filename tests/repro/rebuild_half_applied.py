@@ -41,7 +41,7 @@ def scenario():
         if not within(20, lambda: c.status().get("trading")):
             return check(
                 False,
-                f"no disk was lost, and a receipt is out, but 20 s later: {[n['waiting_for'] for n in c.nodes('sequencer')][0]}",
+                f"no disk was lost, and a receipt is out, but 20 s later: {c.nodes('sequencer')[0]['waiting_for']}",
             )
         c.settle(bob)
         check(rows(bob)[0][2] == "final", f"the receipt is {rows(bob)[0][2]}")

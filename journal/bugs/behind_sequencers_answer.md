@@ -7,7 +7,8 @@ Found by a model, testing the released code on real processes.
 **Cause.** Only admission asked whether the log agreed with the ledger.
 
 **Fix.** One function, `Agreement::doubt`, now stands before admission, triage and both look-ups. While it has a cause, a first copy is turned away, a resend is unknown, and a look-up is
-unavailable. It also has one from a start until the ledger and a builder have been heard.
+unavailable. It also has one from a start until the ledger and a builder have been heard. After a start or a rebuild, no note is called not live until the deposits
+that were final by then have been taken in.
 
 **Tests.** `nothing_is_decided_until_the_ledger_and_a_builder_have_been_heard`, `tests/repro/behind_sequencers_answer.py` and `tests/repro/behind_sequencers_end_orders.py`.
 

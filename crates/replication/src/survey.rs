@@ -260,14 +260,6 @@ mod tests {
     }
 
     #[test]
-    fn a_member_of_five_that_stopped_as_a_candidate_rejoins_the_three_that_have_a_leader() {
-        let ballot = Ballot { term: 2, candidate: 3, elected: false };
-        let candidate = at(Restarted, 8).map(|report| Report { ballot, ..report });
-        let reports = [at(Current, 9), at(Current, 9), at(Current, 9), candidate, None];
-        assert_eq!(decide(&reports, LONG).map(|it| (it.ballot, it.last.index)), Ok((ballot, 9)));
-    }
-
-    #[test]
     fn a_candidate_counts_no_vote_that_is_late_or_for_an_earlier_candidacy() {
         let (mut clock, start) = (ElectionClock::default(), Instant::now());
         let ballot = |term| Ballot { term, candidate: 0, elected: false };

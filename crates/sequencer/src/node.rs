@@ -8,7 +8,7 @@ use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_host::Workers;
 use veil_monitor::Counter;
 use veil_node::LedgerTip;
-use veil_protocol::{ChainId, Unavailable};
+use veil_protocol::{ChainId, Height, Unavailable};
 use veil_replication::Replica;
 
 use crate::archive::Archive;
@@ -39,6 +39,8 @@ pub struct Node {
     pub archive: Archive,
     /// The parcels that failed the second check.
     pub bad_parcels: Counter,
+    /// The ledger's height when a rebuild was first ordered, until it begins.
+    pub rebuild_asked_at: parking_lot::Mutex<Option<Height>>,
 }
 
 impl Node {

@@ -29,10 +29,15 @@ impl Node {
         if !is_confirmed {
             return Ok(RebuildStep::Needed);
         }
+        let asked_at = *self.rebuild_asked_at.lock().get_or_insert(head.height);
         let waiting_for = match self.builders.most_built() {
             None => "a builder",
             Some(built) if built > head.rollup.batches => {
                 "a builder to settle the batches that it still holds"
+            }
+            // A post outlives its builder in the ledger's pool, and would overtake the new batches.
+            Some(_) if head.posted_bytes > last.posted_bytes || last.height < asked_at => {
+                "the ledger to take in the posts that may still wait there"
             }
             Some(_) if !summary.lacks_batches => "a builder to drop batches that cannot settle",
             Some(_) if head.rollup != last.rollup => "the ledger's last batches to be final",
@@ -49,6 +54,7 @@ impl Node {
                 };
                 // The answer would come only when it is done.
                 drop(self.replica.propose_in(epoch, self.codec.encode(&Command::Chore(chore))));
+                *self.rebuild_asked_at.lock() = None;
                 return Ok(RebuildStep::Begun);
             }
         };

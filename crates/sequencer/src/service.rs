@@ -172,7 +172,12 @@ impl Sequencer for Service {
             };
             probed.map(is_live).collect::<std::io::Result<_>>()
         };
-        let live = self.read(look).await?;
+        let has_deposits =
+            self.node.core.summary.borrow().as_ref().is_some_and(|it| it.has_earlier_deposits);
+        let live: Vec<bool> = self.read(look).await?;
+        if !has_deposits && live.contains(&false) {
+            return Err(Status::unavailable("this sequencer is taking in the ledger's deposits"));
+        }
         Ok(Response::new(AreLiveReply { live }))
     }
 

@@ -151,6 +151,7 @@ pub async fn start(
         chain: genesis_rules.chain,
         archive: Archive::new(files.clone(), builders.clone(), ledger, tip.clone()),
         bad_parcels: Default::default(),
+        rebuild_asked_at: Default::default(),
         block_time,
         codec,
         core,

@@ -17,7 +17,7 @@ const LONG_WAIT: Duration = Duration::from_secs(60);
 pub struct Admission {
     block_time: Duration,
     gate: Gate,
-    agreement: Agreement,
+    pub(super) agreement: Agreement,
     unstored_batches_max: usize,
     /// `None` until the first tick, before which nothing leads.
     surroundings: Option<Surroundings>,

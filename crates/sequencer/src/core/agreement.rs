@@ -15,15 +15,25 @@ pub struct Agreement {
     /// The builders that have been seen to hold nothing but this log's batches. One of them may get
     /// ahead of this replica, through a quicker one.
     followers: BTreeSet<u64>,
+    /// The final inbox entries when the ledger was first heard. A lost log may have had them all.
+    first_inbox: Option<u64>,
 }
 
 impl Agreement {
     pub fn observe(&mut self, surroundings: &Surroundings, ordering: &OrderingState) {
+        let tip = surroundings.ledger.as_ref();
+        self.first_inbox = self.first_inbox.or(tip.map(|it| it.status.finalized.inbox_entries));
         let holdings = surroundings.holdings.iter().flatten();
         let follows = holdings.filter(|(builder, built)| {
             self.followers.contains(builder) || ordering.leads_to(built)
         });
         self.followers = follows.map(|(builder, _)| *builder).collect();
+    }
+
+    /// Whether every deposit that an earlier log can have called live has its note again.
+    pub fn has_earlier_deposits(&self, ordering: &OrderingState) -> bool {
+        let state = ordering.state();
+        self.first_inbox.is_some_and(|due| state.inbox_logged - state.inbox.len() as u64 >= due)
     }
 
     /// Why nothing may be said from this log, if that is so: another node has a different history, or
@@ -36,7 +46,10 @@ impl Agreement {
     ) -> Option<Unavailable> {
         let Some(tip) = &surroundings.ledger else { return Some(Unavailable::LedgerStalled) };
         let (included, logged) = (&tip.status.head.rollup, ordering.state());
-        if !ordering.leads_to(included) {
+        let (head, last) = (&tip.status.head, &tip.status.finalized);
+        let is_another_arriving =
+            head.posted_bytes > last.posted_bytes && last.rollup.batches == logged.open.number;
+        if is_another_arriving || !ordering.leads_to(included) {
             return Some(Unavailable::BehindLedger);
         }
         // The leader may have seen a few blocks more than this replica has.

@@ -134,6 +134,8 @@ pub struct Summary {
     pub doubt: Option<Unavailable>,
     /// The ledger has a batch that the log lacks.
     pub lacks_batches: bool,
+    /// Until it is set, a deposit that is not live may have been before.
+    pub has_earlier_deposits: bool,
     /// The height of the block that the ledger must be seen to have.
     pub anchor: Option<Height>,
     pub height: Height,

@@ -92,6 +92,7 @@ impl Core {
                 .admission
                 .ledger()
                 .is_some_and(|tip| !ordering.leads_to(&tip.status.head.rollup)),
+            has_earlier_deposits: self.admission.agreement.has_earlier_deposits(ordering),
             anchor: state.anchor.map(|(height, _)| height),
             height: state.height.max(ledger_height),
             charter: state.charter.clone(),

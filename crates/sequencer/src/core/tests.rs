@@ -310,6 +310,28 @@ fn nothing_is_decided_while_the_ledger_or_a_builder_has_a_batch_that_the_log_lac
 }
 
 #[test]
+fn nothing_is_decided_while_the_ledger_takes_in_pieces_of_a_batch_that_the_log_has_not_sealed() {
+    let (mut world, chain) = World::new(1);
+    assert_eq!(world.core.summary(world.now).sealed_batches, 0);
+    world.status().head.posted_bytes = 8192;
+    world.assert_in_doubt(&chain, Unavailable::BehindLedger);
+    world.step(Input::Committed(Command::Chore(Chore::Seal { batch: 0 })));
+    assert_eq!(world.core.summary(world.now).doubt, None);
+}
+
+#[test]
+fn a_state_that_has_just_been_loaded_knows_that_it_lacks_final_deposits() {
+    let (mut world, _) = World::new(0);
+    let logged = world.core.ordering().state().inbox_logged;
+    for (entries, has_them) in [(logged + 1, false), (logged, true)] {
+        world.core.admission.agreement = Default::default();
+        world.status().finalized.inbox_entries = entries;
+        world.wait(TICK);
+        assert_eq!(world.core.summary(world.now).has_earlier_deposits, has_them);
+    }
+}
+
+#[test]
 fn a_ledger_that_has_lost_a_final_block_is_never_trusted_again_however_far_it_grows() {
     let (mut world, chain) = World::new(1);
     world.reach(5, |_| ());
@@ -382,6 +404,7 @@ fn an_idle_chain_seals_one_batch_when_its_height_is_old_or_its_key_has_changed()
     world.step(Input::Committed(Command::Chore(Chore::Seal { batch: 0 })));
     let first = world.core.summary(world.now).sealed_batches;
     world.status().finalized.rollup.batches = first;
+    world.status().head.rollup.batches = first;
     let mut sealed_by = |height, amend: fn(&mut Charter)| {
         world.reach(height, amend);
         let sealed = world.core.summary(world.now).sealed_batches;
@@ -389,6 +412,7 @@ fn an_idle_chain_seals_one_batch_when_its_height_is_old_or_its_key_has_changed()
         if settled.batches < sealed {
             (settled.batches, settled.height) = (sealed, height);
         }
+        world.status().head.rollup.batches = sealed;
         sealed - first
     };
     assert_eq!([1199, 1200, 1201].map(|height| sealed_by(height, |_| ())), [0, 1, 1]);

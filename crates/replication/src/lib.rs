@@ -21,6 +21,7 @@ mod error;
 mod files;
 mod fitness;
 mod growth;
+mod inspector;
 mod join;
 mod life;
 mod log;
@@ -48,13 +49,13 @@ mod wire;
 
 pub use config::{Config, Tuning};
 pub use error::{Error, ProposeError, ReadError};
+pub use inspector::{Finding, GrowingFiles, Inspector};
 pub use machine::{
     EntryShortener, GrowingFile, HashedFile, Saved, SnapshotJob, StateMachine, snapshot_job,
 };
 pub use needs::{Lacks, Need};
 pub use proposal::Proposal;
 pub use replica::Replica;
-pub use snapshot::inspection::{Finding, GrowingFiles, Inspector};
 pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};
 

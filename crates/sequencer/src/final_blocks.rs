@@ -12,15 +12,12 @@ use veil_chain::{Hash, Header};
 use veil_node::LedgerTip;
 use veil_protocol::Height;
 
-use crate::core::Summary;
+use crate::core::{FinalBlocks, Summary};
 
 /// How many are kept. The log's latest final block is nearly always among these.
 const KEPT: usize = 64;
 /// Between two looks at the log's latest final block.
 const PAUSE: Duration = Duration::from_millis(20);
-
-/// The hashes of a tip's final block and of some of its ancestors.
-pub type FinalBlocks = Arc<BTreeMap<Height, Hash>>;
 
 /// Passes each of `tips` on, with its final block at the height of the log's latest.
 pub async fn follow(

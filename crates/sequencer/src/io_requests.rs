@@ -13,9 +13,8 @@ use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
 use crate::builders::Builders;
-use crate::core::{Input, Surroundings};
+use crate::core::{FinalBlocks, Input, Surroundings};
 use crate::driver::{CoreHandle, IoRequest};
-use crate::final_blocks::FinalBlocks;
 use crate::log::Codec;
 
 const TICK: Duration = Duration::from_millis(20);

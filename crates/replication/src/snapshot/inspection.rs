@@ -3,149 +3,28 @@
 //! Only the machine can tell whether they are sound. Nothing is overwritten until it has seen the
 //! files as they would then be.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-
-use veil_disk::durable::at;
-use veil_disk::tiered;
 
 use super::chunk_size::CHUNK_BYTES_MAX;
 use super::{Snapshot, excerpt};
 use crate::error::{damage, is_damage};
 use crate::files::blocking;
+use crate::inspector::{Finding, Growing, GrowingFiles, Inspector, Patch};
 use crate::node::Node;
 
 /// Damage is mended in memory first. More than this at one place takes a whole new copy.
 const PATCHED_BYTES_MAX: usize = 256 << 20;
 
-/// Knows what a machine's growing files must hold. It runs beside the machine, on other threads.
-pub trait Inspector: Send + Sync {
-    /// Checks the start of these `bytes` of file `name`, which belongs to the snapshot in `snapshot`.
-    fn inspect(
-        &self,
-        snapshot: &Path,
-        files: &GrowingFiles,
-        name: &str,
-        bytes: Range<u64>,
-    ) -> io::Result<Finding>;
-
-    /// Whether the machine can only be restored from files that are sound throughout, and so checks
-    /// them itself. Other files are checked daily, and are taken with damage that every copy has.
-    fn needs_every_byte(&self) -> bool;
-}
-
-/// What one step of an [`Inspector`] has found.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Finding {
-    /// Where the next step starts.
-    pub until: u64,
-    /// Where the damage is, if there is any. The step must have checked all of these bytes.
-    pub suspects: Vec<(String, Range<u64>)>,
-}
-
-/// A snapshot's growing files, as they are or would be.
-#[derive(Clone)]
-pub struct GrowingFiles {
-    files: Vec<Arc<Growing>>,
-    patches: Vec<Arc<Patch>>,
-}
-
-struct Growing {
-    name: String,
-    path: PathBuf,
-    length: u64,
-    /// The staged file that has the bytes from this offset on.
-    tail: Option<(PathBuf, u64)>,
-}
-
-struct Patch {
-    name: String,
-    offset: u64,
-    bytes: Vec<u8>,
-}
-
-impl GrowingFiles {
-    /// `tails` has the staged end of each file, or is empty.
-    pub(super) fn of(snapshot: &Snapshot, dir: &Path, tails: &[(PathBuf, u64)]) -> Self {
-        let files = snapshot.manifest.growing.iter().enumerate().map(|(nth, file)| {
-            let (name, tail) = (file.name.clone(), tails.get(nth).cloned());
-            Arc::new(Growing { path: dir.join(&name), name, length: file.length, tail })
-        });
-        Self { files: files.collect(), patches: Vec::new() }
-    }
-
-    /// How much of file `name` the snapshot covers.
-    pub fn length(&self, name: &str) -> io::Result<u64> {
-        self.file(name).map(|file| file.length)
-    }
-
-    /// Fills `into` from `offset` of file `name`.
-    pub fn read(&self, name: &str, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        self.file(name)?.read(offset, into)?;
-        for patch in self.patches.iter().filter(|patch| patch.name == name) {
-            let start = offset.max(patch.offset);
-            let end = (offset + into.len() as u64).min(patch.offset + patch.bytes.len() as u64);
-            if start < end {
-                let within = |base| (start - base) as usize..(end - base) as usize;
-                into[within(offset)].copy_from_slice(&patch.bytes[within(patch.offset)]);
-            }
-        }
-        Ok(())
-    }
-
-    fn file(&self, name: &str) -> io::Result<&Growing> {
-        let file = self.files.iter().find(|file| file.name == name).map(Arc::as_ref);
-        file.ok_or_else(|| io::Error::other(format!("the snapshot has no file {name}")))
-    }
-
-    fn store_patches(&self) -> io::Result<()> {
-        self.patches.iter().try_for_each(|it| self.file(&it.name)?.write(it.offset, &it.bytes))
-    }
-}
-
-impl Growing {
-    /// How many of `length` bytes at `offset` come before the tail.
-    fn held(&self, offset: u64, length: usize) -> usize {
-        let start = self.tail.as_ref().map_or(u64::MAX, |(_, start)| *start);
-        start.saturating_sub(offset).min(length as u64) as usize
-    }
-
-    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        let (held, staged) = into.split_at_mut(self.held(offset, into.len()));
-        let open = |path| File::open(path).map_err(at(path));
-        if !held.is_empty() {
-            tiered::read(&open(&self.path)?, &self.path, offset, held)?;
-        }
-        match self.tail.as_ref().filter(|_| !staged.is_empty()) {
-            None => Ok(()),
-            // Parts of a file that arrives whole may have been moved already.
-            Some((tail, 0)) => tiered::read(&open(tail)?, &self.path, offset, staged),
-            Some((tail, start)) => {
-                open(tail)?.read_exact_at(staged, offset.saturating_sub(*start)).map_err(at(tail))
-            }
-        }
-    }
-
-    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (held, staged) = bytes.split_at(self.held(offset, bytes.len()));
-        let open = |path| File::options().write(true).open(path).map_err(at(path));
-        if !held.is_empty() {
-            tiered::mend(&open(&self.path)?, &self.path, offset, held)?;
-        }
-        match self.tail.as_ref().filter(|_| !staged.is_empty()) {
-            None => Ok(()),
-            Some((tail, 0)) => tiered::mend(&open(tail)?, &self.path, offset, staged),
-            Some((tail, start)) => {
-                let file = open(tail)?;
-                let written = file.write_all_at(staged, offset.saturating_sub(*start));
-                written.and_then(|()| file.sync_data()).map_err(at(tail))
-            }
-        }
-    }
+/// A `snapshot`'s growing files in `dir`. `tails` has the staged end of each, or is empty.
+pub(super) fn files_of(snapshot: &Snapshot, dir: &Path, tails: &[(PathBuf, u64)]) -> GrowingFiles {
+    let files = snapshot.manifest.growing.iter().enumerate().map(|(nth, file)| {
+        let (name, tail) = (file.name.clone(), tails.get(nth).cloned());
+        Arc::new(Growing { path: dir.join(&name), name, length: file.length, tail })
+    });
+    GrowingFiles { files: files.collect(), patches: Vec::new() }
 }
 
 /// One snapshot's growing files under inspection.
@@ -248,7 +127,7 @@ pub(crate) async fn check_received(node: &Node, staged: Arc<Snapshot>) -> io::Re
         let growing = snapshot.manifest.growing.iter();
         let tails =
             growing.map(|it| snapshots.staged_tail(&it.name)).collect::<io::Result<Vec<_>>>()?;
-        Ok((GrowingFiles::of(&snapshot, &snapshots.growing_dir, &tails), tails))
+        Ok((files_of(&snapshot, &snapshots.growing_dir, &tails), tails))
     };
     let (files, tails) = blocking(stage).await?;
     let own = node.disk.snapshots.current().map(|it| it.manifest.growing.clone());

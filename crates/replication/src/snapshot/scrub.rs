@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::inspection::{GrowingFiles, Inspection};
+use super::inspection::{Inspection, files_of};
 use crate::files::blocking;
 use crate::node::Node;
 
@@ -72,7 +72,7 @@ async fn step(node: &Node, name: &str, offset: u64) -> io::Result<u64> {
     let Some((snapshot, inspector)) = snapshots.current().zip(inspector) else {
         return Ok(u64::MAX);
     };
-    let files = GrowingFiles::of(&snapshot, &snapshots.growing_dir, &[]);
+    let files = files_of(&snapshot, &snapshots.growing_dir, &[]);
     let Ok(length) = files.length(name) else { return Ok(u64::MAX) };
     let inspection = Inspection { inspector, snapshot, files };
     Ok(inspection.step(node, name, offset..length).await?.until)

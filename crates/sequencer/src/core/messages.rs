@@ -1,18 +1,22 @@
 //! All that goes into the core, and all that comes out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use veil_api::sequencer::LeaderTerms;
+use veil_chain::Hash;
 use veil_node::LedgerTip;
 use veil_protocol::{
     Charter, CheckedAction, Height, InboxEntry, Refusal, RollupState, Rules, Unavailable,
 };
 use veil_settlement::Outlook;
 
-use crate::final_blocks::FinalBlocks;
 use crate::ordering::{Command, Draft, Frontiers, Placement, Spender};
 use crate::parcel::ActionRef;
+
+/// The hashes of a tip's final block and of some of its ancestors.
+pub type FinalBlocks = Arc<BTreeMap<Height, Hash>>;
 
 /// Names one gateway's stream to this replica.
 pub type StreamId = u64;

@@ -22,7 +22,8 @@ use veil_protocol::Unavailable;
 pub use self::admission::Admission;
 use self::leader::Leader;
 pub use self::messages::{
-    Decision, Input, Output, Reply, Request, StreamId, StreamStanding, Summary, Surroundings,
+    Decision, FinalBlocks, Input, Output, Reply, Request, StreamId, StreamStanding, Summary,
+    Surroundings,
 };
 use crate::ordering::{Command, OrderingState};
 

@@ -45,6 +45,7 @@ for(int i=0;i<8;i++)e[i]=(e[i]+s[i])%P;}}}}""".format(
 
 
 poseidon2.compress = compress = fast_compress()
+import exchange  # noqa: F401
 from nacl.signing import SigningKey
 from protocol import *
 

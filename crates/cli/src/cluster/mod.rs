@@ -204,6 +204,12 @@ impl Command {
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
                 let added = add(&mut cluster, &hosts)?;
+                if added.iter().any(|node| node.role == Role::Exchange) {
+                    notice!(
+                        "A new exchange has no market's rules or halt; once it runs, set them with \
+                         `veil operator market`."
+                    );
+                }
                 print_folders(&cluster, &added, output)
             }
         }

@@ -1,10 +1,11 @@
 //! `veil operator market`: one market's rules, on every exchange or on the one that is named.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use anyhow::Context;
 use futures::future::join_all;
-use veil_api::exchange::{RuleChange, change_rules};
+use veil_api::exchange::{RuleChange, Rules, change_rules};
 use veil_wallet::Rollup;
 
 use crate::cluster::ClusterDir;
@@ -36,6 +37,16 @@ pub struct Command {
     resume: bool,
 }
 
+/// An exchange that was added later, or that lost its disks, lacks the earlier changes.
+#[derive(serde::Serialize)]
+struct Differing<'a> {
+    /// The first exchange's, but halted only if all are.
+    #[serde(flatten)]
+    rules: RulesRow,
+    /// By their first members' addresses.
+    exchanges: BTreeMap<&'a str, RulesRow>,
+}
+
 impl Command {
     pub async fn run(
         &self,
@@ -52,16 +63,24 @@ impl Command {
             (ClusterDir::open(dir)?.admin_identity(), target.every_exchange()?);
         // One that is down must not keep the others from halting.
         let changed = join_all(exchanges.iter().map(|it| change_rules(it, &admin, change))).await;
-        let mut rows = Vec::new();
+        let mut all = Vec::new();
         for (members, rules) in exchanges.iter().zip(changed) {
             let rules = rules.map_err(|status| anyhow::anyhow!("{}", status.message()));
             let address = members[0].address();
             let rules = rules.with_context(|| {
                 format!("the exchange at {address} may not have the change; run this again")
             })?;
-            rows.push(RulesRow::new(rollup, &rules));
+            all.push((address, rules));
         }
-        output.print(&rows[0], &rows[0])
+        let halted = all.iter().all(|(_, rules)| rules.halted);
+        let rules = RulesRow::new(rollup, &Rules { halted, ..all[0].1 });
+        if all.iter().all(|(_, rules)| *rules == all[0].1) {
+            return output.print(&rules, &rules);
+        }
+        notice!("warning: the exchanges have different rules for this market; set them again");
+        let exchanges = BTreeMap::from_iter(all.iter().map(|(at, it)| (*at, RulesRow::new(rollup, it))));
+        let lines = Vec::from_iter(exchanges.iter().map(|(at, rules)| format!("{at}: {rules}")));
+        output.print(&Differing { rules, exchanges }, lines.join("\n"))
     }
 
     fn change(&self, rollup: &Rollup) -> anyhow::Result<RuleChange> {

@@ -14,6 +14,8 @@ use crate::{
     PublicKey, Salt, Secret, SignedOrder, SigningKey, Terms, Withdrawal, hash_of, hidden_debug,
 };
 
+const SUCCESSOR_DOMAIN: &str = "veil/successor-keys";
+
 /// Stands where stored Ed25519 keys have their material.
 const STORED_SCHNORR: [u8; 32] = *b"veil/schnorr note keys follow...";
 
@@ -64,7 +66,7 @@ impl Seed {
         let kind = if key.kind() == KeyKind::Schnorr { KeyKind::Schnorr } else { kind };
         let input = (chain, key, salt);
         if kind == KeyKind::Ed25519 || self.ladder_salt(key, *salt) != *salt {
-            return self.note_keys(chain, kind, "veil/successor-keys", &input);
+            return self.note_keys(chain, kind, SUCCESSOR_DOMAIN, &input);
         }
         let view_key = self.view_key(chain);
         let step =
@@ -94,6 +96,18 @@ impl Seed {
             KeyKind::Schnorr => &[KeyKind::Schnorr],
         };
         kinds.iter().map(|kind| self.successor_keys(chain, *kind, key, salt))
+    }
+
+    /// The keys that an earlier release gave the successor, if `salt` is on the ladder. It knew no
+    /// ladder, and one of its salts in 2^24 is there by chance.
+    pub fn successor_before_ladders(
+        &self,
+        chain: &ChainId,
+        key: &PublicKey,
+        salt: &Salt,
+    ) -> Option<NoteKeys> {
+        (self.ladder_salt(key, *salt) == *salt)
+            .then(|| self.note_keys(chain, KeyKind::Schnorr, SUCCESSOR_DOMAIN, &(chain, key, salt)))
     }
 
     /// The one-time pad of the leg posted under `key` and `salt`.

@@ -1,6 +1,7 @@
 //! A note together with the keys that spend it.
 
 use std::collections::BTreeMap;
+use std::iter::once_with;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::ScanLeg;
@@ -69,8 +70,11 @@ impl OwnedNote {
     ) -> Option<(Self, Change)> {
         let change = decrypt(seed, chain, leg)?;
         let (origin, balances) = (Nullifier::of_key(&leg.key), change.apply(before).ok()?);
-        let mut keys =
-            expected.into_iter().chain(seed.possible_successors(chain, &leg.key, &leg.salt));
+        let mut keys = (expected.into_iter())
+            .chain(seed.possible_successors(chain, &leg.key, &leg.salt))
+            .chain(
+                once_with(|| seed.successor_before_ladders(chain, &leg.key, &leg.salt)).flatten(),
+            );
         let keys = keys.find(|keys| keys.lock().commit(&origin, &balances) == leg.commitment)?;
         Some((Self { keys, origin, balances }, change))
     }

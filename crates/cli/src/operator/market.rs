@@ -78,7 +78,8 @@ impl Command {
             return output.print(&rules, &rules);
         }
         notice!("warning: the exchanges have different rules for this market; set them again");
-        let exchanges = BTreeMap::from_iter(all.iter().map(|(at, it)| (*at, RulesRow::new(rollup, it))));
+        let exchanges =
+            BTreeMap::from_iter(all.iter().map(|(at, it)| (*at, RulesRow::new(rollup, it))));
         let lines = Vec::from_iter(exchanges.iter().map(|(at, rules)| format!("{at}: {rules}")));
         output.print(&Differing { rules, exchanges }, lines.join("\n"))
     }

@@ -141,7 +141,9 @@ impl<G: Guide> Inquiry<'_, G> {
             let notes = successors(Some(first.key()), next).map(|key| Nullifier::of_key(&key));
             notes.take_while(|note| !asked.contains(note)).take(GUIDED_NULLIFIERS_MAX)
         };
-        seed.possible_successors(chain, &leg.key, &leg.salt).flat_map(ladder).collect()
+        let earlier = seed.successor_before_ladders(chain, &leg.key, &leg.salt);
+        let notes = seed.possible_successors(chain, &leg.key, &leg.salt).flat_map(ladder);
+        notes.chain(earlier.map(|keys| Nullifier::of_key(&keys.key()))).collect()
     }
 
     /// The number of legs in `excerpts` that a scan must follow. Each action has one or two.

@@ -245,3 +245,39 @@ fn every_pairing_of_a_chain_of_orders_that_the_rules_allow_is_followed() {
         }
     }
 }
+
+#[test]
+fn a_note_from_before_ladders_is_found_though_its_salt_is_on_one() {
+    let (mut operator, owner) = (Operator::new(), seed(1));
+    let note = operator.deposit(&owner, 1000, &[(1, 500)]);
+    let (chain, key) = (*operator.rollup.chain(), note.key());
+    let salt = owner.ladder_salt(&key, Salt([7; 8]));
+    let earlier = owner.successor_before_ladders(&chain, &key, &salt).unwrap();
+    assert!(owner.possible_successors(&chain, &key, &salt).all(|it| it.key() != earlier.key()));
+
+    let (fee, slot) = (operator.rollup.flat_fee(), SlotIndex::new(1).unwrap());
+    let terms = Terms {
+        from_empty: false,
+        give_slot: slot,
+        give_asset: Asset(1),
+        get_slot: SlotIndex::FEE,
+        get_asset: Asset::FEE,
+        price: Price { give: 100, get: 0 },
+        least_get: 0,
+        floor: 400,
+        ceiling: u64::MAX,
+        max_fee: fee,
+        expiry: EXPIRY,
+        counterparty: None,
+    };
+    let (mut order, _) = owner.order(&chain, KeyKind::Schnorr, note.note().head, terms, salt);
+    order.next = earlier.lock();
+    let withdrawal = Withdrawal { asset: Asset(1), amount: 100, payee: key };
+    let signed = note.keys.sign(&chain, order, Some(&withdrawal));
+    let leg = Leg { signed, balances: note.balances }.into();
+    let posted = operator.posted(&Action::Withdrawal { leg, withdrawal }).unwrap();
+    operator.next_batch().actions.push((&posted).into());
+
+    let found = notes_of(&recover(&operator, &[1]).0, 0);
+    assert_eq!(Vec::from_iter(found.iter().map(OwnedNote::key)), [earlier.key()]);
+}

@@ -245,7 +245,8 @@ impl Wallet {
 /// The note that each link spends, and the last one's successor.
 pub(in crate::wallet) fn notes_of(seed: &Seed, rollup: &Rollup, chain: &Chain) -> Vec<Nullifier> {
     let last = chain.links.last().expect("a chain has links");
-    let mut successors = seed.possible_successors(rollup.chain(), &last.key, &last.salt);
+    let mut successors = (seed.possible_successors(rollup.chain(), &last.key, &last.salt))
+        .chain(seed.successor_before_ladders(rollup.chain(), &last.key, &last.salt));
     let last = successors.find(|keys| keys.lock() == chain.last).expect("the seed made it").key();
     chain
         .links

@@ -8,8 +8,8 @@
 
 **Fix.** The queue and the wait to seal now get at most half of what the exit delay has beyond 5 blocks, on old chains too. A new chain's exit delay must be at least 20 blocks, 20 s and half of the cost of a proof, as no admission helps if one deposit cannot be proven in time.
 
-**Tests.** `what_is_admitted_leaves_an_inbox_entry_half_of_a_short_exit_delay`, `only_an_older_chain_may_have_an_exit_delay_that_leaves_no_time_for_a_proof` and `busy_freeze.py`.
+**Tests.** `what_is_admitted_leaves_an_inbox_entry_half_of_a_short_exit_delay`, `only_an_older_chain_may_have_an_exit_delay_that_leaves_no_time_for_a_proof`, the simulation `an_overload_keeps_no_inbox_entry_waiting_for_a_short_exit_delay`, and `busy_freeze.py`, whose delay of 12 blocks is now refused.
 
 **Cost.** Chains with a delay under 39 blocks refuse trades sooner.
 
-**What remains.** Nothing limits deposits to what the provers can do, and an outage longer than the exit delay freezes a chain by design.
+**What remains.** Nothing limits deposits to what the provers can do, and an outage longer than the exit delay freezes a chain by design. With a delay of 20 blocks of 2 s, a prover that was starved to a tenth of a core still froze its chain.

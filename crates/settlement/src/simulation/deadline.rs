@@ -92,3 +92,19 @@ fn no_receipt_is_late_when_half_the_aggregators_lie() {
 fn no_receipt_is_late_when_the_leader_keeps_changing() {
     holds_the_deadline(Fault::LeaderChanges);
 }
+
+/// An inbox entry is final after three blocks, and then waits as a trade does. So it is in a batch on
+/// the ledger after as long as a trade takes to be final, and one block to seal the batch before.
+#[test]
+fn an_overload_keeps_no_inbox_entry_waiting_for_a_short_exit_delay() {
+    let cases = [10, 12, 20, 39].map(|delay| (delay, Fault::None));
+    for (delay, fault) in cases.into_iter().chain([(39, Fault::HalfThePoolLost)]) {
+        let mut world = World::new(1, fault);
+        world.tracker = Tracker::new(world.start, Duration::from_secs(BLOCK_S), delay);
+        let world = world.run(3 * CAPACITY);
+        let admitted: usize = world.batches.iter().map(|(actions, _)| actions).sum();
+        assert!(admitted > CAPACITY * TRAFFIC_S as usize / 4, "{delay} blocks: {admitted} trades");
+        let (wait_s, delay_s) = (world.longest_wait_s + BLOCK_S, u64::from(delay) * BLOCK_S);
+        assert!(wait_s <= delay_s, "{delay} blocks, {fault:?}: {wait_s} s");
+    }
+}

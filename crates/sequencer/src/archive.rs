@@ -1,16 +1,17 @@
 //! Finds what spent a nullifier, however long ago: in the ordering state, a batch's file, or a builder's
-//! copy of the final batches. The ledger is never told which batch is wanted.
+//! copy of the final batches, or else the ledger. The ledger is never told which batch is wanted.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{Mutex, watch};
 use tonic::Status;
 use veil_api::building::SealedBatch;
 use veil_api::guide::SpendPlace;
-use veil_api::ledger::{Excerpt, Item, LedgerClient, ProvenExcerpt};
+use veil_api::ledger::{Excerpt, Item, LedgerClient, ProvenExcerpt, ScanBatch, WINDOW_BATCHES};
 use veil_node::LedgerTip;
 use veil_protocol::{Action, BatchOutline, Digest, Encoded, Nullifier, PostedAction};
 
@@ -36,6 +37,8 @@ pub struct Archive {
     /// A number names one batch only for one [`BatchFiles::rebuilt_at`]. It stays locked while a file
     /// is read, so that a flood of retries reads one at a time.
     cached: Mutex<VecDeque<((u64, u64), PostedBatch)>>,
+    /// The final batches that were read from the ledger, while there was no builder.
+    fetched: Arc<Mutex<VecDeque<ScanBatch>>>,
 }
 
 impl Archive {
@@ -52,6 +55,7 @@ impl Archive {
             tip,
             batch_root: Default::default(),
             cached: Mutex::default(),
+            fetched: Arc::default(),
         }
     }
 
@@ -88,35 +92,64 @@ impl Archive {
         Ok(Some(cached[0].1.spender(place)))
     }
 
-    /// A receipt is signed for this, so the builder is believed only as far as the ledger bears it out.
     async fn in_final_batch(
         &self,
         place: SpendPlace,
         nullifier: Nullifier,
     ) -> Result<Found, Status> {
+        let Excerpt { head, items } = match self.builders.working() {
+            0 => self.on_ledger(place.batch, nullifier).await?,
+            _ => self.with_builder(place).await?,
+        };
+        match items.into_iter().find(|(_, item)| item.spent().any(|it| it == nullifier)) {
+            Some((_, Item::Action { index, position, action })) => Ok(Some((
+                Placement { batch: head.number, index, height: head.height, position },
+                action.into(),
+            ))),
+            Some(_) => Ok(None),
+            None => Err(unavailable("the final batch that came lacks the action")),
+        }
+    }
+
+    /// A receipt is signed for this, so the builder is believed only as far as the ledger bears it out.
+    async fn with_builder(&self, place: SpendPlace) -> Result<Excerpt, Status> {
         let (batches, root) = self.batch_root().await?;
         let mut proven: Vec<ProvenExcerpt> =
             self.builders.excerpts(&[place], batches).await?.parse()?;
-        let spender = |Excerpt { head, items }| {
-            Some(
-                match items.into_iter().find(|(_, item)| item.spent().any(|it| it == nullifier))?.1
-                {
-                    Item::Action { index, position, action } => Some((
-                        Placement { batch: head.number, index, height: head.height, position },
-                        action.into(),
-                    )),
-                    _ => None,
-                },
-            )
-        };
-        let found = proven.pop().and_then(|proven| proven.open(batches, &root)).and_then(spender);
-        found.ok_or_else(|| unavailable("a builder gave a false proof"))
+        let excerpt = proven.pop().and_then(|proven| proven.open(batches, &root));
+        excerpt.ok_or_else(|| unavailable("a builder gave a false proof"))
+    }
+
+    /// Reads the batch's whole window, which hides the one that is wanted. That may outlast the
+    /// caller, whose next try then finds the batch here.
+    async fn on_ledger(&self, number: u64, nullifier: Nullifier) -> Result<Excerpt, Status> {
+        let (first, ledger) = (number - number % WINDOW_BATCHES as u64, self.ledger.clone());
+        let count = self.final_batches().saturating_sub(first).min(WINDOW_BATCHES as u64);
+        let mut fetched = self.fetched.clone().lock_owned().await;
+        let reading = tokio::spawn(async move {
+            if number < first + count && !fetched.iter().any(|batch| batch.number == number) {
+                let mut window = ledger.scan(first).take(count as usize);
+                while let Some(batch) = window.try_next().await.map_err(unavailable)? {
+                    if batch.number == number {
+                        fetched.truncate(CACHED_BATCHES - 1);
+                        fetched.push_front(batch);
+                    }
+                }
+            }
+            let batch = fetched.iter().find(|batch| batch.number == number);
+            let batch = batch.ok_or_else(|| unavailable("the batch is not final here yet"))?;
+            Ok(batch.excerpt(|item| item.spent().any(|it| it == nullifier)))
+        });
+        reading.await.map_err(unavailable)?
+    }
+
+    fn final_batches(&self) -> u64 {
+        self.tip.borrow().as_ref().map_or(0, |tip| tip.status.finalized.rollup.batches)
     }
 
     /// Always of all the final batches, or the ledger could tell which are wanted.
     async fn batch_root(&self) -> Result<(u64, Digest), Status> {
-        let batches =
-            self.tip.borrow().as_ref().map_or(0, |tip| tip.status.finalized.rollup.batches);
+        let batches = self.final_batches();
         if let Some(known) = self.batch_root.lock().filter(|known| known.0 == batches) {
             return Ok(known);
         }

@@ -124,9 +124,9 @@ pub async fn start(
     let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
     let member = replica.clone();
     shells.spawn(resources.watch(move |is_fit| member.set_lacking(Need::Room, !is_fit), refuse));
-    let own_url = &config.replication.members[config.replication.member];
-    let own_builder = config.operator_key.as_ref().map(|_| own_url);
-    let builders = Arc::new(Builders::new(config.identity.clone(), own_builder)?);
+    let own_builder = config.operator_key.as_ref().map(|_| config.replication.member);
+    let builders =
+        Arc::new(Builders::new(config.identity.clone(), replica.members(), own_builder)?);
     let (leadership, (traced, ledger_tip)) =
         (replica.leadership(), watch::channel(Default::default()));
     shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));

@@ -35,6 +35,20 @@ struct Header {
     group_ends: Vec<(u32, u64)>,
 }
 
+/// Items with their paths within their batch, which never change.
+#[derive(Clone)]
+pub struct ProvenItems {
+    excerpt: Excerpt,
+    batch_items: u32,
+    item_paths: MultiProof,
+}
+
+impl ProvenItems {
+    pub fn under(self, batch_path: MultiProof) -> ProvenExcerpt {
+        ProvenExcerpt::new(self.excerpt, self.batch_items, self.item_paths, batch_path)
+    }
+}
+
 impl Files {
     pub fn window_dir(&self, window: u64) -> PathBuf {
         self.dir.join(window.to_string())
@@ -62,13 +76,8 @@ impl Files {
         Ok(digest)
     }
 
-    /// The items at `places`, all in the batch that has this `digest` and `path`.
-    pub fn prove(
-        &self,
-        places: &[SpendPlace],
-        digest: &Digest,
-        batch_path: MultiProof,
-    ) -> io::Result<ProvenExcerpt> {
+    /// The items at `places`, all in the batch that has this `digest`.
+    pub fn prove(&self, places: &[SpendPlace], digest: &Digest) -> io::Result<ProvenItems> {
         let (file, mut length) = (File::open(self.path(places[0].batch))?, [0; 4]);
         file.read_exact_at(&mut length, 0)?;
         let length = u32::from_le_bytes(length).min(PART_BYTES_MAX);
@@ -98,7 +107,7 @@ impl Files {
         let item_paths = tree
             .paths(&positions, |level, index| node(level, index).ok_or(ErrorKind::InvalidData))?;
         let excerpt = Excerpt { head, items: Vec::from_iter(items) };
-        Ok(ProvenExcerpt::new(excerpt, tree.leaves() as u32, item_paths, batch_path))
+        Ok(ProvenItems { excerpt, batch_items: tree.leaves() as u32, item_paths })
     }
 
     fn path(&self, number: u64) -> PathBuf {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use veil_api::ledger::{LedgerClient, LedgerError, ScanBatch, WINDOW_BATCHES};
@@ -20,6 +20,7 @@ use veil_protocol::Digest;
 
 use super::file::{Files, window_of};
 use super::tree::BatchTree;
+use super::wanted::Wanted;
 
 /// The leaves of the tree of batches. They outlast the batches' own files.
 const DIGESTS_FILE: &str = "digests";
@@ -32,6 +33,7 @@ pub struct Follower {
     files: Arc<Files>,
     tree: Arc<RwLock<BatchTree>>,
     pub(super) missed: mpsc::Receiver<u64>,
+    wanted: Arc<Mutex<Wanted>>,
     free_bytes_min: u64,
     /// Those on disk, the one that was written to last at the back.
     windows: VecDeque<u64>,
@@ -42,9 +44,10 @@ impl Follower {
         files: Arc<Files>,
         tree: Arc<RwLock<BatchTree>>,
         missed: mpsc::Receiver<u64>,
+        wanted: Arc<Mutex<Wanted>>,
         free_bytes_min: u64,
     ) -> Self {
-        Self { files, tree, missed, free_bytes_min, windows: VecDeque::new() }
+        Self { files, tree, missed, wanted, free_bytes_min, windows: VecDeque::new() }
     }
 
     /// It blocks its thread on the disk. A builder that lacks its trees gets those first.
@@ -88,6 +91,7 @@ impl Follower {
             let first = window_of(missed) * WINDOW_BATCHES as u64;
             let window = first..self.tree.read().len().min(first + WINDOW_BATCHES as u64);
             self.store(scan(ledger, window), pool, |_, _| Ok(())).await?;
+            self.keep_wanted(window_of(missed))?;
             // Whoever waited for this window has missed it again meanwhile.
             let _ = self.missed.try_recv();
             sleep(PAUSE).await;
@@ -140,6 +144,18 @@ impl Follower {
             written(pool.install(|| self.files.write(&batch))?, &self.tree)?;
             // The request for the next page leaves only once this thread lets it.
             tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// For a window that has just been fetched again.
+    pub(super) fn keep_wanted(&self, window: u64) -> io::Result<()> {
+        let awaited = self.wanted.lock().awaited_in(window);
+        for places in awaited {
+            let number = places[0].batch;
+            let Some((digest, _)) = self.tree.read().open(number, number + 1) else { continue };
+            let items = self.files.prove(&places, &digest)?;
+            self.wanted.lock().deliver(&places, items);
         }
         Ok(())
     }

@@ -8,11 +8,12 @@ mod following;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod wanted;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc};
 use tonic::Status;
 use veil_api::guide::SpendPlace;
@@ -23,6 +24,7 @@ use veil_protocol::{SigningKey, hash_of};
 use self::file::Files;
 pub use self::following::Follower;
 use self::tree::BatchTree;
+use self::wanted::Wanted;
 
 /// Requests that are read at once. The other cores are for building.
 const READS_MAX: usize = 4;
@@ -37,6 +39,7 @@ pub struct FinalBatches {
     reads: Arc<Semaphore>,
     /// A batch whose file has been dropped or damaged.
     missed: mpsc::Sender<u64>,
+    wanted: Arc<Mutex<Wanted>>,
 }
 
 impl FinalBatches {
@@ -46,9 +49,10 @@ impl FinalBatches {
             DataKey::new(hash_of("veil/final-batches", &secret.sign("veil/final-batches", &())));
         let free_bytes_min = reserve_bytes.saturating_add(ROOM_FOR_TREES_BYTES);
         let (files, tree) = (Arc::new(Files { dir, key }), Arc::<RwLock<BatchTree>>::default());
-        let (missed, to_fetch) = mpsc::channel(1);
-        let follower = Follower::new(files.clone(), tree.clone(), to_fetch, free_bytes_min);
-        (Self { files, tree, reads: Semaphore::new(READS_MAX).into(), missed }, follower)
+        let ((missed, to_fetch), wanted) = (mpsc::channel(1), Arc::<Mutex<Wanted>>::default());
+        let follower =
+            Follower::new(files.clone(), tree.clone(), to_fetch, wanted.clone(), free_bytes_min);
+        (Self { files, tree, reads: Semaphore::new(READS_MAX).into(), missed, wanted }, follower)
     }
 
     /// The items at `places`, proven among the first `batches`.
@@ -71,9 +75,11 @@ impl FinalBatches {
     fn excerpt(&self, places: &[SpendPlace], batches: u64) -> Option<ProvenExcerpt> {
         let number = places[0].batch;
         let (digest, path) = self.tree.read().open(number, batches)?;
-        self.files
-            .prove(places, &digest, path)
-            .inspect_err(|_| _ = self.missed.try_send(number))
-            .ok()
+        let items =
+            self.files.prove(places, &digest).ok().or_else(|| self.wanted.lock().ask(places));
+        if items.is_none() {
+            let _ = self.missed.try_send(number);
+        }
+        Some(items?.under(path))
     }
 }

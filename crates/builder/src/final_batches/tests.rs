@@ -129,3 +129,20 @@ async fn a_short_disk_keeps_two_windows_and_a_dropped_one_can_come_back() {
         assert_eq!(proven.open(600, &bench.root(600)), Some(bench.expected(batch, &[0])));
     }
 }
+
+#[tokio::test]
+async fn a_request_that_spans_more_windows_than_the_disk_holds_is_answered() {
+    let (mut bench, asked) = (Bench::new(600, u64::MAX).await, [9, 300, 599]);
+    let places = Vec::from(asked.map(|batch| SpendPlace { batch, nth: 0 }));
+    for _ in asked {
+        if bench.copy.excerpts(places.clone(), 600).await.is_err() {
+            let window = file::window_of(bench.follower.missed.try_recv().unwrap());
+            let first = 256 * window as usize;
+            bench.store(first..600.min(first + 256), false).await;
+            bench.follower.keep_wanted(window).unwrap();
+        }
+    }
+    let proven = bench.copy.excerpts(places, 600).await.unwrap();
+    let opened = Vec::from_iter(proven.into_iter().map(|it| it.open(600, &bench.root(600))));
+    assert_eq!(opened, asked.map(|batch| Some(bench.expected(batch, &[0]))));
+}

@@ -13,7 +13,7 @@ use veil_api::building::proto::{BuilderList, BuilderReport, ExcerptsRequest};
 use veil_api::building::{BuilderStub, LANES};
 use veil_api::gateway::proto::GuideReply;
 use veil_api::guide::SpendPlace;
-use veil_rpc::{Identity, NodeUrl};
+use veil_rpc::{Identity, NodeUrl, Route};
 use veil_settlement::Outlook;
 
 use self::holdings::Holdings;
@@ -30,19 +30,29 @@ pub struct Builders {
     pub holdings: Holdings,
     /// The one that runs inside this sequencer.
     own: Option<BuilderStub>,
+    /// If so, those that may run inside the others.
+    siblings: Vec<BuilderStub>,
     /// Each with the way to it, unless it runs inside a sequencer.
     roster: Mutex<Roster<Option<(String, BuilderStub)>>>,
 }
 
 impl Builders {
-    /// `own` is this sequencer's URL, if it runs a builder.
-    pub fn new(identity: Identity, own: Option<&NodeUrl>) -> Result<Self, veil_rpc::Error> {
-        let own = own.map(|url| connect(url, &identity)).transpose()?;
+    /// `own` is this sequencer's position among the `members`, if it runs a builder.
+    pub fn new(
+        identity: Identity,
+        members: &[Route],
+        own: Option<usize>,
+    ) -> Result<Self, veil_rpc::Error> {
+        let inside = members.iter().filter(|_| own.is_some());
+        let inside = inside.map(|route| route.channel(Some(&identity)).map(BuilderStub::new));
+        let mut siblings = inside.collect::<Result<Vec<_>, _>>()?;
+        let own = own.map(|own| siblings.remove(own));
         Ok(Self {
             identity,
             stamps: Stamps::new(Instant::now()),
             holdings: Holdings::default(),
             own,
+            siblings,
             roster: Mutex::default(),
         })
     }
@@ -74,7 +84,7 @@ impl Builders {
         self.roster.lock().by_fitness(Instant::now()).count()
     }
 
-    /// The first answer to `call`, from this sequencer's own builder or else the fittest.
+    /// The first answer to `call`, from this sequencer's own builder, or else the fittest, or else a sibling.
     pub async fn ask<T, F>(&self, call: impl Fn(BuilderStub) -> F) -> Result<T, Status>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -87,7 +97,7 @@ impl Builders {
             .map(|it| it.1.clone())
             .collect();
         let mut failure = Status::unavailable("no builder answers");
-        for builder in self.own.clone().into_iter().chain(others) {
+        for builder in self.own.clone().into_iter().chain(others).chain(self.siblings.clone()) {
             match tokio::time::timeout(ANSWER_PATIENCE, call(builder)).await {
                 Ok(Ok(answer)) => return Ok(answer.into_inner()),
                 Ok(Err(status)) if status.code() == tonic::Code::InvalidArgument => {

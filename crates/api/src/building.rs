@@ -63,14 +63,37 @@ pub struct Endorsed {
 }
 
 impl Endorsed {
-    pub fn pieces(self) -> impl Iterator<Item = proto::Piece> {
-        let Self { batch: mut rest, endorsement } = self;
+    /// All of batch `number` that the maker of `request` lacks.
+    pub fn pieces(
+        self,
+        number: u64,
+        request: &proto::FollowRequest,
+    ) -> impl Iterator<Item = proto::Piece> + use<> {
+        let Self { batch, endorsement } = self;
+        let held = batch.get(..request.held_bytes as usize).filter(|held| {
+            number == request.from
+                && held.len() < batch.len()
+                && hash_of_start(held) == request.held_hash
+        });
+        let mut rest = batch.slice(held.map_or(0, <[u8]>::len)..);
         std::iter::from_fn(move || {
+            let offset = (batch.len() - rest.len()) as u64;
             let bytes = rest.split_to(rest.len().min(PIECE_BYTES));
             let endorsement = rest.is_empty().then(|| veil_chain::encode(&endorsement).into());
-            (!bytes.is_empty()).then_some(proto::Piece { bytes, endorsement })
+            (!bytes.is_empty()).then_some(proto::Piece { bytes, endorsement, offset })
         })
     }
+}
+
+impl proto::FollowRequest {
+    /// For a caller that has `held`, the start of some source's batch `from`.
+    pub fn new(from: u64, rebuilt_at: u64, held: &[u8]) -> Self {
+        Self { from, rebuilt_at, held_bytes: held.len() as u64, held_hash: hash_of_start(held) }
+    }
+}
+
+fn hash_of_start(held: &[u8]) -> Bytes {
+    veil_protocol::hash_of("veil/start-of-batch", &held).to_vec().into()
 }
 
 impl Encoded for SealedBatch {

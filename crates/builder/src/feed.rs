@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::{pending, select_all};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
@@ -49,6 +50,8 @@ struct Lane {
     /// This lane's batch before `next`. Each new source must agree with it, as sequencers that were
     /// restored or rebuilt may have sealed other batches under the same numbers.
     last: Option<BatchOutline>,
+    /// The pieces of the latest batch to come, but for its last. A new source sends only the rest.
+    held: Vec<Bytes>,
     following: Option<Following>,
     /// The sources that have failed since the last batch came, the latest first.
     failed: Vec<Source>,
@@ -97,7 +100,16 @@ pub async fn run(
 impl Lane {
     fn new(sources: Sources, next: u64) -> Self {
         let (goal, patience) = ((next, Instant::now()), Patience::new());
-        Self { sources, next, last: None, following: None, failed: Vec::new(), goal, patience }
+        Self {
+            sources,
+            next,
+            last: None,
+            held: Vec::new(),
+            following: None,
+            failed: Vec::new(),
+            goal,
+            patience,
+        }
     }
 
     async fn run(mut self, arrived: mpsc::Sender<Endorsed>) -> io::Result<Infallible> {
@@ -176,30 +188,49 @@ impl Lane {
     /// The next batch, or the one before it from a new source.
     async fn read(&mut self, source: Source) -> Result<(BatchOutline, Endorsed), Status> {
         let from = self.last.map_or(self.next, |last| last.number);
+        let begun = self.held.first().and_then(|start| SealedBatch::outline_of(start).ok());
+        // What it holds of the next batch came from a source that agreed with the one before.
+        let mut must_resume = self.following.is_none()
+            && from != self.next
+            && begun.is_some_and(|outline| outline.number == self.next);
         let mut following = match self.following.take() {
             Some(following) => following,
-            None => self.unless_silent(self.follow(source, from)).await?,
+            None => {
+                let from = if must_resume { self.next } else { from };
+                self.unless_silent(self.follow(source, from)).await?
+            }
         };
-        let mut pieces = Vec::new();
-        let (mut bytes, mut endorsement) = (0, None);
-        while endorsement.is_none() && bytes <= SealedBatch::FORMAT.bytes_max {
+        let (batch, endorsement) = loop {
             let asked_at = Instant::now();
             let piece = self.unless_silent(following.pieces.message()).await?;
-            // The first piece also waits for its batch to be sealed.
-            if !pieces.is_empty() {
-                self.patience.note_gap(asked_at.elapsed());
-            }
             let piece = piece.ok_or_else(|| Status::unavailable("the source is stopping"))?;
-            (bytes, endorsement) = (bytes + piece.bytes.len(), piece.endorsement);
-            pieces.push(piece.bytes);
-        }
-        let batch = pieces.concat();
+            match piece.offset {
+                0 => self.held.clear(),
+                // A batch's first piece also waits for it to be sealed.
+                _ => self.patience.note_gap(asked_at.elapsed()),
+            }
+            let held_bytes: usize = self.held.iter().map(Bytes::len).sum();
+            let starts_afresh = std::mem::take(&mut must_resume) && piece.offset == 0;
+            if starts_afresh
+                || piece.offset != held_bytes as u64
+                || held_bytes > SealedBatch::FORMAT.bytes_max
+            {
+                self.held.clear();
+                return Err(Status::aborted("a piece does not fit those before it"));
+            }
+            match piece.endorsement {
+                Some(endorsement) => {
+                    break ([&self.held[..], &[piece.bytes]].concat().concat(), endorsement);
+                }
+                None => self.held.push(piece.bytes),
+            }
+        };
         let outline = SealedBatch::outline_of(&batch)?;
         if ![from, self.next].contains(&outline.number) {
             return Err(Status::not_found("the sequencer no longer has the batch"));
         }
         // One that the ledger would refuse must not be kept, as it would hold up every later batch.
-        let endorsement = borsh::from_slice(&endorsement.unwrap_or_default())?;
+        let endorsement = borsh::from_slice(&endorsement)?;
         let holds = |tip: &LedgerTip| outline.is_endorsed(&tip.status.charter, &endorsement);
         if !self.sources.statuses.borrow().as_ref().is_some_and(holds) {
             return Err(Status::unavailable("the sequencer lacks the batch's receipt key"));
@@ -210,7 +241,7 @@ impl Lane {
 
     async fn follow(&self, source: Source, from: u64) -> Result<Following, Status> {
         let Sources { sequencers, identity, .. } = &self.sources;
-        let request = FollowRequest { from, rebuilt_at: sequencers.rebuilt_at() };
+        let request = FollowRequest::new(from, sequencers.rebuilt_at(), &self.held.concat());
         let pieces = match &source {
             Source::Sequencer(member) => sequencers.stub(*member).follow(request).await?,
             Source::Builder(url) => {

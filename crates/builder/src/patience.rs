@@ -1,7 +1,6 @@
 //! How long a source of batches may send nothing before it is left. Pure.
 //!
-//! Leaving throws away a part of a batch. So a fixed time would never get one across a link that is
-//! slower than it allows for.
+//! A fixed time would never get a piece across a link that is slower than it allows for.
 
 use std::time::Duration;
 

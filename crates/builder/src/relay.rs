@@ -54,7 +54,7 @@ impl Relay {
         let (relay, run) = (self.clone(), self.latest.borrow().run);
         let batches =
             stream::iter((request.from..u64::MAX).step_by(LANES as usize)).then(move |number| {
-                let relay = relay.clone();
+                let (relay, request) = (relay.clone(), request.clone());
                 async move {
                     let is_void =
                         |it: &Latest| (it.run, it.rebuilt_at) != (run, request.rebuilt_at);
@@ -67,7 +67,7 @@ impl Relay {
                     let batch =
                         batch.ok_or_else(|| Status::not_found("the builder lacks the batch"))?;
                     relay.passed_on.inc();
-                    Ok::<_, Status>(stream::iter(batch.pieces().map(Ok)))
+                    Ok::<_, Status>(stream::iter(batch.pieces(number, &request).map(Ok)))
                 }
             });
         batches.try_flatten().boxed()
@@ -85,7 +85,7 @@ mod tests {
         let relay = Relay::new(2);
         let endorsement = borsh::from_slice(&[0; 64]).unwrap();
         let add = |number: u8| relay.add(Endorsed { batch: vec![number].into(), endorsement });
-        let follow = |from, rebuilt_at| relay.follow(FollowRequest { from, rebuilt_at });
+        let follow = |from, rebuilt_at| relay.follow(FollowRequest::new(from, rebuilt_at, &[]));
         // `None` while it waits, and `Some(None)` once it has failed.
         let next = |pieces: &mut BoxStream<Result<Piece, Status>>| {
             pieces.next().now_or_never().map(|piece| Some(piece?.ok()?.bytes[0]))
@@ -101,5 +101,21 @@ mod tests {
         relay.restart(11, 1);
         add(11);
         assert_eq!(next(&mut pieces), Some(None));
+    }
+
+    #[test]
+    fn a_batch_is_resumed_only_after_the_very_bytes_that_it_starts_with() {
+        let relay = Relay::new(1);
+        let endorsement = borsh::from_slice(&[0; 64]).unwrap();
+        relay.add(Endorsed { batch: "abcd".into(), endorsement });
+        let first_piece = |held: &str| {
+            let mut pieces = relay.follow(FollowRequest::new(0, 0, held.as_bytes()));
+            let piece = pieces.next().now_or_never().flatten().unwrap().unwrap();
+            (piece.offset, piece.bytes)
+        };
+        assert_eq!(first_piece("abc"), (3, "d".into()));
+        for held in ["", "abx", "abcd", "abcde"] {
+            assert_eq!(first_piece(held), (0, "abcd".into()));
+        }
     }
 }

@@ -161,8 +161,31 @@ impl Listener {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use veil_protocol::Action;
+
     use super::*;
     use crate::holders::Holders;
+    use crate::testing::{Bench, contents};
+
+    #[tokio::test]
+    #[should_panic(expected = "an unsigned action was let through")]
+    async fn a_followers_false_word_does_not_pass_an_unsigned_action() {
+        let mut bench = Bench::new();
+        let [a, b] = bench.deposit();
+        let (mut action, _) = bench.owner.swap(&a, &b);
+        let Action::Swap { legs, .. } = &mut action else { unreachable!() };
+        legs[0].signed.order.salt.0[0] ^= 1;
+        let contents = contents(&bench.genesis.rules(), &[action]);
+
+        let parcel_cache = Arc::new(ParcelCache::new(Default::default(), watch::channel(None).1));
+        parcel_cache.holders.note(contents.id, 1, true, Instant::now() + Duration::from_hours(1));
+        let (reports, (heard, _listening)) = (broadcast::Sender::new(1), Default::default());
+        let leader = SecondCheck { parcel_cache, reports, heard, _listening };
+        let checked = leader.check(contents, &Punctual::default()).await;
+        assert!(checked.is_err(), "an unsigned action was let through");
+    }
 
     #[test]
     fn a_follower_is_waited_for_only_while_it_reports_a_gateways_parcels_in_time() {

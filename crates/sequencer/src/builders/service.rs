@@ -50,8 +50,9 @@ impl Feed for Service {
     ) -> Result<Response<Self::FollowStream>, Status> {
         require_role(&request, BUILDERS)?;
         let (files, signer) = (self.files.clone(), self.signer.clone());
-        let batches = stream::try_unfold(request.get_ref().from, move |from| {
-            let (files, signer) = (files.clone(), signer.clone());
+        let request = request.into_inner();
+        let batches = stream::try_unfold(request.from, move |from| {
+            let (files, signer, request) = (files.clone(), signer.clone(), request.clone());
             async move {
                 let skipped = files.first_from(from).await - from;
                 let number = files.first_from(from + skipped.next_multiple_of(LANES)).await;
@@ -60,7 +61,8 @@ impl Feed for Service {
                 let batch =
                     read.inspect_err(|error| tracing::error!(%error, "cannot read a batch"))?;
                 let batch = batch.map(|batch| endorse(batch, &signer)).transpose()?;
-                let pieces = batch.into_iter().flat_map(Endorsed::pieces).map(Ok);
+                let pieces =
+                    batch.map(|it| it.pieces(number, &request)).into_iter().flatten().map(Ok);
                 Ok::<_, Status>(Some((stream::iter(pieces), number + LANES)))
             }
         });

@@ -105,8 +105,8 @@ export function provers({ sequencer }) {
   });
   const pace =
     `Admission allows ${duration(sequencer.full_proof_ms)} to prove a full batch: an assumption, until large batches have been timed. ` +
-    `${counted(sequencer.out_of_order, "proof")} arrived out of order.`;
-  return [table(["Prover", "Batches", "Slots", "Proofs for this builder"], rows), note(pace)];
+    `${counted(sequencer.out_of_order, "proof")} arrived out of order. The counts are those of one builder, since it started.`;
+  return [table(["Prover", "Batches", "Slots", "Proofs"], rows), note(pace)];
 }
 
 /** @param {State} state */

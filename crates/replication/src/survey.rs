@@ -217,6 +217,14 @@ mod tests {
         assert_eq!(floor_index(&reports, LONG), Err(Waiting::Silent(vec![2])));
     }
 
+    /// A known limit, see journal/bugs/known-39-restart-beside-a-dead-member.md.
+    #[test]
+    #[should_panic(expected = "a running majority waits")]
+    fn a_member_of_three_that_restarts_while_another_is_down_goes_on() {
+        let reports = [at(Current, 9), at(Restarted, 9), None];
+        assert_eq!(floor_index(&reports, LONG), Ok(9), "a running majority waits");
+    }
+
     #[test]
     fn three_of_five_are_enough_with_their_leader_once_old_elections_are_over() {
         let mut reports = [at(Current, 9), at(Current, 8), at(Current, 8), at(Blank, 0), None];

@@ -371,6 +371,22 @@ fn after_a_rebuild_a_resend_on_an_earlier_note_is_refused_and_others_are_taken()
     }
 }
 
+/// A known limit, see journal/bugs/refusal_after_rebuild.md.
+#[test]
+#[should_panic(expected = "a refused action got a receipt")]
+fn a_refusal_outlasts_a_rebuild_even_for_a_copy_that_is_not_marked_as_a_resend() {
+    let ((mut lost, chain), (mut rebuilt, _)) = (World::new(1), World::new(0));
+    lost.surroundings.short_of_room = true;
+    lost.wait(TICK);
+    lost.submit(0, 0, &chain, true);
+    lost.commit();
+    assert!(matches!(lost.decisions[&0], Decision::Refused(_)));
+    rebuilt.core.ordering.pretend_rebuilt();
+    rebuilt.send(0, 0, &chain);
+    rebuilt.commit();
+    assert_eq!(rebuilt.placed(), 0, "a refused action got a receipt");
+}
+
 fn replace_receipt_key(charter: &mut Charter, block: Height) {
     let replaced = std::mem::replace(&mut charter.receipt_key, PublicKey([9; 32]));
     charter.retired_receipt_keys.push((replaced, block));

@@ -262,3 +262,13 @@ fn an_offers_time_is_in_what_its_maker_signs_and_other_legs_have_none() {
         assert!(signed.is_signed(operator.rollup.chain()) && signed.order.lapse() == lapse);
     }
 }
+
+#[test]
+#[should_panic(expected = "a refusal was taken on trust")]
+fn funds_are_not_free_again_on_a_gateways_word_that_their_payment_was_refused() {
+    let mut operator = Operator::new();
+    let mut purse = operator.purse(1, 100, &[(1, 50)]);
+    let payment = purse.withdraw(&operator.rollup, withdrawal(1, 25), EXPIRY).unwrap().then;
+    purse.refuse(payment.ticket).unwrap();
+    assert_eq!(purse.totals()[&Asset(1)], 25, "a refusal was taken on trust");
+}

@@ -5,10 +5,10 @@ use veil_protocol::Seed;
 
 use super::connection::Connection;
 use super::error::Error;
-use super::state::{State, state_file};
+use super::state::{State, state_file, used_file};
 use super::{Wallet, legacy};
 use crate::vault::Stored;
-use crate::{Checkpoint, Phrase, Scanner, Vault};
+use crate::{Checkpoint, Phrase, Scanner, Vault, VaultError};
 
 impl Wallet {
     /// Loads what `vault` knows of the chain behind `connection`.
@@ -51,6 +51,10 @@ pub(super) async fn load(
     let migrate = |stored: Stored| legacy::migrate(stored, vault, rollup);
     let (checkpoint, state) = match vault.load_migrating(&state_file(rollup), migrate)? {
         Some(saved) => saved,
+        // Starting afresh would forget what the latest requests have paid.
+        None if vault.dir().join(used_file(rollup)).exists() => {
+            return Err(VaultError::Damaged(vault.dir().join(state_file(rollup))).into());
+        }
         None => (first_checkpoint(connection, seed).await?, State::default()),
     };
     let mut settled = Scanner::new(rollup, vec![seed.clone()], checkpoint);

@@ -42,6 +42,7 @@ mod view;
 mod withdraw;
 
 use parking_lot::Mutex;
+use veil_disk::durable;
 use veil_protocol::{AccountId, Seed};
 
 pub use self::balance::Balance;
@@ -63,7 +64,7 @@ pub use self::quoter::{
     CancelOnDisconnect, News, Quote, Quoted, Quoter, Reach, RecordedFill, Requote, Requoted,
     StandingQuote,
 };
-use self::state::{State, state_file};
+use self::state::{State, state_file, used_file};
 pub use self::statement::{Happening, Line, Selection};
 use crate::{Rollup, Scanner, Vault, VaultError};
 
@@ -131,6 +132,11 @@ impl Wallet {
             payout.watched_from = self.settled.watched_from(&payout.account());
         }
         self.state.history.spill(&self.vault, &name, entries::SEGMENT_ENTRIES)?;
-        Ok(self.vault.save(&name, &(self.settled.checkpoint(), &self.state))?)
+        self.vault.save(&name, &(self.settled.checkpoint(), &self.state))?;
+        let used = self.vault.dir().join(used_file(self.rollup()));
+        if !used.exists() {
+            durable::write(&used, &[]).map_err(VaultError::from)?;
+        }
+        Ok(())
     }
 }

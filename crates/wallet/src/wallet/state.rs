@@ -66,6 +66,11 @@ pub(super) fn state_file(rollup: &Rollup) -> String {
     format!("chain-{}", chain_tag(rollup))
 }
 
+/// An empty file that shows that the state has been saved, so that its loss is noticed.
+pub(super) fn used_file(rollup: &Rollup) -> String {
+    format!("used-{}", chain_tag(rollup))
+}
+
 /// A final block.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Landmark {

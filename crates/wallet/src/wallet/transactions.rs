@@ -91,7 +91,7 @@ impl Wallet {
     pub(super) async fn follow_transactions(&mut self, view: &View) -> Result<(), Error> {
         let (traces, sent) = (self.trace().await?, std::mem::take(&mut self.state.transactions));
         let (count, mut displaced) = (sent.len(), Vec::new());
-        for (sending, trace) in sent.into_iter().zip(traces) {
+        for (mut sending, trace) in sent.into_iter().zip(traces) {
             match trace {
                 // Until the view has its block, only the transaction accounts for its funds.
                 Some(Progress::Final { height }) if height <= view.height() => self.queue(sending),
@@ -99,7 +99,13 @@ impl Wallet {
                     displaced.push(sending.transaction.clone());
                     self.state.transactions.push(sending);
                 }
-                Some(_) => self.state.transactions.push(sending),
+                Some(progress) => {
+                    // The ledger would refuse only one of these in each block.
+                    if is_lost(&progress) && sending.is_overtaken(view) {
+                        sending.refusal.get_or_insert(Refusal::DuplicateExit);
+                    }
+                    self.state.transactions.push(sending);
+                }
             }
         }
         let has_closed = self.state.transactions.len() < count || !displaced.is_empty();
@@ -108,12 +114,8 @@ impl Wallet {
         let is_displaced = |it: &mut Sending| displaced.contains(&it.transaction);
         let displaced = Vec::from_iter(self.state.transactions.extract_if(.., is_displaced));
         for (sending, account) in displaced.into_iter().zip(accounts) {
-            let is_gone = |note| view.is_exiting(&note) || !self.settled.holds(&note);
             match sending.refusal.clone() {
-                // Another device has demanded the note.
-                _ if demanded(sending.transaction.call()).is_some_and(is_gone) => {
-                    self.queue(sending);
-                }
+                _ if sending.is_overtaken(view) => self.queue(sending),
                 Some(refusal) => self.drop_transaction(&sending, refusal),
                 None => {
                     let Sending { transaction, intent, part, .. } = sending;
@@ -298,6 +300,13 @@ impl Wallet {
 impl Sending {
     pub fn is_deposit(&self) -> bool {
         deposited(self.transaction.call()).is_some()
+    }
+
+    /// Whether it is an exit or a claim, and the ledger has had one of the note.
+    fn is_overtaken(&self, view: &View) -> bool {
+        let is_exit = matches!(self.transaction.call(), Call::Exit(_));
+        let is_gone = |note| !view.holds(&note) || (is_exit && view.is_exiting(&note));
+        demanded(self.transaction.call()).is_some_and(is_gone)
     }
 
     pub fn sender(&self) -> AccountId {

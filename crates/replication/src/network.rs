@@ -27,6 +27,7 @@ use crate::applier::RaftSnapshot;
 use crate::fitness::Fitness;
 use crate::node::Node;
 use crate::peers::{Client, Peer};
+use crate::silence::Silence;
 use crate::snapshot::{Snapshot, Snapshots, send::send};
 use crate::survey::ElectionClock;
 use crate::types::{Ballot, Types, Vote};
@@ -47,6 +48,7 @@ pub(crate) struct Network {
     tuning: Tuning,
     election: Arc<Mutex<ElectionClock>>,
     fitness: Arc<Mutex<Fitness>>,
+    silence: Arc<Mutex<Silence>>,
 }
 
 impl Network {
@@ -58,6 +60,7 @@ impl Network {
             tuning: node.config.tuning.clone(),
             election: Arc::default(),
             fitness: node.fitness.clone(),
+            silence: node.silence.clone(),
         }
     }
 
@@ -142,7 +145,11 @@ impl NetVote<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<Types>> {
-        self.ask_for_vote(wire::VoteRequest::new(request, true)).await
+        let (request, lease) = (wire::VoteRequest::new(request, true), self.network.tuning.lease);
+        if self.network.silence.lock().would_overtake(request.ballot.term, lease, Instant::now()) {
+            return Err(unreachable(Status::unavailable("another election is under way")));
+        }
+        self.ask_for_vote(request).await
     }
 }
 

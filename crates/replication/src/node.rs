@@ -50,7 +50,7 @@ pub(crate) struct Node {
     pub applied_index: Arc<AtomicU64>,
     pub growth: Arc<Growth>,
     pub fitness: Arc<Mutex<Fitness>>,
-    pub silence: Mutex<Silence>,
+    pub silence: Arc<Mutex<Silence>>,
     pub append_call_ended: Notify,
 }
 

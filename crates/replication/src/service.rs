@@ -153,7 +153,10 @@ impl Replication for Service {
         }
         let response = match asked.pre_vote {
             true => raft.pre_vote(asked.into()).await,
-            false => raft.vote(asked.into()).await,
+            false => {
+                self.node.silence.lock().asked_to_vote = Some((asked.ballot.term, Instant::now()));
+                raft.vote(asked.into()).await
+            }
         };
         answer(&VoteReply::from(response.map_err(unavailable)?))
     }

@@ -18,6 +18,8 @@ pub(crate) struct Silence {
     longest_gaps: [Duration; 2],
     /// When this member last gave a leader up.
     pub given_up_at: Option<Instant>,
+    /// The term in which a candidate last asked for this member's vote, and when.
+    pub asked_to_vote: Option<(u64, Instant)>,
 }
 
 impl Silence {
@@ -31,6 +33,11 @@ impl Silence {
         self.longest_gaps[1] = self.longest_gaps[1].max(gap);
     }
 
+    /// Whether standing in `term` would overtake an election that is under way, and depose its winner.
+    pub fn would_overtake(&self, term: u64, lease: Duration, now: Instant) -> bool {
+        self.asked_to_vote.is_some_and(|(asked, at)| asked < term && now - at < lease / 4)
+    }
+
     pub fn patience(&self, lease: Duration) -> Duration {
         let [before, now] = self.longest_gaps;
         before.max(now).mul_f64(MARGIN).max(lease / 4)
@@ -40,6 +47,14 @@ impl Silence {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_member_that_has_just_voted_gives_that_election_time_to_end() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let silence = Silence { asked_to_vote: Some((2, start)), ..Silence::default() };
+        let overtakes = |(term, after)| silence.would_overtake(term, ms(400), start + ms(after));
+        assert_eq!([(2, 0), (3, 99), (3, 100)].map(overtakes), [false, true, false]);
+    }
 
     #[test]
     fn patience_grows_with_one_long_gap_and_shrinks_once_that_is_long_past() {

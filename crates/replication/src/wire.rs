@@ -164,7 +164,7 @@ pub(crate) struct VoteRequest {
     /// Only asks whether the vote would be granted.
     pub pre_vote: bool,
     pub last: Option<Position>,
-    ballot: Ballot,
+    pub ballot: Ballot,
     handed_over_by: Option<Ballot>,
 }
 

@@ -33,7 +33,7 @@ struct Campaign {
     /// Seeds and ranges without their end, such as 0..200 or 7,31.
     #[arg(long, value_parser = seeds, value_delimiter = ',', default_value = "0..200")]
     seeds: Vec<Range<u64>>,
-    /// Schedules at a time. Allow two cores for each. Overloads come last, a quarter as many at a time.
+    /// Schedules at a time. Allow five cores for each. Overloads come last, a quarter as many at a time.
     #[arg(long, value_name = "N", default_value = "1")]
     jobs: NonZeroUsize,
     /// Keeps the directory of each seed that fails.

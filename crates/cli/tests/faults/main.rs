@@ -1,30 +1,46 @@
 //! A quick set of fault schedules. `veil-faults run` plays the long campaign.
 
+mod cores;
 mod defects;
 
 use std::path::Path;
-use std::sync::{Mutex, PoisonError};
 
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 use veil_faults::Scenario::*;
 use veil_faults::campaign::Outcome;
-use veil_faults::{Options, RunDir, Scenario, Schedule};
+use veil_faults::{Options, Promise, RunDir, Scenario, Schedule};
 
-/// With fewer cores than this, schedules take turns.
-const CORES_FOR_ALL: usize = 8;
-static TURN: Mutex<()> = Mutex::new(());
+use crate::cores::Cores;
+
+/// A cluster is up to 15 nodes, four of which prove. With fewer than four cores it rightly refuses trades.
+const HEALTHY_CORES: usize = 5;
+const STARVED_CORES: usize = 2;
 
 /// Fails unless every promise is kept, and then leaves the run's files in place.
 fn play(seed: u64, scenarios: &[Scenario]) -> TempDir {
-    let crowded = std::thread::available_parallelism().map_or(1, usize::from) < CORES_FOR_ALL;
-    let _turn = crowded.then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner));
+    play_on(HEALTHY_CORES, &[], seed, scenarios)
+}
+
+fn play_on(cores: usize, waived: &[Promise], seed: u64, scenarios: &[Scenario]) -> TempDir {
+    let _cores = Cores::take(cores);
     let (options, dir) =
         (Options::new(Path::new(env!("CARGO_BIN_EXE_veil"))), TempDir::new().unwrap());
     let (schedule, run) = (Schedule::with(seed, scenarios), RunDir(dir.path().into()));
-    let outcome = Outcome::of(&options, schedule, &run, &CancellationToken::new());
+    let mut outcome = Outcome::of(&options, schedule, &run, &CancellationToken::new());
+    println!("{outcome}");
+    if let Ok(verdict) = &mut outcome.verdict {
+        verdict.broken.retain(|promise, _| !waived.contains(promise));
+    }
     assert!(outcome.passed(), "{outcome}\nIts files are in {}", dir.keep().display());
     dir
+}
+
+/// It may refuse trades, and slowly. Every other promise holds, that of the deadline too.
+#[test]
+fn a_cluster_that_is_starved_of_cpu_loses_nothing_and_answers_nothing_wrongly() {
+    let waived = [Promise::HealthyTradesPass, Promise::RefusalsArePrompt];
+    play_on(STARVED_CORES, &waived, 3, &[KillLeader, Reorgs, WrongProof, LoneTrade]);
 }
 
 #[test]

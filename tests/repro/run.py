@@ -1,10 +1,9 @@
-"""Runs the scripts of this folder, each on cores of its own, and holds them against `open.toml`.
+"""Runs the scripts of this folder, several at a time, and holds them against `open.toml`.
 
 Usage: run.py VEIL [SCRIPT...]
 """
 
 import os
-import queue
 import re
 import subprocess
 import sys
@@ -14,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-CORES_EACH = 3
+# A script mostly waits for blocks, and now and then needs three cores.
+CORES_EACH = 2
 PATIENCE_S = 600
 LISTS = tomllib.loads((HERE / "open.toml").read_text())
 OPEN: dict[str, str] = LISTS["open"]
@@ -31,10 +31,9 @@ def scripts() -> list[str]:
     return sorted(names, key=lambda name: name not in LISTS["slow"])
 
 
-def play(name: str, veil: Path, cores: list[int]) -> tuple[int, str]:
-    line = ["taskset", "-c", ",".join(map(str, cores)), "timeout", "-k", "60", str(PATIENCE_S)]
+def play(name: str, veil: Path) -> tuple[int, str]:
     done = subprocess.run(
-        [*line, sys.executable, "-B", HERE / f"{name}.py"],
+        ["timeout", "-k", "60", str(PATIENCE_S), sys.executable, "-B", HERE / f"{name}.py"],
         env=os.environ | {"VEIL": str(veil), "VEIL_SOURCE": str(HERE.parents[1])},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
@@ -59,16 +58,11 @@ def surprise(name: str, status: int, output: str) -> str | None:
 
 def run() -> None:
     veil, names = Path(sys.argv[1]).resolve(), sys.argv[2:] or scripts()
-    cores = sorted(os.sched_getaffinity(0))
-    jobs = max(len(cores) // CORES_EACH, 1)
-    free = queue.SimpleQueue[list[int]]()
-    for job in range(jobs):
-        free.put(cores[job::jobs])
+    jobs = max(len(os.sched_getaffinity(0)) // CORES_EACH, 1)
 
     def is_as_expected(name: str) -> bool:
-        mine, started = free.get(), time.monotonic()
-        status, output = play(name, veil, mine)
-        free.put(mine)
+        started = time.monotonic()
+        status, output = play(name, veil)
         wrong = surprise(name, status, output)
         verdict = "WRONG" if wrong else "open" if name in OPEN else "ok"
         details = f": {wrong}\n{output[-3000:]}" if wrong else ""

@@ -12,4 +12,4 @@
 
 **Cost.** Chains with a delay under 39 blocks refuse trades sooner.
 
-**What remains.** Nothing limits deposits to what the provers can do, and an outage longer than the exit delay freezes a chain by design. With a delay of 20 blocks of 2 s, a prover that was starved to a tenth of a core still froze its chain.
+**What remains.** Nothing limits deposits to what the provers can do, and an outage longer than the exit delay freezes a chain by design. The load of the script settled under delays of 12 and 20 blocks, but both chains froze when the prover was starved of most of its core.

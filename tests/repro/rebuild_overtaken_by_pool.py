@@ -21,11 +21,19 @@ def scenario():
         if CONTROL:
             c.blocks(25)
         c.start(*group)
-        done = c.rebuild("--yes")
-        say("rebuild:", done.code, done.json.get("rebuilt"), c.status()["batches"])
-        bob("withdraw", 20, "USDC")
-        say("bob:", rows(bob))
+        until(lambda: "older than" in (c.status()["refusing"] or ""), "refusal")
+        command = [lib.VEIL, "cluster", "rebuild", "--dir", c.dir, "--yes"]
+        c.children.append(subprocess.Popen(command, env=ENV, stdout=subprocess.DEVNULL))
+
+        def rebuilt():  # Blocks this small take no trade in time, so trades may stay refused.
+            status = c.status()
+            return status if status["accepting"] or "posted" in status["refusing"] else None
+
+        batches = until(rebuilt, "rebuild", 90)["batches"]
+        check(batches["final"] > final, f"they went on while a post was in the pool: {batches}")
         c.ledger("set", "--max-post-bytes", 1 << 20, "--max-block-bytes", 1 << 27)
+        c.trading()
+        bob("withdraw", 20, "USDC")
         within(40, lambda: rows(bob)[0][2] != "receipted", 1)
         say("status:", c.status()["refusing"] or "Taking trades", "alice:", rows(alice))
         check(rows(bob)[0][2] == "final", f"a receipt from after the rebuild is {rows(bob)[0][2]}")

@@ -9,13 +9,12 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 
 ## Open
 
+The README's [known issues](../README.md#known-issues) list the open bugs, and [bugs](bugs) has a file for each bug that was taken up.
+
 ### Wrong answers, losses and leaks
 
-- `tests/promises` keeps 19 of its 20 checks, and fails that of times. A wrong clock at the ledger misdates rows of history, and a few fills are just over two blocks early. One cause was mended after
-  the last run. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
-- Six of 10,000 simulator seeds fail: 1467, 2527, 3486, 4674, 4739 and 5488. None loses a receipt. In the worst, two followers on slow links never get their snapshots ([simulator](simulator.md)).
-- A builder that is short of disk drops its copy of old batches. A look-up then shows a ledger replica a window of 256 batches ([operators-own-history](operators-own-history.md)).
-- With no separate builders, one machine holds both keys, and its thief can stop settlement until they are replaced ([stolen-keys](stolen-keys.md)).
+- `tests/promises` kept 19 of its 20 checks at its last run, and failed that of times. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
+- The simulator's seeds 1467, 2527, 3486, 4674, 4739 and 5488 failed at 1c766de, and have not been played since. None lost a receipt ([simulator](simulator.md)).
 - A sequencer whose key file has a flipped bit in its version stays down until that data is removed.
 
 ### Speed
@@ -26,15 +25,14 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 - A second of 150,000 trades has a p99 of 76 to 240 ms, and one gateway on a starved host can get part of it refused. At 5,000 a second, p99 is 17 ms and the aim 15 ([cheaper-receipts](cheaper-receipts.md)).
 - On one shared machine, the median wait for a receipt is 1.5 to 3.5 ms longer than in 0.3.0.
 - The audit checks 59,000 to 84,000 trades a second and the ledger 89,000 to 99,000, where the aim is 100,000 ([verifying-speed](verifying-speed.md)).
-- An exchange at 5,000 fills a second has a p99 of 299 ms, where the aim is 50 ([exchange-path](exchange-path.md)). Immediate orders have 30 to 290 ms against 15, and signed quotes beside a taker 18 against 10.
-  Calls that open the wallet slow down with its unsettled fills ([immediate-orders](immediate-orders.md)).
+- An exchange at 5,000 fills a second has a p99 of 299 ms, where the aim is 50 ([exchange-path](exchange-path.md)). Immediate orders go one at a time, as their fast path was taken out ([immediate-orders](immediate-orders.md)).
 - `restore` takes a round trip for each direct swap, and waits for a final root on a busy chain. It was not timed on 10 million trades, nor one node at 20,000 look-ups a second.
 - Provers that start on an idle chain are not trusted until they have proven something ([builders-at-peak](builders-at-peak.md)).
 
 ### Checks and the code
 
 - The gateway's waits in an overload are looser than in 0.3.0, and the two goals conflict ([gateway-credit](gateway-credit.md)). [changed-tests-review](changed-tests-review.md) lists the other looser checks.
-  The cluster test of a stolen prover certificate passes without its fix, which only unit tests guard. The quick fault schedules fill 32 cores, and fail if anything else runs beside them.
+  The cluster test of a stolen prover certificate passes without its fix, which only unit tests guard.
 - The signature scheme has had two readings by models. Its 100 proven bits rest on a recent theorem, with about a bit to spare ([proven-security](proven-security.md)).
 - The tree has grown from 108,000 lines to 135,000, and `docs/spec` has 24,000 words against a budget of 15,000 ([one-home](one-home.md)).
 - `cargo install` and the archive were last tried at 6178051. The systemd units have never been run, and security advisories have not been checked.
@@ -64,6 +62,7 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [bounded-exits](bounded-exits.md) | How does an exit outrun signed orders? | Keys are revoked in advance | Reasoned | |
 | [governance](governance.md) | How does a running chain change? | A charter, under two of three keys | Reasoned | |
 | [stolen-keys](stolen-keys.md) | What can one stolen key cost? | A quarter of the bond, and never a fork | Reasoned | |
+| [fourth-rules](fourth-rules.md) | Where do fixes of the ledger's rules go? | Into one new version, which a decree starts | Reasoned | |
 
 ## Receipts
 
@@ -106,6 +105,7 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [safe-rejoin](safe-rejoin.md) | How does an empty or old disk rejoin? | It catches up before it votes | Reasoned | [coming-back](coming-back.md) |
 | [coming-back](coming-back.md) | How does a replica return at peak load? | It votes while it replays, and copies long files first | Reasoned | [builders-at-peak](builders-at-peak.md) |
 | [slow-leaders](slow-leaders.md) | When does a slow or silent leader go? | By the delay that it adds, and within its lease | Partly | |
+| [fitness](fitness.md) | When does a living leader give way? | When another member lacks less | Reasoned | |
 | [moving-replicas](moving-replicas.md) | How does a replica change its address? | The group tells its clients | Reasoned | [whose-data](whose-data.md) |
 | [ledger](ledger.md) | How is the base ledger built? | Transactions in the log, and blocks as small entries | Partly | |
 | [moving-the-archive](moving-the-archive.md) | How does the archive outgrow a disk? | Old parts move, and leave holes | Reasoned | [whose-data](whose-data.md) |
@@ -118,6 +118,7 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [wallet](wallet.md) | How does one library serve bots and people? | A purse that runs ahead, and a directory that never undoes | Partly | [intents](intents.md) |
 | [intents](intents.md) | How does a command take effect once? | It is saved as an intent first | Reasoned | [true-refusals](true-refusals.md) |
 | [true-refusals](true-refusals.md) | Can a lying gateway make a wallet pay twice? | No: the note is spent before a refusal is reported | Reasoned | |
+| [whose-transaction](whose-transaction.md) | Which transaction took a nonce? | The one whose signature the ledger holds | Reasoned | |
 | [checked-input](checked-input.md) | How are typing mistakes caught? | Checksummed accounts, and a careful prompt | Reasoned | |
 | [history-and-fresh-accounts](history-and-fresh-accounts.md) | What does a trader need for taxes and privacy? | Times from the ledger, and a fresh account for each payout | Reasoned | |
 | [recovery](recovery.md) | How does an owner find its notes? | By following its keys | Partly | [light-wallets](light-wallets.md) |
@@ -129,8 +130,9 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [requotes](requotes.md) | How are requotes made cheap? | A price moves within what was signed | Partly | [leases](leases.md) |
 | [desk](desk.md) | How does a bot quote 2,000 times a second? | Through a quoter beside the wallet | Partly | [fill-record](fill-record.md) |
 | [leases](leases.md) | How does cancel on disconnect fail safe? | It is a lease | Reasoned | |
+| [sweeps](sweeps.md) | How does a cancel stop what is on its way? | It is a fence at the exchange | Reasoned | |
 | [fill-record](fill-record.md) | How does a bot miss no fill? | The daemon keeps a numbered log | Reasoned | |
-| [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter takes the usual course, and a command every other | Partly | |
+| [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter took the usual course. It was taken out again | Partly | |
 | [market-rules](market-rules.md) | What stops dust and a book filled for free? | Ticks, least values and shorter chains | Reasoned | |
 
 ## Operating, testing and measuring
@@ -164,4 +166,5 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 | [rules-review](rules-review.md) | The second rules |
 | [short-legs-review](short-legs-review.md) | Short legs and the third rules |
 | [changed-tests-review](changed-tests-review.md) | The tests that changed after 0.3.0 |
+| [changed-fault-tests](changed-fault-tests.md) | The tests that changed after 6fc3a2e |
 | [independent-check](independent-check.md) | Every promise, from outside, while nodes fail |

@@ -162,3 +162,19 @@ fn a_pool_that_turns_out_slow_is_not_given_its_open_jobs_twice() {
     assert_eq!(pool.pace, Pace::of(Work::of(130, 0), took));
     assert_eq!(pool.group_pace.time_for(Work::FULL_GROUP).as_secs(), 26);
 }
+
+#[test]
+#[should_panic(expected = "trades are taken though no post lasts")]
+fn trades_are_refused_while_reorganizations_undo_every_post() {
+    let start = Instant::now();
+    let mut tracker = idle_tracker(start, 128 << 20);
+    let (id, mut now) = (build(&mut tracker, start, 0, 10), start);
+    tracker.proven(start, 1.into(), &id, Duration::ZERO);
+    for height in 1..=41 {
+        now = start + BLOCK * height;
+        let included = u64::from(height % 2);
+        tracker.observe(now, LedgerView { height, included, ..tracker.ledger() });
+    }
+    tracker.check_in(now, &idle_report(1), true);
+    assert!(room(&mut tracker, now).is_err(), "trades are taken though no post lasts");
+}

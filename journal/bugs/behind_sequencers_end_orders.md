@@ -1,0 +1,9 @@
+# Sequencers on an old backup emptied the book
+
+A model found it, testing beddc04.
+
+**Cause.** That of [behind_sequencers_answer](behind_sequencers_answer.md). The exchange believed that later notes were spent.
+
+**Fixed** as that file says.
+
+**Test.** `tests/repro/behind_sequencers_end_orders.py`.

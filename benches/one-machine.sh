@@ -20,15 +20,13 @@ Usage: benches/one-machine.sh traffic RATE TRADERS SECONDS [FLAGS]
          It also needs the example `guiding` to have been built.
        benches/one-machine.sh quotes RATE LEVELS SECONDS [FLAGS]
          Requotes through `veil wallet serve`. PYTHON names an interpreter that has aiohttp.
-       benches/one-machine.sh orders RATE BATCH SECONDS [FLAGS]
-         Sends immediate orders through it, singly and then in batches, and times its other calls.
 FLAGS go to `veil cluster up`. Needs jq and GNU time. VEIL names the program to measure,
 and SEED repeats the traffic of another run.
 END
   exit 2
 }
 
-[[ $# -ge 4 && $1 =~ ^(traffic|receipts|exchange|wide|wallet|maker|quotes|orders)$ ]] || usage
+[[ $# -ge 4 && $1 =~ ^(traffic|receipts|exchange|wide|wallet|maker|quotes)$ ]] || usage
 veil=${VEIL:-target/release/veil}
 seed=${SEED:-$RANDOM}
 work=$(mktemp -d)
@@ -213,26 +211,6 @@ serve_two() {
       >"$work/$owner.json" &
     while [[ ! -s $work/$owner.json && -e /proc/$! ]]; do sleep 0.1; done
   done
-}
-
-# Prints the seconds that each reading call of the taker's daemon takes.
-time_calls() {
-  local path
-  for path in balance history?last=100 orders orders?all=true quotes fills markets book?market=T0/T2; do
-    curl -sf -o /dev/null -w " $path %{time_total}" -H "Authorization: Bearer $VEIL_TOKEN" \
-      "$(jq -r .url "$work/taker.json")/$path"
-  done
-}
-
-orders() {
-  serve_two
-  local batch run=("${PYTHON:-python3}" "$(dirname "$0")/../examples/python/take_rate.py")
-  run+=("$(jq -r .url "$work/taker.json")" --maker "$(jq -r .url "$work/maker.json")")
-  echo "calls, new wallet:$(time_calls)"
-  for batch in 1 "$2"; do
-    echo "batches of $batch: $("${run[@]}" --rate "$1" --seconds "$3" --batch "$batch")"
-  done
-  echo "calls afterwards:$(time_calls)"
 }
 
 quotes() {

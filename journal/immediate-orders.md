@@ -1,5 +1,9 @@
 # Immediate orders without the wallet
 
+**This was taken out again before any release**, with `/orders/batch` and the trimming of quotes. Testing found six ways in which they traded twice, undid a
+cancel or lost a quote, among them [an interrupted order](bugs/immediate_trades_twice.md) and [a trim in a halt](bugs/trim_ends_quote.md). The daemon runs every
+order as a command, and a quote's note keeps its proceeds until the quote ends.
+
 ## The problem
 
 A hedger got 12 to 28 immediate orders a second through the daemon, and the aim was 1,000 at a p99 of 15 ms. Each was a command: it loaded the wallet, asked the ledger,

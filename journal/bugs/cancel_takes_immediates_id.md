@@ -6,8 +6,8 @@ Found by a model, testing unreleased code on real processes.
 
 **Cause.** A cancel's first step looked only for the request's own file, which an immediate order does not have.
 
-**Fix.** It also looks in the log of immediate orders, and is refused for its other terms.
+**Fix.** The separate log of immediate orders was [taken out](../immediate-orders.md), so every order has its own file.
 
 **Tests.** `tests/repro/cancel_takes_immediates_id.py`.
 
-**Cost.** On the command line, a cancel with an id reads that log first.
+**Cost.** That of the removal.

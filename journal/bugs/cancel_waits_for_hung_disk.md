@@ -8,6 +8,6 @@ Found by a model, testing the released code on real processes.
 
 **Fix.** Each log has a thread that does all its writing. A cancel by name is sent before its call touches the disk.
 
-**Tests.** `tests/repro/cancel_waits_for_hung_disk.py` and `a_disk_that_hangs_holds_up_only_those_who_wait_for_it`.
+**Tests.** `tests/repro/cancel_waits_for_hung_disk.py`.
 
 **Cost.** A call waits for that thread to write its result. A cancel with a request id takes effect at once, but its answer still waits for the disk.

@@ -6,8 +6,8 @@ Found by a model, testing unreleased code on real processes.
 
 **Cause.** The rest of a quote copied its `fills`.
 
-**Fix.** A trim takes off those that it has had.
+**Fix.** It was mended, and then trimming was [taken out](../immediate-orders.md) altogether.
 
-**Tests.** `tests/repro/trim_exceeds_fills.py`.
+**Tests.** None, as nothing can trigger it now.
 
-**Cost.** None.
+**Cost.** A quote's proceeds cannot be used until the quote ends.

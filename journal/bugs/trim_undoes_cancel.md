@@ -6,8 +6,8 @@ Found by a model, testing unreleased code on real processes.
 
 **Cause.** The trim began after the cancel, and took the quote's end for the result of its own cancel.
 
-**Fix.** A trim leaves a quote alone if a cancel has come since it was set, or if the exchange no longer has it open. Its rest is sent as of the [sweeps](../sweeps.md) known before that. A cancel by id at the daemon also stops a quote's rest.
+**Fix.** It was mended, and then trimming was [taken out](../immediate-orders.md) altogether.
 
-**Tests.** `tests/repro/trim_undoes_cancel.py`.
+**Tests.** None, as nothing can trigger it now.
 
-**Cost.** One more question for each trim.
+**Cost.** A quote's proceeds cannot be used until the quote ends.

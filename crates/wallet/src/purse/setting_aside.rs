@@ -54,20 +54,6 @@ impl Purse {
         self.or_any_note(rollup, marked, need, expiry)
     }
 
-    /// Splits `part` off `note`, and returns the move and both notes, which can back immediate orders.
-    pub(crate) fn split_for_immediates(
-        seed: &veil_protocol::Seed,
-        rollup: &Rollup,
-        (note, part): (OwnedNote, Need),
-        expiry: Height,
-    ) -> Result<(Outgoing, Vec<OwnedNote>), PurseError> {
-        let mut purse = Self::new(seed.clone(), [note]);
-        let from_pays = i64::try_from(part.fee + rollup.fee()).map_err(|_| Breach::FeeTooHigh)?;
-        let step = Move { from: 0, to: None, send: part.give, from_pays };
-        let (action, _) = purse.make_move(rollup, &step, [Some(Mark::Immediate); 2], expiry)?;
-        Ok((action, purse.notes().to_vec()))
-    }
-
     /// The note that a last move makes, unless nothing can pay for that move.
     fn or_any_note(
         &mut self,

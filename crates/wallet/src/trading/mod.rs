@@ -1,6 +1,6 @@
 //! Trading on an exchange, with no I/O: which note backs an order, and what its fills make of it.
 //!
-//! A daemon adds a directory and a stream to these. The load tool keeps them for every trader.
+//! The load tool keeps these for every trader, and a daemon follows its quotes with them.
 
 mod live_order;
 mod note_pool;

@@ -47,11 +47,6 @@ impl NotePool {
         &self.idle
     }
 
-    /// Takes out the notes that are not lent.
-    pub fn drain(&mut self) -> Vec<OwnedNote> {
-        std::mem::take(&mut self.idle)
-    }
-
     /// What the lent notes held when they were lent.
     pub fn lent(&self) -> &[Balances] {
         &self.lent

@@ -67,9 +67,6 @@ pub enum Error {
         "the funds or fee tokens for this are set aside for an open offer or order; free them with `veil wallet revoke` or `veil wallet cancel`"
     )]
     SetAside,
-    /// The notes of the quotes with these names hold it beyond their needs.
-    #[error("the funds or fee tokens for this are being freed from quotes; try again")]
-    InQuotes(Vec<String>),
     #[error(
         "the funds or fee tokens for this may back another device's order, and not every exchange could be asked; give --exchange, try again, or end every order with `veil wallet revoke --all`"
     )]

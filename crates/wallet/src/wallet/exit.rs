@@ -96,7 +96,6 @@ impl Wallet {
     }
 
     async fn demand_notes(&mut self, view: &View) -> Result<(), Error> {
-        self.cover_immediates(view)?;
         let (opened, revoked) = self.to_demand(view);
         let mut calls = self.open_notes(view, &opened).await?;
         let mut is_demand = calls.iter().any(|call| matches!(call, Call::Exit(_)));

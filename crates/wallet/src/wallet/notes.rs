@@ -78,9 +78,6 @@ impl Wallet {
             (&notes.maybe_ordered, Some(Error::MaybeOrdered)),
             (&notes.exiting, Some(Error::Exiting)),
         ] {
-            if matches!(obstacle, Some(Error::SetAside)) {
-                self.check_for_trims(|spare| attempt(&[&pool, spare].concat()).is_ok())?;
-            }
             pool.extend_from_slice(more);
             match (attempt(&pool), obstacle) {
                 (Err(PurseError::Short(still)), _) => shortfall = still,

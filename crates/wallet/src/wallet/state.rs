@@ -49,8 +49,6 @@ pub(super) struct State {
     pub payouts: Vec<Payout>,
     /// The number of the last fill that has been taken from a quoter's record.
     pub fills_taken: u64,
-    /// How many entries of its log of immediate orders an exit has added to `signatures`.
-    pub immediates_covered: u64,
     /// Final deposits and exits that wait in the inbox.
     pub queued: Vec<Sending>,
     /// What the legs of the flight and the doubts have made in final batches.

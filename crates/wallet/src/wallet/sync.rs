@@ -36,7 +36,6 @@ impl Wallet {
     /// [`Self::sync`] for a command that is likely to sign actions.
     pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.recall_spare_notes().await;
         self.sync_within(PATIENCE_TO_ACT, self.visit_exchanges()).await
     }
 

@@ -8,7 +8,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 use veil_protocol::Address;
 use veil_wallet::{
-    Cancel, Command, Error, Offer, OfferRequest, OrderName, Outcome, Quoter, Request, RequestId,
+    Cancel, Command, Error, Offer, OfferRequest, OrderName, Quoter, Request, RequestId,
     RevokeRequest, Rollup, Swap, Verdict, Wallet,
 };
 
@@ -241,7 +241,7 @@ pub async fn cancel(State(quoter): State<Quoter>, Body(call): Body<CancelCall>) 
     Ok(Json(ran.map_err(|failure| failure.after_ending(&ended))?))
 }
 
-async fn run(
+pub async fn run(
     quoter: &Quoter,
     id: &str,
     wait: bool,
@@ -258,22 +258,16 @@ async fn carry_out(
 ) -> Result<Done<EffectRow>, Failure> {
     let id: RequestId = id.parse().context("request_id")?;
     let rerun = id.clone();
-    let make = async move |wallet: &mut Wallet| {
-        Ok(Command { request: request(wallet, &id).await?, id: Some(id), wait })
+    let command = async move |wallet: &mut Wallet| {
+        let command = Command { request: request(wallet, &id).await?, id: Some(id), wait };
+        Ok::<_, Failure>((command.clone(), wallet.run(command).await))
     };
-    report(quoter, &rerun, quoter.run(make).await)
-}
-
-/// Puts into words how the command with this id ran.
-pub fn report(
-    quoter: &Quoter,
-    id: &RequestId,
-    ran: Result<(Command, Outcome), Failure>,
-) -> Result<Done<EffectRow>, Failure> {
+    let ran = quoter.with_wallet(command).await.unwrap_or_else(|error| Err(error.into()));
+    quoter.look_again();
     let (command, outcome) = ran.map_err(|mut failure| {
         let is_fault =
             failure.cause.downcast_ref().is_some_and(|it| !matches!(it, Error::AmbiguousOrder));
-        if is_fault && failure.verdict == Verdict::Failed && quoter.may_have_run(id) {
+        if is_fault && failure.verdict == Verdict::Failed && quoter.may_have_run(&rerun) {
             failure.verdict = Verdict::Unknown;
         }
         failure

@@ -112,7 +112,6 @@ impl Command {
             .routes(routes!(reading::book))
             .routes(routes!(reading::order))
             .routes(routes!(reading::orders, orders::place))
-            .routes(routes!(orders::place_batch))
             .routes(routes!(commands::replace))
             .routes(routes!(commands::cancel))
             .routes(routes!(commands::revoke))

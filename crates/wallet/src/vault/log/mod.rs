@@ -86,14 +86,6 @@ impl Log {
         self.take(Step::StartAnew(self.older.with_file_name(name)))
     }
 
-    /// Has `work` done before all that comes later.
-    pub fn first_do(
-        &mut self,
-        work: impl Fn() -> io::Result<()> + Send + 'static,
-    ) -> io::Result<()> {
-        self.take(Step::Do(Box::new(work)))
-    }
-
     /// Nothing is taken while the disk fails, which bounds the queue.
     fn take(&self, step: Step) -> io::Result<()> {
         match self.failure.lock().clone() {
@@ -102,8 +94,7 @@ impl Log {
         }
     }
 
-    /// [`Self::sync`] if `durably`, and otherwise [`Self::written`].
-    pub fn confirm(&self, durably: bool) -> impl Future<Output = io::Result<()>> + use<> {
+    fn confirm(&self, durably: bool) -> impl Future<Output = io::Result<()>> + use<> {
         let (reply, done) = oneshot::channel();
         let _ = self.jobs.send(Job::Confirm { durably, reply });
         async { done.await.map_err(io::Error::other)?.map_err(io::Error::other) }
@@ -181,17 +172,5 @@ mod tests {
             flipped[at] ^= 4;
             assert!(is_refused(flipped), "flipped at {at}");
         }
-    }
-
-    #[tokio::test]
-    async fn a_disk_that_hangs_holds_up_only_those_who_wait_for_it() {
-        let (_dir, vault, _) = three_records().await;
-        let ((mut log, _), (thaw, frozen)) = (vault.log::<u8>("log").unwrap(), mpsc::channel());
-        log.first_do(move || frozen.recv().map_err(io::Error::other)).unwrap();
-        log.append(&4u8).unwrap();
-        assert_eq!(vault.read_log::<u8>("log").unwrap(), [1, 2, 3]);
-        thaw.send(()).unwrap();
-        log.written().await.unwrap();
-        assert_eq!(vault.read_log::<u8>("log").unwrap(), [1, 2, 3, 4]);
     }
 }

@@ -31,7 +31,6 @@ pub(super) enum Step {
     Append(Vec<u8>),
     /// Keeps the file under this name.
     StartAnew(PathBuf),
-    Do(Box<dyn Fn() -> io::Result<()> + Send>),
 }
 
 pub(super) struct Writer {
@@ -99,7 +98,6 @@ impl Writer {
             match step {
                 Step::Append(record) => self.unsynced.extend(record),
                 Step::StartAnew(kept) => self.start_anew(kept)?,
-                Step::Do(work) => work()?,
             }
             steps.pop_front();
         }

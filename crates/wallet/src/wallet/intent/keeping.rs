@@ -28,8 +28,6 @@ pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
     let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
     let is_unreadable = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
     claim::names(dir, &prefix).map_or_else(is_unreadable, |names| !names.is_empty())
-        // Only the wallet's key can read which ids a quoter has had.
-        || (id.is_some() && ["buy", "sell"].contains(&verb) && super::immediate::has_any(dir))
 }
 
 pub(in crate::wallet) fn unreported_name(
@@ -83,11 +81,8 @@ impl Wallet {
             }
             self.state.intents.push(intent);
         }
-        self.running = Some(Running { name: name.clone(), repeated });
+        self.running = Some(Running { name, repeated });
         self.recall_running()?;
-        if self.adopt_immediate()? {
-            self.running = Some(Running { name, repeated: true });
-        }
         if !self.is_repeat(&request, self.intent()) {
             self.running = None;
             return Err(Error::OtherTerms);

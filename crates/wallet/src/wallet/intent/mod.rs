@@ -5,9 +5,7 @@
 //! a run of the same request takes the next step, and it chooses that step from the record alone. So a
 //! first run and a rerun are the same code.
 
-mod adopting;
 pub(super) mod claim;
-pub(super) mod immediate;
 mod keeping;
 mod outcome;
 mod request;

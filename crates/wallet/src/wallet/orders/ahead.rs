@@ -10,7 +10,6 @@ use veil_rpc::NodeUrl;
 
 use super::visits::within;
 use super::{Order, OrderFill, OrderName, OrderState};
-use crate::wallet::intent::immediate::Immediates;
 use crate::wallet::intent::{Intent, Target, request_name};
 use crate::{Effect, Error, Outcome, Phrase, Request, RequestId, Vault};
 
@@ -73,15 +72,7 @@ impl Canceller<'_> {
     /// Cancels on each exchange that answers, unless its id has been used.
     pub async fn run(&self, exchanges: &[Vec<NodeUrl>]) -> Result<CancelledAhead, Error> {
         let seed = self.vault.phrase().parse::<Phrase>()?.seed();
-        // A damaged log must not stop a cancel.
-        let is_an_orders = |chain: &ChainId| {
-            let found = self.id.map(|id| Immediates::of(self.vault, chain).find(id));
-            matches!(found, Some(Ok(Some(_))))
-        };
-        let ahead = self.send(None, exchanges, &seed, is_an_orders).await;
-        if !ahead.is_whole && ahead.chain.as_ref().is_some_and(is_an_orders) {
-            return Err(Error::OtherTerms);
-        }
+        let ahead = self.send(None, exchanges, &seed).await;
         Ok(ahead.chain.map(|chain| self.earlier(&chain)).transpose()?.flatten().unwrap_or(ahead))
     }
 
@@ -127,15 +118,11 @@ impl Canceller<'_> {
         own: Option<(ExchangeClient, Vec<OrderId>)>,
         others: &[Vec<NodeUrl>],
         seed: &Seed,
-        is_id_taken: impl Fn(&ChainId) -> bool,
     ) -> CancelledAhead {
         let at_own =
             join_all(own.map(async |(client, sent)| self.cancel_at(client.ahead(), sent).await));
         let at_others = join_all(others.iter().map(async |members| {
             let (client, _) = within(ExchangeClient::connect_alone(members, seed)).await?;
-            if is_id_taken(&client.chain()) {
-                return Ok(CancelledAhead { chain: Some(client.chain()), ..Default::default() });
-            }
             self.cancel_at(client.ahead(), Vec::new()).await
         }));
         let (at_own, at_others) = tokio::join!(at_own, at_others);

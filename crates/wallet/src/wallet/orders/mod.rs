@@ -16,7 +16,6 @@ use veil_api::exchange::{
 use veil_api::gateway::Spend;
 
 pub use self::ahead::{Cancel, CancelledAhead, Canceller};
-pub(super) use self::place::{IMMEDIATE_LIFETIME_MS, limit_price, notes_of};
 pub use self::tracked::{Order, OrderFill, OrderState};
 pub(super) use self::tracked::{Tracked, Venue, ran_its_course};
 pub(super) use self::visits::{FETCHES_AT_ONCE, within};

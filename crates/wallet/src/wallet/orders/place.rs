@@ -20,7 +20,7 @@ use crate::wallet::{Amount, Error, Limit, OrderRequest, Wallet};
 use crate::{Mark, OwnedNote, Purse, PurseError, Rollup, sign_chain};
 
 /// An exchange could hold even an immediate order back for as long as its signatures are good.
-pub(in crate::wallet) const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
+const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
 /// Signing is most of what an order costs, and few immediate ones need more. Those are renewed.
 const IMMEDIATE_LINKS: usize = 16;
 const MILLION: u128 = 1_000_000;
@@ -243,7 +243,7 @@ impl Wallet {
 }
 
 /// The note that each link spends, and the last one's successor.
-pub(in crate::wallet) fn notes_of(seed: &Seed, rollup: &Rollup, chain: &Chain) -> Vec<Nullifier> {
+fn notes_of(seed: &Seed, rollup: &Rollup, chain: &Chain) -> Vec<Nullifier> {
     let last = chain.links.last().expect("a chain has links");
     let mut successors = (seed.possible_successors(rollup.chain(), &last.key, &last.salt))
         .chain(seed.successor_before_ladders(rollup.chain(), &last.key, &last.salt));
@@ -258,7 +258,7 @@ pub(in crate::wallet) fn notes_of(seed: &Seed, rollup: &Rollup, chain: &Chain) -
 }
 
 /// The worst price that `request` accepts, for each size.
-pub(in crate::wallet) async fn limit_price(
+async fn limit_price(
     client: &ExchangeClient,
     &OrderRequest { market, side, limit, .. }: &OrderRequest,
 ) -> Result<impl Fn(u64) -> Result<Rate, PurseError> + use<>, Error> {

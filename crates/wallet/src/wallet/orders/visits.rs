@@ -210,7 +210,7 @@ impl Wallet {
         }
         for report in &visit.open {
             match self.tracked(report.id) {
-                None if self.is_quoters(report) => {}
+                None if self.is_quote(report.id) => {}
                 // An old disk can bring back an order that its owner was told is over.
                 Some(known) if known.is_withdrawn() || known.state == OrderState::Rejected => {
                     let answer = within(client.cancel(report.id)).await;

@@ -9,14 +9,12 @@ use tokio::sync::watch;
 use veil_api::exchange::{
     Chain, Ending, ExchangeClient, Fill, LimitOrder, Market, OrderId, Report,
 };
-use veil_protocol::{Asset, Balances, Nullifier, Seed};
+use veil_protocol::{Nullifier, Seed};
 
 use super::calls::{Call, Calls, Signed};
 use super::switches::{Arrival, Placing, Switches};
-use super::takings::Takings;
 use super::{News, Quote, RecordedFill, StandingQuote};
 use crate::trading::{Followed, LiveOrder};
-use crate::wallet::intent::immediate::Writer;
 use crate::{Error, GenuineReceipt, OrderFill, OwnedNote, Rollup};
 
 const NAMES_MAX: usize = 4096;
@@ -27,8 +25,6 @@ pub(super) type Turn = Arc<tokio::sync::Mutex<()>>;
 pub(super) struct Board {
     pub calls: Calls,
     pub switches: Switches,
-    pub immediates: Writer,
-    pub takings: Takings,
     slots: BTreeMap<String, Slot>,
     names: BTreeMap<OrderId, String>,
     /// By fills that the wallet has yet to take over.
@@ -45,8 +41,6 @@ pub(super) struct Slot {
     pub note: Option<OwnedNote>,
     /// The most links of a quote on that note that an exit would cover.
     links: usize,
-    /// Its next note is to hold no more than its quote needs.
-    is_trimmed: bool,
     /// The oldest first. There are two while one replaces the other.
     pub orders: Vec<Live>,
     /// Its orders may not be as they are here.
@@ -58,16 +52,6 @@ pub(super) struct Slot {
     pub stopped: Option<Instant>,
     /// The order that its last call left standing, and that call's arrival.
     pub last_set: Option<(OrderId, Arrival)>,
-}
-
-/// How much a quote's new note holds beyond what the quote needs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Room {
-    None,
-    /// It is the name's first.
-    Little,
-    /// The name has outgrown or used up a note before.
-    Much,
 }
 
 /// A change that has no result yet.
@@ -85,8 +69,6 @@ pub(super) struct Live {
     pub order: LiveOrder,
     pub quote: Quote,
     pub signed_at: Instant,
-    /// When the call that placed it arrived.
-    set_at: Instant,
     /// The note that each link spends.
     pub notes: Vec<Nullifier>,
     /// It has a fill that could not be checked.
@@ -96,9 +78,9 @@ pub(super) struct Live {
 }
 
 impl Board {
-    pub fn new(calls: Calls, immediates: Writer) -> Self {
-        let (switches, takings, slots, names, spent, orders) = Default::default();
-        Self { calls, switches, immediates, takings, slots, names, spent, orders }
+    pub fn new(calls: Calls) -> Self {
+        let (switches, slots, names, spent, orders) = Default::default();
+        Self { calls, switches, slots, names, spent, orders }
     }
 
     /// Whether `order` is or was one of the quoter's.
@@ -109,52 +91,11 @@ impl Board {
     /// The notes that the wallet must leave alone.
     pub fn reserved(&self) -> HashSet<Nullifier> {
         let mut reserved = self.spent.clone();
-        reserved.extend(self.takings.orders.values().flat_map(|taking| &taking.notes));
         for slot in self.slots.values() {
             reserved.extend(slot.note.iter().filter(|_| slot.is_used()).map(OwnedNote::nullifier));
             reserved.extend(slot.orders.iter().flat_map(|order| &order.notes));
         }
         reserved
-    }
-
-    /// Gives immediate orders those of `notes` that no idle name keeps, or all if none of those `fits`.
-    pub fn stock(&mut self, mut notes: Vec<OwnedNote>, fits: impl Fn(&OwnedNote) -> bool) {
-        let (reserved, held) = (self.reserved(), self.slots.values().flat_map(|slot| &slot.note));
-        let kept: HashSet<_> = held.map(OwnedNote::key).collect();
-        notes.retain(|note| !reserved.contains(&note.nullifier()));
-        if notes.iter().any(|note| fits(note) && !kept.contains(&note.key())) {
-            notes.retain(|note| !kept.contains(&note.key()));
-        }
-        notes.iter().for_each(|note| self.take_from_names(note));
-        self.takings.stock(notes);
-    }
-
-    /// For each standing quote, its note as if that held only what the quote does not need.
-    pub fn surpluses(&self, rollup: &Rollup) -> Vec<(String, OwnedNote)> {
-        let surplus = |(name, slot): (&String, &Slot)| {
-            let [Live { order, quote, .. }] = &slot.orders[..] else { return None };
-            let rest =
-                LimitOrder { size: order.signed.size.checked_sub(order.filled)?, ..order.signed };
-            let (given, _) = rest.side.give_and_get(rest.size, rest.total().ok()?);
-            let spare = |asset| {
-                order.note.held(asset).saturating_sub(if asset == rest.assets().0 {
-                    given
-                } else {
-                    0
-                })
-            };
-            // Its fills and the move that frees the rest have to be paid for.
-            let fee_tokens =
-                spare(Asset::FEE).saturating_sub((u64::from(quote.fills) + 2) * rollup.fee() / 2);
-            let others = order.note.balances.held().map(|slot| (slot.asset, spare(slot.asset)));
-            let others =
-                Vec::from_iter(others.filter(|(asset, spare)| *asset != Asset::FEE && *spare > 0));
-            Some((
-                name.clone(),
-                OwnedNote { balances: Balances::of(fee_tokens, &others)?, ..order.note.clone() },
-            ))
-        };
-        self.slots.iter().filter_map(surplus).collect()
     }
 
     /// Has `send` put an order into the stream, wholly before or after any switch that fires.
@@ -201,15 +142,6 @@ impl Board {
         if let Some(slot) = slot.filter(|slot| slot.order_ids().iter().all(|id| *id == order)) {
             slot.stopped = Some(Instant::now());
         }
-    }
-
-    /// The name's order, unless a cancel or a switch has come since it was set.
-    pub fn unstopped(&self, name: &str) -> Option<OrderId> {
-        let slot = &self.slots[name];
-        let live = slot.orders.last()?;
-        let is_stopped = slot.stopped >= Some(live.set_at)
-            || self.switches.has_stopped(live.set_at, Placing::Quotes, live.quote.market);
-        (!is_stopped).then_some(live.order.id)
     }
 
     /// The notes of the names under which nothing stands.
@@ -267,15 +199,11 @@ impl Board {
 
     /// Gives `note` to `name`, and takes it from any idle name that had it.
     pub fn assign(&mut self, name: &str, note: OwnedNote, links: usize) {
-        self.take_from_names(&note);
-        let slot = self.slot(name);
-        (slot.note, slot.links) = (Some(note), links);
-    }
-
-    fn take_from_names(&mut self, note: &OwnedNote) {
         for slot in self.slots.values_mut() {
             slot.note.take_if(|held| held.key() == note.key());
         }
+        let slot = self.slot(name);
+        (slot.note, slot.links) = (Some(note), links);
     }
 
     pub fn add(&mut self, name: &str, order: Live) {
@@ -291,10 +219,7 @@ impl Board {
 
     /// The number of fills that the board has, if `report` counts more.
     pub fn behind(&mut self, report: &Report) -> Option<u32> {
-        let taken = self.takings.orders.get(&report.id).map(|taking| taking.order.fills);
-        taken
-            .or_else(|| Some(self.live(report.id)?.order.fills))
-            .filter(|known| *known < report.fills)
+        Some(self.live(report.id)?.order.fills).filter(|known| *known < report.fills)
     }
 
     pub fn live(&mut self, order: OrderId) -> Option<&mut Live> {
@@ -311,12 +236,6 @@ impl Board {
         unix_ms: u64,
     ) -> Option<RecordedFill> {
         let Fill { order: id, index, .. } = fill.1;
-        if let Some(taking) = self.takings.orders.get_mut(&id) {
-            let recorded = follow(&mut taking.order, seed, rollup, fill, unix_ms)?;
-            self.spent.insert(recorded.fill.spent);
-            taking.fills.send_modify(|fills| fills.push(recorded.fill.clone()));
-            return Some(recorded);
-        }
         let name = self.names.get(&id)?;
         let slot = self.slots.get_mut(name)?;
         let is_its = |it: &&mut Live| it.order.id == id && it.order.fills <= index;
@@ -375,19 +294,6 @@ impl Slot {
         self.order_ids()
     }
 
-    pub fn trim(&mut self) {
-        (self.note, self.is_trimmed) = (None, true);
-    }
-
-    /// Lets go of its note, and says what the next should be like.
-    pub fn outgrow_note(&mut self) -> Room {
-        match (self.note.take(), std::mem::take(&mut self.is_trimmed)) {
-            (_, true) => Room::None,
-            (None, _) => Room::Little,
-            (Some(_), _) => Room::Much,
-        }
-    }
-
     pub fn note_for(
         &self,
         rollup: &Rollup,
@@ -408,12 +314,11 @@ impl Slot {
 }
 
 impl Live {
-    pub fn new(order: LiveOrder, chain: &Chain, quote: Quote, set_at: Instant) -> Self {
+    pub fn new(order: LiveOrder, chain: &Chain, quote: Quote) -> Self {
         Self {
             order,
             quote,
             signed_at: Instant::now(),
-            set_at,
             notes: spent_by(chain).collect(),
             is_behind: false,
             is_superseded: false,
@@ -453,8 +358,6 @@ pub(in crate::wallet) struct Behind {
     pub(super) board: Arc<Mutex<Board>>,
     pub(super) client: watch::Receiver<Option<ExchangeClient>>,
     pub(super) arrival: Arrival,
-    /// Its caller can [trim quotes](Error::InQuotes), and then ask again.
-    pub(super) may_trim: bool,
 }
 
 /// The note that each link spends.

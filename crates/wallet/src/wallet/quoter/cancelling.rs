@@ -30,9 +30,6 @@ impl Quoter {
         if let Some(earlier) = canceller.earlier(&chain)? {
             return Ok(earlier);
         }
-        if shared.board.lock().immediates.may_have(id) {
-            return Err(Error::OtherTerms);
-        }
         if let Some(order) = cancel.order.as_ref().and_then(OrderName::whole) {
             shared.board.lock().stop_rest_of(order);
         }
@@ -44,7 +41,7 @@ impl Quoter {
         let others =
             Vec::from_iter(shared.terms.borrow().connection.exchanges.iter().skip(1).cloned());
         let mut ahead = canceller
-            .send(shared.client().ok().map(|own| (own, sent)), &others, &shared.seed, |_| false)
+            .send(shared.client().ok().map(|own| (own, sent)), &others, &shared.seed)
             .await;
         ahead.is_whole &= shared.client().is_ok() && !*shared.has_other_venues.lock();
         // The wallet spends the notes only of the orders that it is told of.

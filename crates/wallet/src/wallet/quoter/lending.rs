@@ -1,16 +1,13 @@
 //! The wallet's side of a quoter: lending it notes, and taking over its fills.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::time::Duration;
+use std::collections::{HashMap, HashSet};
 
-use tokio::time::timeout;
 use veil_api::exchange::{
-    ExchangeClient, ExchangeError, Kind, LINKS_MAX, LimitOrder, Market, OrderId, Report, Side,
-    fee_share,
+    ExchangeClient, ExchangeError, LINKS_MAX, LimitOrder, Market, OrderId, Side, fee_share,
 };
-use veil_protocol::{Asset, Balances, Nullifier};
+use veil_protocol::{Asset, Nullifier};
 
-use super::board::{Behind, Room};
+use super::board::Behind;
 use super::record::{Record, RecordedFill};
 use super::switches::Placing;
 use crate::purse::LINKS_FEW;
@@ -19,13 +16,7 @@ use crate::wallet::flight::explain_own;
 use crate::wallet::notes::Notes;
 use crate::wallet::state::chain_tag;
 use crate::wallet::view::View;
-use crate::{
-    Cost, Error, NotePool, Outgoing, OwnedNote, Purse, RequestId, Rollup, Totals, VaultError,
-    Wallet, totals,
-};
-
-/// The note of an order that takes longer stays set aside.
-const RECALL_PATIENCE: Duration = Duration::from_secs(1);
+use crate::{Error, Outgoing, OwnedNote, Purse, Rollup, Totals, VaultError, Wallet, totals};
 
 /// The orders and times of fills, by the notes that they spent.
 #[derive(Default)]
@@ -39,7 +30,8 @@ pub(super) struct Wanted {
     pub name: String,
     pub order: LimitOrder,
     pub links: usize,
-    pub room: Room,
+    /// It has outgrown or used up a note before.
+    pub is_refill: bool,
 }
 
 impl Wallet {
@@ -55,11 +47,18 @@ impl Wallet {
         let roomy = with_room(self.rollup(), wanted, &totals(&notes.free));
         let (mut moves, mut planned) = (Vec::new(), Vec::new());
         for (wanted, roomy) in wanted.iter().zip(roomy) {
-            let mut set_aside =
-                |order| self.set_aside(&view, &mut notes, order, wanted.room, &mut moves);
+            let mut set_aside = |order| self.set_aside(&view, &mut notes, order, &mut moves);
             planned.push(set_aside(roomy).or_else(|_| set_aside((wanted.order, wanted.links))));
         }
-        let (cost, sent) = self.send_moves(&mut view, moves).await;
+        let before = self.state.receipted.len();
+        let sent = self.send(&mut view, moves).await.map_err(explain_own);
+        let fee = self
+            .state
+            .receipted
+            .iter()
+            .skip(before)
+            .map(|held| held.event.fee.unsigned_abs())
+            .sum();
         let mut lent = Vec::new();
         for (wanted, note) in wanted.iter().zip(&planned) {
             if let Some(note) = note.as_ref().ok().and_then(|note| view.note(note)) {
@@ -72,7 +71,7 @@ impl Wallet {
         self.save()?;
         let mut board = self.behind().board.lock();
         lent.into_iter().for_each(|(wanted, note)| board.assign(&wanted.name, note, wanted.links));
-        sent.map(|()| (cost.fee, planned.into_iter().map(Result::err).collect()))
+        sent.map(|()| (fee, planned.into_iter().map(Result::err).collect()))
     }
 
     /// Plans a note for `order`, and leaves the free `notes` as they will be without it.
@@ -81,10 +80,9 @@ impl Wallet {
         view: &View,
         notes: &mut Notes,
         (order, links): (LimitOrder, usize),
-        room: Room,
         moves: &mut Vec<Outgoing>,
     ) -> Result<Nullifier, Error> {
-        let is_fit = |note: &Nullifier| room != Room::None && self.state.exposures.is_shown(note);
+        let is_fit = |note: &Nullifier| self.state.exposures.is_shown(note);
         let hidden = notes.free.iter().map(OwnedNote::nullifier).filter(|note| !is_fit(note));
         let (hidden, soon) = (Vec::from_iter(hidden), self.action_expiry(view));
         let (found, mut left) = self.plan(notes, |purse: &mut Purse| {
@@ -97,73 +95,8 @@ impl Wallet {
         Ok(Nullifier::of_key(&found.then.0))
     }
 
-    /// Lends immediate orders every free note that an exchange may see. First it splits some, until
-    /// `wanted` of them can back `order`. Returns what that cost.
-    pub(super) async fn stock(
-        &mut self,
-        order: &LimitOrder,
-        links: usize,
-        wanted: usize,
-    ) -> Result<Cost, Error> {
-        let mut view = self.sync_to_act().await?;
-        self.require_operator(&mut view)?;
-        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
-        let fits = |note: &OwnedNote| note.links_for(&rollup, order) >= links;
-        let (mut pool, mut moves) = (NotePool::from_iter(self.spare_notes(&view)), Vec::new());
-        // This tells the pool how large its notes must stay.
-        if let Some(note) = pool.lend(&rollup, order, links) {
-            pool.give_back(&note.balances.clone(), Some(note));
-            for _ in pool.idle().iter().filter(|note| fits(note)).count()..wanted {
-                let halved = pool
-                    .halve(order.assets().0)
-                    .filter(|(_, half)| half.fee >= 4 * links as u64 * rollup.fee());
-                let Some(Ok((split, notes))) =
-                    halved.map(|it| Purse::split_for_immediates(&self.seed, &rollup, it, soon))
-                else {
-                    break;
-                };
-                moves.push(split);
-                notes.into_iter().for_each(|note| pool.add(note));
-            }
-        }
-        let (cost, sent) = self.send_moves(&mut view, moves).await;
-        if self.state.flight.is_some() {
-            return sent.map(|()| cost);
-        }
-        let notes = self.spare_notes(&view);
-        self.behind().board.lock().stock(notes, fits);
-        Ok(cost)
-    }
-
-    fn spare_notes(&self, view: &View) -> Vec<OwnedNote> {
-        let mut notes = self.sort(view).free;
-        notes.retain(|note| self.state.exposures.is_shown(&note.nullifier()));
-        notes
-    }
-
-    async fn send_moves(
-        &mut self,
-        view: &mut View,
-        moves: Vec<Outgoing>,
-    ) -> (Cost, Result<(), Error>) {
-        let before = self.state.receipted.len();
-        let sent = self.send(view, moves).await.map_err(explain_own);
-        let made = self.state.receipted.iter().skip(before);
-        let fee = made.clone().map(|held| held.event.fee.unsigned_abs()).sum();
-        (Cost { fee, moves: made.map(|held| held.receipt.clone()).collect() }, sent)
-    }
-
     fn behind(&self) -> &Behind {
         self.quoter.as_ref().expect("only a quoter asks for this")
-    }
-
-    /// Takes back the notes of immediate orders, which ask for them again once the directory is free.
-    pub(in crate::wallet) async fn recall_spare_notes(&self) {
-        if let Some(Behind { board, .. }) = &self.quoter {
-            board.lock().takings.recall();
-            let mut loans = board.lock().takings.watch_loans();
-            drop(timeout(RECALL_PATIENCE, loans.wait_for(|lent| *lent == 0)).await);
-        }
     }
 
     /// An idle name must not set its next quote on a note that a command has spent or signed for.
@@ -179,42 +112,6 @@ impl Wallet {
             .chain(self.state.offers.iter().map(|open| open.offer.nullifier));
         let used = used.filter(|note| idle.contains(note)).collect();
         self.behind().board.lock().drop_idle_notes(&used);
-    }
-
-    pub(super) fn ask_for_trims(&mut self) {
-        self.quoter.iter_mut().for_each(|quoter| quoter.may_trim = true);
-    }
-
-    /// Fails with the quotes to trim, if what their notes can spare `is_enough` for a plan.
-    pub(in crate::wallet) fn check_for_trims(
-        &self,
-        is_enough: impl Fn(&[OwnedNote]) -> bool,
-    ) -> Result<(), Error> {
-        let Some(quoter) = self.quoter.as_ref().filter(|it| it.may_trim) else { return Ok(()) };
-        let surpluses = quoter.board.lock().surpluses(self.rollup());
-        let is_enough = |assets: &BTreeSet<Asset>| {
-            let with_only = |(_, note): &(_, OwnedNote)| {
-                let held = |asset| if assets.contains(&asset) { note.held(asset) } else { 0 };
-                let others =
-                    assets.iter().filter(|it| **it != Asset::FEE).map(|it| (*it, held(*it)));
-                let balances =
-                    Balances::of(held(Asset::FEE), &Vec::from_iter(others.filter(|it| it.1 > 0)))?;
-                Some(OwnedNote { balances, ..note.clone() })
-            };
-            is_enough(&Vec::from_iter(surpluses.iter().filter_map(with_only)))
-        };
-        let mut assets =
-            BTreeSet::from_iter(totals(surpluses.iter().map(|(_, note)| note)).into_keys());
-        if !is_enough(&assets) {
-            return Ok(());
-        }
-        for asset in assets.clone() {
-            assets.remove(&asset);
-            assets.extend((!is_enough(&assets)).then_some(asset));
-        }
-        let needed =
-            surpluses.iter().filter(|(_, note)| assets.iter().any(|it| note.held(*it) > 0));
-        Err(Error::InQuotes(needed.map(|(name, _)| name.clone()).collect()))
     }
 
     /// Takes over the fills that a quoter of this directory has recorded, whether or not it still runs.
@@ -289,17 +186,6 @@ impl Wallet {
         board.lock().past_switches(*arrival, client, (id, market), send)
     }
 
-    /// Whether the quoter follows an open order by itself. An immediate one will soon have ended.
-    pub(in crate::wallet) fn is_quoters(&self, report: &Report) -> bool {
-        self.is_quote(report.id)
-            || (self.quoter.is_some() && report.order.kind == Kind::ImmediateOrCancel)
-    }
-
-    /// Only a running quoter can rule that out without a look at its log.
-    pub(in crate::wallet) fn quoter_may_have_run(&self, id: &RequestId) -> bool {
-        self.quoter.as_ref().is_none_or(|it| it.board.lock().immediates.may_have(id))
-    }
-
     pub(in crate::wallet) fn is_quote(&self, order: OrderId) -> bool {
         self.quoter.as_ref().is_some_and(|it| it.board.lock().is_quote(order))
     }
@@ -321,11 +207,7 @@ fn with_room(rollup: &Rollup, wanted: &[Wanted], free: &Totals) -> Vec<(LimitOrd
     }
     let held = |asset| free.get(&asset).map_or(0, |units| *units);
     let fill_cost = u128::from(fee_share(rollup.flat_fee()).units().unsigned_abs().max(1));
-    let roomy = |&Wanted { order, links, room, .. }: &Wanted| {
-        if room == Room::None {
-            return (order, links);
-        }
-        let is_refill = room == Room::Much;
+    let roomy = |&Wanted { order, links, is_refill, .. }: &Wanted| {
         let (give, size, parts) =
             (order.assets().0, u128::from(order.size), if is_refill { 4 } else { 256 });
         let spare = held(give).saturating_sub(needed[&give]);

@@ -137,13 +137,11 @@ impl Shared {
                 } else if !self.board.lock().is_quote(report.id) {
                     self.look_again.notify_one();
                 }
-                self.board.lock().takings.unended.remove(&report.id);
                 // Its fills came before it, so they are on the board or held.
                 self.take_ending(&report);
             }
             Event::Prices(market, prices) => self.tell([News::Prices(market, prices)]),
             Event::Reconnected => {
-                self.board.lock().takings.forget_unended();
                 self.note_new_stream();
                 let names = self.board.lock().used_names();
                 self.settle_in_turn(client, names);
@@ -159,8 +157,7 @@ impl Shared {
     }
 
     pub(super) fn leave_to_wallet(&self, order: OrderId) {
-        let board = self.board.lock();
-        if !board.is_quote(order) && !board.takings.unended.contains(&order) {
+        if !self.board.lock().is_quote(order) {
             self.changed.lock().insert(order);
             self.look_again.notify_one();
         }

@@ -11,21 +11,17 @@ mod doubts;
 mod elsewhere;
 mod fills;
 mod held;
-mod immediate;
 mod lease;
 mod lending;
 mod link;
 mod news;
-mod queue;
 mod quote;
 mod record;
 mod refilling;
 mod requote;
 mod round;
 mod switches;
-mod takings;
 mod trades;
-mod trimming;
 mod voiding;
 mod watch;
 
@@ -101,7 +97,6 @@ struct Shared {
     changed: Mutex<BTreeSet<OrderId>>,
     look_again: Notify,
     commands: Arc<Semaphore>,
-    queue: queue::Queue,
     is_closing: latest::Sender<bool>,
     _only_quoter: std::fs::File,
 }
@@ -111,8 +106,6 @@ struct Shared {
 struct Terms {
     connection: Connection,
     height: Height,
-    /// How many are final.
-    batches: u64,
 }
 
 impl Quoter {
@@ -123,8 +116,6 @@ impl Quoter {
         let only_quoter = vault.lock_alone(&format!("quotes-{tag}-lock"))?;
         let (calls, unwatched) = calls::Calls::open(&vault, &format!("quotes-{tag}"), calls::KEPT)?;
         let record = Record::open(&vault, &format!("fills-{tag}"), Record::FILE_FILLS)?;
-        let immediates =
-            crate::wallet::intent::immediate::Writer::open(&vault, *connection.rollup().chain())?;
         let mut wallet = Wallet::open(vault, connection).await?;
         let view = wallet.sync_with_ledger().await?;
         wallet.save()?;
@@ -133,17 +124,13 @@ impl Quoter {
         let shared = Arc::new(Shared {
             vault: vault.share(),
             seed,
-            terms: latest::Sender::new(Terms {
-                connection,
-                height: view.height(),
-                batches: view.ledger.finalized.rollup.batches,
-            }),
+            terms: latest::Sender::new(Terms { connection, height: view.height() }),
             client: latest::Sender::new(None),
             others: Mutex::default(),
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
-            board: Arc::new(Board::new(calls, immediates).into()),
+            board: Arc::new(Board::new(calls).into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
             held: Held::new(unwatched).into(),
@@ -156,7 +143,6 @@ impl Quoter {
             changed: Mutex::default(),
             look_again: Notify::new(),
             commands: Semaphore::new(COMMANDS_MAX).into(),
-            queue: Default::default(),
             is_closing: latest::Sender::new(false),
             _only_quoter: only_quoter,
         });
@@ -209,7 +195,7 @@ impl Quoter {
 
     /// Whether a command with this id has been begun, at any time.
     pub fn may_have_run(&self, id: &RequestId) -> bool {
-        self.shared.has_begun(id)
+        crate::may_have_run(self.shared.vault.dir(), "", Some(id))
     }
 
     /// Has the news tell of whatever a command has just done to orders.
@@ -314,8 +300,7 @@ impl Shared {
     ) -> Result<T, Error> {
         let turn = self.commands.clone().try_acquire_owned().map_err(|_| Error::TooManyCommands)?;
         let (board, client) = (self.board.clone(), self.client.subscribe());
-        let (mut vault, behind) =
-            (self.vault.share(), Behind { board, client, arrival, may_trim: false });
+        let (mut vault, behind) = (self.vault.share(), Behind { board, client, arrival });
         let connection = self.terms.borrow().connection.clone();
         let ((reply, result), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
         let run = async move || {

@@ -10,7 +10,7 @@ use super::{Arrival, News, Quote, Requote, Requoted, Shared, StandingQuote};
 use crate::wallet::orders::within;
 
 /// A quote that is off the book for longer may be wanted no more.
-pub(super) const GAP_MAX: Duration = Duration::from_secs(2);
+const GAP_MAX: Duration = Duration::from_secs(2);
 
 impl Shared {
     /// Takes in the end of an order, and tells of it once it is known whether the rest is back.
@@ -57,12 +57,7 @@ impl Shared {
     }
 
     /// What is left of `quote` in whole lots, until the time at which it would have ended.
-    pub(super) async fn rest_of(
-        &self,
-        quote: &Quote,
-        filled: u64,
-        signed_at: Instant,
-    ) -> Option<Quote> {
+    async fn rest_of(&self, quote: &Quote, filled: u64, signed_at: Instant) -> Option<Quote> {
         let rules = within(self.client().ok()?.rules(quote.market)).await.ok()?;
         let size = rules.in_lots(quote.market, quote.size.checked_sub(filled)?);
         let lifetime_ms = quote.lifetime_ms.checked_sub(signed_at.elapsed().as_millis() as u64)?;

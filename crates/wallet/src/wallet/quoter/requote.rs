@@ -187,7 +187,7 @@ impl Requoting<'_> {
         for round in 0..ROUNDS {
             if round > 0 {
                 try_join_all(self.open().into_iter().map(|index| self.clear(index))).await?;
-                self.borrow(round + 1 < ROUNDS).await;
+                self.borrow().await;
             }
             self.send_round().await?;
             if self.open().is_empty() {
@@ -272,9 +272,8 @@ impl Requoting<'_> {
         Ok(())
     }
 
-    /// Gets a note from the wallet for each open change whose own will not do. If other quotes are
-    /// trimmed for one, it stays open.
-    async fn borrow(&mut self, may_trim: bool) {
+    /// Gets a note from the wallet for each open change whose own will not do.
+    async fn borrow(&mut self) {
         let (mut indexes, mut wanted) = (Vec::new(), Vec::new());
         for index in self.open() {
             let Requote { name, quote: Some(quote) } = &self.changes[index] else { continue };
@@ -288,34 +287,27 @@ impl Requoting<'_> {
                 drop(board);
                 self.refuse(index, &error);
             } else if board.slot(name).note_for(&self.rollup, &order, quote).is_none() {
-                let room = board.slot(name).outgrow_note();
+                let is_refill = board.slot(name).note.take().is_some();
                 indexes.push(index);
-                wanted.push(Wanted { name: name.clone(), order, links: quote.fills.into(), room });
+                wanted.push(Wanted {
+                    name: name.clone(),
+                    order,
+                    links: quote.fills.into(),
+                    is_refill,
+                });
             }
         }
         if wanted.is_empty() {
             return;
         }
         self.release_finished();
-        let lend = async move |wallet: &mut crate::Wallet| {
-            if may_trim {
-                wallet.ask_for_trims();
-            }
-            wallet.lend(&wanted).await
-        };
+        let lend = async move |wallet: &mut crate::Wallet| wallet.lend(&wanted).await;
         let lent = self.shared.with_wallet(self.arrival, lend).await;
         match lent.flatten() {
             Ok((fee, lent)) => {
                 self.fee += fee;
                 let refused = indexes.into_iter().zip(lent).filter_map(|(at, it)| Some((at, it?)));
-                let mut roomy = BTreeSet::new();
-                for (index, error) in refused {
-                    match error {
-                        Error::InQuotes(names) => roomy.extend(names),
-                        error => self.refuse(index, &error),
-                    }
-                }
-                self.shared.trim(roomy.into_iter().collect()).await;
+                refused.for_each(|(index, error)| self.refuse(index, &error));
             }
             Err(error) => indexes.into_iter().for_each(|index| self.refuse(index, &error)),
         }

@@ -205,7 +205,7 @@ impl Requoting<'_> {
             }
             return None;
         }
-        let (id, live) = (order.id, Live::new(order, &chain, quote, self.arrival.at));
+        let (id, live) = (order.id, Live::new(order, &chain, quote));
         board.add(name, live);
         let (lifetime_ms, shown) = (Some(quote.lifetime_ms), Some(quote.price));
         let conditions = Conditions { lifetime_ms, shown, ..Conditions::default() };

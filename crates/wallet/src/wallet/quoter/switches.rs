@@ -80,7 +80,7 @@ impl Switches {
     }
 
     /// Whether a cancel or the timer has ended such orders `since` then.
-    pub fn has_stopped(&self, since: Instant, placing: Placing, market: Market) -> bool {
+    fn has_stopped(&self, since: Instant, placing: Placing, market: Market) -> bool {
         let stopped = |kind| {
             let markets = [None, Some(market), Some(market.inverse())];
             markets.iter().any(|market| self.stops.get(&(kind, *market)) >= Some(&since))

@@ -45,7 +45,6 @@ impl Shared {
                     self.terms.send_modify(|terms| {
                         terms.connection.follow(&status);
                         terms.height = status.finalized.height;
-                        terms.batches = status.finalized.rollup.batches;
                     });
                     self.look_again.notify_one();
                 }

@@ -1,0 +1,38 @@
+# Tests that were changed with the fixes
+
+A fault test may be replaced only by one as strict. A model that wrote none of these changes read each against its earlier form. It ran none of them.
+
+## As strict, or stricter
+
+| Test | Change | Why it still holds |
+|---|---|---|
+| Eight scripts on exits | `exit` became `exit --force` | That is the path that they were written for. Checks and timings are the same |
+| `status_shows_trade_time.py` | Trades come early and late in a block by turns | The limit is the same. A status that leaks gives equal delays, and still fails |
+| The wallet's log with a torn end | It tears a record that was not synced | The assertions are the same, and a new test has a synced record that is cut |
+| Stolen keys | They run under the fourth rules | Every assertion is kept, and new tests pin what the third rules do |
+| The fixtures | `beddc04` replaces `0.4.0`, which was never released | The counts are the same, and two tests are new |
+| Leases and lifetimes | `is_due` takes the engine's time | One assertion went, that a clock that is set back must be logged. The order's ending is still checked |
+| A retry under a lower fee | `is_retry_of` replaces a comparison of ids | It still needs the same receipt |
+| A late action's status | It is also checked before any receipt is attached | Stricter |
+| The roster, the tracker and the vectors | Names and files | No value changed |
+| `.ci/tests` | A suite that fails no longer stops the later ones | It still fails the run |
+
+`tests/repro/run.py` is new. It runs each script once, and an open bug must fail with its own finding, not in its set-up. It runs no control, and CI skips the four scripts that need an old release.
+
+## The quick fault schedules
+
+Every seed, scenario, workload, limit and promise is the same. Each schedule now has five cores of its own, where nine used to share the machine. That is easier on timing, and it is the point:
+the checker called a starved cluster healthy, and such a cluster rightly refuses trades.
+
+A new schedule on two cores waives only `HealthyTradesPass` and `RefusalsArePrompt`, which are both about refusals. It keeps the deadline and every check for loss. It has one seed, with a
+killed leader and reorganizations, so no test has a starved cluster beside an old disk, an exchange or a wallet's commands.
+
+## Less is checked
+
+| Test | What is lost |
+|---|---|
+| `far_resends.py` was deleted | It filled the list of refusals with a million resends on real processes. CI had never run it, and only unit tests cover that limit |
+| `crowd.py`, `wallet_costs.py` and `meter.py` were deleted | They measured, and checked no limit |
+| Immediate orders side by side | Nine calls replace a batch of 42, as the daemon no longer has that call |
+| An immediate order whose daemon died | `immediate_trades_twice.py` replaces it. It kills at the first fill, so not always before the answer, and it compares only the total bought with the total reported. The old test always lost the answer, and wanted exactly one fill |
+| Trimming of quotes, and the log of immediate orders | Their tests went with the features |

@@ -19,6 +19,7 @@ const TAKE_IN_PATIENCE: Duration = Duration::from_secs(90);
 const BLOCK_SLACK: Duration = Duration::from_secs(20);
 /// An exit looks this often for notes that have moved or are parked while others wait.
 const REVIEW_BLOCKS: u32 = 10;
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 /// A batch that takes longer to fill is on a chain so quiet that waiting would hide little.
 const SEALING_PATIENCE: Duration = Duration::from_secs(20);
@@ -42,6 +43,8 @@ pub(super) enum Goal {
     Confirmation { batches: u64, deadline: Height },
     /// The ledger has had some time to recover.
     LedgerBack,
+    /// A refusal has had some time to pass.
+    AnotherTry,
 }
 
 impl Wallet {
@@ -76,6 +79,7 @@ impl Goal {
             }
             Self::Confirmation { .. } => "the ledger to confirm what the operator has shown",
             Self::LedgerBack => "the ledger to come back",
+            Self::AnotherTry => "the operator to take the withdrawals",
         }
     }
 }
@@ -103,6 +107,10 @@ impl Connection {
                 while is_open(&status.finalized) {
                     status = self.ledger.next_status(&status).await?;
                 }
+                Ok(())
+            }
+            Goal::AnotherTry => {
+                sleep(REFUSAL_PAUSE).await;
                 Ok(())
             }
             Goal::LedgerBack => {

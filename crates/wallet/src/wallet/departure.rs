@@ -2,10 +2,10 @@
 //!
 //! A forced exit shows everyone a note's balances and where it came from. A withdrawal shows neither.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::time::timeout;
-use veil_protocol::{Asset, DEADLINE_BLOCKS, Height};
+use veil_protocol::{Asset, DEADLINE_BLOCKS, Height, Refusal, Unavailable};
 
 use super::awaiting::Goal;
 use super::view::View;
@@ -14,6 +14,8 @@ use crate::{OwnedNote, totals};
 
 /// The longest that a slow operator can put the demands off by, beside the deadline of its receipts.
 const WITHDRAWING_PATIENCE: Duration = Duration::from_secs(60);
+/// An operator that says for longer that a part of it is down does not count as working.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Wallet {
     pub(super) async fn leave(&mut self, until_empty: bool) -> Result<Exited, Error> {
@@ -29,7 +31,7 @@ impl Wallet {
         if self.connection.gateway().is_err() {
             return Ok(None);
         }
-        let Ok(view) = timeout(WITHDRAWING_PATIENCE, self.withdraw_everything()).await else {
+        let Ok(view) = timeout(WITHDRAWING_PATIENCE, self.outwait_refusals()).await else {
             return Ok(None);
         };
         let mut view = view?;
@@ -52,6 +54,19 @@ impl Wallet {
             && !view.ledger.head.frozen
     }
 
+    /// Showing notes to everyone cannot be undone, so a refusal that passes is no reason for it.
+    async fn outwait_refusals(&mut self) -> Result<View, Error> {
+        let started = Instant::now();
+        loop {
+            match self.withdraw_everything().await {
+                Err(error) if may_pass(&error, started.elapsed()) => {
+                    self.wait_for(Goal::AnotherTry).await?;
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Ends every offer and order by spending its note, as no exchange may hold an exit up.
     async fn withdraw_everything(&mut self) -> Result<View, Error> {
         let mut view = self.sync_without_exchanges().await?;
@@ -67,10 +82,16 @@ impl Wallet {
             let notes = view.notes().map(OwnedNote::nullifier);
             notes.filter(|note| wallet.state.exposures.is_shown(note)).collect()
         };
-        self.spend_notes(&mut view, shown).await?;
-        if let Some(batch) = self.batch_to_keep_clear_of(&view) {
-            self.keep_distance(batch, &[]).await?;
-            view = self.sync_without_exchanges().await?;
+        let mut has_waited = false;
+        // A trade during the wait shows a note again.
+        loop {
+            self.spend_notes(&mut view, shown).await?;
+            let Some(batch) = self.batch_to_keep_clear_of(&view) else { break };
+            // A bot that trades on would never let it end.
+            let kept =
+                Vec::from_iter(view.notes().filter(|_| has_waited).map(OwnedNote::nullifier));
+            self.keep_distance(batch, &kept).await?;
+            (view, has_waited) = (self.sync_without_exchanges().await?, true);
         }
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         // The fee token last, as it pays for the others.
@@ -89,5 +110,37 @@ impl Wallet {
             }
         }
         Ok(view)
+    }
+}
+
+/// Whether withdrawing is worth another try, after `error` and so long.
+fn may_pass(error: &Error, tried_for: Duration) -> bool {
+    use Unavailable::{Overloaded, PostingBacklog, ProvingBacklog, RateLimited, WindingDown};
+    match error {
+        Error::Unproven(cause) => may_pass(cause, tried_for),
+        Error::SpentElsewhere | Error::Withdrawing => true,
+        Error::Refused(Refusal::Unavailable { cause, .. }) => match cause {
+            Overloaded | RateLimited | ProvingBacklog | PostingBacklog => true,
+            WindingDown => false,
+            _ => tried_for < OUTAGE_PATIENCE,
+        },
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn load_is_outwaited_an_outage_only_briefly_and_a_dead_operator_not_at_all() {
+        let refused =
+            |cause: Unavailable| Error::Refused(cause.retry_after(Duration::from_secs(1)));
+        let tries = |error| [0, 30].map(|seconds| may_pass(&error, Duration::from_secs(seconds)));
+        assert_eq!(tries(refused(Unavailable::ProvingBacklog)), [true, true]);
+        assert_eq!(tries(Error::Unproven(refused(Unavailable::Overloaded).into())), [true, true]);
+        assert_eq!(tries(refused(Unavailable::NoProvers)), [true, false]);
+        assert_eq!(tries(refused(Unavailable::WindingDown)), [false, false]);
+        assert_eq!(tries(Error::OperatorDown(String::new())), [false, false]);
     }
 }

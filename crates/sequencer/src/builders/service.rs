@@ -39,6 +39,15 @@ pub fn add_routes(
     routes.add_service(FeedServer::new(Service { builders, files, signer, leadership }))
 }
 
+impl Service {
+    /// A follower that has not caught up since it started, or has missed a rebuild that a builder has heard
+    /// of, may hold batches that its group has given up.
+    fn can_feed(&self, rebuilt_at: u64) -> bool {
+        let Leadership { leading, ready, .. } = *self.leadership.borrow();
+        leading.is_some() || (ready && self.files.rebuilt_at() >= rebuilt_at)
+    }
+}
+
 #[tonic::async_trait]
 impl Feed for Service {
     type FollowStream = BoxStream<'static, Result<Piece, Status>>;
@@ -51,6 +60,9 @@ impl Feed for Service {
         require_role(&request, BUILDERS)?;
         let (files, signer) = (self.files.clone(), self.signer.clone());
         let request = request.into_inner();
+        if !self.can_feed(request.rebuilt_at) {
+            return Err(Status::unavailable("this sequencer has yet to catch up with its group"));
+        }
         let batches = stream::try_unfold(request.from, move |from| {
             let (files, signer, request) = (files.clone(), signer.clone(), request.clone());
             async move {
@@ -74,8 +86,9 @@ impl Feed for Service {
         request: Request<BuilderReport>,
     ) -> Result<Response<ReportReply>, Status> {
         require_role(&request, BUILDERS)?;
-        let (stored_batches, rebuilt_at) = (self.files.stored().end, self.files.rebuilt_at());
-        let mut report = request.into_inner();
+        let (mut report, rebuilt_at) = (request.into_inner(), self.files.rebuilt_at());
+        let can_feed = self.can_feed(report.rebuilt_at);
+        let stored_batches = if can_feed { self.files.stored().end } else { 0 };
         // Its batches are void, and it is about to drop them.
         if report.rebuilt_at < rebuilt_at {
             report.outlook.clear();
@@ -84,11 +97,9 @@ impl Feed for Service {
         let built = (!report.built.is_empty()).then(|| borsh::from_slice(&report.built));
         self.builders.holdings.note(report.builder, built.transpose()?, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);
-        let (builder, Leadership { leader, ready, .. }) =
-            (report.builder, *self.leadership.borrow());
+        let (builder, leader) = (report.builder, self.leadership.borrow().leader);
         let posts = self.builders.take_report(report)?;
-        // One that has not caught up since it started may hold batches that its group has given up.
-        let stands_in = (ready && leader.is_none()).then(|| self.builders.is_chosen(builder));
+        let stands_in = (can_feed && leader.is_none()).then(|| self.builders.is_chosen(builder));
         let knows_leader = leader.is_some();
         let stamp = self.builders.stamps.at(std::time::Instant::now());
         Ok(Response::new(ReportReply {

@@ -8,6 +8,6 @@ Found by a model, testing unreleased code on real processes.
 
 **Fix.** That path was [taken out](../immediate-orders.md). Every order is a command again, whose links the wallet saves first and matches against each trade that it finds.
 
-**Tests.** `tests/repro/immediate_trades_twice.py`. It kills the daemon as the first fill is told, so it does not always fall before the answer.
+**Tests.** `tests/repro/immediate_trades_twice.py`. A relay keeps the answer from the daemon, and the repeat must report exactly one fill.
 
 **Cost.** A daemon sends 12 to 28 immediate orders a second, where that path sent 1,000.

@@ -15,6 +15,8 @@ A fault test may be replaced only by one as strict. A model that wrote none of t
 | A retry under a lower fee | `is_retry_of` replaces a comparison of ids | It still needs the same receipt |
 | A late action's status | It is also checked before any receipt is attached | Stricter |
 | The roster, the tracker and the vectors | Names and files | No value changed |
+| An exit calls no exchange | The gateways' pages watch no peers, as they reached the test's listener | The assertion is the same. Another model read this one |
+| `rebuild_overtaken_by_pool.py`, `final_trades_stay_on_disk.py` | They follow new admission and encryption | A third model found them as strict. The first has not been seen to fail in its new form |
 | `.ci/tests` | A suite that fails no longer stops the later ones | It still fails the run |
 
 `tests/repro/run.py` is new. It runs each script once, and an open bug must fail with its own finding, not in its set-up. It runs no control, and CI skips the four scripts that need an old release.
@@ -34,5 +36,5 @@ killed leader and reorganizations, so no test has a starved cluster beside an ol
 | `far_resends.py` was deleted | It filled the list of refusals with a million resends on real processes. CI had never run it, and only unit tests cover that limit |
 | `crowd.py`, `wallet_costs.py` and `meter.py` were deleted | They measured, and checked no limit |
 | Immediate orders side by side | Nine calls replace a batch of 42, as the daemon no longer has that call |
-| An immediate order whose daemon died | `immediate_trades_twice.py` replaces it. It kills at the first fill, so not always before the answer, and it compares only the total bought with the total reported. The old test always lost the answer, and wanted exactly one fill |
+| An immediate order whose daemon died | `immediate_trades_twice.py` replaces it. It kills at the first fill, so not always before the answer, and it compares only the total bought with the total reported. The old test always lost the answer, and wanted exactly one fill. Its author has since made it lose the answer always and want one fill, which no second model has read |
 | Trimming of quotes, and the log of immediate orders | Their tests went with the features |

@@ -12,4 +12,8 @@ Found by a model, testing the released code on real processes.
 
 **Cost.** Log entries have version 4. Time in which every member's machine is suspended is not counted, and orders then end by their signed expiry.
 
-**Left.** A member that leads before it has seen a new entry since its start has only the time of day to tell how long it was down. So when all restart, a skew still counts once.
+**A first fix fell short.** It trusted a member's measure only once that had seen a new entry since its start. A rolling restart between two blocks
+still expired the order, as `tests/repro/skew_in_rolling_restart.py` showed. A member that rejoins a running group now trusts its measure at once, and a leader logs the time
+every second while anything has a deadline. So each such change of leader can make a deadline up to a second late.
+
+**Left.** A member that restarts and leads without ever following another has only the time of day to tell how long the exchange was down. A skew then counts once.

@@ -250,6 +250,8 @@ impl StateMachine for Machine {
         let state =
             State::decode(saved.as_ref().unwrap_or(&self.initial)).map_err(io::Error::other)?;
         *self.shared.fee.lock() = state.engine.fee();
+        let time = Stopwatch { ms: state.engine.now(), at: Instant::now() };
+        self.shared.witness.lock().note_applied(time);
         *self.shared.state.lock() = state;
         Ok(())
     }

@@ -6,6 +6,10 @@ use std::time::{Duration, Instant};
 /// Two monotonic clocks drift apart by less than one part in this many.
 const DRIFT_PARTS: u64 = 1000;
 
+/// While anything has a deadline, a leader logs the time this often. So the last entry is never
+/// much older than a member that has just restarted and found it.
+pub const PULSE: Duration = Duration::from_secs(1);
+
 /// The engine's time at one instant.
 #[derive(Clone, Copy)]
 pub struct Stopwatch {
@@ -19,7 +23,8 @@ pub struct Witness {
     /// Of the entry that was applied the least late.
     best: Option<Stopwatch>,
     is_caught_up: bool,
-    /// An entry was logged while this process ran, so its clock has missed no outage since.
+    /// An entry was logged while this process ran, or a [pulse](PULSE) before it joined a leader. So
+    /// its clock has missed no outage since.
     has_seen_new: bool,
 }
 
@@ -35,9 +40,9 @@ impl Stopwatch {
 }
 
 impl Witness {
-    /// Every entry from now on is a new one.
-    pub fn note_caught_up(&mut self) {
-        self.is_caught_up = true;
+    /// Every entry from now on is a new one. If it `follows` another member, the last is recent too.
+    pub fn note_caught_up(&mut self, follows: bool) {
+        (self.is_caught_up, self.has_seen_new) = (true, follows);
     }
 
     pub fn note_applied(&mut self, entry: Stopwatch) {
@@ -66,12 +71,20 @@ mod tests {
         let (start, mut witness) = (Instant::now(), Witness::default());
         let after = |ms| start + Duration::from_millis(ms);
         witness.note_applied(Stopwatch { ms: 500, at: after(0) });
-        witness.note_caught_up();
+        witness.note_caught_up(false);
         assert_eq!(witness.time(after(100)), None);
 
         witness.note_applied(Stopwatch { ms: 9000, at: after(200) });
         // The dead leader's last entry is applied only after the outage.
         witness.note_applied(Stopwatch { ms: 9001, at: after(10_200) });
         assert_eq!(witness.time(after(10_200)), Some(18_990));
+    }
+
+    #[test]
+    fn a_member_that_has_rejoined_a_running_group_needs_no_time_of_day() {
+        let (start, mut witness) = (Instant::now(), Witness::default());
+        witness.note_applied(Stopwatch { ms: 500, at: start });
+        witness.note_caught_up(true);
+        assert_eq!(witness.time(start + Duration::from_millis(100)), Some(600));
     }
 }

@@ -135,6 +135,11 @@ impl Engine {
             || self.leases.deadlines.first_due(now).is_some()
     }
 
+    /// Whether anything will ever fall due.
+    pub fn has_deadlines(&self) -> bool {
+        self.is_due(u64::MAX)
+    }
+
     /// The engine's clock.
     pub fn now(&self) -> u64 {
         self.clock.now()

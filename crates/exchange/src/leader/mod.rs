@@ -31,7 +31,6 @@ const INPUTS_QUEUED: usize = 4096;
 /// They all go into one entry.
 const AHEAD_QUEUED: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-const CATCH_UP_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Member {
     pub replica: Replica<Applied>,
@@ -52,10 +51,10 @@ impl Member {
     }
 
     async fn note_when_caught_up(&self) -> Infallible {
-        while self.replica.read_barrier().await.is_err() {
-            sleep(CATCH_UP_PAUSE).await;
+        if let Ok(ready) = self.replica.leadership().wait_for(|it| it.ready).await.map(|it| *it) {
+            let follows = ready.leader.is_some_and(|it| self.replica.others().contains(&it));
+            self.shared.witness.lock().note_caught_up(follows);
         }
-        self.shared.witness.lock().note_caught_up();
         std::future::pending().await
     }
 

@@ -19,7 +19,7 @@ use crate::engine::{Command, OrderKey, Step};
 use crate::machine::{Applied, Entry, Shared};
 use crate::outbox::ReplyTo;
 use crate::patience::Patience;
-use crate::stopwatch::Stopwatch;
+use crate::stopwatch::{PULSE, Stopwatch};
 use crate::task::{Input, Query, Task};
 
 /// Sizes are in bytes, with this many more for each command, step or query.
@@ -168,7 +168,7 @@ impl<'a> Proposer<'a> {
                 _ = ticks.tick() => {
                     // A busy engine would keep this thread waiting, and hears the time anyway.
                     let state = &self.shared.state;
-                    self.next.is_due |= !std::mem::take(&mut self.has_proposed) && state.lock().engine.is_due(self.clock.read());
+                    self.next.is_due |= !std::mem::take(&mut self.has_proposed) && self.must_log_time();
                     if self.audience.has_new_prices() {
                         self.audience.push_prices(&state.lock().engine);
                     }
@@ -190,6 +190,12 @@ impl<'a> Proposer<'a> {
                 self.propose();
             }
         }
+    }
+
+    fn must_log_time(&self) -> bool {
+        let (engine, now) = (&self.shared.state.lock().engine, self.clock.read());
+        let is_stale = Duration::from_millis(now.saturating_sub(engine.now())) >= PULSE;
+        engine.is_due(now) || (is_stale && self.proposed.is_empty() && engine.has_deadlines())
     }
 
     /// Adds all that is ready. After cancels come answers, as they finish what has been started.

@@ -14,7 +14,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 # A script mostly waits for blocks, and now and then needs three cores.
-CORES_EACH = 2
+CORES_EACH = 2.5
 PATIENCE_S = 600
 LISTS = tomllib.loads((HERE / "open.toml").read_text())
 OPEN: dict[str, str] = LISTS["open"]
@@ -58,7 +58,7 @@ def surprise(name: str, status: int, output: str) -> str | None:
 
 def run() -> None:
     veil, names = Path(sys.argv[1]).resolve(), sys.argv[2:] or scripts()
-    jobs = max(len(os.sched_getaffinity(0)) // CORES_EACH, 1)
+    jobs = max(int(len(os.sched_getaffinity(0)) / CORES_EACH), 1)
 
     def is_as_expected(name: str) -> bool:
         started = time.monotonic()

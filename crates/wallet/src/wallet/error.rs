@@ -136,6 +136,10 @@ pub enum Error {
     Disconnected,
     #[error("the exchange has not confirmed cancel on disconnect yet; try again in 1 s")]
     NoLease,
+    #[error(
+        "cancel on disconnect guards only the first exchange, and this order is on another; use `veil wallet replace`"
+    )]
+    Unguardable,
     #[error("its call was interrupted before it was placed; set it anew")]
     Interrupted,
     #[error("too many commands are waiting for the wallet; try again in 1 s")]
@@ -210,6 +214,7 @@ impl Error {
                 | Self::CancelledMeanwhile
                 | Self::Disconnected
                 | Self::NoLease
+                | Self::Unguardable
                 | Self::AccountShort { .. }
                 | Self::NothingToDeposit
                 | Self::TooManyAssets(_)

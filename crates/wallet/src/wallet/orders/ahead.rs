@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tokio::time::timeout;
 use veil_api::exchange::{Ending, ExchangeClient, ExchangeError, Market, OrderId, Report};
 use veil_protocol::{Asset, ChainId, Seed};
@@ -171,10 +171,10 @@ impl Canceller<'_> {
         if !matches!(self.earlier(&client.chain()), Ok(None)) {
             return Ok(ahead);
         }
-        let reports = match &self.cancel.order {
+        let cancelled = match &self.cancel.order {
             Some(name) => {
                 ahead.order = open_order(&client, name).await?;
-                Vec::from_iter(ahead.order.map(|id| client.cancel(id)))
+                Vec::from_iter(ahead.order)
             }
             None => {
                 let all = client.cancel_all(self.cancel.market);
@@ -182,19 +182,28 @@ impl Canceller<'_> {
                 sent.into_iter().for_each(|id| drop(client.cancel(id)));
                 (ahead.ended, _) =
                     within(async { tokio::try_join!(all, client.prices(NO_MARKET)) }).await?;
-                ahead.ended.iter().map(|id| client.cancel(*id)).collect()
+                ahead.ended.clone()
             }
         };
-        let shown =
-            try_join_all(reports.into_iter().map(async |it| shown(&client, it.await?).await));
-        let shown = timeout(REPORT_PATIENCE, shown).await.ok().and_then(Result::ok);
-        ahead.is_whole = shown.is_some() || self.cancel.order.is_none();
-        ahead.orders = shown.unwrap_or_default();
+        let mut reports = Vec::new();
+        for id in &cancelled {
+            let (client, answer) = (&client, client.cancel(*id));
+            reports
+                .push(timeout(REPORT_PATIENCE, async move { shown(client, answer.await?).await }));
+        }
+        let reports = join_all(reports).await;
+        ahead.orders = reports.into_iter().flatten().flatten().collect();
+        let has_all = ahead.orders.len() == cancelled.len();
+        ahead.is_whole = has_all || self.cancel.order.is_none();
+        if !has_all && self.cancel.order.is_none() {
+            let unfinished = timeout(REPORT_PATIENCE, unfinished(&client, &ahead)).await;
+            ahead.orders.extend(unfinished.into_iter().flatten().flatten());
+        }
         let is_cancelled = |id: &OrderId| {
-            ahead
-                .orders
-                .iter()
-                .all(|it| it.id != *id || it.state == OrderState::Ended(Ending::Cancelled))
+            let order = ahead.orders.iter().find(|it| it.id == *id);
+            order.is_none_or(|it| {
+                matches!(it.state, OrderState::Sent | OrderState::Ended(Ending::Cancelled))
+            })
         };
         ahead.ended =
             Vec::from_iter(ahead.ended.iter().copied().chain(ahead.order).filter(is_cancelled));
@@ -217,6 +226,22 @@ async fn open_order(
     let fitting =
         Vec::from_iter(open?.into_iter().map(|report| report.id).filter(|id| name.fits(*id)));
     Ok(fitting.first().copied().filter(|_| fitting.len() == 1))
+}
+
+/// The cancelled orders that wait for fills under way. How they end is not known yet.
+async fn unfinished(
+    client: &ExchangeClient,
+    ahead: &CancelledAhead,
+) -> Result<Vec<Order>, ExchangeError> {
+    let mut waiting = client.orders(false).await?;
+    waiting.retain(|it| {
+        ahead.ended.contains(&it.id) && ahead.orders.iter().all(|shown| shown.id != it.id)
+    });
+    let mut orders = Vec::new();
+    for report in waiting {
+        orders.push(Order { state: OrderState::Sent, ..shown(client, report).await? });
+    }
+    Ok(orders)
 }
 
 async fn shown(client: &ExchangeClient, report: Report) -> Result<Order, ExchangeError> {

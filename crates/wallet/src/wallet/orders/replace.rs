@@ -7,8 +7,8 @@ use veil_api::exchange::{
 
 use super::place::Backed;
 use super::visits::within;
-use super::{Order, Tracked};
-use crate::purse::LINKS_FEW;
+use super::{Order, OrderState, Tracked};
+use crate::purse::{LINKS_FEW, LINKS_WANTED};
 use crate::wallet::view::View;
 use crate::wallet::{Error, ReplaceRequest, Wallet};
 
@@ -42,6 +42,10 @@ impl Wallet {
         }
         self.require_operator(view)?;
         let client = view.exchange_at(&old.venue)?;
+        let had_ended_it = self.has_ended_it();
+        if !had_ended_it {
+            self.check_switches_at(&client, old.terms.market)?;
+        }
         let rules = within(client.rules(old.terms.market)).await?;
         let size = request.size.unwrap_or(rules.in_lots(old.terms.market, old.left()));
         let order =
@@ -65,13 +69,40 @@ impl Wallet {
         };
         let backed = Backed { links: backed.links.min(links), ..backed };
         // A note that the wallet lacks proves nothing, as the order may have moved on to the next.
-        let stands = !self.has_ended_it();
-        if !stands {
-            self.tell_exchanges_of_endings(view).await;
+        let after = |fills: usize| Conditions {
+            replaced_after: Some(fills as u32),
+            ..Conditions::default()
+        };
+        if !had_ended_it {
+            let (again, fills) = (Backed { note: backed.note.clone(), ..backed }, old.fills.len());
+            match self.hand_in(view, &client, again, false, (Some(old.id), after(fills))).await {
+                // The exchange may have seen the move by now.
+                Err(Error::Exchange(ExchangeError::Rejected(Rejection::Overtaken)))
+                    if self.has_ended_it() => {}
+                placed => return placed,
+            }
+            self.check_not_cancelled(&client, old.id).await?;
         }
-        let replaced_after = stands.then_some(old.fills.len() as u32);
-        let conditions = Conditions { replaced_after, ..Conditions::default() };
-        self.hand_in(view, &client, backed, false, (stands.then_some(old.id), conditions)).await
+        self.tell_exchanges_of_endings(view).await;
+        self.hand_in(view, &client, backed, false, (None, Conditions::default())).await
+    }
+
+    /// A cancel that came during the move must hold.
+    async fn check_not_cancelled(
+        &mut self,
+        client: &ExchangeClient,
+        old: OrderId,
+    ) -> Result<(), Error> {
+        let ending = within(client.order(old)).await?.ending;
+        let Some(ending @ (Ending::Cancelled | Ending::TimerFired | Ending::Disconnected)) = ending
+        else {
+            return Ok(());
+        };
+        self.tracked_mut(old).expect("its intent needs it").state = OrderState::Ended(ending);
+        // So a rerun too finds an order that is not open, and that it has not ended.
+        self.intent_mut().doomed.clear();
+        self.save()?;
+        Err(Error::OrderNotOpen)
     }
 
     /// Whether a move of the running intent has spent the old order's note.
@@ -100,8 +131,9 @@ impl Wallet {
         old: &Tracked,
         (order, links): (LimitOrder, usize),
     ) -> Result<Backed, Error> {
-        // Past a few, it gets as many as the fee tokens allow.
-        let links = Some(links).filter(|links| *links as u64 <= LINKS_FEW);
+        // In the usual range, it gets as many as the fee tokens allow.
+        let links =
+            Some(links).filter(|links| !(LINKS_FEW + 1..=LINKS_WANTED).contains(&(*links as u64)));
         let mut notes = self.spendable(view).await?;
         match self.back(view, &notes, |_| Ok(order), links).await {
             Err(Error::SetAside) => {}

@@ -173,6 +173,25 @@ impl Wallet {
         self.quoter.as_ref().map(admit).transpose().map(drop)
     }
 
+    /// [`Self::check_switches`], for an order that may be on another exchange than the lease.
+    pub(in crate::wallet) fn check_switches_at(
+        &self,
+        client: &ExchangeClient,
+        market: Market,
+    ) -> Result<(), Error> {
+        self.check_switches(market)?;
+        let is_unguardable = |it: &Behind| {
+            let is_first =
+                it.client.borrow().as_ref().is_none_or(|it| it.exchange() == client.exchange());
+            !is_first && it.board.lock().switches.lease().is_some()
+        };
+        if self.quoter.as_ref().is_some_and(is_unguardable) {
+            Err(Error::Unguardable)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Has `send` put an order into the stream, wholly before or after any switch that fires.
     pub(in crate::wallet) fn past_switches<T>(
         &self,

@@ -23,6 +23,7 @@ mod round;
 mod switches;
 mod trades;
 mod voiding;
+mod waking;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -78,6 +79,7 @@ struct Shared {
     streams: Mutex<u64>,
     /// When the last question that the exchange has answered was asked.
     last_pulse: Mutex<Instant>,
+    waking: Mutex<waking::Waking>,
     /// It is locked before `record`, and that before `held`.
     board: Arc<Mutex<Board>>,
     record: Mutex<Record>,
@@ -130,6 +132,7 @@ impl Quoter {
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
+            waking: Mutex::default(),
             board: Arc::new(Board::new(calls).into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
@@ -158,6 +161,7 @@ impl Quoter {
         let last = shared.record.lock().last();
         let _ = shared.told.subscribe().wait_for(|told| *told >= last).await;
         tasks.spawn(shared.clone().keep_leased());
+        tasks.spawn(shared.clone().notice_freezes());
         tasks.spawn(shared.clone().follow_ledger());
         tasks.spawn(shared.clone().follow_wallet(known));
         Ok(Self { shared, arrival: None, _tasks: tasks.into() })
@@ -273,7 +277,15 @@ impl Shared {
     }
 
     fn arrival(&self) -> Arrival {
-        Arrival::now(self.client.borrow().as_ref().and_then(ExchangeClient::sweep))
+        let latest = self.client.borrow().as_ref().and_then(ExchangeClient::sweep);
+        Arrival::now(self.waking.lock().known(latest))
+    }
+
+    async fn notice_freezes(self: Arc<Self>) {
+        loop {
+            self.arrival();
+            tokio::time::sleep(waking::TICK).await;
+        }
     }
 
     fn client(&self) -> Result<ExchangeClient, Error> {

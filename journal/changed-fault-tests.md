@@ -38,3 +38,5 @@ killed leader and reorganizations, so no test has a starved cluster beside an ol
 | Immediate orders side by side | Nine calls replace a batch of 42, as the daemon no longer has that call |
 | An immediate order whose daemon died | `immediate_trades_twice.py` replaces it. It kills at the first fill, so not always before the answer, and it compares only the total bought with the total reported. The old test always lost the answer, and wanted exactly one fill. Its author has since made it lose the answer always and want one fill, which no second model has read |
 | Trimming of quotes, and the log of immediate orders | Their tests went with the features |
+
+`frozen_daemon_passes_fence.py` waits 0.3 s after each waking, which its finder's form did not. A call within 250 ms of a freeze and a sweep is now refused, and that failed its set-up. Its check is the same.

@@ -22,8 +22,8 @@ remembered is the request, until a person or a script has been told how it ended
 Only the last was built. Other commands still collect the answers to what was sent, since the wallet cannot sign on notes
 whose fate is unknown, and they add those answers to the record.
 
-Printing and forgetting cannot be one step. The wallet prints first, so a kill between the two makes the next equal command a
-repeat, which says so. Doing too little is the mistake that can be mended. The thing to forget is an empty file, and a live
+Printing and forgetting were two steps at first, and [later became one](bugs/killed_as_it_prints.md). Where they cannot be, the wallet prints first, so a kill between the two
+makes the next equal command a repeat, which says so. Doing too little is the mistake that can be mended. The thing to forget is a file, and a live
 command holds a lock on it. So forgetting needs no key and no second write of the state, and two equal commands that run
 at once are two commands.
 

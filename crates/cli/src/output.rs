@@ -15,10 +15,20 @@ pub struct Output {
 impl Output {
     /// Prints `value` as JSON, or else `text`.
     pub fn print(self, value: &impl Serialize, text: impl std::fmt::Display) -> anyhow::Result<()> {
+        self.print_with(value, text, |line| std::io::stdout().write_all(line.as_bytes()))
+    }
+
+    /// [`Self::print`], with `write` to put the line on standard output.
+    pub fn print_with(
+        self,
+        value: &impl Serialize,
+        text: impl std::fmt::Display,
+        write: impl FnOnce(&str) -> std::io::Result<()>,
+    ) -> anyhow::Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
         // On a terminal, the notices that led to it come first.
         crate::stderr::flush();
-        Ok(writeln!(std::io::stdout(), "{line}")?)
+        Ok(write(&(line + "\n"))?)
     }
 }
 

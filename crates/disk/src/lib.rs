@@ -6,6 +6,7 @@ mod data_key;
 pub mod durable;
 mod machine;
 pub mod owner;
+pub mod tally;
 pub mod tiered;
 pub mod uncached;
 

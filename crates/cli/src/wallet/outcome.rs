@@ -123,7 +123,7 @@ pub async fn run_and(
     if value.repeated {
         notice!("an earlier run of this command did this, so it is not done again");
     }
-    let printed = session.output.print(&value, text);
+    let printed = session.output.print_with(&value, text, |line| untold.print(line));
     printed.map_err(|cause| Failure { verdict: Verdict::Unknown, ..cause.into() })?;
     forget(untold);
     Ok(())
@@ -169,9 +169,10 @@ impl Failure {
         let output = session.output;
         self.cause = session.advise(self.cause);
         // One of the two streams is enough.
-        let _ = output.json.then(|| output.print(&self.report(), ""));
+        let untold = self.untold.take().unwrap_or_default();
+        let _ = output.json.then(|| output.print_with(&self.report(), "", |it| untold.print(it)));
         notice!("error: {}", self.message());
-        self.untold.into_iter().for_each(forget);
+        forget(untold);
         if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
     }
 

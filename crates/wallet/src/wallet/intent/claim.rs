@@ -1,13 +1,14 @@
-//! An empty file that stands for an outcome which nobody has been told yet.
+//! A file that stands for an outcome which nobody has been told yet.
 //!
 //! A live command holds a lock on its file, so one that nobody holds belongs to a command that died
-//! or gave up. Deleting it needs neither the wallet's key nor its directory's lock.
+//! or gave up. Deleting it needs neither the wallet's key nor its directory's lock. Until then it is
+//! the [`tally`] of the outcome's printing.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use veil_disk::durable;
+use veil_disk::{durable, tally};
 
 /// The lock on such a file.
 pub struct Claim {
@@ -41,10 +42,15 @@ impl Claim {
         match file.try_lock() {
             // Its last holder may have deleted it just before letting go.
             Ok(()) if !fs::exists(path)? => Ok(Standing::Gone),
+            Ok(()) if tally::is_printed(&file)? => durable::remove(path).map(|()| Standing::Gone),
             Ok(()) => Ok(Standing::Abandoned(Self { path: path.to_owned(), file })),
             Err(TryLockError::WouldBlock) => Ok(Standing::Held),
             Err(TryLockError::Error(error)) => Err(durable::at(path)(error)),
         }
+    }
+
+    pub fn print(&self, text: &str) -> io::Result<()> {
+        tally::print(text.as_bytes(), io::stdout(), &self.path)
     }
 
     pub fn delete(self) -> io::Result<()> {

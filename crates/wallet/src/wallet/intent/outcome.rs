@@ -1,5 +1,7 @@
 //! How a command that moves money ended.
 
+use std::io::{self, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::OrderId;
 use veil_protocol::{AccountId, Receipt, Withdrawal};
@@ -116,9 +118,18 @@ pub struct Exited {
 }
 
 impl Untold {
+    /// Shows the outcome as `text` on standard output. It then counts as reported, even if the process
+    /// is killed before it calls [`Self::reported`].
+    pub fn print(&self, text: &str) -> io::Result<()> {
+        match &self.0 {
+            Some(claim) => claim.print(text),
+            None => io::stdout().write_all(text.as_bytes()),
+        }
+    }
+
     /// Call it when the outcome has been shown or stored. The same request is then a new one, unless
     /// the verdict was [`Verdict::Unknown`].
-    pub fn reported(self) -> std::io::Result<()> {
+    pub fn reported(self) -> io::Result<()> {
         self.0.map_or(Ok(()), Claim::delete)
     }
 }

@@ -40,3 +40,11 @@ killed leader and reorganizations, so no test has a starved cluster beside an ol
 | Trimming of quotes, and the log of immediate orders | Their tests went with the features |
 
 `frozen_daemon_passes_fence.py` waits 0.3 s after each waking, which its finder's form did not. A call within 250 ms of a freeze and a sweep is now refused, and that failed its set-up. Its check is the same.
+
+## After CI failed by chance
+
+- `tests/repro/unknown_for_ever.py` failed once in about five runs. It kills copies of a wallet until one has sent its payment, and took the last copy for the sender. A payment that
+  shows late makes that the wrong copy. This was not caught in the act: 25 tries under load all picked the right one. Each try now pays its own amount, which names the sender.
+- Each script has a network of its own. A new cluster could draw the port of a node that another script had stopped.
+- Six scripts that keep a prover busy get five cores each, as the fault schedules do. On a third of their usual share, `fee_change` was refused a step of its set-up for a backlog of
+  proofs, and `feed_livelock_slow_link` had late batches. No limit, timing or workload changed.

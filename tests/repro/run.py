@@ -15,16 +15,21 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 # A script mostly waits for blocks, and now and then needs three cores.
 CORES_EACH = 2.5
+# One that keeps its prover busy against a deadline needs as many as a fault schedule.
+CORES_IF_BUSY = 5
 PATIENCE_S = 600
+# Otherwise one script's new cluster can take the port of a node that another has stopped.
+OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 LISTS = tomllib.loads((HERE / "open.toml").read_text())
 OPEN: dict[str, str] = LISTS["open"]
+BUSY: list[str] = LISTS["busy"]
 
 
 def scripts() -> list[str]:
     """The slow ones first, so that none is left to run alone."""
     texts = {path.stem: path.read_text() for path in sorted(HERE.glob("*.py"))}
     names = [name for name, text in texts.items() if re.search(r"^ *main\(", text, re.MULTILINE)]
-    if unknown := {*OPEN, *LISTS["slow"], *LISTS["needs_old_release"]} - set(names):
+    if unknown := {*OPEN, *BUSY, *LISTS["slow"], *LISTS["needs_old_release"]} - set(names):
         sys.exit(f"open.toml names scripts that do not exist: {sorted(unknown)}")
     if "VEIL_OLD" not in os.environ:
         names = [name for name in names if name not in LISTS["needs_old_release"]]
@@ -32,8 +37,9 @@ def scripts() -> list[str]:
 
 
 def play(name: str, veil: Path) -> tuple[int, str]:
+    script = [sys.executable, "-B", str(HERE / f"{name}.py")]
     done = subprocess.run(
-        ["timeout", "-k", "60", str(PATIENCE_S), sys.executable, "-B", HERE / f"{name}.py"],
+        [*OWN_NETWORK, "timeout", "-k", "60", str(PATIENCE_S), *script],
         env=os.environ | {"VEIL": str(veil), "VEIL_SOURCE": str(HERE.parents[1])},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
@@ -58,21 +64,23 @@ def surprise(name: str, status: int, output: str) -> str | None:
 
 def run() -> None:
     veil, names = Path(sys.argv[1]).resolve(), sys.argv[2:] or scripts()
-    jobs = max(int(len(os.sched_getaffinity(0)) / CORES_EACH), 1)
 
-    def is_as_expected(name: str) -> bool:
+    def complaint(name: str) -> str | None:
         started = time.monotonic()
         status, output = play(name, veil)
         wrong = surprise(name, status, output)
         verdict = "WRONG" if wrong else "open" if name in OPEN else "ok"
-        details = f": {wrong}\n{output[-3000:]}" if wrong else ""
-        print(f"{verdict:5} {time.monotonic() - started:4.0f} s  {name}{details}", flush=True)
-        return not wrong
+        print(f"{verdict:5} {time.monotonic() - started:4.0f} s  {name}", flush=True)
+        return wrong and f"{name}: {wrong}\n{output[-2000:]}"
 
-    with ThreadPoolExecutor(jobs) as pool:
-        verdicts = list(pool.map(is_as_expected, names))
-    if wrong := [name for name, is_right in zip(names, verdicts, strict=True) if not is_right]:
-        sys.exit(f"These scripts did not do as expected: {' '.join(wrong)}")
+    def complaints_of(group: list[str], cores_each: float) -> list[str]:
+        with ThreadPoolExecutor(max(int(len(os.sched_getaffinity(0)) / cores_each), 1)) as pool:
+            return list(filter(None, pool.map(complaint, group)))
+
+    complaints = complaints_of([name for name in names if name in BUSY], CORES_IF_BUSY)
+    complaints += complaints_of([name for name in names if name not in BUSY], CORES_EACH)
+    if complaints:
+        sys.exit("\n".join(complaints))
 
 
 if __name__ == "__main__":

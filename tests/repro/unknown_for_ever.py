@@ -10,24 +10,28 @@ def scenario():
         trader, shop = c.wallet("trader"), c.wallet("shop")
         trader("fund", 100, "USDC")
         c.settle(trader)
-        pay = ("withdraw", 25, "USDC", "--to", shop.account, "--request-id", "invoice-1")
+        # Each try pays its own amount, so a payment that shows late is not taken for the next try's.
+        payment = lambda paid: ("withdraw", paid, "USDC", "--to", shop.account, "--request-id", "a")
+        paid, tries = 25, {}
         if CONTROL:
-            trader(*pay)
+            trader(*payment(paid))
         else:
             # Kills it between sending and saving the receipt. A try that dies too soon or too late is thrown away.
             for delay in range(200):
-                device = trader.copy(f"try-{delay}")
+                paid = 25 + Decimal(delay) / 1000
+                device = tries[paid] = trader.copy(f"try-{delay}")
                 state = next(device.dir.glob("chain-*"))
-                child, saves, last = device.spawn(*pay), 0, state.stat().st_ino
+                child, saves, last = device.spawn(*payment(paid)), 0, state.stat().st_ino
                 while child.poll() is None and saves < 2:
                     if (now := state.stat().st_ino) != last:
                         saves, last = saves + 1, now
                 time.sleep(delay * 0.0005)
                 child.kill(), child.wait()
-                if trader.held()["USDC"] == 75:
+                if trader.held()["USDC"] < 100:
                     break
-            trader = device
-        until(lambda: on_ledger(shop, "USDC") == 25, "payment", 60, 1)
+            paid = Decimal(trader.history("withdrawal")[0]["gave_amount"])
+            trader = tries[paid]
+        until(lambda: on_ledger(shop, "USDC") >= paid, "payment", 60, 1)
         c.blocks(5)
         c.kill(*c.nodes("sequencer"))
         ledgers = c.nodes("ledger")
@@ -37,7 +41,7 @@ def scenario():
             for row in rows_of(trader)
             if row["kind"] == "withdrawal"
         ]
-        again = trader.attempt(*pay)
+        again = trader.attempt(*payment(paid))
         print(
             "frozen:",
             left["frozen"],

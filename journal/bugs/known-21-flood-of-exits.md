@@ -1,9 +1,19 @@
-# A flood of valid exits delays another without bound
+# A flood of valid exits delayed another without bound
 
-A model found it by reading.
+**Found by.** A model, by reading.
 
-**Cause.** A block takes 8,192, and accounts and their gas are free.
+**How it showed.** In a test, a flood that refilled the pool after each block kept an owner's revocation out for as long as it ran.
 
-**Open.** No order of the pool was found that a flood of free accounts cannot fill.
+**Cause.** A block takes 8,192 of each kind, and a full pool gave the freed places to whoever came first. Rule K4's way past a full pool could also overtake the whole queue, behind one call that fails.
 
-**Test.** `a_flood_of_valid_revocations_delays_no_other` is expected to fail.
+**Fix.** Under the fourth rules nothing overtakes, and the pool's last places go by lot (rule K5). The leader draws it after the transactions arrive.
+An owner's chance in each block is what a block takes, divided by what the flood sends. The ledger checks each signature that it is sent, so its cores bound that ratio, however long the flood lasts.
+
+**Tests.** `k5_a_flood_of_valid_revocations_that_never_ends_does_not_keep_another_out` and `k4_a_remedy_that_finds_the_pool_full_passes_none_that_waits`. No flood of this size was run on real processes.
+
+**Cost.** The pool of remedies can hold 128 MiB in place of 64. A full one is tried once more in each block.
+
+**Rejected.** The bound is one of chance, and no certain one is to be had. Accounts, gas and revoked keys are free, so a flood can look exactly like many owners.
+Turns by sender lose to fresh accounts, turns by age lose to a stock of old ones, and an auction loses to the faucet.
+
+**Still open.** The faucet's own pool has no lot, so a flood there can keep out a wallet that has no gas in any account.

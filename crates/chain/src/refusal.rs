@@ -9,7 +9,7 @@ pub enum Refusal {
     #[error("the transaction is not signed by its sender for this chain (rule T1)")]
     Unsigned,
     #[error(
-        "the account's next nonce is {expected}, and this one is used (rule T2); sign it again"
+        "the account's next nonce is {expected}, and this one is used (rule T2); once that use is final, sign it again"
     )]
     NonceUsed { expected: u64 },
     #[error(
@@ -128,4 +128,11 @@ pub enum Refusal {
     LatenessCharged,
     #[error("batch {batch} is not endorsed by the receipt key (rule P8)")]
     NotEndorsed { batch: u64 },
+}
+
+impl Refusal {
+    /// Rule T6. The others judge only the moment, and the same transaction may be taken later.
+    pub fn is_lasting(&self) -> bool {
+        !matches!(self, Self::Busy | Self::NonceAhead { .. } | Self::NonceUsed { .. })
+    }
 }

@@ -17,6 +17,7 @@ use veil_replication::{GrowingFile, Inspector, Saved, SnapshotJob, StateMachine,
 use crate::archive::{Archive, Checksums};
 use crate::index::Index;
 use crate::ledger::{AdminError, Ledger};
+use crate::pool::Luck;
 
 /// An entry of the replicated log.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -36,6 +37,8 @@ pub enum Command {
         head: Hash,
         unix_ms: u64,
     },
+    /// [`Self::Submit`], with the leader's draw.
+    DrawnSubmit(Vec<Transaction>, Luck),
 }
 
 impl Encoded for Command {
@@ -124,7 +127,10 @@ impl StateMachine for Machine {
                 return Ok(Output::Submit(ledger.submit_before_schnorr(&transactions)));
             }
             Command::Submit(transactions) => {
-                return Ok(Output::Submit(ledger.submit(&transactions)));
+                return Ok(Output::Submit(ledger.submit(&transactions, None)));
+            }
+            Command::DrawnSubmit(transactions, luck) => {
+                return Ok(Output::Submit(ledger.submit(&transactions, Some(luck))));
             }
             Command::Block { revision, head } => {
                 check_agreement(&ledger.status(), revision, head)?;

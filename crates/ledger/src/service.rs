@@ -181,7 +181,8 @@ impl ledger_server::Ledger for Service {
         }
         let transactions = decode_list(&request.into_inner().transactions)?;
         self.room.admit(&transactions)?;
-        let Output::Submit(progress) = self.propose(Command::Submit(transactions)).await? else {
+        let command = Command::DrawnSubmit(transactions, rand::random());
+        let Output::Submit(progress) = self.propose(command).await? else {
             return Err(mismatched());
         };
         Ok(Response::new(proto::ProgressReply { progress: encode(&progress).into() }))

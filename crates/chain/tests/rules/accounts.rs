@@ -113,16 +113,3 @@ fn g1_gas_is_paid_before_the_amount_and_by_the_byte() {
     let postage = batch + batch.div_ceil(4096);
     assert_eq!(world.balance(&id("ann"), Asset::FEE), ALLOWANCE - 23 - postage);
 }
-
-/// An open bug: a transaction has no expiry, and a refusal uses no nonce.
-#[test]
-#[should_panic(expected = "a refused transaction took effect later")]
-fn a_refused_transaction_never_takes_effect() {
-    let mut world = World::new();
-    world.fund("ann", &[]);
-    world.fund("carol", &[(USDC, 5)]);
-    let payment = world.sign("ann", transfer("bob", USDC, 5));
-    assert_eq!(world.send(payment.clone()), Err(Refusal::InsufficientFunds));
-    world.call("carol", transfer("ann", USDC, 5)).unwrap();
-    assert!(world.send(payment).is_err(), "a refused transaction took effect later");
-}

@@ -4,6 +4,8 @@ mod admin;
 mod present;
 mod reorg;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod trace;
 mod upgrade;
 
@@ -26,8 +28,9 @@ use veil_chain::{
 use veil_protocol::{AccountId, Genesis, Nullifier};
 
 use crate::archive::{Archive, StoredBatch, StoredBlock};
+use crate::barred::Barred;
 use crate::outcomes::{Outcomes, Stamp};
-use crate::pool::Pool;
+use crate::pool::{Luck, Pool};
 
 pub struct Ledger {
     genesis: Arc<Genesis>,
@@ -38,6 +41,7 @@ pub struct Ledger {
     /// The blocks on top of `finalized`, oldest first.
     recent: VecDeque<Recent>,
     pool: Pool,
+    barred: Barred,
     archive: Archive,
     lookahead: Lookahead,
     /// Those from before the start have no stamp.
@@ -135,20 +139,21 @@ impl Ledger {
     }
 
     /// Puts transactions in the pool, and starts checking the groups that they complete.
-    pub fn submit(&mut self, transactions: &[Transaction]) -> Vec<Progress> {
+    pub fn submit(&mut self, transactions: &[Transaction], luck: Option<Luck>) -> Vec<Progress> {
         let charter = self.head().charter().clone();
-        self.submit_if(transactions, |call| call.check_key_kinds(&charter))
+        self.submit_if(transactions, luck, |call| call.check_key_kinds(&charter))
     }
 
     /// For the log of 0.3.0 and earlier, which knew one kind of key. A call with any bytes for a key
     /// waited in the pool, and kept its nonce from others until a block refused it.
     pub fn submit_before_schnorr(&mut self, transactions: &[Transaction]) -> Vec<Progress> {
-        self.submit_if(transactions, |_| Ok(()))
+        self.submit_if(transactions, None, |_| Ok(()))
     }
 
     fn submit_if(
         &mut self,
         transactions: &[Transaction],
+        luck: Option<Luck>,
         screen: impl Fn(&Call) -> Result<(), Refusal>,
     ) -> Vec<Progress> {
         let head = self.head().clone();
@@ -157,8 +162,22 @@ impl Ledger {
             let (id, limits) = (transaction.id(), &self.controls.settings.limits);
             let is_new = !self.pool.contains(&id);
             let signed = signed.and_then(|signed| screen(signed.call()).map(|()| signed));
-            let admitted =
-                signed.and_then(|signed| self.pool.admit(signed, &head, limits, &self.verifier));
+            let admitted = signed.and_then(|signed| {
+                self.barred.get(&signed).cloned().map_or(Ok(()), Err)?;
+                match self.pool.admit(signed, &head, limits, &self.verifier, luck) {
+                    // One that waits is judged by its block, under the limits of that time.
+                    Err(Refusal::TooLarge { .. }) if !is_new && transaction.piece().is_none() => {
+                        Ok(())
+                    }
+                    Err(refusal @ Refusal::TooLarge { .. }) => {
+                        if transaction.nonce() >= head.nonce(&transaction.sender()) {
+                            self.barred.record(transaction, &refusal, head.charter());
+                        }
+                        Err(refusal)
+                    }
+                    admitted => admitted,
+                }
+            });
             if admitted.is_ok() && is_new {
                 self.refused.forget(&id);
                 self.lookahead.offer(transaction, &self.verifier);
@@ -200,6 +219,7 @@ impl Ledger {
             if self.clock.latest().is_some() {
                 self.archive.record(&movements)?;
             }
+            transactions.iter().for_each(|taker| self.barred.close_nonce(taker));
             self.finalized = state;
         }
         self.controls.revision += 1;
@@ -222,8 +242,9 @@ impl Ledger {
             refused = refused.len(),
             "made a block"
         );
-        for (id, refusal) in refused {
-            self.refused.record(header.height, id, refusal);
+        for (transaction, refusal) in refused {
+            self.barred.record(&transaction, &refusal, state.charter());
+            self.refused.record(header.height, transaction.id(), refusal);
         }
         let stored = self.archive.stage(header.clone(), &effects.transactions)?;
         self.push(state, stored, effects);

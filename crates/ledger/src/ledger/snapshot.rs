@@ -14,14 +14,16 @@ use veil_protocol::{Genesis, before_schnorr};
 
 use super::{Controls, Ledger};
 use crate::archive::{Archive, Extent, StoredBlock, damaged};
+use crate::barred::Barred;
 use crate::outcomes::{Outcomes, REMEMBERED_MAX};
 use crate::pool::Pool;
 
 const FILE: &str = "ledger";
-/// The fourth has the layout of the third, and its charter may have the fourth rules.
 const VERSION: u8 = 4;
 /// What the third version adds at the end, as it stands for an earlier one: no movements and no marks.
 const THIRD_PARTS: [u8; 12] = [0; 12];
+/// The same for the fourth: nothing is barred.
+const FOURTH_PARTS: [u8; 8] = [0; 8];
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;
@@ -35,6 +37,7 @@ pub struct Snapshot<State = ChainState> {
     pool: Vec<Transaction>,
     archive: Extent,
     clock: Clock,
+    barred: Barred,
 }
 
 impl Snapshot {
@@ -50,7 +53,10 @@ impl Snapshot {
         let unusable = |why: String| at(&path)(io::Error::new(ErrorKind::Unsupported, why));
         let snapshot = match fs::read(&path).map_err(at(&path))?.split_first() {
             None => return Err(damaged("its snapshot is empty")),
-            Some((3..=VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
+            Some((&VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
+            Some((3, body)) => {
+                Some(Self::try_from_slice(&[body, &FOURTH_PARTS].concat()).map_err(damaged)?)
+            }
             Some((2, body)) => Some(from_earlier(body)?),
             Some((1, body)) => Self::migrate(from_earlier(body)?, genesis),
             Some((version, _)) => {
@@ -67,7 +73,7 @@ impl Snapshot {
     }
 
     fn migrate(first: Snapshot<StoredState>, genesis: &Genesis) -> Option<Self> {
-        let Snapshot { controls, finalized, recent, pool, archive, clock } = first;
+        let Snapshot { controls, finalized, recent, pool, archive, clock, barred } = first;
         Some(Self {
             controls,
             finalized: finalized.migrate(genesis)?,
@@ -75,6 +81,7 @@ impl Snapshot {
             pool,
             archive,
             clock,
+            barred,
         })
     }
 
@@ -86,13 +93,15 @@ impl Snapshot {
             pool: Vec::new(),
             archive: Extent::default(),
             clock: Clock::default(),
+            barred: Barred::default(),
         }
     }
 }
 
 /// Reads the body of a snapshot of the first or the second version.
 fn from_earlier<T: BorshDeserialize>(body: &[u8]) -> io::Result<T> {
-    before_schnorr(|| borsh::from_slice(&[body, &THIRD_PARTS].concat())).map_err(damaged)
+    before_schnorr(|| borsh::from_slice(&[body, &THIRD_PARTS, &FOURTH_PARTS].concat()))
+        .map_err(damaged)
 }
 
 impl Ledger {
@@ -105,6 +114,7 @@ impl Ledger {
             pool: self.pool.iter().map(|signed| Transaction::clone(signed)).collect(),
             archive: self.archive.extent(),
             clock: self.clock.clone(),
+            barred: self.barred.clone(),
         }
     }
 
@@ -128,6 +138,7 @@ impl Ledger {
             finalized: snapshot.finalized,
             recent: Default::default(),
             pool: Pool::default(),
+            barred: snapshot.barred,
             archive: Archive::open(archive_dir, snapshot.archive)?,
             included: Outcomes::default(),
             refused: Outcomes::default(),

@@ -11,6 +11,7 @@ use veil_chain::{ChainState, Limits, OpenBlock, Signed, Verifier};
 use super::lane::Lane;
 
 /// The longest run of remedies at the front of the queue that all take effect, already executed.
+/// Under the fourth rules it is the whole queue, less those that fail.
 ///
 /// It follows from the head and the queue alone, so a replica that restarts makes the same choices.
 pub struct Front {
@@ -31,7 +32,14 @@ impl Front {
         queue: &VecDeque<Signed>,
         verifier: &Verifier,
     ) -> Option<usize> {
-        while queue.get(self.length).is_some_and(|waiting| self.take(waiting, verifier)) {}
+        // Or a flood could put one that fails at the head, and pass those behind it for ever.
+        let overtakes = self.trial.charter().fourth.is_none();
+        while let Some(waiting) = queue.get(self.length) {
+            match self.take(waiting, verifier) {
+                false if overtakes => break,
+                works => self.length += usize::from(!works),
+            }
+        }
         let place = self.length;
         self.take(remedy, verifier).then_some(place)
     }

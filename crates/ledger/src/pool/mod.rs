@@ -2,6 +2,7 @@
 
 mod front;
 mod lane;
+mod lottery;
 mod pieces;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
@@ -10,7 +11,8 @@ use veil_chain::{ChainState, Hash, Limits, OpenBlock, Refusal, Signed, Verifier}
 use veil_protocol::AccountId;
 
 use self::front::Front;
-use self::lane::{Lane, Load, OVERFLOW};
+use self::lane::{Lane, Load, OVERFLOW, OVERFLOW_BY_LOT};
+pub use self::lottery::Luck;
 use self::pieces::Pieces;
 
 #[derive(Default)]
@@ -56,6 +58,7 @@ impl Pool {
         head: &ChainState,
         limits: &Limits,
         verifier: &Verifier,
+        luck: Option<Luck>,
     ) -> Result<(), Refusal> {
         head.screen(&transaction, limits)?;
         if self.contains(&transaction.id()) {
@@ -65,7 +68,8 @@ impl Pool {
             Some(piece) => self.evict_pieces_after(piece.batch, &transaction),
             None => self.check_nonce(&transaction, head)?,
         }
-        let place = match self.has_room_for(&transaction, 1) {
+        let wins = |luck| head.charter().fourth.is_some() && self.wins_place(&transaction, luck);
+        let place = match self.has_room_for(&transaction, 1) || luck.is_some_and(wins) {
             true => self.calls.len(),
             false => self.place_at_front(&transaction, head, verifier).ok_or(Refusal::Busy)?,
         };
@@ -104,7 +108,7 @@ impl Pool {
         block: &mut OpenBlock,
         limits: &Limits,
         verifier: &Verifier,
-    ) -> Vec<(Hash, Refusal)> {
+    ) -> Vec<(Signed, Refusal)> {
         self.front = None;
         let mut filling = Filling {
             block,
@@ -123,7 +127,7 @@ impl Pool {
             if refusal != Refusal::AlreadyPosted {
                 tracing::warn!(batch = piece.piece().map(|it| it.batch), %refusal, "refused a piece");
             }
-            filling.refused.push((piece.id(), refusal));
+            filling.refused.push((piece, refusal));
         }
         self.fill_calls(&mut filling, capacity);
         filling.deferred.append(&mut self.calls);
@@ -156,13 +160,19 @@ impl Pool {
         }
     }
 
+    fn wins_place(&self, transaction: &Signed, luck: Luck) -> bool {
+        Lane::of(transaction) == Lane::Remedies
+            && lottery::wins(transaction, self.loads[Lane::Remedies as usize], luck)
+    }
+
     fn place_at_front(
         &mut self,
         transaction: &Signed,
         head: &ChainState,
         verifier: &Verifier,
     ) -> Option<usize> {
-        if Lane::of(transaction) != Lane::Remedies || !self.has_room_for(transaction, OVERFLOW) {
+        let times = if head.charter().fourth.is_some() { OVERFLOW_BY_LOT } else { OVERFLOW };
+        if Lane::of(transaction) != Lane::Remedies || !self.has_room_for(transaction, times) {
             return None;
         }
         let front = self.front.get_or_insert_with(|| Front::new(head));
@@ -208,7 +218,7 @@ fn pieces_go_first(block: &OpenBlock, limits: &Limits) -> bool {
 struct Filling<'a> {
     block: &'a mut OpenBlock,
     verifier: &'a Verifier,
-    refused: Vec<(Hash, Refusal)>,
+    refused: Vec<(Signed, Refusal)>,
     /// The calls that wait for a later block, and their senders, whose later calls wait too.
     deferred: VecDeque<Signed>,
     held: HashSet<AccountId>,
@@ -220,7 +230,7 @@ impl Filling<'_> {
         match self.block.push(transaction, self.verifier) {
             Ok(()) => {}
             Err(Refusal::Busy) => return false,
-            Err(refusal) => self.refused.push((transaction.id(), refusal)),
+            Err(refusal) => self.refused.push((transaction.clone(), refusal)),
         }
         true
     }

@@ -3,7 +3,9 @@ use veil_chain::{
     BLOCK_REVOCATIONS_MAX, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, NewNote, Piece, REVOCATIONS_MAX,
     Transaction,
 };
-use veil_protocol::{Asset, Balances, Digest, Exit, KeyKind, Lock, Nullifier, Seed};
+use veil_protocol::{
+    Asset, Balances, Digest, Exit, KeyKind, Lock, Nullifier, PublicKey, Revocation, Seed,
+};
 use veil_testkit::chain::{self as testing, Group, TestRollup, key};
 
 use super::*;
@@ -29,7 +31,7 @@ impl Fixture {
     fn admit(&mut self, who: &str, nonce: u64, call: Call) -> Result<(), Refusal> {
         let chain = self.head.rules().chain;
         let signed = Transaction::sign(&key(who), &chain, nonce, call).check_signature(&chain)?;
-        self.pool.admit(signed, &self.head, &self.limits, &self.verifier)
+        self.pool.admit(signed, &self.head, &self.limits, &self.verifier, None)
     }
 
     /// The first `bytes` bytes of a batch that never ends.
@@ -53,7 +55,7 @@ impl Fixture {
         let refused = self.pool.fill(&mut block, &self.limits, &self.verifier);
         let (head, effects) = block.seal();
         self.head = head;
-        (effects, refused)
+        (effects, Vec::from_iter(refused.into_iter().map(|(it, refusal)| (it.id(), refusal))))
     }
 
     /// Settles `N` deposits, and returns an exit of each.
@@ -189,29 +191,61 @@ fn k4_a_pool_full_of_invalid_exits_keeps_out_only_those_that_would_fail() {
     assert!(fixture.pool.ids.is_empty() && fixture.pool.front.is_none());
 }
 
-/// An open bug: accounts and gas are free, so nothing ranks one valid revocation above another.
+/// The flood takes every place that a block frees before the owner can, and never stops.
 #[test]
-#[should_panic(expected = "a flood kept a revocation waiting")]
-fn a_flood_of_valid_revocations_delays_no_other() {
+fn k5_a_flood_of_valid_revocations_that_never_ends_does_not_keep_another_out() {
+    const PER_BLOCK: u64 = BLOCK_REVOCATIONS_MAX / REVOCATIONS_MAX as u64;
     let mut fixture = Fixture::new();
     let (chain, seed) = (fixture.head.rules().chain, Seed::from_entropy(&[1; 32]));
-    let revoke = |nonce: u64, count: usize| {
-        let keys = |index| {
-            seed.deposit_keys(
-                &chain,
-                KeyKind::Ed25519,
-                &Nullifier::of_deposit(&key("flood").public(), nonce, index),
-            )
+    let origin = Nullifier::of_deposit(&key("ann").public(), 0, 0);
+    let own = seed.deposit_keys(&chain, KeyKind::Ed25519, &origin).revoke(&chain);
+    // The pool is given only checked transactions, so these keys need not really sign.
+    let revoke = |who, nonce: u64| {
+        let revocation = |index: usize| {
+            let key = PublicKey(veil_protocol::hash_of("test", &(who, nonce, index)));
+            Revocation { key, ..own }
         };
-        Call::Revoke((0..count as u32).map(|index| keys(index).revoke(&chain)).collect())
+        let call = Call::Revoke((0..REVOCATIONS_MAX).map(revocation).collect());
+        Transaction::sign(&key(who), &chain, nonce, call).checked_before()
     };
     for who in ["flood", "ann"] {
-        fixture.admit(who, 0, Call::Faucet(vec![(Asset::FEE, 1 << 40)])).unwrap();
+        fixture.admit(who, 0, Call::Faucet(vec![(Asset::FEE, 1 << 60)])).unwrap();
     }
-    for nonce in 1..=BLOCK_REVOCATIONS_MAX / REVOCATIONS_MAX as u64 {
-        fixture.admit("flood", nonce, revoke(nonce, REVOCATIONS_MAX)).unwrap();
-    }
-    fixture.admit("ann", 1, revoke(0, 1)).unwrap();
+    let mut draws = 0_u128..;
+    let mut send = |Fixture { pool, head, limits, verifier }: &mut Fixture, it: &Signed| {
+        pool.admit(it.clone(), head, limits, verifier, draws.next().map(u128::to_le_bytes)).is_ok()
+    };
+    let (mut nonce, mut next) = (1, revoke("flood", 1));
+    let mut flood = |fixture: &mut Fixture, send: &mut dyn FnMut(&mut Fixture, &Signed) -> bool| {
+        if send(fixture, &next) {
+            nonce += 1;
+            next = revoke("flood", nonce);
+        }
+    };
     fixture.block();
-    assert!(fixture.head.nonce(&key("ann").public()) == 2, "a flood kept a revocation waiting");
+    (0..2000).for_each(|_| flood(&mut fixture, &mut send));
+    assert!(!fixture.pool.has_room_for(&revoke("ann", 1), 1));
+    let is_in = (0..100).any(|_| {
+        (0..4 * PER_BLOCK).for_each(|_| flood(&mut fixture, &mut send));
+        send(&mut fixture, &revoke("ann", 1));
+        fixture.block();
+        fixture.head.nonce(&key("ann").public()) == 2
+    });
+    assert!(is_in, "a flood kept a revocation waiting");
+}
+
+#[test]
+fn k4_a_remedy_that_finds_the_pool_full_passes_none_that_waits() {
+    let mut fixture = Fixture::new();
+    for who in ["flood", "ann", "bob"] {
+        fixture.admit(who, 0, Call::Faucet(Vec::new())).unwrap();
+    }
+    let [first, second] = fixture.exits();
+    let forged = Call::Exit(Exit { payee: key("flood").public(), ..*first.clone() }.into());
+    fixture.admit("flood", 1, forged.clone()).unwrap();
+    fixture.admit("ann", 1, Call::Exit(first)).unwrap();
+    (2..).take_while(|&n| fixture.admit("flood", n, forged.clone()).is_ok()).for_each(drop);
+    fixture.admit("bob", 1, Call::Exit(second)).unwrap();
+    let senders = fixture.block_with_refusals().0.transactions.into_iter().map(|it| it.sender());
+    assert_eq!(Vec::from_iter(senders), [key("ann").public(), key("bob").public()]);
 }

@@ -1,0 +1,47 @@
+//! Refused transactions, which must not take effect when a copy arrives later (rule T6).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_chain::persistent::Map;
+use veil_chain::{Hash, Refusal, Transaction};
+use veil_protocol::{AccountId, Charter};
+
+/// Each is kept until its nonce is final, and through reorgs, as its sender has heard the refusal.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Barred(Map<Key, Refusal>);
+
+/// The hash covers the signature, so that the sender can try again by signing afresh.
+type Key = (AccountId, u64, Hash);
+
+impl Barred {
+    pub fn get(&self, transaction: &Transaction) -> Option<&Refusal> {
+        self.0.get(&key(transaction))
+    }
+
+    pub fn record(&mut self, transaction: &Transaction, refusal: &Refusal, charter: &Charter) {
+        if charter.fourth.is_some() && transaction.piece().is_none() && refusal.is_lasting() {
+            self.0.insert(key(transaction), refusal.clone());
+        }
+    }
+
+    /// Forgets those whose nonce `taker` has in a final block.
+    pub fn close_nonce(&mut self, taker: &Transaction) {
+        if taker.piece().is_some() {
+            return;
+        }
+        let [first, last] = [0, u8::MAX].map(|it| (taker.sender(), taker.nonce(), Hash([it; 32])));
+        for key in Vec::from_iter(self.0.range(first..=last).map(|(key, _)| *key)) {
+            self.0.remove(&key);
+        }
+    }
+
+    #[cfg(test)]
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+}
+
+fn key(transaction: &Transaction) -> Key {
+    let signed = (transaction.id(), transaction.signature());
+    let hash = Hash(veil_protocol::hash_of("veil/ledger/refused", &signed));
+    (transaction.sender(), transaction.nonce(), hash)
+}

@@ -1,0 +1,79 @@
+use std::path::Path;
+
+use veil_api::ledger::{Fate, Reorg};
+use veil_protocol::{Asset, StartingRules};
+use veil_testkit::chain::key;
+
+use super::*;
+
+const USDC: Asset = Asset(1);
+const SHORT: Progress = Progress::Refused(Refusal::InsufficientFunds);
+
+fn open(dir: &Path, starts_under: StartingRules, snapshot: Option<&Path>) -> Ledger {
+    let genesis = Genesis { starts_under, ..veil_testkit::chain::genesis() };
+    let verifier = Verifier::without_threads(veil_proof::verify_posted);
+    Ledger::restore(genesis.into(), verifier.into(), &dir.join("archive"), snapshot).unwrap()
+}
+
+impl Ledger {
+    fn sign(&self, who: &str, nonce: u64, call: Call) -> Transaction {
+        Transaction::sign_afresh(&key(who), &self.head().rules().chain, nonce, call)
+    }
+
+    /// The answer to `transaction`, or what became of it in the next block.
+    fn send(&mut self, transaction: &Transaction) -> Progress {
+        let answer = self.submit(std::slice::from_ref(transaction), None).remove(0);
+        self.make_block().unwrap();
+        if answer == Progress::Pending { self.progress(&transaction.id()) } else { answer }
+    }
+
+    /// Ann cannot pay Bob, and is then given the funds.
+    fn refuse_and_fund(&mut self) -> Transaction {
+        let pay = |who| Call::Transfer { to: key(who).public(), asset: USDC, amount: 5 };
+        self.send(&self.sign("ann", 0, Call::Faucet(Vec::new())));
+        self.send(&self.sign("carol", 0, Call::Faucet(vec![(USDC, 5)])));
+        let payment = self.sign("ann", 1, pay("bob"));
+        assert_eq!(self.send(&payment), SHORT);
+        self.send(&self.sign("carol", 1, pay("ann")));
+        payment
+    }
+}
+
+#[test]
+fn t6_a_refused_transaction_never_takes_effect_even_after_a_reorg_and_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), StartingRules::Fourth, None);
+    let payment = ledger.refuse_and_fund();
+    ledger.reorg(Reorg { depth: 2, fate: Fate::Keep, seed: 0 }).unwrap();
+    assert_eq!(ledger.send(&payment), SHORT);
+    ledger.snapshot().write(dir.path()).unwrap();
+    drop(ledger);
+    let mut ledger = open(dir.path(), StartingRules::Fourth, Some(dir.path()));
+    assert_eq!(ledger.send(&payment), SHORT);
+    assert_eq!(ledger.account(&key("bob").public()).balance(USDC), 0);
+
+    let afresh = ledger.sign("ann", 1, payment.call().clone());
+    assert!(matches!(ledger.send(&afresh), Progress::Included { .. }));
+    (0..FINALITY_DEPTH).for_each(|_| ledger.make_block().unwrap());
+    assert_eq!((ledger.barred.count(), ledger.account(&key("bob").public()).balance(USDC)), (0, 5));
+}
+
+#[test]
+fn t6_a_post_that_was_too_large_stays_refused_when_the_limit_rises() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), StartingRules::Fourth, None);
+    let large = ledger.sign("ann", 0, Call::Faucet(vec![(USDC, 1); 500]));
+    ledger.controls.settings.limits.max_post_bytes = 4096;
+    let refused = Progress::Refused(Refusal::TooLarge { bytes: large.size(), limit: 4096 });
+    assert_eq!(ledger.send(&large), refused);
+    ledger.controls.settings.limits.max_post_bytes = 8192;
+    assert_eq!(ledger.send(&large), refused);
+}
+
+#[test]
+fn u5_under_the_third_rules_a_refused_transaction_can_be_sent_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), StartingRules::Third, None);
+    let payment = ledger.refuse_and_fund();
+    assert!(matches!(ledger.send(&payment), Progress::Included { .. }));
+}

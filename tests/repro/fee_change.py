@@ -82,10 +82,7 @@ def scenario():
                     lapsed = offer
         listed, taken = rester("balance")["offers"], taker.attempt("accept", lapsed)
         print("the first offer, after the fall:", len(listed), "listed; accept gives", taken.code)
-        check(
-            taken.code or listed,
-            "an offer that `balance` dropped at the rise was taken after the fall",
-        )
+        check(taken.code == 1, "an offer that the rise ended was not refused after the fall")
         refused = [(at, r["results"][0]) for at, r in quoted if not r.code and r.refusals]
         print(
             "refused quotes:",

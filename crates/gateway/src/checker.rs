@@ -8,7 +8,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use veil_api::sequencer::LeaderTerms;
 use veil_api::sequencer::proto::{Contents, Request};
-use veil_protocol::{Breach, CheckedAction, Encoded, Refusal, Rules, Submission, UnsealingKey};
+use veil_protocol::{
+    Breach, CheckedAction, Encoded, Fee, Height, Refusal, Rules, Submission, UnsealingKey,
+};
 
 use crate::outstanding::Parcel;
 use crate::reply::ReplyTo;
@@ -26,6 +28,8 @@ pub struct Checker {
     rules: Rules,
     /// Those of earlier and later batches.
     other_rules: Vec<Rules>,
+    /// Those that have come into force.
+    fee_changes: Vec<(Height, Fee)>,
 }
 
 /// An action that keeps some rules, and why the present ones refuse it, if they do.
@@ -39,7 +43,9 @@ impl Checker {
     pub fn new(key: UnsealingKey, LeaderTerms { charter, height }: &LeaderTerms) -> Self {
         let rules = charter.rules_at(*height);
         let other_rules = charter.all_rules().into_iter().filter(|it| *it != rules).collect();
-        Self { key, rules, other_rules }
+        let fee_changes =
+            charter.fee_changes.iter().copied().filter(|it| it.0 <= *height).collect();
+        Self { key, rules, other_rules, fee_changes }
     }
 
     /// Refuses the bad actions, and returns the rest in order.
@@ -49,7 +55,12 @@ impl Checker {
         for (result, arrival) in self.key.check_all(actions, &self.rules).into_iter().zip(arrivals)
         {
             let result = result.and_then(|action| self.unless_for_another_fee(action));
-            let present = result.map(|action| Passed { action, rules: self.rules, decline: None });
+            let present = result.map(|action| {
+                // An offer that a rise has ended stays so after a fall, unless it has a receipt.
+                let has_ended = action.was_priced_out(&self.fee_changes);
+                let decline = has_ended.then(|| Breach::FeeChanged.into());
+                Passed { action, rules: self.rules, decline }
+            });
             match present.or_else(|breach| self.under_other_rules(&arrival.action, breach)) {
                 Ok(it) => passed.push((it, arrival)),
                 // Every copy of the same bytes breaks the same rule, so this is final for a resend too.
@@ -168,6 +179,31 @@ mod tests {
         };
         assert_eq!(check(0), None);
         assert_eq!(check(9), Some((RulesVersion::First, Breach::GivesNothing.into())));
+    }
+
+    #[test]
+    fn an_offer_that_a_higher_fee_ended_stays_ended_when_the_fee_falls() {
+        let genesis = Genesis { fee: Fee::ZERO, ..veil_testkit::chain::genesis() };
+        let key = UnsealingKey::from_bytes(&[7; 32]);
+        let declined = |made_at, rise| {
+            let Action::Swap { legs: [taker, Envelope::Open(maker)], first } =
+                empty_fill(&genesis.rules(), Price { give: 0, get: 0 })
+            else {
+                unreachable!()
+            };
+            let legs = [taker, key.public().seal_offer(&maker, made_at).unwrap().into()];
+            let fee_changes = vec![(rise, Fee::new(8).unwrap()), (rise + 2, Fee::ZERO)];
+            let charter = Charter { fee_changes, ..Charter::at_genesis(&genesis) };
+            let terms = LeaderTerms { charter: charter.into(), height: 9 };
+            let (stream, _) = tokio::sync::mpsc::unbounded_channel();
+            let (action, reply_to) =
+                (Action::Swap { legs, first }, ReplyTo::new(0, Instant::now(), stream));
+            let arrivals = vec![Arrival { action, resend: true, reply_to }];
+            let parcel = Checker::new(key.clone(), &terms).check(arrivals).remove(0);
+            Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
+        };
+        assert_eq!(declined(4, 5), Some(Breach::FeeChanged.into()));
+        assert_eq!([declined(7, 5), declined(4, 10)], [None, None]);
     }
 
     #[test]

@@ -39,6 +39,9 @@ pub struct CheckedAction {
     /// It decides only whether the action is admitted, so it is not logged.
     #[borsh(skip)]
     until: Option<u64>,
+    /// For each leg whose seal says so, the final height at which it was offered.
+    #[borsh(skip)]
+    made_at: [Option<Height>; 2],
 }
 
 hidden_debug!(Spend, CheckedAction);
@@ -153,7 +156,7 @@ impl Action {
         let spends = (inputs.into_iter().zip(filled))
             .map(|(input, filled)| Spend { nullifier: filled.nullifier, input })
             .collect();
-        Ok(CheckedAction { action: self, posted, spends, until: None })
+        Ok(CheckedAction { action: self, posted, spends, until: None, made_at: [None; 2] })
     }
 }
 
@@ -194,6 +197,18 @@ impl CheckedAction {
 
     pub(crate) fn lapsing(self, until: Option<u64>) -> Self {
         Self { until, ..self }
+    }
+
+    pub(crate) fn dated(self, made_at: [Option<Height>; 2]) -> Self {
+        Self { made_at, ..self }
+    }
+
+    /// Whether one of `fee_changes` came after a leg was offered, and was more than it would share.
+    pub fn was_priced_out(&self, fee_changes: &[(Height, Fee)]) -> bool {
+        self.action.legs().iter().zip(self.made_at).any(|(leg, made_at)| {
+            let later = fee_changes.iter().filter(|(from, _)| made_at.is_some_and(|at| at < *from));
+            later.map(|(_, fee)| fee.halves()[0]).any(|share| share > leg.terms().max_fee)
+        })
     }
 
     pub fn into_action(self) -> Action {

@@ -8,7 +8,7 @@ use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 use crate::bulk::Unhashed;
 use crate::kem::DhKem;
 use crate::{
-    Action, Breach, CheckedAction, Encoded, Format, Leg, Rules, hex_display, hidden_debug,
+    Action, Breach, CheckedAction, Encoded, Format, Height, Leg, Rules, hex_display, hidden_debug,
 };
 
 const INFO: &[u8] = b"veil/sealed-leg";
@@ -42,6 +42,20 @@ struct TimedLeg {
     until: u64,
 }
 
+/// What a seal holds for an offer, which ends at any later rise of the fee.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct DatedLeg {
+    leg: Leg,
+    made_at: Height,
+}
+
+/// What an action's seals say beside their legs.
+#[derive(Default)]
+struct Sealed {
+    until: Option<u64>,
+    made_at: [Option<Height>; 2],
+}
+
 /// An action as a client sends it.
 pub type Submission = Action<Envelope>;
 
@@ -60,6 +74,10 @@ impl Encoded for TimedLeg {
     const FORMAT: Format = Format { version: 2, ..Leg::FORMAT };
 }
 
+impl Encoded for DatedLeg {
+    const FORMAT: Format = Format { version: 3, ..Leg::FORMAT };
+}
+
 impl SealingKey {
     /// Clamping clears the cofactor, so only a key of small order gives the shared secret zero.
     pub fn is_strong(&self) -> bool {
@@ -75,6 +93,12 @@ impl SealingKey {
     /// expiry is a block height, which stands still while the ledger is halted.
     pub fn seal_until(&self, leg: &Leg, until: u64) -> Option<SealedLeg> {
         self.seal_bytes(&TimedLeg { leg: leg.clone(), until }.encode())
+    }
+
+    /// Also asks the operator to refuse the leg for good, once a fee that it could not pay has been
+    /// in force after the final height `made_at`.
+    pub fn seal_offer(&self, leg: &Leg, made_at: Height) -> Option<SealedLeg> {
+        self.seal_bytes(&DatedLeg { leg: leg.clone(), made_at }.encode())
     }
 
     fn seal_bytes(&self, plain: &[u8]) -> Option<SealedLeg> {
@@ -117,14 +141,17 @@ impl UnsealingKey {
         submissions: Vec<Submission>,
         rules: &Rules,
     ) -> Vec<Result<CheckedAction, Breach>> {
-        let fill = |submission: Submission| {
+        let mut dates = vec![[None; 2]; submissions.len()];
+        let fill = |(submission, date): (Submission, &mut _)| {
             let sealed = submission.legs().iter().any(|leg| matches!(leg, Envelope::Sealed(_)));
-            let (action, until) = self.open_timed(submission)?;
+            let (action, Sealed { until, made_at }) = self.open_timed(submission)?;
+            *date = made_at;
             let hide = |breach| if sealed { Breach::Mismatch } else { breach };
             Unhashed::new(action, rules, until).map_err(hide)
         };
-        let checked = Unhashed::finish_all(submissions.into_iter().map(fill).collect());
-        CheckedAction::confirm_all(checked, rules)
+        let filled = submissions.into_iter().zip(&mut dates).map(fill).collect();
+        let checked = CheckedAction::confirm_all(Unhashed::finish_all(filled), rules);
+        checked.into_iter().zip(dates).map(|(action, date)| Ok(action?.dated(date))).collect()
     }
 
     /// Unseals the legs, and checks nothing.
@@ -132,21 +159,35 @@ impl UnsealingKey {
         self.open_timed(submission).map(|(action, _)| action)
     }
 
-    /// Also returns the earliest time that a seal names.
-    fn open_timed(&self, submission: Submission) -> Result<(Action, Option<u64>), Breach> {
-        let mut earliest = None;
-        let action = submission.try_map(|envelope| match envelope {
-            Envelope::Open(leg) => Ok(*leg),
-            Envelope::Sealed(sealed) => {
-                let (leg, until) = self.unseal(&sealed).ok_or(Breach::BadSeal)?;
-                earliest = earliest.into_iter().chain(until).min();
-                Ok::<_, Breach>(leg)
-            }
+    /// Of two times, the earlier counts.
+    fn open_timed(&self, submission: Submission) -> Result<(Action, Sealed), Breach> {
+        let (mut said, mut sides) = (Sealed::default(), 0..);
+        let action = submission.try_map(|envelope| {
+            let side = sides.next().expect("it is endless");
+            let sealed = match envelope {
+                Envelope::Open(leg) => return Ok(*leg),
+                Envelope::Sealed(sealed) => sealed,
+            };
+            let plain = self.unseal(&sealed).ok_or(Breach::BadSeal)?;
+            let leg = match plain.first() {
+                Some(&version) if version == TimedLeg::FORMAT.version => TimedLeg::decode(&plain)
+                    .map(|TimedLeg { leg, until }| {
+                        said.until = said.until.into_iter().chain([until]).min();
+                        leg
+                    }),
+                Some(&version) if version == DatedLeg::FORMAT.version => DatedLeg::decode(&plain)
+                    .map(|DatedLeg { leg, made_at }| {
+                        said.made_at[side] = Some(made_at);
+                        leg
+                    }),
+                _ => Leg::decode(&plain),
+            };
+            leg.map_err(|_| Breach::BadSeal)
         })?;
-        Ok((action, earliest))
+        Ok((action, said))
     }
 
-    fn unseal(&self, sealed: &SealedLeg) -> Option<(Leg, Option<u64>)> {
+    fn unseal(&self, sealed: &SealedLeg) -> Option<Vec<u8>> {
         let encapsulated = Deserializable::from_bytes(&sealed.encapsulated).ok()?;
         let open = |key| {
             hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, DhKem>(
@@ -158,12 +199,7 @@ impl UnsealingKey {
                 &[],
             )
         };
-        let plain = self.0.iter().find_map(|key| open(key).ok())?;
-        if plain.first() == Some(&TimedLeg::FORMAT.version) {
-            TimedLeg::decode(&plain).ok().map(|timed| (timed.leg, Some(timed.until)))
-        } else {
-            Leg::decode(&plain).ok().map(|leg| (leg, None))
-        }
+        self.0.iter().find_map(|key| open(key).ok())
     }
 }
 

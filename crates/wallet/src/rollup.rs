@@ -126,6 +126,11 @@ impl Rollup {
         &self.chain
     }
 
+    /// The final height that its fee and keys are from.
+    pub(crate) fn final_height(&self) -> Height {
+        self.terms.load().height
+    }
+
     /// The flat fee of an action, in base units of the fee token.
     pub fn fee(&self) -> u64 {
         self.flat_fee().units().unsigned_abs()

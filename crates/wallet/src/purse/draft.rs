@@ -45,7 +45,7 @@ impl Offer<Draft> {
     /// It fails only on a chain whose sealing key is unusable. Refuse the offer's ticket then.
     pub fn seal(self, rollup: &Rollup) -> Result<Offer<SealedLeg>, PurseError> {
         let Self { chain, swap, expiry, nullifier, leg } = self;
-        let leg = rollup.sealing_key().seal(&leg.sign(&chain));
+        let leg = rollup.sealing_key().seal_offer(&leg.sign(&chain), rollup.final_height());
         Ok(Offer { chain, swap, expiry, nullifier, leg: leg.ok_or(Breach::BadSeal)? })
     }
 }

@@ -85,7 +85,7 @@ pub enum Error {
     )]
     OfferUnsound,
     #[error(
-        "the fee has changed since the offer or this command signed for it; try again, or ask the maker for a new offer, as one for a lower fee can be taken only if the fee falls again"
+        "the fee has changed since the offer or this command signed for it; try again, or ask the maker for a new offer, as a rise of the fee ends an offer"
     )]
     OfferForOtherFee,
     #[error("this wallet made the offer; to take it back, run `veil wallet revoke`")]

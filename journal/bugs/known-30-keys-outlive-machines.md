@@ -1,9 +1,18 @@
-# Some certificates outlive their machine
+# A moved replica's old certificate went on working
 
-A model found it by reading.
+**Found by.** A model, by reading.
 
-**Cause.** Moving a replica does not revoke its certificate, and a remote prover keeps its own when the authority is replaced.
+**How it showed.** After `cluster replace`, the old machine's files could still call the sequencers in the replica's role.
 
-**Open.** No fix was tried.
+**Cause.** The move copied the certificate, so it could not be revoked without the new machine's.
 
-**Test.** `a_moved_replica_leaves_no_working_certificate_behind` is expected to fail. The prover's half has none.
+**Fix.** `cluster replace` issues a new one, and leaves signed revocations of all the earlier ones in the folder. The replica sends them to the ledger when it starts.
+Under the fourth rules such a decree is good at any revision of the charter.
+
+A prover on another machine takes no calls, so `rotate-key authority` still cannot renew its certificate, and now says so. That gives a thief of the authority nothing, and `cluster remove` revokes it.
+
+**Tests.** The script `moved_replica_certificate`, `a_moved_replica_gets_a_new_certificate_and_the_revocations_of_all_its_earlier_ones`, and `d1_only_a_revocation_outlasts_its_revision_and_only_once_and_under_the_fourth_rules`.
+
+**Cost.** A move needs two of the governor's keys. An old machine that wakes later is refused, so it may wait where it used to stop.
+
+**Rejected.** Revoking in the command itself. It cuts a working member off before its successor exists, turns a mistyped move into an outage, and needs a ledger that the move may be meant to bring back.

@@ -14,7 +14,10 @@ impl ChainState {
     pub(crate) fn govern(&mut self, signed: &SignedDecree) -> Result<Vec<Payment>, Refusal> {
         let SignedDecree { revision, decree, approval } = signed;
         let charter = self.charter();
-        ensure(*revision == charter.revision, Refusal::CharterChanged)?;
+        // A certificate can be revoked only once, so that decree may be signed ahead of its time.
+        let is_timeless = charter.fourth.is_some()
+            && matches!(decree, Decree::RevokeCertificate(it) if !charter.revoked_certificates.contains(it));
+        ensure(*revision == charter.revision || is_timeless, Refusal::CharterChanged)?;
         let message = (charter.chain(), revision, decree);
         let approves = |it: Governor| it.has_approved(DECREE_DOMAIN, &message, approval);
         ensure(charter.governor.is_some_and(approves), Refusal::Unapproved)?;

@@ -226,6 +226,21 @@ fn d7_the_charter_records_sealing_keys_and_certificates_and_refuses_useless_ones
 }
 
 #[test]
+fn d1_only_a_revocation_outlasts_its_revision_and_only_once_and_under_the_fourth_rules() {
+    let stale = Err(Refusal::CharterChanged);
+    for (rules, outcome) in [(StartingRules::Fourth, Ok(())), (StartingRules::Third, stale.clone())]
+    {
+        let mut world = World::credulous(|genesis| genesis.starts_under = rules);
+        let [revocation, other] = [Decree::RevokeCertificate([2; 32]), token("A", 0)]
+            .map(|decree| world.signed_decree(decree, ["governor 1", "governor 2"]));
+        world.decree(token("B", 0)).unwrap();
+        assert_eq!(world.call("clerk", other), stale);
+        assert_eq!(world.call("clerk", revocation.clone()), outcome);
+        assert_eq!(world.call("clerk", revocation), stale);
+    }
+}
+
+#[test]
 fn d8_two_keys_replace_a_stolen_third() {
     let mut world = World::credulous(|_| ());
     let governor = |names: [&str; 3]| Decree::Governor(Governor(names.map(id)));

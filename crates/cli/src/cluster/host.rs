@@ -72,6 +72,15 @@ impl Host {
         }
     }
 
+    /// [`Self::is`], or both are on loopback, where they have ports of their own but one disk.
+    pub fn is_one_machine_with(&self, other: &Self) -> bool {
+        self.is(other) || self.is_loopback() && other.is_loopback()
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        matches!(self, Self::Localhost) || matches!(self, Self::Address(ip) if ip.is_loopback())
+    }
+
     /// Whether the two may share their ports. Names are not looked up, because the folders are
     /// often made on a machine that resolves them differently, or not at all.
     pub fn may_be(&self, other: &Self) -> bool {

@@ -32,6 +32,33 @@ pub(super) fn read(path: &Path, taken: HashSet<String>) -> anyhow::Result<Vec<Pl
     parse(&pasted::read_file(path)?, taken).with_context(|| format!("in {}", path.display()))
 }
 
+/// [`read`] for a new cluster. If it names no builder, it gets some where no sequencer runs, so that
+/// no machine holds both of the keys that settle a batch.
+pub(super) fn read_new(path: &Path) -> anyhow::Result<Vec<Placement>> {
+    let mut nodes = read(path, HashSet::new())?;
+    let hosts_of = |role| {
+        let addresses = nodes.iter().filter(move |node| node.role == role).map(|it| &it.monitor);
+        addresses.flat_map(|address| Host::with_port(address)).map(|(host, _)| host)
+    };
+    // Provers read what builders do, and gateways are the most exposed.
+    let roles = [Role::Prover, Role::Ledger, Role::Exchange, Role::Gateway];
+    let mut spare: Vec<Host> = Vec::new();
+    for host in roles.into_iter().flat_map(hosts_of) {
+        if !hosts_of(Role::Sequencer).chain(spare.clone()).any(|it| it.is_one_machine_with(&host)) {
+            spare.push(host);
+        }
+    }
+    // A cluster that outlasts the loss of a machine must still do so.
+    let needed = hosts_of(Role::Sequencer).count().min(2);
+    if hosts_of(Role::Builder).next().is_none() && spare.len() >= needed {
+        for host in &spare[..needed] {
+            let taken = nodes.iter().flat_map(|it| it.address.iter().chain([&it.monitor]).cloned());
+            nodes.push(one(Role::Builder, &host.to_string(), taken.collect())?);
+        }
+    }
+    Ok(nodes)
+}
+
 /// Places one node on `host`, which is `HOST[:PORT]`.
 pub(super) fn one(role: Role, host: &str, taken: HashSet<String>) -> anyhow::Result<Placement> {
     let host = host.trim().to_lowercase();

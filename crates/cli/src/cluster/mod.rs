@@ -81,6 +81,8 @@ pub enum Command {
         node: NodeName,
         /// The new HOST[:PORT].
         host: String,
+        #[command(flatten)]
+        governor: GovernorKeys,
     },
     /// Make sequencers that have lost their data, or that the ledger has left behind, go on from the
     /// ledger. It says what that gives up.
@@ -174,6 +176,7 @@ impl Command {
             }
             Self::Init { hosts, out, chain } => {
                 let cluster = tokio::task::block_in_place(|| init(&hosts, &out, &chain))?;
+                cluster.warn_of_shared_keys()?;
                 print_folders(&cluster, cluster.nodes(), output)
             }
             Self::Upgrade(dir) => {
@@ -189,13 +192,20 @@ impl Command {
             Self::Remove { dir, names, governor } => {
                 remove::remove(dir.open()?, &names, &governor, output).await
             }
-            Self::Replace { node: NodeName { dir, name }, host } => {
+            Self::Replace { node: NodeName { dir, name }, host, governor } => {
                 let mut cluster = dir.open()?;
                 let veil = std::env::current_exe()?;
-                let node = replace::replace(&mut cluster, &veil, &name, &host).await?;
+                let node = replace::replace(&mut cluster, &veil, &name, &host, &governor).await?;
                 match cluster.manifest.local {
                     true => print_status(&cluster, output).await,
-                    false => print_folders(&cluster, &[node], output),
+                    false => {
+                        notice!(
+                            "Once {name} starts from this folder, its old certificate is revoked. If \
+                             the old machine is in other hands, replace the keys that it held with \
+                             `veil operator rotate-key`."
+                        );
+                        print_folders(&cluster, &[node], output)
+                    }
                 }
             }
             Self::Rebuild { dir, yes } => {
@@ -217,7 +227,7 @@ impl Command {
 }
 
 fn init(hosts: &Path, out: &Path, chain: &ChainOptions) -> anyhow::Result<ClusterDir> {
-    let nodes = hosts::read(hosts, Default::default())?;
+    let nodes = hosts::read_new(hosts)?;
     let count = |role| nodes.iter().filter(|node| node.role == role).count();
     for role in [Role::Ledger, Role::Sequencer] {
         ensure!(

@@ -7,13 +7,17 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use toml::{Table, Value};
-use veil_rpc::NodeUrl;
+use veil_chain::Decree;
+use veil_protocol::Charter;
+use veil_rpc::{Authority, NodeUrl};
 
 use super::dir::{ClusterDir, Node};
 use super::node_files::interface_for;
 use super::up::START_PATIENCE;
 use super::{hosts, restart};
 use crate::node::CONFIG;
+use crate::node::succession::Predecessors;
+use crate::operator::GovernorKeys;
 use crate::settings;
 
 /// Moves the replica `name` to `host`. In a local cluster it is restarted there, with the program `veil`.
@@ -22,6 +26,7 @@ pub async fn replace(
     veil: &Path,
     name: &str,
     host: &str,
+    governor: &GovernorKeys,
 ) -> anyhow::Result<Node> {
     ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
     let _lock = cluster.lock_keys()?;
@@ -41,6 +46,9 @@ pub async fn replace(
 
     if cluster.manifest.local {
         restart::ensure_spare(cluster, &old).await?;
+    } else if address != old_url.address() {
+        former_addresses(cluster, &new, &url)?;
+        renew_certificate(cluster, &old, governor)?;
     }
     rewrite_configs(cluster, old_url, &new, &url)?;
     cluster.manifest.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| *it = new.clone());
@@ -51,6 +59,21 @@ pub async fn replace(
         restart::wait_until_ready(cluster, &new, START_PATIENCE).await?;
     }
     Ok(new)
+}
+
+/// The old machine keeps a copy of the old one, which the replica will have revoked when it starts.
+fn renew_certificate(
+    cluster: &ClusterDir,
+    node: &Node,
+    governor: &GovernorKeys,
+) -> anyhow::Result<()> {
+    let (keys, identity) = (governor.newest_two(cluster)?, cluster.identity(node)?);
+    let charter = Charter::at_genesis(&cluster.genesis()?);
+    let revoke = |it| Decree::RevokeCertificate(it).sign(&charter, keys.each_ref());
+    Predecessors(cluster.certificates(node)?.into_iter().map(revoke).collect()).write(&identity)?;
+    let authority = Authority::from_key_file(&cluster.authority_key_path())?;
+    identity.renew(&authority.certify(node.role, &node.name)?)?;
+    Ok(authority.introduce_to(&identity)?)
 }
 
 /// They are edited and not written anew, so that their owner's settings stay.

@@ -10,7 +10,9 @@ use veil_protocol::Charter;
 use veil_rpc::{Authority, Fingerprint, Identity, Role, keyfile};
 
 use super::dir::{ClusterDir, Node};
+use super::host::Host;
 use super::node_files::{DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
+use crate::node::succession::Predecessors;
 use crate::node::{CONFIG, NodeConfig};
 use crate::settings;
 
@@ -65,6 +67,27 @@ impl ClusterDir {
         Ok(nodes)
     }
 
+    /// The sequencers whose machines also hold the operator's key. Loopback is one machine anyway.
+    pub(super) fn sharing_keys(&self) -> anyhow::Result<Vec<&str>> {
+        let host = |node: &Node| Host::with_port(&node.monitor).map(|(host, _)| host);
+        let builders = self.building_nodes()?.into_iter().map(host);
+        let builders = builders.collect::<Result<Vec<_>, _>>()?;
+        let shares = |it: Host| !it.is_loopback() && builders.iter().any(|other| other.is(&it));
+        let sequencers = self.with_role(Role::Sequencer).filter(|it| host(it).is_ok_and(shares));
+        Ok(sequencers.map(|node| node.name.as_str()).collect())
+    }
+
+    pub fn warn_of_shared_keys(&self) -> anyhow::Result<()> {
+        if let names @ [_, ..] = &self.sharing_keys()?[..] {
+            notice!(
+                "warning: the machines of {} hold both keys that settle a batch, so the thief of one \
+                 could void receipts; run builders on two machines that have no sequencer",
+                names.join(", ")
+            );
+        }
+        Ok(())
+    }
+
     pub fn identity(&self, node: &Node) -> anyhow::Result<Identity> {
         let Identity { certificate, key, authority } = match self.config(node)? {
             NodeConfig::Ledger(config) => config.identity,
@@ -110,10 +133,17 @@ impl ClusterDir {
              record; run `veil operator rotate-key authority` first",
             node.name
         );
+        self.certificates(node)
+    }
+
+    /// Those on record, from rotations and moves, and then its present one.
+    pub(super) fn certificates(&self, node: &Node) -> anyhow::Result<Vec<Fingerprint>> {
         let path = self.certificates_dir().join(&node.name);
         let recorded = if path.exists() { keyfile::read_all(&path)? } else { Vec::new() };
         let (present, earlier) = (self.fingerprint(node)?, recorded.iter().rev().map(|it| **it));
-        Ok(earlier.filter(|it| *it != present).chain([present]).collect())
+        let mut all = Vec::from_iter(Predecessors::read(&self.identity(node)?)?.fingerprints());
+        all.extend(Vec::from_iter(earlier.filter(|it| !all.contains(it))));
+        Ok(all.into_iter().filter(|it| *it != present).chain([present]).collect())
     }
 
     /// Makes the nodes' URLs name `authority`.

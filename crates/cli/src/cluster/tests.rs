@@ -5,6 +5,7 @@ use veil_protocol::Charter;
 use veil_rpc::keyfile;
 
 use super::*;
+use crate::node::succession::Predecessors;
 
 const HOSTS: &str = "ledger 127.0.0.1\nsequencer 127.0.0.1\nsequencer 127.0.0.2\n\
                      sequencer 127.0.0.3\ngateway 127.0.0.1\nprover 127.0.0.1\n";
@@ -48,27 +49,53 @@ fn after_an_unfinished_rotation_urls_keep_their_authority_and_no_certificate_is_
     assert_eq!(cluster.fingerprints(node, &charter).unwrap(), [[1; 32], [2; 32], present]);
 }
 
-/// An open bug: with no builder lines, each sequencer runs a builder inside.
-#[test]
-#[should_panic(expected = "holds both keys")]
-fn no_machine_holds_both_keys_that_settle_a_batch() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = new_cluster(dir.path());
-    for node in cluster.nodes() {
-        let holds = |kind| cluster.node_key_path(node, kind).is_ok();
-        let both = holds(KeyKind::Operator) && holds(KeyKind::Receipt);
-        assert!(!both, "{} holds both keys", node.name);
-    }
+/// Only folders are written, so these addresses, which are for documentation, are never called.
+fn cluster_on(dir: &Path, other_hosts: [u8; 2]) -> ClusterDir {
+    let [a, b] = other_hosts;
+    let text = format!(
+        "ledger 192.0.2.1\nsequencer 192.0.2.1\nsequencer 192.0.2.2\nsequencer 192.0.2.3\n\
+         gateway 192.0.2.{a}\nprover 192.0.2.{b}\n"
+    );
+    init(&hosts_file(dir, &text), &dir.join("cluster"), &ChainOptions::default()).unwrap()
 }
 
-/// An open bug: only `rotate-key authority` voids the copy on the old machine.
-#[tokio::test]
-#[should_panic(expected = "the old machine has the same certificate")]
-async fn a_moved_replica_leaves_no_working_certificate_behind() {
+#[test]
+fn with_no_builder_line_builders_go_where_no_sequencer_runs() {
     let dir = tempfile::tempdir().unwrap();
-    let mut cluster = new_cluster(dir.path());
-    let old = cluster.fingerprint(cluster.node("sequencer-1").unwrap()).unwrap();
-    let moved = replace::replace(&mut cluster, Path::new("veil"), "sequencer-1", "127.0.0.4").await;
-    let new = cluster.fingerprint(&moved.unwrap()).unwrap();
-    assert!(new != old, "the old machine has the same certificate");
+    let cluster = cluster_on(dir.path(), [4, 5]);
+    let holders = |kind| {
+        let nodes = cluster.nodes().iter().filter(|it| cluster.node_key_path(it, kind).is_ok());
+        Vec::from_iter(nodes.map(|node| node.url.as_ref().unwrap().address()))
+    };
+    assert_eq!(holders(KeyKind::Operator), ["192.0.2.5:7100", "192.0.2.4:7101"]);
+    assert_eq!(holders(KeyKind::Receipt), ["192.0.2.1:7101", "192.0.2.2:7100", "192.0.2.3:7100"]);
+    assert!(cluster.sharing_keys().unwrap().is_empty());
+}
+
+/// An open bug: every machine has a sequencer, and one of them must also post.
+#[test]
+#[should_panic(expected = "hold both keys")]
+fn none_of_three_machines_holds_both_keys_that_settle_a_batch() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = cluster_on(dir.path(), [1, 2]);
+    let sharing = cluster.sharing_keys().unwrap();
+    assert!(sharing.is_empty(), "{sharing:?} hold both keys");
+}
+
+#[tokio::test]
+async fn a_moved_replica_gets_a_new_certificate_and_the_revocations_of_all_its_earlier_ones() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut cluster, governor) = (new_cluster(dir.path()), GovernorKeys::default());
+    let mut had = vec![cluster.fingerprint(cluster.node("sequencer-1").unwrap()).unwrap()];
+    for host in ["127.0.0.4", "127.0.0.5"] {
+        let moving =
+            replace::replace(&mut cluster, Path::new("veil"), "sequencer-1", host, &governor);
+        let node = moving.await.unwrap();
+        let (identity, new) =
+            (cluster.identity(&node).unwrap(), cluster.fingerprint(&node).unwrap());
+        assert!(!had.contains(&new), "the old machine has the same certificate");
+        assert_eq!(Vec::from_iter(Predecessors::read(&identity).unwrap().fingerprints()), had);
+        had.push(new);
+        assert_eq!(cluster.certificates(&node).unwrap(), had);
+    }
 }

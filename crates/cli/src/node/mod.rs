@@ -1,6 +1,7 @@
 //! `veil node`: runs one node of any role.
 
 pub(crate) mod pid_file;
+pub(crate) mod succession;
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -101,6 +102,9 @@ impl Command {
         {
             tracing::warn!("{warning}");
         }
+        if let Some((identity, ledgers)) = config.as_replica() {
+            tokio::spawn(succession::revoke_predecessors(identity.clone(), ledgers.to_vec()));
+        }
         let mut outcome = config.run(shutdown.clone()).await;
         while outcome.as_ref().is_err_and(has_moved_back) && !shutdown.is_cancelled() {
             let config: NodeConfig = crate::settings::from_text(&text)?;
@@ -119,6 +123,16 @@ fn has_moved_back(error: &anyhow::Error) -> bool {
 }
 
 impl NodeConfig {
+    /// Its identity and the ledger's replicas, if it is of a role that can move.
+    fn as_replica(&self) -> Option<(&veil_rpc::Identity, &[veil_rpc::NodeUrl])> {
+        match self {
+            Self::Ledger(config) => Some((&config.identity, &config.replication.members)),
+            Self::Sequencer(config) => Some((&config.identity, &config.ledgers)),
+            Self::Exchange(config) => Some((&config.identity, &config.ledgers)),
+            _ => None,
+        }
+    }
+
     async fn run(self, shutdown: CancellationToken) -> anyhow::Result<()> {
         match self {
             NodeConfig::Ledger(config) => veil_ledger::run(config, shutdown).await?,

@@ -12,7 +12,7 @@ use veil_rpc::keyfile;
 
 use crate::cluster::ClusterDir;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct GovernorKeys {
     /// One of the governor's three keys. Two are needed, counting those in the cluster's directory.
     #[arg(long = "governor-key", value_name = "FILE", global = true)]
@@ -46,11 +46,26 @@ impl GovernorKeys {
         let keys = two_of(governor, &held)?;
         Ok(Quorum { ledger: ledger.clone(), chain: *charter.chain(), held, keys })
     }
+
+    /// The newest keys of two files, for a command that must work while the ledger is down.
+    pub fn newest_two(&self, cluster: &ClusterDir) -> anyhow::Result<[SigningKey; 2]> {
+        let at_hand = cluster.governor_key_paths().into_iter().filter(|path| path.exists());
+        let mut found: Vec<SigningKey> = Vec::new();
+        for path in self.files.iter().cloned().chain(at_hand) {
+            let key = SigningKey::from_bytes(&*keyfile::read(&path)?);
+            found.retain(|other| other.public() != key.public());
+            found.push(key);
+        }
+        first_two(&found)
+    }
 }
 
 fn two_of(governor: Governor, held: &[SigningKey]) -> anyhow::Result<[SigningKey; 2]> {
     let find = |key| held.iter().find(|held| held.public() == key).cloned();
-    let found: Vec<_> = governor.0.into_iter().filter_map(find).collect();
+    first_two(&Vec::from_iter(governor.0.into_iter().filter_map(find)))
+}
+
+fn first_two(found: &[SigningKey]) -> anyhow::Result<[SigningKey; 2]> {
     found.first_chunk().cloned().with_context(|| {
         format!(
             "this needs two of the governor's three keys, and has {}; name them with \

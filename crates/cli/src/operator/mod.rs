@@ -176,6 +176,10 @@ impl Session<'_> {
             Some(fourth) => fourth.since,
             None => self.governor().await?.enact(Decree::FourthRules).await?,
         };
+        // The nodes' folders need not be at hand for this command.
+        if let Some(Ok(cluster)) = self.command.target.cluster.as_deref().map(ClusterDir::open) {
+            cluster.warn_of_shared_keys().ok();
+        }
         let text = format!("The chain has the fourth rules, from block {since}.");
         self.output.print(&json!({ "from_block": since }), text)
     }

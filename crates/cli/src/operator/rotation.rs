@@ -105,6 +105,9 @@ async fn replace_authority(courier: &mut Courier) -> anyhow::Result<()> {
     // Nothing can be handed to a prover on another machine, as it takes no calls.
     let is_kept = |node: &&Node| node.url.is_none() && !cluster.is_local();
     let (kept, renewed): (Vec<_>, Vec<_>) = cluster.nodes().iter().partition(is_kept);
+    for Node { name, .. } in &kept {
+        notice!("{name} keeps its certificate; if its machine is in other hands, remove it");
+    }
     let kept = kept.iter().map(|node| cluster.fingerprint(node)).collect::<Result<_, _>>()?;
     courier.hand_identities(&renewed, &authority).await?;
     courier.quorum.enact(Decree::Authority { keys: authority.lineage(), kept }).await?;

@@ -1,0 +1,79 @@
+//! A moved replica revokes the certificates of its earlier machines.
+//!
+//! `veil cluster replace` leaves the governor's decrees in the new folder. The replica sends them when
+//! it starts, which is when its group stops listening to the old machine.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::ledger::LedgerClient;
+use veil_chain::{Call, Decree, SignedDecree};
+use veil_disk::durable;
+use veil_protocol::{Encoded, Format};
+use veil_rpc::{Fingerprint, Identity, NodeUrl};
+
+const RETRY: Duration = Duration::from_secs(10);
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Predecessors(pub Vec<SignedDecree>);
+
+impl Encoded for Predecessors {
+    const FORMAT: Format = Format { name: "list of predecessors", version: 1, bytes_max: 1 << 20 };
+}
+
+impl Predecessors {
+    pub fn read(identity: &Identity) -> anyhow::Result<Self> {
+        let path = path(identity);
+        if !path.exists() {
+            return Ok(Self::default());
+        }
+        Self::decode(&std::fs::read(&path)?).with_context(|| format!("in {}", path.display()))
+    }
+
+    pub fn write(&self, identity: &Identity) -> anyhow::Result<()> {
+        Ok(durable::write(&path(identity), &self.encode())?)
+    }
+
+    pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        self.0.iter().filter_map(revoked_by)
+    }
+}
+
+/// Returns once the ledger has revoked them all.
+pub async fn revoke_predecessors(identity: Identity, ledgers: Vec<NodeUrl>) {
+    while let Err(error) = try_to_revoke(&identity, &ledgers).await {
+        tracing::warn!("the certificate of this replica's old machine may still work: {error:#}");
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+async fn try_to_revoke(identity: &Identity, ledgers: &[NodeUrl]) -> anyhow::Result<()> {
+    for decree in Predecessors::read(identity)?.0 {
+        let ledger = LedgerClient::new(ledgers, None)?;
+        let charter = ledger.status().await?.charter;
+        // A `replace` that was interrupted may not have given it a new one.
+        let own = identity.fingerprint()?;
+        let is_due = |it: Fingerprint| it != own && !charter.revoked_certificates.contains(&it);
+        if revoked_by(&decree).is_some_and(is_due) {
+            anyhow::ensure!(charter.fourth.is_some(), "run `veil operator upgrade`");
+            let outcome = ledger.commit_anonymously(Call::Decree(decree.into())).await?;
+            outcome.context("if this lasts, run `veil operator rotate-key authority`")?;
+            tracing::info!("revoked the certificate of this replica's old machine");
+        }
+    }
+    Ok(())
+}
+
+fn revoked_by(signed: &SignedDecree) -> Option<Fingerprint> {
+    if let Decree::RevokeCertificate(fingerprint) = signed.decree {
+        Some(fingerprint)
+    } else {
+        None
+    }
+}
+
+fn path(identity: &Identity) -> PathBuf {
+    identity.certificate.with_file_name("predecessors")
+}

@@ -1,0 +1,12 @@
+# Core dumps and swap could hold notes and keys
+
+**Found by.** A model, by reading.
+
+**Cause.** Only the systemd unit turned dumps off.
+
+**Fix.** Every `veil` process sets its limit to zero and empties its dump filter. The unit also keeps a node out of swap.
+
+**Tests.** `crates/cli/tests/cluster/defaults.rs` reads both from running nodes.
+
+**Open.** A process that is started by hand can still be swapped. It cannot prevent that by itself: an ordinary user may lock only 8 MiB, and keys and notes are copied through the whole heap and every stack.
+Locking only the seed would look like a fix and not be one. Only the machine's owner can turn swap off or encrypt it, and the security page says so.

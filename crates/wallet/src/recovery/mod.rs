@@ -5,6 +5,8 @@
 //! guessed, which is why refused trades and second devices cannot lead it astray.
 
 mod event;
+#[cfg(test)]
+mod generated;
 pub(crate) mod guided;
 mod ledger;
 #[cfg(test)]

@@ -13,7 +13,7 @@ use crate::testing::{EXPIRY, Operator, seed, swap};
 use crate::{Purse, totals};
 
 /// Scans everything, through a checkpoint in bytes after every batch.
-fn recover(operator: &Operator, owners: &[u8]) -> (Scanner, Vec<(usize, Event)>) {
+pub(super) fn recover(operator: &Operator, owners: &[u8]) -> (Scanner, Vec<(usize, Event)>) {
     let seeds = || owners.iter().map(|&owner| seed(owner)).collect();
     let start = Checkpoint::at(&operator.rollup.genesis().state);
     let (mut scanner, mut events) = (Scanner::new(&operator.rollup, seeds(), start), Vec::new());
@@ -25,11 +25,11 @@ fn recover(operator: &Operator, owners: &[u8]) -> (Scanner, Vec<(usize, Event)>)
     (scanner, events)
 }
 
-fn notes_of(scanner: &Scanner, owner: usize) -> Vec<OwnedNote> {
+pub(super) fn notes_of(scanner: &Scanner, owner: usize) -> Vec<OwnedNote> {
     scanner.notes().filter(|found| found.owner == owner).map(|found| found.note.clone()).collect()
 }
 
-fn commitments(notes: &[OwnedNote]) -> BTreeSet<[u32; 8]> {
+pub(super) fn commitments(notes: &[OwnedNote]) -> BTreeSet<[u32; 8]> {
     notes.iter().map(|note| note.note().commitment().words()).collect()
 }
 

@@ -23,6 +23,7 @@ mod metrics;
 mod operator;
 mod outbox;
 mod patience;
+mod saved_rules;
 mod session;
 mod snapshot;
 mod stopwatch;
@@ -48,6 +49,7 @@ use crate::leader::Member;
 use crate::legacy::OldBook;
 use crate::machine::{Machine, Shared};
 use crate::operator::Operator;
+pub use crate::saved_rules::SavedRules;
 use crate::session::{Checker, Service, describe_group};
 
 /// Runs one member until `shutdown`, or until it fails.
@@ -68,6 +70,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (described, group) =
         watch::channel(Group { exchange, chain: chain.0.to_vec().into(), ..Group::default() });
 
+    let rules_path = SavedRules::path(&config.data_key);
+    let saved_rules = SavedRules::read(&rules_path)?;
     let shared = Shared::new(Engine::new(&genesis), chain, key);
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
     let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
@@ -87,7 +91,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();
-    let leading = stop.clone().run_until_cancelled_owned(member.run());
+    let leading = stop.clone().run_until_cancelled_owned(member.run(saved_rules.clone()));
     let leading = veil_host::thread("leader", leading)?;
     let reaches_gateway = || async { gateways.any().status().await.is_ok() };
     let working = async {
@@ -96,6 +100,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             ended = leading => ended.map_err(Error::Io).and_then(|it| it.map_or(Ok(()), Err)),
             never = describe_group(described, replica.members(), &shared) => match never {},
             never = replica.watch_link(Need::Gateway, reaches_gateway) => match never {},
+            never = saved_rules.follow(rules_path, || shared.state.lock().engine.all_rules()) => match never {},
             () = asking => Ok(()),
             () = shutdown.cancelled() => Ok(()),
         }

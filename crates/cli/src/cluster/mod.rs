@@ -6,6 +6,7 @@ mod governor;
 mod host;
 mod hosts;
 mod maker;
+mod market_rules;
 mod node_files;
 mod process;
 mod rebuild;
@@ -214,12 +215,6 @@ impl Command {
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
                 let added = add(&mut cluster, &hosts)?;
-                if added.iter().any(|node| node.role == Role::Exchange) {
-                    notice!(
-                        "A new exchange has no market's rules or halt; once it runs, set them with \
-                         `veil operator market`."
-                    );
-                }
                 print_folders(&cluster, &added, output)
             }
         }

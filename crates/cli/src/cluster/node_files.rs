@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use veil_disk::durable;
+use veil_exchange::SavedRules;
 use veil_rpc::{Authority, Identity, Role, keyfile};
 
 use super::dir::{ClusterDir, DATA, GENESIS, Node, UPGRADE};
@@ -167,6 +168,7 @@ impl NodeFiles<'_> {
     }
 
     /// The data key of an exchange, which is made for its first member and is known to no other role.
+    /// The markets' rules go beside it.
     fn exchange_key(&self) -> anyhow::Result<PathBuf> {
         let path =
             |node| self.cluster.node_dir(node).join(keys_of(self.cluster, node)).join(DATA_KEY);
@@ -174,6 +176,8 @@ impl NodeFiles<'_> {
             Some(first) => keyfile::copy(&path(first), &path(self.node))?,
             None => drop(keyfile::generate(&path(self.node))?),
         }
+        let rules = SavedRules::read(&self.cluster.market_rules_path())?;
+        rules.write(&SavedRules::path(&path(self.node)))?;
         Ok(self.keys.join(DATA_KEY))
     }
 

@@ -37,7 +37,7 @@ pub struct Command {
     resume: bool,
 }
 
-/// An exchange that was added later, or that lost its disks, lacks the earlier changes.
+/// A change may have been for one exchange, or have missed one.
 #[derive(serde::Serialize)]
 struct Differing<'a> {
     /// The first exchange's, but halted only if all are.
@@ -59,8 +59,8 @@ impl Command {
             .cluster
             .as_ref()
             .context("this needs the admin's certificate: give --cluster DIR")?;
-        let (admin, exchanges) =
-            (ClusterDir::open(dir)?.admin_identity(), target.every_exchange()?);
+        let cluster = ClusterDir::open(dir)?;
+        let (admin, exchanges) = (cluster.admin_identity(), target.every_exchange()?);
         // One that is down must not keep the others from halting.
         let changed = join_all(exchanges.iter().map(|it| change_rules(it, &admin, change))).await;
         let mut all = Vec::new();
@@ -70,7 +70,12 @@ impl Command {
             let rules = rules.with_context(|| {
                 format!("the exchange at {address} may not have the change; run this again")
             })?;
+            cluster.save_rules_of(address, rules)?;
             all.push((address, rules));
+        }
+        if exchanges.len() == cluster.exchanges().count() {
+            let halted = all.iter().any(|(_, rules)| rules.halted);
+            cluster.save_rules_for_new_exchanges(Rules { halted, ..all[0].1 })?;
         }
         let halted = all.iter().all(|(_, rules)| rules.halted);
         let rules = RulesRow::new(rollup, &Rules { halted, ..all[0].1 });

@@ -19,6 +19,15 @@ impl Engine {
         Some(self.rules.get(&Pair::of(market)).copied().unwrap_or_else(usual))
     }
 
+    /// Those that have been set.
+    pub fn all_rules(&self) -> Vec<Rules> {
+        self.rules.values().copied().collect()
+    }
+
+    pub fn has_rules(&self, market: Market) -> bool {
+        self.rules.contains_key(&Pair::of(market))
+    }
+
     pub(super) fn configure(&mut self, settings: Settings) {
         self.settings = Some(settings);
         // The upgrade has closed their streams.

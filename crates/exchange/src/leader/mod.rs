@@ -23,6 +23,7 @@ use crate::engine::Command;
 use crate::legacy::OldBook;
 use crate::machine::{Applied, Entry, Shared};
 use crate::operator::Operator;
+use crate::saved_rules::SavedRules;
 use crate::stopwatch::Stopwatch;
 use crate::task::Lead;
 
@@ -42,9 +43,9 @@ pub struct Member {
 
 impl Member {
     /// Returns only if the member cannot go on.
-    pub async fn run(self) -> Error {
+    pub async fn run(self, saved: SavedRules) -> Error {
         tokio::select! {
-            Err(error) = self.lead_when_elected() => error,
+            Err(error) = self.lead_when_elected(&saved) => error,
             Err(error) = self.old_book.remove_once_logged() => error,
             never = self.note_when_caught_up() => match never {},
         }
@@ -58,7 +59,7 @@ impl Member {
         std::future::pending().await
     }
 
-    async fn lead_when_elected(&self) -> Result<Infallible, Error> {
+    async fn lead_when_elected(&self, saved: &SavedRules) -> Result<Infallible, Error> {
         let mut leadership = self.replica.leadership();
         loop {
             let elected =
@@ -66,7 +67,7 @@ impl Member {
             if let Some(term) = elected {
                 let deposed = leadership.wait_for(|it| it.leading != Some(term)).map(drop);
                 tokio::select! {
-                    led = self.lead(term) => led?,
+                    led = self.lead(term, saved) => led?,
                     () = deposed => {}
                 }
                 self.lead.send_replace(None);
@@ -76,7 +77,7 @@ impl Member {
     }
 
     /// Returns when the log fails to confirm something.
-    async fn lead(&self, term: u64) -> Result<(), Error> {
+    async fn lead(&self, term: u64, saved: &SavedRules) -> Result<(), Error> {
         // The last of these comes after every entry of an earlier attempt in this term, so the
         // engine then knows all the matches that those have made.
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
@@ -91,6 +92,16 @@ impl Member {
             match self.replica.propose_in(term, self.shared.encrypt(entry)).await {
                 Ok(applied) => clock.ms = applied.now,
                 Err(_) => return Ok(()),
+            }
+        }
+        // Before any order, so that a log which starts afresh lifts no halt.
+        let lacking =
+            saved.changes().filter(|it| !self.shared.state.lock().engine.has_rules(it.market));
+        let commands = Vec::from_iter(lacking.map(Command::ChangeRules));
+        if !commands.is_empty() {
+            let entry = Entry::Timed { now: clock.ms, wall_ms, commands };
+            if self.replica.propose_in(term, self.shared.encrypt(&entry)).await.is_err() {
+                return Ok(());
             }
         }
         let (inputs, queue) = mpsc::channel(INPUTS_QUEUED);

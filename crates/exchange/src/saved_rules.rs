@@ -1,0 +1,87 @@
+//! The markets' rules, kept outside the log for an exchange that is new or has lost its data.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::{Market, RuleChange, Rules};
+use veil_disk::durable;
+use veil_protocol::{Encoded, Format};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// The latest rules of each market for which the operator has set any.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SavedRules(Vec<Rules>);
+
+impl Encoded for SavedRules {
+    const FORMAT: Format =
+        Format { name: "list of markets' rules", version: 1, bytes_max: 64 << 20 };
+}
+
+impl SavedRules {
+    /// Beside the data key, which outlasts an emptied data directory.
+    pub fn path(data_key: &Path) -> PathBuf {
+        data_key.with_file_name("market-rules")
+    }
+
+    /// A missing file holds none.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let saved = match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            read => read.and_then(|bytes| Self::decode(&bytes).map_err(io::Error::other)),
+        };
+        saved.map_err(durable::at(path))
+    }
+
+    /// Writes the file.
+    pub fn write(&self, path: &Path) -> io::Result<()> {
+        durable::write(path, &self.encode())
+    }
+
+    /// Replaces those of the same market, whichever way round.
+    pub fn with(mut self, rules: Rules) -> Self {
+        let Market { base, quote } = rules.market;
+        let is_same = |it: &&mut Rules| {
+            [[base, quote], [quote, base]].contains(&[it.market.base, it.market.quote])
+        };
+        match self.0.iter_mut().find(is_same) {
+            Some(old) => *old = rules,
+            None => self.0.push(rules),
+        }
+        self
+    }
+
+    /// What sets them in an exchange that has none for their markets.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = RuleChange> {
+        self.0.iter().map(|&Rules { market, tick, lot, least, halted, .. }| RuleChange {
+            market,
+            tick,
+            lot: Some(lot),
+            least,
+            halted: Some(halted),
+        })
+    }
+
+    /// Keeps the file up with what `in_force` gives.
+    pub(crate) async fn follow(
+        mut self,
+        path: PathBuf,
+        in_force: impl Fn() -> Vec<Rules>,
+    ) -> Infallible {
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            let latest = in_force().into_iter().fold(self.clone(), Self::with);
+            if latest != self {
+                self = latest.clone();
+                let path = path.clone();
+                // A full disk here is no reason to stop trading.
+                if let Err(error) = veil_host::blocking(move || latest.write(&path)).await {
+                    tracing::warn!(%error, "cannot save the markets' rules outside the log");
+                }
+            }
+        }
+    }
+}

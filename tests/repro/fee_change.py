@@ -6,6 +6,16 @@ from itertools import count
 from lib import *
 
 
+def patiently(wallet, *args):
+    """A refusal that names a time to retry says nothing about the fee."""
+    for _ in range(120):
+        result = wallet.attempt(*args)
+        if not result.json.get("error", {}).get("retry_after_ms"):
+            break
+        time.sleep(1)
+    return result
+
+
 def scenario():
     with cluster(*sys.argv[1:] or ["500ms"]) as c:
         w, rester, taker = c.funded(
@@ -68,11 +78,11 @@ def scenario():
                     "the feed did not tell that the order ended",
                 )
                 check(
-                    taker("buy", 1, "BTC/USDC", "--price", 100, "--ioc")["filled"]
+                    patiently(taker, "buy", 1, "BTC/USDC", "--price", 100, "--ioc")["filled"]
                     == str(int(stays)),
                     f"at {fee} the order traded wrongly",
                 )
-                taken = taker.attempt("accept", offer)
+                taken = patiently(taker, "accept", offer)
                 print("accept:", taken.code, taken.message)
                 check(
                     (not taken.code) == stays,
@@ -80,9 +90,12 @@ def scenario():
                 )
                 if not stays:
                     lapsed = offer
-        listed, taken = rester("balance")["offers"], taker.attempt("accept", lapsed)
+        listed, taken = rester("balance")["offers"], patiently(taker, "accept", lapsed)
         print("the first offer, after the fall:", len(listed), "listed; accept gives", taken.code)
-        check(taken.code == 1, "an offer that the rise ended was not refused after the fall")
+        check(
+            taken.code == 1 and "fee" in taken.message,
+            "an offer that the rise ended was not refused after the fall",
+        )
         refused = [(at, r["results"][0]) for at, r in quoted if not r.code and r.refusals]
         print(
             "refused quotes:",

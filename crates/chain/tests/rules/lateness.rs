@@ -1,6 +1,6 @@
 //! Outages, and an operator that holds the height back in order to fill expired orders.
 
-use veil_protocol::{DEADLINE_BLOCKS, Promise};
+use veil_protocol::{DEADLINE_BLOCKS, Promise, ReceiptLeg};
 
 use super::receipts::{BOND, Receipted};
 use super::*;
@@ -50,6 +50,28 @@ fn c4_holding_the_height_back_costs_every_block_once() {
     case.approach(25);
     case.world.post(&next).unwrap();
     assert_eq!(case.lost(), 25 * PER_BLOCK);
+}
+
+#[test]
+fn c6_what_was_paid_for_a_receipt_that_never_settled_pays_for_no_later_lateness() {
+    for (rules, blocks) in [(StartingRules::Fourth, 10 + 4), (StartingRules::Third, 10)] {
+        let mut case =
+            Receipted::new(|it| (it.starts_under, it.ledger.exit_delay) = (rules, EXIT_DELAY));
+        case.post();
+        let legs =
+            case.promise.legs.iter().map(|it| ReceiptLeg { position: it.position + 1, ..*it });
+        let given_up = Promise { legs: legs.collect(), ..case.promise.clone() };
+        case.approach(10);
+        case.challenge(&given_up, None).unwrap();
+        assert_eq!(case.lost(), 10 * PER_BLOCK);
+
+        let action = case.world.rollup.owner.withdraw(&case.successor).0;
+        let witness = case.world.build(vec![action]);
+        case.promise.deadline = witness.statement.batch.height + DEADLINE_BLOCKS;
+        case.approach(4);
+        case.world.post(&unproven(&witness.statement)).unwrap();
+        assert_eq!(case.lost(), blocks * PER_BLOCK);
+    }
 }
 
 #[test]

@@ -74,7 +74,26 @@ impl ClusterDir {
     /// Quotes until the process is stopped. Its orders stay on the book.
     pub(super) async fn run_maker(&self) -> anyhow::Result<()> {
         pid_file::hold(&self.node_dir(&as_node())).await?;
-        let mut wallet = self.makers_wallet().await?;
+        loop {
+            let cluster = Self::open(self.path())?;
+            let exchange = cluster.exchanges().next().context("the cluster has no exchange")?;
+            tokio::select! {
+                failure = cluster.quote_on(exchange) => return failure,
+                removed = self.await_removal(exchange) => removed?,
+            }
+            fs::write(self.maker_progress(), "")?;
+        }
+    }
+
+    async fn await_removal(&self, node: &Node) -> anyhow::Result<()> {
+        while Self::open(self.path())?.node(&node.name).is_ok() {
+            tokio::time::sleep(ROUND).await;
+        }
+        Ok(())
+    }
+
+    async fn quote_on(&self, exchange: &Node) -> anyhow::Result<()> {
+        let mut wallet = self.makers_wallet(exchange).await?;
         let funds = FUNDS.iter().map(|(amount, symbol)| wallet.rollup().funds(amount, symbol));
         let fund = Request::Fund(funds.collect::<Result<_, _>>()?);
         let first = Command { request: fund.clone(), id: Some("start".parse()?), wait: false };
@@ -97,9 +116,10 @@ impl ClusterDir {
         }
     }
 
-    async fn makers_wallet(&self) -> anyhow::Result<Wallet> {
-        let (dir, key) =
-            (self.node_dir(&as_node()).join("wallet"), self.keys_dir().join("maker.key"));
+    /// Each exchange has its own, as a wallet cannot learn what became of orders on a removed one.
+    async fn makers_wallet(&self, exchange: &Node) -> anyhow::Result<Wallet> {
+        let name = exchange.name.replace("exchange-0", "wallet");
+        let (dir, key) = (self.node_dir(&as_node()).join(name), self.keys_dir().join("maker.key"));
         if !key.exists() {
             keyfile::add(&key, &keyfile::Secret::new(rand::random()), true)?;
         }
@@ -111,7 +131,6 @@ impl ClusterDir {
         let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
         let gateway = GatewayClient::new(&self.urls(Role::Gateway))?;
         let connection = Connection::open(ledger, Some(gateway), |it| notice!("{it}")).await?;
-        let exchange = self.exchanges().next().context("the cluster has no exchange")?;
         Ok(Wallet::open(vault, connection.with_exchange(self.member_urls(exchange))).await?)
     }
 

@@ -42,10 +42,10 @@ def scenario():
         with meanwhile(requote, 0.005) as quoted, meanwhile(buy) as bought:
             for fee, stays in ("0.0051", False), ("0.0008", True):
                 order, offer = (
-                    rester("sell", 1, "BTC/USDC", "--price", 100)["id"],
+                    patiently(rester, "sell", 1, "BTC/USDC", "--price", 100)["id"],
                     c.scratch / f"{fee}.json",
                 )
-                rester("offer", "--give", 1, "T0", "--get", 5, "USDC", "--out", offer)
+                patiently(rester, "offer", "--give", 1, "T0", "--get", 5, "USDC", "--out", offer)
                 c.operator("set-fee", fee)
                 until(lambda: c.operator("status")["fee"] == fee, "new fee", 300, 0.5)
                 changed = time.monotonic()

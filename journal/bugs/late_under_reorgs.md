@@ -1,9 +1,15 @@
-# Constant reorganizations make receipts late
+# Constant reorganizations made receipts late
 
 A model found it on real processes. At `--reorg-rate 1`, one or two of 17 batches were up to 12 blocks late in three runs of five. Nothing was lost. At 0.5, two runs passed.
 
-**Cause.** Admission allows a fixed five blocks for posting. Its guards count only batches that are in no block, so each inclusion that is later undone opens it again.
+**Cause.** Admission allowed a fixed five blocks for posting. Its guards count only batches that are in no block, so each inclusion that was later undone opened it again.
 
-**Open.** No fix was tried. The next step is to measure the blocks from a first post to finality, and charge them to the budget and to the wait before sealing.
+**Fix.** The reorganizations of the last 16 blocks are charged to each new trade, and to the time for which its batch stays open. When they use up the budget, trades are refused.
+Those that undo nothing count too, or admission would reopen whenever it had nothing left to lose.
 
-**Test.** `trades_are_refused_while_reorganizations_undo_every_post` in `veil-settlement` is expected to fail. The script takes four minutes and depends on chance, so CI does not have it.
+**Tests.** `trades_are_refused_while_reorganizations_undo_every_post` and `reorganizations_shorten_a_batchs_wait_and_then_shut_admission_until_they_thin_out` in `veil-settlement`.
+The finder's script takes four minutes and depends on chance, so CI does not have it.
+
+**Cost.** Beyond six setbacks in 16 blocks, batches are smaller and so cost more for each trade. A ledger that reorganizes at nearly every block gets no trades.
+
+**What remains.** At a rate of 1, we reckon that a post lasts one time in five. A receipt from the first 15 blocks of such a spell can still be late, as no poster can make a post last.

@@ -64,6 +64,7 @@ pub struct Builder {
     service: Service,
     sequencers: Arc<Sequencers>,
     disk_room: watch::Receiver<usize>,
+    unsettled_bytes_max: u64,
     built: watch::Receiver<Option<RollupState>>,
 }
 
@@ -113,6 +114,8 @@ impl Builder {
         let following = follower.run(ledger.clone(), statuses.clone(), has_trees.clone());
         veil_host::thread("final-batches", stop.clone().run_until_cancelled_owned(following))?;
         let memory = Memory::now().map_or(0, |memory| memory.total_bytes);
+        let unsettled_bytes_max =
+            (memory / 100 * UNSETTLED_MEMORY_PERCENT).max(UNSETTLED_BYTES_MIN);
         let relay = Relay::new(if own.is_some() { 1 } else { RELAYED_BATCHES });
         let sources = Sources {
             sequencers: sequencers.clone(),
@@ -126,7 +129,7 @@ impl Builder {
             ledger,
             sources,
             pipeline: pipeline.clone(),
-            unsettled_bytes_max: (memory / 100 * UNSETTLED_MEMORY_PERCENT).max(UNSETTLED_BYTES_MIN),
+            unsettled_bytes_max,
             leaf_requests,
             has_trees: trees_open,
             built: watch::Sender::default(),
@@ -136,7 +139,7 @@ impl Builder {
 
         let service =
             Service { pipeline, relay, opener, final_batches, has_trees, statuses, operator_keys };
-        let builder = Self { service, sequencers, disk_room, built };
+        let builder = Self { service, sequencers, disk_room, unsettled_bytes_max, built };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
             reporter.sequencers.keep_reporting(|| reporter.report(id, &url)).await
@@ -159,12 +162,18 @@ impl Builder {
     /// What it must wait for before it can take part.
     pub fn waiting_for(&self) -> Option<&'static str> {
         let is_cut_off = !self.sequencers.any_answers();
-        self.service.waiting_for().or(is_cut_off.then_some("no sequencer answers"))
+        self.own_need().or(is_cut_off.then_some("no sequencer answers"))
+    }
+
+    /// The same, but for a sequencer.
+    pub fn own_need(&self) -> Option<&'static str> {
+        self.service.waiting_for()
     }
 
     fn report(&self, builder: u64, url: &str) -> BuilderReport {
         let (rebuilt_at, pipeline) = (self.sequencers.rebuilt_at(), &self.service.pipeline);
-        let outlook = || pipeline.outlook().within(*self.disk_room.borrow()).encode();
+        let (disk_room, memory) = (*self.disk_room.borrow(), self.unsettled_bytes_max);
+        let outlook = || pipeline.outlook().within(disk_room).within_memory(memory).encode();
         let outlook = self.service.waiting_for().is_none().then(outlook);
         let (url, outlook) = (url.into(), outlook.unwrap_or_default().into());
         let (posts, is_stuck) = (pipeline.leads(), pipeline.is_stuck());

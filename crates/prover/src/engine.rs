@@ -18,6 +18,8 @@ type Members<'a> = &'a [(&'a Statement, &'a [u8])];
 pub struct Engine {
     pub prove_batch: fn(&Witness, Cancelled) -> Result<Vec<u8>, ProveError>,
     pub aggregate: fn(Members, Cancelled) -> Result<GroupProof, AggregateError>,
+    /// Whether the CPU clock shows how its jobs are getting on.
+    pub uses_cores: bool,
 }
 
 /// Why a job gave no proof.
@@ -37,6 +39,7 @@ impl Engine {
     pub const REAL: Self = Self {
         prove_batch: |witness, cancelled| veil_proof::prove_batch(witness, cancelled),
         aggregate: |members, cancelled| veil_proof::aggregate(members, cancelled),
+        uses_cores: true,
     };
 
     /// The proof for `job`, as it is delivered.

@@ -8,6 +8,7 @@
 mod attend;
 mod builder;
 mod builders;
+mod cores;
 mod download;
 mod engine;
 mod meter;
@@ -62,7 +63,7 @@ pub async fn run_with(
     shutdown: CancellationToken,
 ) -> Result<(), veil_rpc::Error> {
     let slots = config.slots.map_or_else(slots_for_machine, NonZeroUsize::get).min(SLOTS_MAX);
-    let worker = Arc::new(Worker::new(config.name, slots, config.proof_cost));
+    let worker = Arc::new(Worker::new(config.name, slots, config.proof_cost, engine.uses_cores));
     let builders = Arc::new(Builders::new(&config.sequencers, config.identity, worker.clone())?);
     let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     worker.report_to(&monitor);

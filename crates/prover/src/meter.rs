@@ -51,7 +51,15 @@ pub fn cost_of(actions: usize, cost_per_2000: Duration) -> Duration {
 }
 
 fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is never negative")
+    cpu_time(ClockId::ThreadCPUTime)
+}
+
+pub(crate) fn process_cpu_time() -> Duration {
+    cpu_time(ClockId::ProcessCPUTime)
+}
+
+fn cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is never negative")
 }
 
 #[cfg(test)]

@@ -10,8 +10,11 @@ const SLOT_BYTES: u64 = 3 << 30;
 /// One for each core, as far as memory allows, and at least one.
 pub fn slots_for_machine() -> usize {
     let memory = Memory::now().map_or(0, |memory| memory.total_bytes);
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    cores.min((memory / SLOT_BYTES) as usize).max(1)
+    cores_of_machine().min((memory / SLOT_BYTES) as usize).max(1)
+}
+
+pub(crate) fn cores_of_machine() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// How much of a proof's time goes to downloading its witness.

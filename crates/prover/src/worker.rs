@@ -11,8 +11,10 @@ use tokio_util::sync::CancellationToken;
 use veil_api::proving::{JobId, Task, proto};
 use veil_monitor::{Counter, Histogram, Monitor};
 
+use crate::cores::Cores;
 use crate::engine::Failure;
-use crate::slots::Link;
+use crate::meter::process_cpu_time;
+use crate::slots::{Link, cores_of_machine};
 
 const PROOF_SECONDS: [f64; 9] = [1.0, 5.0, 15.0, 25.0, 35.0, 45.0, 60.0, 120.0, 300.0];
 const GROUP_SECONDS: [f64; 7] = [0.5, 1.0, 2.0, 4.0, 8.0, 16.0, 60.0];
@@ -27,6 +29,22 @@ struct Jobs {
     downloading: bool,
     finished: BTreeMap<JobId, Finished>,
     link: Link,
+    cores: Option<Cores>,
+}
+
+impl Jobs {
+    /// Call it before a job starts or stops computing.
+    fn meter_cores(&mut self) {
+        let computing = self.working.len() - self.queued.len() - usize::from(self.downloading);
+        if let Some(cores) = &mut self.cores {
+            cores.note(computing, Instant::now(), process_cpu_time());
+        }
+    }
+
+    /// How many of `slots` its link and its cores can keep going, so that admission counts on no more.
+    fn usable(&self, slots: usize) -> usize {
+        self.link.feeds(slots).min(self.cores.as_ref().map_or(slots, Cores::jobs))
+    }
 }
 
 #[derive(Clone)]
@@ -63,7 +81,9 @@ pub(crate) struct Slot {
 }
 
 impl Worker {
-    pub fn new(name: String, slots: usize, proof_cost: Duration) -> Self {
+    pub fn new(name: String, slots: usize, proof_cost: Duration, uses_cores: bool) -> Self {
+        let cores =
+            uses_cores.then(|| Cores::new(cores_of_machine(), Instant::now(), process_cpu_time()));
         Self {
             id: rand::random(),
             proof_cost,
@@ -71,7 +91,7 @@ impl Worker {
             failures: Counter::default(),
             name,
             slots,
-            jobs: Mutex::default(),
+            jobs: Mutex::new(Jobs { cores, ..Jobs::default() }),
             accepted: Notify::new(),
             proof_seconds: Histogram::new(PROOF_SECONDS),
             group_seconds: Histogram::new(GROUP_SECONDS),
@@ -95,11 +115,12 @@ impl Worker {
     }
 
     pub fn report(&self) -> proto::Report {
-        let jobs = self.jobs.lock();
+        let mut jobs = self.jobs.lock();
+        jobs.meter_cores();
         proto::Report {
             worker: self.id,
             name: self.name.clone(),
-            slots: jobs.link.feeds(self.slots) as u32,
+            slots: jobs.usable(self.slots) as u32,
             room: self.room_beside(&jobs) as u32,
             proof_cost_ms: millis(self.proof_cost),
             working: JobId::to_wire(jobs.working.keys().copied()),
@@ -189,7 +210,11 @@ impl Slot {
     /// Frees the link for the next job.
     pub fn downloaded(mut self, took: Duration) -> Self {
         self.download = Some(took);
-        self.worker.jobs.lock().downloading = false;
+        {
+            let mut jobs = self.worker.jobs.lock();
+            jobs.meter_cores();
+            jobs.downloading = false;
+        }
         self.worker.changed.notify_waiters();
         self
     }
@@ -226,6 +251,7 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         let mut jobs = self.worker.jobs.lock();
+        jobs.meter_cores();
         jobs.working.remove(&self.job);
         jobs.downloading &= self.download.is_some();
     }

@@ -119,6 +119,7 @@ fn check_health(outlook: &Outlook, unbuilt: usize) -> Result<Posting, Refusal> {
         Some(posting) if posting.next_waited > block * POSTING_PATIENCE_BLOCKS => {
             Unavailable::PostingBacklog
         }
+        Some(posting) if posting.redoing > outlook.working_time() => Unavailable::PostingBacklog,
         // Estimates can be wrong. The oldest receipt's age cannot.
         Some(posting) if posting.oldest_age > outlook.budget() => Unavailable::ProvingBacklog,
         Some(posting) => return Ok(posting),
@@ -148,5 +149,16 @@ mod tests {
         let room = |unbuilt| Gate::default().room(Instant::now(), &outlook, unbuilt);
         assert_eq!([room(0), room(499)], [Ok(500), Ok(1)]);
         assert_eq!(room(500), Err(Unavailable::NoRoom.retry_after(block_time)));
+    }
+
+    #[test]
+    fn no_more_is_admitted_than_can_pass_through_the_builders_memory() {
+        let outlook = Outlook::at_rest(Duration::from_secs(12), 100);
+        let batches = |megabytes: u64| {
+            let outlook = outlook.within_memory(megabytes * 1_000_000);
+            Gate::default().room(Instant::now(), &outlook, 0).unwrap() / BATCH_ACTIONS_MAX
+        };
+        // A batch holds 6.5 MB for 6 s and 2 MB for 60 s, and 198 s are allowed for waiting.
+        assert_eq!([159, 318, 10_000].map(batches), [199, 397, 3301]);
     }
 }

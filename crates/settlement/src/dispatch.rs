@@ -100,8 +100,9 @@ impl Dispatcher {
     pub fn finish(&mut self, now: Instant, worker: WorkerId, id: &JobId, took: Duration) -> bool {
         let is_batch = id.task == Task::Prove;
         let jobs = if is_batch { &mut self.batches } else { &mut self.groups };
-        let last_down = self.provers.get(worker).and_then(|prover| prover.last_down(now));
-        let beaten = jobs.finish(now, worker, id, took, last_down);
+        let prover = self.provers.get(worker);
+        let hung_within = |time| prover.is_some_and(|prover| prover.hung_within(now, time));
+        let beaten = jobs.finish(now, worker, id, took, hung_within);
         for &slower in beaten.iter().flatten() {
             self.provers.update(slower, |prover| match id.task {
                 Task::Prove => prover.delivers = false,
@@ -119,7 +120,7 @@ impl Dispatcher {
 
     /// Takes all jobs from a worker whose proof was wrong.
     pub fn bar(&mut self, now: Instant, worker: WorkerId) {
-        self.provers.update(worker, |prover| prover.bar(now));
+        self.provers.bar(now, worker);
         self.refresh(now);
     }
 
@@ -127,13 +128,20 @@ impl Dispatcher {
     pub fn pool(&self, now: Instant, first: u64) -> Pool {
         let any_delivers = self.provers.up(now).any(|(_, prover)| prover.delivers);
         let believed = |worker| !any_delivers || self.provers.delivers(worker);
-        let (shown, claimed) = self.working_slots(now, first);
+        let working = self.working_slots(now, first);
+        let slots_where = |delivers| {
+            let chosen = working.iter().filter(|(id, _)| self.provers.delivers(**id) == delivers);
+            chosen.map(|(_, slots)| slots).sum::<usize>()
+        };
+        let (shown, claimed) = (slots_where(true), slots_where(false));
         Pool {
             slots: self.slots(now),
             // Slots are only a claim until a proof comes. Counting no more than this keeps the loss
-            // within the deadline's slack if every such claim is false. A new pool has nothing else
-            // to go by.
-            trusted_slots: if any_delivers { shown + claimed.min(shown / 2) } else { claimed },
+            // within the deadline's slack if every such claim is false.
+            trusted_slots: match any_delivers {
+                true => shown + claimed.min(shown / 2),
+                false => self.plausible_slots(now, &working),
+            },
             pace: self.batches.pace(),
             group_pace: self.groups.pace(),
             backlog: self.batches.backlog(now, first, believed)
@@ -141,18 +149,21 @@ impl Dispatcher {
         }
     }
 
-    /// The slots that are not stuck: of the workers that deliver, and of the others.
-    fn working_slots(&self, now: Instant, first: u64) -> (usize, usize) {
+    /// A new pool has only claims to go by, so none counts for more than twice the usual one.
+    fn plausible_slots(&self, now: Instant, working: &BTreeMap<WorkerId, usize>) -> usize {
+        let (most, working) = (2 * self.provers.usual_slots(now), Vec::from_iter(working));
+        let by_certificate = working.chunk_by(|a, b| a.0.certificate == b.0.certificate);
+        by_certificate.map(|runs| most.min(runs.iter().map(|(_, slots)| **slots).sum())).sum()
+    }
+
+    /// Each worker's slots that are not stuck.
+    fn working_slots(&self, now: Instant, first: u64) -> BTreeMap<WorkerId, usize> {
         let mut working: BTreeMap<_, _> =
             self.provers.up(now).map(|(worker, prover)| (worker, prover.claims.slots)).collect();
         for worker in self.batches.stuck(now, first).chain(self.groups.stuck(now, first)) {
             working.entry(worker).and_modify(|slots| *slots = slots.saturating_sub(1));
         }
-        let slots_where = |delivers| {
-            let chosen = working.iter().filter(|(id, _)| self.provers.delivers(**id) == delivers);
-            chosen.map(|(_, slots)| slots).sum()
-        };
-        (slots_where(true), slots_where(false))
+        working
     }
 
     fn slots(&self, now: Instant) -> usize {

@@ -165,13 +165,13 @@ impl Jobs {
         worker: WorkerId,
         id: &JobId,
         took: Duration,
-        last_down: Option<Instant>,
+        hung_within: impl Fn(Duration) -> bool,
     ) -> Option<Vec<WorkerId>> {
         let job = self.open.remove(id)?;
         let since = job.held_since(worker);
         let took = took.max(now - since.unwrap_or(now));
         // A hang says nothing of the pace, and could shut admission so that nothing else is timed.
-        if job.is_telling && last_down.is_none_or(|at| now - at > took) {
+        if job.is_telling && !hung_within(took) {
             self.newest_finished_lease = self.newest_finished_lease.max(since);
             self.timings.record(now, job.work, took);
         }

@@ -26,12 +26,14 @@ mod pipeline;
 mod poster;
 mod posting_cost;
 mod provers;
+mod reorgs;
 mod service;
 mod shared;
 #[cfg(test)]
 mod simulation;
 mod speed;
 mod tracker;
+mod uplink;
 mod voucher;
 
 pub use admission::Gate;

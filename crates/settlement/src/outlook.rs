@@ -13,6 +13,9 @@ use crate::speed::{Pace, Work};
 pub const BUDGET_BLOCKS: u32 = DEADLINE_BLOCKS * 44 / 100;
 /// Up to two blocks for the batch to seal and then wait for a block, and three on top.
 const FIXED_BLOCKS: u32 = 5;
+/// Of a builder's memory, for a full batch until it is proven, and from then until it is final.
+const UNPROVEN_BYTES: f64 = 6.5e6;
+const PROVEN_BYTES: f64 = 2e6;
 /// No batch stays open for longer than this many block times.
 pub const OPEN_BLOCKS_MAX: Height = 12;
 
@@ -54,6 +57,8 @@ pub struct Posting {
     pub per_batch: Duration,
     /// The same for a proof that its batch shares with no other.
     pub lone_proof: Duration,
+    /// What reorganizations are expected to add to a post.
+    pub redoing: Duration,
     /// How long the next group for the ledger has been ready without getting in.
     pub next_waited: Duration,
     /// The age of the oldest batch that is neither in a block nor on its way into one.
@@ -81,6 +86,15 @@ impl Outlook {
     /// For a builder whose disks have room for this many more `actions`.
     pub fn within(self, actions: usize) -> Self {
         Self { disk_room: actions.try_into().unwrap_or(u32::MAX), ..self }
+    }
+
+    /// For a builder that has this many `bytes` for unsettled batches. It can take a new one no faster
+    /// than earlier ones leave.
+    pub fn within_memory(self, bytes: u64) -> Self {
+        let held = self.pool.pace.time_for(Work::FULL).mul_f64(UNPROVEN_BYTES / bytes as f64)
+            + (self.aggregating + self.block_time * FIXED_BLOCKS)
+                .mul_f64(PROVEN_BYTES / bytes as f64);
+        Self { build_pace: self.build_pace.max(Pace::of(Work::FULL, held)), ..self }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -130,7 +144,8 @@ impl Outlook {
 
     /// To make and post the proof of the next action's group, which may hold no other batch.
     fn own_group(&self) -> Duration {
-        self.aggregating + self.posting.unwrap_or_default().lone_proof
+        let Posting { lone_proof, redoing, .. } = self.posting.unwrap_or_default();
+        self.aggregating + lone_proof + redoing
     }
 
     /// The time in which an admitted action is to be final.
@@ -140,7 +155,7 @@ impl Outlook {
 
     /// The most from a batch's sealing to its posting. An inbox entry waits behind all that has been
     /// admitted, and freezes the rollup if it is late. So half of the exit delay is slack too.
-    fn working_time(&self) -> Duration {
+    pub(crate) fn working_time(&self) -> Duration {
         let half_blocks = self.exit_delay.saturating_sub(FIXED_BLOCKS);
         self.block_time * half_blocks.min(2 * (BUDGET_BLOCKS - FIXED_BLOCKS)) / 2
     }

@@ -163,6 +163,7 @@ fn view_of(status: &LedgerStatus) -> LedgerView {
         height: status.head.height,
         included: status.head.rollup.batches,
         finalized: status.finalized.rollup.batches,
+        reorgs: status.reorgs,
         block_bytes: status.settings.limits.max_block_bytes.into(),
         funds: status.operator_funds,
         stalled: status.settings.stalled,

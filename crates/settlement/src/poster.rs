@@ -21,6 +21,8 @@ const POSTS_AT_ONCE: usize = 8;
 /// The ledger drops unsettled data when the operator's key changes, though its pieces still count as
 /// included. So a group that has waited this long is sent afresh with its data, which costs no gas.
 const DOUBT_BLOCKS: u32 = 3;
+/// The link is tried by asking about this many pieces, which takes 64 KiB.
+const PROBE_IDS: usize = 2048;
 
 pub(crate) async fn run(shared: &Shared) {
     let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None, operator: None };
@@ -80,7 +82,7 @@ impl Poster<'_> {
         }
         let limits = status.settings.limits;
         let posts = self.outbox.next_round(&wanted, limits.max_block_bytes.into());
-        let shared = self.shared;
+        let (shared, started, mut bytes) = (self.shared, Instant::now(), 0);
         let mut sending =
             stream::iter(posts.clone())
                 .map(|post| async move {
@@ -88,20 +90,32 @@ impl Poster<'_> {
                 })
                 .buffer_unordered(POSTS_AT_ONCE);
         while let Some((post, sent)) = sending.next().await {
-            let (ids, answers) = sent?;
+            let (ids, answers, submitted) = sent?;
             self.outbox.sent(post, ids, &answers);
+            bytes += submitted;
+        }
+        note_sent(shared, bytes, started);
+        if posts.is_empty() && shared.state.lock().tracker.uplink.wants_probe(Instant::now()) {
+            let (ids, started) = (vec![Hash([0; 32]); PROBE_IDS], Instant::now());
+            ledger.progress(&ids).await?;
+            note_sent(shared, size_of_val(&ids[..]) as u64, started);
         }
         Ok(posts.len())
     }
 }
 
-/// Returns the ids of the post's pieces, and how far they have come.
+fn note_sent(shared: &Shared, bytes: u64, started: Instant) {
+    let took = started.elapsed();
+    shared.state.lock().tracker.uplink.record(Instant::now(), bytes, took);
+}
+
+/// Returns the ids of the post's pieces, how far they have come, and the bytes that it submitted.
 async fn send(
     shared: &Shared,
     operator: &Arc<SigningKey>,
     post: Post,
     limit: u32,
-) -> Result<(Vec<Hash>, Vec<Progress>), LedgerError> {
+) -> Result<(Vec<Hash>, Vec<Progress>, u64), LedgerError> {
     let ledger = &shared.setup.ledger;
     let pieces = cut(shared, operator.clone(), post, limit).await;
     let ids: Vec<_> = pieces.iter().map(Transaction::id).collect();
@@ -120,7 +134,7 @@ async fn send(
     if let Some(refusal) = refusal {
         tracing::warn!(batch = post.first_batch(), %refusal, "the ledger refused a piece");
     }
-    Ok((ids, answers))
+    Ok((ids, answers, missing.iter().map(Transaction::size).sum()))
 }
 
 /// No pieces, if the post has become final meanwhile.

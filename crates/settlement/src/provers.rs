@@ -49,8 +49,8 @@ pub struct Prover {
     /// Its proofs of batches that were the first to arrive.
     pub proofs: u64,
     seen: Instant,
-    /// When it last checked in after being down.
-    back_at: Option<Instant>,
+    /// When it last checked in after being down, and the time before that.
+    back_at: [Option<Instant>; 2],
     barred_at: Option<Instant>,
     held_up_group_at: Option<Instant>,
 }
@@ -66,12 +66,21 @@ impl Prover {
         }
     }
 
-    /// The last moment at which it counted as down.
-    pub fn last_down(&self, now: Instant) -> Option<Instant> {
-        if self.state(now) == ProverState::Down { Some(now) } else { self.back_at }
+    /// The ends of its last two spells of being down, the latest first.
+    fn last_downs(&self, now: Instant) -> [Option<Instant>; 2] {
+        if self.state(now) == ProverState::Down {
+            [Some(now), self.back_at[0]]
+        } else {
+            self.back_at
+        }
     }
 
-    pub fn bar(&mut self, now: Instant) {
+    /// Whether it was down just once in the last `time`. One that keeps going down is simply slow.
+    pub fn hung_within(&self, now: Instant, time: Duration) -> bool {
+        self.last_downs(now).map(|at| at.is_some_and(|at| now - at <= time)) == [true, false]
+    }
+
+    fn bar(&mut self, now: Instant) {
         (self.barred_at, self.delivers) = (Some(now), false);
     }
 
@@ -85,37 +94,66 @@ impl Prover {
 }
 
 #[derive(Default)]
-pub struct Provers(BTreeMap<WorkerId, Prover>);
+pub struct Provers {
+    all: BTreeMap<WorkerId, Prover>,
+    /// The runs whose proofs were lately wrong, and when. They outlast the runs' own entries.
+    wrong: BTreeMap<WorkerId, Instant>,
+}
 
 impl Provers {
     /// Returns whether the prover may work.
     pub fn check_in(&mut self, now: Instant, worker: WorkerId, claims: &Claims) -> bool {
-        if !self.0.contains_key(&worker) && !self.make_room(now, worker.certificate) {
+        if !self.all.contains_key(&worker) && !self.make_room(now, worker.certificate) {
             return false;
         }
-        let prover = self.0.entry(worker).or_insert_with(|| Prover {
+        let prover = self.all.entry(worker).or_insert_with(|| Prover {
             claims: Claims::default(),
             delivers: false,
             trial: None,
             proofs: 0,
             seen: now,
-            back_at: None,
+            back_at: [None; 2],
             barred_at: None,
             held_up_group_at: None,
         });
         prover.claims =
             Claims { name: claims.name.chars().take(NAME_CHARS_MAX).collect(), ..*claims };
-        prover.back_at = prover.last_down(now);
+        prover.back_at = prover.last_downs(now);
         prover.seen = now;
+        let barred_at = Self::certificate_barred_at(&self.wrong, now, worker.certificate);
+        if let Some(since) = barred_at.filter(|_| !prover.delivers) {
+            prover.bar(since);
+        }
         prover.state(now) == ProverState::Up
     }
 
+    /// For a wrong proof.
+    pub fn bar(&mut self, now: Instant, worker: WorkerId) {
+        self.update(worker, |prover| prover.bar(now));
+        if Self::certificate_barred_at(&self.wrong, now, worker.certificate).is_none() {
+            self.wrong.retain(|run, at| run.certificate != worker.certificate || now - *at < BAR);
+            self.wrong.insert(worker, now);
+        }
+    }
+
+    /// One bad run may be one bad machine among copies of a folder. A second bars all that have
+    /// not shown that they deliver, so that a new name is no way out.
+    fn certificate_barred_at(
+        wrong: &BTreeMap<WorkerId, Instant>,
+        now: Instant,
+        certificate: u64,
+    ) -> Option<Instant> {
+        let runs = WorkerId { certificate, run: 0 }..=WorkerId { certificate, run: u64::MAX };
+        let mut times = wrong.range(runs).map(|(_, at)| *at);
+        Some(times.next()?.max(times.next()?)).filter(|since| now - *since < BAR)
+    }
+
     pub fn get(&self, worker: WorkerId) -> Option<&Prover> {
-        self.0.get(&worker)
+        self.all.get(&worker)
     }
 
     pub fn update(&mut self, worker: WorkerId, change: impl FnOnce(&mut Prover)) {
-        self.0.entry(worker).and_modify(change);
+        self.all.entry(worker).and_modify(change);
     }
 
     pub fn delivers(&self, worker: WorkerId) -> bool {
@@ -123,7 +161,7 @@ impl Provers {
     }
 
     pub fn up(&self, now: Instant) -> impl Iterator<Item = (WorkerId, &Prover)> {
-        let all = self.0.iter().map(|(worker, prover)| (*worker, prover));
+        let all = self.all.iter().map(|(worker, prover)| (*worker, prover));
         all.filter(move |(_, prover)| prover.state(now) == ProverState::Up)
     }
 
@@ -135,9 +173,16 @@ impl Provers {
             let cost = least.entry(worker.certificate).or_insert(claims.proof_cost);
             *cost = claims.proof_cost.min(*cost);
         }
-        let mut costs = Vec::from_iter(least.into_values());
-        costs.sort_unstable();
-        costs.get(costs.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        lower_median(least.into_values())
+    }
+
+    /// The lower median of the slots that the certificates claim.
+    pub fn usual_slots(&self, now: Instant) -> usize {
+        let mut claimed = BTreeMap::<_, usize>::new();
+        for (worker, prover) in self.up(now) {
+            *claimed.entry(worker.certificate).or_default() += prover.claims.slots;
+        }
+        lower_median(claimed.into_values())
     }
 
     /// Every later batch waits for a group, so one that has held a group up gets none while others can.
@@ -156,7 +201,7 @@ impl Provers {
                 ProverProgress { name, slots, state: prover.state(now), proofs: prover.proofs },
             )
         };
-        let mut provers: Vec<_> = self.0.iter().map(describe).collect();
+        let mut provers: Vec<_> = self.all.iter().map(describe).collect();
         provers.sort_by_cached_key(|(worker, it)| (it.name.len(), it.name.clone(), *worker));
         provers
     }
@@ -167,23 +212,29 @@ impl Provers {
             all.len() < PROVERS_MAX && runs < RUNS_OF_CERTIFICATE_MAX
         };
         self.forget_departed(now);
-        if !has_room(&self.0) {
-            self.0.retain(|_, prover| prover.state(now) != ProverState::Down);
+        if !has_room(&self.all) {
+            self.all.retain(|_, prover| prover.state(now) != ProverState::Down);
         }
-        has_room(&self.0)
+        has_room(&self.all)
     }
 
     /// A restarted prover has a new id, so a silent one goes once its name is heard again.
     fn forget_departed(&mut self, now: Instant) {
         let mut last_heard = BTreeMap::new();
-        for Prover { claims, seen, .. } in self.0.values() {
+        for Prover { claims, seen, .. } in self.all.values() {
             let last = last_heard.entry(claims.name.clone()).or_insert(*seen);
             *last = (*last).max(*seen);
         }
-        self.0.retain(|_, Prover { claims, seen, .. }| {
+        self.all.retain(|_, Prover { claims, seen, .. }| {
             now - *seen <= if last_heard[&claims.name] > *seen { LEASE } else { MEMORY }
         });
     }
+}
+
+fn lower_median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -208,7 +259,7 @@ mod tests {
         let later = start + 2 * LEASE;
         provers.check_in(start, 1.into(), &named("a"));
         provers.check_in(later, 3.into(), &named("b"));
-        provers.update(3.into(), |prover| prover.bar(later));
+        provers.bar(later, 3.into());
         assert_eq!(states(&mut provers, later), [(1, ProverState::Down), (3, ProverState::Barred)]);
         provers.check_in(later, 2.into(), &named("a"));
         assert_eq!(states(&mut provers, later), [(2, ProverState::Up), (3, ProverState::Barred)]);
@@ -234,5 +285,25 @@ mod tests {
         }
         assert!(provers.check_in(now, 2.into(), &named("honest")));
         assert_eq!(provers.claimed_cost(now), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_second_run_with_a_wrong_proof_bars_the_untried_runs_of_its_certificate() {
+        let (mut provers, start) = (Provers::default(), Instant::now());
+        let run = |run| WorkerId { certificate: 1, run };
+        let may_work = |provers: &mut Provers, now| {
+            [run(1), run(2), run(3), 2.into()].map(|it| provers.check_in(now, it, &named("")))
+        };
+        assert_eq!(may_work(&mut provers, start), [true; 4]);
+        provers.bar(start, run(1));
+        assert_eq!(may_work(&mut provers, start), [false, true, true, true]);
+        let later = start + BAR / 2;
+        provers.check_in(later, run(5), &named(""));
+        provers.update(run(5), |prover| prover.delivers = true);
+        provers.bar(later, run(2));
+        assert_eq!(may_work(&mut provers, later), [false, false, false, true]);
+        assert!(provers.check_in(later, run(5), &named("")));
+        assert!(!provers.check_in(start + BAR, run(4), &named("")));
+        assert_eq!(may_work(&mut provers, later + BAR), [true; 4]);
     }
 }

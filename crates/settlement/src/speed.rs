@@ -96,9 +96,22 @@ impl Timings {
     }
 
     /// The median by work of the last `lookback` or so, so that one paused prover does not sway it.
+    ///
+    /// A small pool takes minutes for that many, so a slowdown counts once it has shown in half a full
+    /// batch for each of `lookback` slots.
     pub fn pace(&self, now: Instant, assumed: Pace, lookback: usize) -> Pace {
+        let (steady, mut work) = (lookback.max(SAMPLES_MIN), 0);
+        let enough = self.samples.iter().rev().take(steady).position(|(_, one, _)| {
+            work += one.0 as usize;
+            work * 2 >= lookback * Work::FULL.0 as usize
+        });
+        let latest = enough.filter(|_| lookback > 0).map_or(steady, |place| place + 1);
+        self.median(now, assumed, steady).max(self.median(now, assumed, latest))
+    }
+
+    fn median(&self, now: Instant, assumed: Pace, count: usize) -> Pace {
         let assumed = (assumed, Work::of(50, 0));
-        let latest = self.samples.iter().rev().take(lookback.max(SAMPLES_MIN));
+        let latest = self.samples.iter().rev().take(count);
         let recent = latest.filter(|(at, ..)| now - *at <= self.lifetime);
         // Small proofs, above all those of deposits alone, cost far less than their share of a full one.
         let credible = |&(_, work, pace): &(_, Work, Pace)| {
@@ -148,5 +161,14 @@ mod tests {
             timings.record(start, Work::FULL, Duration::from_secs(11));
         }
         assert_eq!(full_batch_s(&timings, start), 11);
+    }
+
+    #[test]
+    fn a_lone_slot_that_slows_down_sets_the_pace_with_its_first_slow_batch() {
+        let (now, mut timings) = (Instant::now(), Timings::new(Duration::from_secs(600)));
+        (0..8).for_each(|_| timings.record(now, Work::FULL, COST));
+        timings.record(now, Work::FULL, 5 * COST);
+        let pace = |slots| timings.pace(now, Pace::of(Work::FULL, COST), slots);
+        assert_eq!([1, 8].map(pace), [5 * COST, COST].map(|took| Pace::of(Work::FULL, took)));
     }
 }

@@ -36,6 +36,7 @@ impl Proofs {
                 let heads = members.iter().map(|(_, proof)| proof.to_vec()).collect();
                 Ok(take_time(GroupProof { heads, queries: vec![0; QUERIES_BYTES] }))
             },
+            uses_cores: false,
         },
         by_builders: ProofCheck {
             batch: check,
@@ -56,6 +57,7 @@ impl Proofs {
             let heads = vec![vec![0; 32]; members.len()];
             Ok(take_time(GroupProof { heads, queries: vec![0; QUERIES_BYTES] }))
         },
+        uses_cores: false,
     };
 
     /// The same, with nodes that accept any proof. This is a planted defect.

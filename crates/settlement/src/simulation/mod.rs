@@ -185,6 +185,7 @@ impl World {
             height: head as u32 + 1,
             included,
             finalized,
+            reorgs: self.tracker.ledger().reorgs + u64::from(reorg),
             block_bytes: BLOCK_BYTES,
             funds: u128::MAX,
             stalled: false,

@@ -15,7 +15,9 @@ use crate::outbox::Post;
 use crate::outlook::{Outlook, Posting};
 use crate::posting_cost::PostingCost;
 use crate::provers::WorkerId;
+use crate::reorgs::Reorgs;
 use crate::speed::{FULL_BATCH_ROWS, Work};
+use crate::uplink::Uplink;
 
 /// The part of the ledger's status that settlement depends on.
 #[derive(Debug, Clone, Copy, Default)]
@@ -23,6 +25,7 @@ pub struct LedgerView {
     pub height: Height,
     pub included: u64,
     pub finalized: u64,
+    pub reorgs: u64,
     pub block_bytes: u64,
     pub funds: u128,
     pub stalled: bool,
@@ -41,6 +44,7 @@ pub struct Tracker {
     pub building: Building,
     pub dispatcher: Dispatcher,
     pub groups: Groups,
+    pub uplink: Uplink,
     /// Proofs that arrived before an earlier batch's.
     pub out_of_order: u64,
     /// A proven batch whose witness is kept, for workers that have yet to show that they deliver.
@@ -50,6 +54,7 @@ pub struct Tracker {
     full_rows: usize,
     exit_delay: Height,
     rhythm: Rhythm,
+    reorgs: Reorgs,
     ledger: Option<LedgerView>,
     /// When the ledger's count of batches last changed, or it was last stalled.
     last_inclusion: Instant,
@@ -62,6 +67,7 @@ impl Tracker {
             building: Building::default(),
             dispatcher: Dispatcher::new(block_time * DEADLINE_BLOCKS),
             groups: Groups::default(),
+            uplink: Uplink::default(),
             out_of_order: 0,
             trial_batch: None,
             full_cost: PostingCost::of(
@@ -72,6 +78,7 @@ impl Tracker {
             full_rows: FULL_BATCH_ROWS,
             exit_delay,
             rhythm: Rhythm { last_block: now, block_time, oldest_age: Duration::ZERO },
+            reorgs: Reorgs::default(),
             ledger: None,
             last_inclusion: now,
         }
@@ -109,6 +116,12 @@ impl Tracker {
         }
         if before.is_none_or(|before| before.included != view.included || before.stalled) {
             self.last_inclusion = now;
+        }
+        if let Some(before) = before {
+            let undid_batches = view.included < before.included;
+            if undid_batches || view.reorgs > before.reorgs {
+                self.reorgs.note(view.height, undid_batches);
+            }
         }
         self.batches = self.batches.split_off(&view.finalized);
         self.groups.finalized(view.finalized);
@@ -312,8 +325,10 @@ impl Tracker {
         let ledger = self.ledger();
         let owed: u128 = self.waiting().map(|batch| batch.built.cost.fee_tokens).sum();
         let full = self.full_cost;
-        let time_for =
-            |bytes| self.rhythm.block_time.mul_f64(bytes as f64 / ledger.block_bytes as f64);
+        let time_for = |bytes| {
+            let blocks = bytes as f64 / ledger.block_bytes as f64;
+            self.rhythm.block_time.mul_f64(blocks).max(self.uplink.time_for(bytes))
+        };
         Posting {
             height: ledger.height,
             winding_down: ledger.winding_down,
@@ -323,6 +338,7 @@ impl Tracker {
             backlog: time_for(self.bytes_waiting()),
             per_batch: time_for(full.bytes),
             lone_proof: time_for(LONE_BATCH_BYTES),
+            redoing: self.rhythm.block_time * self.reorgs.extra_blocks(ledger.height),
             next_waited: self.next_waited(now),
             oldest_age: self.oldest_age(now),
         }

@@ -164,7 +164,6 @@ fn a_pool_that_turns_out_slow_is_not_given_its_open_jobs_twice() {
 }
 
 #[test]
-#[should_panic(expected = "trades are taken though no post lasts")]
 fn trades_are_refused_while_reorganizations_undo_every_post() {
     let start = Instant::now();
     let mut tracker = idle_tracker(start, 128 << 20);
@@ -177,4 +176,62 @@ fn trades_are_refused_while_reorganizations_undo_every_post() {
     }
     tracker.check_in(now, &idle_report(1), true);
     assert!(room(&mut tracker, now).is_err(), "trades are taken though no post lasts");
+}
+
+#[test]
+fn reorganizations_shorten_a_batchs_wait_and_then_shut_admission_until_they_thin_out() {
+    let start = Instant::now();
+    let mut tracker = idle_tracker(start, 128 << 20);
+    let after_each_block = (1..=40).map(|height| {
+        let (now, reorgs) = (start + BLOCK * height, height.min(30).into());
+        tracker.observe(now, LedgerView { height, reorgs, ..tracker.ledger() });
+        tracker.check_in(now, &idle_report(1), true);
+        let open_for = tracker.outlook(now).seal_wait(10, false);
+        (open_for.as_secs() / BLOCK.as_secs(), room(&mut tracker, now).err())
+    });
+    let (open_blocks, refusals): (Vec<_>, Vec<_>) = after_each_block.unzip();
+    assert_eq!(open_blocks[..13], [11, 11, 11, 11, 11, 11, 9, 7, 5, 3, 1, 1, 1]);
+    let refusal = Some(Unavailable::PostingBacklog.retry_after(BLOCK));
+    assert_eq!(refusals, [vec![None; 14], vec![refusal; 17], vec![None; 9]].concat());
+}
+
+#[test]
+fn what_is_admitted_fits_through_the_link_to_the_ledger() {
+    let now = Instant::now();
+    let mut tracker = idle_tracker(now, 128 << 20);
+    let unhindered = room(&mut tracker, now).unwrap() as u64;
+    let mut room_after = |bytes_a_second: u64| {
+        tracker.uplink.record(now, 100 * bytes_a_second, Duration::from_secs(100));
+        room(&mut tracker, now).unwrap() as u64
+    };
+    assert_eq!([4000, 4000].map(&mut room_after), [unhindered; 2], "it may be a failover");
+    let seconds = (room_after(4000) * ACTION_BYTES + LONE_BATCH_BYTES) / 4000;
+    assert!((150..=204).contains(&seconds), "{seconds} s");
+    assert!(room_after(1 << 30) > unhindered * 99 / 100);
+}
+
+#[test]
+fn a_prover_that_keeps_hanging_during_a_job_sets_the_pace() {
+    let start = Instant::now();
+    let mut tracker = idle_tracker(start, 128 << 20);
+    let id = build(&mut tracker, start, 0, BATCH_ACTIONS_MAX);
+    let (report, took) = (Report { working: [id].into(), ..idle_report(1) }, BLOCK * 5);
+    for second in (0..took.as_secs()).step_by(4) {
+        tracker.check_in(start + Duration::from_secs(second), &report, true);
+    }
+    tracker.proven(start + took, 1.into(), &id, took);
+    assert_eq!(tracker.outlook(start + took).pool.pace, Pace::of(Work::FULL, took));
+}
+
+#[test]
+fn no_one_claim_inflates_a_pool_that_has_yet_to_deliver() {
+    let now = Instant::now();
+    let mut tracker = idle_tracker(now, 128 << 20);
+    tracker.check_in(now, &idle_report(2), true);
+    for run in 0..10 {
+        let mut boast = Report { worker: WorkerId { certificate: 3, run }, ..idle_report(3) };
+        boast.claims.slots = 100;
+        tracker.check_in(now, &boast, true);
+    }
+    assert_eq!(tracker.outlook(now).pool.trusted_slots, 4);
 }

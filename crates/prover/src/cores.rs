@@ -1,0 +1,81 @@
+//! How many jobs this prover's share of the machine can carry, whatever its settings say. Pure.
+
+use std::time::{Duration, Instant};
+
+use veil_api::proving::LEASE;
+
+const WINDOW: Duration = Duration::from_secs(1);
+/// A proof that takes this much longer than was assumed is still well within its deadline.
+const JOBS_PER_CORE: f64 = 1.5;
+/// So that a group need not wait for a batch.
+const JOBS_MIN: usize = 2;
+/// Jobs that get this much of a core each are not held back.
+const FULL_SHARE: f64 = 0.9;
+
+pub(crate) struct Cores {
+    jobs_max: usize,
+    jobs: usize,
+    /// The window's start, and the process's CPU time by then.
+    start: (Instant, Duration),
+    /// The CPU time that the window's jobs could have used, up to `counted_to`.
+    wanted: Duration,
+    counted_to: Instant,
+}
+
+impl Cores {
+    pub fn new(cores: usize, now: Instant, cpu_time: Duration) -> Self {
+        let jobs = jobs_for(cores as f64);
+        Self {
+            jobs_max: jobs,
+            jobs,
+            start: (now, cpu_time),
+            wanted: Duration::ZERO,
+            counted_to: now,
+        }
+    }
+
+    /// The most jobs that are worth running at once.
+    pub fn jobs(&self) -> usize {
+        self.jobs
+    }
+
+    /// Takes note that `computing` jobs have been running since the last call.
+    pub fn note(&mut self, computing: usize, now: Instant, cpu_time: Duration) {
+        self.wanted += (now - std::mem::replace(&mut self.counted_to, now)) * computing as u32;
+        let (span, used) = (now - self.start.0, cpu_time - self.start.1);
+        if span < WINDOW {
+            return;
+        }
+        let [wanted, got] = [self.wanted, used].map(|time| time.div_duration_f64(span));
+        // After a pause, the window says nothing of the cores.
+        if span < LEASE && wanted > JOBS_MIN as f64 && got * JOBS_PER_CORE < wanted {
+            self.jobs = jobs_for(got).min(self.jobs_max);
+        } else if wanted < 1.0 || got >= wanted * FULL_SHARE {
+            self.jobs = self.jobs_max.min(2 * self.jobs);
+        }
+        (self.start, self.wanted) = ((now, cpu_time), Duration::ZERO);
+    }
+}
+
+fn jobs_for(cores: f64) -> usize {
+    JOBS_MIN.max((cores * JOBS_PER_CORE).ceil() as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prover_counts_for_the_cores_that_its_jobs_get() {
+        let (mut now, mut cpu_time) = (Instant::now(), Duration::ZERO);
+        let mut cores = Cores::new(16, now, cpu_time);
+        let mut after = |(seconds, computing, got): (u32, usize, u32)| {
+            (now, cpu_time) = (now + WINDOW * seconds, cpu_time + WINDOW * got);
+            cores.note(computing, now, cpu_time);
+            cores.jobs()
+        };
+        assert_eq!([(1, 1, 1), (1, 16, 16), (60, 16, 1)].map(&mut after), [24; 3]);
+        assert_eq!([(1, 16, 4), (1, 6, 4), (1, 5, 4)].map(&mut after), [6; 3], "others share them");
+        assert_eq!([(1, 6, 6), (1, 0, 0), (1, 0, 0)].map(&mut after), [12, 24, 24]);
+    }
+}

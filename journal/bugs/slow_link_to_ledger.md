@@ -1,0 +1,12 @@
+# Admission did not count the link to the ledger
+
+A model found it by reading. The time to post came from the size of a block alone, so a burst could be admitted that a slow link would take hours to carry.
+
+**Fix.** The poster times its rounds, and admission goes by the slower of the link and the blocks. With nothing to post, it asks the ledger about 2,048 pieces every 5 s. So a slow link is known
+before a burst, and a mended one reopens trading. The best of three timings counts, since a ledger's failover also makes a round slow.
+
+**Tests.** `what_is_admitted_fits_through_the_link_to_the_ledger` in `veil-settlement`, and `tests/repro/slow_link_to_ledger.py`.
+
+**Cost.** 13 KB a second from an idle poster. The round trip counts as time on the link, so a distant ledger admits a smaller first burst, until large rounds have been timed.
+
+**What remains.** Only the builder that posts measures its link, and a slow one gives way only once a round takes three blocks.

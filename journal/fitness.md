@@ -17,4 +17,4 @@ If the task that hands over is itself stuck for eight leases, the leader stops i
 | Judge the link to the ledger by the age of the last block | In a stall, a member that has just started looks fresher than the leader |
 | Remember what a member lacked when it gave way | After three links were cut and mended in turn, no member would be left |
 
-It does not cover a port that takes old connections but no new ones, or an exchange's leader that only traders cannot reach.
+It does not cover an exchange's leader that only traders cannot reach. The members would have to take strangers' word for that, and then anyone could move the lead.

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::knocking::Unknocked;
 use crate::needs::Lacks;
 
 /// What is older than this counts for a third of an average, or less.
@@ -46,6 +47,7 @@ pub(crate) struct Fitness {
     pub lacks: Lacks,
     /// When another member last called this one.
     pub called_at: Option<Instant>,
+    pub unknocked: Unknocked,
     sampled_at: Option<Instant>,
     /// For syncing, committing, applying, and following the group.
     queues: [Queue; 4],

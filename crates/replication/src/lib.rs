@@ -23,6 +23,7 @@ mod fitness;
 mod growth;
 mod inspector;
 mod join;
+mod knocking;
 mod life;
 mod log;
 mod machine;

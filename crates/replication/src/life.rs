@@ -15,6 +15,7 @@ use crate::compaction;
 use crate::disk::{Damage, Disk};
 use crate::growth::Growth;
 use crate::join::Join;
+use crate::knocking::keep_knocking;
 use crate::monitor::Monitor;
 use crate::node::{Node, Standing};
 use crate::peers::Client;
@@ -47,6 +48,7 @@ impl Life {
             outcome = self.work(&node, damage, queued) => outcome,
             never = ask_around_while_leaderless(&node) => match never {},
             never = keep_calling_the_leader(&node) => match never {},
+            never = keep_knocking(&node.roster.routes, node.config.member, &self.identity) => match never {},
         };
         stop(&node).await;
         outcome.inspect_err(|error| tracing::error!(%error, "the replica stopped"))

@@ -128,6 +128,8 @@ impl<'a> Monitor<'a> {
             Need::Callers,
             leads && called_at.is_some_and(|it| it.elapsed() > patience),
         );
+        let is_unknocked = self.node.fitness.lock().unknocked.is_long();
+        self.node.set_lacking(Need::NewCallers, is_unknocked);
     }
 
     fn judge_fitness(&mut self, metrics: &Metrics, lateness: Duration) -> Result<(), Error> {

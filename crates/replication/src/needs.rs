@@ -12,6 +12,8 @@ const OUTDONE_FOR: Duration = Duration::from_secs(3);
 /// Something without which a leader cannot do all of its job. Each is graver than those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
+    /// A port that takes new connections.
+    NewCallers,
     /// A link with a gateway.
     Gateway,
     /// Its reserves of disk and memory, and its keys.
@@ -27,12 +29,20 @@ pub enum Need {
 }
 
 impl Need {
-    pub(crate) const ALL: [Self; 6] =
-        [Self::Callers, Self::Builder, Self::Ledger, Self::RoomForPosts, Self::Room, Self::Gateway];
+    pub(crate) const ALL: [Self; 7] = [
+        Self::Callers,
+        Self::Builder,
+        Self::Ledger,
+        Self::RoomForPosts,
+        Self::Room,
+        Self::Gateway,
+        Self::NewCallers,
+    ];
 
     /// How metrics and JSON name it.
     pub fn name(self) -> &'static str {
         match self {
+            Self::NewCallers => "new_callers",
             Self::Gateway => "gateway",
             Self::Room => "room",
             Self::RoomForPosts => "room_for_posts",
@@ -46,6 +56,7 @@ impl Need {
 impl fmt::Display for Need {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Self::NewCallers => "a port that takes new connections",
             Self::Gateway => "a link with a gateway",
             Self::Room => "disk, memory or a key",
             Self::RoomForPosts => "disk for posts",

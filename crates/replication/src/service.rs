@@ -51,7 +51,9 @@ impl Service {
     fn require_member<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
         self.require_role(request)?;
         let caller = Caller::of(request.metadata()).filter(|it| self.node.roster.counts(*it));
-        self.node.fitness.lock().called_at = Some(Instant::now());
+        let (mut fitness, now) = (self.node.fitness.lock(), Instant::now());
+        fitness.called_at = Some(now);
+        fitness.unknocked.note_call(now);
         caller.ok_or_else(|| Status::failed_precondition("another machine has the caller's place"))
     }
 
@@ -179,6 +181,12 @@ impl Replication for Service {
     async fn echo(&self, request: Request<Frame>) -> Answer {
         self.require_member(&request)?;
         Ok(Response::new(request.into_inner()))
+    }
+
+    async fn knock(&self, request: Request<Frame>) -> Answer {
+        self.require_role(&request)?;
+        self.node.fitness.lock().unknocked.note_knock();
+        answer(&())
     }
 
     async fn read_index(&self, request: Request<Frame>) -> Answer {

@@ -85,7 +85,12 @@ pub fn generate(path: &Path) -> Result<Zeroizing<[u8; 32]>, Error> {
 
 /// Only warns of a file that others can read: the harm is done, and refusing would stop the node.
 pub(crate) fn warn_if_public(path: &Path) {
-    if fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o007 != 0) {
+    static WARNED: parking_lot::Mutex<Vec<std::path::PathBuf>> =
+        parking_lot::Mutex::new(Vec::new());
+    let is_public = fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o007 != 0);
+    let mut warned = WARNED.lock();
+    if is_public && !warned.iter().any(|it| it == path) {
+        warned.push(path.into());
         tracing::warn!("every user can read the key {0}; run `chmod 600 {0}`", path.display());
     }
 }

@@ -42,17 +42,17 @@ impl Encoded for LeaderTerms {
     const FORMAT: Format = Format { name: "terms", version: 1, bytes_max: 4 << 20 };
 }
 
-/// How many batches have reached each stage.
+/// How many batches have reached each stage. `None` where the replica does not know yet.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct BatchCounts {
     /// Closed to further actions.
-    pub sealed: u64,
+    pub sealed: Option<u64>,
     /// With a verified proof.
-    pub proven: u64,
+    pub proven: Option<u64>,
     /// In a ledger block, which may yet be undone.
-    pub included: u64,
+    pub included: Option<u64>,
     /// In a final ledger block.
-    pub finalized: u64,
+    pub finalized: Option<u64>,
 }
 
 /// One sequencer replica's view.

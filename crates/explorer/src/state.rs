@@ -69,7 +69,7 @@ pub struct Sequencer {
     pub leads: bool,
     /// The kind of refusal that a valid trade would get.
     refusing: Option<&'static str>,
-    final_batches: u64,
+    final_batches: Option<u64>,
     /// Its fields are left out if no builder answers.
     #[serde(flatten)]
     pub overview: Option<Overview>,

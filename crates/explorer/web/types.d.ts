@@ -31,7 +31,7 @@ interface Ledger {
   stalled: boolean;
 }
 
-type Sequencer = { leads: boolean; refusing: string | null; final_batches: number } & (
+type Sequencer = { leads: boolean; refusing: string | null; final_batches: number | null } & (
   Overview | { batches?: undefined }
 );
 

@@ -43,7 +43,7 @@ impl Node {
         if status.leader && !self.replica.others().is_empty() {
             return Err(Status::unavailable("the leader leaves this to the others"));
         }
-        (status.batches.sealed >= batches).then_some(()).ok_or_else(behind)
+        (status.batches.sealed >= Some(batches)).then_some(()).ok_or_else(behind)
     }
 }
 

@@ -96,7 +96,8 @@ pub async fn run_with(
         node.receipt_signer.clone(),
         node.replica.leadership(),
     );
-    if let Some(builder) = &builder {
+    if let Some(builder) = builder {
+        let builder = node.own_builder.get_or_init(|| builder);
         builder.report_to(&monitor);
         routes = builder.add_routes(routes);
     }

@@ -19,12 +19,11 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
         // A node that has yet to be heard may be waiting for this one to be ready.
         let mismatch = mismatch
             .filter(|it| matches!(it, Unavailable::BehindLedger | Unavailable::LedgerRolledBack));
-        mismatch.map_or(Ok(()), |cause| Err(cause.to_string()))
+        mismatch.map_or(Ok(()), |cause| Err(cause.to_string()))?;
+        checked.builder_need().map_or(Ok(()), |need| Err(format!("waiting for {need}")))
     });
     monitor.sample(move |samples| {
-        let (has_state, has_ledger) =
-            (node.core.summary.borrow().is_some(), node.ledger.borrow().is_some());
-        report_status(&node.status(), has_state, has_ledger, samples);
+        report_status(&node.status(), samples);
         samples.gauge("builders", "Builders that could settle now", node.builders.working() as u64);
         // The ledger's own count, which no restart resets and no clock affects.
         if let Some(late) = node.ledger.borrow().as_ref().map(|tip| tip.status.late_batches) {
@@ -39,18 +38,13 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     });
 }
 
-fn report_status(
-    status: &SequencerStatus,
-    has_state: bool,
-    has_ledger: bool,
-    samples: &mut Samples,
-) {
+fn report_status(status: &SequencerStatus, samples: &mut Samples) {
     let BatchCounts { sealed, proven, included, finalized } = status.batches;
-    let later = [("proven", proven), ("included", included), ("final", finalized)];
-    let sealed = has_state.then_some(("sealed", sealed));
-    let stages = sealed.into_iter().chain(later.into_iter().filter(|_| has_ledger));
+    let stages =
+        [("sealed", sealed), ("proven", proven), ("included", included), ("final", finalized)];
+    let stages = stages.into_iter().filter_map(|(stage, count)| Some((stage, count?)));
     samples.gauges("batches", "Batches that have reached each stage", "stage", stages);
-    if has_state {
+    if sealed.is_some() {
         samples.gauge("nullifiers", "Nullifiers spent by sealed batches", status.nullifiers);
     }
     samples.flag("accepting", "Whether this replica takes trades", status.refusing.is_none());

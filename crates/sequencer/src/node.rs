@@ -1,10 +1,11 @@
 //! The parts of a running replica that its services share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::watch;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
+use veil_builder::Builder;
 use veil_host::Workers;
 use veil_monitor::Counter;
 use veil_node::LedgerTip;
@@ -30,6 +31,8 @@ pub struct Node {
     pub core: CoreHandle,
     pub replica: Replica<()>,
     pub builders: Arc<Builders>,
+    /// The one that runs inside it, once that has started.
+    pub own_builder: OnceLock<Builder>,
     pub gateways: Gateways,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
@@ -44,11 +47,18 @@ pub struct Node {
 }
 
 impl Node {
+    /// Why the builder inside it could not settle. A ledger that has yet to be heard does not count,
+    /// as that may be waiting for this node to be ready.
+    pub fn builder_need(&self) -> Option<String> {
+        self.ledger.borrow().as_ref()?;
+        Some(format!("its builder, as {}", self.own_builder.get()?.own_need()?))
+    }
+
     pub fn status(&self) -> SequencerStatus {
         let replication = self.replica.status();
-        let (included, finalized) = self.ledger.borrow().as_ref().map_or((0, 0), |tip| {
-            (tip.status.head.rollup.batches, tip.status.finalized.rollup.batches)
-        });
+        let ledger = self.ledger.borrow().as_ref().map(|tip| tip.status.clone());
+        let included = ledger.as_ref().map(|it| it.head.rollup.batches);
+        let proven = self.builders.outlook().map(|it| it.proven);
         let summary = self.core.summary.borrow().clone();
         let summary = summary.as_ref();
         let loading = Some(Unavailable::NoQuorum.retry_after(LOADING_WAIT));
@@ -56,13 +66,14 @@ impl Node {
             leader: summary.is_some_and(|it| it.leading.is_some()),
             waiting_for: replication
                 .waiting_for
-                .or_else(|| summary.is_none().then(|| "its state to be loaded".into())),
+                .or_else(|| summary.is_none().then(|| "its state to be loaded".into()))
+                .or_else(|| self.builder_need()),
             refusing: summary.map_or(loading, |it| it.refusing.clone()),
             batches: BatchCounts {
-                sealed: summary.map_or(0, |it| it.sealed_batches),
-                proven: self.builders.outlook().map_or(0, |it| it.proven).max(included),
+                sealed: summary.map(|it| it.sealed_batches),
+                proven: included.and(included.max(proven)),
                 included,
-                finalized,
+                finalized: ledger.map(|it| it.finalized.rollup.batches),
             },
             nullifiers: summary.map_or(0, |it| it.nullifiers),
             height: summary.map_or(0, |it| it.height),

@@ -157,6 +157,7 @@ pub async fn start(
         core,
         replica,
         builders,
+        own_builder: Default::default(),
         gateways,
         ledger: tip,
         history,

@@ -125,11 +125,8 @@ impl Status {
             maker: cluster.maker_state(),
             batches: Batches {
                 // The ledger may have answered a moment after the sequencer.
-                sealed: leader.as_ref().and_then(|it| included.max(Some(it.batches.sealed))),
-                // A sequencer that has not heard from the ledger has none to report.
-                proven: leader.as_ref().and_then(|it| {
-                    included.max(Some(it.batches.proven).filter(|count| *count > 0))
-                }),
+                sealed: leader.as_ref().and_then(|it| included.max(it.batches.sealed)),
+                proven: leader.as_ref().and_then(|it| included.max(it.batches.proven)),
                 included,
                 finalized: ledger.as_ref().map(|ledger| ledger.finalized.rollup.batches),
             },
@@ -194,6 +191,14 @@ async fn gateway_need(url: &NodeUrl) -> Option<String> {
     }
 }
 
+/// Beyond its log, as for the builder inside it.
+async fn sequencer_need(url: &NodeUrl, admin: &veil_rpc::Identity) -> Option<String> {
+    match SequencerClient::new(std::slice::from_ref(url), admin).ok()?.status().await {
+        Ok(status) => status.waiting_for,
+        Err(_) => Some("it does not answer yet".into()),
+    }
+}
+
 /// Whether it is the one that posts, and what it waits for.
 async fn builder_state(url: &NodeUrl, admin: &veil_rpc::Identity) -> (bool, Option<String>) {
     match veil_api::building::status_of(url, admin).await {
@@ -249,7 +254,11 @@ impl NodeStatus {
                 match veil_replication::status_of(url, &cluster.admin_identity()).await {
                     Ok(status) => {
                         lacks = status.lacks;
-                        (status.leadership.leading.is_some(), status.waiting_for)
+                        let mut waiting_for = status.waiting_for;
+                        if waiting_for.is_none() && node.role == Role::Sequencer {
+                            waiting_for = sequencer_need(url, &cluster.admin_identity()).await;
+                        }
+                        (status.leadership.leading.is_some(), waiting_for)
                     }
                     Err(_) => (false, Some("it does not answer yet".into())),
                 }

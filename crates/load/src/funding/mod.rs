@@ -72,7 +72,7 @@ impl Funder<'_> {
         let mut backlog = None;
         loop {
             if let Ok(status) = self.gateway.status().await {
-                let backlog = *backlog.get_or_insert(status.batches.sealed);
+                backlog = backlog.or(status.batches.sealed);
                 if status.refusing.is_none() && status.batches.proven >= backlog {
                     return;
                 }

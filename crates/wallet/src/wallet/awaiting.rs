@@ -129,7 +129,7 @@ impl Connection {
     }
 
     async fn sealed(&self, batch: u64) -> Result<(), Error> {
-        while ask(self.gateway()?.status()).await?.batches.sealed <= batch {
+        while ask(self.gateway()?.status()).await?.batches.sealed <= Some(batch) {
             sleep(POLL_PAUSE).await;
         }
         Ok(())

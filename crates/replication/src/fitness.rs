@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::knocking::Unknocked;
 use crate::needs::Lacks;
+use crate::standstill::Standstill;
 
 /// What is older than this counts for a third of an average, or less.
 const AVERAGED_OVER: Duration = Duration::from_secs(1);
@@ -48,6 +49,7 @@ pub(crate) struct Fitness {
     /// When another member last called this one.
     pub called_at: Option<Instant>,
     pub unknocked: Unknocked,
+    pub standstill: Standstill,
     sampled_at: Option<Instant>,
     /// For syncing, committing, applying, and following the group.
     queues: [Queue; 4],

@@ -40,6 +40,7 @@ mod roster;
 mod service;
 mod silence;
 mod snapshot;
+mod standstill;
 mod status;
 mod succession;
 mod survey;

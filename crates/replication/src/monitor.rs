@@ -10,6 +10,7 @@ use crate::applier::Raft;
 use crate::fitness::{Count, Sample};
 use crate::node::{Metrics, Node, metrics};
 use crate::proposal::Epoch;
+use crate::standstill::Headway;
 use crate::{Error, Leadership, Need};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -43,6 +44,7 @@ impl<'a> Monitor<'a> {
             self.publish_leadership(&metrics, idle);
             self.judge_fitness(&metrics, lateness)?;
             self.judge_port();
+            self.judge_headway(&metrics);
             self.size_appends()?;
         }
     }
@@ -130,6 +132,30 @@ impl<'a> Monitor<'a> {
         );
         let is_unknocked = self.node.fitness.lock().unknocked.is_long();
         self.node.set_lacking(Need::NewCallers, is_unknocked);
+    }
+
+    fn judge_headway(&self, metrics: &Metrics) {
+        let (peers, committed) =
+            (&self.node.peers, metrics.local_committed.map_or(0, |it| it.index));
+        let is_due = metrics.state.is_leader()
+            && self.node.size() > 1
+            && metrics.last_log_index > Some(committed)
+            // A member that the majority needs may be getting a snapshot.
+            && peers.iter().all(|peer| peer.needs_log_after.load(Relaxed) == 0);
+        let headway = is_due.then(|| Headway {
+            committed,
+            delivered_bytes: peers.iter().map(|peer| peer.delivered_bytes.load(Relaxed)).sum(),
+            is_heard_by_majority: self
+                .is_recent(metrics.last_quorum_acked.map(|at| at.into_inner())),
+        });
+        let standstill = &mut self.node.fitness.lock().standstill;
+        let was_long = standstill.is_long();
+        standstill.note(headway, self.node.config.tuning.hung_after() / 2, Instant::now());
+        if standstill.is_long() && !was_long {
+            tracing::warn!(
+                "giving up the lead, as the log reaches no majority; check links and disks"
+            );
+        }
     }
 
     fn judge_fitness(&mut self, metrics: &Metrics, lateness: Duration) -> Result<(), Error> {

@@ -111,7 +111,12 @@ async fn heartbeat(
     request: AppendEntriesRequest<Types>,
 ) -> Result<AppendResult<Types>, Status> {
     // The monitor's task also passes commands on and hands over. Without it, the others must elect.
-    if network.fitness.lock().stalled_for(Instant::now()) > network.tuning.lease * STALLED_LEASES {
+    let is_stuck = {
+        let fitness = network.fitness.lock();
+        fitness.stalled_for(Instant::now()) > network.tuning.lease * STALLED_LEASES
+            || fitness.standstill.is_long()
+    };
+    if is_stuck {
         return Err(Status::unavailable("this leader has stalled"));
     }
     let call = |mut client: Client, request| async move { client.heartbeat(request).await };

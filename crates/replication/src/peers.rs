@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     pub snapshot: Client,
     /// What may be on its way to the member, as of its last reply.
     pub window_bytes: AtomicU64,
+    /// Of the log, since this member started.
+    pub delivered_bytes: AtomicU64,
     /// What it lacked of the growing files when it was last offered a snapshot. `u64::MAX` before
     /// the first offer of a transfer.
     pub lacked_bytes: AtomicU64,
@@ -52,6 +54,7 @@ pub(crate) fn connect(
             log: client()?,
             snapshot: client()?,
             window_bytes: AtomicU64::new(0),
+            delivered_bytes: AtomicU64::new(0),
             lacked_bytes: AtomicU64::new(u64::MAX),
             needs_log_after: AtomicU64::new(0),
             member,

@@ -108,7 +108,8 @@ impl Replies {
         while let Some(progress) = self.next().await.inspect_err(|_| self.peer.stop_feeding())? {
             self.peer.feed_for(self.patience);
             self.flow.send_modify(|flow| {
-                flow.window.deliver(progress.received_bytes, Instant::now());
+                let new = flow.window.deliver(progress.received_bytes, Instant::now());
+                self.peer.delivered_bytes.fetch_add(new, Relaxed);
                 self.peer.window_bytes.store(flow.window.bytes(), Relaxed);
                 flow.unanswered = flow.unanswered.saturating_sub(progress.verdict.is_some().into());
             });

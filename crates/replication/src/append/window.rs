@@ -49,17 +49,19 @@ impl Window {
         self.sent += bytes as u64;
     }
 
-    /// Notes that the first `total` bytes have arrived.
-    pub fn deliver(&mut self, total: u64, now: Instant) {
+    /// Notes that the first `total` bytes have arrived, and returns how many of them are new.
+    pub fn deliver(&mut self, total: u64, now: Instant) -> u64 {
         self.count_time(now);
         let total = total.min(self.sent);
-        if total > self.received {
+        let new = total.saturating_sub(self.received);
+        if new > 0 {
             self.deliveries.push_back((self.busy, total));
             self.received = total;
         }
         while self.deliveries.get(1).is_some_and(|(at, _)| *at + self.horizon < self.busy) {
             self.deliveries.pop_front();
         }
+        new
     }
 
     fn count_time(&mut self, now: Instant) {

@@ -34,6 +34,15 @@ pub(crate) async fn follow(
     identity: Identity,
     tips: watch::Sender<Option<LedgerTip>>,
 ) -> Infallible {
+    // Side by side, so that a disk that hangs does not make the ledger look stalled.
+    tokio::select! {
+        biased;
+        never = keep_trust(identity, tips.subscribe()) => never,
+        never = keep_tip(ledger, &tips) => never,
+    }
+}
+
+async fn keep_tip(ledger: LedgerClient, tips: &watch::Sender<Option<LedgerTip>>) -> Infallible {
     let mut seen: Option<Arc<LedgerStatus>> = None;
     loop {
         let called_at = Instant::now();
@@ -54,8 +63,19 @@ pub(crate) async fn follow(
             let asked_at = same_head.map_or(called_at, |it| it.asked_at);
             *tip = Some(LedgerTip { asked_at, status: status.clone() });
         });
-        // Each time, so that a file that is damaged or lost is mended.
-        if status.charter.revision > 0 {
+        seen = Some(status);
+    }
+}
+
+/// At every tip, so that a file that is damaged or lost is mended.
+async fn keep_trust(
+    identity: Identity,
+    mut tips: watch::Receiver<Option<LedgerTip>>,
+) -> Infallible {
+    loop {
+        tips.changed().await.expect("the sender outlives this");
+        let status = tips.borrow_and_update().as_ref().map(|tip| tip.status.clone());
+        if let Some(status) = status.filter(|it| it.charter.revision > 0) {
             let (own, trust) = (identity.clone(), trust_in(&status.charter));
             match veil_host::blocking(move || own.adopt(&trust)).await {
                 Ok(Ok(())) => {}
@@ -63,7 +83,6 @@ pub(crate) async fn follow(
                 Err(crash) => tracing::error!("{crash}"),
             }
         }
-        seen = Some(status);
     }
 }
 

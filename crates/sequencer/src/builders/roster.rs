@@ -13,6 +13,8 @@ use veil_settlement::Outlook;
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// So does one that takes this long to reach a batch or a block that another has reached.
 const LAG_MAX: Duration = Duration::from_secs(2);
+/// Or this long to have a proof that another has. Builders verify in turn, so each is often a little behind.
+const PROOF_LAG_MAX: Duration = Duration::from_secs(10);
 /// And one that has disk for fewer actions, which is more than a busy second brings.
 const DISK_ROOM_MIN: u32 = 1 << 20;
 
@@ -29,6 +31,7 @@ struct Heard<Way> {
     posting: Posting,
     in_batches: Lag,
     in_blocks: Lag,
+    in_proofs: Lag,
 }
 
 /// What a builder says of its posting.
@@ -55,8 +58,8 @@ impl Lag {
         self.0 = open.or((own < best).then_some((best, now)));
     }
 
-    fn is_short(&self, now: Instant) -> bool {
-        self.0.is_none_or(|(_, since)| now - since < LAG_MAX)
+    fn is_within(&self, limit: Duration, now: Instant) -> bool {
+        self.0.is_none_or(|(_, since)| now - since < limit)
     }
 }
 
@@ -81,7 +84,7 @@ impl<Way> Roster<Way> {
     pub fn ahead_of(&self, builder: u64, now: Instant) -> impl Iterator<Item = &Way> {
         let earlier = self.builders.range(..builder).rev().map(|(_, heard)| heard);
         let keeps_up = move |it: &&Heard<Way>| {
-            it.outlook.is_some() && it.is_recent(now) && it.in_batches.is_short(now)
+            it.outlook.is_some() && it.is_recent(now) && it.in_batches.is_within(LAG_MAX, now)
         };
         earlier.filter(keeps_up).map(|heard| &heard.way)
     }
@@ -95,8 +98,8 @@ impl<Way> Roster<Way> {
         outlook: Option<Outlook>,
         posting: Posting,
     ) -> Option<bool> {
-        let (in_batches, in_blocks) = Default::default();
-        let new = Heard { way, at, outlook, posting, in_batches, in_blocks };
+        let (in_batches, in_blocks, in_proofs) = Default::default();
+        let new = Heard { way, at, outlook, posting, in_batches, in_blocks, in_proofs };
         let heard = self.builders.entry(builder).or_insert(new);
         (heard.at, heard.outlook, heard.posting) = (at, outlook, posting);
         self.leads.then_some(self.is_chosen(builder))
@@ -109,13 +112,15 @@ impl<Way> Roster<Way> {
     /// Forgets the builders that have gone, and chooses among the rest. Call it many times a second.
     pub fn choose(&mut self, now: Instant, leads: bool) {
         self.builders.retain(|_, heard| now - heard.at < LEASE);
-        let progress = |outlook: &Outlook| (outlook.built, u64::from(outlook.ledger_height()));
+        let progress = |it: &Outlook| (it.built, u64::from(it.ledger_height()), it.proven);
         let all = self.builders.values().filter_map(|heard| heard.outlook.as_ref()).map(progress);
-        let (batches, blocks) = all.fold((0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+        let (batches, blocks, proofs) =
+            all.fold((0, 0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1), a.2.max(b.2)));
         for heard in self.builders.values_mut() {
-            let own = heard.outlook.as_ref().map_or((0, 0), progress);
+            let own = heard.outlook.as_ref().map_or((0, 0, 0), progress);
             heard.in_batches.update(now, own.0, batches);
             heard.in_blocks.update(now, own.1, blocks);
+            heard.in_proofs.update(now, own.2, proofs);
         }
         // A follower goes by who says that it posts, so a change of leader does not change that.
         self.chosen = self.chosen.filter(|_| self.leads);
@@ -148,11 +153,12 @@ impl<Way> Roster<Way> {
         ranked.sort_by_key(|(id, heard, outlook)| {
             let fitness = [
                 heard.is_recent(now),
-                heard.in_blocks.is_short(now),
+                heard.in_blocks.is_within(LAG_MAX, now),
                 outlook.slots() > 0,
                 !heard.posting.is_stuck,
+                heard.in_proofs.is_within(PROOF_LAG_MAX, now),
                 2 * outlook.slots() > most_slots,
-                heard.in_batches.is_short(now),
+                heard.in_batches.is_within(LAG_MAX, now),
                 outlook.disk_room >= DISK_ROOM_MIN,
             ];
             Reverse((fitness, self.chosen == Some(*id), heard.posting.posts, outlook.built))
@@ -225,6 +231,14 @@ mod tests {
                 |_| first.map(|it| (1, it)).into_iter().chain([(2, outlook(0, 8))]).collect();
             assert_eq!(World::new().run(11, reports), Some(2));
         }
+    }
+
+    #[test]
+    fn a_builder_that_goes_without_the_proofs_that_another_has_loses_the_lead() {
+        let (mut world, mut ahead) = (World::new(), outlook(1, 8));
+        ahead.as_mut().unwrap().proven = 1;
+        let reports = |_| vec![(1, outlook(1, 8)), (2, ahead)];
+        assert_eq!([world.run(100, reports), world.run(1, reports)], [Some(1), Some(2)]);
     }
 
     #[test]

@@ -5,8 +5,10 @@ A model found it by reading. The time to post came from the size of a block alon
 **Fix.** The poster times its rounds, and admission goes by the slower of the link and the blocks. With nothing to post, it asks the ledger about 2,048 pieces every 5 s. So a slow link is known
 before a burst, and a mended one reopens trading. The best of three timings counts, since a ledger's failover also makes a round slow.
 
+The link from the sequencers had a like gap. A batch's own download and building were left out of its time, and take 38 s at 0.5 Mbit/s. They now count.
+
 **Tests.** `what_is_admitted_fits_through_the_link_to_the_ledger` in `veil-settlement`, and `tests/repro/slow_link_to_ledger.py`.
 
 **Cost.** 13 KB a second from an idle poster. The round trip counts as time on the link, so a distant ledger admits a smaller first burst, until large rounds have been timed.
 
-**What remains.** Only the builder that posts measures its link, and a slow one gives way only once a round takes three blocks.
+**What remains.** Only the builder that posts measures its link, and a slow one gives way only once a round takes three blocks. A link from the sequencers is known only once batches have crossed it.

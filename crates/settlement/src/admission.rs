@@ -158,7 +158,7 @@ mod tests {
             let outlook = outlook.within_memory(megabytes * 1_000_000);
             Gate::default().room(Instant::now(), &outlook, 0).unwrap() / BATCH_ACTIONS_MAX
         };
-        // A batch holds 6.5 MB for 6 s and 2 MB for 60 s, and 198 s are allowed for waiting.
-        assert_eq!([159, 318, 10_000].map(batches), [199, 397, 3301]);
+        // A batch holds 6.5 MB for 6 s and 2 MB for 60 s, of the 204 s that are allowed.
+        assert_eq!([159, 318, 10_000].map(batches), [198, 396, 3300]);
     }
 }

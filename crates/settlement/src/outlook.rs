@@ -137,9 +137,11 @@ impl Outlook {
         self.working_time().saturating_sub(self.own_group())
     }
 
-    /// Of proving a batch and then posting its data, with nothing in its way.
+    /// Of building a batch, proving it and posting its data, with nothing in its way.
     pub(crate) fn own_pace(&self) -> Pace {
-        self.pool.pace + Pace::of(Work::FULL, self.posting.unwrap_or_default().per_batch)
+        self.build_pace
+            + self.pool.pace
+            + Pace::of(Work::FULL, self.posting.unwrap_or_default().per_batch)
     }
 
     /// To make and post the proof of the next action's group, which may hold no other batch.

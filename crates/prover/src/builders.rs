@@ -80,7 +80,8 @@ impl Builders {
         .await;
     }
 
-    /// A builder is dropped once it neither answers nor is listed.
+    /// A builder that no sequencer lists is kept only while it answers and they list no other, as it
+    /// may have been removed.
     fn take_list(&self, sequencer: usize, BuilderList { urls, builds }: BuilderList) {
         let inside =
             builds.then(|| (Name::Inside(sequencer), self.directory.routes()[sequencer].clone()));
@@ -90,10 +91,12 @@ impl Builders {
         });
         let mut listed: BTreeMap<_, _> = outside.chain(inside).collect();
         let mut attended = self.attended.lock();
-        attended.retain(|name, it| {
+        for (name, it) in attended.iter_mut() {
             it.listed[sequencer] = listed.remove(name).is_some();
-            it.listed.contains(&true) || it.builder.is_answering()
-        });
+        }
+        let is_listed = |it: &Attended| it.listed.contains(&true);
+        let has_other = attended.values().any(|it| is_listed(it) && it.builder.is_answering());
+        attended.retain(|_, it| is_listed(it) || (it.builder.is_answering() && !has_other));
         for (name, route) in listed {
             match self.attend(&route, sequencer) {
                 Ok(new) => drop(attended.insert(name, new)),

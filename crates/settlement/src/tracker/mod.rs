@@ -303,13 +303,19 @@ impl Tracker {
         Some(trial)
     }
 
-    /// A batch that is not built here yet may have been granted by the last leader.
+    /// A batch that is not built here yet, or a group that is not of its making, may have been granted
+    /// by another leader.
     fn is_moot(&self, worker: WorkerId, id: &JobId) -> bool {
         let on_trial = self.dispatcher.provers.get(worker).is_some_and(|it| it.trial == Some(*id));
         let built = self.building.built.max(self.ledger().finalized);
-        !self.dispatcher.wants(id)
-            && (id.task == Task::Aggregate || id.first < built)
-            && !(on_trial && self.knows(id))
+        let is_done = match id.task {
+            Task::Prove => id.first < built,
+            Task::Aggregate => {
+                let own = self.groups.line(id.first).next();
+                id.first < self.ledger().included || own.is_some_and(|group| group.id == *id)
+            }
+        };
+        is_done && !self.dispatcher.wants(id) && !(on_trial && self.knows(id))
     }
 
     /// Of the built batches that are in no block, with their proofs. Those in no group yet count as one.

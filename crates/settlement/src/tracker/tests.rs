@@ -235,3 +235,14 @@ fn no_one_claim_inflates_a_pool_that_has_yet_to_deliver() {
     }
     assert_eq!(tracker.outlook(now).pool.trusted_slots, 4);
 }
+
+#[test]
+fn another_posters_group_is_left_alone_until_the_ledger_has_its_batches() {
+    let now = Instant::now();
+    let mut tracker = idle_tracker(now, 128 << 20);
+    let group = JobId { task: Task::Aggregate, ..build(&mut tracker, now, 0, 10) };
+    let report = Report { working: [group].into(), ..idle_report(1) };
+    assert_eq!(tracker.check_in(now, &report, true).abandon, []);
+    tracker.observe(now, LedgerView { height: 1, included: 1, ..tracker.ledger() });
+    assert_eq!(tracker.check_in(now, &report, true).abandon, [group]);
+}

@@ -235,6 +235,13 @@ impl Lane {
         if !self.sources.statuses.borrow().as_ref().is_some_and(holds) {
             return Err(Status::unavailable("the sequencer lacks the batch's receipt key"));
         }
+        let is_fenced = |tip: &LedgerTip| {
+            let last = &tip.status.finalized.rollup;
+            outline.number >= last.batches && outline.height < last.height
+        };
+        if self.sources.statuses.borrow().as_ref().is_some_and(is_fenced) {
+            return Err(Status::unavailable("the source's batches have been given up"));
+        }
         self.following = Some(following);
         Ok((outline, Endorsed { batch: batch.into(), endorsement }))
     }

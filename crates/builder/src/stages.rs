@@ -95,10 +95,12 @@ impl Stages {
 
         self.built.send_replace(Some(trees.state().clone()));
         self.has_trees.send_replace(true);
+        let fenced = until_fenced(self.sources.statuses.clone(), self.built.subscribe());
         let changed = tokio::select! {
             biased;
             () = stop.cancelled() => Ok(()),
             () = rebuilt => Err(io::Error::other("the sequencers have been rebuilt")),
+            () = fenced => Err(io::Error::other("the ledger has settled other batches")),
             changed = self.change(trees, pool, to_build, built) => changed,
         };
         self.has_trees.send_replace(false);
@@ -147,6 +149,23 @@ impl Stages {
             // A stop is noticed only here.
             tokio::task::yield_now().await;
         }
+    }
+}
+
+/// Ends once the trees are as far as the ledger but at a lower height, so that they hold other batches.
+async fn until_fenced(
+    mut statuses: watch::Receiver<Option<LedgerTip>>,
+    built: watch::Receiver<Option<RollupState>>,
+) {
+    let is_fenced = |tip: &Option<LedgerTip>| {
+        let last = tip.as_ref().map(|tip| &tip.status.finalized.rollup);
+        let is_past = |(last, built): (&RollupState, &RollupState)| {
+            built.batches >= last.batches && built.height < last.height
+        };
+        last.zip(built.borrow().as_ref()).is_some_and(is_past)
+    };
+    if statuses.wait_for(is_fenced).await.is_err() {
+        std::future::pending().await
     }
 }
 

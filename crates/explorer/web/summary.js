@@ -17,6 +17,7 @@ const REASONS = {
   no_room: "The sequencer is short of disk or memory",
   no_funds_for_posts: "The operator cannot pay for posts",
   winding_down: "The bond is used up, or the rollup is frozen",
+  fencing: "The sequencers first settle a batch that rules out any that they lost",
   behind_ledger: "The sequencers' data is older than the ledger",
   ledger_rolled_back: "The base ledger has lost final blocks",
   ledger_full: "The base ledger is short of disk",

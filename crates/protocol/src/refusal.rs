@@ -88,6 +88,8 @@ pub enum Unavailable {
     LedgerFull,
     #[error("no builder is working")]
     NoBuilder,
+    #[error("the sequencers may have lost batches, and first settle one that rules those out")]
+    Fencing,
 }
 
 /// A final answer: the action has changed nothing and never will. `leg` counts from 0.
@@ -149,6 +151,7 @@ impl Refusal {
                 Unavailable::RateLimited => "rate_limited",
                 Unavailable::Unreachable => "unreachable",
                 Unavailable::BehindLedger => "behind_ledger",
+                Unavailable::Fencing => "fencing",
                 Unavailable::LedgerRolledBack => "ledger_rolled_back",
                 Unavailable::LedgerFull => "ledger_full",
                 Unavailable::NoBuilder => "no_builder",

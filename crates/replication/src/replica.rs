@@ -19,6 +19,7 @@ use crate::log::Log;
 use crate::node::Node;
 use crate::service::Service;
 use crate::snapshot::excerpt;
+use crate::survey::reign_of;
 use crate::types::Command;
 use crate::{Config, Error, Leadership, Need, Proposal, ReadError, StateMachine, Status};
 
@@ -180,6 +181,12 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// Follows who leads.
     pub fn leadership(&self) -> watch::Receiver<Leadership> {
         self.shared.node.leadership.subscribe()
+    }
+
+    /// Rises with each start with `trust_disk`, at which the group may have lost commands. It has
+    /// risen before an epoch begins that could lack them.
+    pub fn reign(&self) -> u64 {
+        reign_of(self.shared.node.disk.extent().ballot.map_or(0, |it| it.term))
     }
 
     /// The replica's state. Never waits for other members.

@@ -73,7 +73,7 @@ impl Report {
 
 /// The upper half of a term. It rises only when the operator vouches for a disk, as the disks that
 /// are given up then may have any later terms of the same reign, and may have applied other entries.
-fn reign_of(term: u64) -> u64 {
+pub(crate) fn reign_of(term: u64) -> u64 {
     term >> 32
 }
 

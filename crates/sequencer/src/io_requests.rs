@@ -23,6 +23,7 @@ const PURGE_BLOCKS: u32 = 10;
 
 /// Where each part of the core's [`Surroundings`] comes from.
 pub struct Senses {
+    pub replica: Replica<()>,
     pub leadership: watch::Receiver<Leadership>,
     pub ledger: watch::Receiver<(Option<LedgerTip>, FinalBlocks)>,
     pub builders: Arc<Builders>,
@@ -42,6 +43,7 @@ impl Senses {
                 leading,
                 ledger,
                 final_blocks,
+                reign: self.replica.reign(),
                 holdings: self.builders.holdings.at(std::time::Instant::now()),
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),

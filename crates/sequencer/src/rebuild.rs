@@ -23,6 +23,9 @@ impl Node {
             Some(Unavailable::BehindLedger) => {}
             Some(Unavailable::LedgerRolledBack) => return Ok(RebuildStep::LedgerRolledBack),
             Some(Unavailable::NoBuilder) => return Ok(RebuildStep::Waiting("a builder".into())),
+            Some(Unavailable::Fencing) => {
+                return Ok(RebuildStep::Waiting("an empty batch to be proven and final".into()));
+            }
             Some(_) => return Ok(RebuildStep::Waiting("the ledger to answer".into())),
             None => return Ok(RebuildStep::NotNeeded),
         }

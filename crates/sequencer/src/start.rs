@@ -130,8 +130,13 @@ pub async fn start(
     let (leadership, (traced, ledger_tip)) =
         (replica.leadership(), watch::channel(Default::default()));
     shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));
-    let senses =
-        Senses { leadership, ledger: ledger_tip, builders: builders.clone(), short_of_room };
+    let senses = Senses {
+        replica: replica.clone(),
+        leadership,
+        ledger: ledger_tip,
+        builders: builders.clone(),
+        short_of_room,
+    };
     shells.spawn(senses.tick(core.clone()));
     shells.spawn(io_requests::run(
         to_run,

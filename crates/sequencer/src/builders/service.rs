@@ -12,11 +12,13 @@ use veil_api::building::proto::{
     BuilderList, BuilderReport, FollowRequest, Nothing, Piece, ReportReply,
 };
 use veil_api::building::{Endorsed, LANES, SealedBatch};
+use veil_protocol::hash_of;
 use veil_replication::Leadership;
 use veil_rpc::{Role, require_role};
 
 use super::Builders;
 use crate::batch_files::BatchFiles;
+use crate::core::Holding;
 use crate::receipt_signer::ReceiptSigner;
 
 /// A builder inside a sequencer has that one's certificate.
@@ -95,7 +97,9 @@ impl Feed for Service {
             report.built.clear();
         }
         let built = (!report.built.is_empty()).then(|| borsh::from_slice(&report.built));
-        self.builders.holdings.note(report.builder, built.transpose()?, std::time::Instant::now());
+        let name = (!report.url.is_empty()).then(|| hash_of("veil/builder", &report.url));
+        let holding = Holding { builder: report.builder, name, built: built.transpose()? };
+        self.builders.holdings.note(holding, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);
         let (builder, leader) = (report.builder, self.leadership.borrow().leader);
         let posts = self.builders.take_report(report)?;

@@ -7,8 +7,9 @@ use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 use veil_settlement::Gate;
 
 use super::agreement::{Agreement, is_anchored};
+use super::fencing::Fencing;
 use super::messages::Surroundings;
-use crate::ordering::OrderingState;
+use crate::ordering::{Lineage, OrderingState};
 
 /// For causes that an operator must put right.
 const LONG_WAIT: Duration = Duration::from_secs(60);
@@ -18,6 +19,7 @@ pub struct Admission {
     block_time: Duration,
     gate: Gate,
     pub(super) agreement: Agreement,
+    fencing: Fencing,
     unstored_batches_max: usize,
     /// `None` until the first tick, before which nothing leads.
     surroundings: Option<Surroundings>,
@@ -26,12 +28,13 @@ pub struct Admission {
 impl Admission {
     /// At most `unstored_batches_max` may wait for the keeper.
     pub fn new(block_time: Duration, unstored_batches_max: usize) -> Self {
-        let (gate, agreement) = Default::default();
-        Self { block_time, gate, agreement, unstored_batches_max, surroundings: None }
+        let (gate, agreement, fencing) = Default::default();
+        Self { block_time, gate, agreement, fencing, unstored_batches_max, surroundings: None }
     }
 
     pub(super) fn observe(&mut self, surroundings: Surroundings, ordering: &OrderingState) {
         self.agreement.observe(&surroundings, ordering);
+        self.fencing.observe(&surroundings, ordering, &self.agreement);
         self.surroundings = Some(surroundings);
     }
 
@@ -47,12 +50,20 @@ impl Admission {
         self.surroundings.as_ref()?.ledger.as_ref()
     }
 
-    /// See [`Agreement::doubt`].
+    /// See [`Agreement::doubt`] and [`Fencing::doubt`].
     pub(super) fn doubt(&self, ordering: &OrderingState, now: Instant) -> Option<Unavailable> {
         let Some(surroundings) = &self.surroundings else {
             return Some(Unavailable::LedgerStalled);
         };
-        self.agreement.doubt(surroundings, ordering, self.is_fresh(now))
+        let differs = self.agreement.doubt(surroundings, ordering, self.is_fresh(now));
+        differs.or_else(|| self.fencing.doubt(surroundings, ordering))
+    }
+
+    /// See [`Fencing::lineage`]. `None` while the log differs from the ledger or a builder.
+    pub(super) fn lineage(&self, ordering: &OrderingState, now: Instant) -> Option<Lineage> {
+        let surroundings = self.surroundings.as_ref().filter(|_| self.is_fresh(now))?;
+        let agrees = self.agreement.doubt(surroundings, ordering, true).is_none();
+        self.fencing.lineage(surroundings, ordering).filter(|_| agrees)
     }
 
     /// Whether the ledger's news continues what the log has.

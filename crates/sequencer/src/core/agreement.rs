@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use veil_protocol::{Height, Unavailable};
+use veil_protocol::{Height, RollupState, Unavailable};
 
-use super::messages::Surroundings;
+use super::messages::{Holding, Surroundings};
 use crate::ordering::OrderingState;
 
 /// More than can pass while a tip is fresh, even at the shortest block time.
@@ -24,10 +24,22 @@ impl Agreement {
         let tip = surroundings.ledger.as_ref();
         self.first_inbox = self.first_inbox.or(tip.map(|it| it.status.finalized.inbox_entries));
         let holdings = surroundings.holdings.iter().flatten();
-        let follows = holdings.filter(|(builder, built)| {
-            self.followers.contains(builder) || ordering.leads_to(built)
+        let follows = holdings.filter(|it| {
+            let built = it.built.as_deref();
+            built.is_some_and(|built| {
+                self.followers.contains(&it.builder) || ordering.leads_to(built)
+            })
         });
-        self.followers = follows.map(|(builder, _)| *builder).collect();
+        self.followers = follows.map(|it| it.builder).collect();
+    }
+
+    /// Whether the builder holds no batch that the log lacks and the ledger could take after `last`.
+    pub fn accepts(&self, holding: &Holding, ordering: &OrderingState, last: &RollupState) -> bool {
+        holding.built.as_deref().is_none_or(|built| {
+            let is_ahead = built.batches > ordering.state().open.number
+                && self.followers.contains(&holding.builder);
+            is_ahead || built.height < last.height || ordering.leads_to(built)
+        })
     }
 
     /// Whether every deposit that an earlier log can have called live has its note again.
@@ -59,10 +71,8 @@ impl Agreement {
             return Some(Unavailable::LedgerRolledBack);
         }
         let Some(holdings) = &surroundings.holdings else { return Some(Unavailable::NoBuilder) };
-        let holds_other_batches = holdings.iter().any(|(builder, built)| {
-            let is_ahead = built.batches > logged.open.number && self.followers.contains(builder);
-            !is_ahead && !ordering.leads_to(built)
-        });
+        let holds_other_batches =
+            holdings.iter().any(|it| !self.accepts(it, ordering, &last.rollup));
         holds_other_batches.then_some(Unavailable::BehindLedger)
     }
 }

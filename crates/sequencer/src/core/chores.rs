@@ -7,7 +7,7 @@ use veil_api::ledger::LedgerStatus;
 use veil_protocol::{BATCH_INBOX_MAX, Height, InboxEntry};
 use veil_settlement::{OPEN_BLOCKS_MAX, Outlook};
 
-use crate::ordering::{Chore, OrderingState};
+use crate::ordering::{Chore, Lineage, OrderingState};
 
 /// Applying a deposit hashes it, and receipts wait meanwhile. So entries are logged a few at a time.
 const INBOX_CHUNK: usize = 256;
@@ -33,6 +33,7 @@ pub struct Chores {
     /// The open batch, and the beat in which it was first seen to hold anything.
     open_since: Option<(u64, Instant)>,
     sealing: Option<u64>,
+    lineage: Option<Lineage>,
 }
 
 impl Chores {
@@ -48,6 +49,7 @@ impl Chores {
             beat: (state.height, now),
             open_since: None,
             sealing: None,
+            lineage: None,
         }
     }
 
@@ -65,6 +67,22 @@ impl Chores {
         let (charter, open_blocks_max) = (charter.cloned(), OPEN_BLOCKS_MAX);
         let block = Some(status.finalized.hash());
         Some(Chore::Observe { height, final_batches, charter, open_blocks_max, block })
+    }
+
+    /// `lineage`, unless the log has it or is about to.
+    pub fn log_lineage(
+        &mut self,
+        lineage: Lineage,
+        ordering: &OrderingState,
+        status: &LedgerStatus,
+    ) -> Option<Chore> {
+        let logged = &ordering.state().lineage;
+        self.lineage.take_if(|proposed| proposed == logged);
+        if self.lineage.is_some() || lineage == *logged {
+            return None;
+        }
+        self.lineage = Some(lineage.clone());
+        Some(Chore::Lineage { lineage, inbox_entries: status.finalized.inbox_entries })
     }
 
     /// Where to read the ledger's inbox from, if that is due.
@@ -101,18 +119,20 @@ impl Chores {
         Some(Chore::Inbox { from, entries: self.inbox.drain(..count).collect() })
     }
 
-    /// Seals an empty batch if the last one's height is old, or has other rules or another receipt
-    /// key. A batch may state any height from its parent's on, so only a later one ends those.
+    /// Seals an empty batch if the last one's height is old or below a fence, or has other rules or
+    /// another receipt key. A batch may state any height from its parent's on, so only a later one ends those.
     pub fn renew(&mut self, ordering: &OrderingState, status: &LedgerStatus) -> Option<Chore> {
         let (state, last) = (ordering.state(), &status.finalized.rollup);
         let (batch, charter) = (state.open.number, &state.charter);
         let terms = |height| (charter.rules_at(height).version, charter.receipt_key_at(height));
         let is_idle = state.open.is_empty() && last.batches == batch && !status.head.frozen;
+        let fence = state.lineage.fence.max(state.lineage.roll_call);
         let is_due = is_idle
             && self.sealing != Some(batch)
             && state.height > last.height
             && charter.fourth.as_ref().is_some_and(|fourth| state.height >= fourth.since)
             && (state.height - last.height >= IDLE_BLOCKS_MAX
+                || (last.height < fence && fence <= state.height)
                 || terms(last.height) != terms(state.height));
         is_due.then(|| Chore::Seal { batch: *self.sealing.insert(batch) })
     }

@@ -129,8 +129,14 @@ impl Leader {
         now: Instant,
         outputs: &mut Vec<Output>,
     ) {
-        // More batches would hide that this log has lost some, and could never settle.
-        let doubt = admission.doubt(ordering, now);
+        let lineage = admission.lineage(ordering, now).zip(admission.ledger());
+        let chore =
+            lineage.and_then(|(it, tip)| self.chores.log_lineage(it, ordering, &tip.status));
+        let command = chore.map(Command::Chore);
+        outputs.extend(command.map(|command| Output::Propose { epoch: self.epoch, command }));
+        // More batches would hide that this log has lost some, and could never settle. But only a
+        // batch can be a fence.
+        let doubt = admission.doubt(ordering, now).filter(|it| *it != Unavailable::Fencing);
         let may_seal = matches!(doubt, None | Some(Unavailable::LedgerRolledBack));
         let usable = admission.surroundings().filter(|_| may_seal);
         let Some((outlook, ledger)) =

@@ -12,7 +12,7 @@ use veil_protocol::{
 };
 use veil_settlement::Outlook;
 
-use crate::ordering::{Command, Draft, Frontiers, Placement, Spender};
+use crate::ordering::{BuilderName, Command, Draft, Frontiers, Placement, Spender};
 use crate::parcel::ActionRef;
 
 /// The hashes of a tip's final block and of some of its ancestors.
@@ -60,12 +60,25 @@ pub struct Surroundings {
     pub leading: Option<u64>,
     pub ledger: Option<LedgerTip>,
     pub final_blocks: FinalBlocks,
-    /// The state that each builder has built to. `None` until the first has reported.
-    pub holdings: Option<Vec<(u64, Arc<RollupState>)>>,
+    /// See [`veil_replication::Replica::reign`].
+    pub reign: u64,
+    /// `None` until the first builder has reported.
+    pub holdings: Option<Vec<Holding>>,
     /// That of the builder that posts. `None` if no builder is working.
     pub outlook: Option<Outlook>,
     pub short_of_room: bool,
     pub unix_time: Duration,
+}
+
+/// What one builder has lately reported.
+#[derive(Clone)]
+pub struct Holding {
+    /// Names its run.
+    pub builder: u64,
+    /// `None` for one inside a sequencer.
+    pub name: Option<BuilderName>,
+    /// The state that it has built to, if it has its trees.
+    pub built: Option<Arc<RollupState>>,
 }
 
 /// A gateway's wish to have one action ordered.

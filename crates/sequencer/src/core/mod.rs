@@ -7,6 +7,7 @@
 mod admission;
 mod agreement;
 mod chores;
+mod fencing;
 mod leader;
 mod messages;
 #[cfg(test)]
@@ -22,8 +23,8 @@ use veil_protocol::Unavailable;
 pub use self::admission::Admission;
 use self::leader::Leader;
 pub use self::messages::{
-    Decision, FinalBlocks, Input, Output, Reply, Request, StreamId, StreamStanding, Summary,
-    Surroundings,
+    Decision, FinalBlocks, Holding, Input, Output, Reply, Request, StreamId, StreamStanding,
+    Summary, Surroundings,
 };
 use crate::ordering::{Command, OrderingState};
 

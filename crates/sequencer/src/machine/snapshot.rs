@@ -15,7 +15,7 @@ use veil_store::{KeyFileCopy, Location, Seal, SpentSet};
 use super::legacy::{self, SecondSavedBook};
 use super::rebuilt::{FIRST_ERA, OLD_NOTES, Rebuilt, Sets};
 use crate::batch_files::BatchFiles;
-use crate::ordering::{Backlog, Frontiers, LiveNote, State};
+use crate::ordering::{Backlog, Frontiers, Lineage, LiveNote, State};
 
 const BOOK_FILE: &str = "book";
 const LIVE_FILE: &str = "live";
@@ -32,6 +32,7 @@ struct SavedBook {
     anchor: Option<(Height, Hash)>,
     notes_before_rebuild: u64,
     era: Height,
+    lineage: Lineage,
 }
 
 impl Encoded for SavedBook {
@@ -39,7 +40,7 @@ impl Encoded for SavedBook {
 
     /// Version 4 adds what follows `state`.
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 3).then(|| [body, &[0; 13]].concat())
+        (version == 3).then(|| [body, &[0; 33]].concat())
     }
 }
 
@@ -72,6 +73,7 @@ pub fn write(
 ) -> io::Result<()> {
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
     let State { anchor, notes_before_rebuild, .. } = state;
+    let lineage = std::mem::take(&mut state.lineage);
     write_file(
         dir,
         key,
@@ -86,6 +88,7 @@ pub fn write(
             anchor,
             notes_before_rebuild,
             era,
+            lineage,
         },
     )?;
     write_file(dir, key, LIVE_FILE, LiveNotes(live))
@@ -126,6 +129,7 @@ pub fn read(
         anchor,
         notes_before_rebuild,
         era,
+        lineage,
     } = SavedBook::decode(&plain).map_err(io::Error::other)?;
     check_chain(chain, genesis)?;
     files.restore(dir, state.open.number)?;
@@ -134,7 +138,7 @@ pub fn read(
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
     let era = rebuilt.map_or(0, |_| era.max(FIRST_ERA));
     Ok(Loaded {
-        state: State { backlog, anchor, notes_before_rebuild, ..state },
+        state: State { backlog, anchor, notes_before_rebuild, lineage, ..state },
         sets,
         live,
         frontiers,

@@ -49,6 +49,15 @@ impl OrderingState {
                 let is_void = self.state.open.is_empty() && self.state.charter.fourth.is_none();
                 if is_void { Ok(()) } else { self.next_batch() }
             }
+            Chore::Lineage { lineage, inbox_entries } => {
+                let state = &mut self.state;
+                if lineage.fence > state.lineage.fence {
+                    let taken = state.inbox_logged - state.inbox.len() as u64;
+                    state.notes_before_rebuild = state.notes + inbox_entries.saturating_sub(taken);
+                }
+                state.lineage = lineage;
+                Ok(())
+            }
             // The state machine carries out a rebuild.
             Chore::Seal { .. } | Chore::Rebuild { .. } => Ok(()),
         }

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::Hash;
 use veil_protocol::{Charter, Height, InboxEntry, Refusal, RollupState};
 
+use super::lineage::Lineage;
 use crate::parcel::ActionRef;
 
 #[derive(Clone)]
@@ -50,6 +51,8 @@ pub enum Chore {
         /// From version 3 of the log on.
         block: Option<FinalBlock>,
     },
+    /// Replaces the lineage, when the ledger has this many final `inbox_entries`.
+    Lineage { lineage: Lineage, inbox_entries: u64 },
 }
 
 /// What a rebuild takes from the ledger beside its batches.

@@ -7,6 +7,7 @@ mod batching;
 mod command;
 mod draft;
 mod frontiers;
+mod lineage;
 mod spent;
 mod state;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use self::backlog::Backlog;
 pub use self::command::{Chore, Command, Entry, FinalBlock};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
 pub use self::frontiers::Frontiers;
+pub use self::lineage::{BuilderName, Lineage};
 use self::spent::Spent;
 pub use self::spent::{NullifierStatus, PostedBatch};
 pub use self::state::{State, Tombstone};

@@ -10,6 +10,7 @@ use veil_protocol::{Charter, Genesis, Height, InboxEntry};
 
 use super::backlog::Backlog;
 use super::draft::Draft;
+use super::lineage::Lineage;
 
 /// Names a refused action. The expiry comes first, so that the oldest are found quickly.
 pub type Tombstone = (Height, [u8; 32]);
@@ -45,9 +46,11 @@ pub struct State {
     /// snapshot stores it apart too.
     #[borsh(skip)]
     pub anchor: Option<(Height, Hash)>,
-    /// The notes before this position may be older than the last rebuild. Also stored apart.
+    /// The notes before this position may be older than the last rebuild or fence. Also stored apart.
     #[borsh(skip)]
     pub notes_before_rebuild: u64,
+    #[borsh(skip)]
+    pub lineage: Lineage,
 }
 
 impl State {
@@ -67,6 +70,7 @@ impl State {
             backlog: Backlog::default(),
             anchor: None,
             notes_before_rebuild: 0,
+            lineage: Lineage::default(),
         }
     }
 

@@ -1,3 +1,5 @@
+mod fencing;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -59,6 +61,7 @@ impl World {
             leading: Some(EPOCH),
             ledger: Some(LedgerTip { asked_at: now, status: Arc::new(status) }),
             final_blocks: Arc::default(),
+            reign: 0,
             holdings: Some(Vec::new()),
             outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,
@@ -156,6 +159,11 @@ impl World {
     fn standing(&self, stream: usize) -> StreamStanding {
         *self.told[stream].last().unwrap()
     }
+}
+
+/// Of a builder inside a sequencer.
+fn holding(builder: u64, built: &RollupState) -> Holding {
+    Holding { builder, name: None, built: Some(built.clone().into()) }
 }
 
 #[test]
@@ -292,17 +300,17 @@ fn nothing_is_decided_until_the_ledger_and_a_builder_have_been_heard() {
 #[test]
 fn nothing_is_decided_while_the_ledger_or_a_builder_has_a_batch_that_the_log_lacks() {
     let (mut world, chain) = World::new(1);
+    world.reach(1, |_| ());
     let first = world.status().head.rollup.clone();
     let later = RollupState { batches: 9, ..first.clone() };
     let mut other = first.clone();
     other.notes.extend(&[chain[0].legs()[0].successor]);
     for built in [&later, &other] {
-        world.surroundings.holdings =
-            Some(vec![(1, first.clone().into()), (2, built.clone().into())]);
+        world.surroundings.holdings = Some(vec![holding(1, &first), holding(2, built)]);
         world.assert_in_doubt(&chain, Unavailable::BehindLedger);
     }
     // The first builder has taken its batches from a replica that is quicker to apply them.
-    world.surroundings.holdings = Some(vec![(1, later.clone().into())]);
+    world.surroundings.holdings = Some(vec![holding(1, &later)]);
     world.wait(TICK);
     assert_eq!(world.core.summary(world.now).doubt, None);
     world.status().head.rollup = later;
@@ -312,6 +320,7 @@ fn nothing_is_decided_while_the_ledger_or_a_builder_has_a_batch_that_the_log_lac
 #[test]
 fn nothing_is_decided_while_the_ledger_takes_in_pieces_of_a_batch_that_the_log_has_not_sealed() {
     let (mut world, chain) = World::new(1);
+    world.reach(1, |_| ());
     assert_eq!(world.core.summary(world.now).sealed_batches, 0);
     world.status().head.posted_bytes = 8192;
     world.assert_in_doubt(&chain, Unavailable::BehindLedger);

@@ -1,0 +1,113 @@
+//! When the log needs a [fence](Lineage), because someone may hold a batch that it has lost.
+//!
+//! A rebuild and `trust_disk` are known losses. But a group that has gone back to a backup looks like
+//! one that lost power. So after a start, every builder that the log knows must show what it holds.
+
+use std::collections::BTreeSet;
+
+use veil_protocol::{Height, Unavailable};
+
+use super::agreement::Agreement;
+use super::messages::Surroundings;
+use crate::ordering::{BuilderName, Lineage, OrderingState};
+
+/// For how long a builder is awaited before a fence is begun in its stead.
+const ROLL_CALL_BLOCKS: Height = 3;
+const BUILDERS_MAX: usize = 256;
+
+#[derive(Default)]
+pub struct Fencing {
+    /// The ledger's final height when it was first heard. No lost batch has a greater one, and a log
+    /// that has was extended by a leader that had seen to its fence.
+    first_height: Option<Height>,
+    /// The builders that have been seen to hold no other batch.
+    answered: BTreeSet<BuilderName>,
+    /// Another batch has shown itself. It may come back from the ledger's pool, or after a reorg.
+    is_contested: bool,
+}
+
+impl Fencing {
+    pub fn observe(
+        &mut self,
+        surroundings: &Surroundings,
+        ordering: &OrderingState,
+        agreement: &Agreement,
+    ) {
+        let Some(last) = surroundings.ledger.as_ref().map(|tip| &tip.status.finalized) else {
+            return;
+        };
+        let first_height = *self.first_height.get_or_insert(last.height);
+        let holdings = surroundings.holdings.iter().flatten();
+        let sound = holdings.filter(|it| agreement.accepts(it, ordering, &last.rollup));
+        let (known, present) = (&ordering.state().lineage.builders, sound.filter_map(|it| it.name));
+        self.answered.retain(|it| known.contains(it));
+        self.answered.extend(present);
+        // Only a leader is sure to have applied the whole log.
+        if surroundings.leading.is_some() && ordering.state().height <= first_height {
+            let doubt = agreement.doubt(surroundings, ordering, false);
+            self.is_contested |= doubt == Some(Unavailable::BehindLedger);
+        }
+    }
+
+    /// Why nothing may be said from this log yet, though it agrees with all who have been heard.
+    pub fn doubt(
+        &self,
+        surroundings: &Surroundings,
+        ordering: &OrderingState,
+    ) -> Option<Unavailable> {
+        let (state, tip) = (ordering.state(), surroundings.ledger.as_ref()?);
+        // Earlier rules have no empty batch.
+        state.charter.fourth.as_ref()?;
+        let (lineage, settled) = (&state.lineage, tip.status.finalized.rollup.height);
+        let is_fenced = settled >= lineage.fence
+            && !self.lacks_fence(surroundings, lineage)
+            && (settled >= lineage.roll_call || lineage.builders.is_subset(&self.answered));
+        match self.lacks_roll_call(ordering) {
+            true => Some(Unavailable::NoBuilder),
+            false => (!is_fenced).then_some(Unavailable::Fencing),
+        }
+    }
+
+    /// What a leader should have in its log now.
+    pub fn lineage(
+        &self,
+        surroundings: &Surroundings,
+        ordering: &OrderingState,
+    ) -> Option<Lineage> {
+        let (state, status) = (ordering.state(), &surroundings.ledger.as_ref()?.status);
+        state.charter.fourth.as_ref()?;
+        let (mut lineage, last) = (state.lineage.clone(), &status.finalized);
+        if self.lacks_fence(surroundings, &lineage) {
+            // The head, as this view of the ledger may be a moment older than the loss.
+            lineage.fence = status.head.height.max(last.height + 1);
+            lineage.reign = lineage.reign.max(surroundings.reign);
+        }
+        if self.lacks_roll_call(ordering) {
+            let first_height = self.first_height?;
+            if last.height >= first_height + ROLL_CALL_BLOCKS {
+                lineage.roll_call = first_height + 1;
+            }
+            return Some(lineage);
+        }
+        if lineage.builders.is_subset(&self.answered) {
+            lineage.roll_call = 0;
+        } else if (1..=last.rollup.height).contains(&lineage.roll_call) {
+            lineage.roll_call = 0;
+            lineage.builders.retain(|it| self.answered.contains(it));
+        }
+        let present = surroundings.holdings.iter().flatten().filter_map(|it| it.name);
+        lineage.builders.extend(present.take(BUILDERS_MAX.saturating_sub(lineage.builders.len())));
+        Some(lineage)
+    }
+
+    fn lacks_fence(&self, surroundings: &Surroundings, lineage: &Lineage) -> bool {
+        surroundings.reign > lineage.reign
+            || (self.is_contested && Some(lineage.fence) <= self.first_height)
+    }
+
+    fn lacks_roll_call(&self, ordering: &OrderingState) -> bool {
+        let (state, lineage) = (ordering.state(), &ordering.state().lineage);
+        Some(state.height.max(lineage.roll_call)) <= self.first_height
+            && !lineage.builders.is_subset(&self.answered)
+    }
+}

@@ -1,0 +1,114 @@
+use super::*;
+
+impl World {
+    /// A log whose one batch is final at height 5, and that knows builders 1 and 2.
+    fn settled() -> (Self, Vec<ActionRef>) {
+        let (mut world, chain) = Self::new(1);
+        world.step(Input::Committed(Command::Chore(Chore::Seal { batch: 0 })));
+        world.settle(0);
+        world.hear(&[1, 2]);
+        world.reach(5, |_| ());
+        (world, chain)
+    }
+
+    fn hear(&mut self, builders: &[u8]) {
+        let empty = |&it: &u8| Holding { builder: it.into(), name: Some([it; 32]), built: None };
+        self.surroundings.holdings = Some(builders.iter().map(empty).collect());
+        self.wait(TICK);
+        self.commit();
+    }
+
+    /// The ledger makes every sealed batch final. The last has this `height`.
+    fn settle(&mut self, height: Height) {
+        let batches = self.core.summary(self.now).sealed_batches;
+        let status = self.status();
+        for rollup in [&mut status.head.rollup, &mut status.finalized.rollup] {
+            (rollup.batches, rollup.height) = (batches, height);
+        }
+        self.wait(TICK);
+        self.commit();
+    }
+
+    /// Forgets all that is not in the log.
+    fn restart(&mut self) {
+        self.core.admission = Admission::new(self.core.admission.block_time(), 512);
+    }
+
+    /// Checks that nothing is decided until an empty batch, sealed at `height`, is final.
+    #[track_caller]
+    fn assert_fenced_at(&mut self, height: Height, action: &[ActionRef]) {
+        assert_eq!(self.core.summary(self.now).sealed_batches, 1);
+        self.reach(height, |_| ());
+        self.wait(TICK);
+        self.commit();
+        assert_eq!(self.core.summary(self.now).sealed_batches, 2);
+        self.assert_in_doubt(action, Unavailable::Fencing);
+        self.settle(height);
+        assert_eq!(self.core.summary(self.now).doubt, None);
+    }
+}
+
+#[test]
+fn after_trust_disk_nothing_is_decided_until_a_later_batch_is_final() {
+    let (mut world, chain) = World::settled();
+    (world.surroundings.reign, world.status().head.height) = (9, 8);
+    world.hear(&[1, 2]);
+    world.restart();
+    world.reach(7, |_| ());
+    world.assert_in_doubt(&chain, Unavailable::Fencing);
+    world.assert_fenced_at(8, &chain);
+    // The disks that were given up may have refused it.
+    world.submit(0, 0, &chain, true);
+    world.commit();
+    assert!(matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)));
+}
+
+#[test]
+fn after_a_start_every_known_builder_is_awaited() {
+    let (mut world, chain) = World::settled();
+    world.restart();
+    world.hear(&[1]);
+    world.reach(7, |_| ());
+    world.assert_in_doubt(&chain, Unavailable::NoBuilder);
+    world.hear(&[2]);
+    world.send(0, 0, &chain);
+    world.commit();
+    assert_eq!((world.placed(), world.core.summary(world.now).sealed_batches), (1, 1));
+}
+
+#[test]
+fn a_builder_that_stays_silent_after_a_start_is_fenced_off_and_forgotten() {
+    let (mut world, chain) = World::settled();
+    world.restart();
+    world.hear(&[1]);
+    world.assert_fenced_at(8, &chain);
+    // It returns with batches that can no longer settle.
+    let lost = RollupState { batches: 9, height: 5, ..world.status().head.rollup.clone() };
+    world.restart();
+    world.surroundings.holdings.as_mut().unwrap().push(holding(2, &lost));
+    world.wait(TICK);
+    assert_eq!(world.core.summary(world.now).doubt, None);
+}
+
+#[test]
+fn a_replica_that_rejoins_a_running_group_awaits_no_builder() {
+    let (mut world, _) = World::settled();
+    world.restart();
+    world.surroundings.leading = None;
+    world.hear(&[1]);
+    let (charter, block) = (None, None);
+    let news = Chore::Observe { height: 6, final_batches: 1, charter, open_blocks_max: 9, block };
+    world.step(Input::Committed(Command::Chore(news)));
+    assert_eq!(world.core.summary(world.now).doubt, None);
+}
+
+#[test]
+fn another_batch_that_shows_itself_after_a_start_is_fenced_off_though_it_goes_again() {
+    let (mut world, chain) = World::settled();
+    world.restart();
+    world.status().head.rollup.batches = 2;
+    world.assert_in_doubt(&chain, Unavailable::BehindLedger);
+    world.status().head.rollup.batches = 1;
+    world.hear(&[1, 2]);
+    world.assert_fenced_at(6, &chain);
+}

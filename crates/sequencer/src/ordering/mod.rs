@@ -33,7 +33,7 @@ use crate::history::{History, Probe};
 use crate::parcel::{LegHeader, Prepared};
 use crate::table::Table;
 
-/// About 60 MB. While there are this many, resends that cannot be accepted stay unknown.
+/// About 60 MB, which anyone can fill. The fourth rules keep as many again for resends of live notes.
 const TOMBSTONES_MAX: usize = 1 << 20;
 /// An hour. Later expiries get only half of the room, or free resends could take all of it for years.
 const NEAR_EXPIRY_BLOCKS: Height = 300;
@@ -261,6 +261,12 @@ impl OrderingState {
         self.state.tombstones.len() < self.tombstones_max >> u8::from(is_far)
     }
 
+    /// Whether there is room for one more, counting what is kept for resends of live notes.
+    pub fn has_reserve_for_tombstone(&self) -> bool {
+        let has_reserve = self.state.charter.fourth.is_some();
+        self.state.tombstones.len() < self.tombstones_max << u8::from(has_reserve)
+    }
+
     #[cfg(test)]
     pub fn pretend_rebuilt(&mut self) {
         self.state.notes_before_rebuild = self.state.notes;
@@ -309,7 +315,7 @@ impl OrderingState {
             return self.accept(action).map(Verdict::Placed);
         };
         if *resend {
-            if self.state.tombstones.len() >= self.tombstones_max {
+            if !self.has_reserve_for_tombstone() {
                 return Ok(Verdict::Undecided);
             }
             self.state.tombstones.insert((action.expiry, action.id));

@@ -175,7 +175,7 @@ fn a_resend_is_not_declined_if_an_earlier_copy_was_accepted() {
 fn a_resend_stays_undecided_when_there_is_no_room_for_its_tombstone() {
     let mut bench = Bench::new();
     let [a, b] = bench.deposit();
-    bench.ordering.limit_tombstones(64);
+    bench.ordering.limit_tombstones(32);
     for _ in 0..64 {
         let (action, _) = bench.swap(&a, &b);
         assert_eq!(bench.log(&action, true, Some(busy())), Verdict::Refused(busy()));

@@ -4,6 +4,7 @@
 //! ahead of the ordering state. It only chooses the order: the ordering state checks everything again when it applies.
 
 mod parking;
+mod rations;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use veil_monitor::Stage;
 use veil_protocol::{Commitment, Refusal, Unavailable};
 
 use self::parking::{Parking, Place};
+use self::rations::Rations;
 use super::messages::{Request, StreamId};
 use crate::ordering::{Entry, OrderingState, PREFETCHED_ACTIONS, Verdict};
 use crate::parcel::{ActionId, ActionRef, LegHeader};
@@ -59,6 +61,7 @@ pub struct Triage {
     expected: Table<Commitment>,
     admitted: usize,
     declined: usize,
+    rations: Rations,
     /// The successors of lately refused actions, in two generations. Nothing waits for these.
     /// A refusal that says when to retry is kept, for the actions built on them.
     doomed: [HashMap<Commitment, Option<Refusal>>; 2],
@@ -90,6 +93,7 @@ impl Triage {
             expected: Table::new(),
             admitted: 0,
             declined: 0,
+            rations: Rations::default(),
             doomed: Default::default(),
             doomed_since: now,
             doubt: None,
@@ -198,19 +202,19 @@ impl Triage {
         }
         let may_wait = request.place.is_none_or(|place| place.until > now);
         match (admitted, missing) {
-            (Err(refusal), _) => self.decline(ordering, request, refusal),
+            (Err(refusal), _) => self.decline(ordering, request, refusal)?,
             (Ok(()), None) => self.admit(ordering, request),
             (Ok(()), Some((leg, note))) => match (self.doom_of(&note), may_wait) {
-                (Some(Some(inherited)), _) => self.decline(ordering, request, inherited),
+                (Some(Some(inherited)), _) => self.decline(ordering, request, inherited)?,
                 (Some(None), _) | (_, false) => {
-                    self.decline(ordering, request, Refusal::UnknownNote { leg });
+                    self.decline(ordering, request, Refusal::UnknownNote { leg })?;
                 }
                 _ if self.parking.len() >= self.parked_max => {
                     self.decline(
                         ordering,
                         request,
                         Unavailable::Overloaded.retry_after(PARKING_TIME),
-                    );
+                    )?;
                 }
                 (None, true) => {
                     request.parked_at = Some(now);
@@ -231,22 +235,29 @@ impl Triage {
             }
             self.wake(&leg.successor);
         }
-        self.log(ordering, request, None);
+        let has_room = ordering.has_room_for_tombstone(request.ticket.action.expiry);
+        self.log(request, None, has_room);
     }
 
     /// Refuses for a cause that may pass. Only the log can do that to an action with other copies.
-    fn decline(&mut self, ordering: &OrderingState, mut request: Unsorted, refusal: Refusal) {
+    fn decline(
+        &mut self,
+        ordering: &OrderingState,
+        mut request: Unsorted,
+        refusal: Refusal,
+    ) -> io::Result<()> {
         request.resend = self.has_copies(&request);
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
-        } else if ordering.has_room_for_tombstone(request.ticket.action.expiry)
-            && self.declined < LOGGED_REFUSALS_MAX
+        } else if self.declined < LOGGED_REFUSALS_MAX
+            && self.rations.grant(ordering, &request.ticket.action)?
         {
             self.declined += 1;
-            self.log(ordering, request, Some(refusal));
+            self.log(request, Some(refusal), true);
         } else {
             self.decide(request.ticket, Verdict::Undecided);
         }
+        Ok(())
     }
 
     fn has_copies(&self, request: &Unsorted) -> bool {
@@ -254,9 +265,9 @@ impl Triage {
         request.resend || legs.iter().any(|leg| self.expected.get(&leg.successor).is_some())
     }
 
-    fn log(&mut self, ordering: &OrderingState, request: Unsorted, decline: Option<Refusal>) {
+    fn log(&mut self, request: Unsorted, decline: Option<Refusal>, has_room: bool) {
         let Unsorted { ticket, resend, .. } = request;
-        let lacks_tombstone = resend && !ordering.has_room_for_tombstone(ticket.action.expiry);
+        let lacks_tombstone = resend && !has_room;
         let resend = resend && !lacks_tombstone;
         let entry = Entry { action: ticket.action.clone(), resend, decline: decline.clone() };
         let logged = Logged { entry: (ticket.action.id, resend, decline), ticket, lacks_tombstone };

@@ -175,6 +175,29 @@ fn resends_that_never_expire_leave_half_of_the_tombstones_to_those_that_do() {
 }
 
 #[test]
+fn a_resend_of_a_live_note_is_refused_though_strangers_have_taken_all_the_common_tombstones() {
+    let mut leader = Leader::new();
+    leader.bench.ordering.limit_tombstones(64);
+    let [greedy, honest] = leader.bench.deposit();
+    let invented = [(); 2].map(|()| leader.bench.owner.deposit().1);
+    leader.bench.owner.expiry = 300;
+    let mut refused = |note, resends| {
+        let mut resend = || {
+            let (action, _) = leader.bench.swap(&invented[0], note);
+            leader.send(0, &action, true);
+            leader.wait(PARKING_TIME);
+            leader.commit();
+            leader.answers() == [(0, unknown_note())]
+        };
+        (0..resends).filter(|_| resend()).count()
+    };
+    assert_eq!(
+        [refused(&invented[1], 100), refused(&greedy, 100), refused(&honest, 1)],
+        [64, 16, 1]
+    );
+}
+
+#[test]
 fn a_second_copy_of_an_admitted_action_is_never_refused() {
     let mut leader = Leader::new();
     let chain = leader.chain(1);

@@ -17,7 +17,6 @@ type Line = Option<mpsc::Sender<ParcelCopy>>;
 pub struct Broadcast {
     /// One for each replica.
     lines: Vec<watch::Receiver<Line>>,
-    sent: usize,
     _dialling: JoinSet<()>,
 }
 
@@ -29,19 +28,17 @@ impl Broadcast {
             _dialling.spawn(keep_open(replica.clone(), opened));
             line
         });
-        Self { lines: lines.collect(), sent: 0, _dialling }
+        Self { lines: lines.collect(), _dialling }
     }
 
-    /// Sends `contents` to every replica but `leader`, and marks them if any has taken them. Those
-    /// take turns at checking the signatures.
-    pub fn send(&mut self, contents: &mut Contents, leader: usize) {
+    /// Sends `contents` to every replica but `leader`, and marks them if any has taken them.
+    pub fn send(&self, contents: &mut Contents, leader: usize) {
         let followers = self.lines.iter().enumerate().filter(|(member, _)| *member != leader);
         let open = followers.filter_map(|(_, line)| line.borrow().clone());
         let rooms = Vec::from_iter(open.filter_map(|line| line.try_reserve_owned().ok()));
-        (contents.broadcast, self.sent) = (!rooms.is_empty(), self.sent + 1);
-        let turn = self.sent.checked_rem(rooms.len());
-        for (place, room) in rooms.into_iter().enumerate() {
-            room.send(ParcelCopy { contents: Some(contents.clone()), vouch: turn == Some(place) });
+        contents.broadcast = !rooms.is_empty();
+        for room in rooms {
+            room.send(ParcelCopy { contents: Some(contents.clone()) });
         }
     }
 }

@@ -1,8 +1,7 @@
 //! Checks a gateway's parcel again, because one bad action would stop settlement for good.
 //!
-//! Every replica executes every action. The signatures cost several times as much, and one
-//! sequencer's word for them is enough. So in heavy traffic each follower executes its copy of a parcel
-//! as it arrives, one of them checks the signatures too, and all report to the leader unasked.
+//! The leader signs the receipts, so it checks every signature itself and takes nobody's word. In
+//! heavy traffic each follower executes its copy of a parcel as it arrives, and tells the leader unasked.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -24,11 +23,11 @@ use veil_protocol::Breach;
 use veil_replication::Replica;
 use veil_rpc::Identity;
 
-use crate::holders::{Members, Word};
+use crate::holders::Members;
 use crate::parcel::{BadParcel, Contents, Parcel};
 use crate::parcel_cache::{ParcelCache, Shelved};
 
-/// A leader that reads none for this many loses the oldest, and checks those parcels itself.
+/// A leader that reads none for this many loses the oldest, and sends those parcels whole.
 const UNREAD_REPORTS_MAX: usize = 1024;
 
 pub struct SecondCheck {
@@ -47,7 +46,7 @@ pub struct Punctual(Mutex<Option<Sample>>);
 /// One parcel in each [`FOLLOWER_PATIENCE`] decides who is waited for in the next.
 struct Sample {
     taken_at: Instant,
-    word: watch::Receiver<Word>,
+    word: watch::Receiver<Members>,
     punctual: Members,
 }
 
@@ -76,33 +75,28 @@ impl SecondCheck {
     ) -> Result<Arc<Parcel>, BadParcel> {
         let (id, is_broadcast) = (contents.id, contents.broadcast);
         let shelved = self.parcel_cache.put(contents, Instant::now());
-        if is_broadcast {
-            let (parcel, now) = (self.parcel_cache.open(&shelved).await?, Instant::now());
-            let mut word = self.parcel_cache.holders.follow(id, now);
-            let awaited = punctual.members(&word, now) & self.heard.load(Relaxed);
-            let all_have_it = word.wait_for(|word| word.holders & awaited == awaited);
-            drop(timeout(FOLLOWER_PATIENCE, all_have_it).await);
-            if word.borrow().is_vouched_for {
-                return Ok(parcel);
-            }
-        }
         let if_signed = |opened: Result<Arc<Parcel>, _>| {
             opened.and_then(|it| it.is_signed().then_some(it).ok_or(Breach::Unsigned.into()))
         };
-        self.parcel_cache.open_and(&shelved, if_signed).await
+        let followers = async {
+            if is_broadcast {
+                let now = Instant::now();
+                let mut word = self.parcel_cache.holders.follow(id, now);
+                let awaited = punctual.members(&word, now) & self.heard.load(Relaxed);
+                let all_have_it = word.wait_for(|holders| holders & awaited == awaited);
+                drop(timeout(FOLLOWER_PATIENCE, all_have_it).await);
+            }
+        };
+        future::join(self.parcel_cache.open_and(&shelved, if_signed), followers).await.0
     }
 
-    /// On a follower. It leaves the signatures to the leader only once that has stopped waiting.
-    pub async fn take_copy(&self, contents: Contents, is_to_vouch: bool) {
+    /// On a follower.
+    pub async fn take_copy(&self, contents: Contents) {
         let (parcel, arrived) = (Bytes::copy_from_slice(&contents.id), Instant::now());
         let shelved: Arc<Shelved> = self.parcel_cache.put(contents, arrived);
         self.parcel_cache.ahead.lock().add(&shelved.contents, arrived);
-        let vouch = move |opened: Result<Arc<Parcel>, _>| {
-            let has_time = arrived.elapsed() < FOLLOWER_PATIENCE;
-            is_to_vouch && has_time && opened.is_ok_and(|it| it.is_signed())
-        };
-        let is_signed = self.parcel_cache.open_and(&shelved, vouch).await;
-        let _ = self.reports.send(Report { parcel, is_signed });
+        drop(self.parcel_cache.open(&shelved).await);
+        let _ = self.reports.send(Report { parcel });
     }
 
     /// This replica's reports from now on, for as long as each `is_wanted`.
@@ -115,11 +109,11 @@ impl SecondCheck {
 }
 
 impl Punctual {
-    fn members(&self, word: &watch::Receiver<Word>, now: Instant) -> Members {
+    fn members(&self, word: &watch::Receiver<Members>, now: Instant) -> Members {
         let mut sample = self.0.lock();
         let punctual = match &*sample {
             Some(last) if now < last.taken_at + FOLLOWER_PATIENCE => return last.punctual,
-            Some(last) => last.word.borrow().holders,
+            Some(last) => *last.word.borrow(),
             None => Members::MAX,
         };
         sample.insert(Sample { taken_at: now, word: word.clone(), punctual }).punctual
@@ -150,9 +144,9 @@ impl Listener {
         self.heard.fetch_or(1 << self.member, Relaxed);
         while let Some(Reports { reports }) = messages.message().await? {
             let now = Instant::now();
-            for Report { parcel, is_signed } in reports {
+            for Report { parcel } in reports {
                 let id = parcel[..].try_into().map_err(|_| Status::internal("no parcel's id"))?;
-                self.parcel_cache.holders.note(id, self.member, is_signed, now);
+                self.parcel_cache.holders.note(id, self.member, now);
             }
         }
         Ok(())
@@ -170,8 +164,7 @@ mod tests {
     use crate::testing::{Bench, contents};
 
     #[tokio::test]
-    #[should_panic(expected = "an unsigned action was let through")]
-    async fn a_followers_false_word_does_not_pass_an_unsigned_action() {
+    async fn an_unsigned_action_does_not_pass_whatever_the_followers_report() {
         let mut bench = Bench::new();
         let [a, b] = bench.deposit();
         let (mut action, _) = bench.owner.swap(&a, &b);
@@ -180,7 +173,7 @@ mod tests {
         let contents = contents(&bench.genesis.rules(), &[action]);
 
         let parcel_cache = Arc::new(ParcelCache::new(Default::default(), watch::channel(None).1));
-        parcel_cache.holders.note(contents.id, 1, true, Instant::now() + Duration::from_hours(1));
+        parcel_cache.holders.note(contents.id, 1, Instant::now() + Duration::from_hours(1));
         let (reports, (heard, _listening)) = (broadcast::Sender::new(1), Default::default());
         let leader = SecondCheck { parcel_cache, reports, heard, _listening };
         let checked = leader.check(contents, &Punctual::default()).await;
@@ -193,7 +186,7 @@ mod tests {
         let awaited_then_reported_by = |number: u8, members: &[usize]| {
             let (id, now) = ([number; 32], start + FOLLOWER_PATIENCE * number.into());
             let awaited = punctual.members(&holders.follow(id, now), now);
-            members.iter().for_each(|member| holders.note(id, *member, false, now));
+            members.iter().for_each(|member| holders.note(id, *member, now));
             awaited & 0b110
         };
         let reports: [&[_]; _] = [&[1, 2], &[1], &[], &[], &[1, 2], &[]];

@@ -97,7 +97,7 @@ impl Sequencer for Service {
             let node = node.clone();
             async move {
                 let contents = copy.contents.unwrap_or_default().try_into()?;
-                node.second_check.take_copy(contents, copy.vouch).await;
+                node.second_check.take_copy(contents).await;
                 Ok(())
             }
         });

@@ -66,7 +66,7 @@ mod tests {
         assert!(shortened(1, true).is_some(), "no receipt waits for it, so it is worth a try");
         for action in &chain {
             assert_eq!(shortened_for(), [false, false]);
-            outlines.parcel_cache.holders.note(action.parcel.contents.id, 2, false, Instant::now());
+            outlines.parcel_cache.holders.note(action.parcel.contents.id, 2, Instant::now());
         }
         assert_eq!(shortened_for(), [false, true]);
         assert!(shortened(1, true).is_none());

@@ -104,15 +104,16 @@ fn id_of(parcel: &Parcel) -> Bytes {
     hash_of("veil/parcel", &(&rules[..], actions)).to_vec().into()
 }
 
-async fn shelve(cluster: &Cluster, member: usize, parcel: &Parcel, vouch: bool) {
-    let copy = ParcelCopy { contents: parcel.contents.clone(), vouch };
+async fn shelve(cluster: &Cluster, member: usize, parcel: &Parcel) {
+    let copy = ParcelCopy { contents: parcel.contents.clone() };
     let mut replica = replica(cluster, member, Role::Gateway);
     let mut end = replica.shelve(futures::stream::iter([copy])).await.unwrap();
     end.get_mut().message().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn followers_vouch_only_for_sound_parcels_and_a_broadcast_that_is_withheld_loses_nothing() {
+async fn a_forged_parcel_that_every_follower_reports_is_not_taken_and_a_broadcast_that_is_withheld_loses_nothing()
+ {
     let mut cluster = Cluster::planned().started();
     let [a, b, c, d] = cluster.deposit().await;
     let (mut notes, mut others) = ([a, b], [c, d]);
@@ -124,20 +125,14 @@ async fn followers_vouch_only_for_sound_parcels_and_a_broadcast_that_is_withheld
     assert!(replica(&cluster, follower, Role::Gateway).follow_reports(request).await.is_err());
     let mut as_leader = replica(&cluster, follower, Role::Sequencer);
     let mut reports = as_leader.follow_reports(request).await.unwrap().into_inner();
-    let mut vouches = async |parcel: &Parcel, is_asked| {
-        shelve(&cluster, follower, parcel, is_asked).await;
+    for parcel in [&sound[0], &forged] {
+        shelve(&cluster, follower, parcel).await;
         let [report] = &reports.message().await.unwrap().unwrap().reports[..] else { panic!() };
         assert_eq!(report.parcel, id_of(parcel));
-        report.is_signed
-    };
-    // A busy follower leaves the signatures to the leader.
-    while !vouches(&sound[0], true).await {
-        assert!(!vouches(&forged, true).await);
     }
-    assert!(!vouches(&forged, true).await && !vouches(&sound[1], false).await);
     for parcel in sound[..6].iter().chain([&forged]) {
         for member in 0..3 {
-            shelve(&cluster, member, parcel, true).await;
+            shelve(&cluster, member, parcel).await;
         }
     }
 

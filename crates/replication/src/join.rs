@@ -11,6 +11,7 @@ use crate::applier::{Applier, Raft};
 use crate::disk::Damage;
 use crate::network::Network;
 use crate::node::Node;
+use crate::parting::{Parting, Run};
 use crate::survey::{Condition, Floor, Report, decide};
 use crate::types::Position;
 
@@ -20,11 +21,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 pub(crate) struct Join<'a> {
     node: &'a Node,
     started: Instant,
+    parting: Option<Parting>,
 }
 
 impl<'a> Join<'a> {
     pub fn new(node: &'a Node) -> Self {
-        Self { node, started: Instant::now() }
+        Self { node, started: Instant::now(), parting: Parting::find(node) }
     }
 
     /// Waits until the other members have told enough, then starts Raft as a follower that votes
@@ -113,9 +115,12 @@ impl<'a> Join<'a> {
         if !self.node.roster.is_settled() {
             return Err("the news of a member's move to spread".into());
         }
-        let reports: Vec<_> = answers.iter().map(|answer| answer.as_ref().ok().copied()).collect();
+        let reports: Vec<_> = answers.iter().map(|answer| Some(answer.as_ref().ok()?.0)).collect();
+        let is_witnessed = self.parting.is_some_and(|Parting { run, witness, .. }| {
+            matches!(answers.get(witness), Some(Ok((_, parted))) if *parted == Some(run))
+        });
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
-        decide(&reports, uptime).map_err(|waiting| {
+        decide(&reports, uptime, is_witnessed).map_err(|waiting| {
             match failures.find(|status| !veil_rpc::is_transient(status)) {
                 Some(refusal) => format!("a member that refuses to answer: {}", refusal.message()),
                 None => waiting.to_string(),
@@ -123,11 +128,11 @@ impl<'a> Join<'a> {
         })
     }
 
-    async fn ask(&self, member: usize) -> Result<Report, Status> {
+    async fn ask(&self, member: usize) -> Result<(Report, Option<Run>), Status> {
         if member == self.node.config.member {
-            return Ok(self.node.report());
+            return Ok((self.node.report(), None));
         }
-        let reply = timeout(ANSWER_TIMEOUT, self.node.peers[member].report()).await;
+        let reply = timeout(ANSWER_TIMEOUT, self.node.peers[member].survey()).await;
         reply.map_err(|_| Status::deadline_exceeded("no answer"))?
     }
 }

@@ -32,6 +32,7 @@ mod monitor;
 mod needs;
 mod network;
 mod node;
+mod parting;
 mod peers;
 mod proposal;
 mod record;

@@ -18,6 +18,7 @@ use crate::join::Join;
 use crate::knocking::keep_knocking;
 use crate::monitor::Monitor;
 use crate::node::{Node, Standing};
+use crate::parting::Parting;
 use crate::peers::Client;
 use crate::proposal::{self, Proposer, Queued};
 use crate::roster::Roster;
@@ -50,7 +51,7 @@ impl Life {
             never = keep_calling_the_leader(&node) => match never {},
             never = keep_knocking(&node.roster.routes, node.config.member, &self.identity) => match never {},
         };
-        stop(&node).await;
+        stop(&node, outcome.is_ok() && !self.dropped.is_cancelled()).await;
         outcome.inspect_err(|error| tracing::error!(%error, "the replica stopped"))
     }
 
@@ -142,13 +143,19 @@ async fn keep_calling_the_leader(node: &Node) -> Infallible {
     }
 }
 
-async fn stop(node: &Node) {
+async fn stop(node: &Node, is_orderly: bool) {
     node.proposer.admit(None);
     node.leadership.send_replace(Leadership::default());
     node.standing.lock().waiting_for = Some("a restart, as this replica has stopped".into());
     let stopped = async {
         if let Some(raft) = node.raft.get() {
-            let _ = raft.shutdown().await;
+            let has_stopped = raft.shutdown().await.is_ok();
+            if is_orderly
+                && has_stopped
+                && let Err(error) = Parting::leave(node).await
+            {
+                tracing::warn!(%error, "the next start will wait for every member");
+            }
         }
         node.disk.machine.stop().await;
         node.disk.release().await;

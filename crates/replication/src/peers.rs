@@ -12,6 +12,7 @@ use tonic::{Response, Status, transport::Channel};
 use veil_rpc::{Identity, Route};
 
 use crate::Config;
+use crate::parting::{Run, Testimony};
 use crate::roster::{Roster, Stamp};
 use crate::survey::Report;
 use crate::wire::proto::replication_client::ReplicationClient;
@@ -34,6 +35,7 @@ pub(crate) struct Peer {
     /// The last entry of the snapshot that it is being sent, or zero.
     pub needs_log_after: AtomicU64,
     pub member: usize,
+    pub testimony: Mutex<Testimony>,
     roster: Arc<Roster>,
     hedge_after: Duration,
     fed_until: Mutex<Option<Instant>>,
@@ -58,6 +60,7 @@ pub(crate) fn connect(
             lacked_bytes: AtomicU64::new(u64::MAX),
             needs_log_after: AtomicU64::new(0),
             member,
+            testimony: Mutex::default(),
             roster: roster.clone(),
             hedge_after: config.tuning.lease / 4,
             fed_until: Mutex::default(),
@@ -92,15 +95,19 @@ impl Peer {
         reply.get_ref().open()
     }
 
-    /// Both ends also learn of the moves that the other knows of.
     pub async fn report(&self) -> Result<Report, Status> {
-        let request =
-            SurveyRequest { member: self.member, roster: self.roster.members.borrow().clone() };
+        Ok(self.survey().await?.0)
+    }
+
+    /// Also returns [`SurveyReply::parted`]. Both ends learn of the moves that the other knows of.
+    pub async fn survey(&self) -> Result<(Report, Option<Run>), Status> {
+        let (roster, run) = (self.roster.members.borrow().clone(), self.roster.run);
+        let request = SurveyRequest { member: self.member, roster, run };
         let call = |mut client: Client, request| async move { client.survey(request).await };
-        let SurveyReply { report, roster } = self.ask(&request, call).await?;
+        let SurveyReply { report, parted, roster } = self.ask(&request, call).await?;
         self.roster.learn(roster).await?;
         let report = report.filter(|_| self.roster.is_settled());
-        report.ok_or_else(|| Status::unavailable("a member has just moved"))
+        Ok((report.ok_or_else(|| Status::unavailable("a member has just moved"))?, parted))
     }
 
     /// Notes that the member is taking the log or a snapshot, and is expected to for this long.

@@ -16,6 +16,7 @@ use veil_rpc::{Member, Route};
 
 use crate::error::is_damage;
 use crate::files::blocking;
+use crate::parting::Run;
 use crate::{Config, Error, record};
 
 const FILE: &str = "members";
@@ -26,6 +27,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(1);
 pub(crate) struct Roster {
     path: PathBuf,
     pub own: Caller,
+    pub run: Run,
     pub routes: Vec<Route>,
     pub members: watch::Sender<Vec<Member>>,
     /// Held while the file is written.
@@ -36,7 +38,7 @@ pub(crate) struct Roster {
 /// A member, and how many moves it had made when its machine was set up.
 #[derive(Clone, Copy)]
 pub(crate) struct Caller {
-    member: usize,
+    pub member: usize,
     moves: usize,
 }
 
@@ -52,6 +54,7 @@ impl Roster {
         let mut roster = Self {
             path,
             own: Caller { member: config.member, moves: members[config.member].former.len() },
+            run: rand::random(),
             routes: config.members.iter().map(Route::new).collect(),
             members: watch::Sender::new(members),
             learning: Default::default(),

@@ -117,14 +117,22 @@ impl Replication for Service {
 
     async fn survey(&self, request: Request<Frame>) -> Answer {
         self.require_role(&request)?;
-        let (SurveyRequest { member, roster }, own) =
+        let (SurveyRequest { member, roster, run }, own) =
             (request.get_ref().open()?, &self.node.roster);
         if (member, roster.len()) != (self.node.config.member, self.node.size()) {
             return Err(Status::failed_precondition("give every member the same `members` list"));
         }
         own.learn(roster).await?;
         let report = own.is_settled().then(|| self.node.report());
-        answer(&SurveyReply { report, roster: own.members.borrow().clone() })
+        let caller = Caller::of(request.metadata()).and_then(|it| self.node.peers.get(it.member));
+        let parted = caller.and_then(|caller| caller.testimony.lock().before(run));
+        answer(&SurveyReply { report, parted, roster: own.members.borrow().clone() })
+    }
+
+    async fn part(&self, request: Request<Frame>) -> Answer {
+        let (caller, run) = (self.require_member(&request)?, request.get_ref().open()?);
+        self.node.peers[caller.member].testimony.lock().note_parting(run);
+        answer(&())
     }
 
     async fn append(

@@ -118,8 +118,12 @@ impl fmt::Display for Waiting {
 }
 
 /// Decides from one report or silence per member, the asker's own included, all gathered after the
-/// asker had been up for `uptime`.
-pub(crate) fn decide(reports: &[Option<Report>], uptime: Duration) -> Result<Floor, Waiting> {
+/// asker had been up for `uptime`. One that [`is_witnessed`](crate::parting) has forgotten nothing.
+pub(crate) fn decide(
+    reports: &[Option<Report>],
+    uptime: Duration,
+    is_witnessed: bool,
+) -> Result<Floor, Waiting> {
     let majority = reports.len() / 2 + 1;
     let era = reports.iter().flatten().map(|report| report.era).max().unwrap_or_default();
     let of_this_era = reports.iter().flatten().filter(|report| report.era == era);
@@ -145,7 +149,7 @@ pub(crate) fn decide(reports: &[Option<Report>], uptime: Duration) -> Result<Flo
     };
 
     let vouched = !members(&[Some(Condition::Vouched)]).is_empty();
-    if vouched && answers().count() >= majority {
+    if (vouched || is_witnessed) && answers().count() >= majority {
         return Ok(floor);
     }
     // A majority that has forgotten nothing knows of every finished election, and its leader knows
@@ -192,7 +196,7 @@ mod tests {
     }
 
     fn floor_index(reports: &[Option<Report>], uptime: Duration) -> Result<u64, Waiting> {
-        decide(reports, uptime).map(|floor| floor.last.index)
+        decide(reports, uptime, false).map(|floor| floor.last.index)
     }
 
     #[test]
@@ -220,7 +224,7 @@ mod tests {
     /// A known limit, see journal/bugs/known-39-restart-beside-a-dead-member.md.
     #[test]
     #[should_panic(expected = "a running majority waits")]
-    fn a_member_of_three_that_restarts_while_another_is_down_goes_on() {
+    fn a_member_of_three_that_restarts_after_a_crash_while_another_is_down_goes_on() {
         let reports = [at(Current, 9), at(Restarted, 9), None];
         assert_eq!(floor_index(&reports, LONG), Ok(9), "a running majority waits");
     }
@@ -239,7 +243,7 @@ mod tests {
         let ballot = Ballot { term: 2, candidate: 3, elected: false };
         let candidate = at(Restarted, 8).map(|report| Report { ballot, ..report });
         let reports = [at(Current, 9), at(Current, 9), at(Current, 9), candidate, None];
-        let floor = decide(&reports, LONG).unwrap();
+        let floor = decide(&reports, LONG, false).unwrap();
         assert_eq!((floor.ballot, floor.last.index), (ballot, 9));
     }
 
@@ -262,7 +266,7 @@ mod tests {
         let promised = at(Restarted, 9).map(|report| Report { ballot, ..report });
         let last = Position { term: ballot.term, leader: 0, index: 10 };
         let gone_on = promised.map(|report| Report { last, ..report });
-        let floor = decide(&[gone_on, promised, old], LONG).unwrap();
+        let floor = decide(&[gone_on, promised, old], LONG, false).unwrap();
         assert_eq!(floor.last, last);
         assert_eq!([promised, old].map(|it| it.unwrap().is_before(&floor)), [false, true]);
     }

@@ -9,6 +9,7 @@ use openraft::raft::{
 use tonic::Status;
 use veil_rpc::Member;
 
+use crate::parting::Run;
 use crate::survey::Report;
 use crate::types::{Ballot, Command, Payload, Position, Types, from_entry, to_entry};
 use crate::{COMMAND_BYTES_MAX, EntryShortener};
@@ -42,12 +43,15 @@ pub(crate) struct SurveyRequest {
     /// Who the caller takes the receiver to be, so that mismatched member lists are noticed.
     pub member: usize,
     pub roster: Vec<Member>,
+    pub run: Run,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SurveyReply {
     /// `None` just after the member has learned of a move.
     pub report: Option<Report>,
+    /// The run before the caller's, if this member saw that stop in order.
+    pub parted: Option<Run>,
     pub roster: Vec<Member>,
 }
 

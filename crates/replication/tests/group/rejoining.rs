@@ -4,7 +4,7 @@ use veil_replication::Tuning;
 
 use crate::cables::Cables;
 use crate::client::{Client, assert_waits};
-use crate::disks::{Fault, backed_up, restart_with};
+use crate::disks::{Fault, backed_up, copy_tree, restart_with};
 use crate::harness::{Group, block_on, eventually};
 use crate::machine::command;
 
@@ -117,6 +117,52 @@ fn a_member_that_forgot_its_vote_does_not_follow_the_deposed_leader() {
     group.start(holder).unwrap();
     assert_waits(&group, forgetful, "the log up to entry");
     cables.heal();
+    client.check(&group);
+}
+
+fn stop_in_order(group: &mut Group, member: usize) {
+    block_on(group.replica(member).shutdown());
+    group.kill(member);
+}
+
+#[test]
+fn two_of_three_restart_in_order_in_turn_while_the_third_is_down() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
+    group.kill(2);
+    for member in [0, 1, 1, 0] {
+        client.write(&group, 10);
+        stop_in_order(&mut group, member);
+        group.start(member).unwrap();
+        group.wait_ready(member);
+    }
+    client.check(&group);
+}
+
+#[test]
+fn a_copy_from_an_orderly_stop_is_not_believed_once_the_member_has_run_again() {
+    let mut group = Group::plan(3, Tuning::default());
+    let cables = Cables::lay(&mut group);
+    group.start_all();
+    let (mut client, [stale, forgetful, holder]) = (Client::new(100), [0, 1, 2]);
+    client.write(&group, 10);
+    // So the member that will miss the commands is the witness.
+    group.kill(holder);
+    stop_in_order(&mut group, forgetful);
+    let (disk, copy) = (group.disk(forgetful), group.disk(forgetful).with_extension("copy"));
+    copy_tree(&disk, &copy);
+    group.start_all();
+    cables.pass_only(move |from, to| from != stale && to != stale);
+    client.write(&group, 50);
+
+    group.kill(holder);
+    group.kill(forgetful);
+    group.wipe(forgetful);
+    fs::rename(copy, disk).unwrap();
+    cables.pass_only(move |from, _| from != holder);
+    group.start(forgetful).unwrap();
+    assert_waits(&group, forgetful, "members [2]");
+    cables.heal();
+    group.start_all();
     client.check(&group);
 }
 

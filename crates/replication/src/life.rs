@@ -33,6 +33,7 @@ const ASK_AROUND_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Life {
     pub config: Config,
     pub identity: Identity,
+    pub group: String,
     pub shortener: Option<Arc<dyn EntryShortener>>,
     pub leaving: CancellationToken,
     pub dropped: CancellationToken,
@@ -59,7 +60,7 @@ impl Life {
         &self,
         disk: Disk,
     ) -> Result<(Arc<Node>, Option<Damage>, mpsc::UnboundedReceiver<Queued>), Error> {
-        let roster = Arc::new(Roster::open(&self.config).await?);
+        let roster = Arc::new(Roster::open(&self.config, &self.group).await?);
         let peers = peers::connect(&self.config, &roster, &self.identity)?;
         let found = disk.open().await?;
         let mut condition = found.unwrap_or(Condition::Lost);

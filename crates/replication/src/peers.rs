@@ -49,7 +49,7 @@ pub(crate) fn connect(
     identity: &Identity,
 ) -> Result<Arc<[Arc<Peer>]>, veil_rpc::Error> {
     let peer = |(member, route): (usize, &Route)| {
-        let stamped = |channel| ReplicationClient::with_interceptor(channel, roster.own.into());
+        let stamped = |channel| ReplicationClient::with_interceptor(channel, roster.stamp());
         let client = || route.channel(Some(identity)).map(stamped);
         Ok(Arc::new(Peer {
             control: client()?,

@@ -56,7 +56,7 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// Opens the data directory and restores `machine`. Returns before the group has been reached.
     ///
     /// A new group starts when all of its members are up with empty directories. `group` tells it
-    /// from every other of its role, such as `chain 5f1c…`. The directories are marked with it.
+    /// from every other of its role, such as `chain 5f1c…`. Its directories and calls are marked with it.
     pub async fn start(
         config: Config,
         identity: &Identity,
@@ -70,8 +70,8 @@ impl<O: Send + Sync + 'static> Replica<O> {
         let (report_stop, stopped) = watch::channel(None);
         let (leaving, dropped) = (CancellationToken::new(), CancellationToken::new());
         let _stop_on_drop = dropped.clone().drop_guard();
-        let identity = identity.clone();
-        let life = Life { config, identity, shortener, leaving: leaving.clone(), dropped };
+        let (identity, group) = (identity.clone(), group.to_owned());
+        let life = Life { config, identity, group, shortener, leaving: leaving.clone(), dropped };
         veil_host::threads("consensus", CONSENSUS_THREADS, async move {
             report_stop.send_replace(Some(life.run(disk, opened).await));
         })?;

@@ -21,6 +21,7 @@ use crate::{Config, Error, record};
 
 const FILE: &str = "members";
 const CALLER_HEADER: &str = "veil-member";
+const GROUP_HEADER: &str = "veil-group";
 /// What the old machine sent before the news may still be in a queue, where no report would show it.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
 
@@ -28,6 +29,8 @@ pub(crate) struct Roster {
     path: PathBuf,
     pub own: Caller,
     pub run: Run,
+    /// Groups of one role, as two exchanges, have certificates that are alike.
+    group: AsciiMetadataValue,
     pub routes: Vec<Route>,
     pub members: watch::Sender<Vec<Member>>,
     /// Held while the file is written.
@@ -44,7 +47,7 @@ pub(crate) struct Caller {
 
 impl Roster {
     /// The configured members, and the later moves that are on record.
-    pub async fn open(config: &Config) -> Result<Self, Error> {
+    pub async fn open(config: &Config, group: &str) -> Result<Self, Error> {
         let (path, members) = (config.data_dir.join(FILE), config.roster());
         let stored = match record::read::<Vec<Member>>(&path) {
             // The others tell it again before it takes part.
@@ -55,6 +58,7 @@ impl Roster {
             path,
             own: Caller { member: config.member, moves: members[config.member].former.len() },
             run: rand::random(),
+            group: blake3::hash(group.as_bytes()).to_hex()[..16].try_into().expect("it is hex"),
             routes: config.members.iter().map(Route::new).collect(),
             members: watch::Sender::new(members),
             learning: Default::default(),
@@ -97,6 +101,17 @@ impl Roster {
         Ok(())
     }
 
+    pub fn stamp(&self) -> Stamp {
+        let caller = format!("{}.{}", self.own.member, self.own.moves);
+        let caller = caller.try_into().expect("digits are valid in a header");
+        Stamp { caller, group: self.group.clone() }
+    }
+
+    pub fn require_group(&self, metadata: &MetadataMap) -> Result<(), Status> {
+        let other = || Status::failed_precondition("its address is that of another group's member");
+        (metadata.get(GROUP_HEADER) == Some(&self.group)).then_some(()).ok_or_else(other)
+    }
+
     /// Whether this member's report can be relied on.
     pub fn is_settled(&self) -> bool {
         self.changed_at.lock().is_none_or(|at| at.elapsed() > SETTLING_TIME)
@@ -127,17 +142,15 @@ impl Caller {
 
 /// Says who is calling.
 #[derive(Clone)]
-pub(crate) struct Stamp(AsciiMetadataValue);
-
-impl From<Caller> for Stamp {
-    fn from(Caller { member, moves }: Caller) -> Self {
-        Self(format!("{member}.{moves}").try_into().expect("digits are valid in a header"))
-    }
+pub(crate) struct Stamp {
+    caller: AsciiMetadataValue,
+    group: AsciiMetadataValue,
 }
 
 impl Interceptor for Stamp {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        request.metadata_mut().insert(CALLER_HEADER, self.0.clone());
+        request.metadata_mut().insert(CALLER_HEADER, self.caller.clone());
+        request.metadata_mut().insert(GROUP_HEADER, self.group.clone());
         Ok(request)
     }
 }

@@ -45,7 +45,8 @@ impl Service {
     }
 
     fn require_role<T>(&self, request: &Request<T>) -> Result<(), Status> {
-        veil_rpc::require_role(request, &[self.node.config.own_url().role()]).map(drop)
+        veil_rpc::require_role(request, &[self.node.config.own_url().role()])?;
+        self.node.roster.require_group(request.metadata())
     }
 
     fn require_member<T>(&self, request: &Request<T>) -> Result<Caller, Status> {

@@ -99,6 +99,18 @@ fn members_whose_lists_differ_say_so() {
 }
 
 #[test]
+fn a_member_of_another_group_at_a_listed_address_is_not_taken_for_one_of_this() {
+    let mut group = Group::plan(3, Tuning::default());
+    (0..2).for_each(|member| group.start(member).unwrap());
+    group.name = "chain B";
+    group.start(2).unwrap();
+    let complaint =
+        || group.replica(0).status().waiting_for.filter(|why| why.contains("another group"));
+    eventually("a complaint", complaint);
+    assert!(!group.replica(0).status().leadership.ready);
+}
+
+#[test]
 fn an_even_group_is_refused() {
     assert!(matches!(Group::plan(2, Tuning::default()).start(0), Err(Error::Config(_))));
 }

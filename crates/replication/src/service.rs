@@ -1,5 +1,6 @@
 //! Answers to the other members' calls.
 
+use std::io::ErrorKind::InvalidInput;
 use std::{fmt::Display, io, pin::pin, sync::Arc, time::Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -210,6 +211,11 @@ impl Replication for Service {
         let mut slot = self.transfer.clone().lock_owned().await;
         let snapshots = self.node.disk.snapshots.clone();
         let offsets = blocking(move || {
+            // A leader breaks off whenever it loses its quorum, and on a slow link that is often.
+            let open = slot.as_ref().filter(|open| open.snapshot_id() == manifest.id);
+            if let Some(open) = open.filter(|open| open.is_staged()) {
+                return open.offsets();
+            }
             *slot = None;
             let (transfer, offsets) = Transfer::begin(&snapshots, manifest)?;
             *slot = Some(transfer);
@@ -220,10 +226,12 @@ impl Replication for Service {
 
     async fn send_chunk(&self, request: Request<Frame>) -> Answer {
         let chunk: Chunk = self.open(&request)?;
-        let slot = self.transfer.clone().lock_owned().await;
+        let mut slot = self.transfer.clone().lock_owned().await;
         let written = blocking(move || {
             let transfer = slot.as_ref().filter(|open| open.snapshot_id() == chunk.snapshot);
-            transfer.map(|transfer| transfer.write(&chunk)).transpose()
+            let written = transfer.map(|transfer| transfer.write(&chunk)).transpose();
+            // The chunk may be torn, so the next offer must go back behind it.
+            written.inspect_err(|error| drop(slot.take_if(|_| error.kind() != InvalidInput)))
         });
         answer(&written.await.map_err(transfer_failed)?.ok_or_else(not_offered)?)
     }

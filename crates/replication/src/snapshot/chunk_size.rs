@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 pub(super) const CHUNK_BYTES_MAX: u64 = 2 << 20;
-const CHUNK_BYTES_MIN: u64 = 4 << 10;
+const CHUNK_BYTES_MIN: u64 = 1 << 10;
 
 /// Follows the link, so that heartbeats never wait behind a chunk for much longer than `target`.
 pub(super) struct ChunkSize {

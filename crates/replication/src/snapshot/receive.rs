@@ -69,13 +69,25 @@ impl Transfer {
         Ok((Self { manifest, parts }, offsets))
     }
 
+    /// False once a member that has caught up has deleted the files.
+    pub fn is_staged(&self) -> bool {
+        self.parts.iter().all(|part| part.path.exists())
+    }
+
+    /// For each file, the offset from which it is needed.
+    pub fn offsets(&self) -> io::Result<Vec<u64>> {
+        self.parts.iter().map(Part::received_to).collect()
+    }
+
     pub fn snapshot_id(&self) -> u64 {
         self.manifest.id
     }
 
     /// Syncing every chunk also keeps dirty pages from piling up in front of the log's syncs.
     pub fn write(&self, chunk: &Chunk) -> io::Result<()> {
-        let out_of_order = || io::Error::other("the chunk does not continue the transfer");
+        let out_of_order = || {
+            io::Error::new(io::ErrorKind::InvalidInput, "the chunk does not continue the transfer")
+        };
         let part = self.parts.get(chunk.file).ok_or_else(out_of_order)?;
         let length = chunk.data.len() as u64;
         if chunk.offset != part.received_to()? || chunk.offset + length > part.end {

@@ -98,7 +98,8 @@ impl Sender<'_> {
         let waiting = Mutex::new(parts.iter());
         let next = || waiting.lock().next();
         let lane = || async {
-            let mut size = ChunkSize::new(self.tuning.queue_time());
+            // A heartbeat waits behind the chunks of both.
+            let mut size = ChunkSize::new(self.tuning.queue_time() / 2);
             while let Some(part) = next() {
                 self.send_part(part, &mut size).await?;
                 sent(part);

@@ -84,7 +84,10 @@ impl Location {
 
     /// A place for `bytes` that are needed only for a moment.
     pub(crate) fn scratch(&self, bytes: u64) -> Place {
-        self.memory_for(bytes).unwrap_or_else(|| Place::Nameless(self.cache_dir.clone()))
+        self.memory_for(bytes).unwrap_or_else(|| {
+            let spills = self.free().is_ok_and(|free| free.spills(bytes));
+            Place::Nameless(if spills { &self.dir } else { &self.cache_dir }.clone())
+        })
     }
 
     /// Where to derive a set of `count` keys, of which `unwritten` have yet to take their room. That
@@ -151,6 +154,12 @@ struct Free {
 }
 
 impl Free {
+    /// Whether `bytes` of scratch files go to the keys' disk. The cache's may be sized for the derived
+    /// files alone, which are written meanwhile.
+    fn spills(&self, bytes: u64) -> bool {
+        self.cache_disk / 2 < bytes && self.cache_disk < self.key_disk
+    }
+
     /// How many entries fit, if each takes these bytes of the cache's disk and of memory.
     fn entries(&self, cache_bytes: u64, memory_bytes: u64) -> u64 {
         let key_bytes = KEY_BYTES as u64;
@@ -163,6 +172,13 @@ impl Free {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn scratch_files_that_would_fill_the_caches_disk_go_to_a_larger_one() {
+        let free = |key_disk| Free { key_disk, cache_disk: 8 << 30, same_disk: false, memory: 0 };
+        let spills = |(key_gib, gib): (u64, u64)| free(key_gib << 30).spills(gib << 30);
+        assert_eq!([(500, 13), (500, 4), (6, 5)].map(spills), [true, false, false]);
+    }
 
     #[test]
     fn the_scarcest_resource_sets_the_room() {

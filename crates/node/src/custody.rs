@@ -39,6 +39,8 @@ struct KeyFile {
     path: PathBuf,
     /// Puts the file's keys to use. It is given at least one.
     apply: Apply,
+    /// Those that it was last given.
+    held: Mutex<Vec<Secret>>,
 }
 
 type Apply = Box<dyn Fn(&[Secret]) + Send + Sync>;
@@ -94,8 +96,10 @@ impl Custody {
         path: &Path,
         apply: impl Fn(&[Secret]) + Send + Sync + 'static,
     ) -> Result<(), Error> {
-        apply(&keyfile::read_all(path)?);
-        self.files.insert(kind, KeyFile { path: path.into(), apply: Box::new(apply) });
+        let held = keyfile::read_all(path)?;
+        apply(&held);
+        self.files
+            .insert(kind, KeyFile { path: path.into(), apply: Box::new(apply), held: held.into() });
         Ok(())
     }
 }
@@ -148,7 +152,7 @@ impl Custody {
             Delivery::Key { kind, secret, in_use } => {
                 let unwanted = || Status::invalid_argument("this role holds no such key");
                 let file = self.files.get(&kind).ok_or_else(unwanted)?;
-                (file.apply)(&keyfile::add(&file.path, &secret, in_use).map_err(unusable)?);
+                file.add(&secret, in_use)?;
                 tracing::info!(?kind, in_use, "took a new key");
             }
             Delivery::Identity { key, certificates } => {
@@ -161,6 +165,43 @@ impl Custody {
     }
 }
 
+impl KeyFile {
+    /// A key has no checksum. A leader that went on with a damaged one would commit entries that no
+    /// other replica can read.
+    fn add(&self, secret: &[u8; 32], in_use: bool) -> Result<(), Status> {
+        let (mut held, stored) =
+            (self.held.lock(), keyfile::read_all(&self.path).map_err(unusable)?);
+        if !held.iter().all(|key| stored.contains(key)) {
+            return Err(Status::failed_precondition(format!(
+                "{} has lost a key since the node started; copy it from the cluster's directory",
+                self.path.display()
+            )));
+        }
+        *held = keyfile::add(&self.path, secret, in_use).map_err(unusable)?;
+        (self.apply)(&held);
+        Ok(())
+    }
+}
+
 fn unusable(error: veil_rpc::Error) -> Status {
     Status::failed_precondition(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delivery_does_not_put_a_damaged_key_to_use() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, in_use) = (dir.path().join("data.key"), Arc::new(Mutex::new([1; 32])));
+        let (held, shown) = (keyfile::add(&path, &[1; 32], true).unwrap().into(), in_use.clone());
+        let apply = Box::new(move |keys: &[Secret]| *shown.lock() = *keys[0]);
+        let file = KeyFile { path: path.clone(), apply, held };
+        file.add(&[2; 32], true).unwrap();
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(&path, text.replacen('2', "3", 1)).unwrap();
+        assert!(file.add(&[4; 32], false).unwrap_err().message().contains("has lost a key"));
+        assert_eq!(*in_use.lock(), [2; 32]);
+    }
 }

@@ -72,7 +72,7 @@ impl Node {
         let ballot = self.disk.extent().ballot.unwrap_or_default();
         let (last, fitness) = (self.disk.last(), self.fitness.lock());
         let fit = fitness.lacks.is_empty() && fitness.delay() < self.config.tuning.lease;
-        Report { condition, ballot, last, era: self.disk.era.get(), fit }
+        Report { condition, ballot, last, era: self.disk.era.get(), fit, lacks: fitness.lacks }
     }
 
     pub fn set_lacking(&self, need: Need, is_lacking: bool) {

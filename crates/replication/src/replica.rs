@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -111,6 +112,18 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// hands over to a member that lacks less.
     pub fn set_lacking(&self, need: Need, is_lacking: bool) {
         self.shared.node.set_lacking(need, is_lacking);
+    }
+
+    /// Whether a majority of the members are followers that say that they lack `need`. No hand-over
+    /// cures that. False on a member that does not lead.
+    pub async fn most_followers_lack(&self, need: Need) -> bool {
+        let node = &self.shared.node;
+        let leads = node.leadership.borrow().leading.is_some();
+        let asked = self.others().into_iter().filter(|_| leads).map(async |member| {
+            let report = timeout(PROBE_INTERVAL, node.peers[member].report()).await;
+            matches!(report, Ok(Ok(report)) if report.lacks.contains(need))
+        });
+        join_all(asked).await.into_iter().filter(|lacks| *lacks).count() > node.size() / 2
     }
 
     /// Keeps trying a link with `answers`, and lacks `need` while that has long been false or silent.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::needs::Lacks;
 use crate::types::{Ballot, Position};
 
 /// A candidate ignores votes that arrive later than this after it first asked. So once a member has
@@ -54,6 +55,7 @@ pub(crate) struct Report {
     pub era: u64,
     /// Whether it would make a good leader, which has no bearing on the floor.
     pub fit: bool,
+    pub lacks: Lacks,
 }
 
 impl Report {
@@ -192,6 +194,7 @@ mod tests {
             last: Position { term, leader: 0, index },
             era: 0,
             fit: true,
+            lacks: Lacks::default(),
         })
     }
 

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::time::sleep;
 use veil_disk::{Memory, free_disk_bytes};
 use veil_protocol::BATCH_ACTIONS_MAX;
+use veil_replication::{Need, Replica};
 
 use crate::Reserves;
 use crate::core::Summary;
@@ -68,7 +70,10 @@ impl Resources {
 
     /// A shortage first makes the replica unfit to lead, and closes admission only one check later.
     /// So no action is refused for it while another replica can take over.
-    pub async fn watch(self, set_fit: impl Fn(bool), refuse: watch::Sender<bool>) -> Infallible {
+    ///
+    /// It also closes while most followers are short, as the group would stop when they run out.
+    pub async fn watch(self, replica: Replica<()>, refuse: watch::Sender<bool>) -> Infallible {
+        let mut were_short = false;
         let mut was_short = *refuse.borrow();
         loop {
             let resources = self.clone();
@@ -78,10 +83,15 @@ impl Resources {
                 (true, None) => tracing::info!("disk and memory are sufficient again"),
                 _ => {}
             }
-            set_fit(found.is_none());
-            refuse.send_replace(was_short && found.is_some());
+            replica.set_lacking(Need::Room, found.is_some());
+            refuse.send_replace(were_short || (was_short && found.is_some()));
             was_short = found.is_some();
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            let (are_short, ()) =
+                tokio::join!(replica.most_followers_lack(Need::Room), sleep(CHECK_INTERVAL));
+            if are_short && !were_short {
+                tracing::warn!("most followers are short of disk or memory; their logs say which");
+            }
+            were_short = are_short;
         }
     }
 }

@@ -14,7 +14,7 @@ use veil_disk::durable;
 use veil_host::Workers;
 use veil_node::{Custody, KeyKind, SigningKeys};
 use veil_protocol::{Charter, Genesis, PublicKey, SigningKey};
-use veil_replication::{Need, Replica};
+use veil_replication::Replica;
 use veil_settlement::ProofCheck;
 
 use crate::archive::Archive;
@@ -122,8 +122,7 @@ pub async fn start(
         has_keys: keys_check(receipt_signer.clone()),
     };
     let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
-    let member = replica.clone();
-    shells.spawn(resources.watch(move |is_fit| member.set_lacking(Need::Room, !is_fit), refuse));
+    shells.spawn(resources.watch(replica.clone(), refuse));
     let own_builder = config.operator_key.as_ref().map(|_| config.replication.member);
     let builders =
         Arc::new(Builders::new(config.identity.clone(), replica.members(), own_builder)?);

@@ -127,6 +127,20 @@ async fn a_leader_that_is_short_of_disk_refuses() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_with_room_refuses_while_both_followers_are_short_of_disk() {
+    let mut cluster = Cluster::planned();
+    cluster.sequencer_configs[1..]
+        .iter_mut()
+        .for_each(|config| config.reserves.disk_mib = u64::MAX);
+    let cluster = cluster.started();
+    let is_full =
+        |it: &Refusal| matches!(it, Refusal::Unavailable { cause: Unavailable::NoRoom, .. });
+    cluster
+        .replica_where(|member, it| member == 0 && it.refusing.as_ref().is_some_and(is_full))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_gateways_submit_to_a_sequencer_and_only_they_and_admins_query_it() {
     let cluster = Cluster::planned().started();
     let url = &cluster.sequencer_urls()[cluster.replica_where(|_, status| status.leader).await];

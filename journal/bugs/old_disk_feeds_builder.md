@@ -10,4 +10,4 @@ Found by a model, testing the fix for old backups on real processes.
 
 **Tests.** `tests/repro/old_disk_feeds_builder.py`.
 
-**Cost.** After every sequencer has restarted, builders get no batch until there is a leader. A member that keeps running, cut off, while the others go on from `trust_disk` can still feed a builder.
+**Cost.** After every sequencer has restarted, builders get no batch until there is a leader. A member that keeps running, cut off, while the others go on from `trust_disk` can still feed a builder, but [a fence](cut_off_builder_overtakes.md) makes that harmless.

@@ -13,5 +13,4 @@ which covers a backup that needs no rebuild yet.
 
 **Cost.** A rebuild takes at least three blocks.
 
-**What remains.** Pieces that reach the ledger later still overtake it, as when the operator could not pay for them until then. Settling an empty batch before the first trade would
-close that, but only the fourth rules have empty batches.
+Pieces that reach the ledger later still are ruled out by [a fence](cut_off_builder_overtakes.md).

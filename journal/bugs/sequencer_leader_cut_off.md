@@ -10,4 +10,4 @@ Found by a model, testing the released code on real processes.
 
 **Tests.** `tests/repro/sequencer_leader_cut_off.py`, also with `ledger`, `settles_without_leader.py`, also with `all`, `the_lead_goes_to_the_member_that_lacks_the_least`, and the tests in `mandate.rs`.
 
-**Cost.** One status call a second from each member. The hand-over comes 3 to 9 s after the cut. A builder that is cut off from every sequencer may post the batches that it holds beside its successor, and pay for their proofs twice. If the sequencers are rebuilt or restored within those 50 blocks without hearing from it, such a post can overtake their new receipts. That was only reasoned.
+**Cost.** One status call a second from each member. The hand-over comes 3 to 9 s after the cut. A builder that is cut off from every sequencer may post the batches that it holds beside its successor, and pay for their proofs twice. Sequencers that are rebuilt or restored meanwhile [fence it off](cut_off_builder_overtakes.md).

@@ -19,7 +19,7 @@ use veil_rpc::Failover;
 use crate::generated::gateway as proto;
 use crate::limits::{
     CLIENT_ACTIONS_MAX, CLIENT_MESSAGE_ACTIONS, DIAL_PAUSE, HUNG_AFTER, MESSAGE_ITEMS_MAX, OUTAGE,
-    PERIOD, PULSE, SILENCE_MAX,
+    PERIOD, SILENCE_MAX,
 };
 use crate::outcome::Outcome;
 
@@ -130,7 +130,7 @@ impl Task {
         let mut arrived = Vec::new();
         let mut open = true;
         while open || !self.unanswered.is_empty() {
-            let may_send = !self.to_send.is_empty() && !self.is_overdue();
+            let may_send = !self.to_send.is_empty();
             tokio::select! {
                 count = entries.recv_many(&mut arrived, MESSAGE_ITEMS_MAX), if open => {
                     open = count > 0;
@@ -206,13 +206,6 @@ impl Task {
             self.to_send.remove(&id);
             let _ = entry.reply.send(Outcome::turned_away(Unavailable::Unreachable, entry.resend));
         }
-    }
-
-    /// Whether the link has missed a pulse. All that goes into a dead one becomes a resend, which only
-    /// the leader can refuse, so in an overload it would hold up later actions for long.
-    fn is_overdue(&self) -> bool {
-        let is_owed = self.unanswered.len() > self.to_send.len() + self.resting.len();
-        is_owed && self.last_progress.elapsed() > PULSE + PERIOD
     }
 
     /// If gateway after gateway seems to hang, it is this client's own link that is slow.

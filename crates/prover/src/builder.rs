@@ -29,6 +29,8 @@ pub struct Builder {
     bulk: ProvingClient<Channel>,
     /// Its answer to the last check-in, once there has been one.
     heard: Mutex<Option<Heard>>,
+    /// That of its last answer.
+    stamp: Mutex<Option<u64>>,
     /// The bytes a second of the last download from it, if there has been one.
     speed: Mutex<Option<f64>>,
     /// Its place among the builders that answer, and their number.
@@ -50,6 +52,7 @@ impl Builder {
             control: connect()?,
             bulk: connect()?,
             heard: Mutex::default(),
+            stamp: Mutex::default(),
             speed: Mutex::default(),
             place: Mutex::new((0, 1)),
         })
@@ -64,6 +67,7 @@ impl Builder {
     }
 
     pub async fn check_in(&self, report: proto::Report) -> Option<proto::Instructions> {
+        let report = proto::Report { stamp: *self.stamp.lock(), ..report };
         let reply = within(LEASE, self.control.clone().check_in(report)).await;
         let reply = reply.map(|reply| reply.into_inner());
         let heard = match &reply {
@@ -75,7 +79,7 @@ impl Builder {
         if let (true, Err(status)) = (is_news, &reply) {
             tracing::warn!(builder = ?self.route.url(), reason = status.message(), "cannot check in");
         }
-        reply.ok()
+        reply.ok().inspect(|instructions| *self.stamp.lock() = Some(instructions.stamp))
     }
 
     /// What `job` works on.

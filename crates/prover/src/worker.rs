@@ -125,6 +125,7 @@ impl Worker {
             proof_cost_ms: millis(self.proof_cost),
             working: JobId::to_wire(jobs.working.keys().copied()),
             finished: JobId::to_wire(jobs.finished.keys().copied()),
+            stamp: None,
         }
     }
 

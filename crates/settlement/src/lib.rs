@@ -32,6 +32,7 @@ mod shared;
 #[cfg(test)]
 mod simulation;
 mod speed;
+mod stamps;
 mod tracker;
 mod uplink;
 mod voucher;
@@ -42,3 +43,4 @@ pub use outlook::{OPEN_BLOCKS_MAX, Outlook};
 pub use overview::Progress;
 pub use pipeline::Pipeline;
 pub use shared::Setup;
+pub use stamps::Stamps;

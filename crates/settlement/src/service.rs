@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
 use veil_api::proving::proto::proving_server::Proving;
-use veil_api::proving::{CHUNK_BYTES, JobId, SLOTS_MAX, Task, proto};
+use veil_api::proving::{CHUNK_BYTES, JobId, LEASE, SLOTS_MAX, Task, proto};
 use veil_protocol::SigningKey;
 use veil_rpc::{Role, caller_certificate, require_role};
 
@@ -16,6 +16,7 @@ use crate::checks::{Checked, check_batch, check_group};
 use crate::dispatch::Report;
 use crate::provers::{Claims, WorkerId};
 use crate::shared::{Setup, Shared, State};
+use crate::stamps::Stamps;
 
 /// Jobs in one report. It is above the batches that can be unsettled within the deadline.
 const REPORTED_JOBS_MAX: usize = 16_384;
@@ -27,11 +28,12 @@ type Chunks = BoxStream<'static, Result<proto::Chunk, Status>>;
 
 pub(crate) struct Service {
     shared: Arc<Shared>,
+    stamps: Stamps,
 }
 
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared }
+        Self { shared, stamps: Stamps::new(Instant::now()) }
     }
 
     fn operator_key(&self) -> Option<Arc<SigningKey>> {
@@ -84,17 +86,24 @@ impl Proving for Service {
         &self,
         request: Request<proto::Report>,
     ) -> Result<Response<proto::Instructions>, Status> {
+        let now = Instant::now();
+        let made_at = request.get_ref().stamp.and_then(|it| self.stamps.date_report(now, it));
         let report =
             read_report(worker_of(&request, request.get_ref().worker)?, request.into_inner())?;
         let leading = self.shared.setup.leads();
         let tracker = &mut self.shared.state.lock().tracker;
-        let instructions = tracker.check_in(Instant::now(), &report, leading);
+        let instructions = match made_at.is_some_and(|at| now - at > LEASE) {
+            // The prover may be long gone, and trades would be admitted on its word.
+            true => Default::default(),
+            false => tracker.check_in(Instant::now(), &report, leading),
+        };
         Ok(Response::new(proto::Instructions {
             start: JobId::to_wire(instructions.start),
             abandon: JobId::to_wire(instructions.abandon),
             deliver: JobId::to_wire(instructions.deliver),
             final_batches: tracker.ledger().finalized,
             leading,
+            stamp: self.stamps.at(now),
         }))
     }
 

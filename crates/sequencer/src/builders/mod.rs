@@ -3,7 +3,6 @@
 mod holdings;
 mod roster;
 mod service;
-mod stamps;
 
 use std::time::{Duration, Instant};
 
@@ -14,12 +13,11 @@ use veil_api::building::{BuilderStub, LANES};
 use veil_api::gateway::proto::GuideReply;
 use veil_api::guide::SpendPlace;
 use veil_rpc::{Identity, NodeUrl, Route};
-use veil_settlement::Outlook;
+use veil_settlement::{Outlook, Stamps};
 
 use self::holdings::Holdings;
 use self::roster::{Posting, Roster};
 pub use self::service::add_routes;
-use self::stamps::Stamps;
 
 /// A builder answers a wallet between two batches.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);

@@ -1,14 +1,15 @@
-//! Dates a builder's report by the reply that came before it.
+//! Dates a builder's or a prover's report by the reply that came before it.
 //!
 //! A report can sit in a socket through a partition or a pause. Taken as new, it would tell of provers
 //! that have long gone, and trades would be admitted on its word.
 
 use std::time::{Duration, Instant};
 
-/// A report counts as made at most this long after the last reply. It is more than a builder's pause
+/// A report counts as made at most this long after the last reply. It is more than the pause
 /// between two, so on a sound link every report counts as new.
 const ALLOWANCE: Duration = Duration::from_secs(1);
 
+/// Stamps replies, and dates the reports that repeat a stamp.
 pub struct Stamps {
     since: Instant,
     /// Random, so that the stamps of an earlier run do not fit.
@@ -16,10 +17,12 @@ pub struct Stamps {
 }
 
 impl Stamps {
+    /// For a run that began at `since`.
     pub fn new(since: Instant) -> Self {
         Self { since, first: rand::random() }
     }
 
+    /// For a reply that is made `now`.
     pub fn at(&self, now: Instant) -> u64 {
         self.first.wrapping_add((now - self.since).as_millis() as u64)
     }

@@ -27,7 +27,12 @@ def scenario():
 
         def rebuilt():  # Blocks this small take no trade in time, so trades may stay refused.
             status = c.status()
-            return status if status["accepting"] or any(it in status["refusing"] for it in ("posted", "rules those out")) else None
+            return (
+                status
+                if status["accepting"]
+                or any(it in status["refusing"] for it in ("posted", "rules those out"))
+                else None
+            )
 
         batches = until(rebuilt, "rebuild", 90)["batches"]
         check(batches["final"] > final, f"they went on while a post was in the pool: {batches}")

@@ -4,10 +4,11 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
 use tonic::Status;
 use veil_api::building::SealedBatch;
 use veil_api::guide::SpendPlace;
@@ -22,6 +23,10 @@ use crate::ordering::{Placement, PostedBatch, Spender};
 /// Retries come in runs from the same few batches. This many take 40 MB.
 const CACHED_BATCHES: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A builder is often a moment behind the ledger, and asking that instead tells it a window.
+const BUILDER_GRACE: Duration = Duration::from_secs(5);
+/// Tries that are further apart than this say nothing of the time between them.
+const TRIES_APART_MAX: Duration = Duration::from_secs(60);
 
 /// The action that spent a nullifier. `None` stands for an exit, or for aged history.
 pub type Found = Option<(Placement, PostedAction)>;
@@ -37,8 +42,23 @@ pub struct Archive {
     /// A number names one batch only for one [`BatchFiles::rebuilt_at`]. It stays locked while a file
     /// is read, so that a flood of retries reads one at a time.
     cached: Mutex<VecDeque<((u64, u64), PostedBatch)>>,
-    /// The final batches that were read from the ledger, while there was no builder.
+    /// The final batches that were read from the ledger, while no builder gave them.
     fetched: Arc<Mutex<VecDeque<ScanBatch>>>,
+    drought: parking_lot::Mutex<Drought>,
+}
+
+/// The first and the last try since a builder last gave an excerpt. One that reports may still be
+/// unable to, as with a full disk.
+#[derive(Default)]
+struct Drought(Option<(Instant, Instant)>);
+
+impl Drought {
+    /// Notes one more try, and returns whether those before it have failed for long.
+    fn is_long(&mut self, now: Instant) -> bool {
+        let recent = self.0.filter(|(_, last)| now - *last < TRIES_APART_MAX);
+        let (first, _) = *self.0.insert((recent.map_or(now, |(first, _)| first), now));
+        now - first >= BUILDER_GRACE
+    }
 }
 
 impl Archive {
@@ -56,6 +76,7 @@ impl Archive {
             batch_root: Default::default(),
             cached: Mutex::default(),
             fetched: Arc::default(),
+            drought: Default::default(),
         }
     }
 
@@ -70,7 +91,7 @@ impl Archive {
         {
             return Ok(found);
         }
-        let found = tokio::time::timeout(PATIENCE, self.in_final_batch(place, nullifier)).await;
+        let found = timeout(PATIENCE, self.in_final_batch(place, nullifier)).await;
         found.map_err(|_| unavailable("a final batch is slow to come"))?
     }
 
@@ -97,8 +118,13 @@ impl Archive {
         place: SpendPlace,
         nullifier: Nullifier,
     ) -> Result<Found, Status> {
+        let is_dry = self.drought.lock().is_long(Instant::now());
         let Excerpt { head, items } = match self.builders.working() {
             0 => self.on_ledger(place.batch, nullifier).await?,
+            _ if is_dry => match timeout(PATIENCE / 2, self.with_builder(place)).await {
+                Ok(Ok(excerpt)) => excerpt,
+                _ => self.on_ledger(place.batch, nullifier).await?,
+            },
             _ => self.with_builder(place).await?,
         };
         match items.into_iter().find(|(_, item)| item.spent().any(|it| it == nullifier)) {
@@ -117,7 +143,9 @@ impl Archive {
         let mut proven: Vec<ProvenExcerpt> =
             self.builders.excerpts(&[place], batches).await?.parse()?;
         let excerpt = proven.pop().and_then(|proven| proven.open(batches, &root));
-        excerpt.ok_or_else(|| unavailable("a builder gave a false proof"))
+        let excerpt = excerpt.ok_or_else(|| unavailable("a builder gave a false proof"))?;
+        *self.drought.lock() = Drought::default();
+        Ok(excerpt)
     }
 
     /// Reads the batch's whole window, which hides the one that is wanted. That may outlast the
@@ -180,4 +208,16 @@ pub fn posted(encoded: &[u8]) -> io::Result<PostedBatch> {
 
 fn unavailable(cause: impl ToString) -> Status {
     Status::unavailable(cause.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ledger_is_asked_only_once_builders_have_kept_failing() {
+        let (mut drought, start) = (Drought::default(), Instant::now());
+        let is_long = |second| drought.is_long(start + Duration::from_secs(second));
+        assert_eq!([0, 4, 5, 60, 600].map(is_long), [false, false, true, true, false]);
+    }
 }

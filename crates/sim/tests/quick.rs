@@ -137,3 +137,15 @@ fn a_leader_with_slow_cores_a_slow_disk_or_slow_links_hands_over_once() {
 fn a_slow_disk_delays_nothing_after_it_has_recovered() {
     passes("run --seeds 1140,500069,500221,500260");
 }
+
+#[test]
+fn snapshots_arrive_over_slow_links_and_a_builder_that_wakes_counts_no_dead_prover() {
+    passes("run --seeds 2527,3486,4739");
+}
+
+/// A known limit, see journal/bugs/known-61-simulator-seeds.md.
+#[test]
+#[should_panic(expected = "BROKEN ServiceReturns")]
+fn service_returns_soon_though_connections_broke_during_a_burst() {
+    passes("run --seeds 4674,5488");
+}

@@ -11,8 +11,9 @@ use crate::applier::{Applier, Raft};
 use crate::disk::Damage;
 use crate::network::Network;
 use crate::node::Node;
-use crate::parting::{Parting, Run};
+use crate::parting::Parting;
 use crate::survey::{Condition, Floor, Report, decide};
+use crate::testimony::Run;
 use crate::types::Position;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);

@@ -46,6 +46,7 @@ mod status;
 mod succession;
 mod survey;
 mod takeover;
+mod testimony;
 mod timing;
 mod types;
 mod wire;

@@ -4,7 +4,6 @@
 //! run must ask the witness before it takes part, as a group of three has no other way round a silent
 //! member. So if the witness has heard of no other run, the disk is the latest.
 
-use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -18,14 +17,11 @@ use crate::node::Node;
 use crate::peers::Client;
 use crate::record;
 use crate::survey::{Condition, Report};
+use crate::testimony::Run;
 use crate::types::{Ballot, Position};
 
 const FILE: &str = "parting";
-const PARTINGS_KEPT: usize = 64;
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Names one start of a member.
-pub(crate) type Run = u128;
 
 /// What a member's disk says of its last orderly stop.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -67,45 +63,4 @@ impl Parting {
 
 fn path(node: &Node) -> PathBuf {
     node.config.data_dir.join(FILE)
-}
-
-/// What a witness remembers of another member. It is not stored, as its own disk may be an old one.
-#[derive(Default)]
-pub(crate) struct Testimony {
-    /// The latest first. A repeat of the call may come after a later run has parted too.
-    parted: VecDeque<Run>,
-    next: Option<Run>,
-}
-
-impl Testimony {
-    pub fn note_parting(&mut self, run: Run) {
-        if !self.parted.contains(&run) {
-            self.parted.truncate(PARTINGS_KEPT - 1);
-            self.parted.push_front(run);
-            self.next = None;
-        }
-    }
-
-    /// The run that stopped in order, if `asker` is the first to ask since.
-    pub fn before(&mut self, asker: Run) -> Option<Run> {
-        let parted = self.parted.front().filter(|_| !self.parted.contains(&asker))?;
-        (*self.next.get_or_insert(asker) == asker).then_some(*parted)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_witness_speaks_only_for_the_first_run_after_a_parting() {
-        let mut testimony = Testimony::default();
-        assert_eq!(testimony.before(1), None);
-        testimony.note_parting(1);
-        assert_eq!([1, 2, 2, 3].map(|run| testimony.before(run)), [None, Some(1), Some(1), None]);
-        testimony.note_parting(1);
-        assert_eq!(testimony.before(3), None);
-        [3, 1].into_iter().for_each(|run| testimony.note_parting(run));
-        assert_eq!(testimony.before(4), Some(3));
-    }
 }

@@ -12,9 +12,9 @@ use tonic::{Response, Status, transport::Channel};
 use veil_rpc::{Identity, Route};
 
 use crate::Config;
-use crate::parting::{Run, Testimony};
 use crate::roster::{Roster, Stamp};
 use crate::survey::Report;
+use crate::testimony::{Run, Testimony};
 use crate::wire::proto::replication_client::ReplicationClient;
 use crate::wire::{Frame, SurveyReply, SurveyRequest};
 

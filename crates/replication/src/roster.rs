@@ -16,7 +16,7 @@ use veil_rpc::{Member, Route};
 
 use crate::error::is_damage;
 use crate::files::blocking;
-use crate::parting::Run;
+use crate::testimony::Run;
 use crate::{Config, Error, record};
 
 const FILE: &str = "members";

@@ -9,8 +9,8 @@ use openraft::raft::{
 use tonic::Status;
 use veil_rpc::Member;
 
-use crate::parting::Run;
 use crate::survey::Report;
+use crate::testimony::Run;
 use crate::types::{Ballot, Command, Payload, Position, Types, from_entry, to_entry};
 use crate::{COMMAND_BYTES_MAX, EntryShortener};
 

@@ -42,8 +42,10 @@ impl Fencing {
         let (known, present) = (&ordering.state().lineage.builders, sound.filter_map(|it| it.name));
         self.answered.retain(|it| known.contains(it));
         self.answered.extend(present);
-        // Only a leader is sure to have applied the whole log.
-        if surroundings.leading.is_some() && ordering.state().height <= first_height {
+        if ordering.state().height > first_height {
+            self.is_contested = false;
+        } else if surroundings.leading.is_some() {
+            // Only a leader is sure to have applied the whole log.
             let doubt = agreement.doubt(surroundings, ordering, false);
             self.is_contested |= doubt == Some(Unavailable::BehindLedger);
         }

@@ -130,13 +130,15 @@ impl Leader {
         outputs: &mut Vec<Output>,
     ) {
         let lineage = admission.lineage(ordering, now).zip(admission.ledger());
+        let has_lineage = lineage.is_some();
         let chore =
             lineage.and_then(|(it, tip)| self.chores.log_lineage(it, ordering, &tip.status));
         let command = chore.map(Command::Chore);
         outputs.extend(command.map(|command| Output::Propose { epoch: self.epoch, command }));
         // More batches would hide that this log has lost some, and could never settle. But only a
         // batch can be a fence.
-        let doubt = admission.doubt(ordering, now).filter(|it| *it != Unavailable::Fencing);
+        let is_at_fence = |doubt: &_| *doubt == Unavailable::Fencing && has_lineage;
+        let doubt = admission.doubt(ordering, now).filter(|it| !is_at_fence(it));
         let may_seal = matches!(doubt, None | Some(Unavailable::LedgerRolledBack));
         let usable = admission.surroundings().filter(|_| may_seal);
         let Some((outlook, ledger)) =

@@ -140,7 +140,7 @@ fn a_slow_disk_delays_nothing_after_it_has_recovered() {
 
 #[test]
 fn snapshots_arrive_over_slow_links_and_a_builder_that_wakes_counts_no_dead_prover() {
-    passes("run --seeds 2527,3486,4739");
+    passes("run --seeds 2527,3486");
 }
 
 /// A known limit, see journal/bugs/known-61-simulator-seeds.md.

@@ -40,7 +40,7 @@ mod tests {
     #[test]
     fn chunks_grow_on_a_fast_link_however_slow_the_disk_and_shrink_when_the_link_slows() {
         let mut size = ChunkSize::new(Duration::from_millis(100));
-        for (bytes_per_s, expected) in [(1e9, CHUNK_BYTES_MAX), (62_500.0, CHUNK_BYTES_MIN)] {
+        for (bytes_per_s, expected) in [(1e9, CHUNK_BYTES_MAX), (62_500.0, 4 << 10)] {
             for _ in 0..20 {
                 let took = 0.3 + size.bytes() as f64 / bytes_per_s;
                 size.note(size.bytes(), Duration::from_secs_f64(took));

@@ -81,7 +81,7 @@ The first 1,500 seeds from 1,000 on had three failures, all in bursts.
 - **Seed 5739 flipped a bit in the version of a builder's key file,** and the builder never came back. We first took an unknown version for damage on every node. That broke
   the rule that a later release's data is named and left alone, and a fixtures test said so. Now only a builder, whose files can all be made again, discards such a file.
 
-Seeds 0 to 9,999 then ran on 1c766de, and **six failed**. None lost a receipt or gave a wrong answer, and [three are mended since](bugs/known-61-simulator-seeds.md). Five have a burst on a link of 0.5 Mbit/s beside other faults.
+Seeds 0 to 9,999 then ran on 1c766de, and **six failed**. None lost a receipt or gave a wrong answer, and [two of their three causes are mended since](bugs/known-61-simulator-seeds.md). Five have a burst on a link of 0.5 Mbit/s beside other faults.
 
 | Seeds | Check | Cause |
 |---|---|---|

@@ -4,6 +4,7 @@ Found by a campaign of the [simulator](../simulator.md), and traced by a model. 
 
 **2527 and 4739: two followers never got their snapshots.** On a link of 0.5 Mbit/s, the chunks of two lanes delayed the heartbeats past the lease. The leader lost its quorum and broke the transfers off. Each new
 offer then threw away the last 2 MiB, in case a power cut had torn them, and that was all that had come. Now a receiver that has kept running goes on where it was, the two lanes share one allowance, and a chunk can be as small as 1 KiB.
+In 4739 both snapshots now arrive in one pass of 7 s, which is near the pace of the link. Trading then resumes up to 0.6 s after the 8 s that the check allows, so that seed still fails on some builds.
 
 **3486: trades were taken with no prover.** A builder woke from a pause, and took the check-ins in its sockets for new ones. Check-ins now repeat a stamp, as builders' reports do, and an old one does not count.
 

@@ -15,5 +15,4 @@ prefix, so a broken generator only makes signatures equal again. AWS-LC and `ed2
 The pool and `GetProgress` still go by the id. So the wallet believes only `Trace`, which compares signatures. For a forgotten transaction it reads the ids of the blocks in
 which the sender had a movement, from the block at which the wallet signed. Blocks from before movements were kept are all read. Each request reads at most 256 blocks or 4 MiB.
 
-A signature that followed from the request id would let a copied folder recognize a transfer that it never saw. That needs a search of all of an account's transactions for each
-new id, and does nothing for withdrawals and trades. It was not done.
+Under a request id, a hash of the id takes the place of the randomness, so that [a copied folder](bugs/known-8-copied-folder.md) recognizes a transfer that it never saw.

@@ -117,11 +117,21 @@ impl Transaction {
         Self::new(body, |id| key.sign(SIGNATURE_DOMAIN, &(chain, id)))
     }
 
-    /// [`Self::sign`] with a signature of its own. Two holders of a key may sign the same call with
-    /// the same nonce, and the signature in the block then shows whose took effect.
-    pub fn sign_afresh(key: &SigningKey, chain: &ChainId, nonce: u64, call: Call) -> Self {
+    /// [`Self::sign`] with a signature for each `variant`. Two holders of a key may sign the same call
+    /// with the same nonce, and the signature in the block then shows whose took effect.
+    pub fn sign_variant(
+        (key, variant): (&SigningKey, [u8; 32]),
+        chain: &ChainId,
+        nonce: u64,
+        call: Call,
+    ) -> Self {
         let body = Body { sender: key.public(), nonce, call };
-        Self::new(body, |id| key.sign_afresh(SIGNATURE_DOMAIN, &(chain, id)))
+        Self::new(body, |id| key.sign_variant(variant, SIGNATURE_DOMAIN, &(chain, id)))
+    }
+
+    /// Whether [`Self::sign_variant`] made it with this key and variant.
+    pub fn is_variant(&self, (key, variant): (&SigningKey, [u8; 32]), chain: &ChainId) -> bool {
+        key.sign_variant(variant, SIGNATURE_DOMAIN, &(chain, self.id())) == *self.signature()
     }
 
     /// The posts of a batch's data. They are the same whoever makes them, with the same key and limit.

@@ -217,6 +217,21 @@ impl ledger_server::Ledger for Service {
         Ok(Response::new(proto::TraceReply { traces: encode(&traces).into() }))
     }
 
+    async fn get_sent(&self, request: Request<proto::SentRequest>) -> Reply<proto::SentReply> {
+        self.meter.charge(&request, PAGE)?;
+        let proto::SentRequest { account, height, skip_transactions } = request.into_inner();
+        let account: AccountId = decode(&account)?;
+        let page = self.reads.state(move |ledger| ledger.sent_lately(&account)).await?;
+        let page =
+            page.ok_or_else(|| Status::unavailable("too much of the account's is not final yet"))?;
+        let finalized = page.finalized;
+        let covers = |index: &Index| index.archive().height() >= finalized;
+        let search =
+            move |index: &Index| index.sent_by(&account, (height, skip_transactions), page);
+        let page = self.reads.index_once(covers, search).await?;
+        Ok(Response::new(proto::SentReply { page: encode(&page).into() }))
+    }
+
     async fn get_blocks(
         &self,
         request: Request<proto::BlocksRequest>,

@@ -59,12 +59,17 @@ impl SigningKey {
         self.sign_bytes(&tagged(domain, value))
     }
 
-    /// [`Self::sign`] with another signature each time. Nobody without the key can turn one into another.
-    pub fn sign_afresh(&self, domain: &str, value: &impl BorshSerialize) -> Signature {
+    /// [`Self::sign`] with another signature for each `variant`. Nobody without the key can turn one
+    /// into another, or tell which variant it is.
+    pub fn sign_variant(
+        &self,
+        variant: [u8; 32],
+        domain: &str,
+        value: &impl BorshSerialize,
+    ) -> Signature {
         let mut key = ExpandedSecretKey::from(&*self.secret);
-        // The secret prefix stays in the hash, so poor randomness cannot give the key away.
-        let fresh = (key.hash_prefix, rand::random::<[u8; 32]>());
-        key.hash_prefix = hash_of("veil/fresh-signature", &fresh);
+        // The secret prefix stays in the hash, so a known variant cannot give the key away.
+        key.hash_prefix = hash_of("veil/fresh-signature", &(key.hash_prefix, variant));
         let signature = raw_sign::<sha2::Sha512>(&key, &tagged(domain, value), &(&key).into());
         Signature { point: *signature.r_bytes(), scalar: *signature.s_bytes() }
     }
@@ -147,7 +152,7 @@ mod tests {
     #[test]
     fn fresh_signatures_of_one_value_differ_and_are_both_good() {
         let key = SigningKey::from_bytes(&[1; 32]);
-        let [first, second] = [(); 2].map(|()| key.sign_afresh("test", &7u8));
+        let [first, second] = [1, 2].map(|it| key.sign_variant([it; 32], "test", &7u8));
         assert_ne!(first.point, second.point);
         assert!([first, second].iter().all(|it| key.public().has_signed("test", &7u8, it)));
     }

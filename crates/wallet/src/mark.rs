@@ -28,7 +28,12 @@ pub enum Mark {
     Acceptance([u8; 32]),
     /// It is a link of a quote. Every quote on a note leads to the same keys, its *ladder*.
     Quote,
+    /// It pays the withdrawal whose request id has this tag.
+    Request(RequestTag),
 }
+
+/// Stands for a request id in a salt, all but the moment of which it fills.
+pub type RequestTag = [u8; 5];
 
 impl Mark {
     /// The mark of a leg that takes `offer`.
@@ -64,10 +69,24 @@ impl Mark {
         salt.0.starts_with(&expected.0[..ACCEPTANCE_RANDOM_BYTES + ACCEPTANCE_KIND_BYTES])
     }
 
+    /// The tag in the salt of a withdrawal. That of one with no request id is random.
+    pub(crate) fn request_in(seed: &Seed, key: &PublicKey, salt: &Salt) -> RequestTag {
+        let [a, b, c, masked @ ..] = salt.0;
+        let mask = hash_of("veil/request-mask", &(seed, key, [a, b, c]));
+        std::array::from_fn(|at| masked[at] ^ mask[at])
+    }
+
     /// Keeps the random start of `salt`, and writes the mark after it.
     pub(crate) fn stamped(self, seed: &Seed, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
         if self == Self::Quote {
             return seed.ladder_salt(key, Salt(salt));
+        }
+        if let Self::Request(tag) = self {
+            // Masking and unmasking are one operation.
+            salt[3..].copy_from_slice(&tag);
+            let masked = Self::request_in(seed, key, &Salt(salt));
+            salt[3..].copy_from_slice(&masked);
+            return Salt(salt);
         }
         let mut stamp_from = |start: usize, mark: Self| {
             let (head, rest) = salt.split_at_mut(start);
@@ -95,6 +114,10 @@ mod tests {
         assert!(!Mark::Offer.is_on(&seed(2), &key, &salt));
         assert!(!Mark::Offer.is_on(&seed(1), &other_key, &salt));
         assert!(Mark::Order.is_on(&seed(1), &key, &Mark::Order.link_salt(&seed(1), &key)));
+
+        let salt = Mark::Request([9; 5]).stamped(&seed(1), &key, Salt([7; 8]));
+        assert_eq!((&salt.0[..3], Mark::request_in(&seed(1), &key, &salt)), (&[7; 3][..], [9; 5]));
+        assert_ne!(Mark::request_in(&seed(2), &key, &salt), [9; 5]);
 
         let [taken, other] = [[1; 32], [2; 32]].map(Mark::Acceptance);
         let salt = taken.stamped(&seed(1), &key, Salt([7; 8]));

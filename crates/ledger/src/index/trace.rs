@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 
-use veil_api::ledger::{Fingerprint, PAGE_BYTES, Progress, Sent, Trace};
+use veil_api::ledger::{Fingerprint, PAGE_BYTES, Progress, Sent, SentPage, Trace};
 use veil_protocol::{AccountId, Height};
 
 use super::Index;
@@ -51,14 +51,46 @@ impl Index {
         Ok(())
     }
 
+    /// Adds to `page` what `account` sent from a place on, as far as one step reads. It must cover
+    /// the page's final block.
+    pub fn sent_by(
+        &self,
+        account: &AccountId,
+        (from, skipped): (Height, u32),
+        mut page: SentPage,
+    ) -> io::Result<SentPage> {
+        let (blocks, mut bytes) = (self.blocks_recording(account, from.saturating_sub(1)), 0);
+        let blocks = blocks.into_iter().take_while(|height| *height <= page.finalized);
+        for (nth, height) in blocks.enumerate() {
+            let count = self.archive.header(height)?.map_or(0, |header| header.transactions);
+            for index in if height == from { skipped } else { 0 }..count {
+                if nth == SEARCHED_BLOCKS_MAX || bytes >= PAGE_BYTES as u64 {
+                    return Ok(SentPage { next: Some((height, index)), ..page });
+                }
+                let transaction = self.archive.transaction(height, index)?;
+                bytes += transaction.size();
+                if SentPage::lists(account, &transaction) {
+                    page.settled.push((height, transaction));
+                }
+            }
+        }
+        Ok(page)
+    }
+
     /// The first blocks after `after` that may have a transaction of `sender`'s, one more than a step reads.
     fn blocks_used_by(&self, sender: &AccountId, after: Height) -> Vec<Height> {
-        let (owners, wanted, last) =
-            (self.movements.read(), Fingerprint::from(sender), self.archive.height());
+        let (first, last) =
+            (self.movements.read().blocks.first().map(|it| it.0), self.archive.height());
         // Earlier releases kept no movements.
-        let unrecorded = owners.blocks.first().map_or(last, |(height, _)| height - 1);
-        let recorded = owners.blocks_after(after).filter(|(_, owners)| owners.contains(&wanted));
-        let blocks = (after..unrecorded).map(|before| before + 1).chain(recorded.map(|it| it.0));
+        let unrecorded = (after..first.map_or(last, |height| height - 1)).map(|before| before + 1);
+        let blocks = unrecorded.chain(self.blocks_recording(sender, after));
         blocks.take_while(|height| *height <= last).take(SEARCHED_BLOCKS_MAX + 1).collect()
+    }
+
+    /// The same, of those that have movements.
+    fn blocks_recording(&self, sender: &AccountId, after: Height) -> Vec<Height> {
+        let (owners, wanted) = (self.movements.read(), Fingerprint::from(sender));
+        let recorded = owners.blocks_after(after).filter(|(_, owners)| owners.contains(&wanted));
+        recorded.map(|it| it.0).take(SEARCHED_BLOCKS_MAX + 1).collect()
     }
 }

@@ -1,12 +1,26 @@
 //! What the state alone can say of a transaction and its signature. The index says the rest.
 
-use veil_api::ledger::{Progress, Sent, Trace};
-use veil_chain::Refusal;
+use veil_api::ledger::{PAGE_BYTES, Progress, Sent, SentPage, Trace};
+use veil_chain::{Refusal, Transaction};
+use veil_protocol::AccountId;
 
 use super::Ledger;
 use crate::outcomes::Stamp;
 
 impl Ledger {
+    /// All of a page but its final transactions. `None` if the others do not fit in one.
+    pub fn sent_lately(&self, account: &AccountId) -> Option<SentPage> {
+        let included = self.recent.iter().flat_map(|block| &block.transactions);
+        let open = included.chain(self.pool.iter()).filter(|it| SentPage::lists(account, it));
+        let open = Vec::from_iter(open);
+        (open.iter().map(|it| it.size()).sum::<u64>() <= PAGE_BYTES as u64).then(|| SentPage {
+            finalized: self.finalized.header().height,
+            final_nonce: self.final_nonce(account),
+            open: open.into_iter().map(|signed| Transaction::clone(signed)).collect(),
+            ..SentPage::default()
+        })
+    }
+
     pub fn trace(&self, sent: &Sent) -> Trace {
         let taken = match self.included.get(&sent.id) {
             Some((_, stamp)) => *stamp,

@@ -6,15 +6,15 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_signature_in_the_block_is_final_also_once_the_replica_has_forgotten_it() {
     let mut cluster = Cluster::start();
-    let sign = |nonce, units| {
-        Transaction::sign_afresh(
-            &key("ann"),
+    let sign = |nonce, units, variant| {
+        Transaction::sign_variant(
+            (&key("ann"), [variant; 32]),
             &cluster.chain,
             nonce,
             Call::Faucet(vec![(USDC, units)]),
         )
     };
-    let (own, twin, rival, later) = (sign(0, 1), sign(0, 1), sign(0, 2), sign(1, 1));
+    let (own, twin, rival, later) = (sign(0, 1, 0), sign(0, 1, 1), sign(0, 2, 0), sign(1, 1, 0));
     let head = cluster.stall(true).await.head.height;
     let sent = [&own, &twin, &rival, &later].map(|it| Sent::new(it, head)).to_vec();
     cluster.client.submit(&[own.clone(), twin]).await.unwrap();
@@ -48,4 +48,21 @@ async fn dealings_tell_senders_from_payees_and_leave_out_payments_of_nothing() {
     assert_eq!(pages[0].senders, [key("ann").public()].into());
     let paid = pages[0].payments.iter().map(|it| (it.account, it.cause, it.funds.clone()));
     assert_eq!(Vec::from_iter(paid), [(key("sink").public(), Cause::Payment, vec![(USDC, 1)])]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_is_shown_all_that_it_sent_after_a_block_whether_final_or_waiting() {
+    let cluster = Cluster::start();
+    let (ann, own) = (key("ann").public(), cluster.payments("ann", 4));
+    let first = cluster.commit(&own[..1]).await[0];
+    let second = cluster.commit(&[&cluster.payments("bob", 3), &own[1..3]].concat()).await[5];
+    cluster.stall(true).await;
+    cluster.client.submit(&own[3..]).await.unwrap();
+
+    let all = cluster.client.sent_by(ann, 0).await.unwrap();
+    let heights = [first, second, second];
+    assert_eq!(all.settled, Vec::from_iter(heights.into_iter().zip(own.iter().cloned())));
+    assert_eq!((all.final_nonce, &all.open[..]), (3, &own[3..]));
+    assert_eq!(cluster.client.sent_by(ann, first).await.unwrap().settled, all.settled[1..]);
+    assert_eq!(cluster.client.sent_by(ann, all.finalized).await.unwrap().settled, []);
 }

@@ -160,7 +160,7 @@ impl Purse {
         }
         let need = need_of(&withdrawal_leg(rollup, withdrawal, expiry));
         self.prepare(rollup, need, expiry, |purse, index| {
-            purse.withdraw_from(rollup, &purse.notes()[index].nullifier(), withdrawal, expiry)
+            purse.withdraw_from(rollup, &purse.notes()[index].nullifier(), withdrawal, None, expiry)
         })
     }
 
@@ -170,12 +170,13 @@ impl Purse {
         rollup: &Rollup,
         note: &Nullifier,
         withdrawal: Withdrawal,
+        mark: Option<Mark>,
         expiry: Height,
     ) -> Result<Outgoing, PurseError> {
         let (spends, mut notes) = (vec![*note], self.notes().iter());
         let note = notes.find(|held| held.nullifier() == *note).ok_or(PurseError::NoSuchNote)?;
-        let Drafted { draft, successor, .. } =
-            withdrawal_leg(rollup, withdrawal, expiry).draft(&self.seed, rollup, note)?;
+        let exact = Exact { mark, ..withdrawal_leg(rollup, withdrawal, expiry) };
+        let Drafted { draft, successor, .. } = exact.draft(&self.seed, rollup, note)?;
         let ticket = self.ahead.spend([(note.key(), successor)]);
         let leg = draft.sign(rollup.chain()).into();
         Ok(Outgoing { ticket, submission: Action::Withdrawal { leg, withdrawal }, spends })

@@ -103,7 +103,7 @@ impl Wallet {
                 payee: WithdrawRequest::FRESH_ACCOUNT,
             };
             let notes = self.spendable(&view).await?;
-            match self.plan(&notes, |purse| request.sign(purse, &rollup, soon)) {
+            match self.plan(&notes, |purse| request.sign(purse, &rollup, None, soon)) {
                 // Only dust is left of it.
                 Err(Error::NoFunds) if asset == Asset::FEE => {}
                 actions => self.send_payments(&mut view, actions?).await?,

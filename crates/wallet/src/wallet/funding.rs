@@ -27,7 +27,7 @@ impl Wallet {
         let view = self.glance_at_ledger().await?;
         if self.intent().calls.is_empty() {
             let call = Call::Faucet(funds.iter().map(|slot| (slot.asset, slot.amount)).collect());
-            self.transact(&view, vec![(self.account(), call)]).await?;
+            self.transact_once(&view, Ok(vec![(self.account(), call)])).await?;
         }
         if !self.ledger_has_transactions().await? {
             self.await_inclusion().await?;
@@ -38,13 +38,14 @@ impl Wallet {
     /// Mints `funds`, with fee tokens unless they name some, and deposits them in the same block.
     pub(super) async fn fund(&mut self, funds: &[Slot]) -> Result<Totals, Error> {
         if self.intent().calls.is_empty() {
-            let view = self.sync_to_deposit().await?;
+            let view = self.sync_with_ledger().await?;
             let mut funds = Vec::from_iter(funds.iter().map(|slot| (slot.asset, slot.amount)));
             if funds.iter().all(|(asset, _)| *asset != Asset::FEE) {
                 funds.push((Asset::FEE, FUNDED_ACTIONS * self.rollup().fee().max(1)));
             }
             let calls = [Call::Faucet(funds.clone()), layout(&funds, &view.ledger.settings)?];
-            self.transact(&view, calls.map(|call| (self.account(), call)).into()).await?;
+            let calls = calls.map(|call| (self.account(), call)).into();
+            self.transact_once(&view, takes_deposits(&view).and(Ok(calls))).await?;
         }
         self.moved_once_included().await
     }
@@ -56,11 +57,11 @@ impl Wallet {
         funds: Option<&BTreeMap<Asset, Amount>>,
     ) -> Result<Totals, Error> {
         if self.intent().calls.is_empty() {
-            let view = self.sync_to_deposit().await?;
+            let view = self.sync_with_ledger().await?;
             let settings = &view.ledger.settings;
             let deposit = |funds: &Wanted, held: &Totals| affordable_deposit(funds, held, settings);
-            let calls = self.draw(&view, funds, deposit).await?;
-            self.transact(&view, calls).await?;
+            let calls = self.draw(&view, funds, deposit).await;
+            self.transact_once(&view, takes_deposits(&view).and(calls)).await?;
         }
         self.moved_once_included().await
     }
@@ -79,15 +80,10 @@ impl Wallet {
                 let call = Some(Call::Transfer { to, asset, amount }).filter(|_| amount > 0);
                 affordable(call.ok_or(Error::NothingToDeposit)?, held, &view.ledger.settings)
             };
-            let calls = self.draw(&view, Some(&[(asset, amount)].into()), transfer).await?;
-            self.transact(&view, calls).await?;
+            let calls = self.draw(&view, Some(&[(asset, amount)].into()), transfer).await;
+            self.transact_once(&view, calls).await?;
         }
         self.moved_once_included().await
-    }
-
-    async fn sync_to_deposit(&mut self) -> Result<View, Error> {
-        let view = self.sync_with_ledger().await?;
-        if view.ledger.head.frozen { Err(Error::Frozen) } else { Ok(view) }
     }
 
     async fn moved_once_included(&mut self) -> Result<Totals, Error> {
@@ -140,6 +136,10 @@ impl Wallet {
         }
         self.wait_for(Goal::TakenIn(queued)).await
     }
+}
+
+fn takes_deposits(view: &View) -> Result<(), Error> {
+    if view.ledger.head.frozen { Err(Error::Frozen) } else { Ok(()) }
 }
 
 /// What to take from each of the accounts that hold `held`, by their numbers. It uses one alone if it

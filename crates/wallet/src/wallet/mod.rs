@@ -11,6 +11,7 @@ mod claims;
 mod connection;
 mod departure;
 mod doubts;
+mod elsewhere;
 mod entries;
 mod error;
 mod exit;

@@ -237,9 +237,13 @@ impl Wallet {
             behind.retain(|note| spent.contains(note));
             for (receipt, posted) in spends {
                 let parents = Vec::from_iter(posted.legs().iter().map(|leg| leg.nullifier()));
-                let legs = posted.legs().iter().map(Into::into).collect();
-                let news = self.record(view, receipt, legs, posted.withdrawal().copied()).await?;
-                news.ok_or(BadAnswer::WrongAction)?;
+                let legs = Vec::from_iter(posted.legs().iter().map(Into::into));
+                let (first, paid, height) =
+                    (legs[0], posted.withdrawal().copied(), receipt.promise.height());
+                self.record(view, receipt, legs, paid).await?.ok_or(BadAnswer::WrongAction)?;
+                if let Some(paid) = paid {
+                    self.note_withdrawn_elsewhere(first, paid, height, false);
+                }
                 if parents.iter().any(|note| behind.contains(note)) {
                     let made = view.notes().filter(|note| parents.contains(&note.origin));
                     behind.extend(made.map(OwnedNote::nullifier));

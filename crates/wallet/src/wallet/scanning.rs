@@ -252,6 +252,9 @@ impl Wallet {
         let legs = HashMap::<_, _>::from_iter(legs);
         for &event in &events {
             let signed = self.moment_of(&event, legs.get(&event.id).copied());
+            if let (Activity::Withdrawal(paid), Some(leg)) = (event.activity, legs.get(&event.id)) {
+                self.note_final_withdrawal(**leg, paid, excerpt.head.height);
+            }
             self.state.history.settled(event, &excerpt.head, signed);
         }
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {

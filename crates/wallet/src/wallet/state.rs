@@ -1,5 +1,7 @@
 //! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
@@ -7,7 +9,7 @@ use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
 use veil_protocol::Height;
 use veil_protocol::Receipt;
-use veil_protocol::{Commitment, Nullifier, Withdrawal};
+use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
 use veil_protocol::{Fee, Submission};
 
 use super::entries::{History, Receipted};
@@ -16,6 +18,7 @@ use super::intent::Intent;
 use super::leaving::Leaving;
 use super::orders::Tracked;
 use super::signed::Signatures;
+use crate::mark::RequestTag;
 use crate::{Offer, OwnedNote, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
@@ -53,6 +56,27 @@ pub(super) struct State {
     pub queued: Vec<Sending>,
     /// What the legs of the flight and the doubts have made in final batches.
     pub landed: Vec<Commitment>,
+    pub elsewhere: Elsewhere,
+}
+
+/// What other folders of the phrase have paid, perhaps under request ids.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Elsewhere {
+    /// For each account, the first nonce that is neither this folder's nor listed, and a block before it.
+    pub reviewed: BTreeMap<AccountId, (u64, Height)>,
+    /// The final ones, with their blocks.
+    pub transactions: Vec<(Height, Transaction)>,
+    pub withdrawals: BTreeMap<Nullifier, WithdrawnElsewhere>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct WithdrawnElsewhere {
+    pub tag: RequestTag,
+    pub leg: ScanLeg,
+    pub withdrawal: Withdrawal,
+    /// That of its batch.
+    pub height: Height,
+    pub is_final: bool,
 }
 
 /// One directory can serve several chains.

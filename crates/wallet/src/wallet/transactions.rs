@@ -3,8 +3,8 @@
 //! A refused or dropped transaction can still be included, until another takes its nonce. So its fate
 //! is known only when that nonce is final, and the wallet gives the nonce of a refused one to a blank.
 //!
-//! Another device may sign the very same call. So each signature is made afresh, and a transaction has
-//! taken effect only if the ledger holds its signature.
+//! Another device may sign the very same call. So each request has signatures of its own, and a
+//! transaction has taken effect only if the ledger holds its signature.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use veil_protocol::{AccountId, Asset, Balances, Nullifier};
 use super::awaiting::Goal;
 use super::state::Sending;
 use super::view::View;
-use super::{Error, Notice, Request, Wallet};
+use super::{Error, Notice, Wallet};
 use crate::note::add;
 use crate::{OwnedNote, Totals};
 
@@ -31,13 +31,21 @@ impl Wallet {
     ) -> Result<(), Error> {
         let senders = Vec::from_iter(calls.iter().map(|(sender, _)| *sender));
         let accounts = self.connection.ledger.accounts(&senders).await?;
+        self.transact_at(view, calls, accounts).await
+    }
+
+    /// [`Self::transact`], with the nonces of the senders' `accounts`.
+    pub(super) async fn transact_at(
+        &mut self,
+        view: &View,
+        calls: Vec<(AccountId, Call)>,
+        accounts: Vec<AccountStatus>,
+    ) -> Result<(), Error> {
         self.begin_afresh();
         for ((sender, call), account) in calls.into_iter().zip(accounts) {
             let intent = self.intent_mut();
             let (name, part) = (intent.name.clone(), intent.calls.len());
-            // A faucet call that only prepares for another is no part of what was asked for.
-            let is_gas =
-                matches!(call, Call::Faucet(_)) && !matches!(intent.request, Request::Faucet(_));
+            let is_gas = intent.request.only_prepares_with(&call);
             intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(&call) }));
             self.enqueue(view, (sender, &account), &call, Some(name), part);
         }
@@ -52,7 +60,7 @@ impl Wallet {
     ) -> Result<bool, Error> {
         let account = self.connection.ledger.account(&sender).await?;
         let nonce = self.next_nonce(sender, &account);
-        let trial = self.sign_call(sender, nonce, call);
+        let trial = self.sign_call(sender, nonce, call, None);
         Ok(self.connection.ledger.submit(&[trial]).await? != [Progress::Refused(Refusal::Busy)])
     }
 
@@ -94,7 +102,10 @@ impl Wallet {
         for (mut sending, trace) in sent.into_iter().zip(traces) {
             match trace {
                 // Until the view has its block, only the transaction accounts for its funds.
-                Some(Progress::Final { height }) if height <= view.height() => self.queue(sending),
+                Some(Progress::Final { height }) if height <= view.height() => {
+                    self.state.elsewhere.pass_over(&sending.transaction, height);
+                    self.queue(sending);
+                }
                 None => {
                     displaced.push(sending.transaction.clone());
                     self.state.transactions.push(sending);
@@ -111,9 +122,15 @@ impl Wallet {
         let has_closed = self.state.transactions.len() < count || !displaced.is_empty();
         let senders = Vec::from_iter(displaced.iter().map(Transaction::sender));
         let accounts = self.connection.ledger.accounts(&senders).await?;
+        // After the nonces are read, so that another folder cannot slip the same request in below them.
+        let twins = self.twins_of(&displaced, &accounts).await?;
         let is_displaced = |it: &mut Sending| displaced.contains(&it.transaction);
         let displaced = Vec::from_iter(self.state.transactions.extract_if(.., is_displaced));
-        for (sending, account) in displaced.into_iter().zip(accounts) {
+        for ((sending, account), twin) in displaced.into_iter().zip(accounts).zip(twins) {
+            if let Some(twin) = twin {
+                self.follow_as_own(twin, sending.intent, sending.part);
+                continue;
+            }
             match sending.refusal.clone() {
                 _ if sending.is_overtaken(view) => self.queue(sending),
                 Some(refusal) => self.drop_transaction(&sending, refusal),
@@ -159,8 +176,9 @@ impl Wallet {
             }
             None => call.clone(),
         };
+        let variant = self.variant_for(intent.as_ref(), &call);
         let (transaction, signed_at) =
-            (self.sign_call(sender, nonce, call), view.ledger.head.height);
+            (self.sign_call(sender, nonce, call, variant), view.ledger.head.height);
         let sending =
             Sending { transaction, intent, part, signed_at, refusal: None, included: false };
         self.state.transactions.push(sending);
@@ -185,7 +203,7 @@ impl Wallet {
                         Some((sending, _)) if sending.refusal.is_none() => {
                             sending.transaction.clone()
                         }
-                        _ => self.sign_call(sender, nonce, self.blank_call(sender, &account)),
+                        _ => self.sign_call(sender, nonce, self.blank_call(sender, &account), None),
                     },
                 );
             }
@@ -279,9 +297,15 @@ impl Wallet {
         self.deposit_notes(sending.sender(), sending.nonce(), sending.transaction.call())
     }
 
-    fn sign_call(&mut self, sender: AccountId, nonce: u64, call: Call) -> Transaction {
-        let key = self.use_account(sender);
-        Transaction::sign_afresh(&key, self.rollup().chain(), nonce, call)
+    fn sign_call(
+        &mut self,
+        sender: AccountId,
+        nonce: u64,
+        call: Call,
+        variant: Option<[u8; 32]>,
+    ) -> Transaction {
+        let signer = (&self.use_account(sender), variant.unwrap_or_else(rand::random));
+        Transaction::sign_variant(signer, self.rollup().chain(), nonce, call)
     }
 
     fn deposit_notes(&self, account: AccountId, nonce: u64, call: &Call) -> Vec<OwnedNote> {

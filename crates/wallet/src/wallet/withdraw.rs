@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use veil_protocol::{AccountId, Asset, Height, Nullifier, Withdrawal};
+use veil_protocol::{AccountId, Asset, Height, Nullifier, Seed, Withdrawal};
 
 use super::awaiting::Goal;
 use super::flight::{explain_own, withdrawal_in};
@@ -12,7 +12,7 @@ use super::view::View;
 use super::{Amount, Error, Notice, Wallet, WithdrawRequest, Withdrawn};
 use crate::planner::{Need, Shortfall};
 use crate::recovery::payout_key;
-use crate::{Outgoing, OwnedNote, Purse, PurseError, Rollup, totals};
+use crate::{Mark, Outgoing, OwnedNote, Purse, PurseError, Rollup, totals};
 
 /// Longer than the wait for a later batch. A withdrawal that is killed holds its notes no longer.
 const RESERVED_FOR: Duration = Duration::from_secs(40);
@@ -32,6 +32,7 @@ impl Wallet {
     pub(super) async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         let mut view = self.sync_to_act().await?;
         self.end_doubts(&mut view).await?;
+        self.adopt_withdrawals(&mut view, &request).await?;
         let (mut chosen, mut has_waited) = (Vec::new(), false);
         while self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
@@ -48,6 +49,7 @@ impl Wallet {
                 chosen = actions.into_iter().flat_map(|action| action.spends).collect();
                 self.keep_distance(batch, &chosen).await?;
                 (view, has_waited) = (self.sync_to_act().await?, true);
+                self.adopt_withdrawals(&mut view, &request).await?;
                 continue;
             }
             let sent = self.send_payments(&mut view, actions).await;
@@ -135,7 +137,8 @@ impl Wallet {
     ) -> Result<Step, Error> {
         let (rollup, soon) = (self.rollup(), self.action_expiry(view));
         let is_shown = |note: &Nullifier| self.state.exposures.is_shown(note);
-        let sign = |purse: &mut Purse| request.sign(purse, rollup, soon);
+        let mark = self.request_tag().map(Mark::Request);
+        let sign = |purse: &mut Purse| request.sign(purse, rollup, mark, soon);
         let sign_on = |is_wanted: &dyn Fn(&Nullifier) -> bool| {
             let pool = notes.free.iter().filter(|note| is_wanted(&note.nullifier())).cloned();
             sign(&mut Purse::new(self.seed.clone(), pool)).ok()
@@ -203,10 +206,16 @@ fn now() -> u64 {
 }
 
 impl WithdrawRequest {
+    /// The account that it pays out of `note`.
+    pub(super) fn payee_of(&self, seed: &Seed, note: &Nullifier) -> AccountId {
+        if self.payee == Self::FRESH_ACCOUNT { payout_key(seed, note).public() } else { self.payee }
+    }
+
     pub(super) fn sign(
         &self,
         purse: &mut Purse,
         rollup: &Rollup,
+        mark: Option<Mark>,
         expiry: Height,
     ) -> Result<Vec<Outgoing>, PurseError> {
         let Self { asset, payee, .. } = *self;
@@ -218,13 +227,11 @@ impl WithdrawRequest {
         while let Some(amount) = next {
             let mut signed = purse.withdraw(rollup, Withdrawal { asset, amount, payee }, expiry)?;
             // A fresh account follows from the note that pays, which is known only now.
-            if payee == Self::FRESH_ACCOUNT {
-                let note = signed.then.spends[0];
-                purse.refuse(signed.then.ticket).expect("nothing builds on it");
-                let payee = payout_key(purse.seed(), &note).public();
-                let withdrawal = Withdrawal { asset, amount, payee };
-                signed.then = purse.withdraw_from(rollup, &note, withdrawal, expiry)?;
-            }
+            let note = signed.then.spends[0];
+            purse.refuse(signed.then.ticket).expect("nothing builds on it");
+            let withdrawal =
+                Withdrawal { asset, amount, payee: self.payee_of(purse.seed(), &note) };
+            signed.then = purse.withdraw_from(rollup, &note, withdrawal, mark, expiry)?;
             actions.extend(signed.into_actions());
             next = most(purse, asset, rollup.fee()).filter(|_| self.amount == Amount::All);
         }
@@ -257,7 +264,7 @@ mod tests {
         let mut purse = Purse::new(seed(1), notes.iter().map(deposit).collect::<Vec<_>>());
         let request =
             WithdrawRequest { asset, amount: Amount::All, payee: seed(1).account_key().public() };
-        let actions = request.sign(&mut purse, &operator.rollup, EXPIRY).unwrap();
+        let actions = request.sign(&mut purse, &operator.rollup, None, EXPIRY).unwrap();
         let payments = actions.iter().filter_map(|action| withdrawal_in(&action.submission));
         let paid = payments.map(|payment| u128::from(payment.amount)).sum();
         operator.settle(&mut purse, actions);

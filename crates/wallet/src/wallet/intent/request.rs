@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Kind, Market, OrderId, Rate, Side};
+use veil_chain::Call;
 use veil_protocol::{AccountId, Asset, Slot};
 
 use crate::{Offer, Swap};
@@ -183,6 +184,11 @@ impl Request {
             (Self::Leave, Self::Exit) => true,
             _ => self == earlier,
         }
+    }
+
+    /// Whether `call` is a faucet call that is no part of what was asked for.
+    pub(in crate::wallet) fn only_prepares_with(&self, call: &Call) -> bool {
+        matches!(call, Call::Faucet(_)) && !matches!(self, Self::Faucet(_))
     }
 
     /// Whether it is about all that the wallet has at the time, and doing it twice is harmless.

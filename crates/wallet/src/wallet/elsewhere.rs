@@ -1,0 +1,233 @@
+//! Finding what another folder of the phrase has paid under a request id, such as the one that this is a copy of.
+//!
+//! The id chooses a transaction's signature, and is tagged in a withdrawal's salt. Only the seed can read
+//! either. A payment that is found is from then on followed as if this folder had sent it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
+
+use veil_api::ledger::{AccountStatus, ScanLeg};
+use veil_chain::{Call, Transaction};
+use veil_protocol::{AccountId, Asset, Height, Nullifier, Slot, Withdrawal, hash_of};
+
+use super::flight::ACTION_LIFETIME;
+use super::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
+use super::transactions::funds_of;
+use super::view::View;
+use super::{Amount, Error, Request, RequestId, Wallet, WithdrawRequest};
+use crate::mark::RequestTag;
+use crate::note::add;
+use crate::{Mark, Totals};
+
+/// A transaction, and a height from before its block.
+type Found = (Transaction, Height);
+
+impl Elsewhere {
+    /// Takes note of a transaction of this folder's in the final block at `height`.
+    pub fn pass_over(&mut self, own: &Transaction, height: Height) {
+        let reviewed = self.reviewed.entry(own.sender()).or_default();
+        if reviewed.0 == own.nonce() {
+            *reviewed = (own.nonce() + 1, height - 1);
+        }
+    }
+}
+
+impl Wallet {
+    /// [`Self::transact`], unless another folder has sent the running request. That may be the very
+    /// reason why there are no `calls` to be had.
+    pub(super) async fn transact_once(
+        &mut self,
+        view: &View,
+        calls: Result<Vec<(AccountId, Call)>, Error>,
+    ) -> Result<(), Error> {
+        let Some(variant) = self.intent().id.as_ref().map(|id| self.variant_of(id)) else {
+            return self.transact(view, calls?).await;
+        };
+        let named = self.named_accounts();
+        let senders = calls.iter().flatten().map(|(sender, _)| *sender);
+        let ids = Vec::from_iter(BTreeSet::from_iter(senders.chain(named.iter().copied())));
+        let accounts = self.connection.ledger.accounts(&ids).await?;
+        let (accounts, mut found) =
+            (BTreeMap::from_iter(ids.into_iter().zip(accounts)), Vec::new());
+        for (id, account) in &accounts {
+            found.extend(self.sent_elsewhere((*id, account), variant).await?);
+        }
+        if found.is_empty() {
+            let calls = calls?;
+            let accounts = calls.iter().map(|(sender, _)| accounts[sender].clone()).collect();
+            return self.transact_at(view, calls, accounts).await;
+        }
+        let sent = Vec::from_iter(found.iter().map(|(transaction, _)| transaction.call()));
+        // Only a request that drew on several accounts can have been paid in part.
+        if !is_carried_out_by(&self.intent().request, &sent, named.len() > 2) {
+            return Err(Error::OtherTerms);
+        }
+        for found in found {
+            let intent = self.intent_mut();
+            let (name, part) = (intent.name.clone(), intent.calls.len());
+            intent.calls.push(Ok(funds_of(found.0.call())));
+            self.follow_as_own(found, Some(name), part);
+        }
+        self.running.iter_mut().for_each(|running| running.repeated = true);
+        self.save()
+    }
+
+    /// For each of these own transactions, the one that another folder has sent for the same request.
+    pub(super) async fn twins_of(
+        &mut self,
+        own: &[Transaction],
+        accounts: &[AccountStatus],
+    ) -> Result<Vec<Option<Found>>, Error> {
+        let mut twins = Vec::new();
+        for (own, account) in own.iter().zip(accounts) {
+            let sending = self.state.transactions.iter().find(|it| it.transaction == *own);
+            let intent = sending.and_then(|sending| sending.intent.as_ref());
+            let found = match self.variant_for(intent, own.call()) {
+                Some(variant) => self.sent_elsewhere((own.sender(), account), variant).await?,
+                None => Vec::new(),
+            };
+            let is_alike = |call| discriminant(call) == discriminant(own.call());
+            twins.push(found.iter().find(|(it, _)| is_alike(it.call())).cloned());
+        }
+        Ok(twins)
+    }
+
+    pub(super) fn follow_as_own(&mut self, found: Found, intent: Option<String>, part: usize) {
+        let ((transaction, signed_at), sent) = (found, &mut self.state.transactions);
+        sent.push(Sending { transaction, intent, part, signed_at, refusal: None, included: false });
+        sent.sort_by_key(Sending::nonce);
+    }
+
+    /// What to sign `call` of this intent with, if another folder is to recognize it.
+    pub(super) fn variant_for(&self, intent: Option<&String>, call: &Call) -> Option<[u8; 32]> {
+        let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent)?;
+        let id = intent.id.as_ref().filter(|_| !intent.request.only_prepares_with(call));
+        id.map(|id| self.variant_of(id))
+    }
+
+    /// That of the running request's id.
+    pub(super) fn request_tag(&self) -> Option<RequestTag> {
+        self.variant_of(self.intent().id.as_ref()?).first_chunk().copied()
+    }
+
+    /// Gives the running intent the withdrawals that another folder has sent for it. One that turns
+    /// out not to stand is made void, like any payment in doubt.
+    pub(super) async fn adopt_withdrawals(
+        &mut self,
+        view: &mut View,
+        request: &WithdrawRequest,
+    ) -> Result<(), Error> {
+        let tag = self.request_tag().filter(|_| self.intent().payments.is_empty());
+        let (mut doubts, mut landed) = (Vec::new(), Vec::new());
+        for found in self.state.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag) {
+            let WithdrawnElsewhere { leg, withdrawal, height, is_final, .. } = *found;
+            let payee = request.payee_of(&self.seed, &Nullifier::of_key(&leg.key));
+            if (withdrawal.asset, withdrawal.payee) != (request.asset, payee)
+                || ![Amount::All, Amount::Units(withdrawal.amount)].contains(&request.amount)
+            {
+                return Err(Error::OtherTerms);
+            }
+            let (intent, expiry) =
+                (self.running_name().cloned(), self.rollup().expiry(height, ACTION_LIFETIME));
+            let withdrawal = Some(withdrawal);
+            doubts.push(Doubt { intent, leg, withdrawal, counterparty: None, expiry });
+            landed.extend(is_final.then_some(leg.commitment));
+        }
+        if doubts.is_empty() {
+            return Ok(());
+        }
+        self.state.doubts.extend(doubts);
+        self.state.landed.extend(landed);
+        self.running.iter_mut().for_each(|running| running.repeated = true);
+        *view = self.sync_to_act().await?;
+        self.end_doubts(view).await
+    }
+
+    /// Takes note of a withdrawal in a final batch, before its receipt is closed.
+    pub(super) fn note_final_withdrawal(&mut self, leg: ScanLeg, paid: Withdrawal, height: Height) {
+        let known = self.state.elsewhere.withdrawals.get(&Nullifier::of_key(&leg.key));
+        let is_own = self.state.receipted.iter().any(|held| held.legs.contains(&leg))
+            && known.is_none_or(|known| known.leg != leg);
+        if !is_own {
+            self.note_withdrawn_elsewhere(leg, paid, height, true);
+        }
+    }
+
+    pub(super) fn note_withdrawn_elsewhere(
+        &mut self,
+        leg: ScanLeg,
+        withdrawal: Withdrawal,
+        height: Height,
+        is_final: bool,
+    ) {
+        let tag = Mark::request_in(&self.seed, &leg.key, &leg.salt);
+        let found = WithdrawnElsewhere { tag, leg, withdrawal, height, is_final };
+        self.state.elsewhere.withdrawals.insert(Nullifier::of_key(&leg.key), found);
+    }
+
+    fn variant_of(&self, id: &RequestId) -> [u8; 32] {
+        hash_of("veil/request-variant", &(&self.seed, id))
+    }
+
+    /// The transactions below the account's next nonce that another folder signed with `variant`.
+    async fn sent_elsewhere(
+        &mut self,
+        (id, account): (AccountId, &AccountStatus),
+        variant: [u8; 32],
+    ) -> Result<Vec<Found>, Error> {
+        if account.next_nonce == 0 {
+            return Ok(Vec::new());
+        }
+        let (nonce, after) = self.state.elsewhere.reviewed.get(&id).copied().unwrap_or_default();
+        let mut open = Vec::new();
+        if nonce < account.next_nonce {
+            let page = self.connection.ledger.sent_by(id, after).await?;
+            let is_new = |sent: &Transaction| {
+                sent.nonce() >= nonce
+                    && self.state.transactions.iter().all(|own| own.transaction != *sent)
+            };
+            open.extend(page.open.into_iter().filter(is_new).map(|it| (page.finalized + 1, it)));
+            let elsewhere = &mut self.state.elsewhere;
+            elsewhere.transactions.extend(page.settled.into_iter().filter(|it| is_new(&it.1)));
+            elsewhere.reviewed.insert(id, (page.final_nonce, page.finalized));
+        }
+        let key = self.use_account(id);
+        let is_wanted = |(_, sent): &&(Height, Transaction)| {
+            sent.sender() == id && sent.is_variant((&key, variant), self.rollup().chain())
+        };
+        let found = self.state.elsewhere.transactions.iter().chain(&open).filter(is_wanted);
+        Ok(found.map(|(height, sent)| (sent.clone(), height - 1)).collect())
+    }
+}
+
+/// Whether `calls` move what `request` asks for, or with `in_part` some of that.
+fn is_carried_out_by(request: &Request, calls: &[&Call], in_part: bool) -> bool {
+    let mut moved = Totals::new();
+    calls.iter().for_each(|call| add(&mut moved, funds_of(call)));
+    let listed = |funds: &[Slot]| {
+        let mut totals = Totals::new();
+        add(&mut totals, funds.iter().map(|slot| (slot.asset, slot.amount.into())));
+        totals
+    };
+    let has = |wanted: &BTreeMap<Asset, Amount>| {
+        let is_met = |(asset, amount): (&Asset, &Amount)| {
+            let moved = moved.get(asset).map_or(0, |units| *units);
+            let Amount::Units(units) = *amount else { return true };
+            moved == units.into() || (in_part && moved < units.into())
+        };
+        moved.keys().all(|asset| wanted.contains_key(asset)) && wanted.iter().all(is_met)
+    };
+    calls.iter().all(|call| match (request, call) {
+        (Request::Faucet(funds), Call::Faucet(_)) => moved == listed(funds),
+        (Request::Fund(funds), Call::Deposit(_)) => {
+            let mut wanted = listed(funds);
+            wanted.entry(Asset::FEE).or_insert(moved.get(&Asset::FEE).map_or(0, |units| *units));
+            moved == wanted
+        }
+        (Request::Deposit(funds), Call::Deposit(_)) => funds.as_ref().is_none_or(has),
+        (Request::Transfer(request), Call::Transfer { to, .. }) => {
+            *to == request.payee && has(&[(request.asset, request.amount)].into())
+        }
+        _ => false,
+    })
+}

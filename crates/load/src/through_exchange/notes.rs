@@ -194,7 +194,7 @@ impl<O: Operator> ThroughExchange<O> {
             let answer = answer.await;
             outcome = outcome.and(answer.clone().map(drop).map_err(Reason::Operator));
             let taken = async {
-                let Ok(receipt) = answer else { return purse.refuse(ticket) };
+                let Ok(receipt) = answer else { return purse.take_back(ticket) };
                 purse.confirm(ticket, &self.pit.verify(receipt.clone()).await?)?;
                 self.pit.events.send(Event::Moved { trader, receipt });
                 Ok::<_, BadAnswer>(Vec::new())

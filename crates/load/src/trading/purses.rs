@@ -153,7 +153,7 @@ impl Seat {
     /// with no ticket is one that the purse turned down.
     fn take_out(&mut self, flight: &Flight, part: usize) -> Result<Vec<Arc<Flight>>, BadAnswer> {
         let Some(&ticket) = flight.parts[part].1.get() else { return Ok(Vec::new()) };
-        let undone = self.purse.refuse(ticket)?;
+        let undone = self.purse.take_back(ticket)?;
         Ok(undone.iter().filter_map(|ticket| self.flights.remove(ticket)).collect())
     }
 }

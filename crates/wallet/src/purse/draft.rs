@@ -42,7 +42,7 @@ impl Draft {
 impl Offer<Draft> {
     /// Signs the maker's leg and seals it to the operator.
     ///
-    /// It fails only on a chain whose sealing key is unusable. Refuse the offer's ticket then.
+    /// It fails only on a chain whose sealing key is unusable. Take the offer's ticket back then.
     pub fn seal(self, rollup: &Rollup) -> Result<Offer<SealedLeg>, PurseError> {
         let Self { chain, swap, expiry, nullifier, leg } = self;
         let leg = rollup.sealing_key().seal_offer(&leg.sign(&chain), rollup.final_height());

@@ -28,7 +28,7 @@ use crate::{BadAnswer, GenuineReceipt, Mark, Offer, OwnedNote, Rollup, Swap, Tot
 ///
 /// Every action takes effect in the purse as soon as it is signed or drafted, so the next can spend its
 /// proceeds without waiting. Send actions in the order in which they are returned, and answer each
-/// ticket once, with [`Self::confirm`] or [`Self::refuse`]. A timeout is not an answer.
+/// ticket once, with [`Self::confirm`], [`Self::refuse`] or [`Self::take_back`]. A timeout is not an answer.
 pub struct Purse {
     seed: Seed,
     ahead: Ahead,
@@ -68,7 +68,7 @@ impl Purse {
     }
 
     /// Signs the maker's half of `swap`. The purse goes on as if the offer were taken; if it never
-    /// is, refuse its ticket. For an offer that may stay open, use [`Self::isolate`] first.
+    /// is, [refuse](Self::refuse) its ticket. For an offer that may stay open, use [`Self::isolate`] first.
     pub fn offer(
         &mut self,
         rollup: &Rollup,
@@ -77,7 +77,7 @@ impl Purse {
     ) -> Result<Prepared<(Ticket, Offer)>, PurseError> {
         let Prepared { moves, then: (ticket, draft) } = self.draft_offer(rollup, swap, expiry)?;
         let offer = draft.seal(rollup).inspect_err(|_| {
-            self.take_back(moves.iter().map(|unsent| unsent.ticket).chain([ticket]));
+            self.take_back_all(moves.iter().map(|unsent| unsent.ticket).chain([ticket]));
         })?;
         Ok(Prepared { moves, then: (ticket, offer) })
     }
@@ -209,15 +209,36 @@ impl Purse {
         self.ahead.correct(ticket, input.key(), successor)
     }
 
-    /// Undoes a refused or unsent action and all that build on it, and returns their tickets,
-    /// `ticket` first. A ticket that is already undone gives none.
+    /// [`Self::take_back`] for an action that was sent and refused. A gateway may have passed it on all
+    /// the same, so the purse signs no other payment until [`Self::void_refused`] has its receipts.
     pub fn refuse(&mut self, ticket: Ticket) -> Result<Vec<Ticket>, BadAnswer> {
         self.ahead.refuse(ticket)
     }
 
-    fn take_back(&mut self, unsent: impl Iterator<Item = Ticket>) {
+    /// Signs moves that spend the notes of the refused actions. Once they are confirmed, none of those
+    /// can settle. If one is refused as spent, the action did go through: recover the notes anew.
+    pub fn void_refused(
+        &mut self,
+        rollup: &Rollup,
+        expiry: Height,
+    ) -> Result<Vec<Outgoing>, PurseError> {
+        let doubted = Vec::from_iter(self.ahead.doubted().map(Nullifier::of_key));
+        self.hard_cancel_all(rollup, &doubted, expiry)
+    }
+
+    /// Undoes an action that was never sent, or provably cannot settle, and all that build on it.
+    /// Returns their tickets, `ticket` first. A ticket that is already undone gives none.
+    pub fn take_back(&mut self, ticket: Ticket) -> Result<Vec<Ticket>, BadAnswer> {
+        self.ahead.take_back(ticket)
+    }
+
+    fn require_no_doubt(&self) -> Result<(), PurseError> {
+        self.ahead.doubted().next().map_or(Ok(()), |_| Err(PurseError::InDoubt))
+    }
+
+    fn take_back_all(&mut self, unsent: impl Iterator<Item = Ticket>) {
         for ticket in unsent {
-            self.refuse(ticket).expect("an unsent action has no receipted heirs");
+            self.take_back(ticket).expect("an unsent action has no receipted heirs");
         }
     }
 
@@ -244,6 +265,7 @@ impl Purse {
         expiry: Height,
         finish: impl FnOnce(&mut Self, usize) -> Result<T, PurseError>,
     ) -> Result<Prepared<T>, PurseError> {
+        self.require_no_doubt()?;
         let mut moves = Vec::new();
         let attempt = || loop {
             let notes = self.notes().iter().map(|note| &note.balances.slots()[..]).enumerate();
@@ -255,7 +277,7 @@ impl Purse {
         match attempt() {
             Ok(then) => Ok(Prepared { moves, then }),
             Err(error) => {
-                self.take_back(moves.iter().map(|unsent| unsent.ticket));
+                self.take_back_all(moves.iter().map(|unsent| unsent.ticket));
                 Err(error)
             }
         }

@@ -29,6 +29,7 @@ impl Purse {
         hidden: &[Nullifier],
         expiry: Height,
     ) -> Result<Prepared<(PublicKey, usize)>, PurseError> {
+        self.require_no_doubt()?;
         let (give, get) = order.side.give_and_get(order.size, order.total()?);
         let (give_asset, get_asset) = order.assets();
         let wanted = links.unwrap_or_else(|| self.affordable_links(rollup, order));

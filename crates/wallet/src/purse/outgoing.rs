@@ -47,6 +47,9 @@ pub enum PurseError {
     /// The note named is not in the purse.
     #[error("the note is already spent")]
     NoSuchNote,
+    /// A payment that was refused may still settle, so another could pay twice.
+    #[error("a refused action may still settle; void it first")]
+    InDoubt,
     /// The limit order could never trade.
     #[error(transparent)]
     Flawed(#[from] Flaw),

@@ -26,6 +26,8 @@ pub(super) struct Ahead {
     notes: Vec<OwnedNote>,
     pending: BTreeMap<Ticket, Vec<PendingLeg>>,
     next: Ticket,
+    /// For each action that was sent and refused, the keys of the notes that it spends.
+    doubts: Vec<Vec<PublicKey>>,
 }
 
 impl Ahead {
@@ -72,7 +74,9 @@ impl Ahead {
             let its_own = legs.iter().all(named);
             return Err(if its_own { BadAnswer::OtherFill } else { BadAnswer::WrongAction });
         }
-        self.forget(ticket);
+        for spent in self.forget(ticket).into_iter().filter_map(|leg| leg.input) {
+            self.end_doubts_on(&spent.key());
+        }
         Ok(())
     }
 
@@ -89,13 +93,27 @@ impl Ahead {
         input: PublicKey,
         successor: OwnedNote,
     ) -> Result<Vec<Ticket>, BadAnswer> {
-        let stranded = self.refuse(ticket)?.split_off(1);
+        let stranded = self.take_back(ticket)?.split_off(1);
+        self.end_doubts_on(&input);
         self.remove(&input);
         self.add(successor);
         Ok(stranded)
     }
 
+    /// A note of each action that a refusal has not ruled out.
+    pub fn doubted(&self) -> impl Iterator<Item = &PublicKey> {
+        self.doubts.iter().filter_map(|keys| keys.first())
+    }
+
     pub fn refuse(&mut self, ticket: Ticket) -> Result<Vec<Ticket>, BadAnswer> {
+        let legs = self.pending.get(&ticket).into_iter().flatten();
+        let inputs = Vec::from_iter(legs.filter_map(|leg| Some(leg.input.as_ref()?.key())));
+        let undone = self.take_back(ticket)?;
+        self.doubts.extend((!inputs.is_empty()).then_some(inputs));
+        Ok(undone)
+    }
+
+    pub fn take_back(&mut self, ticket: Ticket) -> Result<Vec<Ticket>, BadAnswer> {
         let (undone, phantoms) = self.descendants(ticket);
         // A missing one was spent by an action that has a receipt.
         if !phantoms.iter().all(|key| self.notes.iter().any(|note| note.key() == *key)) {
@@ -103,7 +121,11 @@ impl Ahead {
         }
         for &ticket in undone.iter().rev() {
             for leg in self.forget(ticket) {
-                leg.successor.and_then(|key| self.remove(&key));
+                if let Some(key) = leg.successor {
+                    self.remove(&key);
+                    // What builds on it can settle only if this action does.
+                    self.end_doubts_on(&key);
+                }
                 leg.input.into_iter().for_each(|input| self.add(input));
             }
         }
@@ -126,6 +148,10 @@ impl Ahead {
             }
         }
         (tickets, tips)
+    }
+
+    fn end_doubts_on(&mut self, key: &PublicKey) {
+        self.doubts.retain(|keys| !keys.contains(key));
     }
 
     fn remove(&mut self, key: &PublicKey) -> Option<OwnedNote> {

@@ -18,6 +18,7 @@ impl Purse {
         hidden: &[Nullifier],
         expiry: Height,
     ) -> Result<Prepared<PublicKey>, PurseError> {
+        self.require_no_doubt()?;
         let given = |asset| need.give.filter(|give| give.0 == asset).map_or(0, |give| give.1);
         let fee_tokens = given(Asset::FEE).saturating_add(need.fee);
         let send = need.give.filter(|give| give.0 != Asset::FEE);
@@ -91,7 +92,7 @@ impl Purse {
             match self.spend_beside(rollup, from, &doomed, expiry) {
                 Ok(action) => actions.push(action),
                 Err(error) => {
-                    self.take_back(actions.iter().map(|unsent| unsent.ticket));
+                    self.take_back_all(actions.iter().map(|unsent| unsent.ticket));
                     return Err(error);
                 }
             }

@@ -216,9 +216,9 @@ fn random_trades_and_refusals_match_a_plain_model() {
             }
             unsent => {
                 for action in unsent.into_iter().flatten() {
-                    taker.refuse(action.ticket).unwrap();
+                    taker.take_back(action.ticket).unwrap();
                 }
-                maker.refuse(ticket).unwrap();
+                maker.take_back(ticket).unwrap();
                 assert_eq!(keys(taker), before);
             }
         }
@@ -264,11 +264,26 @@ fn an_offers_time_is_in_what_its_maker_signs_and_other_legs_have_none() {
 }
 
 #[test]
-#[should_panic(expected = "a refusal was taken on trust")]
 fn funds_are_not_free_again_on_a_gateways_word_that_their_payment_was_refused() {
     let mut operator = Operator::new();
     let mut purse = operator.purse(1, 100, &[(1, 50)]);
-    let payment = purse.withdraw(&operator.rollup, withdrawal(1, 25), EXPIRY).unwrap().then;
+    purse.add(operator.deposit(&seed(1), 100, &[(1, 50)]));
+    let rollup = operator.rollup.clone();
+    let pay = |purse: &mut Purse| purse.withdraw(&rollup, withdrawal(1, 25), EXPIRY);
+    let payment = pay(&mut purse).unwrap().then;
     purse.refuse(payment.ticket).unwrap();
-    assert_eq!(purse.totals()[&Asset(1)], 25, "a refusal was taken on trust");
+    assert_eq!(pay(&mut purse).unwrap_err(), PurseError::InDoubt);
+
+    // Nor does it help that the move is signed, or refused in its turn.
+    let moves = purse.void_refused(&rollup, EXPIRY).unwrap();
+    assert_eq!(pay(&mut purse).unwrap_err(), PurseError::InDoubt);
+    purse.refuse(moves[0].ticket).unwrap();
+    assert_eq!(pay(&mut purse).unwrap_err(), PurseError::InDoubt);
+
+    let moves = purse.void_refused(&rollup, EXPIRY).unwrap();
+    operator.settle(&mut purse, moves);
+    assert!(operator.submit(&payment.submission).is_err());
+    let again = pay(&mut purse).unwrap().into_actions();
+    operator.settle(&mut purse, again);
+    assert_eq!(holdings(&purse), [(0, 200 - 2 * 24), (1, 75)]);
 }

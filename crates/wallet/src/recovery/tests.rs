@@ -48,7 +48,7 @@ fn one_pass_finds_exactly_the_notes_of_each_seed_after_splits_merges_and_refusal
         if random.random_bool(0.2) {
             let offered = maker.offer(&operator.rollup, terms, EXPIRY).unwrap();
             operator.settle(maker, offered.moves);
-            maker.refuse(offered.then.0).unwrap();
+            maker.take_back(offered.then.0).unwrap();
         }
         operator.trade(maker, taker, terms);
     }
@@ -126,7 +126,7 @@ fn two_devices_on_one_phrase_find_whichever_spend_won() {
     operator.trade(&mut laptop, &mut other, swap((1, 5), (2, 7)));
     let late = other.accept(&operator.rollup, &lost, EXPIRY).unwrap().then;
     operator.submit(&late.submission).unwrap_err();
-    other.refuse(late.ticket).unwrap();
+    other.take_back(late.ticket).unwrap();
 
     phone = Purse::new(seed(1), notes_of(&recover(&operator, &[1]).0, 0));
     operator.trade(&mut other, &mut phone, swap((2, 1), (1, 2)));

@@ -228,7 +228,7 @@ impl WithdrawRequest {
             let mut signed = purse.withdraw(rollup, Withdrawal { asset, amount, payee }, expiry)?;
             // A fresh account follows from the note that pays, which is known only now.
             let note = signed.then.spends[0];
-            purse.refuse(signed.then.ticket).expect("nothing builds on it");
+            purse.take_back(signed.then.ticket).expect("nothing builds on it");
             let withdrawal =
                 Withdrawal { asset, amount, payee: self.payee_of(purse.seed(), &note) };
             signed.then = purse.withdraw_from(rollup, &note, withdrawal, mark, expiry)?;

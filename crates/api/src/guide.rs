@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tonic::Status;
-use veil_protocol::{AbsenceProof, Digest, Nullifier};
+use veil_protocol::{AbsenceProof, ChainId, Charter, Digest, Nullifier, Signature, SigningKey};
 
 use crate::generated::gateway::{GuideReply, GuideRequest};
 
 /// The most nullifiers in one request.
 pub const GUIDED_NULLIFIERS_MAX: usize = 32;
+const ATTESTATION_DOMAIN: &str = "veil/attestation";
 
 /// The operator's nullifier set after so many batches. Once they are final, the ledger says whether
 /// it was true.
@@ -23,6 +24,8 @@ pub struct Attestation {
 pub struct Leaves {
     pub under: Attestation,
     pub proofs: Vec<AbsenceProof>,
+    /// The receipt key's, on `under`. A sequencer adds it to a builder's answer.
+    pub signature: Option<Signature>,
 }
 
 /// Where a nullifier was spent.
@@ -34,6 +37,17 @@ pub struct SpendPlace {
 }
 
 impl Leaves {
+    pub fn signed(self, chain: &ChainId, receipt_key: &SigningKey) -> Self {
+        Self { signature: Some(receipt_key.sign(ATTESTATION_DOMAIN, &(chain, self.under))), ..self }
+    }
+
+    /// Whether the attestation is the operator's own, and not just a gateway's.
+    pub fn is_signed(&self, charter: &Charter) -> bool {
+        let (key, signed) = (charter.receipt_key, (charter.chain(), self.under));
+        !charter.is_spent(&key)
+            && self.signature.is_some_and(|it| key.has_signed(ATTESTATION_DOMAIN, &signed, &it))
+    }
+
     /// Whether, if the attestation is true, none of `asked` is among the `first` nullifiers.
     pub fn rule_out(&self, asked: &[Nullifier], first: u64) -> bool {
         let Attestation { nullifiers: count, nullifier_root: root, .. } = &self.under;

@@ -42,9 +42,8 @@ impl LeafRequest {
         let proofs =
             self.nullifiers.iter().map(|nullifier| trees.nullifiers().open_leaf(nullifier));
         let proofs = proofs.collect::<Result<_, _>>()?;
-        let _ = self
-            .reply
-            .send(Leaves { under: Attestation { batches, nullifiers, nullifier_root }, proofs });
+        let under = Attestation { batches, nullifiers, nullifier_root };
+        let _ = self.reply.send(Leaves { under, proofs, signature: None });
         Ok(())
     }
 }

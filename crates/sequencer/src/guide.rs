@@ -32,9 +32,11 @@ impl Node {
 
     pub async fn leaves(&self, request: &GuideRequest) -> Result<GuideReply, Status> {
         self.check_can_guide(request.batches)?;
-        self.builders
-            .ask(|mut builder| async move { builder.open_leaves(request.clone()).await })
-            .await
+        let opened = self
+            .builders
+            .ask(|mut builder| async move { builder.open_leaves(request.clone()).await });
+        let opened: GuideReply = opened.await?;
+        Ok(GuideReply::new(&self.receipt_signer.attest(opened.parse()?)))
     }
 
     /// The leader's cores and disk are for receipts, and while it leads some follower is up.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
+use veil_api::guide::Leaves;
 use veil_node::{LedgerTip, SigningKeys};
 use veil_protocol::{
     BatchOutline, Charter, PostedAction, Promise, PublicKey, Receipt, Signature, SigningKey,
@@ -43,6 +44,11 @@ impl ReceiptSigner {
     pub fn endorse(&self, batch: &BatchOutline) -> Signature {
         let charter = self.charter();
         batch.endorse(charter.chain(), &self.key(&charter.receipt_key_at(batch.height)))
+    }
+
+    pub fn attest(&self, leaves: Leaves) -> Leaves {
+        let charter = self.charter();
+        leaves.signed(charter.chain(), &self.key(&charter.receipt_key))
     }
 
     fn key(&self, named: &PublicKey) -> Arc<SigningKey> {

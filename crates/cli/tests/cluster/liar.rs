@@ -28,12 +28,20 @@ pub struct Lies {
     /// An encoded list of excerpts.
     pub spends: fn(&mut Vec<u8>),
     pub leaves: fn(&mut Leaves),
+    /// They are then signed anew, which takes more than a gateway has.
+    pub signs_leaves: bool,
     /// The answer to an action, last of all.
     pub outcome: fn(&mut Outcome),
 }
 
-pub const TRUTH: Lies =
-    Lies { promise: |_| (), lookups: |_| (), spends: |_| (), leaves: |_| (), outcome: |_| () };
+pub const TRUTH: Lies = Lies {
+    promise: |_| (),
+    lookups: |_| (),
+    spends: |_| (),
+    leaves: |_| (),
+    signs_leaves: true,
+    outcome: |_| (),
+};
 
 #[derive(Clone)]
 struct Liar {
@@ -94,6 +102,9 @@ impl Gateway for Liar {
         let mut leaves =
             self.honest.clone().open_leaves(request.into_inner()).await?.get_ref().parse()?;
         (self.lies.leaves)(&mut leaves);
+        if self.lies.signs_leaves {
+            leaves = leaves.signed(&self.chain, &self.key);
+        }
         Ok(Response::new(proto::GuideReply::new(&leaves)))
     }
 

@@ -140,15 +140,18 @@ fn a_gateway_can_invent_nothing_and_a_spend_that_it_hides_comes_to_light() {
         );
     }
 
-    // A false set can pass only while it is of batches that are not final.
+    // A false set can pass only with the receipt key, and while it is of batches that are not final.
     let of_the_next_batch = |leaves: &mut Leaves| {
         forge(leaves);
         leaves.under.batches += 1;
     };
     let careless = Lies { spends: hide, leaves: of_the_next_batch, ..TRUTH };
     let careful = Lies { lookups: |spends| spends.fill(Default::default()), ..careless };
-    let [careless, careful] =
-        [careless, careful].map(|lies| runtime.block_on(serve_lies(&cluster, lies)));
+    let keyless = Lies { signs_leaves: false, ..careful };
+    let [careless, careful, keyless] =
+        [careless, careful, keyless].map(|lies| runtime.block_on(serve_lies(&cluster, lies)));
+    let seen = look(&cluster, "unmoved", &phrase, Some(&keyless));
+    assert_eq!((&seen.total, &seen.history), (&truth.total, &truth.history));
     assert_eq!(look(&cluster, "tipped-off", &phrase, Some(&careless)).total, truth.total);
     let misled = look(&cluster, "misled", &phrase, Some(&careful));
     assert!(!misled.read_whole_batches && misled.total != truth.total);

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use veil_api::guide::{Attestation, GUIDED_NULLIFIERS_MAX, Leaves};
 use veil_api::ledger::{BatchHead, Excerpt, Item, ProvenExcerpt, ScanLeg, Summary};
-use veil_protocol::{ChainId, NoteKeys, Nullifier, PublicKey, Seed};
+use veil_protocol::{ChainId, Charter, NoteKeys, Nullifier, PublicKey, Seed};
 
 use crate::note::are_both_own;
 use crate::{BadAnswer, Mark, OwnedNote};
@@ -94,7 +94,11 @@ impl<G: Guide> Inquiry<'_, G> {
 
     /// Has the operator show that no final batch spent any of `notes`. Returns what it attested of
     /// later batches to do so, which only their settlement can confirm.
-    pub async fn rule_out(&self, notes: &[Nullifier]) -> Result<Vec<Attestation>, Unguided> {
+    pub async fn rule_out(
+        &self,
+        notes: &[Nullifier],
+        charter: &Charter,
+    ) -> Result<Vec<Attestation>, Unguided> {
         let answers = in_parts(notes, |part| self.guide.open_leaves(part, self.batches)).await?;
         let mut later = Vec::new();
         for (leaves, part) in answers.iter().zip(notes.chunks(GUIDED_NULLIFIERS_MAX)) {
@@ -102,6 +106,10 @@ impl<G: Guide> Inquiry<'_, G> {
             let can_be_true = is_later || leaves.under == self.summary.attestation(self.batches);
             if !can_be_true || !leaves.rule_out(part, self.summary.nullifiers) {
                 return Err(Unguided::Lied(BadAnswer::HiddenSpend));
+            }
+            // Not called a lie, as the receipt key may just have been replaced.
+            if is_later && !leaves.is_signed(charter) {
+                return Err(Unguided::Silent);
             }
             later.extend((is_later && !later.contains(&leaves.under)).then_some(leaves.under));
         }

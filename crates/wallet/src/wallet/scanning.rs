@@ -189,7 +189,7 @@ impl Wallet {
             return Err(Unguided::Silent);
         }
         let unspent = Vec::from_iter(after.nullifiers().filter(|note| !spent.contains(note)));
-        let attestations = inquiry.rule_out(&unspent).await?;
+        let attestations = inquiry.rule_out(&unspent, &self.rollup().charter()).await?;
         Ok((excerpts, attestations))
     }
 

@@ -1,12 +1,13 @@
 //! The only use of time in the ledger: the leader logs a call for each block.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::{Instant, sleep_until};
 use veil_chain::{Refusal, Transaction};
 use veil_protocol::{Encoded, Genesis};
 use veil_replication::Replica;
 
+use crate::group_time::GroupTime;
 use crate::machine::{Command, Output, Shared};
 
 /// Calls for a block every block time, whenever this replica leads. Returns only if the chain
@@ -16,6 +17,7 @@ pub async fn call_for_blocks(
     upgrade: Option<&Transaction>,
     replica: &Replica<Output>,
     shared: &Shared,
+    time: &GroupTime,
 ) -> Refusal {
     let block_time = genesis.block_time();
     let mut leadership = replica.leadership();
@@ -27,7 +29,7 @@ pub async fn call_for_blocks(
             shared.view().map_or_else(Instant::now, |view| view.last_block_at.into()) + block_time;
         while leadership.borrow().leading == Some(term) {
             sleep_until(due).await;
-            if let Some(call) = call_for_block(upgrade, shared) {
+            if let Some(call) = call_for_block(upgrade, shared, time, block_time) {
                 match replica.propose_in(term, call.encode().into()).await {
                     // An earlier leader's upgrade may have come first.
                     Ok(Output::Upgrade(Err(refusal))) if refusal != Refusal::OtherRules => {
@@ -43,12 +45,19 @@ pub async fn call_for_blocks(
 }
 
 /// `None` while the ledger is stalled.
-fn call_for_block(upgrade: Option<&Transaction>, shared: &Shared) -> Option<Command> {
+fn call_for_block(
+    upgrade: Option<&Transaction>,
+    shared: &Shared,
+    time: &GroupTime,
+    block_time: Duration,
+) -> Option<Command> {
     let status = &shared.view()?.status;
     if status.charter.since.is_none() {
         return upgrade.cloned().map(Command::Upgrade);
     }
-    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let due = status.pace.map(|mark| mark.time_of(status.head.height + 1, block_time));
+    let due = due.and_then(|due| due.duration_since(SystemTime::UNIX_EPOCH).ok());
+    let unix_ms = time.unix_ms(due.map(|due| due.as_millis() as u64));
     let call = Command::TimedBlock { revision: status.revision, head: status.head.hash(), unix_ms };
     (!status.settings.stalled).then_some(call)
 }

@@ -9,6 +9,7 @@
 mod archive;
 mod barred;
 mod clock;
+mod group_time;
 mod index;
 mod indexing;
 mod ledger;
@@ -140,7 +141,7 @@ pub async fn run_with(
     let replicating = async {
         tokio::select! {
             () = shutdown.cancelled() => Ok(()),
-            refusal = clock::call_for_blocks(&genesis, upgrade.as_ref(), &replica, &shared) => {
+            refusal = clock::call_for_blocks(&genesis, upgrade.as_ref(), &replica, &shared, &peers.time) => {
                 Err(Error::UpgradeRefused(refusal))
             }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),

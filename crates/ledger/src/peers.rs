@@ -7,6 +7,8 @@ use veil_api::ledger::proto::ledger_client::LedgerClient;
 use veil_replication::Leadership;
 use veil_rpc::{Channel, Identity, Role, Route, caller_role};
 
+use crate::group_time::GroupTime;
+
 pub type Stub = LedgerClient<Channel>;
 
 #[derive(Clone)]
@@ -14,6 +16,7 @@ pub struct Peers {
     members: Vec<Stub>,
     own: usize,
     leadership: watch::Receiver<Leadership>,
+    pub time: GroupTime,
 }
 
 impl Peers {
@@ -28,6 +31,7 @@ impl Peers {
             members: members.iter().map(connect).collect::<Result<_, _>>()?,
             own,
             leadership,
+            time: GroupTime::default(),
         })
     }
 

@@ -18,6 +18,7 @@ use veil_chain::Transaction;
 use veil_disk::{free_disk_bytes, total_disk_bytes};
 use veil_replication::Need;
 
+use crate::group_time::GroupTime;
 use crate::peers::{Peers, Stub};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -80,7 +81,8 @@ impl Room {
             set_lacking(Need::Room, own < TRADES_PERCENT);
             set_lacking(Need::RoomForPosts, own < POSTS_PERCENT);
 
-            let members = join_all(peers.others().map(|peer| self.ask(peer))).await;
+            let members = peers.others().enumerate().map(|it| self.ask(it, &peers.time));
+            let members = join_all(members).await;
             let (was_short, group) = (self.is_short(), of_group(members, peers.leader()));
             self.group.store(group, Relaxed);
             match (was_short, self.is_short()) {
@@ -92,10 +94,12 @@ impl Room {
         }
     }
 
-    async fn ask(&self, peer: Option<Stub>) -> Option<u32> {
+    async fn ask(&self, (member, peer): (usize, Option<Stub>), time: &GroupTime) -> Option<u32> {
         let Some(mut peer) = peer else { return Some(self.own_percent()) };
         let reply = timeout(CHECK_INTERVAL, peer.get_room(RoomRequest {})).await;
-        Some(reply.ok()?.ok()?.into_inner().reserve_percent)
+        let reply = reply.ok()?.ok()?.into_inner();
+        time.hear(member, reply.unix_ms);
+        Some(reply.reserve_percent)
     }
 }
 

@@ -16,6 +16,7 @@ use veil_chain::{Hash, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
 use veil_replication::Replica;
 
+use crate::group_time::own_unix_ms;
 use crate::index::{Index, Scans};
 use crate::ledger::AdminError;
 use crate::limits::{BATCH, Meter, PAGE, cost_of, items_in};
@@ -107,7 +108,8 @@ impl ledger_server::Ledger for Service {
 
     async fn get_room(&self, request: Request<proto::RoomRequest>) -> Reply<proto::RoomReply> {
         self.meter.charge(&request, 0)?;
-        Ok(Response::new(proto::RoomReply { reserve_percent: self.room.own_percent() }))
+        let (reserve_percent, unix_ms) = (self.room.own_percent(), own_unix_ms());
+        Ok(Response::new(proto::RoomReply { reserve_percent, unix_ms }))
     }
 
     async fn get_latest_headers(

@@ -1,4 +1,4 @@
-//! When blocks were made, by the clock of the replica that led. No rule depends on it.
+//! When blocks were made, by the median of the replicas' clocks. No rule depends on it.
 //!
 //! Blocks come at a steady pace, so only those that break it are listed. Every client fetches the whole
 //! list, which shows no replica the blocks that it cares about.

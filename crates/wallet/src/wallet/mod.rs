@@ -16,6 +16,7 @@ mod entries;
 mod error;
 mod exit;
 mod exposure;
+mod fill_times;
 mod flight;
 mod funding;
 mod grievances;

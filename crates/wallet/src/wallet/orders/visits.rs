@@ -314,6 +314,7 @@ impl Wallet {
             let order = self.tracked_mut(report.id).expect("it was just found or added");
             order.hear(&Report { note, ..report.clone() });
         }
+        self.date_fills(client, reports).await;
         Ok(())
     }
 

@@ -21,8 +21,8 @@ const BLOCK_SLACK: Duration = Duration::from_secs(20);
 const REVIEW_BLOCKS: u32 = 10;
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
-/// A batch that takes longer to fill is on a chain so quiet that waiting would hide little.
-const SEALING_PATIENCE: Duration = Duration::from_secs(20);
+/// A working operator seals even a quiet batch within twelve.
+pub(super) const SEALING_BLOCKS: u32 = 24;
 const RANDOM_PAUSE_MAX: Duration = Duration::from_secs(4);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
@@ -88,16 +88,19 @@ impl Connection {
     async fn reach(&self, goal: Goal) -> Result<(), Error> {
         let block_time = self.rollup.genesis().block_time();
         match goal {
-            Goal::Block(seen) => {
-                let next = timeout(2 * block_time + BLOCK_SLACK, self.other_head(*seen)).await;
-                next.map_err(|_| Error::LedgerStalled)?
-            }
+            Goal::Block(seen) => self.next_block(*seen).await,
             Goal::Finality(seen) => self.other_head(*seen).await,
             Goal::TakenIn(notes) => self.taken_in(&notes).await,
             Goal::Settled(receipt, scanned) => self.settled(&receipt, scanned).await,
             Goal::InboxDrained => self.inbox_drained().await,
             Goal::Distance(batch) => {
-                let _ = timeout(SEALING_PATIENCE, self.sealed(batch)).await;
+                tokio::select! {
+                    sealed = self.sealed(batch) => sealed?,
+                    passed = self.blocks_pass(SEALING_BLOCKS) => {
+                        passed?;
+                        return Err(Error::OperatorDown("it seals no batch".into()));
+                    }
+                }
                 sleep(block_time.min(RANDOM_PAUSE_MAX).mul_f64(rand::random())).await;
                 Ok(())
             }
@@ -120,6 +123,22 @@ impl Connection {
         }
     }
 
+    async fn next_block(&self, seen: LedgerStatus) -> Result<(), Error> {
+        let patience = 2 * self.rollup.genesis().block_time() + BLOCK_SLACK;
+        timeout(patience, self.other_head(seen)).await.map_err(|_| Error::LedgerStalled)?
+    }
+
+    /// Returns after `count` blocks, and no sooner than a slow machine could need.
+    async fn blocks_pass(&self, count: u32) -> Result<(), Error> {
+        let (mut status, started) = (self.ledger.status().await?, Instant::now());
+        let last = status.head.height + count;
+        while status.head.height < last || started.elapsed() < BLOCK_SLACK {
+            self.next_block(status).await?;
+            status = self.ledger.status().await?;
+        }
+        Ok(())
+    }
+
     async fn other_head(&self, seen: LedgerStatus) -> Result<(), Error> {
         let mut status = seen.clone();
         while status.head == seen.head {
@@ -129,7 +148,8 @@ impl Connection {
     }
 
     async fn sealed(&self, batch: u64) -> Result<(), Error> {
-        while ask(self.gateway()?.status()).await?.batches.sealed <= Some(batch) {
+        let gateway = self.gateway()?;
+        while !ask(gateway.status()).await.is_ok_and(|it| it.batches.sealed > Some(batch)) {
             sleep(POLL_PAUSE).await;
         }
         Ok(())

@@ -69,11 +69,16 @@ impl Exposures {
     /// Takes note of a move that this directory sent, whose successors may be among `held`.
     pub fn moved<'a>(&mut self, receipt: &Receipt, held: impl Iterator<Item = &'a OwnedNote>) {
         let spent: Vec<_> = receipt.promise.legs.iter().map(|leg| leg.nullifier).collect();
-        if spent.iter().any(|note| self.is_shown(note)) {
-            self.last_spent_in = Some(receipt.promise.batch);
-        }
+        self.spent_in(receipt.promise.batch, &spent);
         for note in held.filter(|note| spent.contains(&note.origin)) {
             self.notes.entry(note.nullifier()).and_modify(|it| *it = Exposure::Prepared);
+        }
+    }
+
+    /// Takes note of any device's move of `notes`.
+    pub fn spent_in(&mut self, batch: u64, notes: &[Nullifier]) {
+        if notes.iter().any(|note| self.is_shown(note)) {
+            self.last_spent_in = self.last_spent_in.max(Some(batch));
         }
     }
 

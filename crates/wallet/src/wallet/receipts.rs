@@ -238,9 +238,12 @@ impl Wallet {
             for (receipt, posted) in spends {
                 let parents = Vec::from_iter(posted.legs().iter().map(|leg| leg.nullifier()));
                 let legs = Vec::from_iter(posted.legs().iter().map(Into::into));
-                let (first, paid, height) =
-                    (legs[0], posted.withdrawal().copied(), receipt.promise.height());
-                self.record(view, receipt, legs, paid).await?.ok_or(BadAnswer::WrongAction)?;
+                let (first, paid) = (legs[0], posted.withdrawal().copied());
+                let (batch, height) = (receipt.promise.batch, receipt.promise.height());
+                let news = self.record(view, receipt, legs, paid).await?;
+                if news.ok_or(BadAnswer::WrongAction)?.activity == Activity::Move {
+                    self.state.exposures.spent_in(batch, &parents);
+                }
                 if let Some(paid) = paid {
                     self.note_withdrawn_elsewhere(first, paid, height, false);
                 }

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use veil_protocol::{AccountId, Asset, Height, Nullifier, Seed, Withdrawal};
 
-use super::awaiting::Goal;
+use super::awaiting::{Goal, SEALING_BLOCKS};
 use super::flight::{explain_own, withdrawal_in};
 use super::notes::Notes;
 use super::state::Reservation;
@@ -14,7 +14,7 @@ use crate::planner::{Need, Shortfall};
 use crate::recovery::payout_key;
 use crate::{Mark, Outgoing, OwnedNote, Purse, PurseError, Rollup, totals};
 
-/// Longer than the wait for a later batch. A withdrawal that is killed holds its notes no longer.
+/// A withdrawal that is killed holds its notes for this long, or for as long as it could have waited.
 const RESERVED_FOR: Duration = Duration::from_secs(40);
 
 enum Step {
@@ -81,7 +81,9 @@ impl Wallet {
     }
 
     pub(super) fn is_reserved_by_another(&self, note: &Nullifier) -> bool {
-        let is_anothers = |it: &&Reservation| Some(&it.intent) != self.running_name() && it.holds();
+        let rollup = self.rollup();
+        let is_anothers =
+            |it: &&Reservation| Some(&it.intent) != self.running_name() && it.holds(rollup);
         self.state.reservations.iter().filter(is_anothers).any(|it| it.notes.contains(note))
     }
 
@@ -104,7 +106,8 @@ impl Wallet {
             Reservation { intent: intent.clone(), notes: notes.into(), made_at: now() };
         self.state.reservations.push(reservation);
         let waited = self.wait_for(Goal::Distance(batch)).await;
-        self.state.reservations.retain(|it| it.intent != intent && it.holds());
+        let rollup = &self.connection.rollup;
+        self.state.reservations.retain(|it| it.intent != intent && it.holds(rollup));
         waited?;
         self.state.exposures.last_spent_in.take_if(|latest| *latest == batch);
         Ok(())
@@ -196,8 +199,9 @@ impl Wallet {
 }
 
 impl Reservation {
-    fn holds(&self) -> bool {
-        now().abs_diff(self.made_at) < RESERVED_FOR.as_secs()
+    fn holds(&self, rollup: &Rollup) -> bool {
+        let longest = RESERVED_FOR.max(rollup.genesis().block_time() * SEALING_BLOCKS);
+        now().abs_diff(self.made_at) < longest.as_secs()
     }
 }
 

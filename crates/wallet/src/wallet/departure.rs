@@ -12,17 +12,28 @@ use super::view::View;
 use super::{Amount, Error, Exited, Wallet, WithdrawRequest};
 use crate::{OwnedNote, totals};
 
-/// The longest that a slow operator can put the demands off by, beside the deadline of its receipts.
+/// A slow operator can put the demands off by this, beside the deadline of a receipt.
 const WITHDRAWING_PATIENCE: Duration = Duration::from_secs(60);
 /// An operator that says for longer that a part of it is down does not count as working.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Wallet {
     pub(super) async fn leave(&mut self, until_empty: bool) -> Result<Exited, Error> {
-        match self.leave_quietly(until_empty).await {
-            Ok(Some(pending)) => Ok(pending),
-            Err(error @ Error::ConcludedMeanwhile) => Err(error),
-            _ => self.exit(until_empty).await,
+        loop {
+            match self.leave_quietly(until_empty).await {
+                Ok(Some(pending)) => return Ok(pending),
+                Err(error) if until_empty && error.is_ledger_outage() => {
+                    self.wait_for(Goal::LedgerBack).await?;
+                }
+                // These say nothing of the operator.
+                Err(
+                    error @ (Error::ConcludedMeanwhile
+                    | Error::Ledger(_)
+                    | Error::LedgerStalled
+                    | Error::Vault(_)),
+                ) => return Err(error),
+                _ => return self.exit(until_empty).await,
+            }
         }
     }
 
@@ -31,13 +42,17 @@ impl Wallet {
         if self.connection.gateway().is_err() {
             return Ok(None);
         }
-        let Ok(view) = timeout(WITHDRAWING_PATIENCE, self.outwait_refusals()).await else {
+        let (block_time, started) = (self.rollup().genesis().block_time(), Instant::now());
+        let patience = WITHDRAWING_PATIENCE.max(block_time * DEADLINE_BLOCKS);
+        let Ok(view) = timeout(patience, self.outwait_refusals()).await else {
             return Ok(None);
         };
         let mut view = view?;
         let deadline = self.state.receipted.iter().map(|held| held.receipt.promise.deadline).min();
-        // The operator chooses a receipt's deadline, so a far one must not put the demands off.
-        let deadline = deadline.map(|it| it.min(view.height() + DEADLINE_BLOCKS));
+        // The operator chooses a receipt's deadline, and when to give it. Neither may put the demands off.
+        let overrun = started.elapsed().saturating_sub(WITHDRAWING_PATIENCE);
+        let blocks = DEADLINE_BLOCKS.saturating_sub(overrun.div_duration_f64(block_time) as Height);
+        let deadline = deadline.map(|it| it.min(view.height() + blocks));
         while self.may_settle_in_time(&view, deadline) {
             if !until_empty {
                 return self.exited(&view).await.map(Some);
@@ -56,10 +71,16 @@ impl Wallet {
 
     /// Showing notes to everyone cannot be undone, so a refusal that passes is no reason for it.
     async fn outwait_refusals(&mut self) -> Result<View, Error> {
-        let started = Instant::now();
+        let (mut refused_at, mut was_silent) = (None, false);
         loop {
             match self.withdraw_everything().await {
-                Err(error) if may_pass(&error, started.elapsed()) => {
+                // The wallet's own link may have been down, which the ledger's answer to a second try rules out.
+                Err(Error::OperatorDown(_) | Error::Unknown | Error::Blocked) if !was_silent => {
+                    was_silent = true;
+                }
+                Err(error)
+                    if may_pass(&error, refused_at.get_or_insert_with(Instant::now).elapsed()) =>
+                {
                     self.wait_for(Goal::AnotherTry).await?;
                 }
                 result => return result,
@@ -119,6 +140,7 @@ fn may_pass(error: &Error, tried_for: Duration) -> bool {
     match error {
         Error::Unproven(cause) => may_pass(cause, tried_for),
         Error::SpentElsewhere | Error::Withdrawing => true,
+        Error::DepositArriving => tried_for < OUTAGE_PATIENCE,
         Error::Refused(Refusal::Unavailable { cause, .. }) => match cause {
             Overloaded | RateLimited | ProvingBacklog | PostingBacklog => true,
             WindingDown => false,

@@ -8,7 +8,9 @@ def scenario():
         (payer,) = c.funded(payer="100 USDC 1 FEE")
         shop = c.wallet("shop")
         payer("faucet", 7, "ETH", "--wait")
-        early, late, alone, typist = (payer.copy(name) for name in ("early", "late", "alone", "typist"))
+        early, late, alone, typist = (
+            payer.copy(name) for name in ("early", "late", "alone", "typist")
+        )
         requests = [
             ("withdraw", 10, "USDC", "--to", shop.account, "--request-id", "a"),
             ("withdraw", 10, "USDC", "--to", shop.account, "--request-id", "b"),

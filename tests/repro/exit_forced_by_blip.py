@@ -40,9 +40,15 @@ def scenario():
             is_down.clear()
         left = finish(child)
         server.stop(0)
-        print(left.err, {k: left.json.get(k) for k in ("outcome", "withdrawn", "demanded", "warnings")})
+        print(
+            left.err,
+            {k: left.json.get(k) for k in ("outcome", "withdrawn", "demanded", "warnings")},
+        )
         shown = amounts(left.json.get("demanded", []))
-        check(not shown, f"the exit showed notes of {show(shown)} to everyone, though the operator worked")
+        check(
+            not shown,
+            f"the exit showed notes of {show(shown)} to everyone, though the operator worked",
+        )
         return "no note was shown"
 
 

@@ -106,19 +106,30 @@ pub fn show(
     command: &Command,
     effect: &Effect,
     cost: &Cost,
+    usable: bool,
 ) -> anyhow::Result<Shown<EffectRow>> {
-    let (request, usable) = (&command.request, command.wait);
+    let request = &command.request;
     Ok(match (effect, request) {
         (Effect::Minted(funds), _) => {
             let when = if usable { "now" } else { "with the next block" };
-            funded(rollup, command, funds, |funds| format!("{funds} in the ledger account {when}."))
+            funded(rollup, request, funds, usable, |funds| {
+                format!("{funds} in the ledger account {when}.")
+            })
         }
         (Effect::Deposited(funds), _) => {
-            let when = if usable { "now" } else { "once three more blocks make it final" };
-            funded(rollup, command, funds, |it| format!("Deposited {it}. It can be traded {when}."))
+            let when = match (usable, command.wait) {
+                (true, _) => "now",
+                (false, true) => "once the operator has taken it in, which was not asked",
+                (false, false) => "once three more blocks make it final",
+            };
+            funded(rollup, request, funds, usable, |it| {
+                format!("Deposited {it}. It can be traded {when}.")
+            })
         }
-        (Effect::Transferred(funds), Request::Transfer(request)) => {
-            funded(rollup, command, funds, |it| format!("Paid {it} to {}.", Address(request.payee)))
+        (Effect::Transferred(funds), Request::Transfer(terms)) => {
+            funded(rollup, request, funds, usable, |it| {
+                format!("Paid {it} to {}.", Address(terms.payee))
+            })
         }
         (Effect::Withdrew(withdrawn), Request::Withdraw(request)) => {
             withdrew(rollup, request, withdrawn, usable).map(EffectRow::Withdrew)
@@ -166,11 +177,12 @@ pub fn show(
 
 fn funded(
     rollup: &Rollup,
-    command: &Command,
+    request: &Request,
     moved: &Totals,
+    usable: bool,
     sentence: impl FnOnce(String) -> String,
 ) -> Shown<EffectRow> {
-    let asked = match &command.request {
+    let asked = match request {
         Request::Transfer(request) => [(request.asset, request.amount)].into(),
         Request::Deposit(Some(funds)) => funds.clone(),
         _ => Default::default(),
@@ -185,7 +197,7 @@ fn funded(
     if !missing.is_empty() {
         text += &format!("\nThat is {} less than was asked for.", Funds::sentence(&missing));
     }
-    Shown { value: EffectRow::Funded(Funded { funds, missing, usable: command.wait }), text }
+    Shown { value: EffectRow::Funded(Funded { funds, missing, usable }), text }
 }
 
 pub fn in_hex(receipts: &[Receipt]) -> Vec<String> {

@@ -136,12 +136,13 @@ pub fn judge(
     outcome: Outcome,
     finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
 ) -> Result<(Shown<Done<EffectRow>>, Untold), Failure> {
-    let Outcome { result, verdict, repeated, cost, ended_orders, warnings, untold } = outcome;
+    let Outcome { result, verdict, repeated, usable, cost, ended_orders, warnings, untold } =
+        outcome;
     let (fee, moves) =
         (Funds::new(rollup, Asset::FEE, cost.fee.into()), effects::in_hex(&cost.moves));
     let ended_orders: Vec<_> = ended_orders.iter().map(ToString::to_string).collect();
     let show = |effect| {
-        let mut shown = effects::show(rollup, command, &effect, &cost)?;
+        let mut shown = effects::show(rollup, command, &effect, &cost, usable)?;
         finish(&effect, &mut shown.text).map(|()| shown)
     };
     let (cause, verdict, untold) = match result.map(show) {

@@ -2,13 +2,14 @@
 
 use std::cell::OnceCell;
 use std::ffi::OsStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
+use veil_disk::durable;
 use veil_protocol::{Asset, Slot};
 use veil_rpc::NodeUrl;
 use veil_wallet::{Amount, Connection, Error, Rollup, Totals, Vault, VaultError, Wallet};
@@ -90,10 +91,16 @@ impl Session {
         Ok(Vault::open_unlocked(&self.dir, self.passphrase(false)?)?)
     }
 
-    pub fn create(&self, phrase: &str) -> anyhow::Result<Vault> {
+    /// Makes a wallet. A file at `mark` is made first, unless the wallet cannot be.
+    pub fn create(&self, phrase: &str, mark: Option<&Path>) -> anyhow::Result<Vault> {
         self.require_target()?;
         ensure!(!Vault::exists(&self.dir), VaultError::Exists(self.dir.clone()));
-        let vault = Vault::create(&self.dir, self.passphrase(true)?, phrase)?;
+        let passphrase = self.passphrase(true)?;
+        if let Some(mark) = mark.filter(|_| !passphrase.is_empty()) {
+            durable::create_dir(&self.dir)?;
+            durable::write(mark, &[])?;
+        }
+        let vault = Vault::create(&self.dir, passphrase, phrase)?;
         self.remember_target();
         Ok(vault)
     }

@@ -91,8 +91,7 @@ impl Wallet {
         self.intent().refusal().map_or(Ok(self.intent().moved()), |refusal| Err(refusal.into()))
     }
 
-    /// The calls that take `funds`, or else everything, out of the wallet's accounts. A fresh account
-    /// gets its gas from the faucet, as gas from another would show that they have one owner.
+    /// The calls that take `funds`, or else everything, out of the wallet's accounts.
     async fn draw(
         &mut self,
         view: &View,
@@ -101,21 +100,8 @@ impl Wallet {
     ) -> Result<Vec<(AccountId, Call)>, Error> {
         let accounts = self.accounts_ahead(view).await?.each;
         let held = Vec::from_iter(accounts.iter().map(AccountAhead::available));
-        let mut calls = Vec::new();
-        for (index, share) in shares(funds, &held) {
-            let (sender, mut held) = (accounts[index].id, held[index].clone());
-            let mut made = call(&share, &held);
-            if index > 0 && matches!(made, Err(Error::AccountShort { asset: Asset::FEE, .. })) {
-                add(&mut held, [(Asset::FEE, gas::FAUCET_ALLOWANCE.into())]);
-                calls.push((sender, Call::Faucet(Vec::new())));
-                made = call(&share, &held);
-            }
-            match made {
-                Err(Error::NothingToDeposit) => {}
-                made => calls.push((sender, made?)),
-            }
-        }
-        if calls.is_empty() { Err(Error::NothingToDeposit) } else { Ok(calls) }
+        let calls = calls_drawing(funds, &held, call)?.into_iter();
+        Ok(calls.map(|(index, call)| (accounts[index].id, call)).collect())
     }
 
     /// Returns when every deposit so far can be traded, or has come to nothing.
@@ -131,7 +117,11 @@ impl Wallet {
             view = self.glance_at_ledger().await?;
         }
         let queued: Vec<_> = view.notes().filter(|note| view.is_queued(note)).cloned().collect();
-        if queued.is_empty() || self.connection.gateway().is_err() {
+        if queued.is_empty() {
+            return Ok(());
+        }
+        if self.connection.gateway().is_err() {
+            self.running.iter_mut().for_each(|running| running.is_usable = false);
             return Ok(());
         }
         self.wait_for(Goal::TakenIn(queued)).await
@@ -140,6 +130,40 @@ impl Wallet {
 
 fn takes_deposits(view: &View) -> Result<(), Error> {
     if view.ledger.head.frozen { Err(Error::Frozen) } else { Ok(()) }
+}
+
+/// The calls of the accounts that hold `held`, by their numbers. A fresh account gets its gas from the
+/// faucet, as gas from another would show that they have one owner.
+fn calls_drawing(
+    funds: Option<&Wanted>,
+    held: &[Totals],
+    call: impl Fn(&Wanted, &Totals) -> Result<Call, Error>,
+) -> Result<Vec<(usize, Call)>, Error> {
+    let draw_on = |held: &[Totals]| {
+        let mut calls = Vec::new();
+        for (index, share) in shares(funds, held) {
+            let mut held = held[index].clone();
+            let mut made = call(&share, &held);
+            if index > 0 && matches!(made, Err(Error::AccountShort { asset: Asset::FEE, .. })) {
+                add(&mut held, [(Asset::FEE, gas::FAUCET_ALLOWANCE.into())]);
+                calls.push((index, Call::Faucet(Vec::new())));
+                made = call(&share, &held);
+            }
+            match made {
+                Err(Error::NothingToDeposit) => {}
+                made => calls.push((index, made?)),
+            }
+        }
+        if calls.is_empty() { Err(Error::NothingToDeposit) } else { Ok(calls) }
+    };
+    let is_exact = funds.is_some_and(|funds| funds.values().all(|amount| *amount != Amount::All));
+    draw_on(held).or_else(|error| match error {
+        // The first account has no gas, and the others may do without it.
+        Error::AccountShort { asset: Asset::FEE, .. } if is_exact => {
+            draw_on(&[&[Totals::new()], &held[1..]].concat()).map_err(|_| error)
+        }
+        _ => Err(error),
+    })
 }
 
 /// What to take from each of the accounts that hold `held`, by their numbers. It uses one alone if it
@@ -257,6 +281,21 @@ mod tests {
         assert_eq!(drawn(Amount::Units(25)), [(1, Some(10)), (2, Some(15))]);
         assert_eq!(drawn(Amount::Units(40)), [(0, Some(10)), (1, Some(10)), (2, Some(20))]);
         assert_eq!(drawn(Amount::All), [(0, None), (1, None), (2, None)]);
+    }
+
+    #[test]
+    fn a_fresh_account_pays_if_the_first_has_the_funds_and_no_gas() {
+        let (held, settings) =
+            ([10, 8].map(|it| Totals::from([(Asset(1), it)])), Settings::default());
+        let senders = |units| {
+            let deposit =
+                |funds: &Wanted, held: &Totals| affordable_deposit(funds, held, &settings);
+            let calls =
+                calls_drawing(Some(&[(Asset(1), Amount::Units(units))].into()), &held, deposit);
+            calls.map(|calls| Vec::from_iter(calls.into_iter().map(|(index, _)| index)))
+        };
+        assert_eq!(senders(8).unwrap(), [1, 1]);
+        assert!(matches!(senders(9), Err(Error::AccountShort { asset: Asset::FEE, .. })));
     }
 
     #[test]

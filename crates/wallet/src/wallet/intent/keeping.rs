@@ -62,7 +62,7 @@ impl Wallet {
 
     /// Makes the intent for `command` the running one: an earlier run's, or else a new one.
     pub(super) fn take_up(&mut self, command: Command) -> Result<Option<Claim>, Error> {
-        let Command { request, id, .. } = command;
+        let Command { request, id, wait } = command;
         let (name, claim, repeated) = match &id {
             Some(id) => (self.request_name(id), None, self.intent_of(id)?.is_some()),
             None => match self.abandoned(&request)? {
@@ -81,7 +81,7 @@ impl Wallet {
             }
             self.state.intents.push(intent);
         }
-        self.running = Some(Running { name, repeated });
+        self.running = Some(Running { name, repeated, is_usable: wait });
         self.recall_running()?;
         if !self.is_repeat(&request, self.intent()) {
             self.running = None;

@@ -121,6 +121,8 @@ pub(in crate::wallet) struct Running {
     pub name: String,
     /// It took an intent over, and has itself started nothing.
     pub repeated: bool,
+    /// As in [`Outcome`].
+    pub is_usable: bool,
 }
 
 impl SavedRefusal {

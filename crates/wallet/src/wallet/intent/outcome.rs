@@ -20,6 +20,8 @@ pub struct Outcome {
     pub verdict: Verdict,
     /// An earlier run did the work, and this one only finished or reported it.
     pub repeated: bool,
+    /// It has waited until its funds can be used. Of a deposit, only the operator can say that.
+    pub usable: bool,
     /// The moves that it paid for, whatever the verdict.
     pub cost: Cost,
     /// The orders that it took off a book, whatever the verdict.
@@ -142,8 +144,8 @@ impl Outcome {
 
     /// Of one that paid for no move and ended no order.
     pub(in crate::wallet) fn undone(error: Error, verdict: Verdict) -> Self {
-        let (repeated, cost, ended_orders, warnings, untold) = Default::default();
-        Self { result: Err(error), verdict, repeated, cost, ended_orders, warnings, untold }
+        let (repeated, usable, cost, ended_orders, warnings, untold) = Default::default();
+        Self { result: Err(error), verdict, repeated, usable, cost, ended_orders, warnings, untold }
     }
 
     /// Counts as reporting it, for a caller that keeps nothing across a crash.

@@ -211,6 +211,16 @@ impl Wallet {
             }
         }
         let warnings = std::mem::take(&mut *self.warnings.lock());
-        Outcome { result, verdict, repeated, cost, ended_orders, warnings, untold: Untold(None) }
+        let usable = self.running.as_ref().is_some_and(|running| running.is_usable);
+        Outcome {
+            result,
+            verdict,
+            repeated,
+            usable,
+            cost,
+            ended_orders,
+            warnings,
+            untold: Untold(None),
+        }
     }
 }

@@ -17,7 +17,12 @@ fn open(dir: &Path, starts_under: StartingRules, snapshot: Option<&Path>) -> Led
 
 impl Ledger {
     fn sign(&self, who: &str, nonce: u64, call: Call) -> Transaction {
-        Transaction::sign_afresh(&key(who), &self.head().rules().chain, nonce, call)
+        Transaction::sign_variant(
+            (&key(who), rand::random()),
+            &self.head().rules().chain,
+            nonce,
+            call,
+        )
     }
 
     /// The answer to `transaction`, or what became of it in the next block.

@@ -8,6 +8,7 @@ pub mod campaign;
 mod check;
 mod cluster;
 mod customers;
+mod daemon;
 mod files;
 mod makers;
 mod orders;

@@ -122,7 +122,7 @@ impl Run<'_> {
         let mut customers = None;
         if self.schedule.has(Scenario::KillWallets) {
             let Self { cluster, probes, dir, commands, schedule, .. } = *self;
-            customers = Some(Customers::fund(cluster, probes, dir, commands, schedule.seed).await?);
+            customers = Some(Customers::fund(cluster, probes, dir, commands, schedule).await?);
         }
         let mut makers = None;
         if self.schedule.has(Scenario::KillMakers) {
@@ -143,7 +143,10 @@ impl Run<'_> {
             )
         });
         // A race takes about ten blocks from its deposits to its retries, so these span the storm.
-        let races = (0..STORM.end as u32).map(async |round| {
+        // A restored ledger would lose the deposits of the later ones.
+        let rounds =
+            if self.schedule.has(Scenario::RestoreGroup) { STORM.start } else { STORM.end };
+        let races = (0..rounds as u32).map(async |round| {
             sleep_until(first_trade + self.options.block_time * round).await;
             self.probes.race(round).await
         });

@@ -72,6 +72,16 @@ const BUILDER_PARTNERS: [Scenario; 5] = {
     use Scenario::*;
     [KillLeader, Reorgs, WipeDisk, CrashProvers, KillAll]
 };
+/// These seeds play the faults of a whole group's disks, in the same way.
+const RECOVERY_SEEDS: Range<u64> = 600..636;
+const RECOVERY_SCENARIOS: [Scenario; 3] =
+    [Scenario::SpreadDamage, Scenario::MissingMount, Scenario::RestoreGroup];
+const RECOVERY_PARTNERS: [Scenario; 3] =
+    [Scenario::DropReplies, Scenario::LoseGateway, Scenario::CrashProvers];
+/// A backup is restored only once a later batch is final.
+const TRADING_BLOCKS_WITH_RESTORE: f64 = 54.0;
+/// These seeds are those of wallet commands, with devices that race each other.
+const RACE_SEEDS: Range<u64> = 700..724;
 /// These seeds do the same to makers' bots and daemons.
 const MAKER_SEEDS: Range<u64> = 500..524;
 const MAKER_PARTNERS: [&[Scenario]; 12] = {
@@ -174,6 +184,12 @@ pub enum Scenario {
     WipeBuilders,
     /// The posting builder is cut off from the sequencers again and again, so that two post at once.
     RivalBuilders,
+    /// A bit flips on a leader's disk, and then each follower in turn is emptied.
+    SpreadDamage,
+    /// Each member of a group starts once before its disk is mounted.
+    MissingMount,
+    /// The sequencers or the ledger's replicas all run on backups, and then on their latest data again.
+    RestoreGroup,
     /// Bots and their daemons die, hang, reconnect and cancel all.
     KillMakers,
     /// All members of the exchange are killed or paused for over 5 s.
@@ -182,6 +198,9 @@ pub enum Scenario {
     MoveExchange,
     /// The receipt key is replaced.
     RotateKey,
+    /// Two devices and a daemon share each phrase. They make equal transfers, race takers with cancels and
+    /// replacements, and show their books while actions are on their way.
+    RaceDevices,
 }
 
 /// A scenario's place in a schedule.
@@ -237,6 +256,7 @@ impl Scenario {
         match self {
             Self::StopPool | Self::StallLedger | Self::FrozenProver | Self::DryAccount => STORM,
             _ if self.spoils_groups() || BUILDER_SCENARIOS.contains(&self) => STORM,
+            Self::RestoreGroup => STORM,
             Self::Overload => OVERLOAD,
             Self::SlowLink | Self::SlowLog if alone => BURST,
             Self::SlowLink | Self::SlowLog => LONG_BURST,
@@ -260,6 +280,15 @@ impl Schedule {
         }
         if BUILDER_SEEDS.contains(&seed) {
             return Self::in_turn(seed, BUILDER_SEEDS, &BUILDER_SCENARIOS, &BUILDER_PARTNERS);
+        }
+        if RECOVERY_SEEDS.contains(&seed) {
+            return Self::in_turn(seed, RECOVERY_SEEDS, &RECOVERY_SCENARIOS, &RECOVERY_PARTNERS);
+        }
+        if RACE_SEEDS.contains(&seed) {
+            let partners =
+                WALLET_PARTNERS[(seed - RACE_SEEDS.start) as usize % WALLET_PARTNERS.len()];
+            let racing = [Scenario::KillWallets, Scenario::RaceDevices];
+            return Self::with(seed, &[&racing, partners].concat());
         }
         if WALLET_SEEDS.contains(&seed) {
             let partners =
@@ -328,6 +357,7 @@ impl Schedule {
 
     pub(crate) fn trading_blocks(&self) -> f64 {
         match self.episodes.len() {
+            _ if self.has(Scenario::RestoreGroup) => TRADING_BLOCKS_WITH_RESTORE,
             2.. if self.has(Scenario::Overload) => TRADING_BLOCKS_WITH_BACKLOG,
             2.. if self.scenarios().any(Scenario::congests) => TRADING_BLOCKS_WITH_LONG_BURST,
             _ => TRADING_BLOCKS,
@@ -371,14 +401,15 @@ mod tests {
             .chain(GROUP_SEEDS)
             .chain(WALLET_SEEDS)
             .chain(BUILDER_SEEDS)
+            .chain(RECOVERY_SEEDS)
             .map(Schedule::of_seed)
             .collect();
         play_alone_and_overlapping(&schedules, |it| it > LAST_DRAWN && it < Scenario::KillMakers);
     }
 
     #[test]
-    fn the_makers_seeds_play_each_of_their_scenarios() {
-        let schedules = Vec::from_iter(MAKER_SEEDS.map(Schedule::of_seed));
+    fn the_makers_and_racers_seeds_play_each_of_their_scenarios() {
+        let schedules = Vec::from_iter(MAKER_SEEDS.chain(RACE_SEEDS).map(Schedule::of_seed));
         play_alone_and_overlapping(&schedules, |scenario| scenario == Scenario::KillMakers);
         for &scenario in Scenario::value_variants().iter().filter(|it| **it > Scenario::KillMakers)
         {

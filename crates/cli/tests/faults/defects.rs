@@ -5,7 +5,7 @@ use std::fs;
 use veil_faults::Promise::{self, *};
 use veil_faults::record::{
     Action, Answer, Asked, Command, Fault, FaultKind, Intent, Making, Order, Outcome, Receipt,
-    Request,
+    Request, View,
 };
 use veil_faults::{Record, RunDir, check};
 
@@ -184,6 +184,12 @@ pub const IN_COMMANDS: &[(Promise, Defect)] = &[
     }),
     (WalletsShowTheLedger, |record| {
         record.commands.last_mut().unwrap().printed.balances.insert(1, 1);
+    }),
+    // A balance lacks what was deposited.
+    (BooksAddUp, |record| {
+        let last = done(record, "balance --wait");
+        (last.asked, last.printed.up_to_date) = (Asked::Glance(View::Balance), true);
+        last.printed.balances.clear();
     }),
 ];
 

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crate::record::{Record, Sighting};
+use crate::record::{FaultKind, Record, Sighting};
 
 pub(super) fn repeated_nullifiers(record: &Record) -> Vec<String> {
     let mut spent: HashSet<_> = record.chain.aged_nullifiers.iter().collect();
@@ -31,7 +31,12 @@ pub(super) fn broken_links(record: &Record) -> Vec<String> {
 /// Every block that a replica ever called final is in the export, and no replica's head went back.
 pub(super) fn undone_blocks(record: &Record) -> Vec<String> {
     let (mut heads, mut breaches) = (HashMap::new(), Vec::new());
-    for Sighting { replica, head_height, final_height, final_hash, .. } in &record.sightings {
+    let rewinds = record.faults.iter().filter(|fault| fault.kind == FaultKind::Rewound);
+    let counts = |it: &&Sighting| {
+        !rewinds.clone().any(|fault| (fault.start_ms..=fault.end_ms).contains(&it.at_ms))
+    };
+    let sightings = record.sightings.iter().filter(counts);
+    for Sighting { replica, head_height, final_height, final_hash, .. } in sightings {
         if record.chain.block_hashes.get(*final_height as usize) != Some(final_hash) {
             breaches.push(format!("ledger-{replica} called another block {final_height} final"));
         }

@@ -2,12 +2,37 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use crate::record::{Asked, Asset, Command, Funds, Outcome, Owner, Printed, Record};
+use super::service::faults_at;
+use crate::record::{
+    Asked, Asset, Command, FEE_ASSET, Funds, Intent, Outcome, Owner, Printed, Record, View,
+};
 
 /// With fewer, the run says too little about interrupted commands.
 const KILLED_AND_DONE_MIN: usize = 20;
 
+type Sums = BTreeMap<(Owner, Asset), i128>;
+
 impl Command {
+    /// What it did to holdings in the rollup, if it was done.
+    fn changes(&self) -> Vec<((Owner, Asset), i128)> {
+        match (&self.asked, self.intent().filter(|_| !self.printed.receipts.is_empty())) {
+            (Asked::Deposit(funds), _) => {
+                funds.iter().map(|it| ((self.owner, it.asset), it.amount.into())).collect()
+            }
+            (_, Some(Intent::Withdrawal(it))) => {
+                vec![((it.owner, it.asset), -i128::from(it.amount))]
+            }
+            (_, Some(Intent::Swap([maker, taker]))) => [(maker, taker), (taker, maker)]
+                .into_iter()
+                .flat_map(|(from, to)| {
+                    let amount = i128::from(from.amount);
+                    [((from.owner, from.asset), -amount), ((to.owner, from.asset), amount)]
+                })
+                .collect(),
+            (_, None) => Vec::new(),
+        }
+    }
+
     fn is_done(&self) -> bool {
         self.printed.outcome == Outcome::Done
     }
@@ -25,7 +50,9 @@ pub(super) fn leavers(record: &Record) -> HashSet<Owner> {
 
 pub(super) fn never_ended(record: &Record) -> Vec<String> {
     let is_stuck = |command: &&Command| match command.asked {
-        Asked::Look | Asked::LastBalance | Asked::ShowOrder => !command.is_done(),
+        Asked::Look | Asked::Glance(_) | Asked::LastBalance | Asked::ShowOrder => {
+            !command.is_done()
+        }
         _ => command.printed.outcome == Outcome::Unknown,
     };
     let stuck = record.commands.iter().filter(is_stuck);
@@ -46,6 +73,10 @@ pub(super) fn wrong_accounts(record: &Record) -> Vec<String> {
             Asked::Faucet(funds) => (funds, 1),
             Asked::Deposit(funds) if !leavers.contains(&command.owner) => (funds, -1),
             Asked::Withdraw(funds) => (std::slice::from_ref(funds), 1),
+            Asked::Transfer { funds, to } => {
+                *expected.entry((*to, funds.asset)).or_insert(0) += i128::from(funds.amount);
+                (std::slice::from_ref(funds), -1)
+            }
             _ => continue,
         };
         for &Funds { asset, amount } in funds {
@@ -97,6 +128,8 @@ impl Standing {
                 self.orders.insert(owner, 0);
                 return (*filled > 0).then_some("traded with nobody");
             }
+            Asked::RacedReplace => drop(self.orders.insert(owner, 0)),
+            Asked::Take { races: true, .. } => {}
             Asked::Cancel => drop(self.orders.remove(&owner)),
             Asked::RevokeAll => drop((self.offers.remove(&owner), self.orders.remove(&owner))),
             Asked::Accept([maker, _]) if !self.offers.remove(&maker.owner) => {
@@ -130,6 +163,32 @@ pub(super) fn changed_outcomes(record: &Record) -> Vec<String> {
     };
     let changed = record.commands.iter().filter(changed);
     changed.map(|command| command.breach("gave another outcome under its request id")).collect()
+}
+
+/// At any time, each device shows what the commands that were done add up to. During a fault it may
+/// say that it is not up to date.
+pub(super) fn wrong_glances(record: &Record) -> Vec<String> {
+    let (mut held, mut filled, mut breaches) = (Sums::new(), Sums::new(), Vec::new());
+    for command in record.commands.iter().filter(|command| command.is_done()) {
+        let Command { owner, ref asked, ref printed, sent_ms, ended_ms, .. } = *command;
+        for (holding, amount) in command.changes() {
+            *held.entry(holding).or_default() += amount;
+            if matches!(asked, Asked::Take { .. }) {
+                *filled.entry(holding).or_default() += amount;
+            }
+        }
+        let Asked::Glance(view) = asked else { continue };
+        let is_calm = [sent_ms, ended_ms].iter().all(|at| faults_at(record, *at).next().is_none());
+        let due = if *view == View::Fills { &filled } else { &held };
+        let due = due.range((owner, 0)..=(owner, Asset::MAX)).map(|(it, units)| (it.1, *units));
+        let counts = |(asset, units): &(Asset, i128)| *asset != FEE_ASSET && *units != 0;
+        let due = Vec::from_iter(due.filter(counts));
+        let shown = Vec::from_iter(printed.balances.clone().into_iter().filter(counts));
+        if (printed.up_to_date || is_calm) && shown != due {
+            breaches.push(command.breach(&format!("adds up to {shown:?}, not {due:?}")));
+        }
+    }
+    breaches
 }
 
 /// In the end each device shows what the ledger does, with nothing set aside.

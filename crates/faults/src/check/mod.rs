@@ -12,7 +12,7 @@ mod service;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::record::{Action, Answer, FaultKind, Record};
+use crate::record::{Action, Answer, Asked, FaultKind, Record};
 
 /// What the product promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +74,9 @@ pub enum Promise {
     /// A wallet shows the truth on any device. It is broken if a last `balance` differs from the export, or
     /// still has funds set aside.
     WalletsShowTheLedger,
+    /// It does so while actions are on their way, too. It is broken if a balance, a history or a record of fills
+    /// does not add up to the commands that were done, when it says that it is up to date or no fault is on.
+    BooksAddUp,
     /// A maker's switches work. It is broken if an order that was sent over 5 s after a switch fired, or after
     /// a cancel's answer, bought from something that was sent before it.
     SwitchesFire,
@@ -136,6 +139,7 @@ const CHECKS: &[(Promise, Check)] = &[
     (Promise::ReportedOrdersStand, commands::wrong_trades),
     (Promise::RequestIdsRepeat, commands::changed_outcomes),
     (Promise::WalletsShowTheLedger, commands::wrong_views),
+    (Promise::BooksAddUp, commands::wrong_glances),
     (Promise::SwitchesFire, makers::fills_after_switches),
     (Promise::FeedsAreWhole, makers::wrong_feeds),
     (Promise::NothingLeaks, |record| record.leaks.clone()),
@@ -181,6 +185,9 @@ impl Promise {
             | Self::ReportedOrdersStand
             | Self::RequestIdsRepeat
             | Self::WalletsShowTheLedger => !record.commands.is_empty(),
+            Self::BooksAddUp => {
+                record.commands.iter().any(|each| matches!(each.asked, Asked::Glance(_)))
+            }
             Self::SwitchesFire | Self::FeedsAreWhole => !record.making.is_empty(),
             Self::FinalIsFinal => !record.sightings.is_empty(),
             Self::RefusesInDoubt => {

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use crate::record::{Asset, Intent, Owner, Parties, Record, Settled, Side};
-
-const FEE_ASSET: Asset = 0;
+use crate::record::{Asset, FEE_ASSET, Intent, Owner, Parties, Record, Settled, Side};
 
 fn settled(record: &Record) -> impl Iterator<Item = &Settled> {
     record.chain.batches.iter().flat_map(|batch| &batch.actions)

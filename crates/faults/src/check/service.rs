@@ -27,7 +27,7 @@ pub(super) fn reaction_ms(record: &Record) -> u64 {
     NOTICE_MS + REACTION_BLOCKS * record.block_ms
 }
 
-fn faults_at(record: &Record, at_ms: u64) -> impl Iterator<Item = &Fault> {
+pub(super) fn faults_at(record: &Record, at_ms: u64) -> impl Iterator<Item = &Fault> {
     let covers = move |fault: &&Fault| {
         (fault.start_ms..=fault.end_ms + reaction_ms(record)).contains(&at_ms)
     };

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -59,10 +60,11 @@ pub(crate) fn flip_bit(dir: &Path, rng: &mut StdRng) -> Result<String> {
     let mut files = files_under(dir)?;
     files.retain(|file| file.metadata().is_ok_and(|about| about.len() > 0));
     let file = files.choose(rng).with_context(|| format!("{} is empty", dir.display()))?;
-    let mut bytes = fs::read(file)?;
-    let at = rng.random_range(0..bytes.len());
-    bytes[at] ^= 1 << rng.random_range(0..8);
-    fs::write(file, bytes)?;
+    // In place, as the file's node may be running.
+    let (open, mut byte) = (File::options().read(true).write(true).open(file)?, [0]);
+    let at = rng.random_range(0..open.metadata()?.len() as usize) as u64;
+    open.read_exact_at(&mut byte, at)?;
+    open.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], at)?;
     Ok(format!("byte {at} of {}", file.strip_prefix(dir)?.display()))
 }
 

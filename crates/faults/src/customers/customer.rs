@@ -1,27 +1,32 @@
-//! One phrase on two devices, and a note of every command that it is given.
+//! One phrase on two devices and perhaps a daemon, and a note of every command that it is given.
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
-use veil_protocol::Genesis;
+use veil_protocol::{Address, Genesis};
 use veil_wallet::Phrase;
 
 use super::terminal::{Ending, Terminal};
 use crate::cluster::{Cluster, POLL};
+use crate::daemon::{Daemon, Directory};
 use crate::files::now_ms;
 use crate::probes::Probes;
-use crate::record::{Asked, Asset, Command, Outcome, Owner, Printed};
+use crate::record::{Asked, Asset, Command, Outcome, Owner, Printed, View};
 
 /// Every customer's commands, in the order that they ended.
 pub(crate) type Log = Mutex<Vec<Command<String>>>;
 
 pub(super) struct Customer<'a> {
     pub owner: Owner,
+    pub account: Address,
     pub devices: [Device<'a>; 2],
+    phrase: String,
+    daemon: Option<Daemon>,
 }
 
 pub(super) struct Device<'a> {
@@ -56,6 +61,7 @@ impl<'a> Customer<'a> {
         rng: &mut StdRng,
     ) -> Result<Self> {
         let phrase = Phrase::generate();
+        let account = Address(phrase.seed().account_key().public());
         let (owner, phrase) = (probes.enrol(&phrase), phrase.to_string());
         let mut device = async |name: &str| {
             let [aiming, rng] = [(); 2].map(|()| StdRng::seed_from_u64(rng.random()));
@@ -63,7 +69,54 @@ impl<'a> Customer<'a> {
             let terminal = Terminal::restore(cluster, dir, &phrase, aiming).await?;
             anyhow::Ok(Device { owner, terminal, rng, log, named: Vec::new() })
         };
-        Ok(Self { owner, devices: [device("laptop").await?, device("phone").await?] })
+        let devices = [device("laptop").await?, device("phone").await?];
+        Ok(Self { owner, account, devices, phrase, daemon: None })
+    }
+
+    pub async fn start_daemon(&mut self, cluster: &Cluster, dir: &Path) -> Result<()> {
+        let directory = Directory { cluster, path: dir.join(format!("{}-daemon", self.owner)) };
+        directory.run("restore", &self.phrase).await?;
+        self.daemon = Some(directory.serve().await?);
+        Ok(())
+    }
+
+    /// Has the daemon run a command.
+    pub async fn call(&self, path: &str, mut body: Value, asked: Asked) -> Result<Printed<String>> {
+        body["request_id"] = rand::random::<u64>().to_string().into();
+        self.ask_daemon(&format!("POST {path}"), &body, asked, |_| true).await
+    }
+
+    pub async fn look_at_fills(&self) -> Result<()> {
+        let asked = Asked::Glance(View::Fills);
+        self.ask_daemon("GET /fills", &Value::Null, asked, |it| it.up_to_date).await.map(drop)
+    }
+
+    /// Repeats the call until it has an outcome that is `whole`.
+    async fn ask_daemon(
+        &self,
+        call: &str,
+        body: &Value,
+        asked: Asked,
+        whole: impl Fn(&Printed<String>) -> bool,
+    ) -> Result<Printed<String>> {
+        let (daemon, device) =
+            (self.daemon.as_ref().context("it has no daemon")?, &self.devices[0]);
+        let (sent_ms, given_up) = (now_ms(), Instant::now() + device.terminal.patience());
+        let printed = loop {
+            let (status, json) = daemon.call(call, body).await?;
+            let outcome = match status {
+                200 if whole(&Printed::of(Outcome::Done, &json)) => Outcome::Done,
+                200 | 503 | 504 => Outcome::Unknown,
+                409 => Outcome::Refused,
+                _ => Outcome::Failed,
+            };
+            if outcome != Outcome::Unknown || Instant::now() > given_up {
+                break Printed::of(outcome, &json);
+            }
+            sleep(POLL).await;
+        };
+        device.note(format!("{call} {body}"), asked, sent_ms, 0, &printed);
+        Ok(printed)
     }
 
     pub fn any_device(&mut self, rng: &mut StdRng) -> &mut Device<'a> {

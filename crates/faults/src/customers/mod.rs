@@ -2,6 +2,7 @@
 
 mod customer;
 mod pair;
+mod races;
 mod terminal;
 
 use std::fs;
@@ -15,10 +16,10 @@ use tokio::time::Instant;
 pub(crate) use self::customer::Log;
 use self::customer::{Customer, Token};
 use self::pair::Pair;
-use crate::RunDir;
 use crate::cluster::Cluster;
 use crate::probes::Probes;
 use crate::record::{Asked, Funds};
+use crate::{RunDir, Scenario, Schedule};
 
 const PAIRS: u64 = 4;
 /// Past the tokens of the load's trace.
@@ -30,6 +31,7 @@ const PLENTY: u64 = 1_000_000_000;
 pub(crate) struct Customers<'a> {
     pairs: Vec<Pair<'a>>,
     leaver: Customer<'a>,
+    are_racing: bool,
 }
 
 impl<'a> Customers<'a> {
@@ -39,23 +41,28 @@ impl<'a> Customers<'a> {
         probes: &Probes,
         run: &RunDir,
         log: &'a Log,
-        seed: u64,
+        schedule: &Schedule,
     ) -> Result<Self> {
         fs::create_dir(run.wallets())?;
         let tokens =
             |pair| [0, 1].map(|at| Token::new(&cluster.genesis, FIRST_TOKEN + 2 * pair + at));
-        let mut rng = StdRng::seed_from_u64(seed);
+        let mut rng = StdRng::seed_from_u64(schedule.seed);
+        let are_racing = schedule.has(Scenario::RaceDevices);
         let funded = (0..=2 * PAIRS).map(|at| (at, StdRng::seed_from_u64(rng.random()))).map(
             async |(at, mut rng)| {
                 let mut customer =
                     Customer::new(cluster, probes, &run.wallets(), log, &mut rng).await?;
-                fund(&mut customer, &tokens(at / 2)).await.map(|()| customer)
+                fund(&mut customer, &tokens(at / 2)).await?;
+                if are_racing {
+                    customer.start_daemon(cluster, &run.wallets()).await?;
+                }
+                anyhow::Ok(customer)
             },
         );
         let mut customers = try_join_all(funded).await?.into_iter();
         let mut next = || customers.next().expect("there are two for each pair, and one more");
         let pair = |at| Pair::new([next(), next()], tokens(at), rng.random());
-        Ok(Self { pairs: (0..PAIRS).map(pair).collect(), leaver: next() })
+        Ok(Self { pairs: (0..PAIRS).map(pair).collect(), leaver: next(), are_racing })
     }
 
     /// The exit is demanded at `storm`. The pairs trade until `end`.
@@ -64,8 +71,11 @@ impl<'a> Customers<'a> {
             tokio::time::sleep_until(storm).await;
             self.leaver.devices[0].insist("exit --wait --force", Asked::Exit).await
         };
-        tokio::try_join!(try_join_all(self.pairs.iter_mut().map(|pair| pair.trade(end))), exit)
-            .map(drop)
+        let trade = async |pair: &mut Pair<'a>| match self.are_racing {
+            true => pair.race(end).await,
+            false => pair.trade(end).await,
+        };
+        tokio::try_join!(try_join_all(self.pairs.iter_mut().map(trade)), exit).map(drop)
     }
 
     /// Repeats every request id, and then takes each device's last word on its balance.

@@ -13,11 +13,11 @@ use crate::record::{Asked, Funds, Outcome, Side};
 const AMOUNTS: std::ops::Range<u64> = 10_000..100_000;
 
 pub(super) struct Pair<'a> {
-    maker: Customer<'a>,
-    taker: Customer<'a>,
+    pub maker: Customer<'a>,
+    pub taker: Customer<'a>,
     base: Token,
     quote: Token,
-    rng: StdRng,
+    pub rng: StdRng,
 }
 
 impl<'a> Pair<'a> {
@@ -57,14 +57,14 @@ impl<'a> Pair<'a> {
         tokio::try_join!(laptop.give(&first.0, first.1), phone.give(&second.0, second.1)).map(drop)
     }
 
-    async fn withdraw(&mut self) -> Result<()> {
+    pub async fn withdraw(&mut self) -> Result<()> {
         let (funds, text) = self.some_funds();
         let device = self.maker.any_device(&mut self.rng);
         device.give(&format!("withdraw {text}"), Asked::Withdraw(funds)).await.map(drop)
     }
 
     /// The taker tries the file even if the offer was refused or revoked.
-    async fn swap(&mut self) -> Result<()> {
+    pub async fn swap(&mut self) -> Result<()> {
         let (give, get) = (self.rng.random_range(AMOUNTS), self.rng.random_range(AMOUNTS));
         let (file, home) =
             (format!("{}-{give}.json", self.maker.owner), self.rng.random_range(0..2));
@@ -129,12 +129,16 @@ impl<'a> Pair<'a> {
         self.take(sells, price).await
     }
 
-    async fn take(&mut self, maker_sells: bool, price: u64) -> Result<()> {
+    pub async fn take(&mut self, maker_sells: bool, price: u64) -> Result<()> {
+        let (line, asked) = self.take_order(maker_sells, price, false);
+        self.taker.any_device(&mut self.rng).give(&line, asked).await.map(drop)
+    }
+
+    pub fn take_order(&mut self, maker_sells: bool, price: u64, races: bool) -> (String, Asked) {
         let size = self.rng.random_range(AMOUNTS);
         let line = self.order(!maker_sells, size, price) + " --ioc";
         let (maker, base, quote) = (self.maker.owner, self.base.asset, self.quote.asset);
-        let asked = Asked::Take { maker, maker_sells, base, quote, size, price };
-        self.taker.any_device(&mut self.rng).give(&line, asked).await.map(drop)
+        (line, Asked::Take { maker, maker_sells, base, quote, size, price, races })
     }
 
     async fn revoke_all(&mut self) -> Result<()> {
@@ -142,16 +146,16 @@ impl<'a> Pair<'a> {
     }
 
     /// Room for a taker's order to fill twice.
-    fn resting_size(&mut self) -> u64 {
+    pub fn resting_size(&mut self) -> u64 {
         2 * AMOUNTS.end + self.rng.random_range(AMOUNTS)
     }
 
-    fn order(&self, sells: bool, size: u64, price: u64) -> String {
+    pub fn order(&self, sells: bool, size: u64, price: u64) -> String {
         let verb = if sells { "sell" } else { "buy" };
         format!("{verb} {size} {}/{} --price {price}", self.base.symbol, self.quote.symbol)
     }
 
-    fn some_funds(&mut self) -> (Funds, String) {
+    pub fn some_funds(&mut self) -> (Funds, String) {
         let token = if self.rng.random() { &self.base } else { &self.quote };
         let amount = self.rng.random_range(AMOUNTS);
         (Funds { asset: token.asset, amount }, format!("{amount} {}", token.symbol))

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde_json::Value;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
 use tokio::time::{Instant, sleep, timeout};
 use veil_rpc::Role;
@@ -93,7 +93,9 @@ impl<'a> Terminal<'a> {
         kill_after: Option<Duration>,
     ) -> Result<Printed<String>> {
         let (began, mut child) = (Instant::now(), self.spawn(line)?);
-        // What it prints fits a pipe, so it can be read afterwards.
+        // A history does not fit a pipe.
+        let (mut pipe, mut text) = (child.stdout.take().context("it has no output")?, Vec::new());
+        let reading = tokio::spawn(async move { pipe.read_to_end(&mut text).await.map(|_| text) });
         if timeout(kill_after.unwrap_or(self.patience()), child.wait()).await.is_ok() {
             self.start_up = self.start_up.min(began.elapsed());
             self.took.insert(verb(line).into(), began.elapsed());
@@ -102,7 +104,7 @@ impl<'a> Terminal<'a> {
         }
         let output = child.wait_with_output().await?;
         // A command that is killed after it has printed has still reported its outcome.
-        let json: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let json: Value = serde_json::from_slice(&reading.await??).unwrap_or_default();
         let outcome = match (output.status.code(), json["error"]["kind"].as_str()) {
             (Some(0) | None, None) if !json.is_null() => Outcome::Done,
             (Some(1) | None, Some("refused")) => Outcome::Refused,

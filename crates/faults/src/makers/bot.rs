@@ -11,8 +11,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::daemon::{Daemon, Directory, Feed};
 use crate::cluster::POLL;
+use crate::daemon::{Daemon, Directory, Feed};
 use crate::files::now_ms;
 use crate::record::{Making, SWITCH_MS};
 

@@ -1,7 +1,6 @@
 //! Two market makers' daemons on one phrase, and a taker who keeps buying from both.
 
 mod bot;
-mod daemon;
 
 use std::time::Duration;
 
@@ -15,9 +14,9 @@ use veil_wallet::Phrase;
 
 pub(crate) use self::bot::Log;
 use self::bot::{Bot, market};
-use self::daemon::{Daemon, Directory};
 use crate::RunDir;
 use crate::cluster::{Cluster, POLL};
+use crate::daemon::{Daemon, Directory};
 use crate::files::now_ms;
 use crate::record::Making;
 

@@ -32,6 +32,10 @@ pub enum Asked {
     Faucet(Vec<Funds>),
     Deposit(Vec<Funds>),
     Withdraw(Funds),
+    Transfer {
+        funds: Funds,
+        to: Owner,
+    },
     Exit,
     Offer,
     Revoke,
@@ -45,6 +49,8 @@ pub enum Asked {
     Replace {
         size: u64,
     },
+    /// It may meet a taker's order on its way.
+    RacedReplace,
     Cancel,
     ShowOrder,
     /// An immediate order against the maker's.
@@ -55,10 +61,22 @@ pub enum Asked {
         quote: Asset,
         size: u64,
         price: u64,
+        /// With a cancel or a replacement, so it may fill or not.
+        races: bool,
     },
+    /// While nothing that concerns the owner is under way, but not all is final.
+    Glance(View),
     /// After every other command of every customer.
     LastBalance,
     Look,
+}
+
+/// What a wallet shows. Each is read as a sum for each token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum View {
+    Balance,
+    History,
+    Fills,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,7 +104,9 @@ pub struct Printed<A: Ord = Asset> {
     pub filled: u64,
     /// Whether it took an order off the book before it was refused.
     pub ended_orders: bool,
+    /// A balance, or what the rows of a history or a record of fills add up to.
     pub balances: BTreeMap<A, i128>,
+    pub up_to_date: bool,
     /// The fields of a balance that show funds set aside or on their way.
     pub pending: Vec<String>,
 }
@@ -101,6 +121,23 @@ impl Printed<String> {
             |funds: &Value| Some((text(&funds["asset"])?, text(&funds["units"])?.parse().ok()?));
         let receipts = [json].into_iter().chain(items(&json["fills"])).map(|each| &each["receipt"]);
         let receipts = receipts.chain(items(&json["receipts"]));
+        let mut balances: BTreeMap<_, _> =
+            items(&json["balances"]).iter().filter_map(holding).collect();
+        let mut add = |asset: &Value, amount: &Value, sign: i128| {
+            let amount = text(amount).and_then(|it| it.parse::<i128>().ok());
+            if let (Some(asset), Some(amount)) = (text(asset), amount) {
+                *balances.entry(asset).or_default() += sign * amount;
+            }
+        };
+        for row in items(&json["history"]).iter().filter(|row| row["place"] == "rollup") {
+            add(&row["gave_asset"], &row["gave_amount"], -1);
+            add(&row["got_asset"], &row["got_amount"], 1);
+        }
+        for fill in items(&json["fills"]).iter().filter(|fill| fill["sequence"].is_number()) {
+            let bought = if fill["side"] == "buy" { 1 } else { -1 };
+            add(&fill["base"]["asset"], &fill["base"]["amount"], bought);
+            add(&fill["quote"]["asset"], &fill["quote"]["amount"], -bought);
+        }
         let pending = ["in_offers", "in_orders", "arriving", "exiting", "unfinished"];
         Self {
             outcome,
@@ -109,7 +146,8 @@ impl Printed<String> {
             order: text(&json["id"]),
             filled: text(&json["filled"]).and_then(|size| size.parse().ok()).unwrap_or(0),
             ended_orders: !items(&json["error"]["ended_orders"]).is_empty(),
-            balances: items(&json["balances"]).iter().filter_map(holding).collect(),
+            balances,
+            up_to_date: json["up_to_date"] == true,
             pending: pending
                 .into_iter()
                 .filter(|field| !items(&json[field]).is_empty())
@@ -119,15 +157,25 @@ impl Printed<String> {
     }
 
     fn numbered(self, genesis: &Genesis) -> Result<Printed> {
-        let Self { outcome, message, receipts, order, filled, ended_orders, balances, pending } =
-            self;
+        let Self { outcome, message, receipts, order, filled, ended_orders, .. } = self;
+        let Self { balances, up_to_date, pending, .. } = self;
         let number = |(symbol, units): (String, _)| Some((genesis.asset(&symbol)?.0, units));
         let balances = balances
             .into_iter()
             .map(number)
             .collect::<Option<_>>()
             .context("a balance names no token")?;
-        Ok(Printed { outcome, message, receipts, order, filled, ended_orders, balances, pending })
+        Ok(Printed {
+            outcome,
+            message,
+            receipts,
+            order,
+            filled,
+            ended_orders,
+            balances,
+            up_to_date,
+            pending,
+        })
     }
 }
 
@@ -172,13 +220,13 @@ pub(super) fn reported(genesis: &Genesis, commands: &[Command]) -> Result<Vec<Re
 
 impl Command {
     /// The one action that it makes in the rollup, apart from moves.
-    fn intent(&self) -> Option<Intent> {
+    pub(crate) fn intent(&self) -> Option<Intent> {
         match self.asked {
             Asked::Withdraw(Funds { asset, amount }) => {
                 Some(Intent::Withdrawal(Side { owner: self.owner, asset, amount }))
             }
             Asked::Accept(sides) => Some(Intent::Swap(sides)),
-            Asked::Take { maker, maker_sells, base, quote, size, price } => {
+            Asked::Take { maker, maker_sells, base, quote, size, price, .. } => {
                 let mut given = [(base, size), (quote, size * price)];
                 given.rotate_left(usize::from(!maker_sells));
                 let side = |owner, (asset, amount)| Side { owner, asset, amount };

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::clients::Signer;
 pub(crate) use self::clients::{PhraseRow, ProbeRow};
-pub use self::commands::{Asked, Command, Funds, Outcome, Printed};
+pub use self::commands::{Asked, Command, Funds, Outcome, Printed, View};
 pub use self::makers::{Making, SWITCH_MS};
 pub(crate) use self::orders::MARKET;
 pub use self::orders::{Fill, Order};
@@ -29,6 +29,7 @@ const RATE_MIN: u64 = 50;
 /// A trader's number.
 pub type Owner = u64;
 pub type Asset = u16;
+pub(crate) const FEE_ASSET: Asset = 0;
 pub type Nullifier = [u8; 28];
 
 /// One copy of an action that a client sent.
@@ -180,6 +181,8 @@ pub enum FaultKind {
     Overload,
     /// Nothing can settle, so trades must be refused.
     Closed,
+    /// Every replica of the ledger runs on a backup, so the blocks that they show do not count.
+    Rewound,
 }
 
 /// How one node fared.

@@ -8,6 +8,7 @@ mod ledger;
 mod mock_prover;
 mod processes;
 mod provers;
+mod recovery;
 mod upkeep;
 
 use std::time::Duration;
@@ -56,8 +57,9 @@ pub(crate) async fn play(
     let Episode { scenario, ref blocks, seed } = *episode;
     let at = |block| first_trade + cluster.genesis.block_time().mul_f64(block);
     let (start, end) = (at(blocks.start), at(blocks.end));
-    // The lone trade comes after all other traffic, and wallets and makers are killed from start to end.
-    if matches!(scenario, Scenario::LoneTrade | Scenario::KillWallets | Scenario::KillMakers) {
+    // The lone trade comes after all other traffic, and the others last from start to end.
+    use Scenario::{KillMakers, KillWallets, LoneTrade, RaceDevices};
+    if matches!(scenario, LoneTrade | KillWallets | RaceDevices | KillMakers) {
         return Ok(());
     }
     sleep_until(start).await;
@@ -99,6 +101,9 @@ impl<'a> Stage<'a> {
             RotateKey => self.rotate_receipt_key().await?,
             KillAll => self.kill_all().await,
             WipeDisk | OldDisk | FlipBit => self.damage_disk().await?,
+            SpreadDamage => self.spread_damage().await?,
+            MissingMount => self.miss_mounts().await?,
+            RestoreGroup => self.restore_group().await?,
             FullDisk => self.fill_disk().await?,
             ClockJump => self.jump_clocks().await?,
             CrashProvers => self.crash_provers().await,
@@ -116,7 +121,7 @@ impl<'a> Stage<'a> {
             StallLedger => self.stall_ledger().await?,
             DryAccount => self.dry_account().await?,
             // The traffic does the work.
-            Overload | SlowLink | SlowLog | LoneTrade | KillWallets | KillMakers => {
+            Overload | SlowLink | SlowLog | LoneTrade | KillWallets | RaceDevices | KillMakers => {
                 self.until(1.0).await
             }
         }

@@ -17,16 +17,16 @@ use veil_rpc::Role;
 
 use crate::cluster::{Cluster, POLL, list};
 
-pub(super) type Feed = WebSocketStream<TcpStream>;
+pub(crate) type Feed = WebSocketStream<TcpStream>;
 
 /// A wallet's directory.
-pub(super) struct Directory<'a> {
+pub(crate) struct Directory<'a> {
     pub cluster: &'a Cluster,
     pub path: PathBuf,
 }
 
 /// It is killed when this is dropped.
-pub(super) struct Daemon {
+pub(crate) struct Daemon {
     process: Child,
     address: String,
     authorization: String,

@@ -16,4 +16,6 @@ An owner's chance in each block is what a block takes, divided by what the flood
 **Rejected.** The bound is one of chance, and no certain one is to be had. Accounts, gas and revoked keys are free, so a flood can look exactly like many owners.
 Turns by sender lose to fresh accounts, turns by age lose to a stock of old ones, and an auction loses to the faucet.
 
-**Still open.** The faucet's own pool has no lot, so a flood there can keep out a wallet that has no gas in any account.
+**The same mistake elsewhere.** A flood could keep out the faucet call that pays an exit's gas. The wallet then sent the exit from its first account, so a stranger could make it name its owner.
+Ordinary calls now have the same lot, with up to 96 MiB more, and the wallet always uses its exit account. See `k5_a_flood_that_refills_the_pool_after_each_block_does_not_keep_an_owner_from_the_faucet`
+and `a_flood_at_the_faucet_neither_keeps_an_exit_out_nor_makes_it_name_the_owner`.

@@ -62,7 +62,7 @@ fn an_exit_withdraws_if_it_can_and_never_names_the_account_that_deposited() {
 }
 
 #[test]
-fn a_flood_that_keeps_the_exit_account_from_its_gas_does_not_keep_the_exit_out() {
+fn a_flood_at_the_faucet_neither_keeps_an_exit_out_nor_makes_it_name_the_owner() {
     let cluster = Cluster::up("--block-time 1s");
     let (alice, phrase) = cluster.trader("alice", "100 USDC 1 FEE");
     await_deposits(&[&alice]);
@@ -86,7 +86,7 @@ fn a_flood_that_keeps_the_exit_account_from_its_gas_does_not_keep_the_exit_out()
     assert!(exit.wait().unwrap().success());
     assert_eq!(tokens(&alice.json("exit --wait")), "100 USDC");
     let (named, opened) = watched(&cluster, &[&phrase]);
-    assert!(opened > 0 && named >= opened);
+    assert!(opened > 0 && named == 0);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use veil_chain::{Call, Signed};
 
 /// With those that went to the front, remedies may fill this many times their room.
 pub(super) const OVERFLOW: u64 = 2;
-/// The same under the fourth rules, with those that won a place by lot.
+/// The same under the fourth rules, with those that won a place by lot. Ordinary calls get as much more.
 pub(super) const OVERFLOW_BY_LOT: u64 = 4;
 
 /// Each kind of transaction has its own room, so that a flood of one cannot keep another out.

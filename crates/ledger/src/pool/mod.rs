@@ -161,8 +161,8 @@ impl Pool {
     }
 
     fn wins_place(&self, transaction: &Signed, luck: Luck) -> bool {
-        Lane::of(transaction) == Lane::Remedies
-            && lottery::wins(transaction, self.loads[Lane::Remedies as usize], luck)
+        let lane = Lane::of(transaction);
+        lane != Lane::Pieces && lottery::wins(transaction, self.loads[lane as usize], luck)
     }
 
     fn place_at_front(

@@ -235,6 +235,28 @@ fn k5_a_flood_of_valid_revocations_that_never_ends_does_not_keep_another_out() {
 }
 
 #[test]
+fn k5_a_flood_that_refills_the_pool_after_each_block_does_not_keep_an_owner_from_the_faucet() {
+    let mut fixture = Fixture::new();
+    let (chain, mut draws) = (fixture.head.rules().chain, 0_u128..);
+    let mut send = |Fixture { pool, head, limits, verifier }: &mut Fixture, who: &str, amounts| {
+        let asset = if who == "ann" { Asset::FEE } else { Asset(u16::MAX) };
+        let call = Call::Faucet(vec![(asset, 1); amounts]);
+        let signed = Transaction::sign(&key(who), &chain, 0, call).checked_before();
+        pool.admit(signed, head, limits, verifier, draws.next().map(u128::to_le_bytes)).is_ok()
+    };
+    let is_in = (0..50).any(|_| {
+        let mut names = (0..).map(|number| format!("flood {number}"));
+        for amounts in [100_000, 1000, 10, 1] {
+            while send(&mut fixture, &names.next().unwrap(), amounts) {}
+        }
+        send(&mut fixture, "ann", 1);
+        fixture.block_with_refusals();
+        fixture.head.nonce(&key("ann").public()) == 1
+    });
+    assert!(is_in, "a flood kept a call to the faucet out");
+}
+
+#[test]
 fn k4_a_remedy_that_finds_the_pool_full_passes_none_that_waits() {
     let mut fixture = Fixture::new();
     for who in ["flood", "ann", "bob"] {

@@ -200,8 +200,7 @@ impl Wallet {
         signed.chunks(fitting.min(REVOCATIONS_MAX)).map(|list| Call::Revoke(list.into())).collect()
     }
 
-    /// The exit account pays with the faucet's allowance. A flood can keep the faucet's call out, and
-    /// must not keep an owner in. So her first account then pays if it can, though that names her.
+    /// The exit account pays with the faucet's allowance. Any other account would name the owner.
     async fn transact_with_gas(&mut self, view: &View, mut calls: Vec<Call>) -> Result<(), Error> {
         let cost: u64 = calls.iter().map(|call| cost_of(call, &view.ledger.settings.limits)).sum();
         let accounts = self.accounts_ahead(view).await?.each;
@@ -210,13 +209,9 @@ impl Wallet {
             let funds = accounts.iter().find(|it| it.id == id).map(AccountAhead::available);
             funds.is_some_and(|funds| funds.get(&Asset::FEE) >= Some(&(2 * u128::from(cost))))
         };
-        let (mut sender, faucet) =
-            (self.exit_account(), Call::Faucet(vec![(Asset::FEE, 2 * cost)]));
+        let sender = self.exit_account();
         if !can_pay(sender) {
-            match can_pay(self.account()) && !self.has_room_for(sender, faucet.clone()).await? {
-                true => sender = self.account(),
-                false => calls.insert(0, faucet),
-            }
+            calls.insert(0, Call::Faucet(vec![(Asset::FEE, 2 * cost)]));
         }
         self.transact(view, calls.into_iter().map(|call| (sender, call)).collect()).await
     }

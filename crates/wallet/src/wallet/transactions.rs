@@ -52,18 +52,6 @@ impl Wallet {
         self.send_transactions().await
     }
 
-    /// Whether the ledger has room for `call` as the next of `sender`'s. It is sent, so it must be harmless.
-    pub(super) async fn has_room_for(
-        &mut self,
-        sender: AccountId,
-        call: Call,
-    ) -> Result<bool, Error> {
-        let account = self.connection.ledger.account(&sender).await?;
-        let nonce = self.next_nonce(sender, &account);
-        let trial = self.sign_call(sender, nonce, call, None);
-        Ok(self.connection.ledger.submit(&[trial]).await? != [Progress::Refused(Refusal::Busy)])
-    }
-
     /// Returns once each of the running intent's transactions is in a block, or has come to nothing.
     pub(super) async fn await_inclusion(&mut self) -> Result<(), Error> {
         loop {

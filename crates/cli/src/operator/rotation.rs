@@ -14,6 +14,9 @@ use veil_rpc::{Authority, Role};
 use super::courier::Courier;
 use crate::cluster::Node;
 
+/// Each lengthens every certificate by about 670 bytes, and a handshake can carry 64 KiB.
+const AUTHORITIES_MAX: usize = 64;
+
 #[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Key {
@@ -90,14 +93,30 @@ async fn replace_data_keys(courier: &Courier) -> anyhow::Result<()> {
     Ok(keyfile::add(&cluster.key_path(kind), &new, true).map(drop)?)
 }
 
-/// The old authorities vouch for the new one, so its certificates work before the decree, and old
-/// URLs work after it.
+/// An interrupted rotation is finished first, so that runs which fail add no more keys. A new key
+/// follows all the same, as that one may have been stolen since.
 async fn replace_authority(courier: &mut Courier) -> anyhow::Result<()> {
-    let (cluster, path) = (&courier.cluster, courier.cluster.authority_key_path());
-    for node in cluster.nodes() {
-        cluster.record_certificate(node, &cluster.fingerprint(node)?)?;
+    let path = courier.cluster.authority_key_path();
+    let lineage = Authority::from_key_file(&path)?.lineage();
+    if lineage.len() > 1 && courier.quorum.charter().await?.authorities != lineage {
+        install_authority(courier).await?;
+    }
+    anyhow::ensure!(
+        lineage.len() < AUTHORITIES_MAX,
+        "a cluster can have {AUTHORITIES_MAX} authorities, and this one has had them all; revoke \
+         single certificates with `veil cluster remove` or `veil cluster replace`"
+    );
+    for node in courier.cluster.nodes() {
+        courier.cluster.record_certificate(node, &courier.cluster.fingerprint(node)?)?;
     }
     new_key(&path, true)?;
+    install_authority(courier).await
+}
+
+/// The old authorities vouch for the newest, so its certificates work before the decree, and old
+/// URLs work after it.
+async fn install_authority(courier: &mut Courier) -> anyhow::Result<()> {
+    let (cluster, path) = (&courier.cluster, courier.cluster.authority_key_path());
     let (authority, admin) = (Authority::from_key_file(&path)?, cluster.admin_identity());
     admin.renew(&authority.certify(Role::Admin, "admin")?)?;
     authority.introduce_to(&admin)?;

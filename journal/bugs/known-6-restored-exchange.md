@@ -1,9 +1,21 @@
 # A restored exchange revives cancelled orders
 
-A model saw it on 0.2.0. A script now shows it.
+A model saw it on 0.2.0.
 
-**Cause.** An exchange whose members all go back to a copy cannot tell that from a restart.
+**How it showed.** An order was cancelled, the exchange went back to a copy of its disk or on with `trust_disk`, and the order filled.
 
-**Open.** No fix was tried. It needs state outside the exchange. Under `trust_disk` the book could be dropped.
+**Cause.** Nothing in a log tells that it has lost its end.
 
-**Test.** `tests/repro/restored_exchange_revives_order.py` is expected to fail.
+**Fix.** A file in the data directory holds its own inode number and time of creation, which no copy keeps. A member whose file does not fit, and which leads before it has applied another leader's entry, ends every order in its first entry. The engine also does so when the log's reign has changed, which only `trust_disk` brings about.
+
+**Tests.** `tests/repro/restored_exchange_revives_order.py` and `vouched_exchange_revives_order.py`, and tests in `original.rs` and `tests/sweeps.rs`.
+
+**Cost.** A lone member that is moved by copying loses its resting orders, though the copy is whole.
+
+**Open.** A snapshot of a whole file system keeps inodes, and a copy from an earlier release has no mark. `rolled_back_exchange_revives_order.py` is expected to fail.
+The copy's market rules come back with it.
+
+| Option | Why not |
+|---|---|
+| End every order whenever all members have been down | A power cut would empty the book |
+| Have the operator witness the log's length | A cancel must work while the operator is down, so the witness can lag. It would also show when orders come |

@@ -21,6 +21,7 @@ mod lookup_allowance;
 mod machine;
 mod metrics;
 mod operator;
+mod original;
 mod outbox;
 mod patience;
 mod saved_rules;
@@ -85,9 +86,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let clients = Arc::new(Clients::new(config.limits));
     let routes = replica.add_routes(Service { chain, group, clients, checker, leads }.routes());
     let routes = custody.add_routes(routes);
-    let old_book = OldBook::new(config.data_dir, shared.clone());
-    let member =
-        Member { replica: replica.clone(), shared: shared.clone(), operator, old_book, lead };
+    let member = Member {
+        replica: replica.clone(),
+        shared: shared.clone(),
+        operator,
+        old_book: OldBook::new(config.data_dir.clone(), shared.clone()),
+        lead,
+        is_copy: original::is_copy(&config.data_dir)?,
+        data_dir: config.data_dir,
+    };
 
     let stop = CancellationToken::new();
     let _stop_on_return = stop.clone().drop_guard();

@@ -26,6 +26,7 @@ pub struct Witness {
     /// An entry was logged while this process ran, or a [pulse](PULSE) before it joined a leader. So
     /// its clock has missed no outage since.
     has_seen_new: bool,
+    has_applied_new: bool,
 }
 
 impl Stopwatch {
@@ -47,9 +48,15 @@ impl Witness {
 
     pub fn note_applied(&mut self, entry: Stopwatch) {
         self.has_seen_new |= self.is_caught_up;
+        self.has_applied_new |= self.is_caught_up;
         if self.best.is_none_or(|best| best.at_least(entry.at) <= entry.ms) {
             self.best = Some(entry);
         }
+    }
+
+    /// Whether it has applied an entry of a leader that has served while this process ran.
+    pub fn has_applied_new(&self) -> bool {
+        self.has_applied_new
     }
 
     /// The engine's time, unless only the time of day can tell how long this member was down.

@@ -76,6 +76,7 @@ pub enum Query {
     },
     Rules(Market),
     LinksLeft(OrderId),
+    NextLink(OrderId),
 }
 
 impl Input {
@@ -109,6 +110,8 @@ impl Task {
             Request::Reprice(repricing) => Self::Step(Step::Reprice(repricing)),
             Request::Cancel(id) => Self::Change(Command::Cancel(OrderKey { trader, id })),
             Request::Resolve(id) => Self::Change(Command::Resolve(OrderKey { trader, id })),
+            Request::Pause(id) => Self::Change(Command::Pause(OrderKey { trader, id })),
+            Request::Resume(id) => Self::Change(Command::Resume(OrderKey { trader, id })),
             Request::CancelAll(market) => Self::Change(Command::CancelAll { trader, market }),
             Request::CancelAfter(ms) => Self::Change(Command::CancelAfter { trader, ms }),
             Request::CancelAfterOn { timer, ms } => {
@@ -126,6 +129,7 @@ impl Task {
             Request::Traded { from } => Self::Read(Query::Traded { from }),
             Request::Rules(market) => Self::Read(Query::Rules(market)),
             Request::LinksLeft(id) => Self::Read(Query::LinksLeft(id)),
+            Request::NextLink(id) => Self::Read(Query::NextLink(id)),
             Request::Batch(_) => unreachable!("a session takes each batch apart"),
             Request::Order(id) => Self::Read(Query::Order(id)),
             Request::Orders { ended, from } => Self::Read(Query::Orders { ended, from }),

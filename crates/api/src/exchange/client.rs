@@ -1,9 +1,9 @@
 //! What a trader can ask of an exchange, as methods.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot, watch};
-use veil_protocol::{ChainId, Charter, Encoded, Seed, SigningKey, hash_of};
+use veil_protocol::{ChainId, Charter, Encoded, Seed, SignedOrder, SigningKey, hash_of};
 use veil_rpc::NodeUrl;
 
 use super::error::{ExchangeError, closed, unreachable};
@@ -68,11 +68,20 @@ impl ExchangeClient {
         members: &[NodeUrl],
         seed: &Seed,
     ) -> Result<(Self, Events), ExchangeError> {
+        Self::connect_alone_to(None, members, seed).await
+    }
+
+    /// [`Self::connect_alone`], to no other than the `expected` exchange.
+    pub async fn connect_alone_to(
+        expected: Option<ExchangeId>,
+        members: &[NodeUrl],
+        seed: &Seed,
+    ) -> Result<(Self, Events), ExchangeError> {
         let keys = |group: &Group| {
             let ((chain, authority), known) = (group.claims(), group.members());
             keys_of(seed, (chain, authority, group.exchange()), known.iter().map(NodeUrl::address))
         };
-        Self::start(members, None, keys, true).await
+        Self::start(members, expected, keys, true).await
     }
 
     /// Opens one stream as the trader whose key is `trader`, to the leader of the group that `url`
@@ -122,14 +131,20 @@ impl ExchangeClient {
 
     /// The latest sweep that it has heard of. It has heard by the time of its first answer.
     pub fn sweep(&self) -> Option<Sweep> {
-        self.sweeps.borrow().map(|heard| Sweep { exchange: self.exchange, number: heard.latest })
+        self.sweep_at(Instant::now())
+    }
+
+    /// The same as of an earlier `time`, if it remembers that far back.
+    pub fn sweep_at(&self, time: Instant) -> Option<Sweep> {
+        let number = self.sweeps.borrow().as_ref()?.by(time)?;
+        Some(Sweep { exchange: self.exchange, number })
     }
 
     /// A clone whose orders and renewals are rejected if a sweep later than `known` covers their
     /// market. Without one of this exchange, any sweep since the client signed in counts.
     pub fn as_of(&self, known: Option<Sweep>) -> Self {
         let known = known.filter(|it| it.exchange == self.exchange).map(|it| it.number);
-        let first = self.sweeps.borrow().map(|heard| heard.first);
+        let first = self.sweeps.borrow().as_ref().map(|heard| heard.first);
         Self { as_of: known.or(first), ..self.clone() }
     }
 
@@ -260,6 +275,16 @@ impl ExchangeClient {
         self.report(Request::Cancel(order))
     }
 
+    /// Keeps an order from trading for a while, and returns once it has no fill under way.
+    pub async fn pause(&self, order: OrderId) -> Result<Report, ExchangeError> {
+        self.report(Request::Pause(order)).await
+    }
+
+    /// Lets a paused order trade again.
+    pub async fn resume(&self, order: OrderId) -> Result<Report, ExchangeError> {
+        self.report(Request::Resume(order)).await
+    }
+
     /// One open or lately ended order.
     pub async fn order(&self, order: OrderId) -> Result<Report, ExchangeError> {
         self.report(Request::Order(order)).await
@@ -302,6 +327,14 @@ impl ExchangeClient {
     pub async fn links_left(&self, order: OrderId) -> Result<u32, ExchangeError> {
         match self.ask(Request::LinksLeft(order)).await? {
             Reply::LinksLeft(links) => Ok(links),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    /// The link that an open order's next fill would use.
+    pub async fn next_link(&self, order: OrderId) -> Result<SignedOrder, ExchangeError> {
+        match self.ask(Request::NextLink(order)).await? {
+            Reply::Link(link) => Ok(*link),
             _ => Err(wrong_reply()),
         }
     }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Encoded, Fee, Format, Nullifier, PostedLeg, Receipt, Refusal};
+use veil_protocol::{Encoded, Fee, Format, Nullifier, PostedLeg, Receipt, Refusal, SignedOrder};
 
 use super::{Chain, Flaw, LimitOrder, Market, Misfit, Rate, Rules};
 
@@ -15,6 +15,8 @@ pub const PAGE_ITEMS: usize = 256;
 pub const BATCH_ITEMS_MAX: usize = 64;
 /// The longest that a lease lasts without a renewal. It outlasts a change of leader.
 pub const LEASE: Duration = Duration::from_secs(4);
+/// The longest that an order stays [paused](Request::Pause). It outlasts a wallet's restart.
+pub const PAUSE: Duration = Duration::from_secs(30);
 
 /// Chosen by the trader, so it says nothing of others' orders. Written in hex.
 #[derive(
@@ -153,6 +155,13 @@ pub enum Request {
     FillTimes { order: OrderId, from: u32 },
     /// How many more times an open order can fill.
     LinksLeft(OrderId),
+    /// Keeps an open order from trading until it is replaced, renewed or resumed, or for [`PAUSE`].
+    /// It stays open even if its note is spent. Answered once it has no fill under way.
+    Pause(OrderId),
+    /// Lets a paused order trade again, from its old place. Answered as [`Self::Place`] is.
+    Resume(OrderId),
+    /// The link that an open order's next fill would use. It proves the order's terms to its owner.
+    NextLink(OrderId),
 }
 
 /// The answer to a request that was not rejected.
@@ -175,6 +184,7 @@ pub enum Reply {
     /// In milliseconds since 1970, to within a second. One that is not known is 0.
     Times(Vec<u64>),
     LinksLeft(u32),
+    Link(Box<SignedOrder>),
 }
 
 /// The order's report after a placement or a cancel, and nothing after a repricing.
@@ -271,6 +281,8 @@ pub enum Ending {
     BelowLeast,
     #[error("the market is halted")]
     Halted,
+    #[error("its exchange was restored from a copy, which may lack its cancel")]
+    Restored,
 }
 
 /// Why a request changed nothing.

@@ -19,8 +19,8 @@ pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN};
 pub use lease::CancelOnDisconnect;
 pub use messages::{
     Answer, BATCH_ITEMS_MAX, Change, Changed, Conditions, Ending, Event, ExchangeId, Fill, LEASE,
-    LeaseId, LeaseStep, OrderId, PAGE_ITEMS, Placement, Prices, Rejection, Renewal, Reply, Report,
-    Repricing, Request, Sweep,
+    LeaseId, LeaseStep, OrderId, PAGE_ITEMS, PAUSE, Placement, Prices, Rejection, Renewal, Reply,
+    Report, Repricing, Request, Sweep,
 };
 pub use order::LINKS_MAX;
 pub use order::{Flaw, Kind, LimitOrder, Market, Rate, Side};

@@ -1,8 +1,8 @@
 //! The task behind a client. It gathers requests into messages, hands answers back, and after a
 //! change of leader sends everything unanswered again, in its first order.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -16,6 +16,7 @@ use super::{
 };
 
 const EVENTS_QUEUED: usize = 1 << 16;
+const SWEEPS_KEPT: usize = 64;
 /// A leader that is paused or cut off closes nothing, so after this long without a word from one
 /// that owes answers, the other members are asked whether it has been replaced.
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(250);
@@ -24,11 +25,19 @@ const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(250);
 /// closed when too many lie unread.
 pub type Events = mpsc::Receiver<Event>;
 
-/// The numbers of the trader's latest sweep when the client signed in, and now.
-#[derive(Clone, Copy)]
+/// The numbers of the trader's sweeps.
 pub(super) struct Heard {
+    /// The latest when the client signed in.
     pub first: u64,
-    pub latest: u64,
+    /// The last few, each with the time at which it was heard of.
+    lately: VecDeque<(Instant, u64)>,
+}
+
+impl Heard {
+    /// The latest that had been heard of at `time`.
+    pub fn by(&self, time: Instant) -> Option<u64> {
+        self.lately.iter().find(|(heard, _)| *heard <= time).map(|(_, number)| *number)
+    }
 }
 
 pub(super) struct Asked {
@@ -183,7 +192,9 @@ impl Pump {
         }
         if let Some(latest) = message.sweep {
             self.sweeps.send_modify(|heard| {
-                *heard = Some(Heard { first: heard.map_or(latest, |it| it.first), latest });
+                let heard = heard.get_or_insert(Heard { first: latest, lately: VecDeque::new() });
+                heard.lately.push_front((Instant::now(), latest));
+                heard.lately.truncate(SWEEPS_KEPT);
             });
         }
         for event in message.events {

@@ -43,6 +43,7 @@ enum EndCause {
     TooSmall,
     FeeRaised,
     Halted,
+    Restored,
     Refused,
 }
 
@@ -102,6 +103,7 @@ impl EndCause {
             Ending::Indivisible | Ending::BelowLeast => Self::TooSmall,
             Ending::FeeRaised => Self::FeeRaised,
             Ending::Halted => Self::Halted,
+            Ending::Restored => Self::Restored,
             Ending::Refused(_) => Self::Refused,
         }
     }

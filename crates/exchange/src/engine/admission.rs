@@ -109,6 +109,7 @@ impl Engine {
                 (self.next_arrival(), old.fills, old.revision, old.self_trade)
             }
         };
+        self.pauses.stop(key.timer());
         let renewed = OpenOrder::new(key, chain, fee, arrival, deadline).with_fills(&report, fills);
         self.start(OpenOrder { revision, self_trade, ..renewed });
         Ok(())

@@ -10,6 +10,7 @@ use veil_protocol::{
 };
 
 use super::queue::Pair;
+use super::timers::TimerKey;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct OrderKey {
@@ -139,6 +140,15 @@ pub enum Command {
         guards: Guards,
         steps: Vec<Step>,
     },
+    Pause(OrderKey),
+    Resume(OrderKey),
+    /// What a leader logs before it serves anyone.
+    Lead {
+        /// That of its group's log, which rises when an operator vouches for a disk.
+        reign: u64,
+        /// Its disk is a copy, and it has not followed a member whose disk is none.
+        is_copy: bool,
+    },
 }
 
 /// What keeps a step from taking effect too late.
@@ -176,6 +186,11 @@ pub struct Effects {
 impl OrderKey {
     pub fn first_of(trader: PublicKey) -> Self {
         Self { trader, id: OrderId(0) }
+    }
+
+    /// The one that ends its pause.
+    pub fn timer(self) -> TimerKey {
+        (self.trader, self.id.0)
     }
 }
 

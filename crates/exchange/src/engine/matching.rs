@@ -56,9 +56,10 @@ impl Engine {
     /// arrives again, so that the earlier one is the maker.
     fn put_back(&mut self, pair: Pair) {
         for serial in self.flow(pair).waiting.values().copied().collect::<Vec<_>>() {
+            let is_paused = self.is_order_paused(serial);
             let order = &mut self.book[serial];
             (order.ahead, order.stop) = (order.receipted, None);
-            if order.may_rest() {
+            if order.may_rest() && !is_paused {
                 let arrival = order.place.arrival;
                 self.flow(pair).waiting.remove(&arrival);
                 self.rest(serial);
@@ -74,6 +75,9 @@ impl Engine {
 
     /// Matches an order against those that rest, and rests what is left.
     fn take(&mut self, taker: Serial) {
+        if self.is_order_paused(taker) {
+            return self.set_aside(taker);
+        }
         let place = self.book[taker].place;
         while let Some(maker) = self.book.queue.best_for(&place) {
             let order = &mut self.book[taker];

@@ -15,6 +15,7 @@ mod leases;
 mod markets;
 mod matching;
 mod order;
+mod pauses;
 mod queries;
 mod queue;
 mod repricing;
@@ -67,6 +68,10 @@ pub struct Engine {
     timers: Timers,
     leases: Leases,
     sweeps: Sweeps,
+    /// When each paused order resumes.
+    pauses: Timers,
+    /// That of the last leader.
+    reign: u64,
     settings: Option<Settings>,
     /// Only those that the operator has set.
     rules: Map<Pair, Rules>,
@@ -93,6 +98,8 @@ impl Engine {
             timers: Timers::default(),
             leases: Leases::default(),
             sweeps: Sweeps::default(),
+            pauses: Timers::default(),
+            reign: 0,
             settings: None,
             rules: Map::default(),
             legacy_disconnects: Map::default(),
@@ -111,6 +118,7 @@ impl Engine {
             timers: self.timers.clone(),
             leases: self.leases.for_saving(),
             sweeps: self.sweeps.clone(),
+            pauses: self.pauses.clone(),
             settings: self.settings.clone(),
             rules: self.rules.clone(),
             legacy_disconnects: self.legacy_disconnects.clone(),
@@ -151,6 +159,13 @@ impl Engine {
             Command::CancelAfterOn { trader, timer, ms } => self.set_timer((trader, timer), ms)?,
             Command::Lease { trader, id, step } => self.step_lease(trader, id, step)?,
             Command::Steps { trader, guards, steps } => self.take_steps(trader, guards, steps),
+            Command::Pause(key) => self.pause(key),
+            Command::Resume(key) => self.resume_order(key),
+            Command::Lead { reign, is_copy } => {
+                if std::mem::replace(&mut self.reign, reign) != reign || is_copy {
+                    self.end_every_order();
+                }
+            }
             Command::Configure(settings) => self.configure(settings),
             Command::ChangeRules(change) => self.change_rules(change),
             Command::LegacyFlag { trader, wanted: true } => {
@@ -168,8 +183,9 @@ impl Engine {
             Command::Answer(id, answer) => self.answer(id, answer),
             Command::Status(status) => self.observe(status),
             Command::Gone(note) => {
-                // The order's own fill may be what spent it.
-                let idle = self.book.holder_of(&note).filter(|it| self.book[*it].in_flight == 0);
+                // The order's own fill may be what spent it, or the move for its replacement.
+                let is_idle = |it: &_| self.book[*it].in_flight == 0 && !self.is_order_paused(*it);
+                let idle = self.book.holder_of(&note).filter(is_idle);
                 idle.into_iter().for_each(|serial| self.end(serial, Ending::NoteSpent));
             }
         }
@@ -226,6 +242,7 @@ impl Engine {
         let Some(ending) = order.outcome() else { return };
         let order = self.book.remove(serial);
         self.leases.forget(&order.key);
+        self.pauses.stop(order.key.timer());
         if let Some(flow) = self.flows.get_mut(&order.place.pair) {
             flow.forget(order.place.arrival);
         }

@@ -35,6 +35,8 @@ pub enum Standing {
     Held,
     /// It has been matched, and is in the queue for as long as it may rest.
     Matched,
+    /// Its trader keeps it off the book.
+    Paused,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -153,7 +155,11 @@ impl OpenOrder {
 
     /// Whether its arrival, or its end, still has to play out.
     pub fn is_busy(&self) -> bool {
-        self.standing == Standing::Waiting || self.taking > 0 || !self.can_fill()
+        match self.standing {
+            Standing::Waiting => true,
+            Standing::Paused => self.in_flight > 0,
+            Standing::Held | Standing::Matched => self.taking > 0 || !self.can_fill(),
+        }
     }
 
     /// The terms of the next fill.

@@ -1,7 +1,7 @@
 //! Reading the engine.
 
 use veil_api::exchange::{Chain, Fill, Market, PAGE_ITEMS, Prices, Rejection, Report};
-use veil_protocol::{Fee, Height, Note, PublicKey};
+use veil_protocol::{Fee, Height, Note, PublicKey, SignedOrder};
 
 use super::command::{OperatorStatus, OrderKey, Swap};
 use super::queue::Pair;
@@ -74,9 +74,10 @@ impl Engine {
         markets.map(|market| (market, self.prices(market))).collect()
     }
 
-    /// The notes of the open orders, each with the serial to go on from.
+    /// The notes of the orders that may trade, each with the serial to go on from.
     pub fn notes(&self, from: Serial) -> impl Iterator<Item = (Note, Serial)> {
-        self.book.orders(from).filter_map(|(serial, order)| Some((order.whole_note()?, serial + 1)))
+        let trading = self.book.orders(from).filter(|(serial, _)| !self.is_order_paused(*serial));
+        trading.filter_map(|(serial, order)| Some((order.whole_note()?, serial + 1)))
     }
 
     /// The actions that have no answer, each market's oldest first.
@@ -124,6 +125,11 @@ impl Engine {
         Ok(order.chain.links.len().saturating_sub(order.receipted.link) as u32)
     }
 
+    pub fn next_link(&self, key: &OrderKey) -> Result<SignedOrder, Rejection> {
+        let order = self.book.get(key).filter(|order| order.in_flight == 0 && order.has_links());
+        order.map(|order| order.leg().signed).ok_or(Rejection::Overtaken)
+    }
+
     pub fn height(&self) -> Height {
         self.height
     }
@@ -132,6 +138,7 @@ impl Engine {
     pub fn is_due(&self, now: u64) -> bool {
         self.book.first_overdue(now).is_some()
             || self.timers.first_due(now).is_some()
+            || self.pauses.first_due(now).is_some()
             || self.leases.deadlines.first_due(now).is_some()
     }
 

@@ -32,6 +32,16 @@ impl Engine {
             self.end_all(timer.0, None, Ending::TimerFired);
         }
         self.end_leases_due_by(now);
+        while let Some((trader, id)) = self.pauses.first_due(now) {
+            self.resume_order(OrderKey { trader, id: OrderId(id) });
+        }
+    }
+
+    /// The log may have lost entries, and any of those may have been a cancel.
+    pub(super) fn end_every_order(&mut self) {
+        for serial in Vec::from_iter(self.book.orders(0).map(|(serial, _)| serial)) {
+            self.end(serial, Ending::Restored);
+        }
     }
 
     fn end_leases_due_by(&mut self, time: u64) {

@@ -123,6 +123,7 @@ impl Audience {
                 engine.fill_times(&key(order), from).map(Reply::Times)
             }
             Query::LinksLeft(id) => engine.links_left(&key(id)).map(Reply::LinksLeft),
+            Query::NextLink(id) => engine.next_link(&key(id)).map(|it| Reply::Link(it.into())),
             Query::Traded { from } => Ok(Reply::Orders(engine.traded(key(from)))),
             Query::Rules(market) => {
                 engine.rules(market).map(Reply::Rules).ok_or(Rejection::Overloaded)

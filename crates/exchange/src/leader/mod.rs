@@ -7,6 +7,7 @@ mod matches;
 mod proposer;
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,6 @@ use veil_replication::Replica;
 #[cfg(test)]
 pub use self::early_fills::EarlyFills;
 use self::proposer::Proposer;
-use crate::Error;
 use crate::engine::Command;
 use crate::legacy::OldBook;
 use crate::machine::{Applied, Entry, Shared};
@@ -26,12 +26,14 @@ use crate::operator::Operator;
 use crate::saved_rules::SavedRules;
 use crate::stopwatch::Stopwatch;
 use crate::task::Lead;
+use crate::{Error, original};
 
 /// Inputs that wait for the leader. Past this, streams are not read.
 const INPUTS_QUEUED: usize = 4096;
 /// They all go into one entry.
 const AHEAD_QUEUED: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const POLL: Duration = Duration::from_millis(50);
 
 pub struct Member {
     pub replica: Replica<Applied>,
@@ -39,6 +41,9 @@ pub struct Member {
     pub operator: Operator,
     pub old_book: OldBook,
     pub lead: watch::Sender<Option<Lead>>,
+    pub data_dir: PathBuf,
+    /// Whether that was a copy at the start.
+    pub is_copy: bool,
 }
 
 impl Member {
@@ -47,8 +52,23 @@ impl Member {
         tokio::select! {
             Err(error) = self.lead_when_elected(&saved) => error,
             Err(error) = self.old_book.remove_once_logged() => error,
+            Err(error) = self.mark_once_trusted() => error,
             never = self.note_when_caught_up() => match never {},
         }
+    }
+
+    /// A leader that has served had the whole log, or else has ended every order.
+    fn may_lack_cancels(&self) -> bool {
+        self.is_copy && !self.shared.witness.lock().has_applied_new()
+    }
+
+    async fn mark_once_trusted(&self) -> Result<(), Error> {
+        while self.may_lack_cancels() {
+            sleep(POLL).await;
+        }
+        let dir = self.data_dir.clone();
+        let marked = veil_host::blocking(move || original::mark(&dir)).await;
+        Ok(marked.map_err(std::io::Error::other)??)
     }
 
     async fn note_when_caught_up(&self) -> Infallible {
@@ -81,8 +101,14 @@ impl Member {
         // The last of these comes after every entry of an earlier attempt in this term, so the
         // engine then knows all the matches that those have made.
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
-        let (commands, wall_ms, at) =
-            (vec![Command::Configure(settings)], proposer::wall_ms(), Instant::now());
+        let (reign, is_copy) = (self.replica.reign(), self.may_lack_cancels());
+        if is_copy {
+            tracing::warn!(
+                "the data directory is a copy that may lack cancels, so every order ends"
+            );
+        }
+        let commands = vec![Command::Lead { reign, is_copy }, Command::Configure(settings)];
+        let (wall_ms, at) = (proposer::wall_ms(), Instant::now());
         let first = match self.shared.witness.lock().time(at) {
             Some(now) => Entry::Timed { now, wall_ms, commands },
             None => Entry::Commands { wall_ms, commands },

@@ -274,7 +274,10 @@ impl<'a> Proposer<'a> {
             self.audience.tie(&to, id);
         }
         let owed = match command {
-            Command::Cancel(key) | Command::Resolve(key) => Owed::Report(to, key),
+            Command::Cancel(key)
+            | Command::Resolve(key)
+            | Command::Pause(key)
+            | Command::Resume(key) => Owed::Report(to, key),
             Command::CancelAll { .. } => Owed::Cancelled(to),
             Command::Lease { id, .. } => Owed::Lease(to, id),
             _ => Owed::Done(to),

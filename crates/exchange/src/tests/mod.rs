@@ -7,6 +7,7 @@ mod leases;
 mod legacy;
 mod lifetimes;
 mod matching;
+mod pauses;
 mod refusals;
 mod replacing;
 mod repricing;

@@ -124,3 +124,13 @@ fn long_chains_under_many_keys_give_up_links_and_keep_nobody_out() {
     }
     assert_eq!((world.fills(honest).len(), world.ending(honest)), (8, Some(Ending::OutOfLinks)));
 }
+
+#[test]
+#[should_panic(expected = "a trader with no order is kept out")]
+fn orders_that_never_trade_cannot_keep_another_trader_off_the_book() {
+    let mut world = World::new();
+    world.configure(&[], 10 * weight_of(8));
+    (1..=10).for_each(|key| _ = world.trade_with(key, sell(100, 1_000_000), 8));
+    let honest = world.sign(20, sell(100, 10), 8);
+    assert!(world.hand_in(20, honest).is_ok(), "a trader with no order is kept out");
+}

@@ -40,3 +40,16 @@ fn a_timer_bars_the_renewal_of_an_order_that_was_off_the_book_when_it_ran_out() 
     assert_eq!(world.take_guarded(MAKER, guards, renewal), Err(Rejection::Swept));
     assert_eq!(world.shown(), [None; 2]);
 }
+
+#[test]
+fn a_leader_whose_log_may_lack_a_cancel_ends_every_order_once() {
+    let mut world = World::new();
+    for (reign, is_copy, ends) in
+        [(0, false, false), (0, true, true), (7, false, true), (7, false, false)]
+    {
+        let order = world.trade(1, sell(5, 10));
+        world.engine = world.engine.restored();
+        world.apply(Command::Lead { reign, is_copy }).unwrap();
+        assert_eq!(world.ending(order), ends.then_some(Ending::Restored));
+    }
+}

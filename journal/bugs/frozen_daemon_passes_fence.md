@@ -12,4 +12,4 @@ Found by a model that tried to break other fixes on real processes.
 
 **Cost.** A call that really comes just after such a pause and such a sweep is refused.
 
-**Left.** A shorter pause is not noticed.
+A shorter pause was not noticed, so [the kernel now dates each call](briefly_paused_daemon.md).

@@ -6,8 +6,8 @@ Found by a model that tried to break other fixes on real processes.
 
 **Cause.** The switches were looked at only when the order was sent.
 
-**Fix.** They are looked at before any move, and an order on another exchange is refused with that reason.
+**Fix.** They are looked at before any move, and the daemon holds a lease at every exchange.
 
 **Tests.** `tests/repro/guarded_replace_loses_order.py`.
 
-**Cost.** A guarded daemon cannot replace an order on another exchange.
+**Cost.** A guarded daemon renews a lease at each exchange twice a second.

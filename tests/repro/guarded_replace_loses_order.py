@@ -27,10 +27,15 @@ def scenario():
             )
             answer = link.getresponse()
             print(how, answer.status, json.load(answer).get("error", {}).get("message"))
+            check(not venue or answer.status == 200, f"a replace {how} gave {answer.status}")
             check(
                 mine("orders")["orders"],
                 f"a replace {how} gave {answer.status}, and left no order; the old one reads `{mine('orders', old)['status']}`",
             )
+            if venue and not CONTROL:
+                feed.close()
+                within(20, lambda: not mine("orders")["orders"])
+                check(not mine("orders")["orders"], "the replacement outlived its guarding feed")
             mine("cancel", "--all", "--hard")
         return "an order stood after each replace"
 

@@ -20,3 +20,19 @@ pub fn on_interrupt() -> io::Result<CancellationToken> {
     });
     Ok(token)
 }
+
+/// Ends when the process's terminal closes, unless it was started to outlast that, as by `nohup`.
+pub fn on_hangup() -> io::Result<impl Future<Output = ()>> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    // The lowest bit of that mask is this signal's.
+    let is_heeded = ignored
+        .is_some_and(|mask| u128::from_str_radix(mask.trim(), 16).is_ok_and(|it| it & 1 == 0));
+    let hangup = is_heeded.then(|| signal(SignalKind::hangup())).transpose()?;
+    Ok(async {
+        match hangup {
+            Some(mut hangup) => drop(hangup.recv().await),
+            None => std::future::pending().await,
+        }
+    })
+}

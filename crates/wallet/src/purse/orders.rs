@@ -8,7 +8,7 @@ use crate::planner::Need;
 use crate::{Mark, OwnedNote, Rollup, totals};
 
 /// How often an order may fill unless told otherwise. Signing this many links takes a few milliseconds.
-pub(crate) const LINKS_WANTED: u64 = 256;
+const LINKS_WANTED: u64 = 256;
 /// The fees of all its fills are set aside with an order. It takes at most this part of the richest
 /// note's fee tokens, unless that leaves it fewer than [`LINKS_FEW`] fills.
 const FEE_PARTS: u64 = 16;

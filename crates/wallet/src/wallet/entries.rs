@@ -59,6 +59,8 @@ pub struct Entry {
     pub unix_ms: Option<u64>,
     /// When the owner signed it, if it was sent at once. Every device reads the same.
     pub(crate) signed: Option<Moment>,
+    /// It has settled, and is a fill of an order on some exchange.
+    pub(crate) is_fill: bool,
 }
 
 /// An order on an exchange.
@@ -133,6 +135,7 @@ impl Entry {
             order: None,
             unix_ms: None,
             signed: None,
+            is_fill: false,
         }
     }
 
@@ -155,9 +158,16 @@ impl Entry {
 }
 
 impl History {
-    pub fn settled(&mut self, event: Event, head: &BatchHead, signed: Option<Moment>) {
+    pub fn settled(
+        &mut self,
+        event: Event,
+        head: &BatchHead,
+        signed: Option<Moment>,
+        is_fill: bool,
+    ) {
         let (batch, block, height) = (Some(head.number), Some(head.included), Some(head.height));
-        let entry = Entry { batch, block, height, signed, ..Entry::new(event, Status::Final) };
+        let entry =
+            Entry { batch, block, height, signed, is_fill, ..Entry::new(event, Status::Final) };
         self.recent.push(entry.judged());
     }
 
@@ -328,7 +338,7 @@ mod tests {
         let mut scanner = Scanner::new(&operator.rollup, vec![seed(1)], start);
         let mut history = History::default();
         for batch in &operator.batches {
-            scanner.scan(batch, |_, event| history.settled(event, &batch.head(), None));
+            scanner.scan(batch, |_, event| history.settled(event, &batch.head(), None, false));
         }
         history
     }

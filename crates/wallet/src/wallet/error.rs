@@ -137,9 +137,9 @@ pub enum Error {
     #[error("the exchange has not confirmed cancel on disconnect yet; try again in 1 s")]
     NoLease,
     #[error(
-        "cancel on disconnect guards only the first exchange, and this order is on another; use `veil wallet replace`"
+        "the exchange reports other terms for the order than were signed; cancel it, and place a new one"
     )]
-    Unguardable,
+    FalseTerms,
     #[error("its call was interrupted before it was placed; set it anew")]
     Interrupted,
     #[error("too many commands are waiting for the wallet; try again in 1 s")]
@@ -209,12 +209,12 @@ impl Error {
                 | Self::NoSuchOrder
                 | Self::NotAllCancelled(_)
                 | Self::OrderNotOpen
+                | Self::FalseTerms
                 | Self::NotPlaced(_)
                 | Self::NoPrice
                 | Self::CancelledMeanwhile
                 | Self::Disconnected
                 | Self::NoLease
-                | Self::Unguardable
                 | Self::AccountShort { .. }
                 | Self::NothingToDeposit
                 | Self::TooManyAssets(_)

@@ -251,11 +251,12 @@ impl Wallet {
         let legs = trail.iter().map(|step| (Nullifier::of_key(&step.leg.key), &step.leg));
         let legs = HashMap::<_, _>::from_iter(legs);
         for &event in &events {
-            let signed = self.moment_of(&event, legs.get(&event.id).copied());
             if let (Activity::Withdrawal(paid), Some(leg)) = (event.activity, legs.get(&event.id)) {
                 self.note_final_withdrawal(**leg, paid, excerpt.head.height);
             }
-            self.state.history.settled(event, &excerpt.head, signed);
+            let leg = legs.get(&event.id).copied();
+            let (signed, is_fill) = (self.moment_of(&event, leg), self.is_fill(&event, leg));
+            self.state.history.settled(event, &excerpt.head, signed, is_fill);
         }
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {
             let is_new = |payout: &Payout| {

@@ -81,7 +81,11 @@ pub(super) struct WithdrawnElsewhere {
 
 /// One directory can serve several chains.
 pub(super) fn chain_tag(rollup: &Rollup) -> String {
-    hex::encode(&rollup.chain().0[..8])
+    tag_of(rollup.chain())
+}
+
+pub(super) fn tag_of(chain: &veil_protocol::ChainId) -> String {
+    hex::encode(&chain.0[..8])
 }
 
 pub(super) fn state_file(rollup: &Rollup) -> String {

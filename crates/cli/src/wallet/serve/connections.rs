@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -27,6 +28,8 @@ const STRANGER_PATIENCE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Caller {
     connected: Instant,
+    /// When the request reached this machine.
+    arrived: Instant,
     has_token: Arc<AtomicBool>,
 }
 
@@ -52,10 +55,15 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
             continue;
         };
         let _ = stream.set_nodelay(true);
-        let caller = Caller { connected: Instant::now(), has_token: Arc::default() };
-        let (routes, its) = (routes.clone(), caller.clone());
+        let connected = Instant::now();
+        let caller = Caller { connected, arrived: connected, has_token: Arc::default() };
+        let (routes, its, socket) = (routes.clone(), caller.clone(), stream.as_raw_fd());
         let service = service_fn(move |mut request: hyper::Request<_>| {
-            request.extensions_mut().insert(its.clone());
+            // A cancel may have come and gone while the call waited for a daemon that was paused.
+            let waited = veil_host::age_of_last_data(socket);
+            request
+                .extensions_mut()
+                .insert(Caller { arrived: Instant::now() - waited, ..its.clone() });
             routes.call(request)
         });
         let served = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
@@ -77,6 +85,6 @@ impl FromRequestParts<Quoter> for Placer {
         quoter: &Quoter,
     ) -> Result<Self, Self::Rejection> {
         let Extension(caller) = Extension::<Caller>::from_request_parts(parts, quoter).await?;
-        Ok(Self(quoter.for_call(caller.connected)))
+        Ok(Self(quoter.for_call(caller.arrived, caller.connected)))
     }
 }

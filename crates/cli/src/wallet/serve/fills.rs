@@ -34,7 +34,8 @@ pub struct NumberedFill {
     sequence: u64,
     #[schema(format = DateTime)]
     time: String,
-    order: String,
+    /// It is missing if no exchange remembered the fill when the daemon found it.
+    order: Option<String>,
     /// The quote's name, if the order is one of this daemon's quotes.
     name: Option<String>,
     market: String,
@@ -94,7 +95,7 @@ impl NumberedFill {
         Self {
             sequence,
             time: humantime::format_rfc3339_millis(time).to_string(),
-            order: order.to_string(),
+            order: order.map(|order| order.to_string()),
             name: quote,
             market: rollup.show_market(market),
             side: side.into(),

@@ -74,11 +74,13 @@ impl Command {
 
         let (url, stopped) =
             (format!("http://{}", listener.local_addr()?), crate::signal::on_interrupt()?);
+        let hung_up = crate::signal::on_hangup()?;
         let text = format!("Serving {url}\nToken: {}", token.as_str());
         session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
         let routes = self.routes(quoter.clone(), notices, token)?;
         tokio::select! {
             () = stopped.cancelled() => {}
+            () = hung_up => {}
             never = connections::serve(listener, routes) => match never {},
             never = follow_cluster(session, &quoter, ledgers, exchanges) => match never {},
         }

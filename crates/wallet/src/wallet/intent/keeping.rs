@@ -184,7 +184,10 @@ impl Wallet {
             || intent.cancelling
             || !intent.payments.is_empty()
             || (intent.refusal().is_none() && intent.calls.iter().any(Result::is_ok))
-            || intent.attempts.iter().any(|id| self.tracked(*id).is_some_and(Tracked::was_placed))
+            || intent
+                .attempts
+                .iter()
+                .any(|id| self.tracked(*id).is_some_and(|it| it.was_placed() || it.may_yet_fill()))
     }
 
     /// Whether it has done anything but prepare.

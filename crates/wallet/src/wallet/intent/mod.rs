@@ -114,6 +114,12 @@ impl Intent {
         self.conclusion.is_none()
             && (self.attempts.contains(&order) || self.orders.iter().any(|it| it.id == order))
     }
+
+    /// Whether it has yet to put another order in the place of `order`.
+    pub fn is_replacing(&self, order: OrderId) -> bool {
+        self.conclusion.is_none()
+            && matches!(self.request, Request::Replace(its) if its.order == order)
+    }
 }
 
 /// The command that a wallet is carrying out.

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use veil_api::exchange::{Ending, ExchangeClient, ExchangeError, Market, OrderId, Report};
-use veil_protocol::{Asset, ChainId, Seed};
+use veil_api::exchange::{
+    Ending, ExchangeClient, ExchangeError, ExchangeId, Kind, Market, OrderId, Rejection, Report,
+};
+use veil_protocol::{Asset, ChainId};
 use veil_rpc::NodeUrl;
 
 use super::visits::within;
-use super::{Order, OrderFill, OrderName, OrderState};
+use super::{Order, OrderFill, OrderName, OrderState, Venue, rest_of, saved_venues};
 use crate::wallet::intent::{Intent, Target, request_name};
 use crate::{Effect, Error, Outcome, Phrase, Request, RequestId, Vault};
 
@@ -40,8 +42,10 @@ pub struct CancelledAhead {
     pub outcome: Option<Outcome>,
     /// The exchanges' chain.
     chain: Option<ChainId>,
+    /// The one that has answered, until the answers are put together.
+    exchange: Option<ExchangeId>,
     /// As the exchanges report them.
-    orders: Vec<Order>,
+    pub(in crate::wallet) orders: Vec<Order>,
 }
 
 /// One cancel, which takes effect once for its `id`.
@@ -72,7 +76,28 @@ impl Canceller<'_> {
     /// Cancels on each exchange that answers, unless its id has been used.
     pub async fn run(&self, exchanges: &[Vec<NodeUrl>]) -> Result<CancelledAhead, Error> {
         let seed = self.vault.phrase().parse::<Phrase>()?.seed();
-        let ahead = self.send(None, exchanges, &seed).await;
+        let cancel_at = async |expected, members: Vec<NodeUrl>| {
+            let signed_in = ExchangeClient::connect_alone_to(expected, &members, &seed);
+            self.cancel_at(within(signed_in).await?.0, Vec::new()).await
+        };
+        let mut each = join_all(exchanges.iter().map(|it| cancel_at(None, it.clone()))).await;
+        let chain = each.iter().flatten().find_map(|it| it.chain);
+        let mut knows_all = true;
+        if let Some(chain) = chain.filter(|_| each.iter().flatten().all(|it| it.order.is_none())) {
+            let venues = saved_venues(self.vault, &chain).ok().flatten();
+            knows_all = venues.is_some();
+            let is_tried = |venue: &Venue| {
+                each.iter().zip(exchanges).any(|(tried, members)| match tried {
+                    Ok(reached) if venue.id.is_some() => reached.exchange == venue.id,
+                    _ => venue.is_among(members),
+                })
+            };
+            let unnamed = venues.into_iter().flatten().filter(|venue| !is_tried(venue));
+            let unnamed = join_all(unnamed.map(|venue| cancel_at(venue.id, venue.members()))).await;
+            each.extend(unnamed);
+        }
+        let mut ahead = self.gather(each);
+        ahead.is_whole &= knows_all;
         Ok(ahead.chain.map(|chain| self.earlier(&chain)).transpose()?.flatten().unwrap_or(ahead))
     }
 
@@ -112,22 +137,13 @@ impl Canceller<'_> {
         }))
     }
 
-    /// `own` is a stream that is open already, and the orders that may be on their way in it.
-    pub(in crate::wallet) async fn send(
+    /// Puts together what each exchange has answered.
+    pub(in crate::wallet) fn gather(
         &self,
-        own: Option<(ExchangeClient, Vec<OrderId>)>,
-        others: &[Vec<NodeUrl>],
-        seed: &Seed,
+        each: Vec<Result<CancelledAhead, impl Sized>>,
     ) -> CancelledAhead {
-        let at_own =
-            join_all(own.map(async |(client, sent)| self.cancel_at(client.ahead(), sent).await));
-        let at_others = join_all(others.iter().map(async |members| {
-            let (client, _) = within(ExchangeClient::connect_alone(members, seed)).await?;
-            self.cancel_at(client.ahead(), Vec::new()).await
-        }));
-        let (at_own, at_others) = tokio::join!(at_own, at_others);
         let mut all = CancelledAhead { is_whole: true, ..Default::default() };
-        for each in at_own.into_iter().chain(at_others).map(Result::unwrap_or_default) {
+        for each in each.into_iter().map(Result::unwrap_or_default) {
             all.ended.extend(each.ended);
             all.orders.extend(each.orders);
             (all.order, all.chain) = (all.order.or(each.order), all.chain.or(each.chain));
@@ -162,53 +178,97 @@ impl Canceller<'_> {
         Ok(ahead)
     }
 
-    async fn cancel_at(
+    /// `sent` are the orders that may be on their way in the stream of `client`.
+    pub(in crate::wallet) async fn cancel_at(
         &self,
         client: ExchangeClient,
         sent: Vec<OrderId>,
     ) -> Result<CancelledAhead, ExchangeError> {
-        let mut ahead = CancelledAhead { chain: Some(client.chain()), ..Default::default() };
-        if !matches!(self.earlier(&client.chain()), Ok(None)) {
-            return Ok(ahead);
+        let (client, chain, exchange) = (client.ahead(), client.chain(), client.exchange());
+        let ahead =
+            CancelledAhead { chain: Some(chain), exchange: Some(exchange), ..Default::default() };
+        match (self.earlier(&chain), &self.cancel.order) {
+            (Ok(None), Some(name)) => cancel_one(&client, name, ahead).await,
+            (Ok(None), None) => cancel_all(&client, self.cancel.market, sent, ahead).await,
+            _ => Ok(ahead),
         }
-        let cancelled = match &self.cancel.order {
-            Some(name) => {
-                ahead.order = open_order(&client, name).await?;
-                Vec::from_iter(ahead.order)
-            }
-            None => {
-                let all = client.cancel_all(self.cancel.market);
-                // It has overtaken whatever was on its way, which these now bar.
-                sent.into_iter().for_each(|id| drop(client.cancel(id)));
-                (ahead.ended, _) =
-                    within(async { tokio::try_join!(all, client.prices(NO_MARKET)) }).await?;
-                ahead.ended.clone()
-            }
-        };
-        let mut reports = Vec::new();
-        for id in &cancelled {
-            let (client, answer) = (&client, client.cancel(*id));
-            reports
-                .push(timeout(REPORT_PATIENCE, async move { shown(client, answer.await?).await }));
-        }
-        let reports = join_all(reports).await;
-        ahead.orders = reports.into_iter().flatten().flatten().collect();
-        let has_all = ahead.orders.len() == cancelled.len();
-        ahead.is_whole = has_all || self.cancel.order.is_none();
-        if !has_all && self.cancel.order.is_none() {
-            let unfinished = timeout(REPORT_PATIENCE, unfinished(&client, &ahead)).await;
-            ahead.orders.extend(unfinished.into_iter().flatten().flatten());
-        }
-        let is_cancelled = |id: &OrderId| {
-            let order = ahead.orders.iter().find(|it| it.id == *id);
-            order.is_none_or(|it| {
-                matches!(it.state, OrderState::Sent | OrderState::Ended(Ending::Cancelled))
-            })
-        };
-        ahead.ended =
-            Vec::from_iter(ahead.ended.iter().copied().chain(ahead.order).filter(is_cancelled));
-        Ok(ahead)
     }
+}
+
+/// Whether a quoter may put the rest of an order back that has ended in this way.
+pub(super) fn may_be_refilled(kind: Kind, ending: Option<&Ending>) -> bool {
+    kind == Kind::PostOnly && ending == Some(&Ending::OutOfLinks)
+}
+
+/// Cancels an order. If it was a quote that has been put back, this also cancels what stands for it
+/// now, and returns that id. A rest that has yet to arrive is barred.
+pub(super) async fn cancel_with_rest(
+    client: &ExchangeClient,
+    order: OrderId,
+) -> Result<(Report, Option<OrderId>), ExchangeError> {
+    let report = client.cancel(order).await?;
+    let (mut id, mut ending) = (order, report.ending.clone());
+    while may_be_refilled(report.order.kind, ending.as_ref()) {
+        id = rest_of(id);
+        ending = match client.cancel(id).await {
+            Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => None,
+            rest => rest?.ending,
+        };
+    }
+    Ok((report, (id != order && ending == Some(Ending::Cancelled)).then_some(id)))
+}
+
+/// The wallet judges an order that is not open, or whose report does not come in time.
+async fn cancel_one(
+    client: &ExchangeClient,
+    name: &OrderName,
+    mut ahead: CancelledAhead,
+) -> Result<CancelledAhead, ExchangeError> {
+    ahead.order = open_order(client, name).await?;
+    ahead.is_whole = ahead.order.is_none();
+    let Some(id) = ahead.order.or(name.whole()) else { return Ok(ahead) };
+    let cancel = async {
+        let (report, rest) = cancel_with_rest(client, id).await?;
+        ahead.ended.extend(rest);
+        if ahead.order.is_some() {
+            ahead.ended.extend((report.ending == Some(Ending::Cancelled)).then_some(id));
+            ahead.orders.push(shown(client, report).await?);
+            ahead.is_whole = true;
+        }
+        Ok::<_, ExchangeError>(())
+    };
+    let _ = timeout(REPORT_PATIENCE, cancel).await;
+    Ok(ahead)
+}
+
+async fn cancel_all(
+    client: &ExchangeClient,
+    market: Option<Market>,
+    sent: Vec<OrderId>,
+    mut ahead: CancelledAhead,
+) -> Result<CancelledAhead, ExchangeError> {
+    let all = client.cancel_all(market);
+    // It has overtaken whatever was on its way, which these now bar.
+    sent.into_iter().for_each(|id| drop(client.cancel(id)));
+    (ahead.ended, _) = within(async { tokio::try_join!(all, client.prices(NO_MARKET)) }).await?;
+    let mut reports = Vec::new();
+    for id in &ahead.ended {
+        let answer = client.cancel(*id);
+        reports.push(timeout(REPORT_PATIENCE, async move { shown(client, answer.await?).await }));
+    }
+    ahead.orders = join_all(reports).await.into_iter().flatten().flatten().collect();
+    if ahead.orders.len() < ahead.ended.len() {
+        let unfinished = timeout(REPORT_PATIENCE, unfinished(client, &ahead)).await;
+        ahead.orders.extend(unfinished.into_iter().flatten().flatten());
+    }
+    let is_cancelled = |id: &OrderId| {
+        let order = ahead.orders.iter().find(|it| it.id == *id);
+        order.is_none_or(|it| {
+            matches!(it.state, OrderState::Sent | OrderState::Ended(Ending::Cancelled))
+        })
+    };
+    ahead.ended = Vec::from_iter(ahead.ended.iter().copied().filter(is_cancelled));
+    Ok(CancelledAhead { is_whole: true, ..ahead })
 }
 
 /// Stands in where the market does not matter.

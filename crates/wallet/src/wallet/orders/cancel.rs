@@ -1,9 +1,13 @@
 //! Taking orders off their books.
 
-use veil_api::exchange::{Ending, ExchangeError, Market, OrderId};
+use veil_api::exchange::{Ending, ExchangeClient, ExchangeError, Market, OrderId};
+use veil_protocol::Nullifier;
 
+use super::ahead::{cancel_with_rest, may_be_refilled};
 use super::visits::within;
 use super::{Cancel, CancelledAhead, OrderState, Tracked};
+use crate::OwnedNote;
+use crate::wallet::exposure::Exposure;
 use crate::wallet::intent::{Intent, Target};
 use crate::wallet::view::View;
 use crate::wallet::{Effect, Error, Request, RequestId, Wallet};
@@ -20,7 +24,8 @@ impl Wallet {
             (Some(name), None) => Some(self.identify(name, id).await?.0),
             (_, found) => found,
         };
-        self.cancelled_ahead = ahead.ended.clone();
+        // One whose report did not come counts as ended only if it turns out to be cancelled.
+        self.cancelled_ahead = ahead.ended.iter().copied().chain(ahead.order).collect();
         Ok(cancel.request(order))
     }
 
@@ -34,12 +39,7 @@ impl Wallet {
     ) -> Result<Effect, Error> {
         let mut view = self.sync_to_act().await?;
         for id in std::mem::take(&mut self.cancelled_ahead) {
-            if self.tracked(id).is_none() {
-                self.look_up(&mut view, id).await?;
-            }
-            let ended = self.tracked(id).filter(|_| !self.intent().needs(id)).map(Target::of);
-            self.intent_mut().orders.extend(ended.map(|it| Target { was_open: true, ..it }));
-            self.begin_afresh();
+            self.target_ended(&mut view, id).await?;
         }
         let is_in = |it: Market| market.is_none_or(|market| [it, it.inverse()].contains(&market));
         match order {
@@ -54,6 +54,10 @@ impl Wallet {
             let orders = ids.iter().filter_map(|id| wallet.tracked(*id));
             let doomed = orders.filter(|order| hard || order.state().is_open());
             let mut notes: Vec<_> = doomed.flat_map(|order| order.live_notes(view)).collect();
+            if hard && order.is_none() {
+                notes.extend(wallet.notes_that_may_back_orders(view));
+            }
+            notes.sort();
             notes.dedup();
             notes
         };
@@ -84,15 +88,40 @@ impl Wallet {
         Ok(effect)
     }
 
+    /// An order that has left its book can still fill, and an interrupted run or another device may have
+    /// taken off one that the wallet never saw. So this goes by which notes an exchange may have seen.
+    fn notes_that_may_back_orders(&self, view: &View) -> Vec<Nullifier> {
+        let unexpired = self.state.orders.iter().filter(|it| it.terms.expiry >= view.height());
+        let offered = Vec::from_iter(self.listed_offers(view).map(|offer| offer.nullifier));
+        let is_shown = |note: &&OwnedNote| {
+            let exposure = self.state.exposures.of(&note.nullifier());
+            exposure.is_some_and(|it| it != Exposure::OfferedElsewhere)
+                && !offered.contains(&note.nullifier())
+        };
+        let shown = view.notes().filter(is_shown).map(OwnedNote::nullifier);
+        unexpired.flat_map(|order| order.live_notes(view)).chain(shown).collect()
+    }
+
     /// Makes the running intent about the order `id`.
     pub(super) async fn target_order(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {
-        if self.intent().orders.is_empty() {
+        if !self.intent().needs(id) {
             if self.tracked(id).is_none() {
                 self.find(view, &id.into()).await?;
             }
             let target = Target::of(self.tracked(id).expect("it was just found"));
             self.intent_mut().orders.push(target);
         }
+        Ok(())
+    }
+
+    /// Makes the running intent about an order that it has just told an exchange to cancel.
+    async fn target_ended(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {
+        if self.tracked(id).is_none() {
+            self.look_up(view, id).await?;
+        }
+        let ended = self.tracked(id).filter(|_| !self.intent().needs(id)).map(Target::of);
+        self.intent_mut().orders.extend(ended.map(|it| Target { was_open: true, ..it }));
+        self.begin_afresh();
         Ok(())
     }
 
@@ -119,8 +148,10 @@ impl Wallet {
     /// An order whose exchange does not answer stays open.
     async fn ask_to_cancel(&mut self, view: &mut View, ids: &[OrderId]) -> Result<(), Error> {
         let orders = ids.iter().filter_map(|id| self.tracked(*id));
-        let open =
-            orders.filter(|order| order.state().is_open() || order.state == OrderState::Lost);
+        let open = orders.filter(|order| match order.state() {
+            OrderState::Ended(ending) => may_be_refilled(order.terms.kind, Some(&ending)),
+            state => state.is_open() || order.state == OrderState::Lost,
+        });
         let reachable = open.filter_map(|it| Some((it.id, view.exchange_at(&it.venue).ok()?)));
         let reachable: Vec<_> = reachable.collect();
         if reachable.is_empty() {
@@ -129,11 +160,17 @@ impl Wallet {
         let was_cancelling = std::mem::replace(&mut self.intent_mut().cancelling, true);
         self.begin_afresh();
         self.save()?;
-        let asked = reachable.iter().map(|(id, client)| within(client.ahead().cancel(*id)));
+        let ask = async |(id, client): &(_, ExchangeClient)| {
+            within(cancel_with_rest(&client.ahead(), *id)).await
+        };
+        let asked = Vec::from_iter(reachable.iter().map(ask));
         let answers = futures::future::join_all(asked).await;
         let mut is_in_doubt = was_cancelling;
         for ((id, client), answer) in reachable.iter().zip(answers) {
-            match self.absorb_answer(view, client, *id, answer).await {
+            if let Ok((_, Some(rest))) = answer {
+                self.target_ended(view, rest).await?;
+            }
+            match self.absorb_answer(view, client, *id, answer.map(|(report, _)| report)).await {
                 Err(Error::Exchange(ExchangeError::Rejected(_))) => {}
                 Err(Error::Exchange(ExchangeError::Unreachable(_))) => is_in_doubt = true,
                 absorbed => absorbed?,

@@ -5,6 +5,7 @@ mod cancel;
 mod place;
 mod replace;
 mod tracked;
+mod venues;
 mod visits;
 
 use std::collections::HashSet;
@@ -14,16 +15,18 @@ use veil_api::exchange::{
     ExchangeClient, ExchangeError, Market, OrderId, Prices, Rejection, Rules,
 };
 use veil_api::gateway::Spend;
+use veil_api::ledger::ScanLeg;
 
 pub use self::ahead::{Cancel, CancelledAhead, Canceller};
 pub use self::tracked::{Order, OrderFill, OrderState};
-pub(super) use self::tracked::{Tracked, Venue, ran_its_course};
+pub(super) use self::tracked::{Tracked, Venue, ran_its_course, rest_of};
+pub(super) use self::venues::saved_venues;
 pub(super) use self::visits::{FETCHES_AT_ONCE, within};
 use super::connection::ask;
-use super::intent::Intent;
 use super::view::View;
 pub(super) use super::view::Visit;
-use super::{Error, Request, RequestId, Wallet};
+use super::{Error, RequestId, Wallet};
+use crate::{Activity, Event, Mark};
 
 const ID_DIGITS: usize = 16;
 /// Ended orders are forgotten, oldest first, beyond about this many bytes of the state file.
@@ -123,6 +126,15 @@ impl Wallet {
         Ok(within(self.sign_in().await?.markets()).await?)
     }
 
+    /// Whether `event`, in which the owner has `leg`, is a fill of an order that any device signed.
+    pub(super) fn is_fill(&self, event: &Event, leg: Option<&ScanLeg>) -> bool {
+        let is_link = |ScanLeg { key, salt, .. }: &ScanLeg| {
+            let marks = [Mark::Quote, Mark::Order, Mark::Immediate];
+            marks.iter().any(|mark| mark.is_on(&self.seed, key, salt))
+        };
+        matches!(event.activity, Activity::Trade(_)) && leg.is_some_and(is_link)
+    }
+
     pub(super) fn tracked(&self, id: OrderId) -> Option<&Tracked> {
         self.state.orders.iter().find(|order| order.id == id)
     }
@@ -133,11 +145,7 @@ impl Wallet {
         for order in &mut self.state.orders {
             order.follow(view);
             // Its replacement is to have no more links than it had left.
-            let is_replaced = |it: &Intent| {
-                it.conclusion.is_none()
-                    && matches!(it.request, Request::Replace(its) if its.order == order.id)
-            };
-            if !intents.iter().any(is_replaced) {
+            if !intents.iter().any(|it| it.is_replacing(order.id)) {
                 order.forget_dead_links(view);
             }
         }
@@ -253,7 +261,7 @@ impl OrderName {
         format!("{:0<ID_DIGITS$}", self.0).parse().expect("it is hex digits")
     }
 
-    pub(super) fn whole(&self) -> Option<OrderId> {
+    fn whole(&self) -> Option<OrderId> {
         self.0.parse().ok().filter(|_| self.0.len() == ID_DIGITS)
     }
 }

@@ -161,6 +161,7 @@ impl Wallet {
         self.state.orders.push(Tracked { at_market, chains: vec![notes], ..order });
         self.intent_mut().attempts.push(id);
         self.begin_afresh();
+        self.save_venues(view)?;
         self.save()?;
         let place = |client: &ExchangeClient| {
             client.place_with(Placement { id, replaces, chain }, conditions)
@@ -194,22 +195,34 @@ impl Wallet {
     async fn renew(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {
         self.require_operator(view)?;
         let order = self.tracked(id).expect("its intent needs it");
-        let (client, after_fills) = (view.exchange_at(&order.venue)?, order.fills.len() as u32);
+        let (client, market) = (view.exchange_at(&order.venue)?, order.terms.market);
+        let (renewal, before) = self.sign_renewal(view, id, None).await?;
+        let answer = self.past_switches(&client, (id, market), |client| client.renew(renewal));
+        self.await_answer(view, &client, id, answer, before).await
+    }
+
+    /// Signs links for what is left of an order, and saves it as sent. Also returns its state before.
+    pub(super) async fn sign_renewal(
+        &mut self,
+        view: &mut View,
+        id: OrderId,
+        links: Option<usize>,
+    ) -> Result<(Renewal, OrderState), Error> {
+        let order = self.tracked(id).expect("its intent needs it");
+        let after_fills = order.fills.len() as u32;
         let rest = LimitOrder { size: order.left(), ..order.terms };
         let notes = self.spendable(view).await?;
-        let backed = self.back(view, &notes, |_| Ok(rest), None).await?;
+        let backed = self.back(view, &notes, |_| Ok(rest), links).await?;
         let (chain, notes) = self.sign(&backed)?;
         let order = self.tracked_mut(id).expect("its intent needs it");
         order.chains.push(notes);
         let before = std::mem::replace(&mut order.state, OrderState::Sent);
         self.save()?;
-        let renew = |client: &ExchangeClient| client.renew(Renewal { id, after_fills, chain });
-        let answer = self.past_switches(&client, (id, rest.market), renew);
-        self.await_answer(view, &client, id, answer, before).await
+        Ok((Renewal { id, after_fills, chain }, before))
     }
 
     /// Waits for the answer about an order that is saved as sent. A rejection leaves it `if_rejected`.
-    async fn await_answer(
+    pub(super) async fn await_answer(
         &mut self,
         view: &mut View,
         client: &ExchangeClient,

@@ -2,19 +2,27 @@
 
 use veil_api::exchange::{
     Conditions, Ending, ExchangeClient, ExchangeError, Kind, LimitOrder, OrderId, Rate, Rejection,
-    Side,
+    Report, Side,
 };
+use veil_protocol::Terms;
 
 use super::place::Backed;
 use super::visits::within;
 use super::{Order, OrderState, Tracked};
-use crate::purse::{LINKS_FEW, LINKS_WANTED};
 use crate::wallet::view::View;
 use crate::wallet::{Error, ReplaceRequest, Wallet};
 
+/// The old order, as its exchange has it.
+#[derive(Clone, Copy, PartialEq)]
+enum Old {
+    Trading,
+    Paused,
+    /// A run that was interrupted has spent its note, and its pause has run out.
+    Gone,
+}
+
 impl Wallet {
     /// The exchange swaps the two orders in one step, and the old one stays if anything fails before.
-    /// Only if the new one needs the old one's funds and more does a move end the old one first.
     pub(in crate::wallet) async fn replace(
         &mut self,
         request: ReplaceRequest,
@@ -31,119 +39,204 @@ impl Wallet {
         self.see_through(&mut view, id, false).await
     }
 
+    /// The old order is paused if takers keep changing it, or if the new one needs its funds and more.
     async fn replace_anew(
         &mut self,
         view: &mut View,
         request: ReplaceRequest,
     ) -> Result<OrderId, Error> {
         let old = self.tracked(request.order).expect("its intent needs it").clone();
-        if !old.state().is_open() && !self.has_ended_it() {
+        if !old.state().is_open() && !self.has_spent_its_note() {
             return Err(Error::OrderNotOpen);
         }
         self.require_operator(view)?;
         let client = view.exchange_at(&old.venue)?;
-        let had_ended_it = self.has_ended_it();
-        if !had_ended_it {
+        if !self.has_spent_its_note() {
             self.check_switches_at(&client, old.terms.market)?;
+            match self.swap(view, &client, request, Old::Trading).await {
+                Err(error) if is_overtaken(&error) || matches!(error, Error::SetAside) => {}
+                swapped => return swapped,
+            }
+        }
+        let mut swapped = self.pause_and_swap(view, &client, request).await;
+        // Only the old order's ending tells a cancel from the end of its pause.
+        if swapped.as_ref().is_err_and(is_overtaken) {
+            swapped = self.pause_and_swap(view, &client, request).await;
+        }
+        let is_unknown =
+            matches!(swapped, Err(Error::OrderUnknown(_))) || self.state.flight.is_some();
+        if swapped.is_err() && !is_unknown {
+            // If this fails, the order resumes or ends when its pause does.
+            let _ = self.put_back(view, &client, old.id).await;
+        }
+        swapped
+    }
+
+    async fn pause_and_swap(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        request: ReplaceRequest,
+    ) -> Result<OrderId, Error> {
+        let id = request.order;
+        let report = Report { id, ..within(client.pause(id)).await? };
+        self.absorb(view, client, &report).await?;
+        match report.ending {
+            None => self.swap(view, client, request, Old::Paused).await,
+            Some(Ending::NoteSpent) if self.has_spent_its_note() => {
+                self.swap(view, client, request, Old::Gone).await
+            }
+            Some(ending) => {
+                self.tracked_mut(id).expect("its intent needs it").state =
+                    OrderState::Ended(ending);
+                // So a rerun too finds an order that is not open, and that it has not ended.
+                self.intent_mut().doomed.clear();
+                self.save().and(Err(Error::OrderNotOpen))
+            }
+        }
+    }
+
+    async fn swap(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        request: ReplaceRequest,
+        state: Old,
+    ) -> Result<OrderId, Error> {
+        let old = self.tracked(request.order).expect("its intent needs it").clone();
+        // A run that has spent the note had checked them, and they cannot change since.
+        if old.chains.is_empty() && !self.has_spent_its_note() {
+            self.check_terms(view, client, &old).await?;
         }
         let rules = within(client.rules(old.terms.market)).await?;
         let size = request.size.unwrap_or(rules.in_lots(old.terms.market, old.left()));
         let order =
             LimitOrder { size, price: request.price.unwrap_or(old.terms.price), ..old.terms };
-        // A move for an order that the exchange would reject is a wasted fee, and may end the old one.
+        // A move for an order that the exchange would reject is a wasted fee.
         if order.total().is_ok() {
             rules.check(&order).map_err(|it| ExchangeError::Rejected(it.into()))?;
         }
         let earlier = self.on_earlier_note(view).filter(|earlier| earlier.order == order);
         let links = match old.links_left() {
-            Some(links) => links,
-            None if self.has_ended_it() => earlier.as_ref().map_or(1, |earlier| earlier.links),
-            None => within(client.links_left(old.id)).await? as usize,
+            None if state == Old::Gone => earlier.as_ref().map_or(1, |earlier| earlier.links),
+            _ => links_left(client, &old).await?,
         };
         if links == 0 {
             return Err(Error::OrderNotOpen);
         }
         let backed = match earlier.or_else(|| self.on_old_note(view, &old, order, links)) {
             Some(backed) => backed,
-            None => self.on_another_note(view, &client, &old, (order, links)).await?,
+            None => self.on_another_note(view, client, (&old, state), (order, links)).await?,
         };
         let backed = Backed { links: backed.links.min(links), ..backed };
         // A note that the wallet lacks proves nothing, as the order may have moved on to the next.
-        let after = |fills: usize| Conditions {
-            replaced_after: Some(fills as u32),
-            ..Conditions::default()
-        };
-        if !had_ended_it {
-            let (again, fills) = (Backed { note: backed.note.clone(), ..backed }, old.fills.len());
-            match self.hand_in(view, &client, again, false, (Some(old.id), after(fills))).await {
-                // The exchange may have seen the move by now.
-                Err(Error::Exchange(ExchangeError::Rejected(Rejection::Overtaken)))
-                    if self.has_ended_it() => {}
-                placed => return placed,
-            }
-            self.check_not_cancelled(&client, old.id).await?;
-        }
-        self.tell_exchanges_of_endings(view).await;
-        self.hand_in(view, &client, backed, false, (None, Conditions::default())).await
+        let replaces = (state != Old::Gone).then_some(old.id);
+        let replaced_after = replaces.map(|_| old.fills.len() as u32);
+        let conditions = Conditions { replaced_after, ..Conditions::default() };
+        self.hand_in(view, client, backed, false, (replaces, conditions)).await
     }
 
-    /// A cancel that came during the move must hold.
-    async fn check_not_cancelled(
-        &mut self,
+    /// The terms of another device's order are its exchange's word, and are about to be signed.
+    async fn check_terms(
+        &self,
+        view: &View,
         client: &ExchangeClient,
-        old: OrderId,
+        old: &Tracked,
     ) -> Result<(), Error> {
-        let ending = within(client.order(old)).await?.ending;
-        let Some(ending @ (Ending::Cancelled | Ending::TimerFired | Ending::Disconnected)) = ending
-        else {
-            return Ok(());
-        };
-        self.tracked_mut(old).expect("its intent needs it").state = OrderState::Ended(ending);
-        // So a rerun too finds an order that is not open, and that it has not ended.
+        let link = within(client.next_link(old.id)).await?;
+        if !view.holds(&link.order.head.nullifier()) {
+            return Err(ExchangeError::from(Rejection::Overtaken).into());
+        }
+        let rest = LimitOrder { size: old.left(), ..old.terms };
+        let is_true = link.is_signed(self.rollup().chain()) && is_within(&rest, &link.order.terms);
+        if is_true { Ok(()) } else { Err(Error::FalseTerms) }
+    }
+
+    /// Lets the paused order trade again, on another note if its own has been spent.
+    async fn put_back(
+        &mut self,
+        view: &mut View,
+        client: &ExchangeClient,
+        id: OrderId,
+    ) -> Result<(), Error> {
+        if !self.has_spent_its_note() {
+            let resumed = within(client.resume(id)).await;
+            self.absorb_answer(view, client, id, resumed).await?;
+            return self.save();
+        }
+        let links = links_left(client, self.tracked(id).expect("its intent needs it")).await?;
+        let (renewal, before) = self.sign_renewal(view, id, Some(links)).await?;
+        // It passes no switch, as it starts nothing: the order is still open, or it is rejected.
+        self.await_answer(view, client, id, Ok(client.renew(renewal)), before).await?;
         self.intent_mut().doomed.clear();
-        self.save()?;
-        Err(Error::OrderNotOpen)
+        self.save()
     }
 
     /// Whether a move of the running intent has spent the old order's note.
-    fn has_ended_it(&self) -> bool {
+    fn has_spent_its_note(&self) -> bool {
         self.intent().doomed.iter().any(|note| self.intent().has_spent(note))
     }
 
-    /// The old note will do if it pays for at least half of the `wanted` links.
     fn on_old_note(
         &self,
         view: &View,
         old: &Tracked,
         order: LimitOrder,
-        wanted: usize,
+        links: usize,
     ) -> Option<Backed> {
         let is_fit = |note: &&_| !self.unfit_until(view, order.expiry).contains(*note);
         let note = view.note(old.live_notes(view).first().filter(is_fit)?)?;
-        let links = note.links_for(self.rollup(), &order);
-        (links >= wanted.div_ceil(2)).then(|| Backed { order, note: note.clone(), links })
+        let backed = Backed { order, note: note.clone(), links };
+        (note.links_for(self.rollup(), &order) >= links).then_some(backed)
     }
 
+    /// Fails with [`Error::SetAside`] if it needs the note of an order that is not paused.
     async fn on_another_note(
         &mut self,
         view: &mut View,
         client: &ExchangeClient,
-        old: &Tracked,
+        (old, state): (&Tracked, Old),
         (order, links): (LimitOrder, usize),
     ) -> Result<Backed, Error> {
-        // In the usual range, it gets as many as the fee tokens allow.
-        let links =
-            Some(links).filter(|links| !(LINKS_FEW + 1..=LINKS_WANTED).contains(&(*links as u64)));
         let mut notes = self.spendable(view).await?;
-        match self.back(view, &notes, |_| Ok(order), links).await {
+        match self.back(view, &notes, |_| Ok(order), Some(links)).await {
             Err(Error::SetAside) => {}
             backed => return backed,
         }
         check_way_is_clear(view, client, &order).await?;
+        if state == Old::Trading {
+            return Err(Error::SetAside);
+        }
         let doomed = old.live_notes(view);
         notes.release(&doomed);
         self.intent_mut().doomed.extend(doomed);
-        self.back(view, &notes, |_| Ok(order), links).await
+        self.back(view, &notes, |_| Ok(order), Some(links)).await
+    }
+}
+
+/// Whether `order` is for the same trade as a chain whose link has the terms `signed`, and is no
+/// larger, no worse in price and no longer.
+fn is_within(order: &LimitOrder, signed: &Terms) -> bool {
+    // Only a purchase has a ceiling, and that tells which way round its market is named.
+    let side = if signed.ceiling == u64::MAX { Side::Sell } else { Side::Buy };
+    let (size, total) = side.give_and_get(signed.price.give, signed.price.get);
+    let worth = order.price.value(size, side.opposite());
+    (order.side, order.assets()) == (side, (signed.give_asset, signed.get_asset))
+        && order.size <= size
+        && order.expiry <= signed.expiry
+        && if side == Side::Sell { worth >= total.into() } else { worth <= total.into() }
+}
+
+/// Whether the old order has filled or ended since the wallet looked.
+fn is_overtaken(error: &Error) -> bool {
+    use Rejection::{NoSuchNote, Overtaken};
+    matches!(error, Error::Exchange(ExchangeError::Rejected(Overtaken | NoSuchNote)))
+}
+
+async fn links_left(client: &ExchangeClient, order: &Tracked) -> Result<usize, ExchangeError> {
+    match order.links_left() {
+        Some(links) => Ok(links),
+        None => Ok(within(client.links_left(order.id)).await? as usize),
     }
 }
 
@@ -164,4 +257,42 @@ async fn check_way_is_clear(
     let is_own =
         listed.iter().any(|it| it.order.assets() == (get, give) && price_of(&it.order) == met);
     if order.kind == Kind::PostOnly || is_own { Err(Rejection::WouldTake.into()) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_api::exchange::Market;
+    use veil_protocol::Asset;
+
+    use super::*;
+    use crate::sign_chain;
+    use crate::testing::{EXPIRY, Operator};
+
+    #[test]
+    fn an_exchange_can_report_no_terms_that_are_worse_than_the_signed_ones() {
+        let mut operator = Operator::new();
+        let purse = operator.purse(1, 1000, &[(1, 50_000), (2, 50_000)]);
+        let (market, at) =
+            (Market { base: Asset(1), quote: Asset(2) }, |it| Rate::new(it, 1).unwrap());
+        for (side, better, worse) in [(Side::Sell, 21, 19), (Side::Buy, 19, 21)] {
+            let kind = Kind::GoodTillTime;
+            let real = LimitOrder { market, side, size: 100, price: at(20), kind, expiry: EXPIRY };
+            let chain = sign_chain(purse.seed(), &operator.rollup, &purse.notes()[0], real, 2);
+            let signed = chain.unwrap().terms(1, operator.rollup.flat_fee()).unwrap();
+            assert!(is_within(&real, &signed));
+            assert!(is_within(&LimitOrder { size: 40, price: at(better), ..real }, &signed));
+
+            let turned = LimitOrder { market: market.inverse(), side: side.opposite(), ..real };
+            for lie in [
+                LimitOrder { price: at(worse), ..real },
+                LimitOrder { size: 101, ..real },
+                LimitOrder { expiry: EXPIRY + 1, ..real },
+                LimitOrder { side: side.opposite(), ..real },
+                LimitOrder { market: Market { quote: Asset(3), ..market }, ..real },
+                LimitOrder { price: real.price.inverse(), ..turned },
+            ] {
+                assert!(!is_within(&lie, &signed));
+            }
+        }
+    }
 }

@@ -4,8 +4,8 @@
 //! from the owner's own legs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Ending, ExchangeId, LimitOrder, OrderId, Report};
-use veil_protocol::{Nullifier, Receipt};
+use veil_api::exchange::{BATCH_ITEMS_MAX, Ending, ExchangeId, LimitOrder, OrderId, Report};
+use veil_protocol::{Nullifier, Receipt, Refusal, hash_of};
 
 use crate::Swap;
 use crate::wallet::view::View;
@@ -145,6 +145,14 @@ impl Tracked {
             }
     }
 
+    /// Whether it ended because its exchange's gateway turned a match away for the time being. That
+    /// gateway can still pass the match on.
+    pub fn may_yet_fill(&self) -> bool {
+        let is_put_off =
+            matches!(self.state(), OrderState::Ended(Ending::Refused(Refusal::Unavailable { .. })));
+        is_put_off && !self.chains.is_empty()
+    }
+
     /// Whether a rerun has to reckon with it: it was placed, or its signatures are still good.
     pub fn can_matter(&self) -> bool {
         self.was_placed() || self.state == OrderState::Sent || !self.chains.is_empty()
@@ -273,8 +281,19 @@ impl Tracked {
 
 /// Whether an order that ended in this way, with no fills, had its chance on the book.
 pub(in crate::wallet) fn ran_its_course(ending: &Ending) -> bool {
-    use Ending::{Cancelled, Disconnected, Expired, Replaced, TimerFired, Unmatched};
-    matches!(ending, Unmatched | Expired | Cancelled | Replaced | Disconnected | TimerFired)
+    use Ending::{Cancelled, Disconnected, Expired, Replaced, Restored, TimerFired, Unmatched};
+    matches!(
+        ending,
+        Unmatched | Expired | Cancelled | Replaced | Disconnected | TimerFired | Restored
+    )
+}
+
+/// The id under which a quoter puts the rest of the quote `order` back. Every device can work it out.
+pub(in crate::wallet) fn rest_of(order: OrderId) -> OrderId {
+    let hash = hash_of("veil/rest-of-quote", &order);
+    let id = u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
+    // It is the first of a call's ids.
+    OrderId(id - id % BATCH_ITEMS_MAX as u64)
 }
 
 fn filled(fills: &[OrderFill]) -> u64 {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use veil_api::exchange::{
-    ExchangeClient, ExchangeError, ExchangeId, Fill, OrderId, Rejection, Report,
+    Ending, ExchangeClient, ExchangeError, ExchangeId, Fill, OrderId, Rejection, Report,
 };
 use veil_protocol::{Charter, Nullifier, Seed};
 use veil_rpc::NodeUrl;
@@ -65,14 +65,12 @@ impl View {
 }
 
 impl Visit {
-    fn is_at(&self, venue: &Venue) -> bool {
-        let shares =
-            |urls: &[NodeUrl]| urls.iter().any(|url| venue.urls.contains(&url.to_string()));
+    pub(super) fn is_at(&self, venue: &Venue) -> bool {
         match (&self.client, venue.id) {
             // Another exchange may have taken over its address.
             (Ok(client), Some(id)) => client.exchange() == id,
-            (Ok(client), None) => shares(&client.members()),
-            (Err(_), _) => shares(&self.urls),
+            (Ok(client), None) => venue.is_among(&client.members()),
+            (Err(_), _) => venue.is_among(&self.urls),
         }
     }
 
@@ -92,7 +90,11 @@ impl Venue {
         Self { id: Some(client.exchange()), urls }
     }
 
-    fn members(&self) -> Vec<NodeUrl> {
+    pub(in crate::wallet) fn is_among(&self, urls: &[NodeUrl]) -> bool {
+        urls.iter().any(|url| self.urls.contains(&url.to_string()))
+    }
+
+    pub(in crate::wallet) fn members(&self) -> Vec<NodeUrl> {
         self.urls.iter().filter_map(|url| url.parse().ok()).collect()
     }
 }
@@ -190,7 +192,8 @@ impl Wallet {
             }
         }
         view.visits = visits;
-        Ok(())
+        let saved = self.save_venues(view);
+        self.unless_only_reading(saved).map(drop)
     }
 
     async fn follow_exchange(&mut self, view: &mut View, visit: &Visit) -> Result<(), Error> {
@@ -211,6 +214,10 @@ impl Wallet {
         for report in &visit.open {
             match self.tracked(report.id) {
                 None if self.is_quote(report.id) => {}
+                // It is paused, and its note has gone into a move for the order that is to replace it.
+                Some(known)
+                    if known.state == OrderState::Ended(Ending::Replaced)
+                        && self.state.intents.iter().any(|it| it.is_replacing(known.id)) => {}
                 // An old disk can bring back an order that its owner was told is over.
                 Some(known) if known.is_withdrawn() || known.state == OrderState::Rejected => {
                     let answer = within(client.cancel(report.id)).await;
@@ -311,8 +318,11 @@ impl Wallet {
         }
         for report in reports {
             let note = report.note.map(|it| self.traded_on_from(view, it, report).unwrap_or(it));
+            let is_moving = self.state.flight.is_some();
             let order = self.tracked_mut(report.id).expect("it was just found or added");
-            order.hear(&Report { note, ..report.clone() });
+            // Once the move for its replacement has landed, nothing can prove its price any more.
+            let terms = if is_moving { order.terms } else { report.order };
+            order.hear(&Report { note, order: terms, ..report.clone() });
         }
         self.date_fills(client, reports).await;
         Ok(())

@@ -106,7 +106,7 @@ impl Board {
         (id, market): (OrderId, Market),
         send: impl FnOnce(&ExchangeClient) -> T,
     ) -> Result<T, Error> {
-        let lease = self.switches.admit(arrival, Placing::Orders, market)?;
+        let lease = self.switches.admit_at(client.exchange(), arrival, market)?;
         self.orders.insert(id, market);
         let client = client.as_of(arrival.sweep);
         Ok(send(&lease.map_or_else(|| client.clone(), |lease| client.under(lease))))
@@ -134,14 +134,6 @@ impl Board {
         let Some(slot) = self.slots.get_mut(name) else { return Vec::new() };
         slot.stopped = Some(Instant::now());
         slot.order_ids()
-    }
-
-    /// Keeps the rest of the quote `order` from being put back, unless another has taken its place.
-    pub fn stop_rest_of(&mut self, order: OrderId) {
-        let slot = self.calls.name_of(order).and_then(|name| self.slots.get_mut(&name));
-        if let Some(slot) = slot.filter(|slot| slot.order_ids().iter().all(|id| *id == order)) {
-            slot.stopped = Some(Instant::now());
-        }
     }
 
     /// The notes of the names under which nothing stands.
@@ -378,7 +370,8 @@ fn follow(
 ) -> Option<RecordedFill> {
     let Followed { spent, size, value, fee, leg } = order.follow(seed, rollup, &receipt?, &fill)?;
     let (LimitOrder { market, side, .. }, fee, leg) = (order.signed, fee.units(), Some(leg));
-    let (order, fill) = (order.id, OrderFill { size, value, receipt: Some(fill.receipt), spent });
+    let (order, fill) =
+        (Some(order.id), OrderFill { size, value, receipt: Some(fill.receipt), spent });
     Some(RecordedFill {
         sequence: 0,
         unix_ms,

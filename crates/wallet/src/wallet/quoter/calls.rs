@@ -10,6 +10,7 @@ use veil_protocol::{Nullifier, hash_of};
 
 use super::{Requote, Requoted};
 use crate::vault::Log;
+use crate::wallet::orders::rest_of;
 use crate::{Error, RequestId, Vault, VaultError};
 
 /// At least this many of the latest calls are remembered, and at most twice as many.
@@ -92,6 +93,15 @@ pub(super) struct Call {
 }
 
 impl Call {
+    /// The call that puts the rest of the quote `order` back.
+    pub fn refilling(order: OrderId, changes: &[Requote]) -> Self {
+        let terms = hash_of("veil/refill-terms", &(order, changes));
+        Self {
+            key: CallKey::of(rest_of(order)),
+            terms: *terms.first_chunk().expect("a hash is longer"),
+        }
+    }
+
     /// The id of the order that change number `index` places, if it places one.
     pub fn order(&self, index: usize) -> OrderId {
         OrderId(self.key.0 + index as u64)

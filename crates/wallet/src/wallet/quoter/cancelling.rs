@@ -1,11 +1,18 @@
 //! The quoter's cancels. They need only the exchange, and wait for no other call.
 
-use futures::future::try_join_all;
-use veil_api::exchange::{Market, OrderId};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
+use veil_api::exchange::{ExchangeClient, Market, OrderId};
 
 use super::{Placing, Quoter};
-use crate::wallet::orders::{Cancel, CancelledAhead, Canceller, OrderName};
-use crate::{Error, RequestId};
+use crate::wallet::orders::{Cancel, CancelledAhead, Canceller};
+use crate::{Error, Order, RequestId};
+
+/// A fill that has just been made takes a look by the wallet to get into the record.
+const RECORD_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Quoter {
     /// Takes the quotes of one market or of all off the book, and refuses those of calls under way.
@@ -30,26 +37,43 @@ impl Quoter {
         if let Some(earlier) = canceller.earlier(&chain)? {
             return Ok(earlier);
         }
-        if let Some(order) = cancel.order.as_ref().and_then(OrderName::whole) {
-            shared.board.lock().stop_rest_of(order);
-        }
         let sent = if cancel.order.is_none() {
             self.stop(Placing::Orders, cancel.market)
         } else {
             Vec::new()
         };
-        let others =
-            Vec::from_iter(shared.terms.borrow().connection.exchanges.iter().skip(1).cloned());
-        let mut ahead = canceller
-            .send(shared.client().ok().map(|own| (own, sent)), &others, &shared.seed)
-            .await;
-        ahead.is_whole &= shared.client().is_ok() && !*shared.has_other_venues.lock();
+        let knows_all = shared.open_other_lines();
+        let cancel_at = async |client: Result<ExchangeClient, Error>, sent| {
+            Ok::<_, Error>(canceller.cancel_at(client?, sent).await?)
+        };
+        let at_others = shared.others_once_tried().into_iter();
+        let at_others = join_all(at_others.map(async |it| cancel_at(it.await, Vec::new()).await));
+        let (at_first, mut each) = tokio::join!(cancel_at(shared.client(), sent), at_others);
+        each.insert(0, at_first);
+        let mut ahead = canceller.gather(each);
+        ahead.is_whole &= knows_all;
         // The wallet spends the notes only of the orders that it is told of.
         if cancel.order.is_none() && !cancel.hard {
             ahead.leave_out(|order| shared.board.lock().is_quote(order));
         }
         self.look_again();
+        if ahead.is_whole && !cancel.hard {
+            self.check_fills(&mut ahead.orders).await;
+        }
         canceller.conclude(&chain, ahead)
+    }
+
+    /// Leaves each order only the fills that the record has, with the amounts of the owner's notes.
+    /// How an order has ended is unknown unless those bear its exchange out.
+    async fn check_fills(&self, orders: &mut [Order]) {
+        let (record, mut told) = (&self.shared.record, self.shared.told.subscribe());
+        let has_all = |_: &u64| {
+            let (record, mut fills) = (record.lock(), orders.iter().flat_map(|it| &it.fills));
+            fills.all(|fill| record.has(&fill.spent, fill.receipt.as_ref()))
+        };
+        let _ = timeout(RECORD_PATIENCE, told.wait_for(has_all).map(drop)).await;
+        let record = record.lock();
+        orders.iter_mut().for_each(|order| record.check(order));
     }
 
     /// Returns what has been sent already.

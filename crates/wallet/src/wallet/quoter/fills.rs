@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use veil_api::exchange::{
     ExchangeClient, ExchangeError, Fill, LimitOrder, OrderId, Rejection, Report,
 };
@@ -30,6 +30,8 @@ use crate::{Error, OrderFill, Rollup, VaultError, Wallet};
 /// A quoter that runs has an answer twice a second.
 const PULSE_AGE_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A ledger that hangs must not hold the news up for long.
+const LEDGER_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Quoter {
     /// The number of the last fill that has been told of.
@@ -52,14 +54,16 @@ impl Quoter {
     /// Whether every exchange is in reach, and every fill that they have reported is in the record.
     pub fn has_every_fill(&self) -> bool {
         let is_told = self.last_fill() == self.shared.record.lock().last();
+        let is_in_reach = self.reach().exchange;
         let has_others = self.shared.other_clients().iter().all(Result::is_ok);
-        let held = self.shared.held.lock();
+        let (record, held) = (self.shared.record.lock(), self.shared.held.lock());
         is_told
             && has_others
-            && self.reach().exchange
-            && !held.is_any
+            && is_in_reach
+            && held.is_caught_up
             && held.orders.is_empty()
             && held.unwatched.is_empty()
+            && held.unclaimed.keys().all(|spent| record.has(spent, None))
     }
 }
 
@@ -111,15 +115,30 @@ impl Shared {
         (0..fills.len()).map(|at| believed(*times.get(at)?)).collect()
     }
 
+    /// Whether the ledger has made `height` final, as it has that of every true receipt. One that does
+    /// not answer cannot say, and a false height can be challenged later as well.
+    async fn may_be_final(&self, height: Height) -> bool {
+        let believed = *self.believed_height.lock();
+        if height <= believed.max(self.terms.borrow().height) || !self.reach.borrow().ledger {
+            return true;
+        }
+        let ledger = self.terms.borrow().connection.ledger.clone();
+        let status = timeout(LEDGER_PATIENCE, ledger.status()).await.ok().and_then(Result::ok);
+        let believed = status.map_or(height, |status| status.finalized.height);
+        *self.believed_height.lock() = believed;
+        height <= believed
+    }
+
     /// Gives the board a fill, and holds it if the board cannot check it or it has no time.
-    pub(super) fn take_fill(&self, fill: Fill, unix_ms: Option<u64>) {
+    pub(super) async fn take_fill(&self, fill: Fill, unix_ms: Option<u64>) {
+        let is_timely = self.may_be_final(fill.receipt.promise.height()).await;
         let (order, spent, rollup) = (fill.order, fill.leg.nullifier(), self.rollup());
         // Only the wallet can vouch for a receipt that the final batches have passed.
         let told = fill.receipt.clone();
         let is_recorded = self.record.lock().has(&spent, Some(&told));
         let verify = if is_recorded { Rollup::verify } else { Rollup::verify_unsettled };
         let receipt = verify(&rollup, fill.receipt.clone()).ok();
-        let fill = (receipt.filter(|_| is_recorded || unix_ms.is_some()), fill);
+        let fill = (receipt.filter(|_| is_recorded || (is_timely && unix_ms.is_some())), fill);
         // Under the board's lock, so that a quote's fill is told before its end.
         let mut board = self.board.lock();
         let checked = board.fill(&self.seed, &rollup, fill, unix_ms.unwrap_or(0));
@@ -283,12 +302,14 @@ impl Shared {
             it.fill.receipt.as_ref().map(|it| (it.promise.batch, it.promise.index))
         });
         for fill in found {
-            tags.insert(fill.fill.spent, OrderTag { id: fill.order, market: fill.market });
+            tags.extend(
+                fill.order.map(|id| (fill.fill.spent, OrderTag { id, market: fill.market })),
+            );
             let rival = self.record.lock().rival(&fill.fill.spent, fill.fill.receipt.as_ref());
             if let Some(rival) = rival {
                 self.void(rival).await?;
             }
-            let quote = self.board.lock().calls.name_of(fill.order);
+            let quote = fill.order.and_then(|order| self.board.lock().calls.name_of(order));
             self.add_fill(RecordedFill { quote, ..fill })?;
         }
         self.end_look(unwatched, view);
@@ -357,7 +378,7 @@ impl Claim {
         is_it.then(|| RecordedFill {
             sequence: 0,
             unix_ms: date(self, trade.height),
-            order,
+            order: Some(order),
             quote: None,
             market,
             side,

@@ -1,11 +1,15 @@
 //! What the quoter has heard of fills that are not in the record yet.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::{Duration, Instant};
 
 use veil_api::exchange::{LimitOrder, OrderId};
 use veil_protocol::{Nullifier, Receipt};
 
 use super::calls::Signed;
+
+/// An exchange that answers has told of a fill this long after the operator did.
+pub(super) const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The orders that may have fills which the record lacks.
 #[derive(Default)]
@@ -24,6 +28,10 @@ pub(super) struct Held {
     pub unwatched: Vec<Signed>,
     /// Fills that an exchange reports and that can no longer come true, by their orders and notes.
     pub dismissed: HashSet<(OrderId, Nullifier)>,
+    /// The wallet's fills that the record lacks, each with the time until which an exchange may claim it.
+    pub unclaimed: HashMap<Nullifier, Instant>,
+    /// The record has every fill of the batches before this one.
+    pub whole_before: u64,
 }
 
 impl Held {
@@ -49,6 +57,12 @@ impl Held {
     /// A new stream has begun, and the events before it are lost.
     pub fn note_gap(&mut self) {
         (self.is_any, self.is_caught_up) = (true, false);
+        self.unclaimed.values_mut().for_each(|until| *until = Instant::now() + CLAIM_PATIENCE);
+    }
+
+    /// Whether the time to claim some fill had passed when the exchange was `asked` its last question.
+    pub fn has_overdue(&self, asked: Instant) -> bool {
+        self.is_caught_up && self.unclaimed.values().any(|until| *until < asked)
     }
 
     /// The exchange has answered a question that was asked at `asked_ms`.

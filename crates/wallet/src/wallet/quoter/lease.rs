@@ -3,14 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use veil_api::exchange::{self, ExchangeError, LEASE};
+use veil_api::exchange::{self, ExchangeClient, ExchangeError, LEASE};
 
+use super::switches::Switches;
 use super::{Quoter, Shared};
 use crate::Error;
 use crate::wallet::orders::within;
 
 const POLL: Duration = Duration::from_millis(100);
+/// A new session waits this long at most, and gives no sign of life meanwhile.
+const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
 /// For this long after a session has ended, a call may be one that it sent as it died.
 const LAST_CALLS: Duration = Duration::from_secs(1);
 
@@ -25,9 +29,7 @@ impl Quoter {
         let held = CancelOnDisconnect(self.shared.clone());
         held.renew();
         self.shared.ensure_lease().await?;
-        // Otherwise the new session's first call would be refused as one of the last.
-        let backlog = self.shared.board.lock().switches.backlog_left();
-        sleep(backlog).await;
+        self.shared.ensure_other_leases().await;
         Ok(held)
     }
 
@@ -55,12 +57,22 @@ impl Drop for CancelOnDisconnect {
 }
 
 impl Shared {
-    /// After a lapse the program gets a new lease, for the orders that it sends from then on.
+    /// After a lapse the program gets new leases, for the orders that it sends from then on.
     pub(super) async fn keep_leased(self: Arc<Self>) {
-        loop {
-            sleep(POLL).await;
-            let _ = self.ensure_lease().await;
-        }
+        let at_first = async {
+            loop {
+                sleep(POLL).await;
+                let _ = self.ensure_lease().await;
+            }
+        };
+        // Apart, so that another exchange that hangs holds up no quote.
+        let at_others = async {
+            loop {
+                sleep(POLL).await;
+                self.ensure_other_leases().await;
+            }
+        };
+        tokio::join!(at_first, at_others);
     }
 
     async fn ensure_lease(&self) -> Result<(), Error> {
@@ -69,13 +81,38 @@ impl Shared {
         if !self.board.lock().switches.needs_lease() || self.last_heard.lock().elapsed() >= LEASE {
             return Ok(());
         }
-        let (client, last_heard) = (self.client()?, self.last_heard.clone());
+        self.open_lease(self.client()?, Switches::take_lease).await
+    }
+
+    /// An exchange that gives none in time gets no order until it does.
+    async fn ensure_other_leases(&self) {
+        let lacks_one = |client: &ExchangeClient| {
+            let switches = &self.board.lock().switches;
+            switches.lease().is_some() && switches.lease_at(client.exchange()).is_none()
+        };
+        let opening = async {
+            let _turn = self.leasing_others.lock().await;
+            let lacking = self.other_clients().into_iter().flatten().filter(lacks_one);
+            join_all(lacking.map(|it| self.open_lease(it, Switches::take_other_lease))).await
+        };
+        let _ = timeout(OTHERS_PATIENCE, opening).await;
+    }
+
+    async fn open_lease(
+        &self,
+        client: ExchangeClient,
+        take: fn(
+            &mut Switches,
+            exchange::CancelOnDisconnect,
+        ) -> Option<&exchange::CancelOnDisconnect>,
+    ) -> Result<(), Error> {
+        let last_heard = self.last_heard.clone();
         let opening = exchange::CancelOnDisconnect::open_for(&client, move || *last_heard.lock());
         let lease = within(opening).await?;
         let covered = {
             let mut board = self.board.lock();
             let sent = board.sent(None, super::Placing::Orders);
-            board.switches.take_lease(lease).map(|lease| lease.cover(sent))
+            take(&mut board.switches, lease).map(|lease| lease.cover(sent))
         };
         match covered {
             Some(covered) => Ok(within(covered).await?),

@@ -135,7 +135,7 @@ impl Wallet {
         for RecordedFill { order: id, market, unix_ms, fill, leg, .. } in
             fills.into_iter().filter(|it| it.voids.is_none())
         {
-            tags.insert(fill.spent, OrderTag { id, market });
+            tags.extend(id.map(|id| (fill.spent, OrderTag { id, market })));
             // One that the wallet found first got its time then, if it has a true one.
             times.extend(leg.map(|_| (fill.spent, unix_ms)));
             if let Some((receipt, leg)) =
@@ -173,23 +173,15 @@ impl Wallet {
         self.quoter.as_ref().map(admit).transpose().map(drop)
     }
 
-    /// [`Self::check_switches`], for an order that may be on another exchange than the lease.
+    /// [`Self::check_switches`], for an order that may be on another exchange than the quotes.
     pub(in crate::wallet) fn check_switches_at(
         &self,
         client: &ExchangeClient,
         market: Market,
     ) -> Result<(), Error> {
-        self.check_switches(market)?;
-        let is_unguardable = |it: &Behind| {
-            let is_first =
-                it.client.borrow().as_ref().is_none_or(|it| it.exchange() == client.exchange());
-            !is_first && it.board.lock().switches.lease().is_some()
-        };
-        if self.quoter.as_ref().is_some_and(is_unguardable) {
-            Err(Error::Unguardable)
-        } else {
-            Ok(())
-        }
+        let admit =
+            |it: &Behind| it.board.lock().switches.admit_at(client.exchange(), it.arrival, market);
+        self.quoter.as_ref().map(admit).transpose().map(drop)
     }
 
     /// Has `send` put an order into the stream, wholly before or after any switch that fires.

@@ -7,16 +7,16 @@ use futures::future::try_join_all;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use veil_api::exchange::{
-    Ending, Event, ExchangeClient, ExchangeError, Market, OrderId, Rejection, Report,
+    Ending, Event, Events, ExchangeClient, ExchangeError, Market, OrderId, Rejection, Report,
 };
 use veil_protocol::Asset;
 use veil_rpc::NodeUrl;
 
+use super::line::Line;
 use super::{News, Quoter, Reach, Shared};
 use crate::wallet::orders::within;
 use crate::wallet::receipts::unix_ms;
 
-pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub(super) const PULSE: Duration = Duration::from_millis(500);
 pub(super) const ANY_MARKET: Market = Market { base: Asset::FEE, quote: Asset::FEE };
 /// Outlasts a change of leader.
@@ -25,23 +25,32 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 impl Quoter {
     /// Takes new addresses for the members of the connection's exchanges, for its next sign-in.
     pub fn find_exchanges_at(&self, exchanges: Vec<Vec<NodeUrl>>) {
-        if !exchanges.is_empty() {
-            self.shared.terms.send_modify(|terms| terms.connection.exchanges = exchanges);
+        let Some(first) = exchanges.first() else { return };
+        if self.shared.first.lock().given != *first {
+            *self.shared.first.lock() = Line::new(first.clone(), None).into();
         }
+        self.shared.terms.send_modify(|terms| terms.connection.exchanges = exchanges);
+        self.shared.open_other_lines();
     }
 }
 
 impl Shared {
     /// `tried` is dropped once the first attempt has succeeded or failed.
     pub(super) async fn keep_linked(self: Arc<Self>, tried: oneshot::Sender<()>) {
-        let mut tried = Some(tried);
+        let (mut tried, shared) = (Some(tried), &self);
         while !self.terms.borrow().connection.exchanges.is_empty() {
-            // Whoever needs the exchange meanwhile is told that it is out of reach.
-            let _ = self.follow_stream(&mut tried).await;
-            self.client.send_replace(None);
-            self.note_reach(|reach| reach.exchange = false);
-            tried = None;
-            sleep(RETRY_PAUSE).await;
+            let (line, mut tried) = (self.first.lock().clone(), tried.take());
+            let follow = |stream: Option<_>| async move {
+                if let Some((client, events)) = stream {
+                    let _ = shared.follow_stream(client, events, &mut tried).await;
+                }
+                // Whoever needs the exchange meanwhile is told that it is out of reach.
+                if let Some(last) = shared.client.send_replace(None) {
+                    *shared.earlier_sweep.lock() = last.sweep();
+                }
+                shared.note_reach(|reach| reach.exchange = false);
+            };
+            line.follow_once((&self.rollup(), &self.seed), follow).await;
         }
         self.reach.send_modify(|reach| reach.exchange = false);
     }
@@ -57,12 +66,10 @@ impl Shared {
 
     async fn follow_stream(
         self: &Arc<Self>,
+        client: ExchangeClient,
+        mut events: Events,
         tried: &mut Option<oneshot::Sender<()>>,
     ) -> Result<(), ExchangeError> {
-        let connection = self.terms.borrow().connection.clone();
-        let (members, charter) = (&connection.exchanges[0], connection.rollup.charter());
-        let (client, mut events) =
-            within(ExchangeClient::connect(members, &charter, &self.seed, &[])).await?;
         let watched = self.watched.lock().clone();
         for market in watched {
             self.tell([News::Prices(market, within(client.watch(market)).await?)]);
@@ -83,12 +90,6 @@ impl Shared {
             () = taking => {}
             () = self.take_pulse(&client) => {}
         }
-        // The next sign-in starts from where the members are now.
-        self.terms.send_modify(|terms| {
-            if terms.connection.exchanges[0] == *members {
-                terms.connection.exchanges[0] = client.members();
-            }
-        });
         Ok(())
     }
 
@@ -107,7 +108,11 @@ impl Shared {
             *self.last_pulse.lock() = since;
             let is_answered = answer.is_some_and(|it| it.is_ok());
             if is_answered {
-                self.held.lock().note_pulse(asked_ms);
+                let mut held = self.held.lock();
+                held.note_pulse(asked_ms);
+                if held.has_overdue(since) {
+                    self.look_again.notify_one();
+                }
             }
             self.note_reach(|reach| reach.exchange = is_answered);
         }
@@ -128,7 +133,7 @@ impl Shared {
             Event::Filled(fill) => {
                 self.leave_to_wallet(fill.order);
                 let time = self.times_of(client, std::slice::from_ref(&fill)).await[0];
-                self.take_fill(*fill, time);
+                self.take_fill(*fill, time).await;
             }
             Event::Ended(report) => {
                 // Another daemon may replace thousands a second.
@@ -208,7 +213,9 @@ impl Shared {
         if let Some(known) = behind {
             let fills = within(client.fills(report.id, known)).await?;
             let times = self.times_of(client, &fills).await;
-            fills.into_iter().zip(times).for_each(|(fill, time)| self.take_fill(fill, time));
+            for (fill, time) in fills.into_iter().zip(times) {
+                self.take_fill(fill, time).await;
+            }
         }
         let mut board = self.board.lock();
         self.tell(board.hear(report));

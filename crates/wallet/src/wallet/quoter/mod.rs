@@ -13,6 +13,7 @@ mod fills;
 mod held;
 mod lease;
 mod lending;
+mod line;
 mod link;
 mod news;
 mod quote;
@@ -22,8 +23,8 @@ mod requote;
 mod round;
 mod switches;
 mod trades;
+mod unclaimed;
 mod voiding;
-mod waking;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -34,13 +35,14 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, broadcast, mpsc, oneshot, watch as latest};
 use tokio::task::JoinSet;
-use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices, Rules};
+use veil_api::exchange::{ExchangeClient, ExchangeError, Market, OrderId, Prices, Rules, Sweep};
 use veil_protocol::{Height, Seed};
 
 pub(super) use self::board::Behind;
 use self::board::Board;
 use self::held::Held;
 pub use self::lease::CancelOnDisconnect;
+use self::line::Line;
 pub use self::news::{News, Reach};
 pub use self::quote::{Quote, Quoted, Requote, Requoted, StandingQuote};
 use self::record::Record;
@@ -63,7 +65,16 @@ pub struct Quoter {
     /// That of the call which this clone is for, if it is for one.
     arrival: Option<Arrival>,
     /// They end with the last clone.
-    _tasks: Arc<JoinSet<()>>,
+    _tasks: Arc<Tasks>,
+}
+
+struct Tasks(JoinSet<()>, Arc<Shared>);
+
+impl Drop for Tasks {
+    fn drop(&mut self) {
+        self.0.abort_all();
+        self.1.others.lock().clear();
+    }
 }
 
 struct Shared {
@@ -72,14 +83,18 @@ struct Shared {
     terms: latest::Sender<Terms>,
     /// `None` while the exchange is out of reach.
     client: latest::Sender<Option<ExchangeClient>>,
-    /// The same for each of the connection's other exchanges.
-    others: Mutex<Vec<Option<ExchangeClient>>>,
+    /// The way to that exchange.
+    first: Mutex<Arc<Line>>,
+    /// The latest sweep that the client before this one had heard of.
+    earlier_sweep: Mutex<Option<Sweep>>,
+    others: Mutex<Vec<line::Other>>,
     reach: latest::Sender<Reach>,
     /// Counts the streams that it has had, between which events may have been missed.
     streams: Mutex<u64>,
     /// When the last question that the exchange has answered was asked.
     last_pulse: Mutex<Instant>,
-    waking: Mutex<waking::Waking>,
+    /// The greatest height that a receipt may state without a question to the ledger.
+    believed_height: Mutex<Height>,
     /// It is locked before `record`, and that before `held`.
     board: Arc<Mutex<Board>>,
     record: Mutex<Record>,
@@ -93,8 +108,7 @@ struct Shared {
     last_heard: Arc<Mutex<tokio::time::Instant>>,
     /// Held while a lease is being opened.
     leasing: tokio::sync::Mutex<()>,
-    /// The wallet has open orders on an exchange that the connection does not name.
-    has_other_venues: Mutex<bool>,
+    leasing_others: tokio::sync::Mutex<()>,
     /// Orders that are no quotes and have changed, for the wallet to look at.
     changed: Mutex<BTreeSet<OrderId>>,
     look_again: Notify,
@@ -108,6 +122,8 @@ struct Shared {
 struct Terms {
     connection: Connection,
     height: Height,
+    /// What quotes expire from. It is the operator's while the ledger is out of reach.
+    signing_height: Height,
 }
 
 impl Quoter {
@@ -123,16 +139,23 @@ impl Quoter {
         wallet.save()?;
         let (Wallet { connection, vault, seed, .. }, (untold, to_tell)) =
             (wallet, mpsc::unbounded_channel());
+        let first = Line::new(connection.exchanges.first().cloned().unwrap_or_default(), None);
         let shared = Arc::new(Shared {
             vault: vault.share(),
             seed,
-            terms: latest::Sender::new(Terms { connection, height: view.height() }),
+            terms: latest::Sender::new(Terms {
+                connection,
+                height: view.height(),
+                signing_height: view.height(),
+            }),
             client: latest::Sender::new(None),
+            first: Mutex::new(first.into()),
+            earlier_sweep: Mutex::default(),
             others: Mutex::default(),
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
-            waking: Mutex::default(),
+            believed_height: Mutex::default(),
             board: Arc::new(Board::new(calls).into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
@@ -142,7 +165,7 @@ impl Quoter {
             watched: Mutex::default(),
             last_heard: Arc::new(tokio::time::Instant::now().into()),
             leasing: Default::default(),
-            has_other_venues: Mutex::default(),
+            leasing_others: Default::default(),
             changed: Mutex::default(),
             look_again: Notify::new(),
             commands: Semaphore::new(COMMANDS_MAX).into(),
@@ -150,27 +173,31 @@ impl Quoter {
             _only_quoter: only_quoter,
         });
         drop(vault);
-        let (mut tasks, (tried, has_tried)) = (JoinSet::new(), oneshot::channel());
+        let (mut all, (tried, has_tried)) =
+            (Tasks(JoinSet::new(), shared.clone()), oneshot::channel());
+        let tasks = &mut all.0;
         tasks.spawn(shared.clone().publish(to_tell));
         tasks.spawn(shared.clone().keep_linked(tried));
-        let (tried, mut have_tried) = mpsc::channel(1);
-        tasks.spawn(shared.clone().follow_other_exchanges(tried));
-        let _ = tokio::join!(has_tried, have_tried.recv());
+        shared.open_other_lines();
+        let _ = tokio::join!(has_tried, join_all(shared.others_once_tried()));
         let known = shared.survey().await?;
         // The fills that it has found are past, and no news for whoever listens from now on.
         let last = shared.record.lock().last();
         let _ = shared.told.subscribe().wait_for(|told| *told >= last).await;
         tasks.spawn(shared.clone().keep_leased());
-        tasks.spawn(shared.clone().notice_freezes());
         tasks.spawn(shared.clone().follow_ledger());
         tasks.spawn(shared.clone().follow_wallet(known));
-        Ok(Self { shared, arrival: None, _tasks: tasks.into() })
+        Ok(Self { shared, arrival: None, _tasks: all.into() })
     }
 
-    /// A clone for a call that has just arrived, from a program that has been `connected` since then.
-    /// It places nothing after a cancel that arrives later, nor after that program's session has ended.
-    pub fn for_call(&self, connected: Instant) -> Self {
-        Self { arrival: Some(Arrival { connected, ..self.shared.arrival() }), ..self.clone() }
+    /// A clone for a call that reached this machine when it `arrived`, however long it then waited to be
+    /// read, from a program that has been `connected` since then. It places nothing after a cancel that
+    /// the quoter hears of later, nor after that program's session has ended.
+    pub fn for_call(&self, arrived: Instant, connected: Instant) -> Self {
+        Self {
+            arrival: Some(Arrival { connected, ..self.shared.arrival_at(arrived) }),
+            ..self.clone()
+        }
     }
 
     /// Cuts every command off, as a kill would, and takes the quotes off the book. Call it before the
@@ -250,8 +277,7 @@ impl Quoter {
     /// Has every exchange cancel all of the owner's orders after `silence`, unless this is called again
     /// before then. `None` stops the timer. Each directory has a timer of its own.
     pub async fn cancel_after(&self, silence: Option<Duration>) -> Result<(), Error> {
-        let timer = veil_protocol::hash_of("veil/timer", &self.shared.vault.identity());
-        let timer = u64::from_le_bytes(*timer.first_chunk().expect("a hash is longer"));
+        let (timer, knows_all) = (self.shared.timer(), self.shared.open_other_lines());
         let due = silence.and_then(|silence| Instant::now().checked_add(silence));
         let set = async |client: Result<ExchangeClient, Error>| {
             Ok::<_, Error>(within(client?.ahead().cancel_after_on(timer, silence)).await?)
@@ -261,9 +287,13 @@ impl Quoter {
             self.shared.board.lock().switches.set_timer(due);
             Ok(())
         };
-        let at_others = join_all(self.shared.other_clients().into_iter().map(set));
+        let at_others = self.shared.others_once_tried().into_iter();
+        let at_others = join_all(at_others.map(async |client| set(client.await).await));
         let (at_first, at_others) = tokio::join!(at_first, at_others);
-        at_others.into_iter().chain([at_first]).collect()
+        let unlisted =
+            || ExchangeError::Unreachable("the wallet's list of exchanges is unread".into());
+        let listed = if knows_all { Ok(()) } else { Err(unlisted().into()) };
+        at_others.into_iter().chain([at_first, listed]).collect()
     }
 
     fn arrival(&self) -> Arrival {
@@ -277,15 +307,18 @@ impl Shared {
     }
 
     fn arrival(&self) -> Arrival {
-        let latest = self.client.borrow().as_ref().and_then(ExchangeClient::sweep);
-        Arrival::now(self.waking.lock().known(latest))
+        self.arrival_at(Instant::now())
     }
 
-    async fn notice_freezes(self: Arc<Self>) {
-        loop {
-            self.arrival();
-            tokio::time::sleep(waking::TICK).await;
-        }
+    fn arrival_at(&self, at: Instant) -> Arrival {
+        let sweep = self.client.borrow().as_ref().and_then(|client| client.sweep_at(at));
+        Arrival { at, connected: at, until: None, sweep: sweep.or(*self.earlier_sweep.lock()) }
+    }
+
+    /// The number of this directory's timer at every exchange.
+    fn timer(&self) -> u64 {
+        let timer = veil_protocol::hash_of("veil/timer", &self.vault.identity());
+        u64::from_le_bytes(*timer.first_chunk().expect("a hash is longer"))
     }
 
     fn client(&self) -> Result<ExchangeClient, Error> {

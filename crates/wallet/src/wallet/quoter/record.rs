@@ -1,18 +1,20 @@
 //! Every fill that a quoter has told of, numbered from 1, on disk.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Market, OrderId, Side};
+use veil_api::exchange::{Ending, Market, OrderId, Side};
 use veil_api::ledger::ScanLeg;
-use veil_protocol::{Commitment, Nullifier, Promise, Receipt};
+use veil_protocol::{Asset, Commitment, Nullifier, Promise, Receipt};
 
 use crate::vault::Log;
-use crate::{OrderFill, Vault, VaultError};
+use crate::{Order, OrderFill, OrderState, Vault, VaultError};
 
 /// How far past their deadlines a start looks at fills again, in case the last quoter was behind.
 const RECHECKED_BLOCKS: u32 = 50;
+/// Stored for a fill that has none, as every entry of version 3 has one.
+const NO_ORDER: OrderId = OrderId(u64::MAX);
 
 /// A trade of an order or quote, checked against the owner's own note.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -21,8 +23,10 @@ pub struct RecordedFill {
     pub sequence: u64,
     /// When the quoter heard of it, or for one that it missed, when the exchange made it.
     pub unix_ms: u64,
-    /// The exchange's name for the order.
-    pub order: OrderId,
+    /// The exchange's name for the order, unless no exchange remembered the fill. Its market is then
+    /// named as the record last named it, or else with the later token first.
+    #[borsh(serialize_with = "write_order", deserialize_with = "read_order")]
+    pub order: Option<OrderId>,
     /// The maker's, if the order is one of this directory's quotes.
     pub quote: Option<String>,
     /// The order's book.
@@ -58,10 +62,18 @@ pub(super) struct Record {
     /// Those of the file that grows.
     newest: Vec<RecordedFill>,
     last: u64,
-    /// The number of each fill that stands, by the note that it spent.
-    spent: HashMap<Nullifier, u64>,
+    /// Each fill that stands, by the note that it spent.
+    spent: HashMap<Nullifier, Counted>,
     unsettled: BTreeMap<u64, Unsettled>,
-    counts: HashMap<OrderId, u32>,
+    counts: HashMap<Option<OrderId>, u32>,
+    /// Each as it was last named.
+    markets: HashSet<Market>,
+}
+
+struct Counted {
+    sequence: u64,
+    /// What it gave and got.
+    amounts: (u64, u64),
 }
 
 /// Where some fills are to be read.
@@ -75,10 +87,19 @@ impl Record {
 
     pub fn open(vault: &Vault, name: &str, file_fills: u64) -> Result<Self, VaultError> {
         let (log, [_, newest]) = vault.log::<RecordedFill>(name)?;
-        let (last, spent, unsettled, counts) = Default::default();
+        let (last, spent, unsettled, counts, markets) = Default::default();
         let name = name.to_owned();
-        let mut record =
-            Self { name, log, file_fills, newest: Vec::new(), last, spent, unsettled, counts };
+        let mut record = Self {
+            name,
+            log,
+            file_fills,
+            newest: Vec::new(),
+            last,
+            spent,
+            unsettled,
+            counts,
+            markets,
+        };
         while vault.dir().join(record.file_after(record.last)).exists() {
             let page = Page::PutAway { name: record.file_after(record.last), fills: file_fills };
             page.read(vault)?.iter().for_each(|fill| record.recount(fill));
@@ -121,7 +142,8 @@ impl Record {
 
     /// The number of another fill of the same note. Only one of the two can settle.
     pub fn rival(&self, spent: &Nullifier, receipt: Option<&Receipt>) -> Option<u64> {
-        let Unsettled { sequence, promise, .. } = self.unsettled.get(self.spent.get(spent)?)?;
+        let Unsettled { sequence, promise, .. } =
+            self.unsettled.get(&self.spent.get(spent)?.sequence)?;
         (successor_in(promise, spent) != successor_in(&receipt?.promise, spent))
             .then_some(*sequence)
     }
@@ -135,12 +157,33 @@ impl Record {
     }
 
     pub fn fills_of(&self, order: OrderId) -> u32 {
-        self.counts.get(&order).map_or(0, |count| *count)
+        self.counts.get(&Some(order)).map_or(0, |count| *count)
+    }
+
+    /// The market of two assets, for a fill whose order is not known.
+    pub fn market_of(&self, one: Asset, other: Asset) -> Market {
+        let usual = Market { base: one.max(other), quote: one.min(other) };
+        if self.markets.contains(&usual.inverse()) { usual.inverse() } else { usual }
+    }
+
+    /// Leaves `order`, as its exchange reports it, the fills that are here and their true amounts.
+    pub fn check(&self, order: &mut Order) {
+        let (reported, side, mut seen) = (order.fills.len(), order.terms.side, HashSet::new());
+        order.fills.retain(|it| self.has(&it.spent, it.receipt.as_ref()) && seen.insert(it.spent));
+        for fill in &mut order.fills {
+            let (give, get) = self.spent[&fill.spent].amounts;
+            (fill.size, fill.value) = side.give_and_get(give, get);
+        }
+        let is_short =
+            order.state == OrderState::Ended(Ending::Filled) && order.filled() < order.terms.size;
+        if order.fills.len() < reported.max(self.fills_of(order.id) as usize) || is_short {
+            order.state = OrderState::Sent;
+        }
     }
 
     /// Gives `fill` its number, unless its note has a fill. Tell nobody of it before a [`Self::sync`].
     pub fn add(&mut self, fill: RecordedFill) -> std::io::Result<Option<RecordedFill>> {
-        let standing = self.spent.get(&fill.fill.spent).copied();
+        let standing = self.spent.get(&fill.fill.spent).map(|it| it.sequence);
         if standing != fill.voids {
             return Ok(None);
         }
@@ -184,7 +227,10 @@ impl Record {
             return;
         }
         *count += 1;
-        self.spent.insert(spent, sequence);
+        let amounts = fill.side.give_and_get(fill.fill.size, fill.fill.value);
+        self.spent.insert(spent, Counted { sequence, amounts });
+        self.markets.remove(&fill.market.inverse());
+        self.markets.insert(fill.market);
         if let Some(Receipt { promise, .. }) = fill.fill.receipt.clone() {
             self.unsettled.insert(sequence, Unsettled { sequence, spent, promise });
         }
@@ -220,6 +266,14 @@ pub(super) fn successor_in(promise: &Promise, spent: &Nullifier) -> Option<Commi
     promise.legs.iter().find(|leg| leg.nullifier == *spent).map(|leg| leg.commitment)
 }
 
+fn write_order(order: &Option<OrderId>, writer: &mut impl io::Write) -> io::Result<()> {
+    order.unwrap_or(NO_ORDER).serialize(writer)
+}
+
+fn read_order(reader: &mut impl Read) -> io::Result<Option<OrderId>> {
+    Ok(Some(OrderId::deserialize_reader(reader)?).filter(|order| *order != NO_ORDER))
+}
+
 /// An entry of version 3 ends before this field.
 fn since_version_4<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
     let mut tag = [0];
@@ -243,14 +297,15 @@ impl Page {
 
 #[cfg(test)]
 mod tests {
-    use veil_protocol::{Asset, ChainId, PublicKey, ReceiptLeg, SigningKey};
+    use veil_api::exchange::{Kind, LimitOrder, Rate};
+    use veil_protocol::{ChainId, PublicKey, ReceiptLeg, SigningKey};
 
     use super::*;
 
     fn fill(size: u8) -> RecordedFill {
         let spent = Nullifier::of_key(&PublicKey([size; 32]));
         let fill = OrderFill { size: size.into(), value: 1, receipt: None, spent };
-        let (order, market) = (OrderId(7), Market { base: Asset(1), quote: Asset(2) });
+        let (order, market) = (Some(OrderId(7)), Market { base: Asset(1), quote: Asset(2) });
         RecordedFill {
             sequence: 0,
             unix_ms: 0,
@@ -290,6 +345,32 @@ mod tests {
         assert_eq!(open().add(real.clone()).unwrap().unwrap().sequence, 3);
         assert!(open().add(first.voided(0)).unwrap().is_none());
         assert_eq!((has(), open().fills_of(OrderId(7))), ([false, true], 1));
+    }
+
+    #[test]
+    fn a_cancelled_order_has_only_the_recorded_fills_with_their_true_amounts() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
+        let mut record = Record::open(&vault, "fills", 3).unwrap();
+        let RecordedFill { market, side, fill: real, .. } = record.add(fill(5)).unwrap().unwrap();
+        let (price, kind) = (Rate::new(1, 1).unwrap(), Kind::GoodTillTime);
+        let terms = LimitOrder { market, side, size: 9, price, kind, expiry: 0 };
+        let checked = |fills: &[&OrderFill], ending| {
+            let (fills, state) =
+                (fills.iter().copied().cloned().collect(), OrderState::Ended(ending));
+            let mut order = Order { id: OrderId(7), terms, at_market: false, fills, state };
+            record.check(&mut order);
+            (order.filled(), order.state)
+        };
+        let (inflated, invented) = (OrderFill { size: 9, ..real.clone() }, fill(2).fill);
+        assert_eq!(
+            checked(&[&inflated], Ending::Cancelled),
+            (5, OrderState::Ended(Ending::Cancelled))
+        );
+        assert_eq!(checked(&[&inflated], Ending::Filled), (5, OrderState::Sent));
+        assert_eq!(checked(&[&real, &invented], Ending::Cancelled), (5, OrderState::Sent));
+        assert_eq!(checked(&[&real, &real], Ending::Cancelled), (5, OrderState::Sent));
+        assert_eq!(checked(&[], Ending::Cancelled), (0, OrderState::Sent));
     }
 
     #[test]

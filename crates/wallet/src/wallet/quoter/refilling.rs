@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use veil_api::exchange::{Ending, Report};
 
+use super::calls::Call;
 use super::{Arrival, News, Quote, Requote, Requoted, Shared, StandingQuote};
 use crate::wallet::orders::within;
 
@@ -49,8 +50,7 @@ impl Shared {
             name: name.clone(),
             quote: Some(self.rest_of(quote, *filled, signed_at).await?),
         }];
-        let call =
-            self.board.lock().calls.identify(&format!("the rest of {id}").parse().ok()?, &changes);
+        let call = Call::refilling(*id, &changes);
         let quoted =
             self.requote_in_turn(call, Arrival { until: Some(until), ..arrival }, &changes, turns);
         matches!(quoted.await.ok()?.results[..], [Requoted::Placed(_)]).then_some(())

@@ -259,7 +259,7 @@ impl Requoting<'_> {
     }
 
     pub(super) fn order_for(&self, quote: &Quote) -> LimitOrder {
-        quote.order(&self.rollup, self.shared.terms.borrow().height)
+        quote.order(&self.rollup, self.shared.terms.borrow().signing_height)
     }
 
     /// Takes whatever stands under a change's name off the book, and follows its note to the end.

@@ -3,18 +3,13 @@
 //! A switch that has fired stops all calls that arrived before, however long they have waited.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use veil_api::exchange::{CancelOnDisconnect, LEASE, LeaseId, Market, Sweep};
+use veil_api::exchange::{CancelOnDisconnect, ExchangeId, LeaseId, Market, Sweep};
 
 use crate::Error;
 
-/// A gap this long between two checks of the lease means that the process was frozen.
-const FROZEN: Duration = Duration::from_secs(2);
-/// The calls that were sent to it meanwhile arrive within this time of its waking.
-const BACKLOG: Duration = Duration::from_millis(250);
-
-/// When a call reached the quoter.
+/// When a call reached the quoter's machine.
 #[derive(Clone, Copy)]
 pub(in crate::wallet) struct Arrival {
     pub at: Instant,
@@ -43,18 +38,12 @@ pub(super) struct Switches {
     /// How many have asked for cancel on disconnect.
     holders: usize,
     lease: Option<CancelOnDisconnect>,
+    /// Those at other exchanges, which end with that one.
+    other_leases: BTreeMap<ExchangeId, CancelOnDisconnect>,
     /// Whether the present holders have had one.
     was_leased: bool,
     /// The calls that had arrived by then are those of a session that has ended.
     last_lapse: Option<Instant>,
-    last_check: Option<Instant>,
-}
-
-impl Arrival {
-    pub fn now(sweep: Option<Sweep>) -> Self {
-        let at = Instant::now();
-        Self { at, connected: at, until: None, sweep }
-    }
 }
 
 impl Switches {
@@ -77,6 +66,17 @@ impl Switches {
             (None, 0) if self.last_lapse >= Some(call.connected) => Err(Error::Disconnected),
             (None, 0) => Ok(None),
         }
+    }
+
+    /// [`Self::admit`], for an order that may be for another exchange than the quotes.
+    pub fn admit_at(
+        &self,
+        exchange: ExchangeId,
+        call: Arrival,
+        market: Market,
+    ) -> Result<Option<LeaseId>, Error> {
+        let admitted = self.admit(call, Placing::Orders, market)?;
+        admitted.map(|_| Ok(self.lease_at(exchange).ok_or(Error::NoLease)?.id())).transpose()
     }
 
     /// Whether a cancel or the timer has ended such orders `since` then.
@@ -117,14 +117,16 @@ impl Switches {
         self.lease.as_ref().filter(|lease| !lease.has_lapsed())
     }
 
+    pub fn lease_at(&self, exchange: ExchangeId) -> Option<&CancelOnDisconnect> {
+        let first = self.lease().filter(|lease| lease.client().exchange() == exchange);
+        first.or(self.other_leases.get(&exchange).filter(|lease| !lease.has_lapsed()))
+    }
+
     /// Takes note of a lapse.
     pub fn needs_lease(&mut self) -> bool {
-        let has_lapsed =
-            |lease: &CancelOnDisconnect| lease.has_lapsed() || self.was_frozen_for(LEASE);
-        if self.lease.as_ref().is_some_and(has_lapsed) {
+        if self.lease.as_ref().is_some_and(CancelOnDisconnect::has_lapsed) {
             self.lapse();
         }
-        self.last_check = Some(Instant::now());
         self.holders > 0 && self.lease.is_none()
     }
 
@@ -132,13 +134,15 @@ impl Switches {
     pub fn take_lease(&mut self, lease: CancelOnDisconnect) -> Option<&CancelOnDisconnect> {
         self.was_leased = self.holders > 0;
         self.lease = self.was_leased.then_some(lease);
-        self.last_check = Some(Instant::now());
         self.lease.as_ref()
     }
 
-    /// How much longer calls count as sent before the process woke.
-    pub fn backlog_left(&self) -> Duration {
-        self.last_lapse.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()))
+    /// The same, for one at another exchange.
+    pub fn take_other_lease(&mut self, lease: CancelOnDisconnect) -> Option<&CancelOnDisconnect> {
+        self.lease()?;
+        let exchange = lease.client().exchange();
+        self.other_leases.insert(exchange, lease);
+        self.other_leases.get(&exchange)
     }
 
     /// When the last session ended, if no other has begun.
@@ -147,11 +151,7 @@ impl Switches {
     }
 
     fn lapse(&mut self) {
-        let backlog = if self.was_frozen_for(FROZEN) { BACKLOG } else { Duration::ZERO };
-        (self.lease, self.last_lapse) = (None, self.last_lapse.max(Some(Instant::now() + backlog)));
-    }
-
-    fn was_frozen_for(&self, time: Duration) -> bool {
-        self.last_check.is_some_and(|last| last.elapsed() >= time)
+        (self.lease, self.last_lapse) = (None, Some(Instant::now()));
+        self.other_leases.clear();
     }
 }

@@ -9,7 +9,8 @@ use veil_api::exchange::OrderId;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::Height;
 
-use super::{News, Quoter, Shared};
+use super::{News, Quoter, Shared, Terms};
+use crate::wallet::connection::ask;
 use crate::wallet::orders::Tracked;
 use crate::{Error, Order, OrderState};
 
@@ -35,6 +36,7 @@ impl Quoter {
 
 impl Shared {
     pub(super) async fn follow_ledger(self: Arc<Self>) {
+        let mut seen = Instant::now();
         loop {
             let ledger =
                 self.terms.borrow().connection.ledger.clone().with_patience(LEDGER_PATIENCE);
@@ -42,17 +44,31 @@ impl Shared {
             while let Ok(status) = next {
                 self.note_reach(|reach| reach.ledger = true);
                 if self.terms.borrow().height != status.finalized.height {
+                    seen = Instant::now();
                     self.terms.send_modify(|terms| {
                         terms.connection.follow(&status);
-                        terms.height = status.finalized.height;
+                        (terms.height, terms.signing_height) =
+                            (status.finalized.height, status.finalized.height);
                     });
                     self.look_again.notify_one();
                 }
                 next = ledger.next_status(&status).await;
             }
             self.note_reach(|reach| reach.ledger = false);
+            if let Some(height) = self.operators_height(seen).await {
+                self.terms.send_modify(|terms| terms.signing_height = height);
+            }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// A gateway is believed only as far as blocks can have come since the last was `seen`, as a height
+    /// that is too great would make signatures last too long.
+    async fn operators_height(&self, seen: Instant) -> Option<Height> {
+        let Terms { connection, height, .. } = self.terms.borrow().clone();
+        let status = ask(connection.gateway().ok()?.status()).await.ok()?;
+        let blocks = seen.elapsed().div_duration_f64(connection.rollup.genesis().block_time());
+        status.leader.then(|| status.height.clamp(height, height.saturating_add(blocks as Height)))
     }
 
     pub(super) async fn follow_wallet(self: Arc<Self>, mut known: Survey) {
@@ -67,6 +83,7 @@ impl Shared {
             let started = Instant::now();
             match self.survey().await {
                 Ok(found) => {
+                    self.open_other_lines();
                     self.tell(found.news_since(&known));
                     (known, last_error) = (found, String::new());
                 }
@@ -102,8 +119,9 @@ impl Shared {
                 wallet.save()?;
             }
             shared.void_broken_fills(wallet, &view).await?;
+            // First, so that the record never looks whole in between.
+            shared.record_unclaimed(wallet).await?;
             shared.record_claims(wallet, claims, &view).await?;
-            *shared.has_other_venues.lock() = view.visits.len() > wallet.connection.exchanges.len();
             let orders = wallet.state.orders.iter().filter(|order| !wallet.is_quote(order.id));
             let orders: Vec<_> = orders.map(Tracked::shown).collect();
             for order in orders.iter().filter(|order| !order.state.is_open()) {

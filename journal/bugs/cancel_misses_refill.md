@@ -1,0 +1,13 @@
+# Another device's cancel by id missed a quote's refill
+
+A model found it by reading.
+
+**How it showed.** The cancel was done, and the quote went on selling under a new id.
+
+**Cause.** Only the daemon knew which order was the rest of which.
+
+**Fix.** The rest's id follows from the old one. A cancel that finds a quote out of fills goes on to that id, which bars it if it has not arrived. The daemon's own case for this is gone. A cancel whose report does not come in time also no longer lists its order as ended, until the wallet has seen that it was cancelled. That part has no test.
+
+**Tests.** `tests/repro/cancel_misses_refill.py`.
+
+**Cost.** One round trip for each refill since the id was read.

@@ -1,0 +1,15 @@
+# An immediate order was `refused` on the word of its exchange's gateway, and traded
+
+Found by a model that tested the real programs.
+
+**How it showed.** The gateway said "overloaded" to the match and passed it on. The wallet advised trying again, which would buy twice.
+
+**Cause.** The order's ending was taken for final, though its signatures were still good.
+
+**Fix.** Such an order's outcome is `unknown` while its links can fill. A rerun finds the fill, or signs again on the same note, so only one of the two can trade.
+
+**Tests.** `tests/repro/order_refused_by_lying_gateway.py`.
+
+**Cost.** An honest refusal of that kind is `unknown` too, until a rerun gets through or the order expires.
+
+**Left.** Refusals are unsigned, so an exchange believes every other refusal of its gateway, such as that a note is spent or an order has expired.

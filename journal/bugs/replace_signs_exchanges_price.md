@@ -1,0 +1,15 @@
+# A dishonest exchange chose the terms that a second device's `replace` signed
+
+Found by a model that tested the real programs.
+
+**How it showed.** `replace ID --amount 5` sold 5 ETH at 1 USDC, where the owner had named 2000.
+
+**Cause.** A directory knows another device's order only from the exchange's report, and `replace` signed whatever terms it was not given.
+
+**Fix.** It asks for the order's next link. That must be signed on a note that the wallet holds, and the reported side, market, size, price and expiry must be within it.
+
+**Tests.** `tests/repro/replace_signs_exchanges_price.py`, and `an_exchange_can_report_no_terms_that_are_worse_than_the_signed_ones`.
+
+**Cost.** One more round trip, and a new request.
+
+**Left.** The exchange can show any other order that the owner has signed on such a note, and a quote's limit in place of its price.

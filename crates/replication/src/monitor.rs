@@ -137,12 +137,14 @@ impl<'a> Monitor<'a> {
     fn judge_headway(&self, metrics: &Metrics) {
         let (peers, committed) =
             (&self.node.peers, metrics.local_committed.map_or(0, |it| it.index));
+        let proposed = metrics.last_log_index.unwrap_or(0);
         let is_due = metrics.state.is_leader()
             && self.node.size() > 1
-            && metrics.last_log_index > Some(committed)
+            && proposed > committed
             // A member that the majority needs may be getting a snapshot.
             && peers.iter().all(|peer| peer.needs_log_after.load(Relaxed) == 0);
         let headway = is_due.then(|| Headway {
+            proposed,
             committed,
             delivered_bytes: peers.iter().map(|peer| peer.delivered_bytes.load(Relaxed)).sum(),
             is_heard_by_majority: self

@@ -4,11 +4,12 @@
 use std::time::{Duration, Instant};
 
 /// A link that carries less in all of the patience is not merely slow.
-const PROGRESS_BYTES: u64 = 32 << 10;
+const PROGRESS_BYTES: u64 = 64 << 10;
 
 /// What a leader with uncommitted entries has got done.
 #[derive(Clone, Copy)]
 pub(crate) struct Headway {
+    pub proposed: u64,
     pub committed: u64,
     /// Of the log, to all followers.
     pub delivered_bytes: u64,
@@ -28,7 +29,8 @@ impl Standstill {
         let headway = headway.filter(|it| it.is_heard_by_majority || self.is_long);
         self.since = headway.map(|headway| {
             let unmoved = self.since.filter(|(_, before)| {
-                before.committed == headway.committed
+                // Each new connection may get one small entry through.
+                headway.committed < before.proposed
                     && headway.delivered_bytes < before.delivered_bytes + PROGRESS_BYTES
             });
             unmoved.unwrap_or((now, headway))
@@ -50,7 +52,8 @@ mod tests {
         let (mut standstill, start) = (Standstill::default(), Instant::now());
         Vec::from_iter((0..30).filter(|&second| {
             let (committed, delivered_bytes, is_heard_by_majority) = headway(second);
-            let headway = Headway { committed, delivered_bytes, is_heard_by_majority };
+            let proposed = 10 + second;
+            let headway = Headway { proposed, committed, delivered_bytes, is_heard_by_majority };
             let now = start + Duration::from_secs(second);
             standstill.note(Some(headway), Duration::from_secs(10), now);
             standstill.is_long()
@@ -58,10 +61,13 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_is_stuck_only_if_it_is_heard_and_neither_commits_nor_delivers() {
-        assert_eq!(stuck_at(|second| (u64::from(second > 12), second, second <= 10)), [10, 11, 12]);
-        assert_eq!(stuck_at(|second| (second / 9, 0, true)), [0; 0]);
-        assert_eq!(stuck_at(|second| (0, second * 4096, true)), [0; 0]);
+    fn a_leader_is_stuck_only_if_it_is_heard_and_neither_keeps_up_nor_delivers() {
+        assert_eq!(
+            stuck_at(|second| (second.min(9) + second / 13 * 99, second, second <= 10)),
+            [10, 11, 12]
+        );
+        assert_eq!(stuck_at(|second| (1 + second, 0, true)), [0; 0]);
+        assert_eq!(stuck_at(|second| (0, second * 8192, true)), [0; 0]);
         assert_eq!(stuck_at(|second| (0, 0, second > 20)), [0; 0]);
     }
 }

@@ -23,6 +23,8 @@ const ADVANTAGE: u32 = 4;
 /// Leading is more work than following, so any follower looks quicker than a busy leader. A member
 /// is therefore judged for this long by the delay at which it last gave way.
 const REMEMBERED_FOR: Duration = Duration::from_mins(10);
+/// A longer delay was a hang and not the load. Remembered whole, it would make the next hang last longer.
+const REMEMBERED_MAX: Duration = Duration::from_millis(500);
 
 /// How far something has come, and how far it should have.
 #[derive(Clone, Copy, Default)]
@@ -101,7 +103,7 @@ impl Fitness {
     }
 
     pub fn note_giving_way(&mut self, forecast: Duration, now: Instant) {
-        self.gave_way = Some((now, forecast));
+        self.gave_way = Some((now, forecast.min(REMEMBERED_MAX)));
     }
 }
 
@@ -181,5 +183,13 @@ mod tests {
         }
         assert_eq!(leaders, [0, 1, 2]);
         assert_eq!(members[0].forecast(TICK, now + REMEMBERED_FOR), TICK);
+    }
+
+    #[test]
+    fn a_member_that_gave_way_in_a_hang_takes_over_from_the_next_that_hangs() {
+        let (now, hang) = (Instant::now(), Duration::from_secs(3));
+        let mut recovered = lagging(0, now);
+        recovered.note_giving_way(hang, now);
+        assert!(is_outdone(hang, recovered.forecast(TICK, now)));
     }
 }

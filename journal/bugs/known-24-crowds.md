@@ -8,6 +8,6 @@ Found by a model, testing release 0.3.0 on real processes. It covers two entries
 
 **Fix.** Builders keep the final batches in files from which one item can be read alone, and each client waits behind its own queries.
 
-**Tests.** `tests/repro/crowd.py`, on a chain of about 900 trades and with the crowd on the wallet's own address. A quiet wallet's restore took 0.42 s alone, 0.64 s beside 48 callers of `FindSpends`, and 0.79 s beside 64 of `Lookup`. Its history took 0.43, 0.70 and 0.99 s. That is one run, and it was not repeated on a long chain.
+**Tests.** `tests/repro/crowd.py` checks the answers beside both crowds, and times nothing. Its finder's form was timed on a chain of about 900 trades and with the crowd on the wallet's own address. A quiet wallet's restore took 0.42 s alone, 0.64 s beside 48 callers of `FindSpends`, and 0.79 s beside 64 of `Lookup`. Its history took 0.43, 0.70 and 0.99 s. That is one run, and it was not repeated on a long chain.
 
 **Cost.** 216 bytes of each builder's disk for each trade.

@@ -166,4 +166,13 @@ mod tests {
         drop(hoarders);
         assert!(node.iter().all(|bytes| bytes.load(Relaxed) == 0));
     }
+
+    #[test]
+    #[should_panic(expected = "a crowd has left no room for a full message")]
+    fn many_hoarders_leave_room_for_a_full_message() {
+        let node = Arc::default();
+        let _hoarders = Vec::from_iter((0..60).map(|_| fill(stream(&node, &Arc::default()))));
+        let fits = stream(&node, &Arc::default()).add(2 * MIB).is_ok();
+        assert!(fits, "a crowd has left no room for a full message");
+    }
 }

@@ -10,6 +10,6 @@ Found by a model that tested the real programs.
 
 **Tests.** `tests/repro/order_refused_by_lying_gateway.py`.
 
-**Cost.** An honest refusal of that kind is `unknown` too, until a rerun gets through or the order expires.
+**Cost.** An honest refusal of that kind is `unknown` too, until a rerun gets through or the order expires. If the operator already says that it refuses trades, the wallet signs nothing, and that is `refused`.
 
 **Left.** Refusals are unsigned, so an exchange believes every other refusal of its gateway, such as that a note is spent or an order has expired.

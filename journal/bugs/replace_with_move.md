@@ -10,7 +10,7 @@ A model found it by reading.
 
 **Tests.** `tests/repro/replace_with_move.py` and `replace_under_takers.py`, and `tests/pauses.rs` in the exchange.
 
-**Cost.** Two new requests. An order whose wallet dies in a pause does not trade for 30 s. A `replace` that cannot set the fees of all those fills aside is refused.
+**Cost.** Two new requests. An order whose wallet dies in a pause does not trade for 30 s. Keeping all those fills can take one more move, and a `replace` that cannot set their fees aside is refused.
 
 **Left.** If the wallet dies after the move, the old order ends with its pause. A rerun after that places the new one, whatever was cancelled meanwhile.
 A post-only order that the market crosses during its pause ends when it resumes.

@@ -122,7 +122,8 @@ fn no_long_order_is_signed_on_the_unsettled_first_fill_of_another() {
     mallory.json("sell 0.1 ETH/USDC --price 100");
     let order =
         alice.json(&format!("replace {order} --price 99"))["id"].as_str().unwrap().to_owned();
-    assert_eq!(alice.history("move").len(), moves + 1);
+    // The old note has only the fees of its fills, so a merge comes before the split.
+    assert_eq!(alice.history("move").len(), moves + 2);
     alice.json(&format!("replace {order} --price 98"));
-    assert_eq!(alice.history("move").len(), moves + 1);
+    assert_eq!(alice.history("move").len(), moves + 2);
 }

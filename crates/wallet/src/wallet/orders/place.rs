@@ -120,6 +120,13 @@ impl Wallet {
                 Backed { links: backed.links.min(most), ..backed }
             }
         };
+        // Once its match has gone to a gateway, no refusal is sure.
+        let leader = view.operator.as_ref().ok().filter(|status| status.leader && is_immediate);
+        if let Some(refusal) = leader.and_then(|status| status.refusing.clone())
+            && price_met(&client, &backed.order).await?.is_some()
+        {
+            return Err(Error::NotPlaced(Ending::Refused(refusal)));
+        }
         let conditions = Conditions { lifetime_ms: Some(lifetime_ms), ..Conditions::default() };
         let at_market = matches!(limit, Limit::Slippage(_));
         self.hand_in(view, &client, backed, at_market, (None, conditions)).await
@@ -268,6 +275,16 @@ fn notes_of(seed: &Seed, rollup: &Rollup, chain: &Chain) -> Vec<Nullifier> {
         .chain([last])
         .map(|key| Nullifier::of_key(&key))
         .collect()
+}
+
+/// The best price on the other side of the book just now, if `order` would trade at it.
+pub(super) async fn price_met(
+    client: &ExchangeClient,
+    order: &LimitOrder,
+) -> Result<Option<Rate>, ExchangeError> {
+    let prices = within(client.prices(order.market)).await?;
+    let best = if order.side == Side::Buy { prices.ask } else { prices.bid };
+    Ok(best.filter(|best| order.improved_to(*best).is_some()))
 }
 
 /// The worst price that `request` accepts, for each size.

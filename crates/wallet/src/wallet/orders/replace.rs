@@ -6,7 +6,7 @@ use veil_api::exchange::{
 };
 use veil_protocol::Terms;
 
-use super::place::Backed;
+use super::place::{Backed, price_met};
 use super::visits::within;
 use super::{Order, OrderState, Tracked};
 use crate::wallet::view::View;
@@ -246,9 +246,7 @@ async fn check_way_is_clear(
     client: &ExchangeClient,
     order: &LimitOrder,
 ) -> Result<(), ExchangeError> {
-    let prices = within(client.prices(order.market)).await?;
-    let best = if order.side == Side::Buy { prices.ask } else { prices.bid };
-    let Some(met) = best.filter(|best| order.improved_to(*best).is_some()) else { return Ok(()) };
+    let Some(met) = price_met(client, order).await? else { return Ok(()) };
     let price_of = |own: &LimitOrder| -> Rate {
         if own.market == order.market { own.price } else { own.price.inverse() }
     };

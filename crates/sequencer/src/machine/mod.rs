@@ -18,7 +18,7 @@ use veil_protocol::{Genesis, Height, RollupState};
 use veil_replication::{EntryShortener, Inspector, Saved, SnapshotJob, StateMachine, snapshot_job};
 use veil_store::{Location, SpentSet};
 
-use self::rebuilt::{FIRST_ERA, Rebuilt, Sets};
+use self::rebuilt::{Rebuilt, Sets};
 use self::snapshot::{Loaded, Seals};
 use crate::batch_files::{self, BatchFiles};
 use crate::core::{Admission, Core, Input, Summary};
@@ -104,7 +104,8 @@ impl Machine {
         let batches = self.core.read(|it| it.state().open.number).await.ok_or_else(not_restored)?;
         let is_repeat = self.files.rebuilt_at() >= order.rollup.batches;
         if !is_repeat && batches == sealed {
-            self.era = order.block.as_ref().map_or(FIRST_ERA, |_| order.height);
+            // Earlier releases recorded none, so members would disagree on it until they had replayed.
+            self.era = order.block.as_ref().map_or(self.era, |_| order.height);
             self.due_rebuild = Some(order);
         }
         Ok(())

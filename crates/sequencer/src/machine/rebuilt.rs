@@ -16,8 +16,6 @@ use crate::history::old_note_key;
 use crate::ordering::{Draft, State};
 
 pub const OLD_NOTES: &str = "old-notes";
-/// The era of each rebuild whose height a snapshot before version 4 would not have kept.
-pub const FIRST_ERA: Height = 1;
 
 /// What a snapshot says of the last rebuild.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -13,7 +13,7 @@ use veil_replication::{Finding, GrowingFiles, Inspector};
 use veil_store::{KeyFileCopy, Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
-use super::rebuilt::{FIRST_ERA, OLD_NOTES, Rebuilt, Sets};
+use super::rebuilt::{OLD_NOTES, Rebuilt, Sets};
 use crate::batch_files::BatchFiles;
 use crate::ordering::{Backlog, Frontiers, Lineage, LiveNote, State};
 
@@ -136,7 +136,6 @@ pub fn read(
     let LiveNotes(live) =
         LiveNotes::decode(&read_file(dir, key, LIVE_FILE)?).map_err(io::Error::other)?;
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
-    let era = rebuilt.map_or(0, |_| era.max(FIRST_ERA));
     Ok(Loaded {
         state: State { backlog, anchor, notes_before_rebuild, lineage, ..state },
         sets,

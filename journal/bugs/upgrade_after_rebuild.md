@@ -14,4 +14,5 @@
 
 **Rejected.** Looking for the rebuild in the log at a start. Only applying the log tells whether the order was void, and a wrong era would discard sound disks.
 
-**Still open, by reading.** If all members lose power after one has applied a rebuild and before the others have, they wait in the same way. No receipt is out then, so `trust_disk` on that member loses nothing.
+**Still open.** If all members lose power after one has applied a rebuild and before the others have, they wait in the same way. The same model saw that in 3 of 12 tries. No receipt is out then, so `trust_disk` on that member loses nothing.
+A fix must keep the hash of the entry that began the era, and ask the others whether their logs hold it. Positions alone will not do, as a rebuilt group's terms start again.

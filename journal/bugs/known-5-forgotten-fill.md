@@ -6,7 +6,7 @@ A model found it by reading.
 
 **Cause.** The record took only fills that an exchange, a tracked order or one of a name's last two quotes claimed.
 
-**Fix.** The salt of every order's leg is marked, so the wallet knows which of its trades are fills. One that no exchange claims within 2 s, while all of them answer, is recorded from the wallet's own notes. `up_to_date` waits for that, and for the operator's word after a gap.
+**Fix.** The salt of every order's leg is marked, so the wallet knows which of its trades are fills. One that no exchange claims within 2 s, while all of them answer and none has a fill under way, is recorded from the wallet's own notes. `up_to_date` waits for that, and for the operator's word after a gap.
 
 **Tests.** `tests/repro/forgotten_fill_missed.py`.
 

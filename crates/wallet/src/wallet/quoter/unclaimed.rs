@@ -12,13 +12,18 @@ use veil_protocol::Nullifier;
 use super::held::CLAIM_PATIENCE;
 use super::{RecordedFill, Shared};
 use crate::wallet::receipts::{in_ms, unix_ms};
+use crate::wallet::view::View;
 use crate::wallet::{Entry, Status};
 use crate::{Activity, Error, OrderFill, Wallet};
 
 impl Shared {
-    pub(super) async fn record_unclaimed(self: &Arc<Self>, wallet: &Wallet) -> Result<(), Error> {
+    pub(super) async fn record_unclaimed(
+        self: &Arc<Self>,
+        wallet: &Wallet,
+        view: &View,
+    ) -> Result<(), Error> {
         let unrecorded = self.unrecorded_fills(wallet)?;
-        let due = self.take_note_of(&unrecorded, wallet.settled.cursor().batch);
+        let due = self.take_note_of(&unrecorded, view, wallet.settled.cursor().batch);
         let due = Vec::from_iter(unrecorded.into_iter().filter(|it| due.contains(&it.event.id)));
         let clock = match due.iter().all(|entry| entry.unix_ms.is_some()) {
             true => None,
@@ -75,7 +80,7 @@ impl Shared {
     }
 
     /// Returns those that every exchange has had its time to claim.
-    fn take_note_of(&self, unrecorded: &[Entry], scanned: u64) -> HashSet<Nullifier> {
+    fn take_note_of(&self, unrecorded: &[Entry], view: &View, scanned: u64) -> HashSet<Nullifier> {
         let is_in_reach =
             self.reach.borrow().exchange && self.other_clients().iter().all(Result::is_ok);
         let (asked, until) = (*self.last_pulse.lock(), Instant::now() + CLAIM_PATIENCE);
@@ -84,7 +89,14 @@ impl Shared {
         held.whole_before = settled.filter_map(|entry| entry.batch).min().unwrap_or(scanned);
         let notes = unrecorded.iter().map(|entry| entry.event.id);
         held.unclaimed = notes.map(|it| (it, *held.unclaimed.get(&it).unwrap_or(&until))).collect();
-        let has_asked_all = is_in_reach && held.is_caught_up && held.unwatched.is_empty();
+        // An exchange that still has an order on a spent note is waiting for the receipt.
+        let mut listed = view.visits.iter().flat_map(|visit| &visit.open).flat_map(|it| it.note);
+        let is_under_way = listed.any(|note| held.unclaimed.contains_key(&note));
+        let has_asked_all = is_in_reach
+            && view.silent_exchange().is_none()
+            && !is_under_way
+            && held.is_caught_up
+            && held.unwatched.is_empty();
         let is_heard =
             |note: &Nullifier| held.orders.values().any(|heard| heard.contains_key(note));
         let due = held.unclaimed.iter().filter(|(_, until)| has_asked_all && **until < asked);

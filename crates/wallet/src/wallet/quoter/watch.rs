@@ -120,7 +120,7 @@ impl Shared {
             }
             shared.void_broken_fills(wallet, &view).await?;
             // First, so that the record never looks whole in between.
-            shared.record_unclaimed(wallet).await?;
+            shared.record_unclaimed(wallet, &view).await?;
             shared.record_claims(wallet, claims, &view).await?;
             let orders = wallet.state.orders.iter().filter(|order| !wallet.is_quote(order.id));
             let orders: Vec<_> = orders.map(Tracked::shown).collect();

@@ -10,7 +10,7 @@ A model saw it on 0.2.0.
 
 **Tests.** `tests/repro/restored_exchange_revives_order.py` and `vouched_exchange_revives_order.py`, and tests in `original.rs` and `tests/sweeps.rs`.
 
-**Cost.** A lone member that is moved by copying loses its resting orders, though the copy is whole.
+**Cost.** A lone member that is moved by copying loses its resting orders, though the copy is whole. So does a group that starts all at once and elects its one member with a copy. Handing the lead to an original would spare those orders, but revive cancelled ones if that original lagged behind two copies.
 
 **Open.** A snapshot of a whole file system keeps inodes, and a copy from an earlier release has no mark. `rolled_back_exchange_revives_order.py` is expected to fail.
 The copy's market rules come back with it.

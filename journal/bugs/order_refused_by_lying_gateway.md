@@ -8,7 +8,7 @@ Found by a model that tested the real programs.
 
 **Fix.** Such an order's outcome is `unknown` while its links can fill. A rerun finds the fill, or signs again on the same note, so only one of the two can trade.
 
-**Tests.** `tests/repro/order_refused_by_lying_gateway.py`.
+**Tests.** `tests/repro/order_refused_by_lying_gateway.py`, and `order_refused_before_by_lying_gateway.py`, with which a model got round the first fix.
 
 **Cost.** An honest refusal of that kind is `unknown` too, until a rerun gets through or the order expires. If the operator already says that it refuses trades, the wallet signs nothing, and that is `refused`.
 

@@ -185,8 +185,12 @@ impl Wallet {
         may_renew: bool,
     ) -> Result<Order, Error> {
         let shown = |wallet: &Self| wallet.tracked(id).expect("its intent needs it").shown();
+        // While a link is left, an exchange could fill both chains.
+        let is_used_up =
+            |wallet: &Self| wallet.tracked(id).and_then(Tracked::links_left) == Some(0);
         let mut fills = 0;
         while may_renew
+            && is_used_up(self)
             && shown(self).state == OrderState::Ended(Ending::OutOfLinks)
             && std::mem::replace(&mut fills, shown(self).fills.len()) < fills
         {

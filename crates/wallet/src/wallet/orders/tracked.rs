@@ -148,8 +148,12 @@ impl Tracked {
     /// Whether it ended because its exchange's gateway turned a match away for the time being. That
     /// gateway can still pass the match on.
     pub fn may_yet_fill(&self) -> bool {
-        let is_put_off =
-            matches!(self.state(), OrderState::Ended(Ending::Refused(Refusal::Unavailable { .. })));
+        let is_put_off = matches!(
+            self.state(),
+            OrderState::Ended(Ending::Refused(
+                Refusal::Unavailable { .. } | Refusal::RefusedBefore
+            ))
+        );
         is_put_off && !self.chains.is_empty()
     }
 

@@ -69,7 +69,9 @@ impl Shared {
     async fn follow_other(self: Arc<Self>, line: Arc<Line>, told: watch::Sender<Stream>) {
         let (shared, told) = (&self, &told);
         let follow = |stream: Option<(ExchangeClient, Events)>| async move {
-            if let Some((client, events)) = stream {
+            if let Some((client, events)) = stream
+                && shared.cancel_leftovers(&client).await.is_ok()
+            {
                 // So the record never looks whole in between, and the next look has the client.
                 shared.held.lock().note_gap();
                 told.send_replace(Stream::Up(client.clone()));

@@ -1,10 +1,10 @@
 //! The quoter's stream to the exchange, and taking in what comes over it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use veil_api::exchange::{
     Ending, Event, Events, ExchangeClient, ExchangeError, Market, OrderId, Rejection, Report,
@@ -80,32 +80,45 @@ impl Shared {
         self.note_reach(|reach| reach.exchange = true);
         *tried = None;
 
+        let (answered, mut pulses) = watch::channel(Instant::now());
         let taking = async {
-            while let Some(event) = events.recv().await {
-                self.take(&client, event).await;
+            loop {
+                let (count, pulse) = tokio::select! {
+                    biased;
+                    Ok(()) = pulses.changed() => (events.len(), Some(*pulses.borrow_and_update())),
+                    event = events.recv() => {
+                        self.take(&client, event?).await;
+                        (0, None)
+                    }
+                };
+                // The events that came before a pulse may be as old as the last one.
+                for _ in 0..count {
+                    self.take(&client, events.recv().await?).await;
+                }
+                pulse.into_iter().for_each(|asked| *self.last_pulse.lock() = asked);
             }
         };
         tokio::select! {
             biased;
-            () = taking => {}
-            () = self.take_pulse(&client) => {}
+            None::<()> = taking => {}
+            () = self.take_pulse(&client, answered) => {}
         }
         Ok(())
     }
 
     /// An exchange that hangs closes nothing, so only a question shows whether it is there.
-    async fn take_pulse(&self, client: &ExchangeClient) {
+    async fn take_pulse(&self, client: &ExchangeClient, answered: watch::Sender<Instant>) {
         let client = client.ahead();
         while !client.is_closed() {
             sleep(PULSE).await;
-            let (since, asked_ms) = (std::time::Instant::now(), unix_ms());
+            let (since, asked_ms) = (Instant::now(), unix_ms());
             let mut asked = std::pin::pin!(client.prices(ANY_MARKET));
             let mut answer = timeout(SILENCE_MAX, &mut asked).await.ok();
             if answer.is_none() {
                 self.note_reach(|reach| reach.exchange = false);
                 answer = Some(asked.await);
             }
-            *self.last_pulse.lock() = since;
+            answered.send_replace(since);
             let is_answered = answer.is_some_and(|it| it.is_ok());
             if is_answered {
                 let mut held = self.held.lock();
@@ -119,7 +132,10 @@ impl Shared {
     }
 
     /// No name stands for an earlier quoter's quotes, so nobody would ever move them.
-    async fn cancel_leftovers(&self, client: &ExchangeClient) -> Result<(), ExchangeError> {
+    pub(super) async fn cancel_leftovers(
+        &self,
+        client: &ExchangeClient,
+    ) -> Result<(), ExchangeError> {
         let mut open = within(client.orders(false)).await?;
         open.retain(|report| {
             let board = self.board.lock();

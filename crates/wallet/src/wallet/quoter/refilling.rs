@@ -18,12 +18,13 @@ impl Shared {
     pub(super) fn take_ending(self: &Arc<Self>, report: &Report) {
         let mut board = self.board.lock();
         let is_used_up = report.ending == Some(Ending::OutOfLinks);
-        let signed_at = board
-            .live(report.id)
-            .filter(|it| is_used_up && it.quote.refills)
-            .map(|it| it.signed_at);
-        match (board.hear(report), signed_at) {
-            (Some(News::Quote(ended)), Some(signed_at)) => {
+        // By the fills that the board has checked, or an exchange could have it sell any amount.
+        let live = board.live(report.id).filter(|it| it.order.fills as usize == it.order.links);
+        let live = live.filter(|it| is_used_up && it.quote.refills);
+        let checked = live.map(|it| (it.signed_at, it.order.filled));
+        match (board.hear(report), checked) {
+            (Some(News::Quote(ended)), Some((signed_at, filled))) => {
+                let ended = StandingQuote { filled, ..ended };
                 let (shared, until) = (self.clone(), *self.last_pulse.lock() + GAP_MAX);
                 tokio::spawn(async move {
                     let is_back = shared.refill(&ended, signed_at, until).await.is_some();

@@ -117,7 +117,9 @@ impl Wallet {
         view: &mut View,
         request: &WithdrawRequest,
     ) -> Result<(), Error> {
-        let tag = self.request_tag().filter(|_| self.intent().payments.is_empty());
+        // One of its own that has no answer yet looks like another folder's, and would count twice.
+        let has_none = self.intent().payments.is_empty() && !self.is_awaited(self.intent());
+        let tag = self.request_tag().filter(|_| has_none);
         let (mut doubts, mut landed) = (Vec::new(), Vec::new());
         for found in self.state.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag) {
             let WithdrawnElsewhere { leg, withdrawal, height, is_final, .. } = *found;

@@ -29,7 +29,7 @@ impl Command {
         }
         text += &match rows.is_empty() {
             true => "No receipt is broken or overdue.".into(),
-            false => format!("Collected {paid} of compensation in the ledger account."),
+            false => format!("Collected {paid} of compensation on the ledger."),
         };
         session.output.print(&json!({ "challenges": rows, "paid": paid }), text)
     }

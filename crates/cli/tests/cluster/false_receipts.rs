@@ -43,6 +43,12 @@ fn a_wallet_refuses_a_receipt_that_is_false_on_arrival_and_is_paid_for_it() {
         assert_eq!(alice.json(&format!("challenge {receipt}"))["paid"]["amount"], "0");
     }
     assert!(alice.holds().ends_with("FEE, 97 USDC"));
+    let exit_account =
+        veil_wallet::exit_key(&phrase.parse::<veil_wallet::Phrase>().unwrap().seed());
+    let exit_account = veil_protocol::Address(exit_account.public()).to_string();
+    let accounts = alice.json("balance")["ledger_accounts"].as_array().unwrap().clone();
+    let paid = accounts.iter().find(|it| it["account"] == exit_account).expect("it is paid");
+    assert_eq!(paid["balances"][0]["amount"], "1.5");
     assert_eq!(alice.json("challenge")["challenges"], serde_json::json!([]));
 }
 

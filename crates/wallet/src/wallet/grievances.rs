@@ -16,7 +16,7 @@ pub struct Challenged {
     pub receipt: Receipt,
     /// The block that took bond for it, or why none did this time.
     pub verdict: Result<Height, Refusal>,
-    /// The base units of the fee token that were paid into the wallet's ledger account.
+    /// The base units of the fee token that were paid into the wallet's exit account.
     pub paid: u64,
 }
 
@@ -64,7 +64,7 @@ impl Wallet {
             let Some(note) = spent.iter().find(|note| note.nullifier() == *nullifier) else {
                 return Ok::<_, Error>(0);
             };
-            let claim = note.keys.claim_compensation(self.rollup().chain(), self.account());
+            let claim = note.keys.claim_compensation(self.rollup().chain(), self.exit_account());
             Ok(ledger.compensate(claim).await?.map_or(0, |_| amount))
         };
         let paid = try_join_all(owed.iter().map(collect)).await?.into_iter().sum();

@@ -155,7 +155,7 @@ impl Connection {
         Ok(())
     }
 
-    async fn taken_in(&self, notes: &[OwnedNote]) -> Result<(), Error> {
+    pub(super) async fn taken_in(&self, notes: &[OwnedNote]) -> Result<(), Error> {
         let gateway = self.gateway()?;
         let opened: Vec<Note> = notes.iter().map(OwnedNote::note).collect();
         let nullifiers: Vec<Nullifier> = notes.iter().map(OwnedNote::nullifier).collect();

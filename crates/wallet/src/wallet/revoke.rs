@@ -1,5 +1,8 @@
 //! Making signed offers and orders unusable, by spending their notes.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
 use veil_api::gateway::Spend;
 use veil_protocol::{Nullifier, Refusal};
 
@@ -12,6 +15,8 @@ use crate::{Offer, OwnedNote};
 
 /// A fill may spend a note just before the wallet does, which leaves its successor to be spent.
 const TRIES: usize = 16;
+/// Short, as the folder stays locked meanwhile.
+const TAKE_IN_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Wallet {
     /// Returns those of this directory's offers that it revoked.
@@ -62,8 +67,10 @@ impl Wallet {
             let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
             let mut notes = self.spendable(view).await?;
             notes.release(&doomed);
-            // Nothing can have been signed on a deposit that the operator has yet to take in.
-            doomed.retain(|note| notes.arriving.iter().all(|it| it.nullifier() != *note));
+            // Only the gateway says that a final deposit has not been taken in, and so has nothing on it.
+            let arriving = notes.arriving.extract_if(.., |it| doomed.contains(&it.nullifier()));
+            let arriving = Vec::from_iter(arriving);
+            doomed.retain(|note| arriving.iter().all(|it| it.nullifier() != *note));
             // An offer or order can outrun an exit, so a note that is leaving is spent like any other.
             notes.free.extend(notes.exiting.extract_if(.., |it| doomed.contains(&it.nullifier())));
             let actions =
@@ -76,6 +83,11 @@ impl Wallet {
             }
             match self.send(view, actions).await {
                 Err(Error::Refused(Refusal::Spent { .. })) => self.follow_operator(view).await?,
+                Ok(()) if !arriving.is_empty() => {
+                    let taken_in = timeout(TAKE_IN_PATIENCE, self.connection.taken_in(&arriving));
+                    taken_in.await.map_err(|_| Error::NotTakenIn)??;
+                    self.follow_operator(view).await?;
+                }
                 sent => return sent.map_err(explain_own),
             }
         }

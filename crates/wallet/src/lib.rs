@@ -45,5 +45,5 @@ pub use wallet::{
     News, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, OrderTag,
     Orders, Outcome, Quote, Quoted, Quoter, Reach, RecordedFill, ReplaceRequest, Request,
     RequestId, Requote, Requoted, RevokeRequest, Selection, StandingQuote, Status, Unfinished,
-    Untold, Verdict, Wallet, WithdrawRequest, Withdrawn, may_have_run,
+    Untold, Verdict, Wallet, WithdrawRequest, Withdrawn, forget_unreported, may_have_run,
 };

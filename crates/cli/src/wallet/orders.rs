@@ -170,7 +170,14 @@ impl Cancel {
         let connection = match ahead.outcome.is_some() || (ahead.is_whole && !self.hard) {
             true => match timeout(LEDGER_PATIENCE, session.connect()).await {
                 Ok(Ok(connection)) => Ok(connection),
-                _ => return report_alone(session, canceller.conclude_alone(ahead)?),
+                _ => {
+                    if id.is_none() {
+                        // At worst, the earlier run stays listed as unfinished.
+                        let _ =
+                            veil_wallet::forget_unreported(&vault, &cancel.request(ahead.order));
+                    }
+                    return report_alone(session, canceller.conclude_alone(ahead)?);
+                }
             },
             false => session.connect().await,
         };

@@ -56,7 +56,7 @@ use self::intent::Running;
 pub use self::intent::{
     Amount, BadRequestId, Command, Cost, Effect, Exited, Limit, OfferRequest, OrderRequest,
     Outcome, ReplaceRequest, Request, RequestId, RevokeRequest, Unfinished, Untold, Verdict,
-    WithdrawRequest, Withdrawn, may_have_run,
+    WithdrawRequest, Withdrawn, forget_unreported, may_have_run,
 };
 pub use self::orders::{
     Cancel, CancelledAhead, Canceller, Order, OrderFill, OrderName, OrderState, Orders,

@@ -10,7 +10,7 @@ use super::{Command, Intent, Request, RequestId, Running};
 use crate::wallet::orders::{OrderState, Tracked};
 use crate::wallet::state::chain_tag;
 use crate::wallet::{Error, Wallet};
-use crate::{Rollup, VaultError};
+use crate::{Rollup, Vault, VaultError};
 
 const UNREPORTED: &str = "unreported-";
 
@@ -28,6 +28,22 @@ pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
     let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
     let is_unreadable = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
     claim::names(dir, &prefix).map_or_else(is_unreadable, |names| !names.is_empty())
+}
+
+/// Counts the interrupted runs of `request` as reported, for a rerun that has finished without the wallet.
+pub fn forget_unreported(vault: &Vault, request: &Request) -> std::io::Result<()> {
+    let prefix = format!("{UNREPORTED}{}-{:08x}", request.verb(), terms_tag(vault, request));
+    for name in claim::names(vault.dir(), &prefix)? {
+        if let Standing::Abandoned(claim) = Claim::take(&vault.dir().join(name))? {
+            claim.delete()?;
+        }
+    }
+    Ok(())
+}
+
+/// Keyed, as the names of files are not encrypted.
+fn terms_tag(vault: &Vault, request: &Request) -> u32 {
+    u32::from_le_bytes(hash_of("veil/unreported", &(vault.phrase(), request)).as_chunks().0[0])
 }
 
 pub(in crate::wallet) fn unreported_name(
@@ -68,7 +84,9 @@ impl Wallet {
             None => match self.abandoned(&request)? {
                 Some((name, claim)) => (name, Some(claim), true),
                 None => {
-                    let name = unreported_name(&request, rand::random(), self.rollup());
+                    let terms = u64::from(terms_tag(&self.vault, &request)) << 32;
+                    let number = terms | u64::from(rand::random::<u32>());
+                    let name = unreported_name(&request, number, self.rollup());
                     let claim = Claim::create(&self.vault.dir().join(&name));
                     (name, Some(claim.map_err(VaultError::from)?), false)
                 }

@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Market, OrderId};
 use veil_protocol::{Nullifier, Receipt, Withdrawal};
 
-pub use self::keeping::{Unfinished, may_have_run};
+pub use self::keeping::{Unfinished, forget_unreported, may_have_run};
 pub(super) use self::keeping::{request_name, unreported_name};
 pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
 pub use self::request::{

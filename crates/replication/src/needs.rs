@@ -24,13 +24,16 @@ pub enum Need {
     Ledger,
     /// A builder that reports.
     Builder,
+    /// Answers from the threads and disks that a command meets before the log.
+    Lookups,
     /// A port that the other members can call.
     Callers,
 }
 
 impl Need {
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 8] = [
         Self::Callers,
+        Self::Lookups,
         Self::Builder,
         Self::Ledger,
         Self::RoomForPosts,
@@ -48,6 +51,7 @@ impl Need {
             Self::RoomForPosts => "room_for_posts",
             Self::Ledger => "ledger",
             Self::Builder => "builder",
+            Self::Lookups => "lookups",
             Self::Callers => "callers",
         }
     }
@@ -62,6 +66,7 @@ impl fmt::Display for Need {
             Self::RoomForPosts => "disk for posts",
             Self::Ledger => "a link to the ledger",
             Self::Builder => "a builder",
+            Self::Lookups => "an answer from its own index",
             Self::Callers => "calls from the other members",
         })
     }

@@ -150,6 +150,9 @@ impl Node {
                 behind.as_secs()
             ));
         }
+        if fitness.lacks.contains(Need::Lookups) {
+            return Some(format!("{}; check its disks and cores", Need::Lookups));
+        }
         let is_uncalled = fitness.lacks.contains(Need::Callers);
         is_uncalled.then(|| format!("{}, which cannot reach its port", Need::Callers))
     }

@@ -40,6 +40,7 @@ mod rebuild;
 mod receipt_signer;
 mod resources;
 mod second_check;
+mod self_check;
 mod service;
 mod session;
 mod shortener;

@@ -30,7 +30,7 @@ use crate::parcel_cache::ParcelCache;
 use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unstored_batches_max};
 use crate::second_check::SecondCheck;
-use crate::{Config, Error, final_blocks};
+use crate::{Config, Error, final_blocks, self_check};
 
 /// A replica whose state is loaded.
 pub struct Started {
@@ -148,6 +148,12 @@ pub async fn start(
 
     let (gateways, member, asked) = (Gateways::default(), replica.clone(), ledger.clone());
     shells.spawn(links::watch(member, asked, builders.clone(), gateways.clone()));
+    shells.spawn(self_check::watch(
+        replica.clone(),
+        workers.clone(),
+        history.clone(),
+        core.clone(),
+    ));
 
     let own = config.replication.member;
     let node = Node {

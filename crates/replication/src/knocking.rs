@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use veil_rpc::{Identity, Route};
+use veil_rpc::Identity;
 
+use crate::roster::Roster;
 use crate::wire::Frame;
 use crate::wire::proto::replication_client::ReplicationClient;
 
@@ -15,17 +16,13 @@ const INTERVAL: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(7);
 
 /// Keeps calling each other member, each time on a new connection.
-pub(crate) async fn keep_knocking(
-    members: &[Route],
-    own: usize,
-    identity: &Identity,
-) -> Infallible {
-    let others = members.iter().enumerate().filter(|(at, _)| *at != own);
+pub(crate) async fn keep_knocking(roster: &Roster, own: usize, identity: &Identity) -> Infallible {
+    let others = roster.routes.iter().enumerate().filter(|(at, _)| *at != own);
     join_all(others.map(|(_, route)| async move {
         loop {
             sleep(INTERVAL).await;
             if let Ok(channel) = veil_rpc::channel(&route.url(), Some(identity)) {
-                let mut client = ReplicationClient::new(channel);
+                let mut client = ReplicationClient::with_interceptor(channel, roster.stamp());
                 let _ = timeout(PATIENCE, client.knock(Frame::of(&()))).await;
             }
         }

@@ -49,7 +49,7 @@ fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
 }
 
 #[test]
-fn an_offer_that_a_higher_fee_holds_up_stays_open_and_only_the_refused_payment_loses_its_note() {
+fn an_offer_that_a_higher_fee_ends_stays_ended_and_only_the_refused_payment_loses_its_note() {
     let cluster = Cluster::up("--block-time 1s");
     let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
     let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
@@ -61,12 +61,12 @@ fn an_offer_that_a_higher_fee_holds_up_stays_open_and_only_the_refused_payment_l
         let in_force = || block_on(async { cluster.ledger().status().await.unwrap() }).rules().fee;
         eventually("the fee", || (in_force().units() == units).then_some(()));
     };
-    // The maker's leg does not allow its share of this fee, until the fee falls again.
+    // The maker's leg does not allow its share of this fee.
     set_fee(40);
     let error = alice.ends("accept offer", "refused");
     assert_eq!(error["moves"].as_array().unwrap().len(), 1);
     assert_eq!(alice.holds(), "0.996 FEE, 100 USDC");
-    assert!(error["message"].as_str().unwrap().contains("if the fee falls again"), "{error}");
+    assert!(error["message"].as_str().unwrap().contains("a rise of the fee ends an offer"), "{error}");
     let set_aside = || sentence(&bob.json("balance")["in_offers"]);
     assert!(set_aside().ends_with("3 ETH"));
     bob.json("revoke revoked");
@@ -74,6 +74,10 @@ fn an_offer_that_a_higher_fee_holds_up_stays_open_and_only_the_refused_payment_l
 
     set_fee(24);
     alice.ends("accept revoked", "refused");
-    alice.json("accept offer");
+    alice.ends("accept offer", "refused");
+    assert!(set_aside().ends_with("1 ETH") && alice.holds().ends_with("FEE, 100 USDC"));
+    bob.json("revoke offer");
+    bob.json("offer --give 1 ETH --get 10 USDC --out later");
+    alice.json("accept later");
     assert!(set_aside().is_empty() && alice.holds().ends_with("FEE, 90 USDC, 1 ETH"));
 }

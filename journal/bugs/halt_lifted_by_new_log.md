@@ -11,4 +11,7 @@ Before a leader takes an order, it logs the saved rules of each market for which
 
 **Tests.** The script `halt_lifted_by_new_log`.
 
+**Open.** A member that was down for a change has an old file. If the exchange is emptied before it catches up, and it leads first, the old rules hold. A model saw that on real processes.
+A fix needs a date on each rule, in the log too, and a way for followers to offer theirs.
+
 **Cost.** One small write after each change. An exchange that goes back to a backup has the backup's rules, and `operator market` shows them.

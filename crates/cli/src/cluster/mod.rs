@@ -196,7 +196,8 @@ impl Command {
             Self::Replace { node: NodeName { dir, name }, host, governor } => {
                 let mut cluster = dir.open()?;
                 let veil = std::env::current_exe()?;
-                let node = replace::replace(&mut cluster, &veil, &name, &host, &governor).await?;
+                let keys = async |cluster: &ClusterDir| governor.two_keys(cluster).await;
+                let node = replace::replace(&mut cluster, &veil, &name, &host, keys).await?;
                 match cluster.manifest.local {
                     true => print_status(&cluster, output).await,
                     false => {

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use toml::{Table, Value};
 use veil_chain::Decree;
-use veil_protocol::Charter;
+use veil_protocol::{Charter, SigningKey};
 use veil_rpc::{Authority, NodeUrl};
 
 use super::dir::{ClusterDir, Node};
@@ -17,7 +17,6 @@ use super::up::START_PATIENCE;
 use super::{hosts, restart};
 use crate::node::CONFIG;
 use crate::node::succession::Predecessors;
-use crate::operator::GovernorKeys;
 use crate::settings;
 
 /// Moves the replica `name` to `host`. In a local cluster it is restarted there, with the program `veil`.
@@ -26,7 +25,7 @@ pub async fn replace(
     veil: &Path,
     name: &str,
     host: &str,
-    governor: &GovernorKeys,
+    governor: impl AsyncFnOnce(&ClusterDir) -> anyhow::Result<[SigningKey; 2]>,
 ) -> anyhow::Result<Node> {
     ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
     let _lock = cluster.lock_keys()?;
@@ -48,7 +47,7 @@ pub async fn replace(
         restart::ensure_spare(cluster, &old).await?;
     } else if address != old_url.address() {
         former_addresses(cluster, &new, &url)?;
-        renew_certificate(cluster, &old, governor)?;
+        renew_certificate(cluster, &old, governor(cluster).await?)?;
     }
     rewrite_configs(cluster, old_url, &new, &url)?;
     cluster.manifest.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| *it = new.clone());
@@ -65,9 +64,9 @@ pub async fn replace(
 fn renew_certificate(
     cluster: &ClusterDir,
     node: &Node,
-    governor: &GovernorKeys,
+    keys: [SigningKey; 2],
 ) -> anyhow::Result<()> {
-    let (keys, identity) = (governor.newest_two(cluster)?, cluster.identity(node)?);
+    let identity = cluster.identity(node)?;
     let charter = Charter::at_genesis(&cluster.genesis()?);
     let revoke = |it| Decree::RevokeCertificate(it).sign(&charter, keys.each_ref());
     Predecessors(cluster.certificates(node)?.into_iter().map(revoke).collect()).write(&identity)?;

@@ -1,7 +1,7 @@
 //! What the folders of a cluster on many machines hold.
 
 use veil_api::custody::KeyKind;
-use veil_protocol::Charter;
+use veil_protocol::{Charter, SigningKey};
 use veil_rpc::keyfile;
 
 use super::*;
@@ -85,11 +85,11 @@ fn none_of_three_machines_holds_both_keys_that_settle_a_batch() {
 #[tokio::test]
 async fn a_moved_replica_gets_a_new_certificate_and_the_revocations_of_all_its_earlier_ones() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut cluster, governor) = (new_cluster(dir.path()), GovernorKeys::default());
+    let mut cluster = new_cluster(dir.path());
+    let keys = async |_: &ClusterDir| Ok([1, 2].map(|it| SigningKey::from_bytes(&[it; 32])));
     let mut had = vec![cluster.fingerprint(cluster.node("sequencer-1").unwrap()).unwrap()];
     for host in ["127.0.0.4", "127.0.0.5"] {
-        let moving =
-            replace::replace(&mut cluster, Path::new("veil"), "sequencer-1", host, &governor);
+        let moving = replace::replace(&mut cluster, Path::new("veil"), "sequencer-1", host, keys);
         let node = moving.await.unwrap();
         let (identity, new) =
             (cluster.identity(&node).unwrap(), cluster.fingerprint(&node).unwrap());

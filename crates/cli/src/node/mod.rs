@@ -102,15 +102,22 @@ impl Command {
         {
             tracing::warn!("{warning}");
         }
+        let (tell, mut revoked) = tokio::sync::oneshot::channel();
         if let Some((identity, ledgers)) = config.as_replica() {
             tokio::spawn(succession::revoke_predecessors(identity.clone(), ledgers.to_vec()));
+            let revocation = succession::await_own_revocation(identity.clone(), ledgers.to_vec());
+            let shutdown = shutdown.clone();
+            tokio::spawn(async move {
+                tell.send(revocation.await).ok();
+                shutdown.cancel();
+            });
         }
         let mut outcome = config.run(shutdown.clone()).await;
         while outcome.as_ref().is_err_and(has_moved_back) && !shutdown.is_cancelled() {
             let config: NodeConfig = crate::settings::from_text(&text)?;
             outcome = config.run(shutdown.clone()).await;
         }
-        outcome.inspect(|()| tracing::info!("stopped"))
+        revoked.try_recv().map_or(outcome, Err).inspect(|()| tracing::info!("stopped"))
     }
 }
 

@@ -15,6 +15,7 @@ use veil_protocol::{Encoded, Format};
 use veil_rpc::{Fingerprint, Identity, NodeUrl};
 
 const RETRY: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Predecessors(pub Vec<SignedDecree>);
@@ -46,6 +47,26 @@ pub async fn revoke_predecessors(identity: Identity, ledgers: Vec<NodeUrl>) {
     while let Err(error) = try_to_revoke(&identity, &ledgers).await {
         tracing::warn!("the certificate of this replica's old machine may still work: {error:#}");
         tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// Returns once the ledger has revoked this replica's own certificate. Its group then refuses it, and
+/// so cannot tell it that it has moved.
+pub async fn await_own_revocation(identity: Identity, ledgers: Vec<NodeUrl>) -> anyhow::Error {
+    // The node itself reports URLs that are of no use.
+    let Ok(ledger) = LedgerClient::new(&ledgers, None) else { return std::future::pending().await };
+    let mut checked = 0;
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        let Ok(status) = ledger.status().await else { continue };
+        let revoked = &status.charter.revoked_certificates;
+        if std::mem::replace(&mut checked, revoked.len()) != revoked.len()
+            && identity.fingerprint().is_ok_and(|own| revoked.contains(&own))
+        {
+            return anyhow::anyhow!(
+                "this replica's certificate is revoked, as it has moved to another machine or been removed"
+            );
+        }
     }
 }
 

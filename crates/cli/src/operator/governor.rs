@@ -2,17 +2,20 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use veil_api::custody::Delivery;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Decree, Refusal};
 use veil_protocol::{Approval, ChainId, Charter, Governor, Height, SigningKey};
-use veil_rpc::keyfile;
+use veil_rpc::{Role, keyfile};
 
 use crate::cluster::ClusterDir;
 
-#[derive(clap::Args, Default)]
+const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
 pub struct GovernorKeys {
     /// One of the governor's three keys. Two are needed, counting those in the cluster's directory.
     #[arg(long = "governor-key", value_name = "FILE", global = true)]
@@ -34,7 +37,15 @@ impl GovernorKeys {
         ledger: &LedgerClient,
         cluster: Option<&Path>,
     ) -> anyhow::Result<Quorum> {
-        let charter = ledger.status().await?.charter;
+        self.convene_under(&ledger.status().await?.charter, ledger, cluster)
+    }
+
+    fn convene_under(
+        &self,
+        charter: &Charter,
+        ledger: &LedgerClient,
+        cluster: Option<&Path>,
+    ) -> anyhow::Result<Quorum> {
         let governor =
             charter.governor.context("the chain's upgrade is not final yet; try again")?;
         let cluster = cluster.map(ClusterDir::open).transpose()?;
@@ -47,8 +58,16 @@ impl GovernorKeys {
         Ok(Quorum { ledger: ledger.clone(), chain: *charter.chain(), held, keys })
     }
 
-    /// The newest keys of two files, for a command that must work while the ledger is down.
-    pub fn newest_two(&self, cluster: &ClusterDir) -> anyhow::Result<[SigningKey; 2]> {
+    /// For a command that must also work while the ledger is down. It then guesses which keys govern.
+    pub async fn two_keys(&self, cluster: &ClusterDir) -> anyhow::Result<[SigningKey; 2]> {
+        let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
+        if let Ok(Ok(status)) = tokio::time::timeout(LEDGER_PATIENCE, ledger.status()).await {
+            return Ok(self.convene_under(&status.charter, &ledger, Some(cluster.path()))?.keys);
+        }
+        notice!(
+            "warning: the ledger does not answer, so these keys may not govern; if the replica's \
+             log later says so, run `veil operator rotate-key authority`"
+        );
         let at_hand = cluster.governor_key_paths().into_iter().filter(|path| path.exists());
         let mut found: Vec<SigningKey> = Vec::new();
         for path in self.files.iter().cloned().chain(at_hand) {

@@ -66,7 +66,10 @@ fn an_offer_that_a_higher_fee_ends_stays_ended_and_only_the_refused_payment_lose
     let error = alice.ends("accept offer", "refused");
     assert_eq!(error["moves"].as_array().unwrap().len(), 1);
     assert_eq!(alice.holds(), "0.996 FEE, 100 USDC");
-    assert!(error["message"].as_str().unwrap().contains("a rise of the fee ends an offer"), "{error}");
+    assert!(
+        error["message"].as_str().unwrap().contains("a rise of the fee ends an offer"),
+        "{error}"
+    );
     let set_aside = || sentence(&bob.json("balance")["in_offers"]);
     assert!(set_aside().ends_with("3 ETH"));
     bob.json("revoke revoked");

@@ -21,6 +21,7 @@ def scenario():
             time.sleep(0.8)
             if not CONTROL:
                 c.pause({"pid": bot.child.pid})
+                os.waitid(os.P_PID, bot.child.pid, os.WSTOPPED)
             call = bot.send("POST", "/quotes", {"request_id": uuid.uuid4().hex, "set": [ask(2000)]})
             time.sleep(0.05)
             # Otherwise the timer was first, and the call may rest.

@@ -315,7 +315,7 @@ impl Shared {
         self.end_look(unwatched, view);
         if !tags.is_empty() {
             wallet.attribute(&tags);
-            wallet.date(&times);
+            wallet.date_as_recorded(&times);
             wallet.save()?;
         }
         if fetched > 0 && !tags.is_empty() {

@@ -154,7 +154,17 @@ impl Wallet {
     pub(in crate::wallet) fn label(&mut self, Labels { tags, times }: &Labels) {
         if !tags.is_empty() {
             self.attribute(tags);
-            self.date(times);
+            self.date_as_recorded(times);
+        }
+    }
+
+    /// Gives fills the record's times, in place of any that the wallet took by itself a moment apart.
+    pub(super) fn date_as_recorded(&mut self, times: &HashMap<Nullifier, u64>) {
+        let state = &mut self.state;
+        let receipted = state.receipted.iter_mut().map(|held| (held.event.id, &mut held.unix_ms));
+        let closed = state.history.recent.iter_mut().map(|it| (it.event.id, &mut it.unix_ms));
+        for (spent, unix_ms) in receipted.chain(closed) {
+            *unix_ms = times.get(&spent).copied().or(*unix_ms);
         }
     }
 

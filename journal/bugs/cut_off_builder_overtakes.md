@@ -10,14 +10,14 @@ The sequencers went only by the nodes that they could hear.
 **Fix.** A lost batch has a height from before the loss, and the ledger takes no batch that is lower than the last. So the sequencers settle one empty batch with a later height, a *fence*, and decide
 nothing until it is final. If the lost batch wins that race, they are behind the ledger and have promised nothing. No rule of the ledger changes.
 
-They make one after a rebuild, after `trust_disk`, and when another batch shows itself at a start. A backup looks like a power cut, so the log also lists the separate builders. After a start of
+They make one after a rebuild, after `trust_disk`, and at a start if the log is ten minutes old or another batch shows itself. A younger backup looks like a power cut, so the log also lists the separate builders. After a start of
 the whole group each must show what it holds, and one that stays silent for three blocks is fenced off and forgotten. Builders drop what is behind a fence, and take none of it from a sequencer.
 
 **Tests.** `crates/sequencer/src/core/tests/fencing.rs`, and `tests/repro/cut_off_builder_overtakes.py`.
 
-**Cost.** One proof and about six blocks more for a rebuild, and about ten for `trust_disk` or a start with a builder missing. There is a new cause of refusal, `Fencing`.
+**Cost.** One proof and about six blocks more for a rebuild, and about ten for `trust_disk` or a start with a builder missing or after a ten-minute outage. After any but the missing builder, a resend that spends only earlier notes is refused. There is a new cause of refusal, `Fencing`.
 
 **Not chosen.** A parent root in the endorsement does not help, as the lost batch and the new one have the same parent. A fence after every start would add a minute to each power cut.
 
-**What remains.** A backup that needs no rebuild gets no fence if nothing shows itself. So a batch can still overtake it from the ledger's pool, or from a cut-off builder that joined after the backup
+**What remains.** A backup that is under ten minutes old and needs no rebuild gets no fence if nothing shows itself. So a batch can still overtake it from the ledger's pool, or from a cut-off builder that joined after the backup
 was made. Chains that lack the fourth rules have no empty batch, and so no fence.

@@ -34,7 +34,7 @@ impl Admission {
 
     pub(super) fn observe(&mut self, surroundings: Surroundings, ordering: &OrderingState) {
         self.agreement.observe(&surroundings, ordering);
-        self.fencing.observe(&surroundings, ordering, &self.agreement);
+        self.fencing.observe(&surroundings, ordering, &self.agreement, self.block_time);
         self.surroundings = Some(surroundings);
     }
 

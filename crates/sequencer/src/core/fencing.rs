@@ -2,8 +2,10 @@
 //!
 //! A rebuild and `trust_disk` are known losses. But a group that has gone back to a backup looks like
 //! one that lost power. So after a start, every builder that the log knows must show what it holds.
+//! A log that is long out of date is taken for a backup.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use veil_protocol::{Height, Unavailable};
 
@@ -13,6 +15,8 @@ use crate::ordering::{BuilderName, Lineage, OrderingState};
 
 /// For how long a builder is awaited before a fence is begun in its stead.
 const ROLL_CALL_BLOCKS: Height = 3;
+/// A fence adds little to an outage of this length.
+const BACKUP_AGE: Duration = Duration::from_mins(10);
 const BUILDERS_MAX: usize = 256;
 
 #[derive(Default)]
@@ -22,7 +26,7 @@ pub struct Fencing {
     first_height: Option<Height>,
     /// The builders that have been seen to hold no other batch.
     answered: BTreeSet<BuilderName>,
-    /// Another batch has shown itself. It may come back from the ledger's pool, or after a reorg.
+    /// The log is old, or another batch has shown itself. That may come back from the ledger's pool.
     is_contested: bool,
 }
 
@@ -32,6 +36,7 @@ impl Fencing {
         surroundings: &Surroundings,
         ordering: &OrderingState,
         agreement: &Agreement,
+        block_time: Duration,
     ) {
         let Some(last) = surroundings.ledger.as_ref().map(|tip| &tip.status.finalized) else {
             return;
@@ -47,7 +52,9 @@ impl Fencing {
         } else if surroundings.leading.is_some() {
             // Only a leader is sure to have applied the whole log.
             let doubt = agreement.doubt(surroundings, ordering, false);
-            self.is_contested |= doubt == Some(Unavailable::BehindLedger);
+            let age = block_time * (first_height - ordering.state().height);
+            let is_old = ordering.state().height > 0 && age >= BACKUP_AGE;
+            self.is_contested |= is_old || doubt == Some(Unavailable::BehindLedger);
         }
     }
 

@@ -112,3 +112,18 @@ fn another_batch_that_shows_itself_after_a_start_is_fenced_off_though_it_goes_ag
     world.hear(&[1, 2]);
     world.assert_fenced_at(6, &chain);
 }
+
+#[test]
+fn a_log_that_is_ten_minutes_old_at_a_start_is_fenced_and_a_younger_one_is_not() {
+    let blocks = Duration::from_mins(10).div_duration_f64(Bench::new().genesis.block_time());
+    let old = 5 + blocks.ceil() as Height;
+    for (height, doubt) in [(old - 1, None), (old, Some(Unavailable::Fencing))] {
+        let (mut world, chain) = World::settled();
+        world.restart();
+        world.reach(height, |_| ());
+        assert_eq!(world.core.summary(world.now).doubt, doubt);
+        if doubt.is_some() {
+            world.assert_fenced_at(height + 1, &chain);
+        }
+    }
+}

@@ -121,11 +121,13 @@ impl<'a> Join<'a> {
             matches!(answers.get(witness), Some(Ok((_, parted))) if *parted == Some(run))
         });
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
-        decide(&reports, uptime, is_witnessed).map_err(|waiting| {
-            match failures.find(|status| !veil_rpc::is_transient(status)) {
-                Some(refusal) => format!("a member that refuses to answer: {}", refusal.message()),
-                None => waiting.to_string(),
-            }
+        let floor = decide(&reports, uptime, is_witnessed);
+        if floor.is_ok() && reports.iter().flatten().any(|report| report.is_unbroken) {
+            self.node.standing.lock().is_unbroken = true;
+        }
+        floor.map_err(|waiting| match failures.find(|status| !veil_rpc::is_transient(status)) {
+            Some(refusal) => format!("a member that refuses to answer: {}", refusal.message()),
+            None => waiting.to_string(),
         })
     }
 

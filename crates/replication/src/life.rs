@@ -81,7 +81,12 @@ impl Life {
             shortener: self.shortener.clone(),
             proposer,
             raft: Default::default(),
-            standing: Mutex::new(Standing { condition, floor: None, waiting_for }),
+            standing: Mutex::new(Standing {
+                condition,
+                floor: None,
+                waiting_for,
+                is_unbroken: false,
+            }),
             leadership: Default::default(),
             applied_index: Default::default(),
             growth: Arc::new(Growth::new(self.config.snapshot_interval())),

@@ -60,6 +60,7 @@ pub(crate) struct Standing {
     /// The position that a log must reach to get this member's vote, until its own log has.
     pub floor: Option<Position>,
     pub waiting_for: Option<String>,
+    pub is_unbroken: bool,
 }
 
 impl Node {
@@ -68,11 +69,19 @@ impl Node {
     }
 
     pub fn report(&self) -> Report {
-        let condition = self.standing.lock().condition;
+        let Standing { condition, is_unbroken, .. } = *self.standing.lock();
         let ballot = self.disk.extent().ballot.unwrap_or_default();
         let (last, fitness) = (self.disk.last(), self.fitness.lock());
         let fit = fitness.lacks.is_empty() && fitness.delay() < self.config.tuning.lease;
-        Report { condition, ballot, last, era: self.disk.era.get(), fit, lacks: fitness.lacks }
+        Report {
+            condition,
+            ballot,
+            last,
+            era: self.disk.era.get(),
+            fit,
+            lacks: fitness.lacks,
+            is_unbroken,
+        }
     }
 
     pub fn set_lacking(&self, need: Need, is_lacking: bool) {

@@ -196,6 +196,17 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.leadership.subscribe()
     }
 
+    /// Says that the caller has found the group's history to be whole.
+    pub fn mark_unbroken(&self) {
+        self.shared.node.standing.lock().is_unbroken = true;
+    }
+
+    /// Whether this member is so marked, or joined one that was. The mark is never stored, so it
+    /// outlasts a rolling restart and no stop of the whole group, which may be a return to a backup.
+    pub fn is_unbroken(&self) -> bool {
+        self.shared.node.standing.lock().is_unbroken
+    }
+
     /// Rises with each start with `trust_disk`, at which the group may have lost commands. It has
     /// risen before an epoch begins that could lack them.
     pub fn reign(&self) -> u64 {

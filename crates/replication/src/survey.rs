@@ -56,6 +56,8 @@ pub(crate) struct Report {
     /// Whether it would make a good leader, which has no bearing on the floor.
     pub fit: bool,
     pub lacks: Lacks,
+    /// See [`crate::Replica::is_unbroken`].
+    pub is_unbroken: bool,
 }
 
 impl Report {
@@ -195,6 +197,7 @@ mod tests {
             era: 0,
             fit: true,
             lacks: Lacks::default(),
+            is_unbroken: false,
         })
     }
 

@@ -44,12 +44,21 @@ impl Senses {
                 ledger,
                 final_blocks,
                 reign: self.replica.reign(),
+                is_unbroken: self.replica.is_unbroken(),
                 holdings: self.builders.holdings.at(std::time::Instant::now()),
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),
             };
+            let may_mark = !surroundings.is_unbroken && self.leadership.borrow().ready;
             core.send(Input::Tick(surroundings)).await;
+            // After the read, the summary covers all that this replica has caught up with.
+            if may_mark && core.read(|_| ()).await.is_some() {
+                let is_sure = core.summary.borrow().as_ref().is_some_and(|it| it.doubt.is_none());
+                if is_sure {
+                    self.replica.mark_unbroken();
+                }
+            }
             tokio::select! {
                 Ok(()) = self.leadership.changed() => {}
                 Ok(()) = self.ledger.changed() => {}

@@ -1,7 +1,7 @@
 //! When the log needs a [fence](Lineage), because someone may hold a batch that it has lost.
 //!
 //! A rebuild and `trust_disk` are known losses. But a group that has gone back to a backup looks like
-//! one that lost power. So after a start, every builder that the log knows must show what it holds.
+//! one that lost power. So when all have started, every builder that the log knows must show what it holds.
 //! A log that is long out of date is taken for a backup.
 
 use std::collections::BTreeSet;
@@ -71,7 +71,7 @@ impl Fencing {
         let is_fenced = settled >= lineage.fence
             && !self.lacks_fence(surroundings, lineage)
             && (settled >= lineage.roll_call || lineage.builders.is_subset(&self.answered));
-        match self.lacks_roll_call(ordering) {
+        match self.lacks_roll_call(surroundings, ordering) {
             true => Some(Unavailable::NoBuilder),
             false => (!is_fenced).then_some(Unavailable::Fencing),
         }
@@ -91,7 +91,7 @@ impl Fencing {
             lineage.fence = status.head.height.max(last.height + 1);
             lineage.reign = lineage.reign.max(surroundings.reign);
         }
-        if self.lacks_roll_call(ordering) {
+        if self.lacks_roll_call(surroundings, ordering) {
             let first_height = self.first_height?;
             if last.height >= first_height + ROLL_CALL_BLOCKS {
                 lineage.roll_call = first_height + 1;
@@ -114,9 +114,10 @@ impl Fencing {
             || (self.is_contested && Some(lineage.fence) <= self.first_height)
     }
 
-    fn lacks_roll_call(&self, ordering: &OrderingState) -> bool {
+    fn lacks_roll_call(&self, surroundings: &Surroundings, ordering: &OrderingState) -> bool {
         let (state, lineage) = (ordering.state(), &ordering.state().lineage);
-        Some(state.height.max(lineage.roll_call)) <= self.first_height
+        !surroundings.is_unbroken
+            && Some(state.height.max(lineage.roll_call)) <= self.first_height
             && !lineage.builders.is_subset(&self.answered)
     }
 }

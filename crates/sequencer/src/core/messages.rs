@@ -62,6 +62,8 @@ pub struct Surroundings {
     pub final_blocks: FinalBlocks,
     /// See [`veil_replication::Replica::reign`].
     pub reign: u64,
+    /// See [`veil_replication::Replica::is_unbroken`].
+    pub is_unbroken: bool,
     /// `None` until the first builder has reported.
     pub holdings: Option<Vec<Holding>>,
     /// That of the builder that posts. `None` if no builder is working.

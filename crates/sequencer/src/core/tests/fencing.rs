@@ -127,3 +127,12 @@ fn a_log_that_is_ten_minutes_old_at_a_start_is_fenced_and_a_younger_one_is_not()
         }
     }
 }
+
+#[test]
+fn a_replica_that_leads_at_once_in_a_rolling_restart_awaits_no_builder() {
+    let (mut world, _) = World::settled();
+    world.restart();
+    world.surroundings.is_unbroken = true;
+    world.hear(&[1]);
+    assert_eq!(world.core.summary(world.now).doubt, None);
+}

@@ -62,6 +62,7 @@ impl World {
             ledger: Some(LedgerTip { asked_at: now, status: Arc::new(status) }),
             final_blocks: Arc::default(),
             reign: 0,
+            is_unbroken: false,
             holdings: Some(Vec::new()),
             outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,

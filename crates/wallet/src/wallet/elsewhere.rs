@@ -22,6 +22,9 @@ use crate::{Mark, Totals};
 /// A transaction, and a height from before its block.
 type Found = (Transaction, Height);
 
+/// A signature also says how many transactions its request has, or that it has at least this many.
+const PARTS_MAX: usize = 4;
+
 impl Elsewhere {
     /// Takes note of a transaction of this folder's in the final block at `height`.
     pub fn pass_over(&mut self, own: &Transaction, height: Height) {
@@ -40,29 +43,29 @@ impl Wallet {
         view: &View,
         calls: Result<Vec<(AccountId, Call)>, Error>,
     ) -> Result<(), Error> {
-        let Some(variant) = self.intent().id.as_ref().map(|id| self.variant_of(id)) else {
+        let Some(request) = self.intent().id.clone() else {
             return self.transact(view, calls?).await;
         };
         let named = self.named_accounts();
         let senders = calls.iter().flatten().map(|(sender, _)| *sender);
-        let ids = Vec::from_iter(BTreeSet::from_iter(senders.chain(named.iter().copied())));
+        let ids = Vec::from_iter(BTreeSet::from_iter(senders.chain(named)));
         let accounts = self.connection.ledger.accounts(&ids).await?;
         let (accounts, mut found) =
             (BTreeMap::from_iter(ids.into_iter().zip(accounts)), Vec::new());
         for (id, account) in &accounts {
-            found.extend(self.sent_elsewhere((*id, account), variant).await?);
+            found.extend(self.sent_elsewhere((*id, account), &request).await?);
         }
         if found.is_empty() {
             let calls = calls?;
             let accounts = calls.iter().map(|(sender, _)| accounts[sender].clone()).collect();
             return self.transact_at(view, calls, accounts).await;
         }
-        let sent = Vec::from_iter(found.iter().map(|(transaction, _)| transaction.call()));
-        // Only a request that drew on several accounts can have been paid in part.
-        if !is_carried_out_by(&self.intent().request, &sent, named.len() > 2) {
+        let sent = Vec::from_iter(found.iter().map(|((transaction, _), _)| transaction.call()));
+        let in_part = found.iter().any(|&(_, parts)| found.len() < parts || parts == PARTS_MAX);
+        if !is_carried_out_by(&self.intent().request, &sent, in_part) {
             return Err(Error::OtherTerms);
         }
-        for found in found {
+        for (found, _) in found {
             let intent = self.intent_mut();
             let (name, part) = (intent.name.clone(), intent.calls.len());
             intent.calls.push(Ok(funds_of(found.0.call())));
@@ -82,12 +85,12 @@ impl Wallet {
         for (own, account) in own.iter().zip(accounts) {
             let sending = self.state.transactions.iter().find(|it| it.transaction == *own);
             let intent = sending.and_then(|sending| sending.intent.as_ref());
-            let found = match self.variant_for(intent, own.call()) {
-                Some(variant) => self.sent_elsewhere((own.sender(), account), variant).await?,
+            let found = match self.naming(intent, own.call()).map(|(id, _)| id.clone()) {
+                Some(id) => self.sent_elsewhere((own.sender(), account), &id).await?,
                 None => Vec::new(),
             };
             let is_alike = |call| discriminant(call) == discriminant(own.call());
-            twins.push(found.iter().find(|(it, _)| is_alike(it.call())).cloned());
+            twins.push(found.iter().map(|(it, _)| it).find(|(it, _)| is_alike(it.call())).cloned());
         }
         Ok(twins)
     }
@@ -100,14 +103,20 @@ impl Wallet {
 
     /// What to sign `call` of this intent with, if another folder is to recognize it.
     pub(super) fn variant_for(&self, intent: Option<&String>, call: &Call) -> Option<[u8; 32]> {
+        self.naming(intent, call).map(|(id, parts)| self.variant_of(id, parts))
+    }
+
+    /// The request id that `call` of this intent goes by, and the number of that request's transactions.
+    fn naming(&self, intent: Option<&String>, call: &Call) -> Option<(&RequestId, usize)> {
         let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent)?;
-        let id = intent.id.as_ref().filter(|_| !intent.request.only_prepares_with(call));
-        id.map(|id| self.variant_of(id))
+        let id = intent.id.as_ref().filter(|_| !intent.request.only_prepares_with(call))?;
+        let parts = intent.calls.iter().filter(|it| !it.as_ref().is_ok_and(Totals::is_empty));
+        Some((id, parts.count().clamp(1, PARTS_MAX)))
     }
 
     /// That of the running request's id.
     pub(super) fn request_tag(&self) -> Option<RequestTag> {
-        self.variant_of(self.intent().id.as_ref()?).first_chunk().copied()
+        self.variant_of(self.intent().id.as_ref()?, 1).first_chunk().copied()
     }
 
     /// Gives the running intent the withdrawals that another folder has sent for it. One that turns
@@ -167,16 +176,17 @@ impl Wallet {
         self.state.elsewhere.withdrawals.insert(Nullifier::of_key(&leg.key), found);
     }
 
-    fn variant_of(&self, id: &RequestId) -> [u8; 32] {
-        hash_of("veil/request-variant", &(&self.seed, id))
+    fn variant_of(&self, id: &RequestId, parts: usize) -> [u8; 32] {
+        hash_of("veil/request-variant", &(&self.seed, id, parts as u8))
     }
 
-    /// The transactions below the account's next nonce that another folder signed with `variant`.
+    /// The transactions below the account's next nonce that another folder sent for `request`, each with
+    /// the number of parts that it speaks of.
     async fn sent_elsewhere(
         &mut self,
         (id, account): (AccountId, &AccountStatus),
-        variant: [u8; 32],
-    ) -> Result<Vec<Found>, Error> {
+        request: &RequestId,
+    ) -> Result<Vec<(Found, usize)>, Error> {
         if account.next_nonce == 0 {
             return Ok(Vec::new());
         }
@@ -194,11 +204,14 @@ impl Wallet {
             elsewhere.reviewed.insert(id, (page.final_nonce, page.finalized));
         }
         let key = self.use_account(id);
-        let is_wanted = |(_, sent): &&(Height, Transaction)| {
-            sent.sender() == id && sent.is_variant((&key, variant), self.rollup().chain())
+        let variants = (1..=PARTS_MAX).map(|parts| (parts, self.variant_of(request, parts)));
+        let (variants, chain) = (Vec::from_iter(variants), self.rollup().chain());
+        let recognized = |(height, sent): &(Height, Transaction)| {
+            let (parts, _) = variants.iter().find(|it| sent.is_variant((&key, it.1), chain))?;
+            Some(((sent.clone(), height - 1), *parts))
         };
-        let found = self.state.elsewhere.transactions.iter().chain(&open).filter(is_wanted);
-        Ok(found.map(|(height, sent)| (sent.clone(), height - 1)).collect())
+        let known = self.state.elsewhere.transactions.iter().chain(&open);
+        Ok(known.filter(|(_, sent)| sent.sender() == id).filter_map(recognized).collect())
     }
 }
 

@@ -42,12 +42,14 @@ impl Wallet {
         accounts: Vec<AccountStatus>,
     ) -> Result<(), Error> {
         self.begin_afresh();
-        for ((sender, call), account) in calls.into_iter().zip(accounts) {
-            let intent = self.intent_mut();
-            let (name, part) = (intent.name.clone(), intent.calls.len());
-            let is_gas = intent.request.only_prepares_with(&call);
-            intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(&call) }));
-            self.enqueue(view, (sender, &account), &call, Some(name), part);
+        let intent = self.intent_mut();
+        let (name, first) = (intent.name.clone(), intent.calls.len());
+        for (_, call) in &calls {
+            let is_gas = intent.request.only_prepares_with(call);
+            intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(call) }));
+        }
+        for (((sender, call), account), part) in calls.into_iter().zip(accounts).zip(first..) {
+            self.enqueue(view, (sender, &account), &call, Some(name.clone()), part);
         }
         self.send_transactions().await
     }

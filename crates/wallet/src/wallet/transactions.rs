@@ -88,7 +88,7 @@ impl Wallet {
     /// Closes the transactions whose nonces are final, and sends again whichever others need it.
     pub(super) async fn follow_transactions(&mut self, view: &View) -> Result<(), Error> {
         let (traces, sent) = (self.trace().await?, std::mem::take(&mut self.state.transactions));
-        let (count, mut displaced) = (sent.len(), Vec::new());
+        let (count, mut displaced, mut lost) = (sent.len(), Vec::new(), Vec::new());
         for (mut sending, trace) in sent.into_iter().zip(traces) {
             match trace {
                 // Until the view has its block, only the transaction accounts for its funds.
@@ -104,6 +104,9 @@ impl Wallet {
                     // The ledger would refuse only one of these in each block.
                     if is_lost(&progress) && sending.is_overtaken(view) {
                         sending.refusal.get_or_insert(Refusal::DuplicateExit);
+                    }
+                    if is_lost(&progress) && sending.refusal.is_none() {
+                        lost.push(sending.transaction.clone());
                     }
                     self.state.transactions.push(sending);
                 }
@@ -134,7 +137,27 @@ impl Wallet {
         if has_closed {
             self.save_progress()?;
         }
+        self.yield_to_twins(view, &lost).await?;
         self.send_transactions().await
+    }
+
+    /// Gives a blank the nonce of each `lost` transaction whose request another folder has sent meanwhile.
+    async fn yield_to_twins(&mut self, view: &View, lost: &[Transaction]) -> Result<(), Error> {
+        let senders = Vec::from_iter(lost.iter().map(Transaction::sender));
+        let accounts = self.connection.ledger.accounts(&senders).await?;
+        let twins = self.twins_of(lost, &accounts).await?;
+        for ((own, account), twin) in lost.iter().zip(accounts).zip(twins) {
+            let at = self.state.transactions.iter().position(|it| it.transaction == *own);
+            let Some((at, twin)) = at.zip(twin) else { continue };
+            let Sending { intent, part, .. } = self.state.transactions.remove(at);
+            self.follow_as_own(twin, intent, part);
+            if own.nonce() >= account.next_nonce {
+                let blank = self.blank_call(own.sender(), &account);
+                let blank = self.sign_call(own.sender(), own.nonce(), blank, None);
+                self.follow_as_own((blank, view.ledger.head.height), None, 0);
+            }
+        }
+        Ok(())
     }
 
     /// For each transaction, whether it is in a block.

@@ -6,11 +6,11 @@ A model saw it on 0.2.0.
 
 **Cause.** Nothing in a log tells that it has lost its end.
 
-**Fix.** A file in the data directory holds its own inode number and time of creation, which no copy keeps. A member whose file does not fit, and which leads before it has applied another leader's entry, ends every order in its first entry. The engine also does so when the log's reign has changed, which only `trust_disk` brings about.
+**Fix.** A file in the data directory holds its own inode number and time of creation, which no copy keeps. A member whose file does not fit, and which leads before it has applied another leader's entry, ends every order in its first entry, unless [most members have their originals](one_copy_ends_orders.md). The engine also does so when the log's reign has changed, which only `trust_disk` brings about.
 
 **Tests.** `tests/repro/restored_exchange_revives_order.py` and `vouched_exchange_revives_order.py`, and tests in `original.rs` and `tests/sweeps.rs`.
 
-**Cost.** A lone member that is moved by copying loses its resting orders, though the copy is whole. So does a group that starts all at once and elects its one member with a copy. Handing the lead to an original would spare those orders, but revive cancelled ones if that original lagged behind two copies.
+**Cost.** A lone member that is moved by copying loses its resting orders, though the copy is whole.
 
 **Open.** A snapshot of a whole file system keeps inodes, and a copy from an earlier release has no mark. `rolled_back_exchange_revives_order.py` is expected to fail.
 The copy's market rules come back with it.

@@ -36,6 +36,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use veil_api::exchange::ExchangeId;
 use veil_api::exchange::proto::Group;
 use veil_api::gateways::Gateways;
 use veil_monitor::Monitor;
@@ -50,6 +51,7 @@ use crate::leader::Member;
 use crate::legacy::OldBook;
 use crate::machine::{Machine, Shared};
 use crate::operator::Operator;
+use crate::original::Found;
 pub use crate::saved_rules::SavedRules;
 use crate::session::{Checker, Service, describe_group};
 
@@ -66,8 +68,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let gateways = Gateways::connect(&config.gateways)?;
     let (operator, asking) = Operator::new(&genesis, gateways.clone(), custody.ledger_tips());
 
-    let exchange =
-        hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?).to_vec().into();
+    let id = ExchangeId(hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?));
+    let (exchange, found) = (id.0.to_vec().into(), original::examine(&config.data_dir)?);
     let (described, group) =
         watch::channel(Group { exchange, chain: chain.0.to_vec().into(), ..Group::default() });
 
@@ -92,7 +94,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         operator,
         old_book: OldBook::new(config.data_dir.clone(), shared.clone()),
         lead,
-        is_copy: original::is_copy(&config.data_dir)?,
+        is_copy: found == Found::Copy,
+        exchange: id,
         data_dir: config.data_dir,
     };
 
@@ -105,7 +108,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tokio::select! {
             failure = replica.failed() => Err(failure.into()),
             ended = leading => ended.map_err(Error::Io).and_then(|it| it.map_or(Ok(()), Err)),
-            never = describe_group(described, replica.members(), &shared) => match never {},
+            never = describe_group(described, replica.members(), &shared, found) => match never {},
             never = replica.watch_link(Need::Gateway, reaches_gateway) => match never {},
             never = saved_rules.follow(rules_path, || shared.state.lock().engine.all_rules()) => match never {},
             () = asking => Ok(()),

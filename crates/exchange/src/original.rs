@@ -14,13 +14,23 @@ use veil_disk::durable::{self, at};
 
 const FILE: &str = "original";
 
-/// A directory that is new, or from a release that did not mark it, counts as no copy.
-pub fn is_copy(dir: &Path) -> io::Result<bool> {
+/// What a data directory was found to be at a start.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Found {
+    /// It is new, or from a release that did not mark it.
+    Unmarked,
+    Original,
+    Copy,
+}
+
+pub fn examine(dir: &Path) -> io::Result<Found> {
     let path = dir.join(FILE);
-    match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        mark => Ok(mark.map_err(at(&path))? != identity(&fs::metadata(&path).map_err(at(&path))?)),
-    }
+    let mark = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Unmarked),
+        mark => mark.map_err(at(&path))?,
+    };
+    let fits = mark == identity(&fs::metadata(&path).map_err(at(&path))?);
+    Ok(if fits { Found::Original } else { Found::Copy })
 }
 
 pub fn mark(dir: &Path) -> io::Result<()> {
@@ -49,15 +59,15 @@ mod tests {
     fn a_copy_is_noticed_wherever_it_is_put_but_a_renamed_directory_is_none() {
         let root = tempfile::tempdir().unwrap();
         let [first, moved, kept] = ["first", "moved", "kept"].map(|it| root.path().join(it));
-        assert!(!is_copy(&first).unwrap());
+        assert_eq!(examine(&first).unwrap(), Found::Unmarked);
         mark(&first).unwrap();
         fs::rename(&first, &moved).unwrap();
         fs::create_dir(&kept).unwrap();
         fs::copy(moved.join(FILE), kept.join(FILE)).unwrap();
-        assert_eq!([&moved, &kept].map(|it| is_copy(it).unwrap()), [false, true]);
+        assert_eq!([&moved, &kept].map(|it| examine(it).unwrap()), [Found::Original, Found::Copy]);
 
         mark(&moved).unwrap();
         fs::copy(kept.join(FILE), moved.join(FILE)).unwrap();
-        assert!(is_copy(&moved).unwrap());
+        assert_eq!(examine(&moved).unwrap(), Found::Copy);
     }
 }

@@ -283,6 +283,13 @@ impl Member {
     }
 }
 
+/// Whether the member at `url` is one of `exchange`, and says that its disk is no copy.
+pub async fn is_original(url: NodeUrl, exchange: ExchangeId) -> bool {
+    let Ok(member) = Member::new(url) else { return false };
+    let greeting = greeting(member.stub, member.binding).await;
+    greeting.is_ok_and(|it| it.exchange == exchange && it.group.is_original)
+}
+
 async fn greeting(mut stub: Stub, binding: LaterBinding) -> Result<Greeting, ExchangeError> {
     let (outbound, messages) = mpsc::channel(2);
     let mut inbound = stub.trade(ReceiverStream::new(messages)).await?.into_inner();

@@ -15,7 +15,7 @@ pub use admin::change_rules;
 pub use chain::{Chain, OrderLink, TRADER_WEIGHT_MAX, fee_share, weight_of};
 pub use client::ExchangeClient;
 pub use error::ExchangeError;
-pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN};
+pub use group::{FORMER_KEYS_MAX, SIGN_IN_DOMAIN, is_original};
 pub use lease::CancelOnDisconnect;
 pub use messages::{
     Answer, BATCH_ITEMS_MAX, Change, Changed, Conditions, Ending, Event, ExchangeId, Fill, LEASE,

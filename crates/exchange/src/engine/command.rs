@@ -146,7 +146,7 @@ pub enum Command {
     Lead {
         /// That of its group's log, which rises when an operator vouches for a disk.
         reign: u64,
-        /// Its disk is a copy, and it has not followed a member whose disk is none.
+        /// Its disk is a copy, and no majority of the members has the originals.
         is_copy: bool,
     },
 }

@@ -11,9 +11,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use veil_api::exchange::{ExchangeId, is_original};
 use veil_replication::Replica;
 
 #[cfg(test)]
@@ -34,6 +36,9 @@ const INPUTS_QUEUED: usize = 4096;
 const AHEAD_QUEUED: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const POLL: Duration = Duration::from_millis(50);
+/// A member that has taken part in the election is running, but may be slow.
+const ORIGINALS_PATIENCE: Duration = Duration::from_secs(5);
+const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 pub struct Member {
     pub replica: Replica<Applied>,
@@ -44,6 +49,7 @@ pub struct Member {
     pub data_dir: PathBuf,
     /// Whether that was a copy at the start.
     pub is_copy: bool,
+    pub exchange: ExchangeId,
 }
 
 impl Member {
@@ -60,6 +66,19 @@ impl Member {
     /// A leader that has served had the whole log, or else has ended every order.
     fn may_lack_cancels(&self) -> bool {
         self.is_copy && !self.shared.witness.lock().has_applied_new()
+    }
+
+    /// Whether the other members that have their own disks are a majority. The log is then whole.
+    async fn most_are_originals(&self) -> bool {
+        let members = self.replica.members();
+        let ask = async |member: usize| {
+            while !is_original(members[member].url(), self.exchange).await {
+                sleep(ASK_AGAIN).await;
+            }
+        };
+        let originals = FuturesUnordered::from_iter(self.replica.others().into_iter().map(ask));
+        let majority = members.len() / 2 + 1;
+        timeout(ORIGINALS_PATIENCE, originals.take(majority).count()).await == Ok(majority)
     }
 
     async fn mark_once_trusted(&self) -> Result<(), Error> {
@@ -101,7 +120,8 @@ impl Member {
         // The last of these comes after every entry of an earlier attempt in this term, so the
         // engine then knows all the matches that those have made.
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
-        let (reign, is_copy) = (self.replica.reign(), self.may_lack_cancels());
+        let reign = self.replica.reign();
+        let is_copy = self.may_lack_cancels() && !self.most_are_originals().await;
         if is_copy {
             tracing::warn!(
                 "the data directory is a copy that may lack cancels, so every order ends"

@@ -11,6 +11,7 @@ use veil_protocol::{ChainId, PublicKey};
 use veil_rpc::{Binding, Route};
 
 use crate::machine::Shared;
+use crate::original::Found;
 use crate::outbox::Messages;
 
 const POLL: Duration = Duration::from_millis(50);
@@ -20,6 +21,7 @@ pub async fn describe_group(
     group: watch::Sender<Group>,
     routes: &[Route],
     shared: &Shared,
+    found: Found,
 ) -> Infallible {
     // A lone member's address may be only that of an interface, and its callers know a better one.
     let routes = if routes.len() > 1 { routes } else { &[] };
@@ -27,7 +29,8 @@ pub async fn describe_group(
         let members = routes.iter().map(|route| route.url().address().into()).collect();
         let first = shared.state.lock().engine.settings().and_then(|it| it.first_authority);
         let first_authority = first.map(Vec::from).unwrap_or_default().into();
-        let now = Group { members, first_authority, ..group.borrow().clone() };
+        let is_original = found == Found::Original || shared.witness.lock().has_applied_new();
+        let now = Group { members, first_authority, is_original, ..group.borrow().clone() };
         group.send_if_modified(|group| std::mem::replace(group, now) != *group);
         sleep(POLL).await;
     }

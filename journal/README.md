@@ -13,8 +13,8 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 
 ### Wrong answers, losses and leaks
 
-- `tests/promises` kept 19 of its 20 checks at its last run, and failed that of times. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
-- The simulator's seeds 1467, 2527, 3486, 4674, 4739 and 5488 failed at 1c766de, and have not been played since. None lost a receipt ([simulator](simulator.md)).
+- `tests/promises` now keeps its check of times, but has had no run on a quiet machine, and so no clean one. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
+- Of the simulator's six seeds that failed at 1c766de, 4674, 4739 and 5488 still do, and 1467 passes by chance. None loses a receipt. The 10,000 have not been played again ([simulator](simulator.md)).
 - A sequencer whose key file has a flipped bit in its version stays down until that data is removed.
 
 ### Speed
@@ -168,3 +168,4 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [changed-tests-review](changed-tests-review.md) | The tests that changed after 0.3.0 |
 | [changed-fault-tests](changed-fault-tests.md) | The tests that changed after 6fc3a2e |
 | [independent-check](independent-check.md) | Every promise, from outside, while nodes fail |
+| [promises-checked](promises-checked.md) | Which promises were tried on real processes after beddc04, and which were not |

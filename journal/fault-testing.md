@@ -250,3 +250,12 @@ The duplicated proofs are still waste.
 
 A second reading found a hole in that. Each new poster closes the groups anew, so with aggregators that hang and a poster that keeps changing, the next group was always young.
 The five blocks now count from the first batch's own proof, which a change of poster does not renew. A unit test plays that case.
+
+## Whole groups, and devices that race
+
+The harness harmed one disk at a time, and judged wallets only once all was final, so most bugs of those kinds were found from outside. Seeds 600 to 635 now flip a bit on a leader and
+empty its followers, start a group before its disks are mounted, and run a whole group on backups. Seeds 700 to 723 give each phrase two devices and a daemon.
+
+- A backup is restored only once a later batch is final. Before that no node can tell it from the latest data, and the run would show only [that limit](bugs/cut_off_builder_overtakes.md).
+- The exchange is not restored, as that rightly ends the orders that the checks follow.
+- None of them is in the quick set. Each would add a chance of failing a sound commit before it has had a long campaign.

@@ -1,0 +1,34 @@
+# What checked each promise
+
+A model listed the promises from the manual at beddc04, and numbered them by topic. This table says which of them a model that had not written the code then tried on real
+processes, at 6b8ffdc or 8d084e2. Loads were at most a few hundred trades a second on one machine. CI's own tests are not counted here. Each find has its file in [bugs](bugs).
+
+| Promises | About | How | Result |
+|---|---|---|---|
+| B1, B2, B4, B6, B18, R1 to R6, R8, S2, I5 | Receipts settle once and in time | Eight recorded runs, 26,000 actions and 350 faults, held against the ledger's export. Faults included power loss that drops unsynced data | Held |
+| R7, R10, R12, S3, O3 | One fault stops nobody | Kills, pauses, hung disks, one-way cuts and lost packets | 12 finds |
+| B3, R11, S4, O8 | Trades are refused in doubt | Paused provers, a stalled ledger, a hung builder and a short disk | Held, but receipts went on for 30 blocks with the only builder's disk hung |
+| B5, B7, B8, P2, S1, S9 | No minting or leak, and recovery by phrase | One recorded run of wallets, with 12,300 receipts | Held |
+| W1, W2, W5, W13, W16 to W19 | Money moves once, and books add up | Four devices, random commands, kills and reorganizations | 2 finds, in request ids across folders |
+| W3, W4, W12, E4, E5 | Outcomes and cancels are true | Relays that cut, delay or lie, with 1,200 commands, and 105 replacements under takers | 5 finds |
+| W6, W7, W10, A4 | Input and output | Phrases, amounts, dates and files as people type them | Held |
+| A7, A8, A11, E7, E9 | The record of fills, and a daemon's crash | Three daemons and 10,868 fills, with kills, pauses and a rebuild | 2 finds |
+| E8 | An exchange keeps to what was signed | Mock exchanges that lie | 5 finds |
+| X1, X3 to X5, X7, P6 | Exits and challenges | A freeze, killed exits on two devices, `--auditor`, and `challenge` after a rebuild | 1 find |
+| O5 to O7, O9 | Backups, rebuilds and cold archives | Random restores, wipes and power cuts in groups of 3 and 5 | 3 finds. A backup that lacks only unsealed receipts is not noticed |
+| O2, O4, K12 | Adding, moving and removing nodes | 40 moves under partitions | 2 finds |
+| K3, K5 to K8 | Decrees and keys | Each rotation plain, killed and with a node down | 1 find |
+| O10, I3 | Upgrades | From 0.3.0 and beddc04, with orders, receipts and exits in flight | 1 find |
+| O11, S10, S12, M1, M3, M5 | Load, audit and status | Valid chains only, and each of 15 nodes paused | Held. A paused prover shows as up |
+
+Nothing of that kind checked the rest:
+
+| Promises | About |
+|---|---|
+| B9, P1, P3 to P5, P7 to P10 | Privacy beyond the search for planted values |
+| B10, B11, B14, B16, B17, R13 to R15, S5, W20 | Scale, cost, overload and slow links |
+| B12, B13, B15, S6 to S8, S11, S13, X2, X6, X8 to X10 | The ledger's rules against bad input, and floods |
+| K1, K2, K4, K9 to K11, K13 | Stolen keys |
+| R9, W8, W9, W11, W14, W15 | Gateways that are silent or lie about balances, and fees |
+| E1 to E3, E6, E10 to E14, A1 to A3, A5, A6, A9, A10, A12, A13 | Matching, leases and the daemon's guards |
+| O1, O12, M2, M4, M6, L1 to L8, I1, I2, I4, I6 to I8 | Alerts, limits and installing |

@@ -19,7 +19,7 @@ A fault test may be replaced only by one as strict. A model that wrote none of t
 | `rebuild_overtaken_by_pool.py`, `final_trades_stay_on_disk.py` | They follow new admission and encryption | A third model found them as strict. The first has not been seen to fail in its new form |
 | `.ci/tests` | A suite that fails no longer stops the later ones | It still fails the run |
 
-`tests/repro/run.py` is new. It runs each script once, and an open bug must fail with its own finding, not in its set-up. It runs no control, and CI skips the four scripts that need an old release.
+`tests/repro/run.py` is new. It runs each script once, and an open bug must fail with its own finding, not in its set-up. It runs no control, and CI skips the scripts that need an old release.
 
 ## The quick fault schedules
 
@@ -36,15 +36,30 @@ killed leader and reorganizations, so no test has a starved cluster beside an ol
 | `far_resends.py` was deleted | It filled the list of refusals with a million resends on real processes. CI had never run it, and only unit tests cover that limit |
 | `crowd.py`, `wallet_costs.py` and `meter.py` were deleted | They measured, and checked no limit |
 | Immediate orders side by side | Nine calls replace a batch of 42, as the daemon no longer has that call |
-| An immediate order whose daemon died | `immediate_trades_twice.py` replaces it. It kills at the first fill, so not always before the answer, and it compares only the total bought with the total reported. The old test always lost the answer, and wanted exactly one fill. Its author has since made it lose the answer always and want one fill, which no second model has read |
+| An immediate order whose daemon died | `immediate_trades_twice.py` replaces it. It kills at the first fill, so not always before the answer, and it compares only the total bought with the total reported. The old test always lost the answer, and wanted exactly one fill. Its author has since made it lose the answer always and want one fill. A second model found that as strict, but for its six requests at once and its three members |
 | Trimming of quotes, and the log of immediate orders | Their tests went with the features |
 
 `frozen_daemon_passes_fence.py` waits 0.3 s after each waking, which its finder's form did not. A call within 250 ms of a freeze and a sweep is now refused, and that failed its set-up. Its check is the same.
+That rule has since gone, and the wait with it.
 
 ## After CI failed by chance
 
 - `tests/repro/unknown_for_ever.py` failed once in about five runs. It kills copies of a wallet until one has sent its payment, and took the last copy for the sender. A payment that
   shows late makes that the wrong copy. This was not caught in the act: 25 tries under load all picked the right one. Each try now pays its own amount, which names the sender.
 - Each script has a network of its own. A new cluster could draw the port of a node that another script had stopped.
-- Six scripts that keep a prover busy get five cores each, as the fault schedules do. On a third of their usual share, `fee_change` was refused a step of its set-up for a backlog of
-  proofs, and `feed_livelock_slow_link` had late batches. No limit, timing or workload changed.
+- The scripts that keep a prover busy get five cores each, as the fault schedules do. On a third of their usual share, `fee_change` was refused a step of its set-up for a backlog of
+  proofs, and `feed_livelock_slow_link` had late batches. `fee_change` also waits out that one refusal.
+
+## With the fixes of the older known bugs
+
+A model that wrote none of them read every change to a test from 6b8ffdc to cb9ca2c. No seed, deadline or limit of a fault schedule changed. It also listed scripts that could fail by
+chance or pass with nothing shown, and their authors then tightened them. Nobody else has read those edits.
+
+| Test | What is lost |
+|---|---|
+| A revocation in a flood | It was expected to fail, and asked for the next block. It now passes under an endless flood, but within 100 blocks |
+| `Purse` and a false refusal | It checks that no payment can be signed while one is in doubt, and no longer the total |
+| No long order on an unsettled fill | It expects two moves and not one, as keeping all of an order's fills costs a merge |
+| Followers that vouch for signatures | Those assertions went with the feature |
+| The harness's wrong proofs | The mock shares a real prover's certificate, which is now barred, so it delivers only two in two minutes |
+| `crowd.py` | It is back, but checks only answers, and was not seen to fail on older code |

@@ -31,7 +31,7 @@ def scenario():
                     break
             paid = Decimal(trader.history("withdrawal")[0]["gave_amount"])
             trader = tries[paid]
-        until(lambda: on_ledger(shop, "USDC") >= paid, "payment", 60, 1)
+        until(lambda: on_ledger(shop, "USDC") == paid, "payment", 60, 1)
         c.blocks(5)
         c.kill(*c.nodes("sequencer"))
         ledgers = c.nodes("ledger")

@@ -10,8 +10,10 @@ def scenario():
         maker, other = c.funded(maker="100 ETH 20 FEE", other="1 FEE")
         bot, watcher = Daemon(maker), Daemon(other)
         best = lambda: watcher.get("/book?market=ETH/USDC")["ask"]
-        rested, tries = 0, 0
-        for _ in range(12):
+        rested, tries, end = 0, 0, time.monotonic() + 200
+        while tries < 8:
+            if time.monotonic() > end:
+                raise Broken(f"only {tries} calls were sent before the timer ran out")
             until(
                 lambda: not bot.quote(ask(2000), ask(2100, name="far"), must=False).refusals,
                 "quotes",

@@ -25,6 +25,12 @@ def scenario():
                 stderr=subprocess.DEVNULL,
             )
         )
+        stranger = c.wallet("stranger")
+        url = other["url"] if CONTROL else other["url"].replace(address(other), address(own))
+        until(
+            lambda: stranger.attempt("book", "ETH/USDC", "--exchange", url).code == 0,
+            "other exchange",
+        )
         has_gone = lambda: not bot.get("/quotes")["quotes"]
         within(8, has_gone)
         cancel = bot.call("DELETE", "/quotes", must=False)

@@ -1,6 +1,7 @@
 """A call that waits in a frozen daemon's socket while the timer or another device's `cancel --all` fires must place nothing."""
 
 from lib import *
+from taking import take
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -12,7 +13,11 @@ def scenario():
         for switch in ("/cancel-after", "cancel --all on another device"):
             sold, tries = 0, 8
             for _ in range(tries):
-                bot.quote(ask(2000), ask(2100, name="far"))
+                # It is refused if the daemon has yet to hear of the last switch.
+                until(
+                    lambda: not bot.quote(ask(2000), ask(2100, name="far"), must=False).refusals,
+                    "quotes",
+                )
                 bot.post("/quotes", cancel=["ask"])
                 if switch == "/cancel-after":
                     bot.call("POST", "/cancel-after", {"after": "1s"})
@@ -28,10 +33,7 @@ def scenario():
                 until(lambda: not taker("book", "ETH/USDC")["ask"], "empty book", 10)
                 c.resume()
                 call.getresponse().read()
-                time.sleep(
-                    0.3
-                )  # Until then the daemon cannot tell a new call from one that waited.
-                sold += taker("buy", 1, "ETH/USDC", "--price", 2000, "--ioc")["filled"] != "0"
+                sold += take(taker) != "0"
             check(
                 not sold,
                 f"{sold} of {tries} quotes that were sent before {switch} emptied the book rested after it, and sold",

@@ -1,6 +1,7 @@
 """`cancel --all --hard` meets a short ledger outage and ends `unknown`. Its rerun must spend the orders' notes before it says `done`."""
 
 from lib import *
+from taking import take
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -33,13 +34,14 @@ def scenario():
         c.accepting()
         done = until(lambda: (it := maker.attempt(*cancel)).code != 3 and it, "outcome", 60, 1)
         print("outcome:", done.code, {k: done.json.get(k) for k in ("outcome", "hard", "warnings")})
-        check(done.code != 0 or done["moves"], "`cancel --all --hard` was done with no move")
+        check(done.code == 0, f"the rerun gave {done.code}: {done.message}")
+        check(done.json.get("moves"), "`cancel --all --hard` made no move")
         # What --hard is for: an exchange that still has the signatures.
         restart(go_back)
         c.accepting()
-        bought = taker("buy", 1, "ETH/USDC", "--price", 2000, "--ioc")["filled"]
+        bought = take(taker)
         check(
-            done.code != 0 or bought == "0",
+            bought == "0",
             f"`cancel --all --hard` was done with {len(done.json.get('moves', []))} moves, and the order then sold {bought} ETH",
         )
         return "the hard cancel held"

@@ -1,6 +1,7 @@
 """A confirmed cancel must hold, even if the exchange goes back to a snapshot of its whole file system."""
 
 from lib import *
+from taking import take
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -32,7 +33,7 @@ def scenario():
         restart(take_snapshot)
         maker("cancel", order)
         restart(go_back)
-        bought = taker("buy", 1, "ETH/USDC", "--price", 2000, "--ioc")["filled"]
+        bought = take(taker)
         check(bought == "0", f"the cancelled order came back, and sold {bought} ETH")
         return "the cancel held"
 

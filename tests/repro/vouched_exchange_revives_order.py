@@ -1,6 +1,7 @@
 """A confirmed cancel must hold, even if an exchange goes on with `trust_disk` from a member that missed it."""
 
 from lib import *
+from taking import take
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -35,7 +36,7 @@ def scenario():
         c.start(*members)
         until(lambda: taker.attempt("book", "ETH/USDC").code == 0, "exchange")
         c.accepting()
-        bought = taker("buy", 1, "ETH/USDC", "--price", 2000, "--ioc")["filled"]
+        bought = take(taker)
         check(bought == "0", f"the cancelled order came back, and sold {bought} ETH")
         return "the cancel held"
 

@@ -54,8 +54,8 @@ def scenario():
         c.signal(signal.SIGCONT, "prover-0")
         for link in to_sequencers:
             link.is_cut = CONTROL
-        until(lambda: rows(bob)[0][2] in ("final", "late", "broken"), "Bob's outcome", 120, 1)
-        check(rows(bob)[0][2] != "broken", "the batch that was given up broke a later receipt")
+        until(lambda: rows(bob)[-1][2] in ("final", "late", "broken"), "Bob's outcome", 120, 1)
+        check(rows(bob)[-1][2] != "broken", "the batch that was given up broke a later receipt")
         c.trading()
         return "the receipt that was given after the restore settled"
 

@@ -34,6 +34,14 @@ class Raw:
         except client.grpc.RpcError:
             return "unknown"
 
+    def withdraw(self, note=0):
+        """Signs a withdrawal, and resends it until it has an answer. Returns it if that is a receipt."""
+        answer = self.send(action := self.withdrawal(note))
+        if answer == "unknown":
+            known = lambda: (it := self.send(action, resend=True)) != "unknown" and it
+            answer = until(known, "answer to a resend", 120)
+        return action if answer == "receipt" else None
+
     def look_up(self, note=0):
         try:
             return (

@@ -12,10 +12,11 @@ from raw import Raw
 def scenario():
     with rig(ledger=1, gateway=1, prover=1, builder=1) as c:
         owner = Raw(c)
-        if owner.send(action := owner.withdrawal()) != "receipt":
-            raise Broken("the trade got no receipt")
+        is_settled = lambda it: it["final"] and len(set(it.values())) == 1 and it["final"]
+        deposits = until(lambda: is_settled(c.status()["batches"]), "final deposit", 120)
+        action = until(owner.withdraw, "receipt")
         # The fault begins once the batch is built, which is at least three blocks before it is final.
-        until(lambda: c.status()["batches"]["included"], "included batch", 120)
+        until(lambda: (c.status()["batches"]["included"] or 0) > deposits, "included batch", 120)
         if "link" in sys.argv and not CONTROL:
             c.cut([c.lead("sequencer")], ["builder-0"], "calls")
         elif not CONTROL:

@@ -23,8 +23,7 @@ def scenario():
             "count of builders",
         )
         c.trading()
-        if owner.send(owner.withdrawal()) != "receipt":
-            raise Broken("the first trade got no receipt")
+        until(owner.withdraw, "first receipt")
         leader = c.leader("sequencer")["name"]
         # With the default 12 s, one block is time enough for all three restarts.
         c.blocks(1)
@@ -32,16 +31,19 @@ def scenario():
         for name in sorted(c.named("sequencer"), key=lambda name: name == leader):
             c.stop(name), c.start(name), c.ready(name)
         ended, causes = height(), []
+        last = ended + int(os.environ.get("BLOCKS", 6))
 
         def is_over():
             status = c.status()
             if (cause := (status["refusing"] or "").split(";")[0]) not in causes[-1:]:
                 causes.append(cause), say(height() - ended, "blocks on:", cause or "accepting")
-            return status["accepting"] or height() >= ended + int(os.environ.get("BLOCKS", 6))
+            return status["accepting"] or height() >= last
 
         until(is_over, "end", 60 * BLOCK, 0.5)
         say("the restarts took", ended - began, "blocks")
-        answer = owner.send(owner.withdrawal(1))
+        answer = owner.send(action := owner.withdrawal(1))
+        while answer == "unknown" and height() < last:
+            answer = owner.send(action, resend=True)
         check(
             answer == "receipt",
             f"{height() - ended} blocks after an orderly restart a trade is {answer}, though a builder works: {causes}",

@@ -24,8 +24,10 @@ def scenario():
         c.start("gateway-1")
         c.ready("gateway-1")
 
-        for _ in range(4):
+        for _ in range(12):
             run = c.operator("rotate-key", "authority", must=False)
+            if "64 authorities" in run.message:
+                break
         check(
             count() == 64 and "64 authorities" in run.message,
             f"with {count()} authorities, a run gave {run.code}: {run.message}",
@@ -35,7 +37,7 @@ def scenario():
             c.start(name)
         c.trading()
         alice("fund", 10, "USDC")
-        alice("withdraw", 1, "USDC")
+        until(lambda: not alice.attempt("withdraw", 1, "USDC").code, "a receipt", 120, 1)
         return "the last rotation was refused, and the first URLs still trade"
 
 

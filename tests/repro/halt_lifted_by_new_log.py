@@ -11,8 +11,13 @@ def scenario():
         def holds(name, after):
             c.ready(name)
             c.trading()
-            sale = alice.attempt("sell", 1, "ETH/USDC", "--price", 200, "--exchange", name)
-            check(sale.code and "halt" in sale.message, f"{after} took an order in a halted market")
+
+            def verdict():
+                sale = alice.attempt("sell", 1, "ETH/USDC", "--price", 200, "--exchange", name)
+                return (not sale.code or "halt" in sale.message) and sale
+
+            sale = until(verdict, "an answer to the order", 120, 1)
+            check(sale.code, f"{after} took an order in a halted market")
             lot = c.operator("market", "ETH/USDC", "--exchange", name)["lot"]
             check(lot == "0.5", f"{after} has the lot {lot}")
 

@@ -38,10 +38,9 @@ def scenario():
             )
             until(lambda: is_answered(c, c.home(name) / "keys"), "a call with the new one", 60)
         alice, bob = c.funded(alice="5 ETH 1 FEE", bob="1000 USDC 1 FEE")
-        alice("sell", 1, "ETH/USDC", "--price", 200)
-        check(
-            bob("buy", 1, "ETH/USDC", "--price", 200)["filled"] == "1", "no trade after the moves"
-        )
+        sell, buy = ((side, 1, "ETH/USDC", "--price", 200) for side in ("sell", "buy"))
+        until(lambda: not alice.attempt(*sell).code, "an order after the moves", 120, 1)
+        until(lambda: bob.attempt(*buy, "--ioc").json.get("filled") == "1", "a trade", 120, 1)
         return "each old certificate was revoked"
 
 

@@ -19,4 +19,7 @@ A prover on another machine takes no calls, so `rotate-key authority` still cann
 reads the charter with no certificate every 5 s, and stops if its own is revoked (`moved_machine_runs_on`). And the command signed with the newest keys in the files, which after an interrupted rotation
 do not govern. It now asks the ledger, and warns if that does not answer (`move_after_failed_governor_rotation`).
 
+**Open, by reading.** A replica sends the revocations at its start, before its group has accepted it. So the folder of a move that was undone, if someone starts it later, stops the member that stayed.
+Copying the latest folder to that member's machine mends it. The revocations should wait until the replica has joined.
+
 **Rejected.** Revoking in the command itself. It cuts a working member off before its successor exists, turns a mistyped move into an outage, and needs a ledger that the move may be meant to bring back.

@@ -6,13 +6,15 @@ from itertools import count
 from lib import *
 
 
-def patiently(wallet, *args):
-    """A refusal that names a time to retry says nothing about the fee."""
+def patiently(wallet, *args, must=True):
+    """A backlog of proofs says nothing about the fee."""
     for _ in range(120):
         result = wallet.attempt(*args)
-        if not result.json.get("error", {}).get("retry_after_ms"):
+        if not (result.code == 1 and "waiting for proofs" in result.message):
             break
         time.sleep(1)
+    if must and result.code:
+        raise Broken(f"veil wallet {args[0]} gave {result.code}: {result.message}")
     return result
 
 
@@ -82,7 +84,7 @@ def scenario():
                     == str(int(stays)),
                     f"at {fee} the order traded wrongly",
                 )
-                taken = patiently(taker, "accept", offer)
+                taken = patiently(taker, "accept", offer, must=False)
                 print("accept:", taken.code, taken.message)
                 check(
                     (not taken.code) == stays,
@@ -90,8 +92,11 @@ def scenario():
                 )
                 if not stays:
                     lapsed = offer
-        listed, taken = rester("balance")["offers"], patiently(taker, "accept", lapsed)
+        listed, taken = rester("balance")["offers"], patiently(taker, "accept", lapsed, must=False)
         print("the first offer, after the fall:", len(listed), "listed; accept gives", taken.code)
+        check(
+            len(listed) == 1, f"`balance` lists {len(listed)} offers, and should keep the ended one"
+        )
         check(
             taken.code == 1 and "fee" in taken.message,
             "an offer that the rise ended was not refused after the fall",

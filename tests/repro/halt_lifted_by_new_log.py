@@ -23,7 +23,8 @@ def scenario():
 
         holds(*c.add(exchange=1), "an added exchange")
         saved = (c.dir / "exchange-0/keys/market-rules").read_bytes()
-        until(lambda: (c.home("exchange-0") / "keys/market-rules").read_bytes() == saved, "a copy")
+        own = c.home("exchange-0") / "keys/market-rules"
+        until(lambda: own.exists() and own.read_bytes() == saved, "a copy")
         c.kill("exchange-0")
         c.wipe("exchange-0")
         c.start("exchange-0")

@@ -1,4 +1,4 @@
-"""`rotate-key governor` is interrupted, and then a replica is moved. `replace` must refuse, or the old certificate must be revoked as it says."""
+"""`rotate-key governor` is interrupted, and then a replica is moved. `replace` has the keys that govern at hand, so the old certificate must be revoked as it says."""
 
 from fleet import *
 
@@ -18,8 +18,7 @@ def scenario():
             run.kill(), run.wait(), c.stall(False), c.blocks(5)
             say("keys in each file:", [len(it.read_text().split()) for it in keys])
         c.kill(name)
-        if veil("cluster", "replace", "--dir", c.dir, name, c.host(), must=False).code:
-            return "the move was refused"
+        veil("cluster", "replace", "--dir", c.dir, name, c.host())
         c.home = lambda it: c.scratch / "new" if it == name else home(it)
         c.deploy(name), c.ready(name)
         said = lambda: [

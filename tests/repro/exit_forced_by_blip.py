@@ -44,6 +44,9 @@ def scenario():
             left.err,
             {k: left.json.get(k) for k in ("outcome", "withdrawn", "demanded", "warnings")},
         )
+        check(
+            left.code == 0 and left["finished"], f"the exit gave {left.code}: {left.message[-200:]}"
+        )
         shown = amounts(left.json.get("demanded", []))
         check(
             not shown,

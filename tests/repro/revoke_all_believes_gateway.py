@@ -43,7 +43,21 @@ def scenario():
         )
         c.accepting()
         taken = taker.attempt("accept", file)
-        check(revoked.code or taken.code, "`revoke --all` was done, and the offer was then taken")
+        if revoked.code == 0:
+            check(
+                taken.kind == "refused" and "or revoked" in taken.message,
+                f"`revoke --all` was done, and `accept` then gave {taken.code}: {taken.message}",
+            )
+        else:
+            # The second is for a machine so slow that the deposit's batch was final by then.
+            causes = [("failed", "has not taken it in"), ("refused", "spent the note first")]
+            check(
+                not CONTROL
+                and any(
+                    revoked.kind == kind and cause in revoked.message for kind, cause in causes
+                ),
+                f"`revoke --all` gave {revoked.code}: {revoked.message}",
+            )
         return "no offer outlived a `revoke --all` that was done"
 
 

@@ -15,9 +15,10 @@ def scenario():
         revoked = phone.attempt("revoke")
         print("revoke:", revoked.code, revoked.json)
         taken = taker.attempt("accept", file)
+        check(revoked.code == 0, f"`revoke` gave {revoked.code}: {revoked.message}")
         check(
-            revoked.code != 0 or revoked["warnings"] or taken.code != 0,
-            "`revoke` was done with no warning, and the offer was then taken",
+            taken.kind == "refused" and "or revoked" in taken.message,
+            f"after `revoke`, `accept` gave {taken.code}: {taken.message}",
         )
         return "the offer was revoked"
 

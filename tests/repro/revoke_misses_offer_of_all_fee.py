@@ -1,0 +1,20 @@
+"""A wallet offers all its FEE, which leaves none for a move. `revoke` on its other device must end that offer, or not say `done`."""
+
+from lib import *
+
+CONTROL = sys.argv[1:] == ["control"]
+
+
+def scenario():
+    with cluster("1s", "--sequencers", 1, "--exchanges", 0) as c:
+        laptop, taker = c.funded(laptop="2 FEE" if CONTROL else "1 FEE", taker="5 ETH 1 FEE")
+        phone, file = laptop.restored("phone"), c.scratch / "offer.json"
+        laptop("offer", "--give", "0.9996", "FEE", "--get", 1, "ETH", "--out", file)
+        revoked = phone.attempt("revoke")
+        c.accepting()
+        taken = taker.attempt("accept", file)
+        check(revoked.code or taken.code, "`revoke` was done, and the offer was then taken")
+        return "the offer was revoked"
+
+
+main(scenario)

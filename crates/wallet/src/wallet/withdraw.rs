@@ -34,6 +34,8 @@ impl Wallet {
         self.end_doubts(&mut view).await?;
         self.adopt_withdrawals(&mut view, &request).await?;
         let (mut chosen, mut has_waited) = (Vec::new(), false);
+        // Until it has hidden a note, those that would pay may hold far more, which others need meanwhile.
+        let mut reserves = request.amount == Amount::All;
         while self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
             let notes = self.spendable(&view).await?;
@@ -41,13 +43,13 @@ impl Wallet {
                 Step::Pay(actions) => actions,
                 Step::Hide(moves, note) => {
                     self.send(&mut view, moves).await.map_err(explain_own)?;
-                    (chosen, has_waited) = (Vec::from_iter(note), false);
+                    (chosen, has_waited, reserves) = (Vec::from_iter(note), false, true);
                     continue;
                 }
             };
             if let Some(batch) = self.batch_to_keep_clear_of(&view).filter(|_| !has_waited) {
                 chosen = actions.into_iter().flat_map(|action| action.spends).collect();
-                self.keep_distance(batch, &chosen).await?;
+                self.keep_distance(batch, if reserves { &chosen } else { &[] }).await?;
                 (view, has_waited) = (self.sync_to_act().await?, true);
                 self.adopt_withdrawals(&mut view, &request).await?;
                 continue;

@@ -11,7 +11,7 @@ def scenario():
     with fleet() as c:
         owner, (quiet,) = Raw(c), c.funded(quiet="100 USDC 1 FEE")
         quiet("withdraw", 5, "USDC")
-        if {owner.send(owner.withdrawal(note)) for note in (0, 1)} != {"receipt"}:
+        if not all(within(60, lambda: owner.withdraw(note), 1) for note in (0, 1)):
             raise Broken("a withdrawal got no receipt")
         until(lambda: owner.final_actions() >= 3, "final withdrawals", 120)
         c.quiet(quiet), c.blocks(5)

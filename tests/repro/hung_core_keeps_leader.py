@@ -12,16 +12,22 @@ def ptrace(request, thread):
         raise Broken(f"ptrace {request:#x} failed")
 
 
+def is_core(thread):
+    try:
+        return (thread / "comm").read_text() == "core\n"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 def scenario():
     with fleet() as c:
         owner, leader = Raw(c), c.leader("sequencer")["name"]
         threads = Path(f"/proc/{c.running[leader].pid}/task").iterdir()
-        core = next(int(it.name) for it in threads if (it / "comm").read_text() == "core\n")
+        core = next(int(it.name) for it in threads if is_core(it))
         ptrace(PTRACE_SEIZE, core), ptrace(PTRACE_INTERRUPT, core)
         try:
-            action = owner.withdrawal()
             check(
-                within(60, lambda: owner.send(action, resend=True) == "receipt", 1),
+                within(60, owner.withdraw, 1),
                 f"no trade gets a receipt while the core of {leader} hangs",
             )
             check(within(30, lambda: c.http(leader, "/ready")[0] == 503), f"{leader} is ready")

@@ -17,7 +17,7 @@ def scenario():
             disk.freeze()
             c.operator("list-token", "NEW", "--decimals", 2)
             c.blocks(8)
-            if not within(40, lambda: owner.send(owner.withdrawal()) == "receipt", 1):
+            if not within(40, owner.withdraw, 1):
                 status = c.status()
                 say(
                     [

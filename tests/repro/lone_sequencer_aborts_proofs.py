@@ -15,7 +15,7 @@ def scenario():
         lone = next(name for name in group if name not in busy)
         c.cut([lone], group + (c.named("prover") if CONTROL else []))
         c.blocks(6), c.trading()
-        alice("withdraw", 5, "USDC")
+        until(lambda: not alice.attempt("withdraw", 5, "USDC").code, "withdrawal", 60, 1)
         height = lambda: c.ledger("status")["height"]
         end = height() + (120 if "long" in sys.argv else 40)
         while rows(alice)[0][2] not in ("final", "late") and height() < end:

@@ -13,8 +13,8 @@ def scenario():
         other = next(name for name in c.named("builder") if name != poster)
         c.cut(c.named("prover"), [other if CONTROL else poster], "out", "meta length > 1400 drop")
         height = lambda: c.ledger("status")["height"]
-        if owner.send(owner.withdrawal()) != "receipt":
-            return "the trade was refused"
+        if not within(60, owner.withdraw, 1):
+            raise Broken("no trade got a receipt")
         deadline = height() + 50
         until(lambda: owner.final_actions() or height() > deadline + 3, "the deadline", 300, 0.5)
         status, proven = (

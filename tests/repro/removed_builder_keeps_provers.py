@@ -38,7 +38,7 @@ def scenario():
         if CONTROL:
             c.stop(gone)
         c.trading()
-        alice("withdraw", 5, "USDC")
+        until(lambda: not alice.attempt("withdraw", 5, "USDC").code, "withdrawal", 60, 1)
         start = c.ledger("status")["height"]
         # The old poster gives up by itself after 50 blocks, and an undisturbed receipt takes about 16.
         while rows(alice)[0][2] != "final" and c.ledger("status")["height"] < start + 36:

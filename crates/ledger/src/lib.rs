@@ -23,6 +23,7 @@ mod reads;
 mod room;
 mod saving;
 mod service;
+mod turns;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

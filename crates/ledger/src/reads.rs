@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tonic::Status;
 use veil_replication::Replica;
 
@@ -16,26 +16,24 @@ use crate::archive::{Archive, Flaw};
 use crate::index::{Index, Scans};
 use crate::ledger::Ledger;
 use crate::machine::{Output, Shared, View};
+use crate::turns::Turns;
 
 /// How long a request waits for the index to take in a new block.
 const INDEX_WAIT: Duration = Duration::from_secs(1);
 
-/// Reads of each kind that run at once. Others wait their turn, holding only their small requests.
-const READS_MAX: usize = 16;
-
 pub struct Reads {
     replica: Replica<Output>,
     pub shared: Shared,
-    pub state_reads: Arc<Semaphore>,
+    pub state_reads: Turns,
     /// Apart from the others, so that recovery scans cannot hold up the settler.
-    archive_reads: Arc<Semaphore>,
+    archive_reads: Turns,
     scans: Arc<Scans>,
     flaws: mpsc::Sender<Flaw>,
 }
 
 impl Reads {
     pub fn new(replica: Replica<Output>, shared: Shared, flaws: mpsc::Sender<Flaw>) -> Self {
-        let [state_reads, archive_reads] = [(); 2].map(|()| Arc::new(Semaphore::new(READS_MAX)));
+        let [state_reads, archive_reads] = [(); 2].map(|()| Turns::new());
         Self { replica, shared, state_reads, archive_reads, scans: Scans::new().into(), flaws }
     }
 
@@ -50,9 +48,7 @@ impl Reads {
     ) -> Result<T, Status> {
         self.current_view().await?;
         let ledger = self.shared.ledger.clone();
-        blocking(&self.state_reads, move || ledger.read().as_ref().map(read))
-            .await?
-            .ok_or_else(restoring)
+        self.state_reads.run(move || ledger.read().as_ref().map(read)).await?.ok_or_else(restoring)
     }
 
     /// `read` gives nothing past the end of the archive, and only that answer can be out of date.
@@ -61,7 +57,7 @@ impl Reads {
         read: impl Fn(&Archive) -> io::Result<Vec<T>> + Copy + Send + 'static,
     ) -> Result<Vec<T>, Status> {
         let read_in = async |view: Arc<View>| {
-            let page = blocking(&self.archive_reads, move || read(&view.archive)).await?;
+            let page = self.archive_reads.run(move || read(&view.archive)).await?;
             page.map_err(|error| self.unreadable(error))
         };
         let page = read_in(self.shared.view().ok_or_else(restoring)?).await?;
@@ -88,11 +84,9 @@ impl Reads {
             tokio::time::timeout(INDEX_WAIT, covers).await.ok().and_then(|it| it.ok()?.clone());
         let index =
             index.ok_or_else(|| unavailable("this replica has not indexed so many batches"))?;
-        blocking(&self.archive_reads, move || read(&index)).await?.map_err(|error| {
-            match error.kind() {
-                io::ErrorKind::InvalidInput => Status::invalid_argument(error.to_string()),
-                _ => self.unreadable(error),
-            }
+        self.archive_reads.run(move || read(&index)).await?.map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidInput => Status::invalid_argument(error.to_string()),
+            _ => self.unreadable(error),
         })
     }
 
@@ -105,7 +99,7 @@ impl Reads {
         if window.end > view.archive.batches() {
             return Err(Status::invalid_argument("the window has a batch that is not final"));
         }
-        let read = blocking(&self.archive_reads, move || read(&scans, &view.archive, window));
+        let read = self.archive_reads.run(move || read(&scans, &view.archive, window));
         read.await?.map_err(|error| self.unreadable(error))
     }
 
@@ -117,16 +111,6 @@ impl Reads {
         }
         unavailable("this replica cannot read its archive")
     }
-}
-
-/// The permit goes with the work, which runs on even if the caller hangs up.
-pub async fn blocking<T: Send + 'static>(
-    permits: &Arc<Semaphore>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Status> {
-    let permit = permits.clone().acquire_owned().await.map_err(unavailable)?;
-    let done = veil_host::blocking(move || (work(), permit).0);
-    done.await.map_err(unavailable)
 }
 
 pub fn unavailable(cause: impl ToString) -> Status {

@@ -22,7 +22,7 @@ use crate::ledger::AdminError;
 use crate::limits::{BATCH, Meter, PAGE, cost_of, items_in};
 use crate::machine::{Command, Output};
 use crate::peers::Peers;
-use crate::reads::{Reads, blocking, unavailable};
+use crate::reads::{Reads, unavailable};
 use crate::room::Room;
 
 /// How long a status request is held while nothing changes.
@@ -118,7 +118,7 @@ impl ledger_server::Ledger for Service {
     ) -> Reply<proto::LatestHeadersReply> {
         self.meter.charge(&request, LATEST_HEADERS)?;
         let view = self.reads.current_view().await?;
-        let headers = blocking(&self.reads.state_reads, move || {
+        let headers = self.reads.state_reads.run(move || {
             let older = view.archive.last_headers(LATEST_HEADERS - view.undoable.len());
             older.map(|older| [older, view.undoable.clone()].concat())
         });

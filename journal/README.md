@@ -13,7 +13,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 
 ### Wrong answers, losses and leaks
 
-- `tests/promises` now keeps its check of times, but has had no run on a quiet machine, and so no clean one. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
+- `tests/promises` passed once, unchanged, at cb9ca2c. Two earlier runs on an overloaded machine failed, and it is not in CI. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
 - Of the simulator's six seeds that failed at 1c766de, 4674, 4739 and 5488 still do, and 1467 passes by chance. None loses a receipt. The 10,000 have not been played again ([simulator](simulator.md)).
 - A sequencer whose key file has a flipped bit in its version stays down until that data is removed.
 

@@ -259,3 +259,6 @@ empty its followers, start a group before its disks are mounted, and run a whole
 - A backup is restored only once a later batch is final. Before that no node can tell it from the latest data, and the run would show only [that limit](bugs/cut_off_builder_overtakes.md).
 - The exchange is not restored, as that rightly ends the orders that the checks follow.
 - None of them is in the quick set. Each would add a chance of failing a sound commit before it has had a long campaign.
+
+Seeds 600 to 605 and 700 passed at 6b8ffdc. At cb9ca2c, 602, 605 to 607 and 701 to 703 passed, and **700 failed**: with no fault, 128 of 4,255 trades were refused for a backlog of proofs.
+It has nine daemons more than seed 300 on the same five cores, and admission had become stricter in between. Which of the two it was has not been traced.

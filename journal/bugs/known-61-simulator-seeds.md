@@ -1,6 +1,6 @@
 # Six of 10,000 simulator seeds failed
 
-Found by a campaign of the [simulator](../simulator.md), and traced by a model. None lost a receipt or gave a wrong answer. There are three causes, and one is open.
+Found by a campaign of the [simulator](../simulator.md), and traced by a model. None lost a receipt or gave a wrong answer. There are three causes.
 
 **2527 and 4739: two followers never got their snapshots.** On a link of 0.5 Mbit/s, the chunks of two lanes delayed the heartbeats past the lease. The leader lost its quorum and broke the transfers off. Each new
 offer then threw away the last 2 MiB, in case a power cut had torn them, and that was all that had come. Now a receiver that has kept running goes on where it was, the two lanes share one allowance, and a chunk can be as small as 1 KiB.
@@ -8,10 +8,14 @@ In 4739 both snapshots now arrive in one pass of 7 s, which is near the pace of 
 
 **3486: trades were taken with no prover.** A builder woke from a pause, and took the check-ins in its sockets for new ones. Check-ins now repeat a stamp, as builders' reports do, and an old one does not count.
 
-**1467, 4674 and 5488: service returns late after a burst. This is open.** A broken connection turns every action in flight into a resend. Only the leader can refuse one, and it must cross the gateway's link whole for that.
-With five times the link's capacity on offer, about a thousand pile up and take 25 to 45 s, and new trades are refused meanwhile. 1467 now passes, by chance.
+**1467, 4674 and 5488: service returns late after a burst.** A broken connection turns every action in flight into a resend. Only the leader can refuse one, and it must cross the gateway's link whole for that.
+With five times the link's capacity on offer, about a thousand pile up and take 25 to 45 s, and new trades are refused meanwhile.
 
-We tried having the client hold first copies back while its gateway is silent. The longest waits fell only from 29 to 28 s and from 50 to 45 s, as most of the pile had been in a live gateway's line, so we took that out. A fix
-would let the leader refuse a resend by its id and nullifiers alone, which is a tenth of the bytes and a new kind of log entry.
+We tried having the client hold first copies back while its gateway is silent. The longest waits fell only from 29 to 28 s and from 50 to 45 s, as most of the pile had been in a live gateway's line, so we took that out.
 
-**Tests.** `snapshots_arrive_over_slow_links_and_a_builder_that_wakes_counts_no_dead_prover`. `service_returns_soon_though_connections_broke_during_a_burst` is expected to fail.
+The pile took that long because its actions were good, and each got a receipt at the pace of the link. A gateway now asks the leader to refuse any action that has waited 2 s, as it would refuse a first copy. That uses the
+field that it had for actions under old rules, so an action that has a receipt still gets it. The first refusal dooms the rest of its chain, and the longest waits fell from 31 and 50 s to 12 and 16 s.
+
+**Cost.** A resend in an overload can be refused where it would have got a receipt after a long wait. A client that goes on resending a refused action's heirs must still send each across the link once.
+
+**Tests.** `snapshots_arrive_over_slow_links_and_a_builder_that_wakes_counts_no_dead_prover`. `service_returns_soon_though_connections_broke_during_a_burst`, and `a_resend_that_has_waited_as_long_as_a_first_copy_may_is_to_be_refused_for_overload` in `veil-gateway`.

@@ -6,10 +6,12 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use veil_api::limits::{OUTAGE, OVERLOAD_MEMORY};
 use veil_api::sequencer::LeaderTerms;
 use veil_api::sequencer::proto::{Contents, Request};
 use veil_protocol::{
-    Breach, CheckedAction, Encoded, Fee, Height, Refusal, Rules, Submission, UnsealingKey,
+    Breach, CheckedAction, Encoded, Fee, Height, Refusal, Rules, Submission, Unavailable,
+    UnsealingKey,
 };
 
 use crate::outstanding::Parcel;
@@ -95,6 +97,13 @@ impl Checker {
     }
 }
 
+/// A first copy that had waited this long would have been refused. A broken connection turns a whole
+/// overload into resends, and giving each a receipt would keep new trades out for as long as that takes.
+fn overdue(arrival: &Arrival) -> Option<Refusal> {
+    let is_overdue = arrival.reply_to.arrived.elapsed() >= OUTAGE;
+    is_overdue.then(|| Unavailable::Overloaded.retry_after(OVERLOAD_MEMORY))
+}
+
 fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parcel {
     let encode =
         |value: std::io::Result<Vec<u8>>| Bytes::from(value.expect("memory takes any write"));
@@ -102,6 +111,7 @@ fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parce
     let mut requests = Vec::new();
     for ((Passed { action, decline, .. }, arrival), index) in passed.zip(0..) {
         contents.actions.push(encode(borsh::to_vec(action.action())));
+        let decline = decline.or_else(|| overdue(&arrival));
         let decline = decline.map_or(Bytes::new(), |refusal| refusal.encode().into());
         let request = Request { index, resend: arrival.resend, until: action.until(), decline };
         requests.push(Some((request, arrival.reply_to)));
@@ -204,6 +214,22 @@ mod tests {
         };
         assert_eq!(declined(4, 5), Some(Breach::FeeChanged.into()));
         assert_eq!([declined(7, 5), declined(4, 10)], [None, None]);
+    }
+
+    #[test]
+    fn a_resend_that_has_waited_as_long_as_a_first_copy_may_is_to_be_refused_for_overload() {
+        let genesis = Genesis { fee: Fee::ZERO, ..veil_testkit::chain::genesis() };
+        let terms = LeaderTerms { charter: Charter::at_genesis(&genesis).into(), height: 9 };
+        let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
+        let declined = |arrived| {
+            let action = empty_fill(&genesis.rules(), Price { give: 0, get: 0 });
+            let reply_to = ReplyTo::new(0, arrived, tokio::sync::mpsc::unbounded_channel().0);
+            let parcel = checker.check(vec![Arrival { action, resend: true, reply_to }]).remove(0);
+            Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
+        };
+        let overloaded = Unavailable::Overloaded.retry_after(OVERLOAD_MEMORY);
+        assert_eq!(declined(Instant::now() - OUTAGE), Some(overloaded));
+        assert_eq!(declined(Instant::now() + 100 * OUTAGE), None);
     }
 
     #[test]

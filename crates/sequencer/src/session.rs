@@ -201,7 +201,7 @@ fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Re
     let decline = (!decline.is_empty()).then(|| Refusal::decode(decline)).transpose();
     match decline {
         // Other refusals hold free text, which must not get into the log.
-        Ok(decline @ (None | Some(Refusal::Invalid(_))))
+        Ok(decline @ (None | Some(Refusal::Invalid(_) | Refusal::Unavailable { .. })))
             if (index as usize) < parcel.actions.len() =>
         {
             Ok(Request { id, action: parcel.action(index as usize), resend, until, decline })

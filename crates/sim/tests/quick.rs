@@ -143,9 +143,14 @@ fn snapshots_arrive_over_slow_links_and_a_builder_that_wakes_counts_no_dead_prov
     passes("run --seeds 2527,3486");
 }
 
+#[test]
+fn service_returns_soon_though_connections_broke_during_a_burst() {
+    passes("run --seeds 1467,4674,5488");
+}
+
 /// A known limit, see journal/bugs/known-61-simulator-seeds.md.
 #[test]
-#[should_panic(expected = "BROKEN ServiceReturns")]
-fn service_returns_soon_though_connections_broke_during_a_burst() {
-    passes("run --seeds 4674,5488");
+#[should_panic(expected = "BROKEN OverloadIsNamed")]
+fn trading_resumes_in_time_though_both_followers_need_a_snapshot_over_a_slow_link() {
+    passes("play 4739");
 }

@@ -80,6 +80,8 @@ const RECOVERY_PARTNERS: [Scenario; 3] =
     [Scenario::DropReplies, Scenario::LoseGateway, Scenario::CrashProvers];
 /// A backup is restored only once a later batch is final.
 const TRADING_BLOCKS_WITH_RESTORE: f64 = 54.0;
+/// These seeds restore the exchange, alone and then beside each of those partners.
+const RESTORED_EXCHANGE_SEEDS: Range<u64> = 640..652;
 /// These seeds are those of wallet commands, with devices that race each other.
 const RACE_SEEDS: Range<u64> = 700..724;
 /// These seeds do the same to makers' bots and daemons.
@@ -201,6 +203,8 @@ pub enum Scenario {
     /// Two devices and a daemon share each phrase. They make equal transfers, race takers with cancels and
     /// replacements, and show their books while actions are on their way.
     RaceDevices,
+    /// All members of the exchange go back to backups for good, under running makers.
+    RestoreExchange,
 }
 
 /// A scenario's place in a schedule.
@@ -283,6 +287,12 @@ impl Schedule {
         }
         if RECOVERY_SEEDS.contains(&seed) {
             return Self::in_turn(seed, RECOVERY_SEEDS, &RECOVERY_SCENARIOS, &RECOVERY_PARTNERS);
+        }
+        if RESTORED_EXCHANGE_SEEDS.contains(&seed) {
+            let restore = [Scenario::RestoreExchange];
+            let turn = Self::in_turn(seed, RESTORED_EXCHANGE_SEEDS, &restore, &RECOVERY_PARTNERS);
+            let scenarios = [Scenario::KillMakers].into_iter().chain(turn.scenarios());
+            return Self::with(seed, &Vec::from_iter(scenarios));
         }
         if RACE_SEEDS.contains(&seed) {
             let partners =

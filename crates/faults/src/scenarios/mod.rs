@@ -104,6 +104,7 @@ impl<'a> Stage<'a> {
             SpreadDamage => self.spread_damage().await?,
             MissingMount => self.miss_mounts().await?,
             RestoreGroup => self.restore_group().await?,
+            RestoreExchange => self.restore_exchange().await?,
             FullDisk => self.fill_disk().await?,
             ClockJump => self.jump_clocks().await?,
             CrashProvers => self.crash_provers().await,

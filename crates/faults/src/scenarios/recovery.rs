@@ -1,7 +1,7 @@
 //! Faults of disks that reach a whole group, and what the manual has an operator do about them.
 
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
@@ -12,7 +12,7 @@ use veil_rpc::Role;
 use super::Stage;
 use crate::cluster::{Held, Node, POLL, disk};
 use crate::files::now_ms;
-use crate::record::FaultKind;
+use crate::record::{FaultKind, Making};
 
 /// Longer than admission may take to close.
 const BLOCKS_ON_BACKUP: u32 = 7;
@@ -80,11 +80,7 @@ impl Stage<'_> {
     pub(super) async fn restore_group(&mut self) -> Result<()> {
         let role = if self.rng.random() { Role::Sequencer } else { Role::Ledger };
         let group = self.cluster.with_role(role);
-        for node in &group {
-            let _still = node.pause();
-            sleep(POLL).await;
-            disk::copy(&node.data_dir(), &node.dir.join("backup"))?;
-        }
+        back_up(&group).await?;
         // No node could tell a backup from the latest data while nothing has settled since.
         self.until(0.1).await;
         let gateways = GatewayClient::new(&self.cluster.direct_urls(Role::Gateway))?;
@@ -95,21 +91,27 @@ impl Stage<'_> {
         })
         .await?;
 
-        let restart_on = |next: &str, aside: &str| {
-            let _killed: Held = group.iter().map(|node| node.kill()).collect();
-            group.iter().try_for_each(|node| {
-                fs::rename(node.data_dir(), node.dir.join(aside))?;
-                fs::rename(node.dir.join(next), node.data_dir())
-            })
-        };
         let since = now_ms();
-        restart_on("backup", "latest-data")?;
+        restart_on(&group, "backup", "latest-data")?;
         sleep(self.cluster.genesis.block_time() * BLOCKS_ON_BACKUP).await;
         self.record(since, FaultKind::Closed, &format!("every {role} runs on a backup"));
-        restart_on("latest-data", "restored-data")?;
+        restart_on(&group, "latest-data", "restored-data")?;
         if role == Role::Ledger {
             self.record(since, FaultKind::Rewound, "the ledger has lost its latest blocks");
         }
+        Ok(())
+    }
+
+    /// The backups lack the latest fills and cancels, so no order from before may fill afterwards.
+    pub(super) async fn restore_exchange(&mut self) -> Result<()> {
+        let group = self.cluster.with_role(Role::Exchange);
+        back_up(&group).await?;
+        self.until(0.7).await;
+        let (what, fired_ms) = (String::from("the exchange went back to backups"), now_ms());
+        restart_on(&group, "backup", "latest-data")?;
+        self.note(&what);
+        self.making.lock().push(Making::Switch { daemon: None, what, fired_ms, due_ms: now_ms() });
+        self.until(1.0).await;
         Ok(())
     }
 
@@ -130,4 +132,22 @@ impl Stage<'_> {
         }
         Ok(())
     }
+}
+
+async fn back_up(group: &[&Node]) -> Result<()> {
+    for node in group {
+        let _still = node.pause();
+        sleep(POLL).await;
+        disk::copy(&node.data_dir(), &node.dir.join("backup"))?;
+    }
+    Ok(())
+}
+
+/// Restarts every member on its folder `next`, and keeps the data that it had in `aside`.
+fn restart_on(group: &[&Node], next: &str, aside: &str) -> io::Result<()> {
+    let _killed: Held = group.iter().map(|node| node.kill()).collect();
+    group.iter().try_for_each(|node| {
+        fs::rename(node.data_dir(), node.dir.join(aside))?;
+        fs::rename(node.dir.join(next), node.data_dir())
+    })
 }

@@ -10,4 +10,4 @@ A model that tested [the fix for copied folders](known-8-copied-folder.md) found
 
 **Cost.** One more question to the ledger after a reorg.
 
-**Open.** A stranger who kept the dropped transaction can send it again until its nonce is used. The copy knows nothing of it, and so cannot prevent that.
+[A stranger can send it again too](stranger_resends_dropped_payment.md).

@@ -9,6 +9,7 @@
 mod archive;
 mod barred;
 mod clock;
+mod dropped;
 mod group_time;
 mod index;
 mod indexing;

@@ -19,6 +19,8 @@ pub struct SentPage {
     pub final_nonce: u64,
     /// Those in later blocks and in the pool.
     pub open: Vec<Transaction>,
+    /// Those that a reorg undid, and that anyone can still send again.
+    pub dropped: Vec<Transaction>,
 }
 
 impl SentPage {
@@ -33,6 +35,11 @@ impl SentPage {
 }
 
 impl LedgerClient {
+    /// Only those that are in no final block.
+    pub async fn sent_lately(&self, account: AccountId) -> Result<SentPage, LedgerError> {
+        self.sent_by(account, Height::MAX - 1).await
+    }
+
     /// All that are in no block up to `after`, as one page.
     pub async fn sent_by(
         &self,

@@ -29,6 +29,7 @@ use veil_protocol::{AccountId, Genesis, Nullifier};
 
 use crate::archive::{Archive, StoredBatch, StoredBlock};
 use crate::barred::Barred;
+use crate::dropped::Dropped;
 use crate::outcomes::{Outcomes, Stamp};
 use crate::pool::{Luck, Pool};
 
@@ -42,6 +43,7 @@ pub struct Ledger {
     recent: VecDeque<Recent>,
     pool: Pool,
     barred: Barred,
+    dropped: Dropped,
     archive: Archive,
     lookahead: Lookahead,
     /// Those from before the start have no stamp.
@@ -220,6 +222,7 @@ impl Ledger {
                 self.archive.record(&movements)?;
             }
             transactions.iter().for_each(|taker| self.barred.close_nonce(taker));
+            self.dropped.keep(|it| it.nonce() >= state.nonce(&it.sender()));
             self.finalized = state;
         }
         self.controls.revision += 1;

@@ -15,6 +15,7 @@ use veil_protocol::{Genesis, before_schnorr};
 use super::{Controls, Ledger};
 use crate::archive::{Archive, Extent, StoredBlock, damaged};
 use crate::barred::Barred;
+use crate::dropped::Dropped;
 use crate::outcomes::{Outcomes, REMEMBERED_MAX};
 use crate::pool::Pool;
 
@@ -22,8 +23,8 @@ const FILE: &str = "ledger";
 const VERSION: u8 = 4;
 /// What the third version adds at the end, as it stands for an earlier one: no movements and no marks.
 const THIRD_PARTS: [u8; 12] = [0; 12];
-/// The same for the fourth: nothing is barred.
-const FOURTH_PARTS: [u8; 8] = [0; 8];
+/// The same for the fourth: nothing is barred or dropped.
+const FOURTH_PARTS: [u8; 12] = [0; 12];
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;
@@ -38,6 +39,7 @@ pub struct Snapshot<State = ChainState> {
     archive: Extent,
     clock: Clock,
     barred: Barred,
+    dropped: Dropped,
 }
 
 impl Snapshot {
@@ -73,7 +75,7 @@ impl Snapshot {
     }
 
     fn migrate(first: Snapshot<StoredState>, genesis: &Genesis) -> Option<Self> {
-        let Snapshot { controls, finalized, recent, pool, archive, clock, barred } = first;
+        let Snapshot { controls, finalized, recent, pool, archive, clock, barred, dropped } = first;
         Some(Self {
             controls,
             finalized: finalized.migrate(genesis)?,
@@ -82,6 +84,7 @@ impl Snapshot {
             archive,
             clock,
             barred,
+            dropped,
         })
     }
 
@@ -94,6 +97,7 @@ impl Snapshot {
             archive: Extent::default(),
             clock: Clock::default(),
             barred: Barred::default(),
+            dropped: Dropped::default(),
         }
     }
 }
@@ -115,6 +119,7 @@ impl Ledger {
             archive: self.archive.extent(),
             clock: self.clock.clone(),
             barred: self.barred.clone(),
+            dropped: self.dropped.clone(),
         }
     }
 
@@ -139,6 +144,7 @@ impl Ledger {
             recent: Default::default(),
             pool: Pool::default(),
             barred: snapshot.barred,
+            dropped: snapshot.dropped,
             archive: Archive::open(archive_dir, snapshot.archive)?,
             included: Outcomes::default(),
             refused: Outcomes::default(),

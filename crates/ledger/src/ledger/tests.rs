@@ -64,6 +64,26 @@ fn t6_a_refused_transaction_never_takes_effect_even_after_a_reorg_and_a_restart(
 }
 
 #[test]
+fn what_a_reorg_dropped_is_listed_after_a_restart_and_until_its_nonce_is_final() {
+    let (dir, ann) = (tempfile::tempdir().unwrap(), key("ann").public());
+    let mut ledger = open(dir.path(), StartingRules::Fourth, None);
+    let sent = [0, 1].map(|nonce| ledger.sign("ann", nonce, Call::Faucet(vec![(USDC, 5)])));
+    ledger.send(&sent[0]);
+    ledger.submit(&sent[1..], None);
+    ledger.reorg(Reorg { depth: 1, fate: Fate::Drop, seed: 0 }).unwrap();
+    ledger.make_block().unwrap();
+    ledger.snapshot().write(dir.path()).unwrap();
+    drop(ledger);
+    let mut ledger = open(dir.path(), StartingRules::Fourth, Some(dir.path()));
+    let page = ledger.sent_lately(&ann).unwrap();
+    assert_eq!([page.dropped, page.open].concat(), sent);
+
+    ledger.send(&ledger.sign("ann", 0, Call::Faucet(Vec::new())));
+    (0..FINALITY_DEPTH).for_each(|_| ledger.make_block().unwrap());
+    assert!(!ledger.dropped.iter().any(|it| *it == sent[0]));
+}
+
+#[test]
 fn t6_a_post_that_was_too_large_stays_refused_when_the_limit_rises() {
     let dir = tempfile::tempdir().unwrap();
     let mut ledger = open(dir.path(), StartingRules::Fourth, None);

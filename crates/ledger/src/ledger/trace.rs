@@ -13,7 +13,18 @@ impl Ledger {
         let included = self.recent.iter().flat_map(|block| &block.transactions);
         let open = included.chain(self.pool.iter()).filter(|it| SentPage::lists(account, it));
         let open = Vec::from_iter(open);
+        let is_out = |it: &&Transaction| {
+            it.sender() == *account
+                && self.inclusion(&it.id()).is_none()
+                && !self.pool.contains(&it.id())
+        };
+        let mut bytes = 0;
+        let dropped = self.dropped.iter().filter(is_out).take_while(|it| {
+            bytes += it.size();
+            bytes <= PAGE_BYTES as u64
+        });
         (open.iter().map(|it| it.size()).sum::<u64>() <= PAGE_BYTES as u64).then(|| SentPage {
+            dropped: dropped.cloned().collect(),
             finalized: self.finalized.header().height,
             final_nonce: self.final_nonce(account),
             open: open.into_iter().map(|signed| Transaction::clone(signed)).collect(),

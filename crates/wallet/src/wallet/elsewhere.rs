@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
-use veil_api::ledger::{AccountStatus, ScanLeg};
+use veil_api::ledger::{AccountStatus, ScanLeg, SentPage};
 use veil_chain::{Call, Transaction};
-use veil_protocol::{AccountId, Asset, Height, Nullifier, Slot, Withdrawal, hash_of};
+use veil_protocol::{AccountId, Asset, Height, Nullifier, SigningKey, Slot, Withdrawal, hash_of};
 
 use super::flight::ACTION_LIFETIME;
 use super::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
@@ -47,13 +47,17 @@ impl Wallet {
             return self.transact(view, calls?).await;
         };
         let named = self.named_accounts();
-        let senders = calls.iter().flatten().map(|(sender, _)| *sender);
-        let ids = Vec::from_iter(BTreeSet::from_iter(senders.chain(named)));
+        let senders = Vec::from_iter(calls.iter().flatten().map(|(sender, _)| *sender));
+        let ids = Vec::from_iter(BTreeSet::from_iter(senders.iter().copied().chain(named)));
         let accounts = self.connection.ledger.accounts(&ids).await?;
         let (accounts, mut found) =
             (BTreeMap::from_iter(ids.into_iter().zip(accounts)), Vec::new());
         for (id, account) in &accounts {
-            found.extend(self.sent_elsewhere((*id, account), &request).await?);
+            let mut its = self.sent_elsewhere((*id, account), &request).await?;
+            if its.is_empty() && senders.contains(id) {
+                its.extend(self.dropped_elsewhere(*id, &request).await?);
+            }
+            found.extend(its);
         }
         if found.is_empty() {
             let calls = calls?;
@@ -204,14 +208,43 @@ impl Wallet {
             elsewhere.reviewed.insert(id, (page.final_nonce, page.finalized));
         }
         let key = self.use_account(id);
-        let variants = (1..=PARTS_MAX).map(|parts| (parts, self.variant_of(request, parts)));
-        let (variants, chain) = (Vec::from_iter(variants), self.rollup().chain());
         let recognized = |(height, sent): &(Height, Transaction)| {
-            let (parts, _) = variants.iter().find(|it| sent.is_variant((&key, it.1), chain))?;
-            Some(((sent.clone(), height - 1), *parts))
+            Some(((sent.clone(), height - 1), self.parts_of(sent, &key, request)?))
         };
         let known = self.state.elsewhere.transactions.iter().chain(&open);
         Ok(known.filter(|(_, sent)| sent.sender() == id).filter_map(recognized).collect())
+    }
+
+    /// What another folder sent for `request` and a reorg undid. Anyone can send that again, so no
+    /// other transaction may stand in for it.
+    async fn dropped_elsewhere(
+        &mut self,
+        id: AccountId,
+        request: &RequestId,
+    ) -> Result<Option<(Found, usize)>, Error> {
+        let (key, ledger) = (self.use_account(id), &self.connection.ledger);
+        let SentPage { finalized, open, dropped, .. } = ledger.sent_lately(id).await?;
+        // It may have been sent again since the account was read.
+        let recognized =
+            |sent: &Transaction| Some((sent.clone(), self.parts_of(sent, &key, request)?));
+        let Some((sent, parts)) = dropped.iter().chain(&open).rev().find_map(recognized) else {
+            return Ok(None);
+        };
+        // It may need their funds, which blanks in their places would not bring.
+        let mut earlier =
+            Vec::from_iter(dropped.into_iter().filter(|it| it.nonce() < sent.nonce()));
+        earlier.sort_by_key(Transaction::nonce);
+        if !earlier.is_empty() {
+            ledger.submit(&earlier).await?;
+        }
+        Ok(Some(((sent, finalized), parts)))
+    }
+
+    /// The number of parts that `sent` speaks of, if `key` signed it for `request`.
+    fn parts_of(&self, sent: &Transaction, key: &SigningKey, request: &RequestId) -> Option<usize> {
+        let chain = self.rollup().chain();
+        (1..=PARTS_MAX)
+            .find(|parts| sent.is_variant((key, self.variant_of(request, *parts)), chain))
     }
 }
 

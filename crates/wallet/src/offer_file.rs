@@ -60,11 +60,13 @@ impl Offer {
 }
 
 impl OfferFile {
-    /// Takes the document out of a message, which may have wrapped its lines and curled its quotes.
+    /// Takes the document out of a message, which may have wrapped or quoted its lines, and curled its quotes.
     fn read(bytes: &[u8]) -> Option<Self> {
         let (text, ..) = encoding_rs::UTF_8.decode(bytes);
         let document = text.get(text.find('{')?..=text.rfind('}')?)?;
-        let words: Vec<_> = document.split_whitespace().collect();
+        let is_margin = |c: char| c == '>' || c.is_whitespace();
+        let lines = document.split(['\r', '\n']).map(|line| line.trim_start_matches(is_margin));
+        let words: Vec<_> = lines.flat_map(str::split_whitespace).collect();
         serde_json::from_str(&words.join(" ").replace(['“', '”', '„', '«', '»'], "\"")).ok()
     }
 
@@ -94,6 +96,8 @@ mod tests {
             text.replace(" \"", " “").replace('"', "”").replace(' ', "\u{a0}"),
             text.replace(&digits, &format!("0x{}", digits.to_uppercase())),
             text.replace(&digits[..60], &format!("{}\r\n", &digits[..60])),
+            format!("> {}", text.replace('\n', "\n> ")),
+            text.replace(&digits[..60], &format!("{}\n", &digits[..60])).replace('\n', "\r\n> >"),
             format!("Here it is:\n```json\n{text}```\n"),
         ] {
             assert_eq!(read(&pasted).as_ref(), Ok(&offer), "{pasted}");

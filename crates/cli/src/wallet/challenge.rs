@@ -1,6 +1,8 @@
 //! `veil wallet challenge`: holds the operator to its receipts, and collects what its bond pays.
 
+use anyhow::bail;
 use serde_json::json;
+use veil_chain::Refusal;
 use veil_protocol::Asset;
 use veil_wallet::Challenged;
 
@@ -17,7 +19,14 @@ impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let receipt = self.receipt.as_deref().map(read_receipt).transpose()?;
         let mut wallet = session.open().await?;
+        let is_named = receipt.is_some();
         let results = wallet.challenge(receipt).await?;
+        if let [Challenged { verdict: Err(refusal), paid: 0, .. }] = &results[..]
+            && is_named
+            && *refusal != Refusal::AlreadyPunished
+        {
+            bail!("no bond was taken: {refusal}");
+        }
         let paid = results.iter().map(|result| u128::from(result.paid)).sum();
         let paid = Funds::new(wallet.rollup(), Asset::FEE, paid);
         let (mut rows, mut text) = (Vec::new(), String::new());

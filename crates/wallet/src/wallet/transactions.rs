@@ -125,7 +125,8 @@ impl Wallet {
                 continue;
             }
             match sending.refusal.clone() {
-                _ if sending.is_overtaken(view) => self.queue(sending),
+                // Whoever demanded the note first reports it.
+                _ if sending.is_overtaken(view) => self.void_call(&sending, Refusal::DuplicateExit),
                 Some(refusal) => self.drop_transaction(&sending, refusal),
                 None => {
                     let Sending { transaction, intent, part, .. } = sending;
@@ -258,10 +259,8 @@ impl Wallet {
     fn drop_transaction(&mut self, sending: &Sending, refusal: Refusal) {
         let is_running = self.running.as_ref().map(|it| &it.name) == sending.intent.as_ref();
         let intent = self.intent_named(sending.intent.as_ref());
-        let was_done = intent.as_ref().is_none_or(|intent| intent.conclusion.is_some());
-        if let Some(intent) = intent {
-            intent.calls[sending.part] = Err(refusal.clone());
-        }
+        let was_done = intent.is_none_or(|intent| intent.conclusion.is_some());
+        self.void_call(sending, refusal.clone());
         if matches!(sending.transaction.call(), Call::Revoke(_)) {
             self.state.signatures.doubt_revocations();
         }
@@ -272,6 +271,12 @@ impl Wallet {
         }
         if !(is_running && sending.intent.is_some()) {
             self.warn(Notice::Dropped(refusal));
+        }
+    }
+
+    fn void_call(&mut self, sending: &Sending, refusal: Refusal) {
+        if let Some(intent) = self.intent_named(sending.intent.as_ref()) {
+            intent.calls[sending.part] = Err(refusal);
         }
     }
 

@@ -101,9 +101,12 @@ impl Wallet {
         }
         self.running = Some(Running { name, repeated, is_usable: wait });
         self.recall_running()?;
-        if !self.is_repeat(&request, self.intent()) {
+        if !request.repeats(&self.intent().request, self.account()) {
             self.running = None;
             return Err(Error::OtherTerms);
+        }
+        if !self.is_repeat(&request, self.intent()) {
+            self.intent_mut().request = request;
         }
         Ok(claim)
     }

@@ -1,0 +1,35 @@
+"""A challenge that takes nothing fails, two devices that exit report the funds once, and an id that has done nothing takes today's defaults."""
+
+from books import *
+
+
+def scenario():
+    with cluster("1s", "--sequencers", 1, "--exchanges", 0) as c:
+        (laptop,) = c.funded(laptop="100 USDC 1 FEE")
+        ledger = c.nodes("ledger")
+        # Up to release 0.3.0, this account was the default.
+        withdraw = ("withdraw", 1, "USDC", "--request-id", "old")
+        unbegun = bare(laptop, *withdraw, "--to", laptop.account, must=False, ledger=ledger)
+        check(unbegun.kind == "failed", f"a withdrawal with no gateway gave {unbegun.kind}")
+        c.accepting()
+        paid = laptop.attempt(*withdraw, "--wait")
+        if check(not paid.code, f"a withdrawal that had not begun gave: {paid.message}"):
+            (row,) = laptop.history("withdrawal")
+            check(row["payee"] != laptop.account, "it paid the first account")
+            challenge = laptop.attempt("challenge", row["receipt"])
+            check(challenge.code == 1, f"challenging a kept receipt exits with {challenge.code}")
+
+        c.settle(laptop)
+        held, phone = laptop.held(), laptop.restored("phone")
+        # Both have sent their demands before either is in a block.
+        c.stall(True)
+        exits = [wallet.spawn("exit", "--force") for wallet in (laptop, phone)]
+        for running in exits:
+            next(line for line in running.stderr if b"waiting for" in line)
+        c.stall(False)
+        demanded = sorted(amounts(finish(it)["demanded"]).get("USDC", 0) for it in exits)
+        check(demanded == [0, held["USDC"]], f"of {show(held)}, the two demanded {demanded}")
+        return "each report was true"
+
+
+main(scenario)

@@ -1,10 +1,24 @@
-# A copied folder places an order again under a used request id
+# A copied folder made an order or an offer again under a used request id
 
-It is what remains of [a bug](known-8-copied-folder.md) that a model found by reading. Offers and replacements have it too.
+It is what remained of [a bug](known-8-copied-folder.md) that a model found by reading.
 
-**Cause.** An order's id is random, and nothing else ties it to its request id.
+**How it showed.** A folder was copied, and the original sold 1 ETH under a request id. A rerun from the copy sold another.
 
-**Open.** No fix was built. An order id that followed from the request id would find an order for as long as its exchange remembers it, which at peak is 100 s after it ends.
-Beyond that the first link's salt would have to carry the request id, and it has no bytes to spare: two orders on one note must not share a salt.
+**Cause.** An order's id was random, and nothing tied an order or an offer to its request id.
 
-**Test.** `tests/repro/copied_folder_orders_again.py` is expected to fail.
+**Fix.** The request id and the terms choose something that others keep.
+
+- For an order, that is the start of its id, which its exchange lists. The five bytes of the first link's salt that were random are now a masked hash of it. Two orders still never share a salt, as
+  they never share an id. A wallet keeps those five bytes for each traded order that it did not sign, so it finds the fills after the exchange has forgotten them.
+- For an offer, it is the keys of the empty note that its split spends. A nullifier settles once, so even two folders that race make one note. The second folder signs on that same note, for the time that is left.
+
+**Tests.** `tests/repro/copied_folder_orders_again.py`, and `copied_folder_trades_again.py` for orders that filled, were replaced, were cancelled or are forgotten, and for open and taken offers.
+
+**Cost.** An order with a request id asks each exchange for one page of ended orders, and an offer makes one look-up. A fill takes 40 more bytes in the history.
+With n traded orders of other folders, a new id is taken for a used one with a chance of 4n in 2^40.
+
+**Open.** An order that ended with no fill leaves no trace once its exchange has forgotten it, and one that rests on a silent exchange cannot be seen. Nor does an offer that could pay for no move leave any.
+`tests/repro/wallet_cannot_know.py` shows the first, and is expected to fail.
+
+**What would not do.** A move before each order would leave that trace, at a fee and a round trip for each. It would not show that the order was then placed, so a rerun could say `done` for one that never was.
+An offer's own salt has no room, as it holds the time at which the offer lapses.

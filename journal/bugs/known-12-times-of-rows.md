@@ -5,10 +5,14 @@ The outside checker in `tests/promises`, which a model wrote, found both kinds.
 | How it showed | Cause | Fix | Test in `tests/repro` |
 |---|---|---|---|
 | The fills of resting orders were 15 s early | Only the daemon asked the exchange when a fill was made. A command used the time at which the batch opened | Every command asks, for the fills that it has no time for | `fill_dated_by_its_batch.py` |
+| Fills of another device's ended orders had their batch's time, and no `order` | A wallet asked only about open orders | `history` asks the exchanges for ended ones when it has a new fill with no order | `copied_folder_trades_again.py` |
 | Rows were an hour wrong | A block took its time from the leading replica's clock | It takes the median of the replicas' clocks. Of two, it takes the one nearer to the chain's pace | `ledger_clock_misdates_rows.py` |
 
 The clocks ride on the replicas' existing calls about disk space. The ledger still says nothing of when a trade was made.
 
 **Cost.** Two more questions to the exchange for each order with new fills.
 
-**Open.** A taken offer has no exchange, and a restored wallet does not know its ended orders. Those rows keep their batch's time.
+**Open.** A taken offer has no exchange, and an exchange forgets old orders. Those rows keep their batch's time, as the manual says. `tests/repro/wallet_cannot_know.py` is expected to fail for an offer.
+
+**What would not do.** Only the taker knows when it took an offer, and its leg has no room to tell the maker. Its salt already holds that moment for its own devices, and which offer it took.
+A mask that the maker's phrase could undo is one that the taker does not have, and a public one would date the trade for everyone. A time in the receipt would show in a challenge, and need the operator to keep it for ever.

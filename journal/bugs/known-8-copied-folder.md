@@ -20,6 +20,8 @@ What is found is followed like the folder's own transaction, or its own payment 
 **Cost.** A folder keeps about 200 bytes for each payment of another folder's, and signs each such transaction again for each new id. A folder that is the only one keeps nothing.
 With n foreign withdrawals, a new id is taken for a used one with a chance of n in 2^40.
 
-**Open.** [Orders and offers](copied_folder_orders_again.md). A gateway can hide a withdrawal that is not final. A refusal is kept only by its own folder.
+[Orders and offers](copied_folder_orders_again.md) are found in other ways.
+
+**Open.** A gateway can hide a withdrawal that is not final. A refusal is kept only by its own folder.
 
 **What would not do.** The id could ride in the signature's nonce, where the key's holder can read it back without a search. That needs signing code of our own.

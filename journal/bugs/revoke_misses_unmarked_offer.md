@@ -8,5 +8,4 @@ A model that tested the release found it. `tests/repro/revoke_misses_unmarked_of
 
 **Cost.** A fee for each such note. With no FEE at all, `revoke` is refused, where it used to say that no offer is open.
 
-**Open.** An offer of nearly all of a wallet's FEE also stands on an unmarked note, and one can reuse a note that an interrupted order left. `revoke --all` ends both.
-`tests/repro/revoke_misses_offer_of_all_fee.py` is expected to fail.
+[Other offers had no mark either](revoke_misses_offer_of_all_fee.md).

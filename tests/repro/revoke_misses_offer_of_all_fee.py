@@ -9,7 +9,12 @@ def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 0) as c:
         laptop, taker = c.funded(laptop="2 FEE" if CONTROL else "1 FEE", taker="5 ETH 1 FEE")
         phone, file = laptop.restored("phone"), c.scratch / "offer.json"
-        laptop("offer", "--give", "0.9996", "FEE", "--get", 1, "ETH", "--out", file)
+        offer = lambda fee: ("offer", "--give", fee, "FEE", "--get", 1, "ETH", "--out", file)
+        made = laptop.attempt(*offer("0.9996"))
+        if made.code:
+            check(not CONTROL and "too few fee tokens" in made.message, made.message)
+            # The most that leaves the fee of a move.
+            laptop(*offer("0.9988"))
         revoked = phone.attempt("revoke")
         c.accepting()
         taken = taker.attempt("accept", file)

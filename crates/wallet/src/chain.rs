@@ -3,6 +3,7 @@
 use veil_api::exchange::{Chain, Flaw, LINKS_MAX, LimitOrder, OrderLink};
 use veil_protocol::{Breach, NoteKeys, Seed};
 
+use crate::mark::ChainTag;
 use crate::{Mark, OwnedNote, Rollup, slot_for};
 
 /// Signs `order` on `note`, to fill up to `links` times. Every successor follows from `seed`, so the
@@ -25,7 +26,19 @@ pub(crate) fn sign_links(
     rollup: &Rollup,
     note: &OwnedNote,
     order: LimitOrder,
+    links: (usize, Mark),
+) -> Result<(Chain, Vec<NoteKeys>), Flaw> {
+    sign_tagged(seed, rollup, note, order, links, rand::random())
+}
+
+/// [`sign_links`], with `tag` in the first salt. Two orders on one note must not have the same.
+pub(crate) fn sign_tagged(
+    seed: &Seed,
+    rollup: &Rollup,
+    note: &OwnedNote,
+    order: LimitOrder,
     (links, mark): (usize, Mark),
+    tag: ChainTag,
 ) -> Result<(Chain, Vec<NoteKeys>), Flaw> {
     let (flat_fee, (give, get)) = (rollup.flat_fee(), order.assets());
     let slot = |asset| slot_for(&note.balances, asset).ok_or(Breach::WrongSlot);
@@ -47,9 +60,10 @@ pub(crate) fn sign_links(
         let keys = successors.last().unwrap_or(&note.keys);
         let (head, terms) = (keys.head(origin), chain.terms(index, flat_fee)?);
         // Quotes share their keys, so only fresh salts keep one's links off another's notes.
-        let salt = match index == 0 || mark == Mark::Quote {
-            true => mark.salt(seed, &head.key),
-            false => mark.link_salt(seed, &head.key),
+        let salt = match (mark, index) {
+            (Mark::Quote, _) => mark.salt(seed, &head.key),
+            (_, 0) => mark.first_salt(seed, &head.key, tag),
+            _ => mark.link_salt(seed, &head.key),
         };
         let (order, next) = seed.order(rollup.chain(), kind, head, terms, salt);
         let pad = order.pad;

@@ -1,7 +1,7 @@
 //! Notes to self in the salt of a leg, which the ledger keeps and only the seed can read.
 //!
-//! A salt starts with a moment or random bytes, which make it differ between the orders on one key. The rest
-//! is a keyed hash of what the leg was for. To anyone else that looks just as random.
+//! A salt starts with a moment, an order's tag or random bytes, which make it differ between the orders on
+//! one key. The rest is a keyed hash of what the leg was for. To anyone else that looks just as random.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Kind, LimitOrder};
@@ -35,6 +35,9 @@ pub enum Mark {
 /// Stands for a request id in a salt, all but the moment of which it fills.
 pub type RequestTag = [u8; 5];
 
+/// Stands for an order's id in the salt of a chain's first link.
+pub(crate) type ChainTag = [u8; RANDOM_BYTES];
+
 impl Mark {
     /// The mark of a leg that takes `offer`.
     pub fn accepting(offer: &Offer<SealedLeg>) -> Self {
@@ -49,6 +52,20 @@ impl Mark {
     /// A fresh salt with this mark, for a leg that spends the note under `key`.
     pub fn salt(self, seed: &Seed, key: &PublicKey) -> Salt {
         self.stamped(seed, key, Salt(rand::random()))
+    }
+
+    /// The salt of the first link of a chain with this tag.
+    pub(crate) fn first_salt(self, seed: &Seed, key: &PublicKey, tag: ChainTag) -> Salt {
+        let [a, b, c, d, e] = masked_tag(seed, key, tag);
+        self.stamped(seed, key, Salt([a, b, c, d, e, 0, 0, 0]))
+    }
+
+    /// The tag of the chain that a fill's leg starts. `None` for a later link, a quote or an offer.
+    pub(crate) fn chain_in(seed: &Seed, key: &PublicKey, salt: &Salt) -> Option<ChainTag> {
+        let mark =
+            [Self::Order, Self::Immediate].into_iter().find(|it| it.is_on(seed, key, salt))?;
+        let [masked @ .., _, _, _] = salt.0;
+        (*salt != mark.link_salt(seed, key)).then(|| masked_tag(seed, key, masked))
     }
 
     /// The salt of a chain's link, other than its first. As nothing in it is random, the seed and
@@ -100,6 +117,12 @@ impl Mark {
     }
 }
 
+/// Masking and unmasking are one operation.
+fn masked_tag(seed: &Seed, key: &PublicKey, tag: ChainTag) -> ChainTag {
+    let mask = hash_of("veil/chain-mask", &(seed, key));
+    std::array::from_fn(|at| tag[at] ^ mask[at])
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -114,6 +137,11 @@ mod tests {
         assert!(!Mark::Offer.is_on(&seed(2), &key, &salt));
         assert!(!Mark::Offer.is_on(&seed(1), &other_key, &salt));
         assert!(Mark::Order.is_on(&seed(1), &key, &Mark::Order.link_salt(&seed(1), &key)));
+
+        let salt = Mark::Immediate.first_salt(&seed(1), &key, [9; 5]);
+        assert_eq!(Mark::chain_in(&seed(1), &key, &salt), Some([9; 5]));
+        assert_ne!(salt.0[..5], Mark::Immediate.first_salt(&seed(1), &other_key, [9; 5]).0[..5]);
+        assert_eq!(Mark::chain_in(&seed(1), &key, &Mark::Order.link_salt(&seed(1), &key)), None);
 
         let salt = Mark::Request([9; 5]).stamped(&seed(1), &key, Salt([7; 8]));
         assert_eq!((&salt.0[..3], Mark::request_in(&seed(1), &key, &salt)), (&[7; 3][..], [9; 5]));

@@ -66,7 +66,7 @@ impl Offer {
         let request = Request::Offer(OfferRequest { swap, lifetime_ms: self.expires, label });
         let command = self.naming.command(request, false);
         let is_free = is_free(&path, &mut wallet).await.map_err(unstarted)?;
-        if !is_free && !wallet.is_rerun(&command)? {
+        if !is_free && !wallet.has_begun_offer(&command).await? {
             return Err(self.occupied().into());
         }
 
@@ -76,7 +76,7 @@ impl Offer {
             if is_free {
                 let written = durable::write(&path, offer.to_text(&rollup).as_bytes());
                 written.context("the offer is made, but its file cannot be written")?;
-            } else if read_offer(&path, &rollup).ok().as_ref() != Some(offer) {
+            } else if !read_offer(&path, &rollup).is_ok_and(|held| is_the_same(&held, offer)) {
                 ensure!(self.naming.request_id.is_some(), self.occupied());
                 *text += &format!(
                     " {out} now holds something else. It was:\n{}",
@@ -137,6 +137,11 @@ impl Revoke {
         outcome::run(session, &mut wallet, self.naming.command(Request::Revoke(request), false))
             .await
     }
+}
+
+/// Two folders that run one request sign the same swap on one note.
+fn is_the_same(one: &veil_wallet::Offer, other: &veil_wallet::Offer) -> bool {
+    (one.nullifier, one.swap) == (other.nullifier, other.swap)
 }
 
 /// Whether writing to `path` would lose nothing: it is empty, or holds an offer that has ended.

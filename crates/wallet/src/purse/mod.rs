@@ -291,8 +291,19 @@ impl Purse {
         marks: [Option<Mark>; 2],
         expiry: Height,
     ) -> Result<(Outgoing, [PublicKey; 2]), PurseError> {
+        let blank = || empty_note(random_keys(rollup));
+        let to = step.to.map_or_else(blank, |index| self.notes()[index].clone());
+        self.move_into(rollup, (step, &to), marks, expiry)
+    }
+
+    fn move_into(
+        &mut self,
+        rollup: &Rollup,
+        (step, to): (&Move, &OwnedNote),
+        marks: [Option<Mark>; 2],
+        expiry: Height,
+    ) -> Result<(Outgoing, [PublicKey; 2]), PurseError> {
         let from = &self.notes()[step.from];
-        let to = &step.to.map_or_else(|| empty_note(rollup), |index| self.notes()[index].clone());
         let from_pays = Fee::new(step.from_pays).ok_or(Breach::FeeTooHigh)?;
         let to_pays = from_pays.rest_of(rollup.flat_fee()).ok_or(Breach::FeeTooHigh)?;
         let send = step.send.map(|(asset, amount)| Slot { asset, amount });
@@ -317,9 +328,12 @@ impl Purse {
     }
 }
 
-/// The note that a split spends. Recovery needs only its posted key, so its secrets are random.
-fn empty_note(rollup: &Rollup) -> OwnedNote {
-    let keys = NoteKeys::new(rollup.key_kind(), rand::random());
+fn random_keys(rollup: &Rollup) -> NoteKeys {
+    NoteKeys::new(rollup.key_kind(), rand::random())
+}
+
+/// The note that a split spends. Recovery needs only its posted key, so any secrets will do.
+fn empty_note(keys: NoteKeys) -> OwnedNote {
     OwnedNote { keys, origin: Nullifier(rand::random()), balances: Balances::EMPTY }
 }
 

@@ -1,8 +1,8 @@
 //! Giving an offer or order a note of its own, and taking such notes back.
 
-use veil_protocol::{Asset, Balances, Breach, Height, Nullifier, PublicKey};
+use veil_protocol::{Asset, Balances, Breach, Height, NoteKeys, Nullifier, PublicKey};
 
-use super::{Outgoing, Prepared, Purse, PurseError};
+use super::{Outgoing, Prepared, Purse, PurseError, empty_note, random_keys};
 use crate::planner::{Move, Need, Shortfall};
 use crate::{Mark, OwnedNote, Rollup};
 
@@ -15,6 +15,18 @@ impl Purse {
         rollup: &Rollup,
         need: Need,
         mark: Option<Mark>,
+        hidden: &[Nullifier],
+        expiry: Height,
+    ) -> Result<Prepared<PublicKey>, PurseError> {
+        self.isolate_with(rollup, need, (random_keys(rollup), mark), hidden, expiry)
+    }
+
+    /// [`Self::isolate`], whose split spends the empty note with the keys `blank`. Only one action can.
+    pub(crate) fn isolate_with(
+        &mut self,
+        rollup: &Rollup,
+        need: Need,
+        (blank, mark): (NoteKeys, Option<Mark>),
         hidden: &[Nullifier],
         expiry: Height,
     ) -> Result<Prepared<PublicKey>, PurseError> {
@@ -32,7 +44,8 @@ impl Purse {
         let with_split = Need { give: need.give, get: None, fee };
         let split = self.prepare(rollup, with_split, expiry, |purse, from| {
             let split = Move { from, to: None, send: need.give, from_pays };
-            let (action, [_, key]) = purse.make_move(rollup, &split, [None, mark], expiry)?;
+            let (action, [_, key]) =
+                purse.move_into(rollup, (&split, &empty_note(blank)), [None, mark], expiry)?;
             Ok((action, key))
         });
         self.or_any_note(rollup, split, need, expiry)

@@ -6,7 +6,9 @@ use veil_api::ledger::BatchHead;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
 use veil_protocol::Withdrawal;
-use veil_protocol::{DEADLINE_BLOCKS, Height, Origin, Receipt, ReceiptLeg};
+use veil_protocol::{
+    DEADLINE_BLOCKS, Height, Nullifier, Origin, PublicKey, Receipt, ReceiptLeg, Salt,
+};
 
 use crate::moment::Moment;
 use crate::recovery::Succession;
@@ -59,8 +61,21 @@ pub struct Entry {
     pub unix_ms: Option<u64>,
     /// When the owner signed it, if it was sent at once. Every device reads the same.
     pub(crate) signed: Option<Moment>,
-    /// It has settled, and is a fill of an order on some exchange.
-    pub(crate) is_fill: bool,
+    /// If it has settled, and is a fill of an order on some exchange.
+    pub(crate) link: Option<Link>,
+}
+
+/// What ties a fill to its order's other fills.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Link {
+    pub key: PublicKey,
+    pub salt: Salt,
+}
+
+impl Link {
+    pub fn of(&ScanLeg { key, salt, .. }: &ScanLeg) -> Self {
+        Self { key, salt }
+    }
 }
 
 /// An order on an exchange.
@@ -135,7 +150,7 @@ impl Entry {
             order: None,
             unix_ms: None,
             signed: None,
-            is_fill: false,
+            link: None,
         }
     }
 
@@ -163,11 +178,11 @@ impl History {
         event: Event,
         head: &BatchHead,
         signed: Option<Moment>,
-        is_fill: bool,
+        link: Option<Link>,
     ) {
         let (batch, block, height) = (Some(head.number), Some(head.included), Some(head.height));
         let entry =
-            Entry { batch, block, height, signed, is_fill, ..Entry::new(event, Status::Final) };
+            Entry { batch, block, height, signed, link, ..Entry::new(event, Status::Final) };
         self.recent.push(entry.judged());
     }
 
@@ -295,6 +310,13 @@ pub(super) struct Receipted {
     pub unix_ms: Option<u64>,
 }
 
+impl Receipted {
+    /// The one that its event is named after.
+    pub fn own_leg(&self) -> Option<&ScanLeg> {
+        self.legs.iter().find(|leg| Nullifier::of_key(&leg.key) == self.event.id)
+    }
+}
+
 /// The owner's notes that an action spends. They stay encoded, as making their keys again would be
 /// most of the work of loading a busy wallet.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -338,7 +360,7 @@ mod tests {
         let mut scanner = Scanner::new(&operator.rollup, vec![seed(1)], start);
         let mut history = History::default();
         for batch in &operator.batches {
-            scanner.scan(batch, |_, event| history.settled(event, &batch.head(), None, false));
+            scanner.scan(batch, |_, event| history.settled(event, &batch.head(), None, None));
         }
         history
     }

@@ -14,10 +14,10 @@ use crate::{Mark, OwnedNote};
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Exposure {
-    /// This directory split it off for an offer or order, and has signed none on it.
+    /// This directory split it off for an offer, and has signed none on it.
     Prepared,
-    /// Its key has been given out: by this directory, which knows whether that offer or order is
-    /// open, or for an order that never rests.
+    /// Its key has been given out, or is about to be: by this directory, which knows whether that offer
+    /// or order is open, or for an order that never rests.
     Shown,
     /// The ledger shows that it was made for an offer, and this directory did not make it.
     OfferedElsewhere,
@@ -71,7 +71,11 @@ impl Exposures {
         let spent: Vec<_> = receipt.promise.legs.iter().map(|leg| leg.nullifier).collect();
         self.spent_in(receipt.promise.batch, &spent);
         for note in held.filter(|note| spent.contains(&note.origin)) {
-            self.notes.entry(note.nullifier()).and_modify(|it| *it = Exposure::Prepared);
+            // Other devices would not look for an offer on a note that is marked for an order.
+            self.notes.entry(note.nullifier()).and_modify(|it| {
+                let is_for_offer = matches!(it, Exposure::OfferedElsewhere | Exposure::Prepared);
+                *it = if is_for_offer { Exposure::Prepared } else { Exposure::Shown };
+            });
         }
     }
 

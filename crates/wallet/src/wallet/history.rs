@@ -35,8 +35,9 @@ impl Wallet {
         last: usize,
         moves: bool,
     ) -> Result<View, Error> {
-        let view = self.sync_to_read().await?;
+        let mut view = self.sync_to_read().await?;
         if view.operator.is_ok() {
+            self.name_fills(&mut view).await?;
             self.fetch_receipts(last, moves).await?;
             self.save_progress()?;
         }
@@ -51,8 +52,10 @@ impl Wallet {
                 false if view.is_overdue(&held.receipt) => Status::Overdue,
                 false => Status::Receipted,
             };
-            let leg = held.legs.iter().find(|leg| Nullifier::of_key(&leg.key) == held.event.id);
-            Entry { signed: self.moment_of(&held.event, leg), ..Entry::promised(held, status) }
+            Entry {
+                signed: self.moment_of(&held.event, held.own_leg()),
+                ..Entry::promised(held, status)
+            }
         });
         // The exit of a note that a receipt has spent will pay nothing.
         let standing = self.state.receipted.iter().filter(|held| !held.disowned);

@@ -26,6 +26,7 @@ mod leaving;
 mod legacy;
 mod loading;
 mod notes;
+mod offered_elsewhere;
 mod offers;
 mod openings;
 mod orders;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use veil_api::gateway::Spend;
-use veil_protocol::{Breach, Lapse, PostedLeg, Receipt, Refusal};
+use veil_protocol::{Breach, Height, Lapse, NoteKeys, Nullifier, PostedLeg, Receipt, Refusal};
 
 use super::connection::ask;
 use super::exposure::Exposure;
@@ -11,8 +11,9 @@ use super::flight::explain_own;
 use super::receipts::unix_ms;
 use super::state::OpenOffer;
 use super::view::View;
-use super::{Error, OfferRequest, Wallet};
-use crate::{BadAnswer, Mark, Offer, OwnedNote, Purse};
+use super::{Error, OfferRequest, RequestId, Wallet};
+use crate::planner::Shortfall;
+use crate::{BadAnswer, Mark, Offer, OwnedNote, Prepared, Purse, PurseError};
 
 impl OpenOffer {
     /// Past its expiry an offer could be filled only late, and spending its note ends even that.
@@ -48,30 +49,85 @@ impl Wallet {
     pub(super) async fn offer(&mut self, request: &OfferRequest) -> Result<Offer, Error> {
         let mut view = self.sync_to_act().await?;
         self.require_operator(&mut view)?;
-        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
-        let need = request.swap.need(rollup.maker_fee())?;
-        // A second offer on a note would tell its holders that the two have one maker.
-        let is_fresh = |note: &_| self.state.exposures.of(note) == Some(Exposure::Prepared);
-        let hidden = view.notes().map(OwnedNote::nullifier).filter(|note| !is_fresh(note));
-        let (hidden, notes) = (Vec::from_iter(hidden), self.spendable(&view).await?);
-        let isolated = self
-            .plan(&notes, |purse| purse.isolate(&rollup, need, Some(Mark::Offer), &hidden, soon))?;
-        self.send(&mut view, isolated.moves).await.map_err(explain_own)?;
-
-        let note = view.notes().filter(|note| note.key() == isolated.then).cloned();
+        let id = self.intent().id.clone();
+        let split = self.split_for(id.as_ref(), request).await?;
+        if let Some(split) = &split
+            && self.may_back_offer(split, request)?
+        {
+            return self.offer_again(&view, request, split).await;
+        }
+        let id = id.as_ref().filter(|_| split.is_none());
+        let note = match self.note_for_offer(&mut view, request, id).await {
+            // Another folder may have run the same request at the same time.
+            Err(Error::SpentElsewhere) if id.is_some() => {
+                let split = self.split_for(id, request).await?.ok_or(Error::SpentElsewhere)?;
+                return self.offer_again(&view, request, &split).await;
+            }
+            note => note?,
+        };
         let lifetime = Duration::from_millis(request.lifetime_ms);
-        let expiry = rollup.expiry(view.height(), lifetime);
-        let timed = view.now().and_then(|now| {
-            let until = now.saturating_add(request.lifetime_ms.div_ceil(1000));
-            Some((until, Lapse::new(until, now)?))
-        });
-        let ((until, lapse), mut purse) = (timed.unzip(), Purse::new(self.seed.clone(), note));
-        let drafted = purse.draft_lapsing_offer(&rollup, request.swap, expiry, lapse)?.then.1;
-        let salt = drafted.leg.salt();
-        let offer = drafted.seal(&rollup)?;
-        self.state.signatures.add_leg(isolated.then, salt, expiry);
+        let expiry = self.rollup().expiry(view.height(), lifetime);
+        let until = view.now().map(|now| now.saturating_add(request.lifetime_ms.div_ceil(1000)));
+        let offer = self.sign_offer(&view, note, request, (expiry, until))?;
         self.begin_afresh();
         self.state.exposures.show(offer.nullifier);
+        Ok(offer)
+    }
+
+    /// Whether an offer may stand on `note` with no mark. Every device's `revoke` spends such notes.
+    pub(super) fn is_too_poor_to_mark(&self, note: &OwnedNote) -> bool {
+        let for_a_move = self.rollup().fee() + self.rollup().maker_fee().units().unsigned_abs();
+        let [fees, others @ ..] = note.balances.slots();
+        fees.amount < for_a_move && others.iter().any(|slot| slot.amount > 0)
+    }
+
+    /// Makes any moves that it takes. With a request `id`, the last is one that other folders can find.
+    async fn note_for_offer(
+        &mut self,
+        view: &mut View,
+        request: &OfferRequest,
+        id: Option<&RequestId>,
+    ) -> Result<OwnedNote, Error> {
+        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
+        let need = request.swap.need(rollup.maker_fee())?;
+        let material = id.map_or_else(rand::random, |id| self.blank_for(id, request));
+        let blank = NoteKeys::new(rollup.key_kind(), material);
+        // A second offer on a note would tell its holders that the two have one maker.
+        let is_fresh =
+            |note: &_| id.is_none() && self.state.exposures.of(note) == Some(Exposure::Prepared);
+        let hidden = view.notes().map(OwnedNote::nullifier).filter(|note| !is_fresh(note));
+        let (hidden, notes) = (Vec::from_iter(hidden), self.spendable(view).await?);
+        let (moves, note) = self.plan(&notes, |purse| {
+            let split = (blank.clone(), Some(Mark::Offer));
+            let Prepared { moves, then: key } =
+                purse.isolate_with(&rollup, need, split, &hidden, soon)?;
+            let note =
+                purse.notes().iter().find(|it| it.key() == key).ok_or(PurseError::NoSuchNote)?;
+            let is_marked =
+                note.origin == Nullifier::of_key(&blank.key()) || is_fresh(&note.nullifier());
+            let can_be_revoked = is_marked || self.is_too_poor_to_mark(note);
+            can_be_revoked.then(|| (moves, note.clone())).ok_or(Shortfall::Fees.into())
+        })?;
+        self.send(view, moves).await.map_err(explain_own)?;
+        Ok(note)
+    }
+
+    /// It ends at the `expiry` height, and after the Unix second `until`.
+    pub(super) fn sign_offer(
+        &mut self,
+        view: &View,
+        note: OwnedNote,
+        request: &OfferRequest,
+        (expiry, until): (Height, Option<u64>),
+    ) -> Result<Offer, Error> {
+        let timed =
+            until.zip(view.now()).and_then(|(until, now)| Some((until, Lapse::new(until, now)?)));
+        let (key, (until, lapse)) = (note.key(), timed.unzip());
+        let mut purse = Purse::new(self.seed.clone(), [note]);
+        let drafted = purse.draft_lapsing_offer(self.rollup(), request.swap, expiry, lapse)?.then.1;
+        let salt = drafted.leg.salt();
+        let offer = drafted.seal(self.rollup())?;
+        self.state.signatures.add_leg(key, salt, expiry);
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)
     }

@@ -269,7 +269,9 @@ impl Wallet {
     ) -> Option<Event> {
         let mut news = None;
         view.ahead.action(legs, withdrawal, None, &mut |_, event| news = Some(event));
-        self.witness(view.ahead.take_trail(), news.as_slice(), Some(receipt));
+        let trail = view.ahead.take_trail();
+        self.note_filled_elsewhere(&trail, news.as_slice());
+        self.witness(trail, news.as_slice(), Some(receipt));
         news
     }
 

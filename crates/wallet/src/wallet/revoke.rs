@@ -118,10 +118,11 @@ impl Wallet {
 
     fn to_revoke(&self, view: &View, request: &RevokeRequest) -> Vec<Nullifier> {
         let (intent, ordered) = (self.intent(), self.notes_in_orders(view));
-        let for_a_move = self.rollup().fee() + self.rollup().maker_fee().units().unsigned_abs();
-        let is_poor = |note: &OwnedNote| {
-            let [fees, others @ ..] = note.balances.slots();
-            fees.amount < for_a_move && others.iter().any(|slot| slot.amount > 0)
+        let maybe_ordered = self.sort(view).maybe_ordered;
+        let may_be_unmarked_offer = |note: &OwnedNote| {
+            self.is_too_poor_to_mark(note)
+                && !intent.has_spent(&note.origin)
+                && maybe_ordered.iter().all(|it| it.key() != note.key())
         };
         let is_doomed = |note: &&OwnedNote| {
             let is_listed = intent.offers.iter().any(|offer| offer.nullifier == note.nullifier());
@@ -130,11 +131,11 @@ impl Wallet {
                 RevokeRequest::Offer(_) => is_listed,
                 // A device puts an order on an offer's note only once the offer has ended.
                 RevokeRequest::Offers if ordered.contains(&note.nullifier()) => is_listed,
-                RevokeRequest::Offers => match exposure {
-                    Some(exposure) => is_listed || exposure == Exposure::OfferedElsewhere,
-                    // A device that cannot pay for a move signs its offer on such a note as it is.
-                    None => is_listed || (is_poor(note) && !intent.has_spent(&note.origin)),
-                },
+                RevokeRequest::Offers => {
+                    is_listed
+                        || exposure == Some(Exposure::OfferedElsewhere)
+                        || may_be_unmarked_offer(note)
+                }
                 RevokeRequest::Everything => {
                     !intent.has_spent(&note.origin)
                         || exposure.is_some()

@@ -16,6 +16,7 @@ use veil_protocol::{DEADLINE_BLOCKS, Nullifier};
 
 use super::awaiting::Goal;
 use super::connection::OPERATOR_PATIENCE;
+use super::entries::Link;
 use super::receipts::{is_due, keeps};
 use super::state::{Payout, Unconfirmed};
 use super::{Error, Notice, Wallet};
@@ -255,8 +256,9 @@ impl Wallet {
                 self.note_final_withdrawal(**leg, paid, excerpt.head.height);
             }
             let leg = legs.get(&event.id).copied();
-            let (signed, is_fill) = (self.moment_of(&event, leg), self.is_fill(&event, leg));
-            self.state.history.settled(event, &excerpt.head, signed, is_fill);
+            let (signed, fill) =
+                (self.moment_of(&event, leg), leg.filter(|_| self.is_fill(&event, leg)));
+            self.state.history.settled(event, &excerpt.head, signed, fill.map(Link::of));
         }
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {
             let is_new = |payout: &Payout| {
@@ -269,6 +271,7 @@ impl Wallet {
         self.close_receipts(excerpt, &events);
         self.state.history.mend(&trail);
         self.note_landed(&trail);
+        self.note_filled_elsewhere(&trail, &events);
         let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);
         trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));
         let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));

@@ -1,6 +1,6 @@
 //! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::guide::Attestation;
@@ -18,7 +18,7 @@ use super::intent::Intent;
 use super::leaving::Leaving;
 use super::orders::Tracked;
 use super::signed::Signatures;
-use crate::mark::RequestTag;
+use crate::mark::{ChainTag, RequestTag};
 use crate::{Offer, OwnedNote, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
@@ -59,7 +59,7 @@ pub(super) struct State {
     pub elsewhere: Elsewhere,
 }
 
-/// What other folders of the phrase have paid, perhaps under request ids.
+/// What other folders of the phrase have paid or ordered, perhaps under request ids.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Elsewhere {
     /// For each account, the first nonce that is neither this folder's nor listed, and a block before it.
@@ -67,6 +67,10 @@ pub(super) struct Elsewhere {
     /// The final ones, with their blocks.
     pub transactions: Vec<(Height, Transaction)>,
     pub withdrawals: BTreeMap<Nullifier, WithdrawnElsewhere>,
+    /// Of the orders that have traded.
+    pub chains: BTreeSet<ChainTag>,
+    /// The latest fill that no exchange knew the order of.
+    pub unnamed: Option<Nullifier>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -240,7 +240,7 @@ impl Wallet {
         Ok(())
     }
 
-    fn attribute_fills(&mut self) {
+    pub(super) fn attribute_fills(&mut self) {
         let fills = self.state.orders.iter().flat_map(|order| {
             let tag = OrderTag { id: order.id, market: order.terms.market };
             order.fills.iter().map(move |fill| (fill.spent, tag))

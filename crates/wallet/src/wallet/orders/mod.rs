@@ -2,6 +2,7 @@
 
 mod ahead;
 mod cancel;
+mod elsewhere;
 mod place;
 mod replace;
 mod tracked;

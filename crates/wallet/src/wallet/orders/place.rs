@@ -11,13 +11,14 @@ use veil_protocol::{Asset, Breach, Nullifier, Seed};
 
 use super::visits::within;
 use super::{Order, OrderState, Tracked, Venue};
+use crate::chain::sign_tagged;
 use crate::planner::Shortfall;
 use crate::purse::LINKS_FEW;
 use crate::wallet::flight::{ANSWER_PATIENCE, explain_own};
 use crate::wallet::notes::Notes;
 use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Limit, OrderRequest, Wallet};
-use crate::{Mark, OwnedNote, Purse, PurseError, Rollup, sign_chain};
+use crate::{Mark, OwnedNote, Purse, PurseError, Rollup};
 
 /// An exchange could hold even an immediate order back for as long as its signatures are good.
 const IMMEDIATE_LIFETIME_MS: u64 = 120_000;
@@ -41,6 +42,9 @@ impl Wallet {
                 self.check_switches(request.market)?;
             }
             let mut view = self.sync_to_act().await?;
+            if let Some(order) = self.placed_elsewhere(&mut view, &request).await? {
+                return Ok(order);
+            }
             let placed = match self.attempt()? {
                 Some(id) => Ok(id),
                 None => self.place_anew(&mut view, request).await,
@@ -162,8 +166,8 @@ impl Wallet {
         at_market: bool,
         (replaces, conditions): (Option<OrderId>, Conditions),
     ) -> Result<OrderId, Error> {
-        let id = OrderId(rand::random());
-        let (chain, notes) = self.sign(&backed)?;
+        let id = OrderId(self.next_order_number());
+        let (chain, notes) = self.sign(id, &backed)?;
         let order = Tracked::new(id, backed.order, Venue::of(client), OrderState::Sent);
         self.state.orders.push(Tracked { at_market, chains: vec![notes], ..order });
         self.intent_mut().attempts.push(id);
@@ -224,7 +228,7 @@ impl Wallet {
         let rest = LimitOrder { size: order.left(), ..order.terms };
         let notes = self.spendable(view).await?;
         let backed = self.back(view, &notes, |_| Ok(rest), links).await?;
-        let (chain, notes) = self.sign(&backed)?;
+        let (chain, notes) = self.sign(id, &backed)?;
         let order = self.tracked_mut(id).expect("its intent needs it");
         order.chains.push(notes);
         let before = std::mem::replace(&mut order.state, OrderState::Sent);
@@ -254,12 +258,16 @@ impl Wallet {
         self.save().and(result)
     }
 
-    fn sign(&mut self, backed: &Backed) -> Result<(Chain, Vec<Nullifier>), PurseError> {
-        let chain =
-            sign_chain(&self.seed, self.rollup(), &backed.note, backed.order, backed.links)?;
+    fn sign(
+        &mut self,
+        id: OrderId,
+        backed: &Backed,
+    ) -> Result<(Chain, Vec<Nullifier>), PurseError> {
+        let (links, tag) = ((backed.links, Mark::ordering(&backed.order)), self.chain_tag(id));
+        let (chain, _) =
+            sign_tagged(&self.seed, self.rollup(), &backed.note, backed.order, links, tag)?;
         let notes = notes_of(&self.seed, self.rollup(), &chain);
         let (key, salt) = (backed.note.key(), chain.links[0].salt);
-        let links = (backed.links, Mark::ordering(&backed.order));
         self.state.signatures.add_chain(key, salt, links, backed.order.expiry);
         self.state.exposures.show(backed.note.nullifier());
         Ok((chain, notes))

@@ -29,6 +29,9 @@ impl Wallet {
     ) -> Result<Order, Error> {
         let mut view = self.sync_to_act().await?;
         self.target_order(&mut view, request.order).await?;
+        if let Some(order) = self.replaced_elsewhere(&mut view, request).await? {
+            return Ok(order);
+        }
         let id = match self.attempt()? {
             Some(id) => id,
             None => self.replace_anew(&mut view, request).await?,

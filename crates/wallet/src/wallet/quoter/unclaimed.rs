@@ -58,7 +58,9 @@ impl Shared {
     fn unrecorded_fills(&self, wallet: &Wallet) -> Result<Vec<Entry>, Error> {
         let (history, since) = (&wallet.state.history, Some(self.held.lock().whole_before));
         let is_missing = |entry: &&Entry| {
-            entry.is_fill && entry.batch >= since && !self.record.lock().has(&entry.event.id, None)
+            entry.link.is_some()
+                && entry.batch >= since
+                && !self.record.lock().has(&entry.event.id, None)
         };
         let mut parts = Vec::new();
         let mut search = |entries: &[Entry]| {

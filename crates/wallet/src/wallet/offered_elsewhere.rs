@@ -1,0 +1,96 @@
+//! Finding the offer that another folder of the phrase has made under a request id.
+//!
+//! The request chooses the keys of the empty note that the offer's own is split into. So the operator
+//! takes only one such split, and shows it to every folder. Of the offers on its note, only one can be taken.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use veil_api::gateway::Spend;
+use veil_api::ledger::ScanLeg;
+use veil_protocol::{Balances, Height, KeyKind, NoteKeys, Nullifier, hash_of};
+
+use super::connection::ask;
+use super::receipts::in_ms;
+use super::view::View;
+use super::{Command, Error, OfferRequest, Request, RequestId, Wallet};
+use crate::moment::Moment;
+use crate::{BadAnswer, Offer, OwnedNote};
+
+/// The move that made an offer's note.
+pub(super) struct Split {
+    pub note: OwnedNote,
+    signed: Moment,
+    batch: u64,
+    height: Height,
+}
+
+impl Wallet {
+    /// Whether `command` is for an offer that any folder of the phrase has begun to make.
+    pub async fn has_begun_offer(&self, command: &Command) -> Result<bool, Error> {
+        let Request::Offer(request) = &command.request else { return Ok(false) };
+        Ok(self.is_rerun(command)? || self.split_for(command.id.as_ref(), request).await?.is_some())
+    }
+
+    /// What the keys of the request's empty note are made of. Its file may be elsewhere on another machine.
+    pub(super) fn blank_for(&self, id: &RequestId, request: &OfferRequest) -> [u8; 32] {
+        let terms = (request.swap, request.lifetime_ms);
+        hash_of("veil/request-offer", &(&self.seed, self.rollup().chain(), id, terms))
+    }
+
+    pub(super) async fn split_for(
+        &self,
+        id: Option<&RequestId>,
+        request: &OfferRequest,
+    ) -> Result<Option<Split>, Error> {
+        let Some(material) = id.map(|id| self.blank_for(id, request)) else { return Ok(None) };
+        let blanks = [KeyKind::Schnorr, KeyKind::Ed25519]
+            .map(|kind| Nullifier::of_key(&NoteKeys::new(kind, material).key()));
+        let spends = ask(self.connection.gateway()?.lookup(&blanks)).await?;
+        let Some(Spend::Action { receipt, posted }) = spends.into_iter().flatten().next() else {
+            return Ok(None);
+        };
+        let receipt = self.rollup().verify(receipt)?;
+        let leg = posted.legs().iter().find(|leg| blanks.contains(&leg.nullifier()));
+        let leg = leg.filter(|leg| receipt.promises(&leg.nullifier(), &leg.commitment));
+        let leg = ScanLeg::from(leg.ok_or(BadAnswer::WrongAction)?);
+        let made = OwnedNote::successor(&self.seed, self.rollup().chain(), &Balances::EMPTY, &leg);
+        Ok(Some(Split {
+            note: made.ok_or(BadAnswer::WrongAction)?.0,
+            signed: Moment::of(&self.seed, &leg.key, &leg.salt),
+            batch: receipt.promise.batch,
+            height: receipt.promise.height(),
+        }))
+    }
+
+    /// False if the running intent made `split` itself, and no offer of another folder's was taken on it.
+    pub(super) fn may_back_offer(
+        &self,
+        split: &Split,
+        request: &OfferRequest,
+    ) -> Result<bool, Error> {
+        Ok(!self.intent().has_spent(&split.note.origin)
+            || self.own_trades_since(split.batch)?.get(&split.note.nullifier())
+                == Some(&request.swap))
+    }
+
+    /// Signs on the note of `split`, spent or not, an offer whose life began with that move.
+    pub(super) async fn offer_again(
+        &mut self,
+        view: &View,
+        request: &OfferRequest,
+        split: &Split,
+    ) -> Result<Offer, Error> {
+        let (clock, block_time) =
+            (self.connection.ledger.clock().await?, self.rollup().genesis().block_time());
+        let opened = clock.time_of(split.height, block_time).unwrap_or(UNIX_EPOCH);
+        let now = view.now().ok_or(Error::NoGateway)?;
+        let began = (in_ms(split.signed.first_from(opened)) / 1000).min(now);
+        let until = began.saturating_add(request.lifetime_ms.div_ceil(1000));
+        let expiry = match until.checked_sub(now) {
+            Some(left) => self.rollup().expiry(view.height(), Duration::from_secs(left)),
+            None => split.height.min(view.height()).saturating_sub(1),
+        };
+        self.running.iter_mut().for_each(|running| running.repeated = true);
+        self.sign_offer(view, split.note.clone(), request, (expiry, Some(until)))
+    }
+}

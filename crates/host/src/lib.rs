@@ -9,15 +9,15 @@ mod connecting;
 mod schedule;
 mod simulated;
 mod socket;
+mod tcp;
 mod thread;
-mod waiting;
 mod workers;
 
 pub use connecting::{connect, listen};
 pub use schedule::run_promptly;
 pub use socket::{Accept, Listener, Socket};
+pub use tcp::TcpState;
 pub use thread::{Thread, blocking, give_way, thread, threads};
-pub use waiting::age_of_last_data;
 pub use workers::Workers;
 
 pub use crate::simulated::{Host, install, is_simulated, simulated_disk_bytes};

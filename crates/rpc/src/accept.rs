@@ -13,7 +13,7 @@ use tonic::transport::server::TcpConnectInfo;
 use veil_host::{Listener, Socket};
 
 use crate::clients::CONNECTIONS_PER_CLIENT;
-use crate::{Client, Clients};
+use crate::{CallersSocket, Client, Clients};
 
 /// Whatever the setting, it takes this many clients to use up a node's connections.
 const CLIENTS_TO_FILL: u64 = 4;
@@ -34,6 +34,7 @@ impl From<Listener> for Port {
 /// Who is at the other end of a connection. It counts against that client until this is dropped.
 pub(crate) struct Caller {
     pub addresses: TcpConnectInfo,
+    pub socket: Option<CallersSocket>,
     pub client: Arc<Client>,
     _place: Option<OwnedSemaphorePermit>,
 }
@@ -92,7 +93,8 @@ impl Door {
         // The node's own address is shared by a whole local cluster, or by all behind a local proxy.
         let place = (peer.ip() != own.ip()).then(|| client.open_stream()).transpose();
         let addresses = TcpConnectInfo { local_addr: Some(own), remote_addr: Some(peer) };
-        Ok(Caller { addresses, client, _place: place.map_err(full)? })
+        let socket = socket.descriptor().and_then(|fd| fd.try_into().ok()).map(CallersSocket);
+        Ok(Caller { addresses, socket, client, _place: place.map_err(full)? })
     }
 }
 

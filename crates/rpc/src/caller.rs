@@ -1,6 +1,7 @@
 //! Who is calling, by the certificate that it presented.
 
 use tonic::{Request, Status};
+use veil_host::TcpState;
 
 use crate::Fingerprint;
 use crate::role::Role;
@@ -27,6 +28,22 @@ pub fn caller_role<T>(request: &Request<T>) -> Option<Role> {
 /// Names the caller's certificate, if it has one.
 pub fn caller_certificate<T>(request: &Request<T>) -> Option<Fingerprint> {
     request.extensions().get::<Option<Certified>>()?.map(|certified| certified.1)
+}
+
+/// The socket that a call came over.
+#[derive(Clone, Copy)]
+pub struct CallersSocket(pub(crate) std::os::fd::RawFd);
+
+impl CallersSocket {
+    /// `None` in the simulator.
+    pub fn of<T>(request: &Request<T>) -> Option<Self> {
+        *request.extensions().get()?
+    }
+
+    /// It means nothing once the call has ended.
+    pub fn state(self) -> TcpState {
+        TcpState::of(self.0)
+    }
 }
 
 /// The role and the certificate that a connection's handshake has proved.

@@ -68,6 +68,7 @@ impl Server {
 
         let calls = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(caller.addresses.clone());
+            request.extensions_mut().insert(caller.socket);
             request.extensions_mut().insert(certified);
             request.extensions_mut().insert(binding);
             request.extensions_mut().insert(answers.clone());

@@ -60,7 +60,7 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
         let (routes, its, socket) = (routes.clone(), caller.clone(), stream.as_raw_fd());
         let service = service_fn(move |mut request: hyper::Request<_>| {
             // A cancel may have come and gone while the call waited for a daemon that was paused.
-            let waited = veil_host::age_of_last_data(socket);
+            let waited = veil_host::TcpState::of(socket).age_of_last_data;
             request
                 .extensions_mut()
                 .insert(Caller { arrived: Instant::now() - waited, ..its.clone() });

@@ -1,0 +1,46 @@
+//! What the kernel knows of a TCP socket.
+
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+/// All zeros where it is not known.
+#[derive(Clone, Copy, Default)]
+pub struct TcpState {
+    /// The last data reached the socket at least this long ago, even if its process was paused.
+    pub age_of_last_data: Duration,
+    /// Whether it has had to send its oldest packet again after a timeout, and still has no answer.
+    pub is_stalled: bool,
+}
+
+impl TcpState {
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "no library here wraps this call")]
+    pub fn of(fd: RawFd) -> Self {
+        /// The kernel counts in ticks, of at most this length.
+        const TICK_MS: u32 = 10;
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the struct is all integers, and the kernel writes no further than `size`.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            libc::getsockopt(
+                fd,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                (&raw mut info).cast(),
+                &mut size,
+            );
+            info
+        };
+        let age_ms = info.tcpi_last_data_recv.saturating_sub(TICK_MS);
+        Self {
+            age_of_last_data: Duration::from_millis(age_ms.into()),
+            is_stalled: info.tcpi_retransmits > 0,
+        }
+    }
+
+    /// Only Linux tells.
+    #[cfg(not(target_os = "linux"))]
+    pub fn of(_: RawFd) -> Self {
+        Self::default()
+    }
+}

@@ -12,7 +12,7 @@ use veil_api::building::proto::builder_server::BuilderServer;
 use veil_api::ledger::LedgerClient;
 use veil_disk::{Memory, owner};
 use veil_monitor::Monitor;
-use veil_node::{Custody, KeyKind};
+use veil_node::{Custody, DiskWatch, KeyKind};
 use veil_protocol::{DEADLINE_BLOCKS, Genesis, RollupState};
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
@@ -87,7 +87,8 @@ impl Builder {
         dirs.iter().try_for_each(|dir| owner::claim(dir, &owner))?;
         let (measured, disk_room) = watch::channel(usize::MAX);
         let reserve_bytes = setup.reserve_mib.saturating_mul(1 << 20);
-        let measuring = room::watch(dirs, reserve_bytes, measured);
+        let disks = DiskWatch::start(dirs.clone());
+        let measuring = room::watch(dirs, disks.clone(), reserve_bytes, measured);
         tokio::spawn(stop.clone().run_until_cancelled_owned(measuring));
         let (url, own) = match setup.placement {
             Placement::At(url) => (url.to_string(), None),
@@ -137,8 +138,16 @@ impl Builder {
         let built = stages.built.subscribe();
         let working = veil_host::thread("trees", stages.run(stop.clone()))?;
 
-        let service =
-            Service { pipeline, relay, opener, final_batches, has_trees, statuses, operator_keys };
+        let service = Service {
+            pipeline,
+            relay,
+            opener,
+            final_batches,
+            has_trees,
+            statuses,
+            operator_keys,
+            disks,
+        };
         let builder = Self { service, sequencers, disk_room, unsettled_bytes_max, built };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
@@ -167,7 +176,7 @@ impl Builder {
 
     /// The same, but for a sequencer.
     pub fn own_need(&self) -> Option<&'static str> {
-        self.service.waiting_for()
+        self.service.need()
     }
 
     fn report(&self, builder: u64, url: &str) -> BuilderReport {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use veil_disk::free_disk_bytes;
+use veil_node::DiskWatch;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Two nullifiers and two notes, with all that is derived from them and logged.
@@ -14,6 +15,7 @@ const BYTES_PER_ACTION: u64 = 512;
 /// Keeps `room` at the actions that fit in each of `dirs`, beside the reserve.
 pub async fn watch(
     dirs: [PathBuf; 2],
+    disks: DiskWatch,
     reserve_bytes: u64,
     room: watch::Sender<usize>,
 ) -> Infallible {
@@ -21,9 +23,9 @@ pub async fn watch(
         let dirs = dirs.clone();
         // A disk that cannot even be measured is not one to promise anything on.
         let measure = move || dirs.iter().map(|dir| free_disk_bytes(dir).unwrap_or(0)).min();
-        let free = veil_host::blocking(measure).await.ok().flatten().unwrap_or(0);
+        let free = disks.measure(measure).await.flatten().unwrap_or(0);
         let actions = (free.saturating_sub(reserve_bytes) / BYTES_PER_ACTION) as usize;
-        if room.send_replace(actions) > 0 && actions == 0 {
+        if room.send_replace(actions) > 0 && actions == 0 && !disks.hangs() {
             tracing::warn!("short of disk for the trees");
         }
         tokio::time::sleep(CHECK_INTERVAL).await;

@@ -7,7 +7,7 @@ use veil_api::building::proto::{
     BuilderStatus, ExcerptsRequest, FollowRequest, Nothing, OverviewReply, Piece, builder_server,
 };
 use veil_api::gateway::proto::{GuideReply, GuideRequest};
-use veil_node::{LedgerTip, SigningKeys};
+use veil_node::{DiskWatch, LedgerTip, SigningKeys};
 use veil_protocol::Encoded;
 use veil_rpc::{Role, require_role};
 use veil_settlement::Pipeline;
@@ -27,9 +27,15 @@ pub struct Service {
     pub has_trees: watch::Receiver<bool>,
     pub statuses: watch::Receiver<Option<LedgerTip>>,
     pub operator_keys: SigningKeys,
+    pub disks: DiskWatch,
 }
 
 impl Service {
+    /// Why it is not ready. With a hung disk it still settles what it has built.
+    pub fn need(&self) -> Option<&'static str> {
+        self.disks.hangs().then_some("its disk does not answer").or_else(|| self.waiting_for())
+    }
+
     /// Why it could not settle anything, if that is so.
     pub fn waiting_for(&self) -> Option<&'static str> {
         match self.statuses.borrow().as_ref().map(|it| self.operator_keys.get(&it.status.operator))
@@ -93,7 +99,7 @@ impl builder_server::Builder for Service {
 
     async fn status(&self, request: Request<Nothing>) -> Result<Response<BuilderStatus>, Status> {
         require_role(&request, CALLERS)?;
-        let waiting_for = self.waiting_for().unwrap_or_default().into();
+        let waiting_for = self.need().unwrap_or_default().into();
         Ok(Response::new(BuilderStatus { waiting_for, posts: self.pipeline.leads() }))
     }
 }

@@ -3,6 +3,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod custody;
+mod disk_watch;
 mod error;
 mod follower;
 mod serving;
@@ -11,6 +12,7 @@ mod signing_keys;
 pub use veil_api::custody::KeyKind;
 
 pub use crate::custody::Custody;
+pub use crate::disk_watch::DiskWatch;
 pub use crate::error::Error;
 pub use crate::follower::LedgerTip;
 pub use crate::serving::serve_beside;

@@ -1,24 +1,37 @@
 //! Watches the links that a leader needs, so that one that has lost any hands over.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use veil_api::ledger::LedgerClient;
 use veil_replication::{Need, Replica};
+use veil_rpc::CallersSocket;
 
 use crate::builders::Builders;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A link that was stalled at this many of the last 64 checks loses too many packets to be of use. One
+/// that is only slow or busy does not stall, so the verdict does not depend on who leads.
+const STALLS_MAX: u32 = 16;
+/// A gateway answers a ping after each quiet second, unless its own end has stalled.
+const QUIET_MAX: Duration = Duration::from_millis(1200);
 
 /// Counts the gateways, each of which keeps a stream open to every replica. Clones share the count.
 #[derive(Clone, Default)]
 pub struct Gateways(Arc<()>);
 
 impl Gateways {
-    /// One more counts until this is dropped.
-    pub fn count_in(&self) -> Weak<()> {
-        Arc::downgrade(&self.0)
+    /// One more counts until this is dropped, but not while its `socket` keeps stalling.
+    pub async fn count_in(self, socket: Option<CallersSocket>) -> Infallible {
+        let (mut _counted, mut stalls) = (Some(Arc::downgrade(&self.0)), 0u64);
+        let Some(socket) = socket else { return std::future::pending().await };
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let link = socket.state();
+            stalls = stalls << 1 | u64::from(link.is_stalled || link.age_of_last_data > QUIET_MAX);
+            _counted = (stalls.count_ones() < STALLS_MAX).then(|| Arc::downgrade(&self.0));
+        }
     }
 
     fn is_empty(&self) -> bool {

@@ -20,7 +20,7 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
         let mismatch = mismatch
             .filter(|it| matches!(it, Unavailable::BehindLedger | Unavailable::LedgerRolledBack));
         mismatch.map_or(Ok(()), |cause| Err(cause.to_string()))?;
-        checked.builder_need().map_or(Ok(()), |need| Err(format!("waiting for {need}")))
+        checked.settling_need().map_or(Ok(()), |need| Err(format!("waiting for {need}")))
     });
     monitor.sample(move |samples| {
         report_status(&node.status(), samples);

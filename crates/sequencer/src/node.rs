@@ -8,7 +8,7 @@ use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_builder::Builder;
 use veil_host::Workers;
 use veil_monitor::Counter;
-use veil_node::LedgerTip;
+use veil_node::{DiskWatch, LedgerTip};
 use veil_protocol::{ChainId, Height, Unavailable};
 use veil_replication::Replica;
 
@@ -34,6 +34,8 @@ pub struct Node {
     /// The one that runs inside it, once that has started.
     pub own_builder: OnceLock<Builder>,
     pub gateways: Gateways,
+    /// Those of its batches and its index. The replica watches its log.
+    pub disks: DiskWatch,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub history: watch::Receiver<Option<History>>,
     pub second_check: SecondCheck,
@@ -47,9 +49,12 @@ pub struct Node {
 }
 
 impl Node {
-    /// Why the builder inside it could not settle. A ledger that has yet to be heard does not count,
-    /// as that may be waiting for this node to be ready.
-    pub fn builder_need(&self) -> Option<String> {
+    /// Why it could not store a batch, or the builder inside it settle one. A ledger that has yet to be
+    /// heard does not count, as that may be waiting for this node to be ready.
+    pub fn settling_need(&self) -> Option<String> {
+        if self.disks.hangs() {
+            return Some("its disk, which does not answer".into());
+        }
         self.ledger.borrow().as_ref()?;
         Some(format!("its builder, as {}", self.own_builder.get()?.own_need()?))
     }
@@ -67,7 +72,7 @@ impl Node {
             waiting_for: replication
                 .waiting_for
                 .or_else(|| summary.is_none().then(|| "its state to be loaded".into()))
-                .or_else(|| self.builder_need()),
+                .or_else(|| self.settling_need()),
             refusing: summary.map_or(loading, |it| it.refusing.clone()),
             batches: BatchCounts {
                 sealed: summary.map(|it| it.sealed_batches),

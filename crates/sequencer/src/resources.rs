@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use veil_disk::{Memory, free_disk_bytes};
+use veil_node::DiskWatch;
 use veil_protocol::BATCH_ACTIONS_MAX;
 use veil_replication::{Need, Replica};
 
@@ -33,6 +34,7 @@ pub fn unstored_batches_max() -> usize {
 #[derive(Clone)]
 pub struct Resources {
     pub dirs: Vec<PathBuf>,
+    pub disks: DiskWatch,
     pub reserves: Reserves,
     pub summary: watch::Receiver<Option<Summary>>,
     pub history: watch::Receiver<Option<History>>,
@@ -77,7 +79,8 @@ impl Resources {
         let mut was_short = *refuse.borrow();
         loop {
             let resources = self.clone();
-            let found = veil_host::blocking(move || resources.shortage()).await.ok().flatten();
+            let found = self.disks.measure(move || resources.shortage()).await;
+            let found = found.unwrap_or(Some("a disk that answers"));
             match (was_short, found) {
                 (false, Some(resource)) => tracing::warn!("short of {resource}"),
                 (true, None) => tracing::info!("disk and memory are sufficient again"),
@@ -100,14 +103,15 @@ impl Resources {
 mod tests {
     use super::*;
 
-    #[test]
-    fn each_reserve_is_checked() {
+    #[tokio::test]
+    async fn each_reserve_is_checked() {
         let dir = tempfile::tempdir().unwrap();
         let shortage = |disk_mib, memory_mib| {
             let (summary, history) = (watch::channel(None).1, watch::channel(None).1);
             let reserves = Reserves { disk_mib, memory_mib };
             let (dirs, has_keys) = (vec![dir.path().into()], Arc::new(|| true));
-            Resources { dirs, reserves, summary, history, has_keys }.shortage()
+            Resources { dirs, disks: DiskWatch::start([]), reserves, summary, history, has_keys }
+                .shortage()
         };
         assert_eq!(shortage(1, 1), None);
         assert_eq!(shortage(u64::MAX, 1), Some("disk"));

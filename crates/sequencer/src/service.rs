@@ -92,6 +92,7 @@ impl Sequencer for Service {
         request: Request<Streaming<ParcelCopy>>,
     ) -> Result<Response<Self::ShelveStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
+        let counted = self.node.gateways.clone().count_in(veil_rpc::CallersSocket::of(&request));
         let node = self.node.clone();
         let shelving = request.into_inner().try_for_each_concurrent(AT_ONCE, move |copy| {
             let node = node.clone();
@@ -101,12 +102,12 @@ impl Sequencer for Service {
                 Ok(())
             }
         });
-        let ((ended, end), counted) = (mpsc::channel(1), self.node.gateways.count_in());
+        let (ended, end) = mpsc::channel(1);
         tokio::spawn(async move {
-            let _counted = counted;
             tokio::select! {
                 result = shelving => drop(ended.send(result.map(|()| Nothing {})).await),
                 () = ended.closed() => {}
+                never = counted => match never {},
             }
         });
         Ok(Response::new(ReceiverStream::new(end).boxed()))

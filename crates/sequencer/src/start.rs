@@ -12,7 +12,7 @@ use veil_api::ledger::LedgerClient;
 use veil_builder::{Builder, Building, Placement};
 use veil_disk::durable;
 use veil_host::Workers;
-use veil_node::{Custody, KeyKind, SigningKeys};
+use veil_node::{Custody, DiskWatch, KeyKind, SigningKeys};
 use veil_protocol::{Charter, Genesis, PublicKey, SigningKey};
 use veil_replication::Replica;
 use veil_settlement::ProofCheck;
@@ -114,7 +114,9 @@ pub async fn start(
     let replica =
         Replica::start(config.replication.clone(), &config.identity, &group, machine).await?;
 
+    let disks = DiskWatch::start([config.data_dir.clone(), config.nullifier_location().cache_dir]);
     let resources = Resources {
+        disks: disks.clone(),
         dirs: vec![config.data_dir.clone(), config.replication.data_dir.clone()],
         reserves: config.reserves,
         summary: core.summary.clone(),
@@ -169,6 +171,7 @@ pub async fn start(
         builders,
         own_builder: Default::default(),
         gateways,
+        disks,
         ledger: tip,
         history,
         workers,

@@ -15,7 +15,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 const LAG_MAX: Duration = Duration::from_secs(2);
 /// Or this long to have a proof that another has. Builders verify in turn, so each is often a little behind.
 const PROOF_LAG_MAX: Duration = Duration::from_secs(10);
-/// And one that has disk for fewer actions, which is more than a busy second brings.
+/// And one that has disk for fewer actions than a busy second brings, and for half of another's or less.
 const DISK_ROOM_MIN: u32 = 1 << 20;
 
 pub struct Roster<Way> {
@@ -149,6 +149,7 @@ impl<Way> Roster<Way> {
     fn ranked(&self, now: Instant) -> Vec<u64> {
         let working = || self.builders.iter().filter_map(|(id, it)| Some((*id, it, it.outlook?)));
         let most_slots = working().map(|(.., outlook)| outlook.slots()).max().unwrap_or(0);
+        let most_room = working().map(|(.., outlook)| outlook.disk_room).max().unwrap_or(0);
         let mut ranked: Vec<_> = working().collect();
         ranked.sort_by_key(|(id, heard, outlook)| {
             let fitness = [
@@ -159,7 +160,7 @@ impl<Way> Roster<Way> {
                 heard.in_proofs.is_within(PROOF_LAG_MAX, now),
                 2 * outlook.slots() > most_slots,
                 heard.in_batches.is_within(LAG_MAX, now),
-                outlook.disk_room >= DISK_ROOM_MIN,
+                outlook.disk_room >= DISK_ROOM_MIN || outlook.disk_room > most_room / 2,
             ];
             Reverse((fitness, self.chosen == Some(*id), heard.posting.posts, outlook.built))
         });
@@ -231,6 +232,15 @@ mod tests {
                 |_| first.map(|it| (1, it)).into_iter().chain([(2, outlook(0, 8))]).collect();
             assert_eq!(World::new().run(11, reports), Some(2));
         }
+    }
+
+    #[test]
+    fn among_builders_that_are_short_of_disk_the_lead_goes_to_one_with_far_more() {
+        let chosen = |rooms: [usize; 2]| {
+            let reports = |_| (1..).zip(rooms.map(|it| Some(outlook(0, 8)?.within(it)))).collect();
+            World::new().run(1, reports).unwrap()
+        };
+        assert_eq!([[0, 9000], [4000, 9000], [5000, 9000], [0, 0]].map(chosen), [2, 2, 1, 1]);
     }
 
     #[test]

@@ -17,4 +17,4 @@ If the task that hands over is itself stuck for eight leases, the leader stops i
 | Judge the link to the ledger by the age of the last block | In a stall, a member that has just started looks fresher than the leader |
 | Remember what a member lacked when it gave way | After three links were cut and mended in turn, no member would be left |
 
-It does not cover an exchange's leader that only traders cannot reach. The members would have to take strangers' word for that, and then anyone could move the lead.
+The same rule covers [a disk that hangs](bugs/hung_disk_gets_receipts.md), [a link that loses packets](bugs/leader_loses_packets_to_gateways.md) and [a port that only traders cannot reach](bugs/traders_cannot_reach_leader.md). Each is one more way to lack a need.

@@ -86,7 +86,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (lead, leads) = watch::channel(None);
     let checker = Checker::new(shared.clone(), operator.clone());
     let clients = Arc::new(Clients::new(config.limits));
-    let routes = replica.add_routes(Service { chain, group, clients, checker, leads }.routes());
+    let service = Service { chain, group, clients, checker, leads, replica: replica.clone() };
+    let routes = replica.add_routes(service.routes());
     let routes = custody.add_routes(routes);
     let member = Member {
         replica: replica.clone(),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::knocking::Unknocked;
+use crate::knocking::Port;
 use crate::needs::Lacks;
 use crate::standstill::Standstill;
 
@@ -50,7 +50,7 @@ pub(crate) struct Fitness {
     pub lacks: Lacks,
     /// When another member last called this one.
     pub called_at: Option<Instant>,
-    pub unknocked: Unknocked,
+    pub port: Port,
     pub standstill: Standstill,
     sampled_at: Option<Instant>,
     /// For syncing, committing, applying, and following the group.

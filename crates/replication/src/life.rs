@@ -50,7 +50,7 @@ impl Life {
             outcome = self.work(&node, damage, queued) => outcome,
             never = ask_around_while_leaderless(&node) => match never {},
             never = keep_calling_the_leader(&node) => match never {},
-            never = keep_knocking(&node.roster, node.config.member, &self.identity) => match never {},
+            never = keep_knocking(&node, &self.identity) => match never {},
         };
         stop(&node, outcome.is_ok() && !self.dropped.is_cancelled()).await;
         outcome.inspect_err(|error| tracing::error!(%error, "the replica stopped"))

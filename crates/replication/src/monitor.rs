@@ -130,8 +130,8 @@ impl<'a> Monitor<'a> {
             Need::Callers,
             leads && called_at.is_some_and(|it| it.elapsed() > patience),
         );
-        let is_unknocked = self.node.fitness.lock().unknocked.is_long();
-        self.node.set_lacking(Need::NewCallers, is_unknocked);
+        let is_shut = self.node.fitness.lock().port.is_shut(Instant::now());
+        self.node.set_lacking(Need::NewCallers, is_shut);
     }
 
     fn judge_headway(&self, metrics: &Metrics) {

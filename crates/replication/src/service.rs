@@ -55,7 +55,7 @@ impl Service {
         let caller = Caller::of(request.metadata()).filter(|it| self.node.roster.counts(*it));
         let (mut fitness, now) = (self.node.fitness.lock(), Instant::now());
         fitness.called_at = Some(now);
-        fitness.unknocked.note_call(now);
+        fitness.port.note_call(now);
         caller.ok_or_else(|| Status::failed_precondition("another machine has the caller's place"))
     }
 
@@ -195,7 +195,8 @@ impl Replication for Service {
 
     async fn knock(&self, request: Request<Frame>) -> Answer {
         self.require_role(&request)?;
-        self.node.fitness.lock().unknocked.note_knock();
+        let was_sent_clients = request.get_ref().open()?;
+        self.node.fitness.lock().port.note_knock(was_sent_clients, Instant::now());
         answer(&())
     }
 

@@ -3,6 +3,7 @@
 mod checks;
 mod greeting;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,15 +21,19 @@ use veil_api::exchange::{
     Request,
 };
 use veil_protocol::{ChainId, Encoded, Fee, PublicKey};
-use veil_rpc::{Binding, Client, Clients, Role, Unsent, require_role};
+use veil_replication::Replica;
+use veil_rpc::{Binding, CallersSocket, Client, Clients, Role, Unsent, require_role};
 
 pub use self::checks::Checker;
 use self::checks::{Checking, chain_of};
 pub use self::greeting::describe_group;
 use self::greeting::{announce_moves, signers};
+use crate::machine::Applied;
 use crate::outbox::{Messages, Outbox, ReplyTo};
 use crate::task::{Input, Lead};
 
+/// Any client answers the pings of each second.
+const HEARD_WITHIN: Duration = Duration::from_secs(2);
 const SIGN_IN_PATIENCE: Duration = Duration::from_secs(10);
 /// The cost of a stream's unanswered requests. Past it they are rejected.
 const WINDOW: usize = 16_384;
@@ -46,6 +51,7 @@ pub struct Service {
     pub clients: Arc<Clients>,
     pub checker: Arc<Checker>,
     pub leads: watch::Receiver<Option<Lead>>,
+    pub replica: Replica<Applied>,
 }
 
 struct Session {
@@ -70,10 +76,14 @@ impl Exchange for Service {
         let (counted, service) = (client.open_stream()?, self.clone());
         let (messages, stream) = mpsc::channel(2);
         let connection = (request.extensions().get().copied(), Unsent::of(&request)?);
+        self.replica.note_client();
+        let present = note_presence(self.replica.clone(), CallersSocket::of(&request));
         tokio::spawn(async move {
-            if let Err(status) =
-                service.serve(client, connection, request.into_inner(), &messages).await
-            {
+            let served = tokio::select! {
+                served = service.serve(client, connection, request.into_inner(), &messages) => served,
+                never = present => match never {},
+            };
+            if let Err(status) = served {
                 let _ = messages.send(Err(status)).await;
             }
             drop(counted);
@@ -198,6 +208,16 @@ impl Session {
         };
         reply_to(None).answer(Err(rejection));
         None
+    }
+}
+
+/// A stream that a firewall has cut stays open for a minute, and must not count meanwhile.
+async fn note_presence(replica: Replica<Applied>, socket: Option<CallersSocket>) -> Infallible {
+    loop {
+        sleep(HEARD_WITHIN).await;
+        if socket.is_none_or(|socket| socket.state().age_of_last_data < HEARD_WITHIN) {
+            replica.note_client();
+        }
     }
 }
 

@@ -6,8 +6,8 @@ A model that did not write the code found it on real processes. After sixteen re
 
 **Fix.** A read that has waited 3 s in which no other got a turn is answered as unavailable, and its caller asks the next replica. A line that is long but moves is left alone.
 
-**Test.** `a_read_is_sent_elsewhere_while_every_turn_is_held_by_one_that_hangs` in `veil-ledger`. The finder's script needs `bindfs`, so CI does not have it.
+A read that itself meets the hung disk, as a wiped builder's can, used to wait for a minute. It is now answered so after 10 s.
 
-**Cost.** Sixteen sound reads that all take over 3 s also send other callers on.
+**Tests.** `a_read_is_sent_elsewhere_while_every_turn_is_held_by_one_that_hangs` and `a_read_that_hangs_is_itself_sent_elsewhere` in `veil-ledger`. The finder's script needs `bindfs`, so CI does not have it.
 
-**What remains.** A node's read that itself meets the hung disk, as a wiped builder's can, waits for at least a minute before it turns to another replica.
+**Cost.** Sixteen sound reads that all take over 3 s also send other callers on. One that takes over 10 s is made again.

@@ -34,7 +34,7 @@ fn report(view: &View, samples: &mut Samples) {
     samples.counter("ledger_late_batches", "Final, and included too late", status.late_batches);
     samples.counter("ledger_posted_bytes", "Bytes of final posts", finalized.posted_bytes);
     samples.counter("ledger_posting_gas", "Gas of final posts", finalized.posting_gas);
-    let waiting = head.inbox_entries - head.rollup.inbox_cursor;
+    let waiting = if head.frozen { 0 } else { head.inbox_entries - head.rollup.inbox_cursor };
     samples.gauge("ledger_inbox_waiting", "Deposits and exits in no batch yet", waiting);
     samples.gauge("ledger_operator_funds", "Base units that can pay for posts", funds);
     samples.gauge("ledger_bond", "Base units left of the operator's bond", head.bond);

@@ -11,6 +11,8 @@ use tonic::Status;
 const READS_MAX: usize = 16;
 /// If none of that many ends in this time, a disk hangs, and the callers should ask another replica.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
+/// The same for one read. If the disk was only asleep, the next try finds it awake.
+const READ_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Turns {
     permits: Arc<Semaphore>,
@@ -30,11 +32,12 @@ impl Turns {
         let permit = tokio::select! {
             biased;
             permit = self.permits.clone().acquire_owned() => permit.expect("it is never closed"),
-            () = self.standstill() => return Err(Status::unavailable("this replica's reads hang")),
+            () = self.standstill() => return Err(hanging()),
         };
         self.begun.fetch_add(1, Relaxed);
         let done = veil_host::blocking(move || (work(), permit).0);
-        done.await.map_err(|crash| Status::unavailable(crash.to_string()))
+        let done = tokio::time::timeout(READ_TIME_MAX, done).await.map_err(|_| hanging())?;
+        done.map_err(|crash| Status::unavailable(crash.to_string()))
     }
 
     async fn standstill(&self) {
@@ -46,6 +49,10 @@ impl Turns {
             }
         }
     }
+}
+
+fn hanging() -> Status {
+    Status::unavailable("this replica's reads hang")
 }
 
 #[cfg(test)]
@@ -69,5 +76,12 @@ mod tests {
             assert!(read.await.unwrap());
         }
         assert_eq!(turns.run(|| 7).await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn a_read_that_hangs_is_itself_sent_elsewhere() {
+        let (_hold, held) = std::sync::mpsc::channel::<()>();
+        let refusal = Turns::new().run(move || held.recv_timeout(12 * READ_TIME_MAX)).await;
+        assert_eq!(refusal.unwrap_err().code(), tonic::Code::Unavailable);
     }
 }

@@ -77,7 +77,12 @@ fn settled(promise: &Promise, kept: Vec<Promise>, block: Height) -> ReceiptStand
 
 /// `headers` ends at the head, and reaches back past the last final block.
 fn unsettled(promise: &Promise, headers: &[Header]) -> ReceiptStanding {
-    let block = headers.iter().find(|it| it.rollup.batches > promise.batch).map(|it| it.height);
+    // As the ledger does, it goes by positions. A batch of the same number may be another.
+    let includes = |header: &Header| match promise.legs.first() {
+        Some(leg) => header.rollup.notes.leaves() > leg.position,
+        None => header.rollup.batches > promise.batch,
+    };
+    let block = headers.iter().find(|it| includes(it)).map(|it| it.height);
     let head = headers.last().map_or(0, |head| head.height);
     let finalized = headers.iter().rev().nth(FINALITY_DEPTH as usize);
     // Batches settle in order of height, and none is ever above the ledger's own.
@@ -90,13 +95,13 @@ fn unsettled(promise: &Promise, headers: &[Header]) -> ReceiptStanding {
     } else {
         ReceiptStatus::Receipted
     };
-    ReceiptStanding { status, block }
+    ReceiptStanding { status, block: block.filter(|_| status != ReceiptStatus::Broken) }
 }
 
 #[cfg(test)]
 mod tests {
     use veil_chain::{Hash, Limits};
-    use veil_protocol::RollupState;
+    use veil_protocol::{Digest, Nullifier, ReceiptLeg, RollupState};
 
     use super::ReceiptStatus::*;
     use super::*;
@@ -170,5 +175,16 @@ mod tests {
             assert_eq!([27, 28].map(|from| status_after(change, from)), [Broken, Receipted]);
         }
         assert_eq!(unsettled(&PROMISE, &headers(9, 99)).status, Broken);
+    }
+
+    #[test]
+    fn a_receipt_does_not_get_the_block_of_another_batch_with_its_number() {
+        let mut passed = headers(30, 20);
+        passed[19..].iter_mut().for_each(|it| it.rollup.height = 11);
+        assert_eq!(unsettled(&PROMISE, &passed), ReceiptStanding { status: Broken, block: None });
+
+        let (nullifier, commitment) = (Nullifier([0; Nullifier::BYTES]), Digest::ZERO);
+        let legs = vec![ReceiptLeg { nullifier, commitment, position: 1 << 20 }];
+        assert_eq!(unsettled(&Promise { legs, ..PROMISE }, &headers(30, 1)).block, None);
     }
 }

@@ -19,7 +19,7 @@ The page now shows the actions on the ledger, and no count of its own. It lost i
 
 ## What is left
 
-A proxy on the gateway's machine is a local caller, so it must not pass `/metrics`, or loopback must come off the list. Scrapes are still plain HTTP.
+An HTTP proxy on the gateway's machine is known by its headers. A bare tunnel there is a local caller, so loopback must then come off the list. Scrapes are still plain HTTP.
 
 ## Core dumps
 

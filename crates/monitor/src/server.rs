@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
-use axum::http::StatusCode;
-use axum::http::header::RETRY_AFTER;
+use axum::http::header::{CONNECTION, RETRY_AFTER};
+use axum::http::{Request, StatusCode, Version};
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, any};
 use hyper::server::conn::http1;
@@ -30,12 +30,18 @@ const BODY_BYTES_MAX: usize = 4 << 10;
 /// For a request's head to arrive, and again for its body and its answer.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const NOT_A_SCRAPER: &str = "add your address to `monitor.scrapers` in this node's node.toml\n";
+const NOT_A_SCRAPER: &str =
+    "add your address to `monitor.scrapers` in this node's node.toml, and ask through no proxy\n";
+const PROXY_HEADERS: [&str; 5] =
+    ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
 
 pub async fn serve(config: Config, pages: Router, metrics: MethodRouter) {
     let pages = pages.layer(DefaultBodyLimit::max(BODY_BYTES_MAX));
     let for_scrapers = pages.clone().route("/metrics", metrics);
-    let for_others = pages.route("/metrics", any((StatusCode::FORBIDDEN, NOT_A_SCRAPER)));
+    let for_others = match config.is_public {
+        true => for_scrapers.clone(),
+        false => pages.route("/metrics", any((StatusCode::FORBIDDEN, NOT_A_SCRAPER))),
+    };
     let clients = Clients::with_rate(config.requests_per_second, CONNECTIONS_PER_CLIENT);
     let mut listener = listen(config.listen).await;
     let (mut connections, descriptors) = (JoinSet::new(), Descriptors::for_connections());
@@ -51,10 +57,9 @@ pub async fn serve(config: Config, pages: Router, metrics: MethodRouter) {
             && let Ok(client) = clients.get(peer.ip(), Instant::now())
             && let Ok(place) = client.open_stream()
         {
-            let is_scraper =
-                config.is_public || config.scrapers.contains(&peer.ip().to_canonical());
+            let is_scraper = config.scrapers.contains(&peer.ip().to_canonical());
             let routes = if is_scraper { &for_scrapers } else { &for_others };
-            let conversation = converse(stream, client, routes.clone());
+            let conversation = converse(stream, client, [routes, &for_others].map(Router::clone));
             connections.spawn(async move { (conversation.await, place).0 });
         }
     }
@@ -74,13 +79,22 @@ async fn listen(address: SocketAddr) -> Listener {
     }
 }
 
+/// A proxy that publishes the page has a scraper's address, if it is on this machine. nginx adds no
+/// header by default, but asks HTTP/1.0 to close, which that does anyway.
+fn is_passed_on<T>(request: &Request<T>) -> bool {
+    let has = |name| request.headers().contains_key(name);
+    PROXY_HEADERS.into_iter().any(has)
+        || (request.version() == Version::HTTP_10 && has(CONNECTION.as_str()))
+}
+
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     client: Arc<Client>,
-    routes: Router,
+    routes: [Router; 2],
 ) {
-    let routes = TowerToHyperService::new(routes);
+    let [direct, passed_on] = routes.map(TowerToHyperService::new);
     let service = service_fn(|request| {
+        let routes = if is_passed_on(&request) { &passed_on } else { &direct };
         let answer = client.charge(1, Instant::now()).map(|()| routes.call(request));
         async move {
             Ok::<_, Infallible>(match answer {

@@ -101,3 +101,20 @@ async fn a_watcher_elsewhere_gets_no_metrics_until_it_is_a_scraper() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_proxy_on_this_machine_passes_on_the_pages_but_not_the_metrics() {
+    let config = Config::new(free_address());
+    let _monitor = Monitor::start(Some(config.clone()), &CancellationToken::new());
+    assert_eq!(ask(&config, "/metrics", None).await.0, 200);
+    for rest in ["1.0", "1.1\r\nX-Forwarded-For: 192.0.2.1", "1.1\r\nForwarded: for=192.0.2.1"] {
+        for (path, status) in [("/metrics", "403"), ("/health", "200")] {
+            let request = format!("GET {path} HTTP/{rest}\r\nConnection: close\r\n\r\n");
+            let (mut stream, mut reply) =
+                (TcpStream::connect(config.listen).await.unwrap(), String::new());
+            stream.write_all(request.as_bytes()).await.unwrap();
+            stream.read_to_string(&mut reply).await.unwrap();
+            assert_eq!(reply.split(' ').nth(1), Some(status), "{request}");
+        }
+    }
+}

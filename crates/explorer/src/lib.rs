@@ -55,13 +55,14 @@ const FILES: [(&str, &str, &str); 10] = [
 pub fn routes(
     genesis: Genesis,
     nodes: &[NodeUrl],
+    removed: &[String],
     identity: &Identity,
     answers: impl Fn() -> Answers + Send + Sync + 'static,
 ) -> Result<Router, veil_rpc::Error> {
     let explorer = Arc::new(Explorer {
         chain: genesis.rules().chain,
         genesis,
-        nodes: Nodes::new(nodes, identity)?,
+        nodes: Nodes::new(nodes, removed, identity)?,
         answers: Box::new(answers),
         latest: Mutex::default(),
         provers: Default::default(),

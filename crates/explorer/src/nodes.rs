@@ -9,6 +9,8 @@ use serde::Serialize;
 use tokio::time::timeout;
 use veil_api::exchange::proto::Group;
 use veil_api::exchange::proto::exchange_client::ExchangeClient;
+use veil_api::gateway::proto::SequencerStatusRequest;
+use veil_api::gateway::proto::gateway_client::GatewayClient;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::overview::Overview;
 use veil_api::sequencer::{SequencerClient, SequencerStatus};
@@ -40,6 +42,7 @@ enum Source {
     Ledger(LedgerClient),
     /// With the exchange that it last said it belongs to.
     Exchange(ExchangeClient<Channel>, Mutex<Option<Vec<u8>>>),
+    Gateway(GatewayClient<Channel>),
     /// Of other roles, the page shows only whether they answer.
     None,
 }
@@ -73,6 +76,8 @@ enum News {
     Ledger(LedgerNews),
     /// A leader's list of members, or `None` from any other member.
     Exchange(Option<Group>),
+    /// A gateway says that it can pass no trade on.
+    Outage,
 }
 
 /// What the nodes said.
@@ -87,8 +92,12 @@ pub struct Survey {
 }
 
 impl Nodes {
-    /// Nodes are named as in `veil cluster status`, by role and position.
-    pub fn new(urls: &[NodeUrl], identity: &Identity) -> Result<Self, veil_rpc::Error> {
+    /// Nodes are named as in `veil cluster status`, by role and position. No name is used again once it is `removed`.
+    pub fn new(
+        urls: &[NodeUrl],
+        removed: &[String],
+        identity: &Identity,
+    ) -> Result<Self, veil_rpc::Error> {
         let of_role = |role| Vec::from_iter(urls.iter().filter(|it| it.role() == role).cloned());
         let groups = [Role::Sequencer, Role::Ledger, Role::Exchange].map(of_role);
         let directories = groups.iter().map(|members| Directory::follow(members, None));
@@ -99,7 +108,9 @@ impl Nodes {
             let followed = _directories.iter().flat_map(Directory::routes);
             let route = followed.filter(|it| it.url().role() == role).nth(number).cloned();
             let route = route.unwrap_or_else(|| Route::new(url));
-            Node::connect(format!("{role}-{number}"), route, identity)
+            let names = (0..).map(|number| format!("{role}-{number}"));
+            let name = names.filter(|name| !removed.contains(name)).nth(number);
+            Node::connect(name.expect("they never end"), route, identity)
         };
         let nodes = Mutex::new(urls.iter().enumerate().map(node).collect::<Result<_, _>>()?);
         Ok(Self { identity: identity.clone(), nodes, _directories })
@@ -160,6 +171,7 @@ impl Node {
             Role::Ledger => {
                 Source::Ledger(LedgerClient::new(alone, None)?.with_patience(Duration::ZERO))
             }
+            Role::Gateway => Source::Gateway(GatewayClient::new(channel.clone())),
             _ => Source::None,
         };
         Ok(Arc::new(Self { name, route, url, channel, source }))
@@ -186,9 +198,10 @@ async fn ask(node: &Node) -> (Condition, Option<News>) {
         (Some(News::Sequencer(status, _)), _) if status.leader => Condition::Leader,
         (Some(News::Sequencer(status, _)), _) if status.waiting_for.is_some() => Condition::Waiting,
         (Some(News::Exchange(Some(_))), _) => Condition::Leader,
+        (Some(News::Outage), _) => Condition::Waiting,
         (Some(_), _) => Condition::Up,
         (None, _) if answers != Ok(true) => Condition::Down,
-        (None, Source::None) => Condition::Up,
+        (None, Source::None | Source::Gateway(_)) => Condition::Up,
         (None, _) => Condition::Waiting,
     };
     (condition, news)
@@ -218,6 +231,10 @@ impl Source {
                 let greeting = call.message().await.ok()??;
                 *exchange.lock() = Some(greeting.group.as_ref()?.exchange.to_vec());
                 Some(News::Exchange(greeting.group.filter(|_| !greeting.challenge.is_empty())))
+            }
+            Self::Gateway(gateway) => {
+                let status = gateway.clone().status(SequencerStatusRequest {}).await.ok()?;
+                (!status.get_ref().waiting_for.is_empty()).then_some(News::Outage)
             }
             Self::None => None,
         }

@@ -16,12 +16,20 @@ use veil_protocol::{
 
 use crate::outstanding::Parcel;
 use crate::reply::ReplyTo;
+use crate::waiting_line::FromClient;
 
 /// A decoded action, on its way to be checked.
 pub struct Arrival {
     pub action: Submission,
     pub resend: bool,
     pub reply_to: ReplyTo,
+    pub client: usize,
+}
+
+impl FromClient for Arrival {
+    fn client(&self) -> usize {
+        self.client
+    }
 }
 
 /// The key, with the rules that the leader last named.
@@ -174,7 +182,8 @@ mod tests {
         let (stream, _) = tokio::sync::mpsc::unbounded_channel();
         let reply_to = ReplyTo::new(0, Instant::now(), stream);
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
-        let parcel = checker.check(vec![Arrival { action, resend: true, reply_to }]).pop()?;
+        let parcel =
+            checker.check(vec![Arrival { action, resend: true, reply_to, client: 0 }]).pop()?;
         let rules: Rules = borsh::from_slice(&parcel.contents.rules).unwrap();
         let (request, _) = parcel.requests[0].as_ref().unwrap();
         Some((rules.version, Refusal::decode(&request.decline).unwrap()))
@@ -208,7 +217,7 @@ mod tests {
             let (stream, _) = tokio::sync::mpsc::unbounded_channel();
             let (action, reply_to) =
                 (Action::Swap { legs, first }, ReplyTo::new(0, Instant::now(), stream));
-            let arrivals = vec![Arrival { action, resend: true, reply_to }];
+            let arrivals = vec![Arrival { action, resend: true, reply_to, client: 0 }];
             let parcel = Checker::new(key.clone(), &terms).check(arrivals).remove(0);
             Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
         };
@@ -224,7 +233,9 @@ mod tests {
         let declined = |arrived| {
             let action = empty_fill(&genesis.rules(), Price { give: 0, get: 0 });
             let reply_to = ReplyTo::new(0, arrived, tokio::sync::mpsc::unbounded_channel().0);
-            let parcel = checker.check(vec![Arrival { action, resend: true, reply_to }]).remove(0);
+            let parcel = checker
+                .check(vec![Arrival { action, resend: true, reply_to, client: 0 }])
+                .remove(0);
             Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
         };
         let overloaded = Unavailable::Overloaded.retry_after(OVERLOAD_MEMORY);

@@ -30,4 +30,7 @@ pub struct Config {
     /// The ledger's replicas, the builders, the gateways and the exchanges. Only the web page uses them.
     #[serde(default)]
     pub peers: Vec<NodeUrl>,
+    /// The names that the page skips as it numbers those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed: Vec<String>,
 }

@@ -32,6 +32,13 @@ const VECTOR_ACTIONS: usize = 8;
 /// Handing this many to another thread and back takes about as long as checking them.
 const CHECKED_IN_PLACE_MAX: usize = 2;
 
+/// Why the gateway can pass nothing on, if that is so.
+pub type Outage = Option<&'static str>;
+
+const CUT_OFF: &str = "it cannot reach a sequencer with a quorum";
+const LACKS_KEY: &str = "the unsealing key has been replaced; copy the keys from this gateway's folder in \
+                         the cluster's directory";
+
 /// A client's message, less the actions that have their answer already.
 pub type Arrivals = Vec<Arrival>;
 
@@ -50,12 +57,12 @@ pub struct Forwarder {
     credit: Credit,
     link: Option<Link>,
     link_changed_at: Instant,
-    /// True while no leader has been reachable for longer than an election takes, or a key is missing.
-    outage: watch::Sender<bool>,
+    /// Set while no leader has been reachable for longer than an election takes, or a key is missing.
+    outage: watch::Sender<Outage>,
 }
 
 impl Forwarder {
-    pub fn new(key: watch::Receiver<UnsealingKey>, outage: watch::Sender<bool>) -> Self {
+    pub fn new(key: watch::Receiver<UnsealingKey>, outage: watch::Sender<Outage>) -> Self {
         let now = Instant::now();
         Self {
             key,
@@ -177,10 +184,7 @@ impl Forwarder {
         let key = self.key.borrow().clone();
         let terms = self.terms.as_ref().filter(|terms| key.opens(&terms.charter.sealing_key));
         if terms.is_none() && self.terms.is_some() {
-            tracing::error!(
-                "the unsealing key has been replaced; copy the keys from this gateway's folder in \
-                 the cluster's directory"
-            );
+            tracing::error!("{LACKS_KEY}");
         }
         self.checker = terms.map(|terms| Checker::new(key, terms).into());
     }
@@ -201,8 +205,9 @@ impl Forwarder {
         let is_cut_off = self.link.is_none() || silent_for > OUTAGE * 3 / 4;
         let cause = if is_cut_off { Unavailable::NoQuorum } else { Unavailable::Overloaded };
         let lacks_key = self.terms.is_some() && self.checker.is_none();
-        let outage = lacks_key || (self.link.is_none() && silent_for > OUTAGE);
-        if outage {
+        let lacks_link = self.link.is_none() && silent_for > OUTAGE;
+        let outage = lacks_key.then_some(LACKS_KEY).or(lacks_link.then_some(CUT_OFF));
+        if outage.is_some() {
             // It ends the streams, and what was left in line would come back as resends.
             let line = self.waiting_line.admit(self.waiting_line.len());
             line.into_iter().for_each(|it| it.reply_to.turn_away(cause, it.resend));

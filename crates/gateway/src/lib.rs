@@ -38,7 +38,7 @@ use veil_protocol::Genesis;
 use veil_rpc::Clients;
 
 pub use crate::config::Config;
-use crate::forwarder::Forwarder;
+use crate::forwarder::{Forwarder, Outage};
 use crate::service::Service;
 use crate::tally::Tally;
 
@@ -58,7 +58,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let rules = genesis.rules();
     let sequencer = SequencerClient::new(&config.sequencers, &config.identity)?;
     let (forwarder, arrivals) = mpsc::channel(QUEUED_MESSAGES);
-    let (cut_off, outage) = watch::channel(false);
+    let (cut_off, outage) = watch::channel(None);
     let forwarding = Forwarder::new(unsealing_key, cut_off).run(sequencer.clone(), arrivals);
     let forwarding = AbortOnDropHandle::new(tokio::spawn(forwarding));
     let service = Service {
@@ -85,7 +85,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
 fn start_monitor(config: &Config, genesis: Genesis, service: &Service) -> Result<Monitor, Error> {
     let (nodes, tally) = ([&config.sequencers[..], &config.peers].concat(), service.tally.clone());
-    let page = veil_explorer::routes(genesis, &nodes, &config.identity, move || tally.answers())?;
+    let answers = move || tally.answers();
+    let page = veil_explorer::routes(genesis, &nodes, &config.removed, &config.identity, answers)?;
     let monitor = Monitor::start_with(config.monitor.clone(), &service.shutdown, page);
     service.tally.report_to(&monitor);
     Ok(monitor)
@@ -95,14 +96,11 @@ fn start_monitor(config: &Config, genesis: Genesis, service: &Service) -> Result
 async fn become_ready(
     monitor: &Monitor,
     sequencer: SequencerClient,
-    outage: watch::Receiver<bool>,
+    outage: watch::Receiver<Outage>,
 ) -> Infallible {
     while !sequencer.status().await.is_ok_and(|status| status.leader) {
         tokio::time::sleep(LEADER_POLL).await;
     }
-    monitor.ready_when(move || match *outage.borrow() {
-        true => Err("cannot reach a sequencer with a quorum".into()),
-        false => Ok(()),
-    });
+    monitor.ready_when(move || outage.borrow().map_or(Ok(()), |cause| Err(cause.into())));
     std::future::pending().await
 }

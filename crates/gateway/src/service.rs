@@ -17,7 +17,7 @@ use veil_api::sequencer::SequencerClient;
 use veil_protocol::Note;
 use veil_rpc::{Clients, Unsent};
 
-use crate::forwarder::Arrivals;
+use crate::forwarder::{Arrivals, Outage};
 use crate::session::Session;
 use crate::tally::Tally;
 
@@ -36,7 +36,7 @@ pub struct Service {
     pub tally: Arc<Tally>,
     pub sequencer: SequencerClient,
     pub forwarder: mpsc::Sender<Arrivals>,
-    pub outage: watch::Receiver<bool>,
+    pub outage: watch::Receiver<Outage>,
     pub shutdown: CancellationToken,
 }
 
@@ -71,7 +71,7 @@ impl Gateway for Service {
         let client = self.clients.of(&request)?;
         let stream = client.open_stream()?;
         let outage = self.outage.clone();
-        if *outage.borrow() || self.shutdown.is_cancelled() {
+        if outage.borrow().is_some() || self.shutdown.is_cancelled() {
             return Err(out_of_service());
         }
         let parting = parting(outage, self.shutdown.clone());
@@ -139,13 +139,15 @@ impl Gateway for Service {
         request: Request<SequencerStatusRequest>,
     ) -> Result<Response<SequencerStatusReply>, Status> {
         self.charge(&request, 1)?;
-        Ok(Response::new(self.sequencer.status().await?.into()))
+        let mut status = self.sequencer.status().await?;
+        status.waiting_for = self.outage.borrow().map(String::from);
+        Ok(Response::new(status.into()))
     }
 }
 
 /// A gateway that is cut off sends its clients on, since another may still reach the leader.
-async fn parting(mut outage: watch::Receiver<bool>, shutdown: CancellationToken) {
-    shutdown.run_until_cancelled(outage.wait_for(|cut_off| *cut_off)).await;
+async fn parting(mut outage: watch::Receiver<Outage>, shutdown: CancellationToken) {
+    shutdown.run_until_cancelled(outage.wait_for(Option::is_some)).await;
     tokio::time::sleep(PARTING_TIME).await;
 }
 

@@ -83,13 +83,13 @@ impl Session {
             let advice = format!("send at most {MESSAGE_ITEMS_MAX} actions in one message");
             return Err(Status::invalid_argument(advice));
         }
-        let arrived = Instant::now();
+        let (arrived, client) = (Instant::now(), Arc::as_ptr(&self.client).addr());
         let within_rate = self.client.take(actions.len(), arrived);
         let mut arrivals = Vec::with_capacity(within_rate);
         for (index, SubmittedAction { id, action, resend }) in actions.into_iter().enumerate() {
             let reply_to = ReplyTo::new(id, arrived, to_self.clone());
             match (index < within_rate).then(|| Submission::decode(&action)) {
-                Some(Ok(action)) => arrivals.push(Arrival { action, resend, reply_to }),
+                Some(Ok(action)) => arrivals.push(Arrival { action, resend, reply_to, client }),
                 Some(Err(error)) => reply_to.refuse(error.into()),
                 None => reply_to.turn_away(Unavailable::RateLimited, resend),
             }

@@ -6,15 +6,23 @@
 //! stall, an election or one large message.
 //!
 //! A resend cannot be refused, and turning it away would only bring it back behind its descendants. So
-//! it keeps its place.
+//! it keeps its place. So do the actions of clients that have had little part in the overload.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use veil_api::limits::{ANSWER_TIME_MAX, BEAT, LINE_MAX, OUTAGE, OVERLOAD_MEMORY, PERIOD};
 
 /// A stall makes a line grow in the period that it falls in, and while credit is earned back.
 const GROWING_PERIODS: u32 = 4;
+
+/// A client is spared if another has this many times as much in line.
+const SPARED_BELOW: usize = 16;
+
+pub trait FromClient {
+    /// The same for all that one address sends.
+    fn client(&self) -> usize;
+}
 
 pub struct WaitingLine<T> {
     line: VecDeque<Waiting<T>>,
@@ -38,7 +46,7 @@ struct Growth {
     has_moved: bool,
 }
 
-impl<T> WaitingLine<T> {
+impl<T: FromClient> WaitingLine<T> {
     pub fn new(now: Instant) -> Self {
         let growth = Growth { periods: 0, start: now, length_at_start: 0, has_moved: false };
         Self { line: VecDeque::new(), growth, beat: 0, overloaded_until: now }
@@ -82,10 +90,24 @@ impl<T> WaitingLine<T> {
             return Vec::new();
         }
         self.overloaded_until = now + OVERLOAD_MEMORY;
-        let stays = |it: &Waiting<T>| it.is_resend && now + BEAT < it.since + ANSWER_TIME_MAX;
+        let spared = self.light_clients();
+        let stays = |it: &Waiting<T>| match it.is_resend {
+            true => now + BEAT < it.since + ANSWER_TIME_MAX,
+            false => now + BEAT < it.since + OUTAGE && spared.contains(&it.action.client()),
+        };
         let (staying, leaving): (_, VecDeque<_>) = self.line.drain(..).partition(stays);
         self.line = staying;
         leaving.into_iter().map(|waiting| waiting.action).collect()
+    }
+
+    /// None, if together they are much of the overload themselves.
+    fn light_clients(&self) -> BTreeSet<usize> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        self.line.iter().for_each(|it| *counts.entry(it.action.client()).or_default() += 1);
+        let most = counts.values().copied().max().unwrap_or(0);
+        counts.retain(|_, count| *count * SPARED_BELOW <= most);
+        let are_few = counts.values().sum::<usize>() <= self.line.len() / 4;
+        counts.into_keys().filter(|_| are_few).collect()
     }
 }
 
@@ -103,6 +125,18 @@ impl Growth {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl FromClient for u64 {
+        fn client(&self) -> usize {
+            0
+        }
+    }
+
+    impl FromClient for (usize, u64) {
+        fn client(&self) -> usize {
+            self.0
+        }
+    }
 
     #[derive(Default)]
     struct Run {
@@ -162,6 +196,22 @@ mod tests {
                 assert!(*at_onset <= 450 && later <= 400, "{at_onset}, then {later} at {offered}");
             }
         }
+    }
+
+    #[test]
+    fn one_clients_flood_gets_no_other_client_refused() {
+        let start = Instant::now();
+        let (mut line, mut waits) = (WaitingLine::new(start), Vec::new());
+        for milli in 0..10_000 {
+            let now = start + Duration::from_millis(milli);
+            for client in [0; 200].into_iter().chain([1, 1, 2 + milli as usize]) {
+                assert!(line.join(false, (client, milli), now).is_none());
+            }
+            let honest = line.admit(15).into_iter().filter(|(client, _)| *client > 0);
+            waits.extend(honest.map(|(_, since)| milli - since));
+            assert!(line.turn_away((milli / 400).into(), now).iter().all(|it| it.0 == 0));
+        }
+        assert!(waits.len() > 3 * 9500 && waits.iter().all(|wait| *wait <= 500));
     }
 
     #[test]

@@ -248,4 +248,13 @@ mod tests {
         drop(turns);
         assert!(flooder.turn(1).now_or_never().is_some());
     }
+
+    /// The provers of a default deployment carry 5,000 trades a second.
+    #[test]
+    #[should_panic(expected = "one client may use a whole cluster")]
+    fn the_default_rate_leaves_part_of_a_cluster_to_others() {
+        let (clients, now) = (Clients::new(ClientLimits::default()), Instant::now());
+        let in_a_second = get(&clients, "192.0.2.1", now).take(usize::MAX, now);
+        assert!(in_a_second < 5000, "one client may use a whole cluster");
+    }
 }

@@ -124,6 +124,7 @@ impl NodeFiles<'_> {
                 peers: [Role::Ledger, Role::Builder, Role::Gateway, Role::Exchange]
                     .map(|role| self.cluster.urls(role))
                     .concat(),
+                removed: self.cluster.manifest.removed.clone(),
             }),
             Role::Prover => {
                 let proof_cost = self.cluster.manifest.proof_cost;

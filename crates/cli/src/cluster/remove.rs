@@ -70,11 +70,12 @@ fn unlist_peers(cluster: &ClusterDir, removed: &[Node]) -> anyhow::Result<()> {
     for gateway in cluster.with_role(Role::Gateway) {
         let path = cluster.node_dir(gateway).join(CONFIG);
         let mut file: Table = settings::read(&path)?;
-        let peers = file.get_mut(gateway.role.name()).and_then(|config| config.get_mut("peers"));
-        if let Some(Value::Array(peers)) = peers
+        if let Some(Value::Table(config)) = file.get_mut(gateway.role.name())
+            && let Some(Value::Array(peers)) = config.get_mut("peers")
             && peers.iter().any(is_removed)
         {
             peers.retain(|peer| !is_removed(peer));
+            config.insert("removed".into(), cluster.manifest.removed.clone().into());
             settings::write(&path, &file)?;
         }
     }

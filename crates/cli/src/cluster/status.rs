@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Serialize, Serializer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use veil_api::gateway::GatewayClient;
@@ -180,15 +181,25 @@ fn lasting_cause(refusal: &Refusal, ledger: Option<&LedgerStatus>) -> Option<Str
 async fn gateway_need(url: &NodeUrl) -> Option<String> {
     let gateway = GatewayClient::new(std::slice::from_ref(url)).ok()?;
     match timeout(PATIENCE, gateway.status()).await {
-        Ok(Ok(status)) => match status.refusing? {
-            Refusal::Unavailable {
+        Ok(Ok(status)) => match status.refusing {
+            Some(Refusal::Unavailable {
                 cause: Unavailable::NoQuorum | Unavailable::Unreachable,
                 ..
-            } => Some("it reaches no leading sequencer".into()),
-            _ => None,
+            }) => Some("it reaches no leading sequencer".into()),
+            _ => status.waiting_for,
         },
         _ => Some("it does not answer yet".into()),
     }
+}
+
+/// A prover has only its HTTP port, and works on if it cannot get that. A paused one takes the call, and is silent.
+async fn prover_need(monitor: &str) -> Option<String> {
+    let ask = async {
+        let mut stream = TcpStream::connect(monitor).await?;
+        stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
+        stream.read_u8().await
+    };
+    timeout(PATIENCE, ask).await.is_err().then(|| "it does not answer yet".into())
 }
 
 /// Beyond its log, as for the builder inside it.
@@ -265,6 +276,7 @@ impl NodeStatus {
             }
             (Some(url), Role::Builder) if up => builder_state(url, &cluster.admin_identity()).await,
             (Some(url), Role::Gateway) if up => (false, gateway_need(url).await),
+            (_, Role::Prover) if up => (false, prover_need(&node.monitor).await),
             _ => (false, None),
         };
         let (data_dir, monitor) = (cluster.data_dir(node), node.monitor_url());

@@ -97,6 +97,7 @@ impl Cluster {
             limits: Default::default(),
             monitor: None,
             peers: Vec::new(),
+            removed: Vec::new(),
         };
         Self {
             gateway_configs: (0..2).map(gateway).collect(),

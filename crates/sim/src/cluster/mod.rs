@@ -200,6 +200,7 @@ impl Plan<'_> {
                 limits: Default::default(),
                 monitor: None,
                 peers: Vec::new(),
+                removed: Vec::new(),
             }),
             _ => {
                 let (proof_cost, slots) = (Duration::ZERO, 2.try_into().ok());

@@ -1,0 +1,14 @@
+# One client could saturate a cluster
+
+A model found it by reading. The default rate for one address is 200,000 actions a second, so that one load generator can test a cluster. Invalid actions cost their sender nothing.
+
+**Cause.** An overloaded gateway refused its whole line, whoever had filled it.
+
+**Fix.** It spares the clients that have a sixteenth as much in line as the largest. They are then at the front. If they hold over a quarter of the line together, the overload is everyone's, and none is spared.
+
+**Test.** `one_clients_flood_gets_no_other_client_refused` in `veil-gateway`. It was not run on real processes.
+
+**Cost.** Beside a flood, other clients wait for up to half a second.
+
+**Open.** Valid trades fill the provers' queue, which is one for all, as the sequencers do not know who sent an action. At 5,000 a second that costs 4 FEE a second. A lower default would refuse an exchange, which is one client too,
+and the documented load runs. `the_default_rate_leaves_part_of_a_cluster_to_others` in `veil-rpc` is expected to fail.

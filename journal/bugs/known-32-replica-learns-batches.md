@@ -6,4 +6,5 @@
 
 **Fix.** Builders keep their own copy of the final batches. [That entry](../operators-own-history.md) has the options and their costs.
 
-**Open.** A builder that is short of disk shows a replica a range of 256 batches.
+**Open.** A builder that is short of disk shows a replica a range of 256 batches. To hide what it lacks from replicas that may compare notes, it would have to read the whole chain for each look-up. Decoy windows are told apart once a look-up
+is repeated, and refusing would leave resends unknown. `a_short_disk_does_not_show_the_ledger_which_window_is_wanted` in `veil-builder` is expected to fail.

@@ -11,10 +11,15 @@ const JOBS_PER_CORE: f64 = 1.5;
 const JOBS_MIN: usize = 2;
 /// Jobs that get this much of a core each are not held back.
 const FULL_SHARE: f64 = 0.9;
+/// A deadline leaves time for proofs that take this much longer than was assumed.
+const SLOWNESS_BORNE: f64 = 2.0;
+const SLOWNESS_MAX: f64 = 100.0;
 
 pub(crate) struct Cores {
     jobs_max: usize,
     jobs: usize,
+    /// What fewer jobs cannot make up for.
+    slowness: f64,
     /// The window's start, and the process's CPU time by then.
     start: (Instant, Duration),
     /// The CPU time that the window's jobs could have used, up to `counted_to`.
@@ -28,6 +33,7 @@ impl Cores {
         Self {
             jobs_max: jobs,
             jobs,
+            slowness: 1.0,
             start: (now, cpu_time),
             wanted: Duration::ZERO,
             counted_to: now,
@@ -37,6 +43,12 @@ impl Cores {
     /// The most jobs that are worth running at once.
     pub fn jobs(&self) -> usize {
         self.jobs
+    }
+
+    /// The cost to claim for a proof of this `cpu_time`. So a share of a core counts within seconds, and not
+    /// only when the first proofs come in.
+    pub fn cost_of(&self, cpu_time: Duration) -> Duration {
+        cpu_time.mul_f64(self.slowness)
     }
 
     /// Takes note that `computing` jobs have been running since the last call.
@@ -53,6 +65,9 @@ impl Cores {
         } else if wanted < 1.0 || got >= wanted * FULL_SHARE {
             self.jobs = self.jobs_max.min(2 * self.jobs);
         }
+        let is_telling = span < LEASE && wanted >= FULL_SHARE;
+        let slowness = wanted.min(self.jobs as f64) / got / SLOWNESS_BORNE;
+        self.slowness = if is_telling { slowness.clamp(1.0, SLOWNESS_MAX) } else { 1.0 };
         (self.start, self.wanted) = ((now, cpu_time), Duration::ZERO);
     }
 }
@@ -77,5 +92,18 @@ mod tests {
         assert_eq!([(1, 1, 1), (1, 16, 16), (60, 16, 1)].map(&mut after), [24; 3]);
         assert_eq!([(1, 16, 4), (1, 6, 4), (1, 5, 4)].map(&mut after), [6; 3], "others share them");
         assert_eq!([(1, 6, 6), (1, 0, 0), (1, 0, 0)].map(&mut after), [12, 24, 24]);
+    }
+
+    #[test]
+    fn a_prover_with_a_small_share_of_a_core_claims_a_higher_cost() {
+        let (mut now, mut cpu_time) = (Instant::now(), Duration::ZERO);
+        let mut cores = Cores::new(1, now, cpu_time);
+        let after = |(seconds, computing, eighths): (u32, usize, u32)| {
+            (now, cpu_time) = (now + WINDOW * seconds, cpu_time + WINDOW * eighths / 8);
+            cores.note(computing, now, cpu_time);
+            cores.cost_of(Duration::from_secs(30)).as_secs()
+        };
+        let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 1), (1, 2, 1), (1, 0, 0), (60, 1, 1)];
+        assert_eq!(windows.map(after), [30, 30, 120, 240, 30, 30]);
     }
 }

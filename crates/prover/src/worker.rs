@@ -117,12 +117,13 @@ impl Worker {
     pub fn report(&self) -> proto::Report {
         let mut jobs = self.jobs.lock();
         jobs.meter_cores();
+        let cost = jobs.cores.as_ref().map_or(self.proof_cost, |it| it.cost_of(self.proof_cost));
         proto::Report {
             worker: self.id,
             name: self.name.clone(),
             slots: jobs.usable(self.slots) as u32,
             room: self.room_beside(&jobs) as u32,
-            proof_cost_ms: millis(self.proof_cost),
+            proof_cost_ms: millis(cost),
             working: JobId::to_wire(jobs.working.keys().copied()),
             finished: JobId::to_wire(jobs.finished.keys().copied()),
             stamp: None,

@@ -136,6 +136,14 @@ impl Provers {
         }
     }
 
+    /// Whether its proofs are not worth checking, even if it has never checked in.
+    pub fn is_barred(&self, now: Instant, worker: WorkerId) -> bool {
+        let since = self.get(worker).and_then(|prover| prover.barred_at);
+        since.is_some_and(|since| now - since < BAR)
+            || (!self.delivers(worker)
+                && Self::certificate_barred_at(&self.wrong, now, worker.certificate).is_some())
+    }
+
     /// One bad run may be one bad machine among copies of a folder. A second bars all that have
     /// not shown that they deliver, so that a new name is no way out.
     fn certificate_barred_at(
@@ -305,5 +313,17 @@ mod tests {
         assert!(provers.check_in(later, run(5), &named("")));
         assert!(!provers.check_in(start + BAR, run(4), &named("")));
         assert_eq!(may_work(&mut provers, later + BAR), [true; 4]);
+    }
+
+    #[test]
+    fn a_bar_also_covers_the_proofs_of_runs_that_never_check_in() {
+        let (mut provers, now) = (Provers::default(), Instant::now());
+        let runs = [0, 1, 2].map(|run| WorkerId { certificate: 1, run });
+        provers.check_in(now, runs[0], &Claims::default());
+        provers.bar(now, runs[0]);
+        assert_eq!(runs.map(|run| provers.is_barred(now, run)), [true, false, false]);
+        provers.bar(now, runs[1]);
+        assert_eq!(runs.map(|run| provers.is_barred(now, run)), [true; 3]);
+        assert_eq!(runs.map(|run| provers.is_barred(now + BAR, run)), [false; 3]);
     }
 }

@@ -125,7 +125,8 @@ impl Proving for Service {
         let job = JobId::try_from(job.unwrap_or_default())?;
         let statements = {
             let State { tracker, pending_proofs } = &*self.shared.state.lock();
-            pending_proofs.statements_of(&job).filter(|_| tracker.takes(worker, &job))
+            let is_barred = tracker.dispatcher.provers.is_barred(Instant::now(), worker);
+            pending_proofs.statements_of(&job).filter(|_| !is_barred && tracker.takes(worker, &job))
         };
         let Some(statements) = statements else { return Ok(Response::new(Default::default())) };
         let (verifier, operator) = (self.shared.setup.verifier, self.operator_key());

@@ -146,3 +146,11 @@ async fn a_request_that_spans_more_windows_than_the_disk_holds_is_answered() {
     let opened = Vec::from_iter(proven.into_iter().map(|it| it.open(600, &bench.root(600))));
     assert_eq!(opened, asked.map(|batch| Some(bench.expected(batch, &[0]))));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the ledger is asked for the window")]
+async fn a_short_disk_does_not_show_the_ledger_which_window_is_wanted() {
+    let mut bench = Bench::new(600, u64::MAX).await;
+    bench.prove(9, &[0], 600).await;
+    assert!(bench.follower.missed.try_recv().is_err(), "the ledger is asked for the window");
+}

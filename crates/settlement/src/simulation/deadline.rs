@@ -108,3 +108,46 @@ fn an_overload_keeps_no_inbox_entry_waiting_for_a_short_exit_delay() {
         assert!(wait_s <= delay_s, "{delay} blocks, {fault:?}: {wait_s} s");
     }
 }
+
+/// Of an overloaded pool. It goes on for long enough that every batch settles.
+fn assert_in_time(fault: Fault, outage_s: u64) {
+    let mut world = World::new(1, fault);
+    world.outage.end = world.outage.start + outage_s;
+    let rate = |second| if second < TRAFFIC_S { CAPACITY * 10 } else { 0 };
+    let wait = world.run_with(rate, 2 * TRAFFIC_S).longest_wait_s;
+    assert!(wait <= DEADLINE_S, "a receipt was late, after {wait} s");
+}
+
+/// A builder with an empty disk takes 2 s for each million trades.
+#[test]
+fn no_receipt_is_late_when_every_builder_loses_its_disk_after_90_million_trades() {
+    assert_in_time(Fault::NoBuilder, 2 * 90);
+}
+
+#[test]
+#[should_panic(expected = "a receipt was late")]
+fn no_receipt_is_late_when_every_builder_loses_its_disk_after_300_million_trades() {
+    assert_in_time(Fault::NoBuilder, 2 * 300);
+}
+
+#[test]
+#[should_panic(expected = "a receipt was late")]
+fn no_receipt_is_late_when_the_pool_stops_for_eight_minutes() {
+    assert_in_time(Fault::PoolStops, 480);
+}
+
+#[test]
+#[should_panic(expected = "a receipt was late")]
+fn no_receipt_is_late_when_the_pool_slows_to_a_fifth() {
+    assert_in_time(Fault::PoolCrawls, 0);
+}
+
+#[test]
+#[should_panic(expected = "an inbox entry was late")]
+fn a_starved_pool_keeps_no_inbox_entry_waiting_for_a_short_exit_delay() {
+    let mut world = World::new(1, Fault::PoolCrawls);
+    world.tracker = Tracker::new(world.start, Duration::from_secs(BLOCK_S), 39);
+    let rate = |second| if second < TRAFFIC_S { CAPACITY * 3 } else { 0 };
+    let wait_s = world.run_with(rate, 2 * TRAFFIC_S).longest_wait_s + BLOCK_S;
+    assert!(wait_s <= 39 * BLOCK_S, "an inbox entry was late, after {wait_s} s");
+}

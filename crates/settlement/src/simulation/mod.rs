@@ -60,6 +60,10 @@ enum Fault {
     LeaderChanges,
     /// Nobody finishes one batch until the outage ends.
     BatchSticks,
+    /// Nothing is admitted, proven or posted until the outage ends.
+    NoBuilder,
+    /// Every proof takes five times as long.
+    PoolCrawls,
 }
 
 struct World {
@@ -160,6 +164,10 @@ impl World {
         self.start + Duration::from_secs(self.second)
     }
 
+    fn lacks_builder(&self) -> bool {
+        self.fault == Fault::NoBuilder && self.outage.contains(&self.second)
+    }
+
     fn make_block(&mut self, reorg: bool) {
         let head = self.chain.len() - 1;
         let mut included = self.chain[head];
@@ -167,6 +175,8 @@ impl World {
             included = self.chain[head - 3];
             self.chain[head - 2..].fill(included);
             self.data[head - 2..].fill(BTreeSet::new());
+            self.data.push(BTreeSet::new());
+        } else if self.lacks_builder() {
             self.data.push(BTreeSet::new());
         } else {
             included = self.take_posts(included);
@@ -227,7 +237,8 @@ impl World {
         }
         let jobs = &mut self.workers[worker as usize];
         if self.fault == Fault::HalfThePoolLost && struck && worker < workers / 2
-            || self.fault == Fault::PoolStops && self.outage.contains(&second)
+            || matches!(self.fault, Fault::PoolStops | Fault::NoBuilder)
+                && self.outage.contains(&second)
         {
             return jobs.clear();
         }
@@ -269,7 +280,11 @@ impl World {
             } else {
                 (job.end - job.first).div_ceil(3)
             };
-            let slowness = if self.fault == Fault::PoolSlows && struck { 2 } else { 1 };
+            let slowness = match self.fault {
+                Fault::PoolSlows if struck => 2,
+                Fault::PoolCrawls if struck => 5,
+                _ => 1,
+            };
             jobs.insert(job, second + needs * slowness);
         }
     }
@@ -280,6 +295,7 @@ impl World {
             && self.outage.contains(&self.second.saturating_sub(2 * BLOCK_S));
         while trades > 0 {
             if stalled
+                || self.lacks_builder()
                 || self.gate.room(self.now(), &outlook, self.unbuilt.1 + self.open.0).is_err()
             {
                 self.refused_at.push(self.second);

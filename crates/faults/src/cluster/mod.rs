@@ -130,6 +130,14 @@ impl Cluster {
         Ok(SigningKey::from_bytes(&*keyfile::read(&self.dir.join("keys").join(name))?))
     }
 
+    /// A new prover's, for which no node runs.
+    pub fn stray_prover(&self, number: u64) -> Result<veil_rpc::Identity> {
+        let authority = veil_rpc::Authority::from_key_file(&self.dir.join("keys/authority.key"))?;
+        let name = format!("stray-{number}");
+        let identity = authority.issue(Role::Prover, &name, &self.dir.join(&name))?;
+        Ok(identity)
+    }
+
     /// The replica that leads in the highest term, if any says that it does.
     pub async fn leader(&self, role: Role) -> Option<&Node> {
         let replicas = self.with_role(role);

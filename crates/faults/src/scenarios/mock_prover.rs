@@ -13,7 +13,6 @@ use veil_api::proving::proto::{Delivery, Report};
 use veil_api::proving::{JobId, Task};
 use veil_proof::GroupProof;
 use veil_prover::{Builder, Engine};
-use veil_rpc::{Identity, Role};
 
 use crate::Scenario;
 use crate::cluster::Cluster;
@@ -24,7 +23,8 @@ const CALL_PATIENCE: Duration = Duration::from_secs(1);
 /// Enough to hold up one batch after another for a whole episode.
 const FROZEN_SLOTS: u32 = 8;
 
-pub(super) struct MockProver {
+pub(super) struct MockProver<'a> {
+    cluster: &'a Cluster,
     builders: Vec<Builder>,
     scenario: Scenario,
     block_time: Duration,
@@ -40,16 +40,12 @@ pub(super) struct MockProver {
     pub delivered: u32,
 }
 
-impl MockProver {
-    pub fn connect(cluster: &Cluster, scenario: Scenario, seed: u64) -> Result<Self> {
-        let identity = Identity::in_dir(&cluster.with_role(Role::Prover)[0].dir.join("keys"));
-        let urls = cluster.direct_urls(cluster.building_role());
+impl<'a> MockProver<'a> {
+    pub fn connect(cluster: &'a Cluster, scenario: Scenario, seed: u64) -> Result<Self> {
         let slots = if scenario == Scenario::FrozenProver { FROZEN_SLOTS } else { 1 };
         Ok(Self {
-            builders: urls
-                .iter()
-                .map(|url| Builder::new(&veil_rpc::Route::new(url), &identity))
-                .collect::<Result<_, _>>()?,
+            cluster,
+            builders: connect_anew(cluster, seed)?,
             scenario,
             block_time: cluster.genesis.block_time(),
             rng: StdRng::seed_from_u64(seed),
@@ -118,6 +114,10 @@ impl MockProver {
         };
         self.deliver(job, &wrong, all).await;
         self.restart();
+        // Two wrong proofs would bar its certificate for the rest of the episode.
+        if let Ok(builders) = connect_anew(self.cluster, self.report.worker) {
+            self.builders = builders;
+        }
         if self.scenario == Scenario::WrongProof {
             sleep(self.block_time).await;
         }
@@ -197,6 +197,14 @@ impl MockProver {
         }
         self.delivered += 1;
     }
+}
+
+/// With a certificate of its own, so that no honest prover shares its bar.
+fn connect_anew(cluster: &Cluster, run: u64) -> Result<Vec<Builder>> {
+    let (identity, urls) =
+        (cluster.stray_prover(run)?, cluster.direct_urls(cluster.building_role()));
+    let connect = |url| Builder::new(&veil_rpc::Route::new(url), &identity);
+    Ok(urls.iter().map(connect).collect::<Result<_, _>>()?)
 }
 
 /// The jobs that any builder grants.

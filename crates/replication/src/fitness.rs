@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::knocking::Port;
 use crate::needs::Lacks;
+use crate::port::Port;
 use crate::standstill::Standstill;
 
 /// What is older than this counts for a third of an average, or less.

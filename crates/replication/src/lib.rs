@@ -34,6 +34,7 @@ mod network;
 mod node;
 mod parting;
 mod peers;
+mod port;
 mod proposal;
 mod record;
 mod replica;

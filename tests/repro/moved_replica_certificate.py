@@ -37,6 +37,11 @@ def scenario():
                 f"the old machine of {name} can still call a sequencer",
             )
             until(lambda: is_answered(c, c.home(name) / "keys"), "a call with the new one", 60)
+        trust = lambda it: (path := c.home(it) / "keys/trust").exists() and path.read_bytes()
+        check(
+            within(60, lambda: trust("prover-0") == trust("sequencer-0")),
+            "the prover has not learned of the revocations",
+        )
         alice, bob = c.funded(alice="5 ETH 1 FEE", bob="1000 USDC 1 FEE")
         sell, buy = ((side, 1, "ETH/USDC", "--price", 200) for side in ("sell", "buy"))
         until(lambda: not alice.attempt(*sell).code, "an order after the moves", 120, 1)

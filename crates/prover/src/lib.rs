@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use veil_api::proving::SLOTS_MAX;
 use veil_monitor::Monitor;
+use veil_node::Custody;
 use veil_rpc::{Identity, NodeUrl};
 
 pub use crate::builder::Builder;
@@ -42,6 +43,9 @@ pub struct Config {
     pub identity: Identity,
     /// They tell which builders there are.
     pub sequencers: Vec<NodeUrl>,
+    /// They tell which certificates are revoked.
+    #[serde(default)]
+    pub ledgers: Vec<NodeUrl>,
     /// CPU time that 2,000 actions are topped up to, with their share of their group's proof.
     #[serde(with = "humantime_serde")]
     pub proof_cost: Duration,
@@ -52,7 +56,7 @@ pub struct Config {
 }
 
 /// Works for the builders until `shutdown`.
-pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), veil_rpc::Error> {
+pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), veil_node::Error> {
     run_with(config, Engine::REAL, shutdown).await
 }
 
@@ -61,7 +65,14 @@ pub async fn run_with(
     config: Config,
     engine: Engine,
     shutdown: CancellationToken,
-) -> Result<(), veil_rpc::Error> {
+) -> Result<(), veil_node::Error> {
+    let _following = match &config.ledgers[..] {
+        [] => {
+            tracing::warn!("revoked nodes can still give it jobs; add `ledgers` to its node.toml");
+            None
+        }
+        ledgers => Some(Custody::new(&config.identity, ledgers)?),
+    };
     let slots = config.slots.map_or_else(slots_for_machine, NonZeroUsize::get).min(SLOTS_MAX);
     let worker = Arc::new(Worker::new(config.name, slots, config.proof_cost, engine.uses_cores));
     let builders = Arc::new(Builders::new(&config.sequencers, config.identity, worker.clone())?);

@@ -132,6 +132,7 @@ impl NodeFiles<'_> {
                     name: self.node.name.clone(),
                     identity,
                     sequencers,
+                    ledgers: self.cluster.urls(Role::Ledger),
                     proof_cost,
                     slots,
                     monitor,

@@ -89,7 +89,7 @@ impl ClusterDir {
                     durable::remove(&path)?;
                 }
             }
-            Role::Exchange => drop(config.insert("ledgers".into(), ledgers)),
+            Role::Exchange | Role::Prover => drop(config.insert("ledgers".into(), ledgers)),
             _ => return Ok(()),
         }
         settings::write(&folder.join(CONFIG), &file)

@@ -129,6 +129,7 @@ impl Cluster {
         let config = veil_prover::Config {
             identity: self.authority.identity(Role::Prover),
             sequencers: self.sequencer_urls().to_vec(),
+            ledgers: Vec::new(),
             proof_cost: Duration::ZERO,
             slots: Some(2.try_into().unwrap()),
             name: "prover".into(),

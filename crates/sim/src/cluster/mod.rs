@@ -208,6 +208,7 @@ impl Plan<'_> {
                     name,
                     identity,
                     sequencers,
+                    ledgers: Vec::new(),
                     proof_cost,
                     slots,
                     monitor: None,

@@ -28,14 +28,21 @@ If you have the sequencers' latest data anywhere, start them on that instead.";
 const LEDGER_ROLLED_BACK: &str = "the ledger has lost final blocks that the sequencers have seen, and \
 no rebuild can cure that; start the ledger on its latest data";
 
-/// A local cluster's stopped nodes are started first, with the program `veil`.
+/// Once it is confirmed, a local cluster's stopped nodes are started first, with the program `veil`.
 pub async fn rebuild(
     cluster: &ClusterDir,
     veil: &Path,
     is_confirmed: bool,
     output: Output,
 ) -> anyhow::Result<()> {
-    if cluster.is_local() {
+    if cluster.is_local() && !is_confirmed {
+        for role in [Role::Ledger, Role::Sequencer] {
+            ensure!(
+                cluster.with_role(role).any(|node| cluster.pid(node).is_some()),
+                "no {role} is running, so none can be asked; start each with `veil cluster start NAME`"
+            );
+        }
+    } else if cluster.is_local() {
         cluster.upgrade()?;
         let starts = cluster.nodes().iter().map(|node| cluster.start(veil, node, true));
         futures::future::try_join_all(starts).await?;

@@ -29,6 +29,19 @@ fn wipe(cluster: &Cluster, name: &str) {
 
 /// Without `--yes` it only says what it would give up.
 fn rebuild(cluster: &Cluster) {
+    let stopped = || {
+        let status = cluster.json("cluster status");
+        let nodes = status["nodes"].as_array().unwrap().iter().filter(|it| it["up"] == false);
+        Vec::from_iter(nodes.map(|it| it["name"].as_str().unwrap().to_owned()))
+    };
+    let before = stopped();
+    if SEQUENCERS.iter().all(|name| before.iter().any(|it| it == name)) {
+        let message = stderr(&cluster.run("cluster rebuild", ""));
+        assert!(message.contains("none can be asked") && stopped() == before, "{message}");
+    }
+    for name in before {
+        cluster.json(&format!("cluster start {name}"));
+    }
     let unconfirmed = eventually("the sequencers to need a rebuild", || {
         Some(cluster.run("cluster rebuild", "")).filter(|it| !it.status.success())
     });

@@ -6,7 +6,7 @@
 
 **Cause.** The move copied the certificate, so it could not be revoked without the new machine's.
 
-**Fix.** `cluster replace` issues a new one, and leaves signed revocations of all the earlier ones in the folder. The replica sends them to the ledger when it starts.
+**Fix.** `cluster replace` issues a new one, and leaves signed revocations of all the earlier ones in the folder. The replica sends them to the ledger once it has caught up.
 Under the fourth rules such a decree is good at any revision of the charter.
 
 A prover on another machine takes no calls, so `rotate-key authority` still cannot renew its certificate, and now says so. That gives a thief of the authority nothing, and `cluster remove` revokes it.
@@ -19,7 +19,6 @@ A prover on another machine takes no calls, so `rotate-key authority` still cann
 reads the charter with no certificate every 5 s, and stops if its own is revoked (`moved_machine_runs_on`). And the command signed with the newest keys in the files, which after an interrupted rotation
 do not govern. It now asks the ledger, and warns if that does not answer (`move_after_failed_governor_rotation`).
 
-**Open, by reading.** A replica sends the revocations at its start, before its group has accepted it. So the folder of a move that was undone, if someone starts it later, stops the member that stayed.
-Copying the latest folder to that member's machine mends it. The revocations should wait until the replica has joined.
+It also [revoked too early](undone_move_revokes.md), and [not at all at the same address](replace_same_address.md). And [provers never heard](provers_miss_revocations.md).
 
 **Rejected.** Revoking in the command itself. It cuts a working member off before its successor exists, turns a mistyped move into an outage, and needs a ledger that the move may be meant to bring back.

@@ -2,6 +2,7 @@ use std::{collections::HashSet, path::PathBuf, time::Duration};
 
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 use veil_rpc::{Member, NodeUrl};
 
 use crate::Error;
@@ -30,6 +31,9 @@ pub struct Config {
     /// Timings and sizes.
     #[serde(default)]
     pub tuning: Tuning,
+    /// Cancelled once the group has taken this member in, and it has caught up.
+    #[serde(skip)]
+    pub caught_up: CancellationToken,
 }
 
 /// Timings and sizes. The defaults suit round trips of up to about 50 ms.
@@ -80,8 +84,8 @@ impl Tuning {
 impl Config {
     /// Member number `member` of `members`, with default tuning.
     pub fn new(data_dir: PathBuf, members: Vec<NodeUrl>, member: usize) -> Self {
-        let (former_addresses, tuning) = Default::default();
-        Self { data_dir, members, former_addresses, member, trust_disk: false, tuning }
+        let (former_addresses, tuning, caught_up) = Default::default();
+        Self { data_dir, members, former_addresses, member, trust_disk: false, tuning, caught_up }
     }
 
     /// Each member, with the addresses that it has had.

@@ -90,6 +90,7 @@ impl<'a> Join<'a> {
         let mut standing = self.node.standing.lock();
         (standing.condition, standing.waiting_for) = (Condition::Current, None);
         self.node.leadership.send_modify(|leadership| leadership.ready = true);
+        self.node.config.caught_up.cancel();
         tracing::info!("caught up with the group");
         Ok(())
     }

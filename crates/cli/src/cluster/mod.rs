@@ -82,6 +82,9 @@ pub enum Command {
         node: NodeName,
         /// The new HOST[:PORT].
         host: String,
+        /// A member that has moved before, and whose data is on no machine any more.
+        #[arg(long, value_name = "NAME")]
+        without: Vec<String>,
         #[command(flatten)]
         governor: GovernorKeys,
     },
@@ -90,7 +93,7 @@ pub enum Command {
     Rebuild {
         #[command(flatten)]
         dir: Dir,
-        /// Go ahead. Without this, it only starts a local cluster's stopped nodes, and asks them.
+        /// Go ahead, and start a local cluster's stopped nodes. Without this, nothing is changed.
         #[arg(long)]
         yes: bool,
     },
@@ -193,17 +196,18 @@ impl Command {
             Self::Remove { dir, names, governor } => {
                 remove::remove(dir.open()?, &names, &governor, output).await
             }
-            Self::Replace { node: NodeName { dir, name }, host, governor } => {
+            Self::Replace { node: NodeName { dir, name }, host, without, governor } => {
                 let mut cluster = dir.open()?;
                 let veil = std::env::current_exe()?;
                 let keys = async |cluster: &ClusterDir| governor.two_keys(cluster).await;
-                let node = replace::replace(&mut cluster, &veil, &name, &host, keys).await?;
+                let node =
+                    replace::replace(&mut cluster, &veil, &name, &host, &without, keys).await?;
                 match cluster.manifest.local {
                     true => print_status(&cluster, output).await,
                     false => {
                         notice!(
-                            "Once {name} starts from this folder, its old certificate is revoked. If \
-                             the old machine is in other hands, replace the keys that it held with \
+                            "Once {name} has caught up from this folder, its old certificate is revoked. \
+                             If the old machine is in other hands, replace the keys that it held with \
                              `veil operator rotate-key`."
                         );
                         print_folders(&cluster, &[node], output)

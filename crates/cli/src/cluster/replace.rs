@@ -4,27 +4,33 @@
 //! The list of nodes is saved last, so a run that is interrupted is finished by the next.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use toml::{Table, Value};
 use veil_chain::Decree;
 use veil_protocol::{Charter, SigningKey};
-use veil_rpc::{Authority, NodeUrl};
+use veil_rpc::{Authority, Identity, NodeUrl};
 
 use super::dir::{ClusterDir, Node};
 use super::node_files::interface_for;
-use super::up::START_PATIENCE;
+use super::up::{POLL, START_PATIENCE};
 use super::{hosts, restart};
 use crate::node::CONFIG;
 use crate::node::succession::Predecessors;
 use crate::settings;
 
+/// It covers a restart.
+const MEMBER_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Moves the replica `name` to `host`. In a local cluster it is restarted there, with the program `veil`.
+/// The members in `lost` have no machine that holds their data.
 pub async fn replace(
     cluster: &mut ClusterDir,
     veil: &Path,
     name: &str,
     host: &str,
+    lost: &[String],
     governor: impl AsyncFnOnce(&ClusterDir) -> anyhow::Result<[SigningKey; 2]>,
 ) -> anyhow::Result<Node> {
     ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
@@ -45,8 +51,9 @@ pub async fn replace(
 
     if cluster.manifest.local {
         restart::ensure_spare(cluster, &old).await?;
-    } else if address != old_url.address() {
+    } else {
         former_addresses(cluster, &new, &url)?;
+        ensure_moves_finished(cluster, &old, lost).await?;
         renew_certificate(cluster, &old, governor(cluster).await?)?;
     }
     rewrite_configs(cluster, old_url, &new, &url)?;
@@ -60,7 +67,39 @@ pub async fn replace(
     Ok(new)
 }
 
-/// The old machine keeps a copy of the old one, which the replica will have revoked when it starts.
+/// The new folder tells the group of every move so far. One that is only prepared would then stop a
+/// working member, and folders that know only of each other would found a new group.
+async fn ensure_moves_finished(
+    cluster: &ClusterDir,
+    moving: &Node,
+    lost: &[String],
+) -> anyhow::Result<()> {
+    lost.iter().try_for_each(|name| cluster.node(name).map(drop))?;
+    let roster = group_of(cluster, moving)?.roster();
+    for (node, member) in cluster.members(moving).zip(roster) {
+        let Node { name, url: Some(url), .. } = node else { continue };
+        if *name != moving.name && !member.former.is_empty() && !lost.contains(name) {
+            ensure!(
+                has_caught_up(url, &cluster.admin_identity()).await,
+                "{name} has not caught up at {}, to which it was moved; start it there, and run this \
+                 again once it is ready. If no machine has its data, add --without {name}",
+                url.address()
+            );
+        }
+    }
+    Ok(())
+}
+
+async fn has_caught_up(url: &NodeUrl, admin: &Identity) -> bool {
+    let catching_up = async {
+        while !veil_replication::status_of(url, admin).await.is_ok_and(|it| it.leadership.ready) {
+            tokio::time::sleep(POLL).await;
+        }
+    };
+    tokio::time::timeout(MEMBER_PATIENCE, catching_up).await.is_ok()
+}
+
+/// The old machine keeps a copy of the old one, which the replica revokes once it has caught up.
 fn renew_certificate(
     cluster: &ClusterDir,
     node: &Node,
@@ -109,10 +148,7 @@ fn former_addresses(
     moved: &Node,
     new: &NodeUrl,
 ) -> anyhow::Result<Vec<Vec<String>>> {
-    let file = read_config(cluster, moved)?;
-    let group = file.get(moved.role.name()).and_then(|config| config.get("replication"));
-    let mut group: veil_replication::Config =
-        group.context("it has no group")?.clone().try_into()?;
+    let mut group = group_of(cluster, moved)?;
     let roster = group.roster();
     let user = roster.iter().position(|member| member.addresses().any(|it| it == new.address()));
     ensure!(
@@ -124,6 +160,12 @@ fn former_addresses(
         group.move_member(group.member, new.clone());
     }
     Ok(group.former_addresses)
+}
+
+fn group_of(cluster: &ClusterDir, node: &Node) -> anyhow::Result<veil_replication::Config> {
+    let file = read_config(cluster, node)?;
+    let group = file.get(node.role.name()).and_then(|config| config.get("replication"));
+    Ok(group.context("it has no group")?.clone().try_into()?)
 }
 
 fn read_config(cluster: &ClusterDir, node: &Node) -> anyhow::Result<Table> {

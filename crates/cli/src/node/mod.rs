@@ -11,6 +11,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
+use veil_rpc::{Identity, NodeUrl};
 
 use crate::allocator::{
     keep_freed_memory, release_freed_memory_below, reuse_memory_between_proofs, touch_ahead,
@@ -24,7 +25,7 @@ const LOW_MEMORY_MIB: u64 = 256;
 const DEFAULT_LOG_FILTER: &str = "warn,veil=info,openraft=off";
 
 /// One table, named for the role. Paths in it are relative to its file.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeConfig {
     Ledger(veil_ledger::Config),
@@ -103,19 +104,21 @@ impl Command {
             tracing::warn!("{warning}");
         }
         let (tell, mut revoked) = tokio::sync::oneshot::channel();
-        if let Some((identity, ledgers)) = config.as_replica() {
-            tokio::spawn(succession::revoke_predecessors(identity.clone(), ledgers.to_vec()));
-            let revocation = succession::await_own_revocation(identity.clone(), ledgers.to_vec());
+        if let Some((identity, ledgers, group)) = config.as_replica() {
+            let (identity, ledgers) = (identity.clone(), ledgers.to_vec());
+            let revocation = succession::await_own_revocation(identity.clone(), ledgers.clone());
+            if let Some(caught_up) = group.map(|it| it.caught_up.clone()) {
+                tokio::spawn(succession::revoke_predecessors(identity, ledgers, caught_up));
+            }
             let shutdown = shutdown.clone();
             tokio::spawn(async move {
                 tell.send(revocation.await).ok();
                 shutdown.cancel();
             });
         }
-        let mut outcome = config.run(shutdown.clone()).await;
+        let mut outcome = config.clone().run(shutdown.clone()).await;
         while outcome.as_ref().is_err_and(has_moved_back) && !shutdown.is_cancelled() {
-            let config: NodeConfig = crate::settings::from_text(&text)?;
-            outcome = config.run(shutdown.clone()).await;
+            outcome = config.clone().run(shutdown.clone()).await;
         }
         revoked.try_recv().map_or(outcome, Err).inspect(|()| tracing::info!("stopped"))
     }
@@ -130,12 +133,14 @@ fn has_moved_back(error: &anyhow::Error) -> bool {
 }
 
 impl NodeConfig {
-    /// Its identity and the ledger's replicas, if it is of a role that can move.
-    fn as_replica(&self) -> Option<(&veil_rpc::Identity, &[veil_rpc::NodeUrl])> {
+    /// Its identity, the ledger's replicas and its group, if it is of a role that can move.
+    fn as_replica(&self) -> Option<(&Identity, &[NodeUrl], Option<&veil_replication::Config>)> {
         match self {
-            Self::Ledger(config) => Some((&config.identity, &config.replication.members)),
-            Self::Sequencer(config) => Some((&config.identity, &config.ledgers)),
-            Self::Exchange(config) => Some((&config.identity, &config.ledgers)),
+            Self::Ledger(it) => {
+                Some((&it.identity, &it.replication.members, Some(&it.replication)))
+            }
+            Self::Sequencer(it) => Some((&it.identity, &it.ledgers, Some(&it.replication))),
+            Self::Exchange(it) => Some((&it.identity, &it.ledgers, it.replication.as_ref())),
             _ => None,
         }
     }

@@ -1,13 +1,14 @@
 //! A moved replica revokes the certificates of its earlier machines.
 //!
-//! `veil cluster replace` leaves the governor's decrees in the new folder. The replica sends them when
-//! it starts, which is when its group stops listening to the old machine.
+//! `veil cluster replace` leaves the governor's decrees in the new folder. The replica sends them once it
+//! has caught up. Until then its move may yet be undone, or have been, and the old machine be needed.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Call, Decree, SignedDecree};
 use veil_disk::durable;
@@ -43,7 +44,12 @@ impl Predecessors {
 }
 
 /// Returns once the ledger has revoked them all.
-pub async fn revoke_predecessors(identity: Identity, ledgers: Vec<NodeUrl>) {
+pub async fn revoke_predecessors(
+    identity: Identity,
+    ledgers: Vec<NodeUrl>,
+    caught_up: CancellationToken,
+) {
+    caught_up.cancelled().await;
     while let Err(error) = try_to_revoke(&identity, &ledgers).await {
         tracing::warn!("the certificate of this replica's old machine may still work: {error:#}");
         tokio::time::sleep(RETRY).await;

@@ -14,7 +14,10 @@ deletes a file that shows a whole printing. The text comes from memory, and is n
 **Tests.** `tests/repro/killed_as_it_prints.py` has the kernel kill the command from within its own write. `crates/disk/src/tally.rs` tests partial prints and other outputs.
 
 **Cost.** Three lines of `unsafe`, for the mapping. Linux cannot `sendfile` to a file that is open for appending, so there the two steps remain, as they do across a power cut.
-The next equal command then says that it is a repeat.
+The next equal command then says that it is a repeat. `a_text_that_is_appended_to_a_file_is_counted` is expected to fail.
 
 **What would not do.** Deleting first lets a rerun pay twice. A mark before the printing only hides the command from `unfinished`, and the next equal one still does nothing.
 A helper process that outlives the kill may print after the caller has given up, whose rerun then pays twice.
+
+Nor is there a safe way for a file that is appended to. Clearing that flag, or opening the file anew, can overwrite another writer's line. Noting the place and checking it later takes another
+command's equal line for one's own, and the rerun then pays twice.

@@ -2,17 +2,26 @@
 
 **Found by.** A model, by reading. It follows from the design.
 
-**Why no fix is complete.** The ledger stands for a public chain, and is what every other claim is checked against. It has three replicas by default, and agreement in spite of one liar needs four.
-A lying leader can tell each honest follower a different history, so a wallet that asked all three could still find two that agree on one that does not last.
+**How it showed.** A relay in front of one replica doubled an amount, and `balance` showed the double.
 
-**What was weighed.**
+**Cause.** A wallet believed the replica that it asked.
+
+**Fix, in part.** `balance` asks every replica what the wallet's named accounts hold, and takes the answer of a majority. If those that answer keep differing, it warns and is not up to date.
+So while an honest replica answers within 2 s, one liar cannot show a shop a payment that was never made.
+
+**Tests.** `tests/repro/wallet_reports_what_it_did.py`. `wallet_cannot_know.py` doubles a deposit, and is expected to fail.
+
+**Cost.** Two more calls for each `balance`, and every replica learns the accounts that one did.
+
+**Open.** A wallet still takes batches, the inbox and payments to its fresh accounts from one replica. So a liar can inflate a deposit that has not been spent from, invent a payment to a fresh account, or hide funds.
 
 | Option | Why not |
 |---|---|
-| Ask a majority for each answer | It stops one lying follower, and not a leader. It also shows a wallet's accounts to more replicas, and [two that compare requests](known-36-edges-and-crowds.md) learn its batches |
+| Vote on every read | It triples what a wallet downloads, and catching up must end on a link that is slower than the chain |
+| Ask a second replica only about the deposits that are still held | The question shows which deposits are unspent, and leaves the other lies |
 | Check answers against a header | Headers have no root over the accounts, and blocks carry no signatures |
 | Replay the chain in each wallet | That is `veil audit`, which takes minutes on a long chain. It shows that a history is valid, but not that it is the only one |
 
-**What holds.** A lie shows funds that are not there, but spends none, as no replica has a key. A wallet that sees final blocks change fails and says so. Anyone can ask a second replica with `--ledger`, or audit one.
+**Why no fix is complete.** Agreement in spite of one liar needs four replicas and a protocol for it. With three, a lying leader can commit one history with each follower. It then joins either in a majority, and only one of the two lasts.
 
-**Tests.** None shows the lie, as that needs a replica that was changed.
+**What holds.** A lie spends no funds, as no replica has a key. A wallet that sees final blocks change fails and says so.

@@ -10,3 +10,4 @@
 
 **Open.** A process that is started by hand can still be swapped. It cannot prevent that by itself: an ordinary user may lock only 8 MiB, and keys and notes are copied through the whole heap and every stack.
 Locking only the seed would look like a fix and not be one. Only the machine's owner can turn swap off or encrypt it, and the security page says so.
+`tests/repro/wallet_cannot_know.py` is expected to fail for it.

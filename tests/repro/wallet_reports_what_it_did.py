@@ -1,6 +1,8 @@
-"""A challenge that takes nothing fails, two devices that exit report the funds once, and an id that has done nothing takes today's defaults."""
+"""A challenge that takes nothing fails, two devices that exit report the funds once, an id that has done nothing takes today's defaults,
+and one ledger replica cannot show a payment that was never made."""
 
 from books import *
+from inflating import inflating
 
 
 def scenario():
@@ -18,6 +20,16 @@ def scenario():
             check(row["payee"] != laptop.account, "it paid the first account")
             challenge = laptop.attempt("challenge", row["receipt"])
             check(challenge.code == 1, f"challenging a kept receipt exits with {challenge.code}")
+
+        shop = c.wallet("shop")
+        (minted,) = shop("faucet", "1234.56", "USDC", "--wait")["funds"]
+        with inflating(c, int(minted["units"])) as (replicas, _):
+            # A replica that takes too long to answer disputes nothing.
+            shown = lambda: amounts(bare(shop, "balance", ledger=replicas)["ledger_balances"])
+            is_true = within(20, lambda: shown() == {"USDC": Decimal("1234.56")})
+            check(is_true, "one replica of three showed a false balance")
+            two = lambda: bare(shop, "balance", ledger=replicas[:2]).err
+            check(within(20, lambda: "disagree" in two()), "two replicas differed in silence")
 
         c.settle(laptop)
         held, phone = laptop.held(), laptop.restored("phone")

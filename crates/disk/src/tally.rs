@@ -75,6 +75,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is printed, and not counted")]
+    fn a_text_that_is_appended_to_a_file_is_counted() {
+        let [tally, log] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+        let appended = File::options().append(true).open(log.path()).unwrap();
+        print(b"done\n", &appended, tally.path()).unwrap();
+        assert!(is_printed(tally.as_file()).unwrap(), "it is printed, and not counted");
+    }
+
+    #[test]
     fn a_file_gets_each_text_once_however_it_was_opened() {
         let [tally, log] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
         print(b"one\n", log.as_file(), tally.path()).unwrap();

@@ -53,6 +53,8 @@ pub enum Notice {
     Unconfirmed,
     /// The chain grows faster than the scan.
     Outpaced,
+    /// The ledger's replicas show the wallet's accounts differently, and no majority agrees.
+    ReplicasDiffer,
     /// An exchange did not answer.
     ExchangeSilent,
     /// The operator gave an answer that cannot be right, so it was asked no more.
@@ -209,6 +211,9 @@ impl fmt::Display for Notice {
             ),
             Self::Outpaced => f.write_str(
                 "the chain grows faster than this link can follow, so the latest batches are unread",
+            ),
+            Self::ReplicasDiffer => f.write_str(
+                "the ledger's replicas disagree about your accounts, so what those hold may be false",
             ),
             Self::Distrusted(answer) => write!(f, "{answer}, so its answers are left out"),
             Self::ExchangeSilent => {

@@ -143,11 +143,11 @@ impl Wallet {
                 continue;
             }
             let signed_at = doubt.expiry.saturating_sub(self.rollup().expiry(0, ACTION_LIFETIME));
-            let closed = self.closed_since(|entry| entry.block < Some(signed_at))?;
-            let mut settled = closed
-                .iter()
-                .filter(|entry| entry.status == Status::Final || entry.block.is_some());
-            let is_void = match settled.find(|entry| entry.event.id == doubt.note()) {
+            let closed = self
+                .find_closed(|it| it.block < Some(signed_at), |it| it.event.id == doubt.note())?;
+            let is_settled =
+                |entry: &&Entry| entry.status == Status::Final || entry.block.is_some();
+            let is_void = match closed.iter().find(is_settled) {
                 Some(spend) => {
                     !matches!(spend.event.activity, Activity::Trade(_) | Activity::Withdrawal(_))
                 }

@@ -257,21 +257,23 @@ impl History {
         Ok(())
     }
 
-    /// The latest entries, oldest first. It reads one more file at a time, until the oldest entry
-    /// that has settled `is_too_old`.
+    /// The wanted ones of the latest entries, oldest first. It holds one file at a time, until the
+    /// oldest entry that has settled `is_too_old`.
     pub(super) fn latest(
         &self,
         vault: &Vault,
         state_file: &str,
         is_too_old: impl Fn(&Entry) -> bool,
+        is_wanted: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<Entry>, VaultError> {
-        let mut parts = vec![self.recent.clone()];
-        for segment in (0..self.segments).rev() {
-            if parts[parts.len() - 1].iter().find(|it| it.block.is_some()).is_some_and(&is_too_old)
-            {
-                break;
-            }
-            parts.push(read_segment(vault, state_file, segment)?);
+        let mut parts = Vec::new();
+        let mut search = |entries: &[Entry]| {
+            parts.push(Vec::from_iter(entries.iter().filter(|it| is_wanted(it)).cloned()));
+            entries.iter().find(|it| it.block.is_some()).is_some_and(&is_too_old)
+        };
+        let (mut is_done, mut older) = (search(&self.recent), 0..self.segments);
+        while !is_done && let Some(segment) = older.next_back() {
+            is_done = search(&read_segment(vault, state_file, segment)?);
         }
         Ok(parts.into_iter().rev().flatten().collect())
     }
@@ -405,11 +407,16 @@ mod tests {
 
         history.spill(&vault, "chain", 4).unwrap();
         assert_eq!((history.segments, history.recent.len()), (3, 7));
-        assert_eq!(events(&history.latest(&vault, "chain", |_| false).unwrap()), before);
+        assert_eq!(events(&history.latest(&vault, "chain", |_| false, |_| true).unwrap()), before);
+        let one = history.latest(&vault, "chain", |_| false, |entry| entry.event == before[2]);
+        assert_eq!(events(&one.unwrap()), [before[2]]);
 
         // A question about a recent batch opens no older file.
         std::fs::remove_file(dir.path().join(segment_file("chain", 1))).unwrap();
         let is_enough = |oldest: &Entry| oldest.batch < Some(12);
-        assert_eq!(events(&history.latest(&vault, "chain", is_enough).unwrap()), before[8..]);
+        assert_eq!(
+            events(&history.latest(&vault, "chain", is_enough, |_| true).unwrap()),
+            before[8..]
+        );
     }
 }

@@ -103,9 +103,15 @@ impl Wallet {
     }
 
     /// This wallet's side of each trade that stands, by the note that it spent. Those before
-    /// `batch` may be left out.
-    pub(super) fn own_trades_since(&self, batch: u64) -> Result<HashMap<Nullifier, Swap>, Error> {
-        let closed = self.closed_since(|entry| entry.batch < Some(batch))?;
+    /// `batch`, or of other `notes`, may be left out.
+    pub(super) fn own_trades_since(
+        &self,
+        batch: u64,
+        notes: impl IntoIterator<Item = Nullifier>,
+    ) -> Result<HashMap<Nullifier, Swap>, Error> {
+        let notes = HashSet::<_>::from_iter(notes);
+        let closed =
+            self.find_closed(|it| it.batch < Some(batch), |it| notes.contains(&it.event.id))?;
         let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
         let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
         let trade = |event: &Event| match event.activity {
@@ -120,7 +126,16 @@ impl Wallet {
         &self,
         is_too_old: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<Entry>, VaultError> {
-        self.state.history.latest(&self.vault, &state_file(self.rollup()), is_too_old)
+        self.find_closed(is_too_old, |_| true)
+    }
+
+    /// [`Self::closed_since`] for a search that may go back further than memory could hold.
+    pub(super) fn find_closed(
+        &self,
+        is_too_old: impl Fn(&Entry) -> bool,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Vec<Entry>, VaultError> {
+        self.state.history.latest(&self.vault, &state_file(self.rollup()), is_too_old, is_wanted)
     }
 
     /// Gets receipts for the `last` actions that the wallet first saw on the ledger, the newest first.

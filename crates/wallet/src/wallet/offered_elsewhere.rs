@@ -69,7 +69,9 @@ impl Wallet {
         request: &OfferRequest,
     ) -> Result<bool, Error> {
         Ok(!self.intent().has_spent(&split.note.origin)
-            || self.own_trades_since(split.batch)?.get(&split.note.nullifier())
+            || self
+                .own_trades_since(split.batch, [split.note.nullifier()])?
+                .get(&split.note.nullifier())
                 == Some(&request.swap))
     }
 

@@ -178,7 +178,9 @@ impl Wallet {
         let mark = Mark::accepting(offer);
         let was_another = Mark::is_any_acceptance(&self.seed, &taker.key, &taker.salt)
             && !mark.is_on(&self.seed, &taker.key, &taker.salt);
-        let is_own = self.own_trades_since(receipt.promise.batch)?.get(&taker.nullifier())
+        let is_own = self
+            .own_trades_since(receipt.promise.batch, [taker.nullifier()])?
+            .get(&taker.nullifier())
             == Some(&offer.swap.mirrored());
         if is_own && !was_another { Ok(Some((*receipt).clone())) } else { Err(Error::OfferGone) }
     }

@@ -10,7 +10,7 @@ use veil_protocol::{Balances, Nullifier};
 use super::state::Sending;
 use super::transactions::deposited;
 use super::view::View;
-use super::{Error, Notice, Wallet};
+use super::{Entry, Error, Notice, Wallet};
 use crate::note::add;
 use crate::{Activity, Totals};
 
@@ -69,12 +69,14 @@ impl Wallet {
         sending: &Sending,
         entries: Vec<(Nullifier, Balances)>,
     ) -> Result<(Totals, bool), Error> {
-        let closed = self.closed_since(|entry| entry.block < Some(sending.signed_at))?;
-        let events = closed.iter().filter(|entry| entry.block.is_some()).map(|it| it.event);
+        let has_crossed = |entry: &Entry| {
+            entry.block.is_some()
+                && matches!(entry.event.activity, Activity::Deposit(_) | Activity::Exit(_))
+        };
         let crossed =
-            events.filter(|it| matches!(it.activity, Activity::Deposit(_) | Activity::Exit(_)));
+            self.find_closed(|entry| entry.block < Some(sending.signed_at), has_crossed)?;
         let (settled, mut funds) =
-            (HashSet::<_>::from_iter(crossed.map(|it| it.id)), Totals::new());
+            (HashSet::<_>::from_iter(crossed.iter().map(|it| it.event.id)), Totals::new());
         for (_, note) in entries.iter().filter(|(id, _)| settled.contains(id)) {
             add(&mut funds, note.held().map(|slot| (slot.asset, slot.amount.into())));
         }

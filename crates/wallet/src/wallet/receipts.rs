@@ -171,9 +171,9 @@ impl Wallet {
         let Some(earliest) = receipts.iter().map(|it| it.promise.batch).min() else {
             return Ok(());
         };
-        let closed = self.closed_since(|entry| entry.batch < Some(earliest))?;
-        let broken = closed.iter().filter(|entry| entry.status == Status::Broken);
-        let broken = Vec::from_iter(broken.flat_map(|entry| &entry.receipt));
+        let broken =
+            self.find_closed(|it| it.batch < Some(earliest), |it| it.status == Status::Broken)?;
+        let broken = Vec::from_iter(broken.iter().flat_map(|entry| &entry.receipt));
         let held = |disowned| self.state.receipted.iter().filter(move |it| it.disowned == disowned);
         for receipt in receipts {
             // The operator may have given the same action another receipt, in another place.

@@ -371,7 +371,8 @@ impl Wallet {
             }
         }
         let earliest = genuine.iter().map(|(.., receipt)| receipt.promise.batch).min();
-        let trades = self.own_trades_since(earliest.unwrap_or(u64::MAX))?;
+        let trades =
+            self.own_trades_since(earliest.unwrap_or(u64::MAX), genuine.iter().map(|it| it.1))?;
         let orders = self.state.orders.iter();
         let mut owners: HashMap<_, _> =
             orders.flat_map(|it| it.fills.iter().map(|fill| (fill.spent, it.id))).collect();

@@ -4,6 +4,7 @@ A model that tested [the fix for copied folders](known-8-copied-folder.md) found
 
 **Cause.** A request that draws on several accounts can be paid in part. So a wallet with several accounts took any smaller amount under the id for that, and said `done`.
 
-**Fix.** The signature also depends on the number of the request's transactions, up to four. A smaller amount passes only if one of them is missing.
+**Fix.** The signature also depends on the number of the request's transactions. A smaller amount passes only if one of them is missing, and then with a warning.
+At first that number stopped at four, which the same model got past with `other_terms_with_four_accounts.py`. A fresh account's signature now counts up to 64.
 
-**Cost.** Four signatures in place of one for each foreign transaction that is checked. A request of four or more parts still lets a smaller amount pass, with the rest under `missing`.
+**Cost.** Four signatures for each foreign transaction of the first account that is checked, and 64 for one of another. A request of 64 or more parts still passes for a part of a larger one, with the rest under `missing`.

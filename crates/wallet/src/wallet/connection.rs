@@ -71,6 +71,8 @@ pub enum Notice {
     Dropped(veil_chain::Refusal),
     /// The ledger refused one account's part of the command, and took the others.
     OnlyInPart(veil_chain::Refusal),
+    /// Another folder ran the same request, and the ledger has only some of its accounts' parts.
+    PaidInPartElsewhere,
     /// A freeze gave some or all of a deposit back.
     Refunded,
     /// A limit on dates met lines that have no time.
@@ -239,6 +241,9 @@ impl fmt::Display for Notice {
             Self::OnlyInPart(refusal) => write!(
                 f,
                 "only the funds that are listed were moved, as the ledger refused the rest: {refusal}"
+            ),
+            Self::PaidInPartElsewhere => f.write_str(
+                "another folder has used this request id, and moved only the funds that are listed",
             ),
             Self::Refunded => f.write_str(
                 "the rollup froze before it took all of a deposit in, so those funds are back in the \

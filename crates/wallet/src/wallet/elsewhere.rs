@@ -14,7 +14,7 @@ use super::flight::ACTION_LIFETIME;
 use super::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
 use super::transactions::funds_of;
 use super::view::View;
-use super::{Amount, Error, Request, RequestId, Wallet, WithdrawRequest};
+use super::{Amount, Error, Notice, Request, RequestId, Wallet, WithdrawRequest};
 use crate::mark::RequestTag;
 use crate::note::add;
 use crate::{Mark, Totals};
@@ -23,7 +23,9 @@ use crate::{Mark, Totals};
 type Found = (Transaction, Height);
 
 /// A signature also says how many transactions its request has, or that it has at least this many.
-const PARTS_MAX: usize = 4;
+const PARTS_MAX: usize = 64;
+/// The same for the first account, whose many transactions are each signed again for every number.
+const FIRST_ACCOUNTS_PARTS_MAX: usize = 4;
 
 impl Elsewhere {
     /// Takes note of a transaction of this folder's in the final block at `height`.
@@ -69,6 +71,9 @@ impl Wallet {
         if !is_carried_out_by(&self.intent().request, &sent, in_part) {
             return Err(Error::OtherTerms);
         }
+        if !is_carried_out_by(&self.intent().request, &sent, false) {
+            self.warn(Notice::PaidInPartElsewhere);
+        }
         for (found, _) in found {
             let intent = self.intent_mut();
             let (name, part) = (intent.name.clone(), intent.calls.len());
@@ -106,8 +111,18 @@ impl Wallet {
     }
 
     /// What to sign `call` of this intent with, if another folder is to recognize it.
-    pub(super) fn variant_for(&self, intent: Option<&String>, call: &Call) -> Option<[u8; 32]> {
-        self.naming(intent, call).map(|(id, parts)| self.variant_of(id, parts))
+    pub(super) fn variant_for(
+        &self,
+        intent: Option<&String>,
+        sender: AccountId,
+        call: &Call,
+    ) -> Option<[u8; 32]> {
+        let (id, parts) = self.naming(intent, call)?;
+        Some(self.variant_of(id, parts.clamp(1, self.parts_max(sender))))
+    }
+
+    fn parts_max(&self, sender: AccountId) -> usize {
+        if sender == self.account() { FIRST_ACCOUNTS_PARTS_MAX } else { PARTS_MAX }
     }
 
     /// The request id that `call` of this intent goes by, and the number of that request's transactions.
@@ -115,7 +130,7 @@ impl Wallet {
         let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent)?;
         let id = intent.id.as_ref().filter(|_| !intent.request.only_prepares_with(call))?;
         let parts = intent.calls.iter().filter(|it| !it.as_ref().is_ok_and(Totals::is_empty));
-        Some((id, parts.count().clamp(1, PARTS_MAX)))
+        Some((id, parts.count()))
     }
 
     /// That of the running request's id.
@@ -207,7 +222,7 @@ impl Wallet {
             elsewhere.transactions.extend(page.settled.into_iter().filter(|it| is_new(&it.1)));
             elsewhere.reviewed.insert(id, (page.final_nonce, page.finalized));
         }
-        let key = self.use_account(id);
+        let (key, request) = (self.use_account(id), (request, self.parts_max(id)));
         let recognized = |(height, sent): &(Height, Transaction)| {
             Some(((sent.clone(), height - 1), self.parts_of(sent, &key, request)?))
         };
@@ -223,6 +238,7 @@ impl Wallet {
         request: &RequestId,
     ) -> Result<Option<(Found, usize)>, Error> {
         let (key, ledger) = (self.use_account(id), &self.connection.ledger);
+        let request = (request, self.parts_max(id));
         let SentPage { finalized, open, dropped, .. } = ledger.sent_lately(id).await?;
         // It may have been sent again since the account was read.
         let recognized =
@@ -241,10 +257,14 @@ impl Wallet {
     }
 
     /// The number of parts that `sent` speaks of, if `key` signed it for `request`.
-    fn parts_of(&self, sent: &Transaction, key: &SigningKey, request: &RequestId) -> Option<usize> {
+    fn parts_of(
+        &self,
+        sent: &Transaction,
+        key: &SigningKey,
+        (request, most): (&RequestId, usize),
+    ) -> Option<usize> {
         let chain = self.rollup().chain();
-        (1..=PARTS_MAX)
-            .find(|parts| sent.is_variant((key, self.variant_of(request, *parts)), chain))
+        (1..=most).find(|parts| sent.is_variant((key, self.variant_of(request, *parts)), chain))
     }
 }
 

@@ -190,7 +190,7 @@ impl Wallet {
             }
             None => call.clone(),
         };
-        let variant = self.variant_for(intent.as_ref(), &call);
+        let variant = self.variant_for(intent.as_ref(), sender, &call);
         let (transaction, signed_at) =
             (self.sign_call(sender, nonce, call, variant), view.ledger.head.height);
         let sending =

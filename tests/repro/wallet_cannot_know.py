@@ -8,14 +8,14 @@ from inflating import inflating
 
 def forgotten_order(c, trader):
     copy = trader.copy("copy")
-    sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--request-id", "order-1")
+    sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--ioc", "--request-id", "order-1")
     c.accepting()
-    trader("cancel", trader(*sell)["id"])
+    trader(*sell)
     # The second exchange stands for one that has forgotten the order.
     nodes = {"ledger": c.nodes("ledger"), "gateway": c.nodes("gateway")}
     c.accepting()
     again = bare(copy, *sell, exchange=c.nodes("exchange")[1:], **nodes)
-    check(again["repeated"], "a cancelled order was placed again")
+    check(again["repeated"], "an order with no fill was placed again")
 
 
 def taken_offer(c, maker, taker):

@@ -5,7 +5,8 @@ use std::time::Duration;
 use veil_wallet::{Connection, Notice, Vault, Wallet};
 
 use crate::harness::{
-    Cluster, PASSPHRASE, await_deposits, block_on, send_signal, sentence, success,
+    Cluster, PASSPHRASE, await_deposits, block_on, eventually, send_signal, sentence, stderr,
+    success,
 };
 
 #[test]
@@ -20,10 +21,12 @@ fn a_withdrawal_that_is_killed_after_its_receipt_is_not_paid_again() {
     assert!(lines.any(|line| line.unwrap().contains("waiting for the batch")));
     send_signal(waiting.id().into(), "STOP");
     // While it lives, the same request is a new one.
-    let beside = alice.run("withdraw 7 USDC --json");
+    let beside = eventually("no passing refusal", || {
+        Some(alice.run("withdraw 7 USDC --json")).filter(|it| !stderr(it).contains("try again in"))
+    });
     waiting.kill().unwrap();
     waiting.wait().unwrap();
-    assert_eq!(success(&beside).unwrap()["repeated"], false);
+    assert!(success(&beside).is_some_and(|it| it["repeated"] == false), "{}", stderr(&beside));
 
     alice.await_final();
     assert!(!repeated("withdraw 1 USDC"));

@@ -36,6 +36,8 @@ pub struct LeaderTerms {
     pub charter: Arc<Charter>,
     /// A height with the rules that a new action's batch would have.
     pub height: Height,
+    /// Why the chain may have rules that `charter` lacks, as when the log is new or from a backup.
+    pub doubt: Option<veil_protocol::Unavailable>,
 }
 
 impl Encoded for LeaderTerms {

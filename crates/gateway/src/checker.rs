@@ -40,6 +40,8 @@ pub struct Checker {
     other_rules: Vec<Rules>,
     /// Those that have come into force.
     fee_changes: Vec<(Height, Fee)>,
+    /// Why there may be yet other rules.
+    doubt: Option<Unavailable>,
 }
 
 /// An action that keeps some rules, and why the present ones refuse it, if they do.
@@ -50,12 +52,12 @@ struct Passed {
 }
 
 impl Checker {
-    pub fn new(key: UnsealingKey, LeaderTerms { charter, height }: &LeaderTerms) -> Self {
+    pub fn new(key: UnsealingKey, LeaderTerms { charter, height, doubt }: &LeaderTerms) -> Self {
         let rules = charter.rules_at(*height);
         let other_rules = charter.all_rules().into_iter().filter(|it| *it != rules).collect();
         let fee_changes =
             charter.fee_changes.iter().copied().filter(|it| it.0 <= *height).collect();
-        Self { key, rules, other_rules, fee_changes }
+        Self { key, rules, other_rules, fee_changes, doubt: *doubt }
     }
 
     /// Refuses the bad actions, and returns the rest in order.
@@ -73,8 +75,11 @@ impl Checker {
             });
             match present.or_else(|breach| self.under_other_rules(&arrival.action, breach)) {
                 Ok(it) => passed.push((it, arrival)),
-                // Every copy of the same bytes breaks the same rule, so this is final for a resend too.
-                Err(breach) => arrival.reply_to.refuse(breach.into()),
+                Err(breach) => match self.doubt {
+                    Some(cause) => arrival.reply_to.turn_away(cause, arrival.resend),
+                    // Every copy of the same bytes breaks the same rule, so this is final for a resend too.
+                    None => arrival.reply_to.refuse(breach.into()),
+                },
             }
         }
         let mut passed = passed.into_iter().peekable();
@@ -178,7 +183,7 @@ mod tests {
 
     /// The rules under which a resent `action` goes to the leader, and why it is to be declined.
     fn forwarded(charter: Charter, action: Submission) -> Option<(RulesVersion, Refusal)> {
-        let terms = LeaderTerms { charter: charter.into(), height: 9 };
+        let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None };
         let (stream, _) = tokio::sync::mpsc::unbounded_channel();
         let reply_to = ReplyTo::new(0, Instant::now(), stream);
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
@@ -201,6 +206,22 @@ mod tests {
     }
 
     #[test]
+    fn a_resend_for_a_later_fee_is_not_refused_by_the_charter_of_a_log_that_is_behind() {
+        let charter = std::sync::Arc::new(Charter::at_genesis(&veil_testkit::chain::genesis()));
+        let rules = Rules { fee: Fee::ZERO, ..charter.rules_at(9) };
+        let is_refused = |doubt| {
+            let terms = LeaderTerms { charter: charter.clone(), height: 9, doubt };
+            let (stream, mut answers) = tokio::sync::mpsc::unbounded_channel();
+            let action = empty_fill(&rules, Price { give: 0, get: 0 });
+            let reply_to = ReplyTo::new(0, Instant::now(), stream);
+            let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
+            checker.check(vec![Arrival { action, resend: true, reply_to, client: 0 }]);
+            answers.try_recv().unwrap().0 != veil_api::gateway::Outcome::Unknown.to_answer(0)
+        };
+        assert_eq!([None, Some(Unavailable::BehindLedger)].map(is_refused), [true, false]);
+    }
+
+    #[test]
     fn an_offer_that_a_higher_fee_ended_stays_ended_when_the_fee_falls() {
         let genesis = Genesis { fee: Fee::ZERO, ..veil_testkit::chain::genesis() };
         let key = UnsealingKey::from_bytes(&[7; 32]);
@@ -213,7 +234,7 @@ mod tests {
             let legs = [taker, key.public().seal_offer(&maker, made_at).unwrap().into()];
             let fee_changes = vec![(rise, Fee::new(8).unwrap()), (rise + 2, Fee::ZERO)];
             let charter = Charter { fee_changes, ..Charter::at_genesis(&genesis) };
-            let terms = LeaderTerms { charter: charter.into(), height: 9 };
+            let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None };
             let (stream, _) = tokio::sync::mpsc::unbounded_channel();
             let (action, reply_to) =
                 (Action::Swap { legs, first }, ReplyTo::new(0, Instant::now(), stream));
@@ -228,7 +249,8 @@ mod tests {
     #[test]
     fn a_resend_that_has_waited_as_long_as_a_first_copy_may_is_to_be_refused_for_overload() {
         let genesis = Genesis { fee: Fee::ZERO, ..veil_testkit::chain::genesis() };
-        let terms = LeaderTerms { charter: Charter::at_genesis(&genesis).into(), height: 9 };
+        let terms =
+            LeaderTerms { charter: Charter::at_genesis(&genesis).into(), height: 9, doubt: None };
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
         let declined = |arrived| {
             let action = empty_fill(&genesis.rules(), Price { give: 0, get: 0 });

@@ -33,8 +33,8 @@ struct Stream {
     decisions: Vec<(u64, Decision)>,
     told_at: Instant,
     told_parked: usize,
-    /// The charter's revision and the rules, as the gateway knows them.
-    terms: Option<(u64, Rules)>,
+    /// The charter's revision, the rules and the doubt about them, as the gateway knows them.
+    terms: Option<(u64, Rules, Option<Unavailable>)>,
 }
 
 impl Leader {
@@ -118,7 +118,7 @@ impl Leader {
         };
         self.triage.sort(ordering, &mut admit, now, unix_seconds)?;
         self.propose(now, outputs);
-        self.reply(ordering, now, outputs);
+        self.reply(ordering, admission, now, outputs);
         Ok(())
     }
 
@@ -176,20 +176,31 @@ impl Leader {
         }
     }
 
-    fn reply(&mut self, ordering: &OrderingState, now: Instant, outputs: &mut Vec<Output>) {
+    fn reply(
+        &mut self,
+        ordering: &OrderingState,
+        admission: &Admission,
+        now: Instant,
+        outputs: &mut Vec<Output>,
+    ) {
         for (ticket, verdict) in self.triage.decided.drain(..) {
             let Some(stream) = self.streams.get_mut(&ticket.stream) else { continue };
             stream.decisions.push((ticket.id, decision(ordering, ticket, verdict)));
         }
         let (state, wants_broadcast) = (ordering.state(), self.traffic.is_heavy(now));
-        let terms = Some((state.charter.revision, *ordering.rules()));
+        let doubt = admission.ledger().map_or(Some(Unavailable::LedgerStalled), |tip| {
+            (tip.status.charter.revision > state.charter.revision)
+                .then_some(Unavailable::BehindLedger)
+        });
+        let terms = Some((state.charter.revision, *ordering.rules(), doubt));
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
             let parked = self.triage.parked_of(id);
             let has_news = !stream.decisions.is_empty() || parked > stream.told_parked;
             if has_news || has_new_terms || now >= stream.told_at + PULSE {
                 (stream.told_parked, stream.told_at) = (parked, now);
-                let terms = || LeaderTerms { charter: state.charter.clone(), height: state.height };
+                let terms =
+                    || LeaderTerms { charter: state.charter.clone(), height: state.height, doubt };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
                     standing: StreamStanding { parked, wants_broadcast },

@@ -27,6 +27,8 @@ struct World {
     /// What each stream has been told, in order.
     told: [Vec<StreamStanding>; 2],
     closed: Vec<StreamId>,
+    /// The latest that a stream has been told.
+    terms: Option<veil_api::sequencer::LeaderTerms>,
 }
 
 impl World {
@@ -70,7 +72,7 @@ impl World {
         };
         let core = Core::new(bench.ordering, Admission::new(block_time, 512));
         let (log, decisions, told, closed) = Default::default();
-        let mut world = Self { core, now, surroundings, log, decisions, told, closed };
+        let mut world = Self { core, now, surroundings, log, decisions, told, closed, terms: None };
         world.wait(TICK);
         (0..2).for_each(|stream| world.step(Input::Joined { stream, epoch: EPOCH }));
         (world, chain)
@@ -82,6 +84,7 @@ impl World {
                 Output::Propose { command, .. } => self.log.push_back(command),
                 Output::Reply { stream, reply } => {
                     self.decisions.extend(reply.decisions);
+                    self.terms = reply.terms.or(self.terms.take());
                     self.told[stream as usize].push(reply.standing);
                 }
                 Output::Close { stream } => self.closed.push(stream),
@@ -395,6 +398,22 @@ fn a_refusal_outlasts_a_rebuild_even_for_a_copy_that_is_not_marked_as_a_resend()
     rebuilt.send(0, 0, &chain);
     rebuilt.commit();
     assert_eq!(rebuilt.placed(), 0, "a refused action got a receipt");
+}
+
+#[test]
+fn gateways_are_told_while_the_ledger_may_have_a_charter_that_the_log_lacks() {
+    let (mut world, _) = World::new(0);
+    let told = |world: &mut World| {
+        world.wait(TICK);
+        world.terms.as_ref().map(|it| (it.charter.revision, it.doubt)).unwrap()
+    };
+    assert_eq!(told(&mut world), (0, None));
+    Arc::make_mut(&mut world.status().charter).revision = 1;
+    assert_eq!(told(&mut world), (0, Some(Unavailable::BehindLedger)));
+    world.commit();
+    assert_eq!(told(&mut world), (1, None));
+    world.surroundings.ledger = None;
+    assert_eq!(told(&mut world), (1, Some(Unavailable::LedgerStalled)));
 }
 
 fn replace_receipt_key(charter: &mut Charter, block: Height) {

@@ -11,6 +11,10 @@ use super::{
     proto,
 };
 
+/// Every copy of a write goes into the ledger's log. Over slow links between the replicas, copies of a
+/// larger one would cause the very silence that sets off more.
+const HEDGED_BYTES_MAX: usize = 2048;
+
 /// How long [`LedgerClient::commit`] waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Until {
@@ -89,7 +93,9 @@ impl LedgerClient {
             }
             let request = &proto::SubmitRequest { transactions: encode(&sending).into() };
             let attempts = AtomicUsize::new(0);
-            let reply = self.call(|mut stub| {
+            let hedges = self.hedges && request.transactions.len() <= HEDGED_BYTES_MAX;
+            let client = Self { hedges, ..self.clone() };
+            let reply = client.call(|mut stub| {
                 let has_tried_all = attempts.fetch_add(1, Relaxed) >= self.replicas.nodes().len();
                 let request = self.detour.request(request.clone(), has_tried_all);
                 async move { stub.submit(request).await }

@@ -17,7 +17,7 @@ pub enum Error {
     Damaged(String),
     #[error(
         "this member has moved to {0}, so this machine is no longer part of its group; to undo that, \
-         run `veil cluster replace` with this machine's address, and start it on the new node.toml"
+         run `veil cluster replace` with this machine's address, copy the whole folder here, and start that"
     )]
     Replaced(String),
     /// Another machine may have voted in its place meanwhile, so it must rejoin as at any start.

@@ -70,7 +70,9 @@ pub async fn await_own_revocation(identity: Identity, ledgers: Vec<NodeUrl>) -> 
             && identity.fingerprint().is_ok_and(|own| revoked.contains(&own))
         {
             return anyhow::anyhow!(
-                "this replica's certificate is revoked, as it has moved to another machine or been removed"
+                "this replica's certificate is revoked, as it has moved to another machine or been removed; \
+                 to bring it back here, run `veil cluster replace` with this machine's address, and \
+                 copy its whole folder"
             );
         }
     }

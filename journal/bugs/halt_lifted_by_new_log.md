@@ -7,11 +7,10 @@
 **Cause.** The markets' rules were only in each exchange's log.
 
 **Fix.** Each member also keeps them in a file beside its data key, and `operator market` keeps them in the cluster's directory, for new folders.
-Before a leader takes an order, it logs the saved rules of each market for which its log has none. The log always wins, so an old file undoes nothing.
+Before a leader takes an order, it logs the saved rules of each market for which its log has none.
 
 **Tests.** The script `halt_lifted_by_new_log`.
 
-**Open.** A member that was down for a change has an old file. If the exchange is emptied before it catches up, and it leads first, the old rules hold. A model saw that on real processes.
-A fix needs a date on each rule, in the log too, and a way for followers to offer theirs.
+The first version [believed the leader's file alone](halt_lost_with_stale_member.md).
 
-**Cost.** One small write after each change. An exchange that goes back to a backup has the backup's rules, and `operator market` shows them.
+**Cost.** One small write after each change.

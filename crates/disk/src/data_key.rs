@@ -59,6 +59,12 @@ impl DataKey {
         self.0.store(Arc::new(keys.map(|key| Key::new(*key)).collect()));
     }
 
+    /// Changes whenever another key begins to seal. `None` if there has been only one.
+    pub fn replacement(&self) -> Option<[u8; 32]> {
+        let keys = self.0.load();
+        (keys.len() > 1).then(|| blake3::derive_key("veil/data-key/name", &*keys[0]))
+    }
+
     /// Encrypts and authenticates `plaintext`.
     pub fn seal(&self, context: &[u8], plaintext: &[u8]) -> Vec<u8> {
         let mut sealed = Vec::with_capacity(plaintext.len() + Self::OVERHEAD);

@@ -20,6 +20,7 @@ mod legacy;
 mod lookup_allowance;
 mod machine;
 mod metrics;
+mod old_keys;
 mod operator;
 mod original;
 mod outbox;
@@ -75,7 +76,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let rules_path = SavedRules::path(&config.data_key);
     let saved_rules = SavedRules::read(&rules_path)?;
-    let shared = Shared::new(Engine::new(&genesis), chain, key);
+    let shared = Shared::new(Engine::new(&genesis), chain, key.clone());
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
     let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
     let replica = Replica::start(replication, &config.identity, &name, machine).await?;
@@ -86,11 +87,20 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (lead, leads) = watch::channel(None);
     let checker = Checker::new(shared.clone(), operator.clone());
     let clients = Arc::new(Clients::new(config.limits));
-    let service = Service { chain, group, clients, checker, leads, replica: replica.clone() };
+    let service = Service {
+        chain,
+        group,
+        clients,
+        rules_path: rules_path.clone(),
+        checker,
+        leads,
+        replica: replica.clone(),
+    };
     let routes = replica.add_routes(service.routes());
     let routes = custody.add_routes(routes);
     let member = Member {
         replica: replica.clone(),
+        identity: config.identity.clone(),
         shared: shared.clone(),
         operator,
         old_book: OldBook::new(config.data_dir.clone(), shared.clone()),
@@ -105,13 +115,19 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let leading = stop.clone().run_until_cancelled_owned(member.run(saved_rules.clone()));
     let leading = veil_host::thread("leader", leading)?;
     let reaches_gateway = || async { gateways.any().status().await.is_ok() };
+    // Until a leader has served, the log may be from a backup, and the file newer.
+    let rules_in_force = || {
+        let has_served = shared.witness.lock().has_applied_new();
+        if has_served { shared.state.lock().engine.all_rules() } else { Vec::new() }
+    };
     let working = async {
         tokio::select! {
             failure = replica.failed() => Err(failure.into()),
             ended = leading => ended.map_err(Error::Io).and_then(|it| it.map_or(Ok(()), Err)),
             never = describe_group(described, replica.members(), &shared, found) => match never {},
             never = replica.watch_link(Need::Gateway, reaches_gateway) => match never {},
-            never = saved_rules.follow(rules_path, || shared.state.lock().engine.all_rules()) => match never {},
+            never = saved_rules.follow(rules_path, rules_in_force) => match never {},
+            never = old_keys::erase(key, &replica, genesis.block_time()) => match never {},
             () = asking => Ok(()),
             () = shutdown.cancelled() => Ok(()),
         }

@@ -54,6 +54,10 @@ impl SavedRules {
         self
     }
 
+    pub(crate) fn all(&self) -> &[Rules] {
+        &self.0
+    }
+
     /// What sets them in an exchange that has none for their markets.
     pub(crate) fn changes(&self) -> impl Iterator<Item = RuleChange> {
         self.0.iter().map(|&Rules { market, tick, lot, least, halted, .. }| RuleChange {

@@ -43,6 +43,13 @@ impl Exchange for Relay {
     ) -> Result<Response<RulesReply>, Status> {
         Err(Status::unimplemented("it only relays"))
     }
+
+    async fn get_saved_rules(
+        &self,
+        _: tonic::Request<veil_api::exchange::proto::SavedRulesRequest>,
+    ) -> Result<Response<veil_api::exchange::proto::SavedRulesReply>, Status> {
+        Err(Status::unimplemented("it only relays"))
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod audience;
 mod chores;
 mod early_fills;
+mod lost_rules;
 mod matches;
 mod proposer;
 
@@ -42,6 +43,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 pub struct Member {
     pub replica: Replica<Applied>,
+    pub identity: veil_rpc::Identity,
     pub shared: Arc<Shared>,
     pub operator: Operator,
     pub old_book: OldBook,
@@ -127,7 +129,11 @@ impl Member {
                 "the data directory is a copy that may lack cancels, so every order ends"
             );
         }
-        let commands = vec![Command::Lead { reign, is_copy }, Command::Configure(settings)];
+        let mut commands = vec![Command::Lead { reign, is_copy }, Command::Configure(settings)];
+        // In the same entry, as the next leader will not find the log new.
+        if is_copy || self.shared.state.lock().engine.settings().is_none() {
+            commands.extend(self.lost_rules(saved).await);
+        }
         let (wall_ms, at) = (proposer::wall_ms(), Instant::now());
         let first = match self.shared.witness.lock().time(at) {
             Some(now) => Entry::Timed { now, wall_ms, commands },
@@ -140,7 +146,7 @@ impl Member {
                 Err(_) => return Ok(()),
             }
         }
-        // Before any order, so that a log which starts afresh lifts no halt.
+        // A folder from the cluster's directory may have rules that this exchange has never had.
         let lacking =
             saved.changes().filter(|it| !self.shared.state.lock().engine.has_rules(it.market));
         let commands = Vec::from_iter(lacking.map(Command::ChangeRules));

@@ -14,7 +14,8 @@ use tonic::service::Routes;
 use tonic::{Response, Status, Streaming};
 use veil_api::exchange::proto::exchange_server::{Exchange, ExchangeServer};
 use veil_api::exchange::proto::{
-    ExchangeMessage, Group, RulesReply, RulesRequest, Tagged, TraderMessage,
+    ExchangeMessage, Group, RulesReply, RulesRequest, SavedRulesReply, SavedRulesRequest, Tagged,
+    TraderMessage,
 };
 use veil_api::exchange::{
     BATCH_ITEMS_MAX, LeaseStep, MESSAGE_BYTES_MAX, MESSAGE_ITEMS_MAX, PAGE_ITEMS, Rejection,
@@ -30,6 +31,7 @@ pub use self::greeting::describe_group;
 use self::greeting::{announce_moves, signers};
 use crate::machine::Applied;
 use crate::outbox::{Messages, Outbox, ReplyTo};
+use crate::saved_rules::SavedRules;
 use crate::task::{Input, Lead};
 
 /// Any client answers the pings of each second.
@@ -49,6 +51,7 @@ pub struct Service {
     pub chain: ChainId,
     pub group: watch::Receiver<Group>,
     pub clients: Arc<Clients>,
+    pub rules_path: std::path::PathBuf,
     pub checker: Arc<Checker>,
     pub leads: watch::Receiver<Option<Lead>>,
     pub replica: Replica<Applied>,
@@ -102,6 +105,17 @@ impl Exchange for Service {
         let _ = lead.ok_or_else(not_leading)?.ahead.send(Input::ChangeRules(change, reply)).await;
         let rules = borsh::to_vec(&changed.await.map_err(|_| not_leading())?)?.into();
         Ok(Response::new(RulesReply { rules }))
+    }
+
+    async fn get_saved_rules(
+        &self,
+        request: tonic::Request<SavedRulesRequest>,
+    ) -> Result<Response<SavedRulesReply>, Status> {
+        require_role(&request, &[Role::Exchange])?;
+        let path = self.rules_path.clone();
+        let saved = veil_host::blocking(move || SavedRules::read(&path)).await;
+        let saved = saved.map_err(|crash| Status::internal(crash.to_string()))??;
+        Ok(Response::new(SavedRulesReply { rules: borsh::to_vec(saved.all())?.into() }))
     }
 }
 

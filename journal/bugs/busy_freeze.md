@@ -13,3 +13,6 @@
 **Cost.** Chains with a delay under 39 blocks refuse trades sooner.
 
 **What remains.** Nothing limits deposits to what the provers can do, and an outage longer than the exit delay freezes a chain by design. The load of the script settled under delays of 12 and 20 blocks, but both chains froze when the prover was starved of most of its core.
+
+That cannot be ruled out. An inbox entry must follow the batches that have receipts, and the ledger cannot tell provers that are starved from an operator that ignores an exit.
+Letting the entry go first would break those receipts, as the freeze does. The default delay of three days leaves time to add provers.

@@ -13,6 +13,6 @@ The hash covers the signature, so a sender can still try again on purpose.
 
 **Tests.** The tests in `crates/ledger/src/ledger/tests.rs`.
 
-**Cost.** About 100 bytes of state for each refusal whose nonce stays open, which is what a free account costs. A client that signs without randomness must use the nonce for another call before it retries.
+**Cost.** About 100 bytes of state for each refusal whose nonce stays open, with [no bound](refusals_have_no_bound.md). A client that signs without randomness must use the nonce for another call before it retries.
 
 **Rejected.** An expiry leaves the refusal untrue until it passes, and changes every client's format. Putting refused calls in blocks would publish refused exits' notes.

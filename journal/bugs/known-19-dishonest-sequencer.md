@@ -13,4 +13,5 @@ Found by a model that read the code.
 **Cost.** Above 18,000 actions a second, the leader needs the cores that the followers spent on signatures. That was not measured, and the recorded run at 50,000 a second is from before.
 
 **What remains.** A stolen sequencer needs no false word: it has the receipt key, and can win an election. Raft tolerates members that fail, and not members that lie. A fix needs receipts that a
-majority signs after each has checked, which is a new receipt format and new ledger rules.
+majority signs after each has checked, which is a new receipt format and new ledger rules. In a group of three [even that fails](known-2-one-machine-holds-both-keys.md).
+No test shows it, as it takes a sequencer that was changed.

@@ -10,4 +10,4 @@ A sum that the receipt states would be the operator's own choice, and it could p
 **What was done.** One key answers for a quarter of the bond, and [all replaced keys for one more](old_keys_drain.md). Once a key's share is gone, [wallets stop taking its receipts](known-11-uncovered-receipts.md).
 So a receipt is either covered when a wallet takes it, or refused. The README says to wait for finality before giving more than the cover.
 
-**Tests.** The tests of rules C3, D9 and D10 in `crates/chain/tests/rules`.
+**Tests.** The tests of rules C3, D9 and D10 in `crates/chain/tests/rules`. `a_false_receipt_pays_its_owner_what_it_promised` is expected to fail.

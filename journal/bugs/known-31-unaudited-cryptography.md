@@ -2,7 +2,7 @@
 
 **Found by.** A model, by reading.
 
-**Why it stays open.** An outside audit is by someone outside, so no change to the code can supply one.
+**Why it stays open.** An outside audit is by someone outside, so no change to the code can supply one, and no test can show its lack.
 
 **What stands in for it.** A separate Python program computes the vectors, cheating provers are tested against each circuit, and a test computes the security level from the parameters.
 The ledger never pays out more than was deposited, and the auditor finds a nullifier that settles twice, even if the proofs are broken.

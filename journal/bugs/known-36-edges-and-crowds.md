@@ -11,3 +11,5 @@
 | Two replicas that compare a wallet's requests | The private search splits a question between two. One that needs no such trust reads the whole chain, which `veil audit` or an export does |
 
 [Security](../../docs/security.md#what-is-not-protected) lists them for users. The searches for leaks in the fault harness check that nothing else is posted or logged.
+
+**Tests.** `a_block_hides_the_amount_of_a_deposit` is expected to fail.

@@ -9,3 +9,5 @@ A fee that covers that overcharges a busy chain as many times. A fee by the batc
 Refusing them would strand notes of earlier releases. A sender of long legs costs the operator under 0.001 FEE for each action, and pays about as much itself.
 
 **What holds.** Admission keeps back the funds to post all that has a receipt. When they run short it refuses trades and names the cause, and `veil ledger fund` reopens it. Nothing with a receipt is lost.
+
+**Tests.** `the_fee_of_a_lone_action_pays_for_its_batch` is expected to fail.

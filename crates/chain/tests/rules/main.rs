@@ -9,6 +9,7 @@ mod groups;
 mod inbox;
 mod lateness;
 mod legacy;
+mod limits;
 mod postage;
 mod receipts;
 mod revocations;

@@ -167,6 +167,25 @@ fn a_gateway_can_invent_nothing_and_a_spend_that_it_hides_comes_to_light() {
     }
 }
 
+/// A known limit, see journal/bugs/known-10-gateway-shows-spent-funds.md.
+#[test]
+#[should_panic(expected = "spent funds are shown")]
+fn not_even_the_receipt_key_can_show_funds_that_are_spent() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let (_, phrase, _) = eventful(&cluster);
+    let leaves = |leaves: &mut Leaves| {
+        forge(leaves);
+        leaves.under.batches += 1_000_000;
+    };
+    let lookups = |spends: &mut [bytes::Bytes]| spends.fill(Default::default());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let liar =
+        runtime.block_on(serve_lies(&cluster, Lies { spends: hide, leaves, lookups, ..TRUTH }));
+    let [truth, shown] = [("alone", None), ("misled", Some(&liar))]
+        .map(|(name, gateway)| look(&cluster, name, &phrase, gateway).total);
+    assert_eq!(shown, truth, "spent funds are shown");
+}
+
 #[test]
 fn a_gateways_unconfirmed_word_is_not_up_to_date_and_decides_no_restore_and_no_exit() {
     let cluster = Cluster::up("--block-time 500ms");

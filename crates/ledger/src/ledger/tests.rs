@@ -95,6 +95,19 @@ fn t6_a_post_that_was_too_large_stays_refused_when_the_limit_rises() {
     assert_eq!(ledger.send(&large), refused);
 }
 
+/// A known limit, see journal/bugs/refusals_have_no_bound.md.
+#[test]
+#[should_panic(expected = "each refusal is kept")]
+fn t6_the_refusals_that_are_kept_do_not_grow_with_those_that_are_made() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), StartingRules::Fourth, None);
+    for _ in 0..100 {
+        let unpaid = Call::Transfer { to: key("bob").public(), asset: USDC, amount: 5 };
+        assert!(matches!(ledger.send(&ledger.sign("ann", 0, unpaid)), Progress::Refused(_)));
+    }
+    assert!(ledger.barred.count() < 100, "each refusal is kept");
+}
+
 #[test]
 fn u5_under_the_third_rules_a_refused_transaction_can_be_sent_again() {
     let dir = tempfile::tempdir().unwrap();

@@ -256,6 +256,24 @@ fn k5_a_flood_that_refills_the_pool_after_each_block_does_not_keep_an_owner_from
     assert!(is_in, "a flood kept a call to the faucet out");
 }
 
+/// A known limit, see journal/bugs/known-21-flood-of-exits.md.
+#[test]
+#[should_panic(expected = "only luck lets an owner in")]
+fn k5_an_owner_gets_into_a_full_pool_whatever_the_lot() {
+    let Fixture { mut pool, head, limits, verifier } = Fixture::new();
+    let mut send = |who: &str, amounts, luck| {
+        let call = Call::Faucet(vec![(Asset::FEE, 1); amounts]);
+        let signed = Transaction::sign(&key(who), &head.rules().chain, 0, call).checked_before();
+        pool.admit(signed, &head, &limits, &verifier, luck).is_ok()
+    };
+    let mut names = (0..).map(|number| format!("flood {number}"));
+    for amounts in [100_000, 1000, 10, 1] {
+        while send(&names.next().unwrap(), amounts, None) {}
+    }
+    let all_are_in = (0..10).all(|nth| send(&format!("owner {nth}"), 1, Some([nth; 16])));
+    assert!(all_are_in, "only luck lets an owner in");
+}
+
 #[test]
 fn k4_a_remedy_that_finds_the_pool_full_passes_none_that_waits() {
     let mut fixture = Fixture::new();

@@ -48,6 +48,14 @@ def scenario():
         steadily(seller, *offer("taken", "taken.json"))
         steadily(buyer, "accept", c.scratch / "taken.json")
 
+        blind = bare(
+            copy,
+            *sell("filled", 2),
+            must=False,
+            ledger=c.nodes("ledger"),
+            exchange=c.nodes("exchange"),
+        )
+        check(blind.kind == "unknown", f"with no operator to show the fills, it gave {blind.kind}")
         repeats(copy.attempt(*sell("filled", 2)), "a filled order", id=filled["id"], filled="2")
         repeats(copy.attempt(*sell("replaced")), "a replaced order", id=old["id"])
         repeats(copy.attempt(*replace), "a cancelled replacement", id=new["id"])

@@ -103,6 +103,10 @@ pub enum Error {
     NoExchange,
     #[error("the exchange has not answered, so order {0} may or may not be placed")]
     OrderUnknown(OrderId),
+    #[error(
+        "another folder has placed this order, and the operator cannot be asked what it has traded"
+    )]
+    PlacedElsewhere,
     #[error("nothing was traded, and the order is not on the book: {0}")]
     NotPlaced(Ending),
     #[error("the exchange knows no such order of this wallet; see `veil wallet orders --all`")]

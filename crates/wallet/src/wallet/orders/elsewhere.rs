@@ -87,7 +87,9 @@ impl Wallet {
 
     /// Asks the exchanges about the fills that have no order, unless they have been asked since the latest.
     pub(in crate::wallet) async fn name_fills(&mut self, view: &mut View) -> Result<(), Error> {
-        if self.latest_unnamed_fill().is_none_or(|it| Some(it) == self.state.elsewhere.unnamed) {
+        // A quoter follows every exchange itself.
+        let unnamed = self.latest_unnamed_fill().filter(|_| self.quoter.is_none());
+        if unnamed.is_none() || unnamed == self.state.elsewhere.unnamed {
             return Ok(());
         }
         let known = self.state.orders.len();
@@ -140,6 +142,10 @@ impl Wallet {
                 None => return Ok(None),
             },
         };
+        // Its fills may be on notes that only the operator can show.
+        if view.operator.is_err() && !view.ledger.finalized.frozen {
+            return Err(Error::PlacedElsewhere);
+        }
         self.running.iter_mut().for_each(|running| running.repeated = true);
         Ok(Some(found))
     }

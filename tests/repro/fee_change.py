@@ -7,10 +7,10 @@ from lib import *
 
 
 def patiently(wallet, *args, must=True):
-    """A backlog of proofs says nothing about the fee."""
+    """A backlog of proofs says nothing about the fee. If it also holds up the move that proves a refusal, the outcome is unknown."""
     for _ in range(120):
         result = wallet.attempt(*args)
-        if not (result.code == 1 and "waiting for proofs" in result.message):
+        if not (result.code in (1, 3) and "waiting for proofs" in result.message):
             break
         time.sleep(1)
     if must and result.code:

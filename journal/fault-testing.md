@@ -257,8 +257,12 @@ The harness harmed one disk at a time, and judged wallets only once all was fina
 empty its followers, start a group before its disks are mounted, and run a whole group on backups. Seeds 700 to 723 give each phrase two devices and a daemon.
 
 - A backup is restored only once a later batch is final. Before that no node can tell it from the latest data, and the run would show only [that limit](bugs/cut_off_builder_overtakes.md).
-- The exchange is not restored, as that rightly ends the orders that the checks follow.
+- A restored exchange rightly ends the orders that those checks follow. So seeds 640 to 651 restore it under makers instead, and hold it to the rule for their switches.
 - None of them is in the quick set. Each would add a chance of failing a sound commit before it has had a long campaign.
 
 Seeds 600 to 605 and 700 passed at 6b8ffdc. At cb9ca2c, 602, 605 to 607 and 701 to 703 passed, and **700 failed**: with no fault, 128 of 4,255 trades were refused for a backlog of proofs.
-It has nine daemons more than seed 300 on the same five cores, and admission had become stricter in between. Which of the two it was has not been traced.
+It has nine daemons more than seed 300 on the same five cores, and admission had become stricter in between.
+
+It was the cores. Seed 700 failed again with 357 refusals, and its proofs took two to four times their CPU time. In a run that passed, the five cores were 97% busy: 1.7 went to the harness and its clients, 2.1 to the servers, and 1.0
+was left for the provers. The slowest receipts took 20 and 21 of the 22 blocks that admission allows, so it refused when it should. On six cores the slowest took 15 blocks, and nothing was refused. The manual now asks for six.
+That is one run on six. Seeds 640 to 643 passed at d7a9588.

@@ -1,0 +1,26 @@
+# What the fixes cost
+
+The round of fixes after beddc04 tuned nothing. These runs compare ae931fc, which has most of those fixes, with beddc04. They took turns, three times each, on a 32-core AMD EPYC that ran nothing else.
+Each cell has the three runs, best first. No trade was refused or lost in any.
+
+```sh
+SEED=5 benches/one-machine.sh receipts 2000 20000 20 --proof-cost 0s --block-time 2s --provers 2 --prover-slots 12
+SEED=5 benches/one-machine.sh receipts 25000 20000 2 --proof-cost 0s --block-time 3s --provers 2 --prover-slots 14
+```
+
+| | beddc04 | ae931fc |
+|---|---|---|
+| **2,000 trades a second for 20 s** | | |
+| Receipt p50, ms | 5.3, 5.3, 5.4 | 5.7, 7.4, 8.2 |
+| Receipt p99, ms | 12, 15, 35 | 15, 21, 28 |
+| Receipt to final p99, s | 33, 35, 41 | 33, 34, 36 |
+| CPU-seconds of sequencers and their builders | 100, 102, 105 | 93, 95, 103 |
+| Trades a CPU-second | 74, 71, 62 | 70, 69, 67 |
+| **25,000 a second for 2 s** | | |
+| Receipt p50, ms | 70, 71, 151 | 71, 73, 110 |
+| Receipt p99, ms | 347, 418, 510 | 282, 444, 599 |
+| CPU-seconds of sequencers and their builders | 30, 31, 31 | 31, 32, 33 |
+
+The median wait at 2,000 a second is 0.3 to 3 ms longer. The two slower runs also waited longest for their host's cores, but a run of beddc04 that waited nearly as long was not slowed. All else is within the spread.
+
+The leader now checks every signature itself. That only differs above 18,000 trades a second, and two seconds on one machine are too few to show it. The run at 50,000 on many machines was not repeated.

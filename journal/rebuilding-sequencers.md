@@ -57,5 +57,5 @@ The last sentence above was a hole, and it was wider than it says. A group that 
 | Also discard each disk from before the last such start | A member that is merely slow after a power cut would throw its data away |
 | **An era, which is the ledger's height at the last rebuild** | Chosen. It needs no clock. A starting member of an earlier era counts as lost, and the survey already handles those |
 
-The era has its own file, because the last snapshot may be older than the rebuild. It is written once the rebuild is applied. If every member loses power
-when only one has got that far, the group waits for `trust_disk` on that one. Two old disks of three wait for the operator likewise.
+The era has its own file, because the last snapshot may be older than the rebuild. It is written once the rebuild is applied. A member that holds the order but has not
+applied it [takes the era from another](bugs/power_cut_as_rebuild_begins.md). Two old disks of three wait for the operator.

@@ -10,6 +10,6 @@ Found by a model, testing the fix for [backup_undoes_rebuild](backup_undoes_rebu
 
 **Tests.** `a_rebuild_begins_its_era_before_it_reads_the_ledger`, and `tests/repro/rebuild_half_applied.py`.
 
-**What remains.** If every member stops between the leader's applying the order and either follower's, which is a few milliseconds, the group waits for `trust_disk` on that leader.
+A stop between the leader's applying the order and a follower's has [a fix of its own](power_cut_as_rebuild_begins.md).
 
 **Not chosen.** Writing the era when the order is logged would raise it for an order that is never committed. Looking for the order's position in the log fails because terms start again with empty disks.

@@ -6,13 +6,11 @@
 
 **Cause.** Commit beddc04 recorded no era. A member whose snapshot showed a rebuild gave itself era 1. The others had the rebuild only in their logs, which they apply after they have joined, so they reported era 0 and counted as lost.
 
-**Fix.** A rebuild by an earlier release begins no era.
+**Fix.** A rebuild by an earlier release begins its era with the first block that this release logs, which is the same entry on every member.
+A backup from before that rebuild has no such entry, and counts as lost.
 
-**Tests.** The script `upgrade_after_rebuild`, which needs the program of beddc04.
+**Tests.** The script `upgrade_after_rebuild`, which needs the program of beddc04, and `a_rebuild_by_an_earlier_release_begins_its_era_with_the_first_block_after_the_upgrade`.
 
-**Cost.** A backup from before such a rebuild stays as dangerous as it was under that release, and the upgrade steps say to delete it.
+**Cost.** A backup from between that rebuild and the upgrade also counts as an empty disk. One that is restored during the upgrade itself is as dangerous as under the earlier release.
 
 **Rejected.** Looking for the rebuild in the log at a start. Only applying the log tells whether the order was void, and a wrong era would discard sound disks.
-
-**Still open.** If all members lose power after one has applied a rebuild and before the others have, they wait in the same way. The same model saw that in 3 of 12 tries. No receipt is out then, so `trust_disk` on that member loses nothing.
-A fix must keep the hash of the entry that began the era, and ask the others whether their logs hold it. Positions alone will not do, as a rebuilt group's terms start again.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use veil_disk::durable;
 
 use crate::claim::{Claim, LOG, SEAT, Seat};
-use crate::era::Era;
+use crate::era::{Era, Origin};
 use crate::error::{damage, is_damage};
 use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
@@ -185,6 +185,19 @@ impl Disk {
             return Ok(());
         }
         self.log()?.save_ballot(floor).await
+    }
+
+    /// Joins an era that another member has reached, if the log holds the command that began it.
+    /// This member would apply that only after it has rejoined.
+    pub async fn adopt_era(&self, era: u64, origin: Origin) -> io::Result<()> {
+        let Ok(log) = self.log() else { return Ok(()) };
+        let entries = log.read(origin.index..origin.index + 1, 1).await?;
+        let is_origin = |(at, payload): &(Position, Payload)| matches!(payload, Payload::Command(command) if Origin::new(at.index, &command.0) == origin);
+        if !entries.first().is_some_and(is_origin) {
+            return Ok(());
+        }
+        let own = self.era.clone();
+        blocking(move || own.reach(era, || Some(origin))).await
     }
 
     /// Ranks what the group does from now on above every disk that is given up for this one.

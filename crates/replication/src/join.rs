@@ -19,6 +19,8 @@ use crate::types::Position;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
+type Answer = Result<(Report, Option<Run>), Status>;
+
 pub(crate) struct Join<'a> {
     node: &'a Node,
     started: Instant,
@@ -35,7 +37,17 @@ impl<'a> Join<'a> {
     pub async fn start_raft(&self, mut damage: Option<Damage>) -> Result<&'a Raft, Error> {
         let Node { config, disk, growth, applied_index, .. } = self.node;
         let floor = loop {
-            match self.survey().await {
+            let answers = self.ask_all().await;
+            // A group that stops as an era begins has its command in most logs, and applied in few.
+            let eras = answers.1.iter().flatten().filter_map(|(it, _)| Some((it.era, it.origin?)));
+            let later = eras.max_by_key(|it| it.0).filter(|it| it.0 > disk.era.get().0);
+            if let Some((era, origin)) = later {
+                disk.adopt_era(era, origin).await?;
+                if disk.era.get().0 == era {
+                    continue;
+                }
+            }
+            match self.judge(answers) {
                 Ok(floor) => break floor,
                 Err(reason) => self.node.wait_for(reason),
             }
@@ -74,7 +86,7 @@ impl<'a> Join<'a> {
                 break;
             }
             // The floor may be an uncommitted entry that its only holder has since lost.
-            let newer = self.survey().await.map_or(last, |floor| floor.last);
+            let newer = self.judge(self.ask_all().await).map_or(last, |floor| floor.last);
             self.node.standing.lock().floor = Some(last.min(newer));
         }
         raft.runtime_config().elect(true);
@@ -110,10 +122,14 @@ impl<'a> Join<'a> {
         Ok(true)
     }
 
-    /// Returns the floor, or what it waits for.
-    async fn survey(&self) -> Result<Floor, String> {
+    /// Also returns for how long the member had been up when it asked.
+    async fn ask_all(&self) -> (Duration, Vec<Answer>) {
         let uptime = self.started.elapsed();
-        let answers = join_all((0..self.node.size()).map(|member| self.ask(member))).await;
+        (uptime, join_all((0..self.node.size()).map(|member| self.ask(member))).await)
+    }
+
+    /// Returns the floor, or what it waits for.
+    fn judge(&self, (uptime, answers): (Duration, Vec<Answer>)) -> Result<Floor, String> {
         if !self.node.roster.is_settled() {
             return Err("the news of a member's move to spread".into());
         }
@@ -132,7 +148,7 @@ impl<'a> Join<'a> {
         })
     }
 
-    async fn ask(&self, member: usize) -> Result<(Report, Option<Run>), Status> {
+    async fn ask(&self, member: usize) -> Answer {
         if member == self.node.config.member {
             return Ok((self.node.report(), None));
         }

@@ -8,7 +8,7 @@ use openraft::EntryPayload;
 use openraft::storage::EntryResponder;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::era::Era;
+use crate::era::{Era, Origin};
 use crate::types::{AnyOutput, Types};
 use crate::{SnapshotJob, StateMachine};
 
@@ -76,7 +76,7 @@ async fn obey(
             Order::Snapshot(done) => drop(done.send(machine.snapshot().await)),
             Order::Restore(dir, done) => {
                 let restored = machine.restore(dir.as_deref()).await;
-                let _ = done.send(restored.and_then(|()| era.reach(machine.era())));
+                let _ = done.send(restored.and_then(|()| era.reach(machine.era(), || None)));
             }
             Order::Close(done) => {
                 machine.close().await;
@@ -101,8 +101,9 @@ async fn apply(
         let mut output: Option<AnyOutput> = None;
         if let EntryPayload::Normal(command) = entry.payload {
             bytes += command.cost() as u64;
-            output = Some(Box::new(machine.apply(entry.log_id.index, command.0).await?));
-            era.reach(machine.era())?;
+            let index = entry.log_id.index;
+            output = Some(Box::new(machine.apply(index, command.0.clone()).await?));
+            era.reach(machine.era(), || Some(Origin::new(index, &command.0)))?;
             machine.enter_era().await?;
         }
         if let Some(proposer) = proposer {

@@ -73,15 +73,8 @@ impl Node {
         let ballot = self.disk.extent().ballot.unwrap_or_default();
         let (last, fitness) = (self.disk.last(), self.fitness.lock());
         let fit = fitness.lacks.is_empty() && fitness.delay() < self.config.tuning.lease;
-        Report {
-            condition,
-            ballot,
-            last,
-            era: self.disk.era.get(),
-            fit,
-            lacks: fitness.lacks,
-            is_unbroken,
-        }
+        let (era, origin) = self.disk.era.get();
+        Report { condition, ballot, last, era, origin, fit, lacks: fitness.lacks, is_unbroken }
     }
 
     pub fn set_lacking(&self, need: Need, is_lacking: bool) {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::era::Origin;
 use crate::needs::Lacks;
 use crate::types::{Ballot, Position};
 
@@ -53,6 +54,7 @@ pub(crate) struct Report {
     pub last: Position,
     /// See [`crate::StateMachine::era`].
     pub era: u64,
+    pub origin: Option<Origin>,
     /// Whether it would make a good leader, which has no bearing on the floor.
     pub fit: bool,
     pub lacks: Lacks,
@@ -195,6 +197,7 @@ mod tests {
             ballot,
             last: Position { term, leader: 0, index },
             era: 0,
+            origin: None,
             fit: true,
             lacks: Lacks::default(),
             is_unbroken: false,

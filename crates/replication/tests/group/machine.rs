@@ -16,6 +16,8 @@ use veil_replication::{
 pub const GROWING_FILE: &str = "commands";
 /// Applying the command with this number fails, as on a full disk.
 pub const POISON: u64 = u64::MAX;
+/// Applying the command with this number begins an era.
+pub const REBUILD: u64 = u64::MAX - 1;
 
 /// A command of `bytes` bytes that starts with `number`.
 pub fn command(number: u64, bytes: usize) -> Bytes {
@@ -83,6 +85,10 @@ impl StateMachine for Recorder {
         self.file = Some(file);
         *self.numbers.lock() = numbers;
         Ok(())
+    }
+
+    fn era(&self) -> u64 {
+        (self.numbers.lock().last() == Some(&REBUILD)).into()
     }
 
     fn growing_dir(&self) -> PathBuf {

@@ -6,7 +6,7 @@ use crate::cables::Cables;
 use crate::client::{Client, assert_waits};
 use crate::disks::{Fault, backed_up, copy_tree, restart_with};
 use crate::harness::{Group, block_on, eventually};
-use crate::machine::command;
+use crate::machine::{REBUILD, command};
 
 /// The member must be refilled, and then be good for a majority without the first leader.
 fn rejoins_under_a_live_leader(fault: Fault) {
@@ -263,4 +263,32 @@ fn a_damaged_log_is_kept_until_the_others_can_replace_it() {
     eventually("the damaged member to wait", waits);
     let chunks = fs::read_dir(group.configs[leader].data_dir.join("log/chunks")).unwrap();
     assert!(chunks.map(|entry| entry.unwrap().metadata().unwrap().len()).sum::<u64>() > 5000);
+}
+
+#[test]
+fn a_group_that_loses_power_when_only_one_member_has_begun_an_era_goes_on() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
+    client.write(&group, 10);
+    eventually("the command", || {
+        block_on(group.replica(group.roles().0).propose(command(REBUILD, 100))).ok()
+    });
+    let eras = Vec::from_iter(group.configs.iter().map(|it| it.data_dir.join("era")));
+    eventually("the era", || eras.iter().all(|it| it.exists()).then_some(()));
+    (0..3).for_each(|member| group.kill(member));
+    eras[1..].iter().for_each(|it| fs::remove_file(it).unwrap());
+    group.start_all();
+    assert!(group.members.iter().flatten().all(|it| it.numbers.lock().contains(&REBUILD)));
+}
+
+/// A known limit, see journal/bugs/known-4-most-disks-lost.md.
+#[test]
+#[should_panic(expected = "lost a command")]
+fn commands_outlast_the_loss_of_both_disks_that_hold_them() {
+    let (mut group, cables, client, stale) = with_a_stale_member();
+    (0..3).for_each(|member| group.kill(member));
+    (0..3).filter(|member| *member != stale).for_each(|member| group.wipe(member));
+    group.configs[stale].trust_disk = true;
+    cables.heal();
+    group.start_all();
+    client.check(&group);
 }

@@ -104,11 +104,21 @@ impl Machine {
         let batches = self.core.read(|it| it.state().open.number).await.ok_or_else(not_restored)?;
         let is_repeat = self.files.rebuilt_at() >= order.rollup.batches;
         if !is_repeat && batches == sealed {
-            // Earlier releases recorded none, so members would disagree on it until they had replayed.
+            // The snapshots of earlier releases lack the height, so members would disagree on it.
             self.era = order.block.as_ref().map_or(self.era, |_| order.height);
             self.due_rebuild = Some(order);
         }
         Ok(())
+    }
+
+    /// A rebuild by an earlier release begins its era with the first block that this one logs.
+    fn date_earlier_rebuild(&mut self, command: &Command) {
+        if let Command::Chore(Chore::Observe { height, block: Some(_), .. }) = command
+            && self.era == 0
+            && self.files.rebuilt_at() > 0
+        {
+            self.era = *height;
+        }
     }
 
     async fn rebuild(&mut self, Order { height, rollup, block }: Order) -> io::Result<()> {
@@ -183,7 +193,10 @@ impl StateMachine for Machine {
                 Command::Chore(Chore::Rebuild { sealed, height, rollup, block }) => {
                     self.take_order(sealed, Order { height, rollup, block }).await?;
                 }
-                command => self.core.send(Input::Committed(command)).await,
+                command => {
+                    self.date_earlier_rebuild(&command);
+                    self.core.send(Input::Committed(command)).await;
+                }
             }
         }
         Ok(())

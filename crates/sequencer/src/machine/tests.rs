@@ -259,6 +259,21 @@ async fn a_rebuild_begins_its_era_before_it_reads_the_ledger() {
 }
 
 #[tokio::test]
+async fn a_rebuild_by_an_earlier_release_begins_its_era_with_the_first_block_after_the_upgrade() {
+    let mut replica = Replica::new().await;
+    let hash = Some(Default::default());
+    for (rebuilt_at, height, block, era) in
+        [(0, 5, hash, 0), (1, 6, None, 0), (1, 7, hash, 7), (1, 8, hash, 7)]
+    {
+        replica.machine.files.set_rebuilt_at(rebuilt_at);
+        let news =
+            Chore::Observe { height, final_batches: 0, charter: None, open_blocks_max: 9, block };
+        replica.apply(&[Command::Chore(news)]).await;
+        assert_eq!(replica.machine.era(), era);
+    }
+}
+
+#[tokio::test]
 async fn a_wrong_data_key_stops_the_replica_without_being_taken_for_damage() {
     let mut replica = Replica::new().await;
     let (entry, snapshot) = (replica.machine.codec.encode(&seal(0)), tempfile::tempdir().unwrap());

@@ -54,7 +54,7 @@ pub async fn rebuild(
         SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
 
     let mut progress = Progress(Instant::now());
-    if !is_needed(&sequencers, &mut progress).await? {
+    if !is_needed(cluster, &sequencers, &mut progress).await? {
         let text = "The sequencers have all that is on the ledger, so nothing was rebuilt.";
         return output.print(&serde_json::json!({"rebuilt": false}), text);
     }
@@ -101,7 +101,11 @@ async fn until_long_accepting(cluster: &ClusterDir) -> anyhow::Result<Status> {
     }
 }
 
-async fn is_needed(sequencers: &SequencerClient, progress: &mut Progress) -> anyhow::Result<bool> {
+async fn is_needed(
+    cluster: &ClusterDir,
+    sequencers: &SequencerClient,
+    progress: &mut Progress,
+) -> anyhow::Result<bool> {
     let started = Instant::now();
     loop {
         match sequencers.rebuild(false).await {
@@ -112,12 +116,29 @@ async fn is_needed(sequencers: &SequencerClient, progress: &mut Progress) -> any
                 progress.wait("waiting for a sequencer to lead").await;
             }
             Err(status) => bail!(
-                "no sequencer leads ({}); `veil cluster status` says what each waits for. Start them \
-                 all, on whatever data is left or on empty disks, and run this again",
-                status.message()
+                "no sequencer leads ({}). Do what they wait for, and run this again:{}",
+                status.message(),
+                waits(cluster).await?
             ),
         }
     }
+}
+
+/// A line for each sequencer.
+async fn waits(cluster: &ClusterDir) -> anyhow::Result<String> {
+    let nodes = Status::of(cluster).await?.nodes;
+    let lines =
+        nodes.into_iter().filter(|node| node.role == Role::Sequencer).map(|node| {
+            match node.waiting_for.filter(|_| node.up) {
+                Some(what) => format!("\n  {} waits for {what}", node.name),
+                None if node.up => String::new(),
+                None => format!(
+                    "\n  {} is down; start it, on an empty disk if its own is lost",
+                    node.name
+                ),
+            }
+        });
+    Ok(lines.collect())
 }
 
 /// When it last said what it waits for.

@@ -19,5 +19,5 @@ the whole group each must show what it holds, and one that stays silent for thre
 
 **Not chosen.** A parent root in the endorsement does not help, as the lost batch and the new one have the same parent. A fence after every start would add a minute to each power cut.
 
-**What remains.** A backup that is under ten minutes old and needs no rebuild gets no fence if nothing shows itself. So a batch can still overtake it from the ledger's pool, or from a cut-off builder that joined after the backup
-was made. Chains that lack the fourth rules have no empty batch, and so no fence.
+**What remains.** A backup that is under ten minutes old gets no fence if [no witness](young_backup_lacks_receipt.md) knows of more.
+Chains that lack the fourth rules have no empty batch, and so no fence.

@@ -39,12 +39,12 @@ def scenario():
         until(lambda: alice.attempt("withdraw", 10, "USDC").code == 0, "Alice's receipt")
         to_ledger.cut()
         until(lambda: c.log("builder-0").count("aggregated") > groups, "a proof", 120)
-        c.kill(*sequencers)
+        c.kill(*sequencers, "gateway-0")  # Or it would show them the receipt that they have lost.
         for link in to_sequencers:
             link.cut()
         for name in sequencers:
             c.restore(name)
-        c.start(*sequencers, "builder-1")
+        c.start(*sequencers, "builder-1", "gateway-0")
         c.trading(180)
 
         until(lambda: bob.attempt("withdraw", 20, "USDC").code == 0, "Bob's receipt")

@@ -26,6 +26,8 @@ pub type Stub = proto::sequencer_client::SequencerClient<Channel>;
 
 /// The header in which a leader names its epoch when it takes a gateway's stream. Epochs only grow.
 pub const EPOCH_HEADER: &str = "veil-epoch";
+/// The header in which a gateway shows the latest receipt that it has passed on, when it opens its stream.
+pub const RECEIPT_HEADER: &str = "veil-receipt-bin";
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 

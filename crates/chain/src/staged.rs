@@ -66,6 +66,10 @@ impl Staged {
         self.uploads.get(&Key { batch, content: Content::Data, whole })
     }
 
+    pub fn last_batch(&self) -> Option<u64> {
+        self.uploads.get_max().map(|(key, _)| key.batch)
+    }
+
     /// Drops all that belongs to the first `batches`.
     pub fn settled(&mut self, batches: u64) {
         while let Some((key, upload)) =

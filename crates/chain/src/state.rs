@@ -93,6 +93,11 @@ impl ChainState {
         self.accounts.get(id)
     }
 
+    /// The greatest batch of which a piece has been posted, among those that have not settled.
+    pub fn last_staged_batch(&self) -> Option<u64> {
+        self.rollup.staged.last_batch()
+    }
+
     /// The funds that back the rollup's notes.
     pub fn escrow(&self) -> &Holdings {
         &self.rollup.escrow

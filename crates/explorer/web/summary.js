@@ -18,7 +18,7 @@ const REASONS = {
   no_funds_for_posts: "The operator cannot pay for posts",
   winding_down: "The bond is used up, or the rollup is frozen",
   fencing: "The sequencers first settle a batch that rules out any that they lost",
-  behind_ledger: "The sequencers' data is older than the ledger",
+  behind_ledger: "The sequencers' data is older than the ledger or a receipt",
   ledger_rolled_back: "The base ledger has lost final blocks",
   ledger_full: "The base ledger is short of disk",
   unreachable: "No sequencer with a quorum can be reached",

@@ -22,6 +22,7 @@ use veil_protocol::{Encoded, Refusal, Unavailable, UnsealingKey};
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
 use crate::credit::Credit;
+use crate::last_receipt::LastReceipt;
 use crate::link::{Link, stand_by};
 use crate::outstanding::{Outstanding, Parcel};
 use crate::waiting_line::WaitingLine;
@@ -87,8 +88,9 @@ impl Forwarder {
     ) -> Infallible {
         let (links, mut new_links) = mpsc::channel(1);
         let members = 0..sequencer.replicas().nodes().len();
-        let _standing_by: JoinSet<_> =
-            members.map(|member| stand_by(sequencer.clone(), member, links.clone())).collect();
+        let shown = LastReceipt::default();
+        let stand_by = |member| stand_by(sequencer.clone(), member, links.clone(), shown.clone());
+        let _standing_by: JoinSet<_> = members.map(stand_by).collect();
         let mut broadcast = Broadcast::start(&sequencer);
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -15,6 +15,7 @@ mod checker;
 mod config;
 mod credit;
 mod forwarder;
+mod last_receipt;
 mod link;
 mod outstanding;
 mod reply;

@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use tonic::{Status, Streaming};
+use tonic::{Request, Status, Streaming};
 use veil_api::limits::DIAL_PAUSE;
 use veil_api::sequencer::proto::{Answers, Parcel};
 use veil_api::sequencer::{EPOCH_HEADER, SequencerClient};
 
 use crate::broadcast::Broadcast;
+use crate::last_receipt::LastReceipt;
 
 /// One open call to a leader.
 pub struct Link {
@@ -23,6 +24,7 @@ pub struct Link {
     inbound: Streaming<Answers>,
     unanswered: usize,
     set_aside: usize,
+    last_receipt: LastReceipt,
     _in_use: oneshot::Sender<()>,
 }
 
@@ -55,15 +57,21 @@ impl Link {
         self.unanswered = self.unanswered.saturating_sub(message.answers.len());
         (self.heard_at, self.set_aside) = (Instant::now(), message.set_aside as usize);
         self.wants_broadcast = message.wants_broadcast;
+        self.last_receipt.note(&message.answers);
         Some(message)
     }
 }
 
 /// Keeps a call waiting at one replica, which takes it as soon as it leads. So a new leader is found
 /// without polling, and without first noticing that the old one is gone.
-pub async fn stand_by(sequencer: SequencerClient, member: usize, links: mpsc::Sender<Link>) {
+pub async fn stand_by(
+    sequencer: SequencerClient,
+    member: usize,
+    links: mpsc::Sender<Link>,
+    last_receipt: LastReceipt,
+) {
     loop {
-        if let Err(status) = lend(&sequencer, member, &links).await {
+        if let Err(status) = lend(&sequencer, member, &links, last_receipt.clone()).await {
             tracing::debug!(member, "cannot submit to a sequencer: {}", status.message());
         }
         tokio::time::sleep(DIAL_PAUSE).await;
@@ -75,10 +83,13 @@ async fn lend(
     sequencer: &SequencerClient,
     member: usize,
     links: &mpsc::Sender<Link>,
+    last_receipt: LastReceipt,
 ) -> Result<(), Status> {
     let (outbound, parcels) = mpsc::unbounded_channel();
     let mut replica = sequencer.replicas().nodes()[member].1.clone();
-    let response = replica.order(UnboundedReceiverStream::new(parcels)).await?;
+    let mut request = Request::new(UnboundedReceiverStream::new(parcels));
+    last_receipt.show_in(request.metadata_mut());
+    let response = replica.order(request).await?;
     let header = response.metadata().get(EPOCH_HEADER);
     let epoch = header.and_then(|epoch| epoch.to_str().ok()?.parse().ok());
     let epoch = epoch.ok_or_else(|| Status::internal("the leader named no epoch"))?;
@@ -95,6 +106,7 @@ async fn lend(
         inbound,
         unanswered: 0,
         set_aside: 0,
+        last_receipt,
         _in_use,
     };
     if links.send(link).await.is_ok() {

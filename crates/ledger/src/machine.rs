@@ -122,15 +122,14 @@ impl StateMachine for Machine {
         let command = command.map_err(|error| io::Error::new(ErrorKind::Unsupported, error))?;
         let mut ledger = self.shared.ledger.write();
         let ledger = ledger.as_mut().ok_or_else(not_restored)?;
+        let offered = ledger.offered_batches();
         let output = match command {
             Command::Submit(transactions) if is_before_schnorr => {
-                return Ok(Output::Submit(ledger.submit_before_schnorr(&transactions)));
+                Output::Submit(ledger.submit_before_schnorr(&transactions))
             }
-            Command::Submit(transactions) => {
-                return Ok(Output::Submit(ledger.submit(&transactions, None)));
-            }
+            Command::Submit(transactions) => Output::Submit(ledger.submit(&transactions, None)),
             Command::DrawnSubmit(transactions, luck) => {
-                return Ok(Output::Submit(ledger.submit(&transactions, Some(luck))));
+                Output::Submit(ledger.submit(&transactions, Some(luck)))
             }
             Command::Block { revision, head } => {
                 check_agreement(&ledger.status(), revision, head)?;
@@ -147,7 +146,9 @@ impl StateMachine for Machine {
             Command::Admin(order) => Output::Admin(ledger.administer(order)?),
             Command::Upgrade(upgrade) => Output::Upgrade(ledger.upgrade(&upgrade)?),
         };
-        self.shared.publish(ledger, self.last_block_at);
+        if !matches!(output, Output::Submit(_)) || ledger.offered_batches() != offered {
+            self.shared.publish(ledger, self.last_block_at);
+        }
         Ok(output)
     }
 

@@ -80,7 +80,9 @@ pub enum Unavailable {
     RateLimited,
     #[error("no gateway can be reached, or none can reach a sequencer with a quorum")]
     Unreachable,
-    #[error("the sequencers' data is older than the ledger, as after a restore from an old backup")]
+    #[error(
+        "the sequencers' data is older than the ledger or a receipt, as after a restore from an old backup"
+    )]
     BehindLedger,
     #[error("the base ledger has lost final blocks, as after a restore from an old backup")]
     LedgerRolledBack,

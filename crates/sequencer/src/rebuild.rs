@@ -5,12 +5,12 @@ use veil_api::sequencer::RebuildStep;
 use veil_protocol::Unavailable;
 
 use crate::node::Node;
-use crate::ordering::{Chore, Command, FinalBlock};
+use crate::ordering::{Chore, Command, FinalBlock, Lineage};
 
 impl Node {
-    /// Only sequencers that could never settle another batch take the order, so it loses nothing that
-    /// could be saved. Giving it twice does no harm.
-    pub fn rebuild(&self, is_confirmed: bool) -> Result<RebuildStep, Status> {
+    /// Only sequencers that have lost part of their history take the order, so it loses nothing that
+    /// they could save. Giving it twice does no harm.
+    pub async fn rebuild(&self, is_confirmed: bool) -> Result<RebuildStep, Status> {
         let summary = self.core.summary.borrow().clone();
         let Some((epoch, summary)) = summary.and_then(|it| Some((it.leading?, it))) else {
             return Err(Status::unavailable("this sequencer does not lead"));
@@ -42,6 +42,15 @@ impl Node {
             Some(_) if head.posted_bytes > last.posted_bytes || last.height < asked_at => {
                 "the ledger to take in the posts that may still wait there"
             }
+            // The state is sound as far as it goes, so a fence is enough.
+            Some(_) if !summary.lacks_batches && summary.lacks_receipt => {
+                let lineage = self.core.read(|it| it.state().lineage.clone()).await;
+                let lineage = lineage.ok_or_else(|| Status::unavailable("no state is loaded"))?;
+                let fence = head.height.max(last.height + 1);
+                let lineage = Lineage { fence, given_up: fence, ..lineage };
+                let chore = Chore::Lineage { lineage, inbox_entries: last.inbox_entries };
+                return Ok(self.begin(epoch, chore));
+            }
             Some(_) if !summary.lacks_batches => "a builder to drop batches that cannot settle",
             Some(_) if head.rollup != last.rollup => "the ledger's last batches to be final",
             Some(_) => {
@@ -55,12 +64,16 @@ impl Node {
                         inbox_waiting: last.inbox_entries - last.rollup.inbox_cursor,
                     }),
                 };
-                // The answer would come only when it is done.
-                drop(self.replica.propose_in(epoch, self.codec.encode(&Command::Chore(chore))));
-                *self.rebuild_asked_at.lock() = None;
-                return Ok(RebuildStep::Begun);
+                return Ok(self.begin(epoch, chore));
             }
         };
         Ok(RebuildStep::Waiting(waiting_for.into()))
+    }
+
+    fn begin(&self, epoch: u64, chore: Chore) -> RebuildStep {
+        // The answer would come only when it is done.
+        drop(self.replica.propose_in(epoch, self.codec.encode(&Command::Chore(chore))));
+        *self.rebuild_asked_at.lock() = None;
+        RebuildStep::Begun
     }
 }

@@ -15,13 +15,13 @@ use veil_api::gateway::proto::{
     AreLiveReply, GuideReply, GuideRequest, LookupReply, LookupRequest, SequencerStatusReply,
     SequencerStatusRequest,
 };
-use veil_api::sequencer::EPOCH_HEADER;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
     Answers, CommitmentsRequest, Nothing, OverviewReply, OverviewRequest, Parcel, ParcelCopy,
     RebuildReply, RebuildRequest, Reports, ReportsRequest,
 };
-use veil_protocol::Nullifier;
+use veil_api::sequencer::{EPOCH_HEADER, RECEIPT_HEADER};
+use veil_protocol::{Encoded, Nullifier, Receipt};
 use veil_rpc::{Role, require_role};
 
 use crate::archive::Found;
@@ -73,6 +73,10 @@ impl Sequencer for Service {
         request: Request<Streaming<Parcel>>,
     ) -> Result<Response<Self::OrderStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
+        let shown = request.metadata().get_bin(RECEIPT_HEADER);
+        if let Some(receipt) = shown.and_then(|it| Receipt::decode(&it.to_bytes().ok()?).ok()) {
+            self.node.see_receipt(&receipt);
+        }
         let mut leading = self.node.core.leading.clone();
         let epoch = leading.wait_for(Option::is_some).await.ok().and_then(|epoch| *epoch);
         let epoch = epoch.ok_or_else(|| Status::unavailable("this sequencer is stopping"))?;
@@ -211,7 +215,7 @@ impl Sequencer for Service {
         request: Request<RebuildRequest>,
     ) -> Result<Response<RebuildReply>, Status> {
         require_role(&request, &[Role::Admin])?;
-        let step = self.node.rebuild(request.get_ref().is_confirmed)?;
+        let step = self.node.rebuild(request.get_ref().is_confirmed).await?;
         Ok(Response::new(RebuildReply { step: borsh::to_vec(&step)?.into() }))
     }
 

@@ -131,7 +131,9 @@ pub async fn start(
     let (leadership, (traced, ledger_tip)) =
         (replica.leadership(), watch::channel(Default::default()));
     shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));
+    let (shown_receipt, receipt) = watch::channel(None);
     let senses = Senses {
+        receipt,
         replica: replica.clone(),
         leadership,
         ledger: ledger_tip,
@@ -163,6 +165,7 @@ pub async fn start(
         chain: genesis_rules.chain,
         archive: Archive::new(files.clone(), builders.clone(), ledger, tip.clone()),
         bad_parcels: Default::default(),
+        shown_receipt,
         rebuild_asked_at: Default::default(),
         block_time,
         codec,

@@ -35,6 +35,8 @@ pub struct LedgerStatus {
     pub late_batches: u64,
     /// Its disks are nearly full, so the operator must take no more trades.
     pub short_of_room: bool,
+    /// One more than the greatest batch of which a piece waits in the pool or is staged, or else zero.
+    pub offered_batches: u64,
     /// The latest mark of its clock, from which the times of coming blocks follow.
     pub pace: Option<ClockMark>,
 }
@@ -55,6 +57,7 @@ impl LedgerStatus {
             fees_earned: encode(&self.fees_earned).into(),
             late_batches: self.late_batches,
             short_of_room: self.short_of_room,
+            offered_batches: self.offered_batches,
             operator: encode(&self.operator).into(),
             pace: encode(&self.pace).into(),
         }
@@ -75,6 +78,7 @@ impl LedgerStatus {
             fees_earned: borsh::from_slice(&reply.fees_earned)?,
             late_batches: reply.late_batches,
             short_of_room: reply.short_of_room,
+            offered_batches: reply.offered_batches,
             operator: borsh::from_slice(&reply.operator)?,
             pace: borsh::from_slice(&reply.pace)?,
         })

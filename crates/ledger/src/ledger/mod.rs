@@ -102,8 +102,15 @@ impl Ledger {
             late_batches: self.finalized.late_batches(),
             // Disks are no part of the replicated state, so the service fills this in.
             short_of_room: false,
+            offered_batches: self.offered_batches(),
             pace: self.clock.latest(),
         }
+    }
+
+    /// See [`LedgerStatus::offered_batches`].
+    pub fn offered_batches(&self) -> u64 {
+        let last = self.pool.last_batch().max(self.head().last_staged_batch());
+        last.map_or(0, |batch| batch.saturating_add(1))
     }
 
     pub fn fate(&self, note: &Nullifier) -> NoteFate {

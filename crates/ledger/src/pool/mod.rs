@@ -45,6 +45,11 @@ impl Pool {
         self.pieces.iter()
     }
 
+    /// The greatest batch of which a piece waits.
+    pub fn last_batch(&self) -> Option<u64> {
+        self.pieces.last_batch()
+    }
+
     /// The nonce after those of the account's transactions in the chain and in the pool.
     pub fn next_nonce(&self, head: &ChainState, account: &AccountId) -> u64 {
         let last = self.nonces.range((*account, 0)..=(*account, u64::MAX)).next_back();

@@ -16,6 +16,10 @@ impl Pieces {
         self.queue.values()
     }
 
+    pub fn last_batch(&self) -> Option<u64> {
+        self.queue.last_key_value().map(|((batch, _), _)| *batch)
+    }
+
     pub fn insert(&mut self, batch: u64, piece: Signed) {
         self.arrivals += 1;
         self.queue.insert((batch, self.arrivals), piece);

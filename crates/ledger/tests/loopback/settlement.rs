@@ -117,3 +117,15 @@ async fn a_challenge_burns_bond_for_a_contradicted_or_overdue_receipt_and_not_fo
     assert_eq!(challenge(Promise { batch: 3, deadline: 1, ..kept }).await, None);
     assert_eq!(cluster.client.status().await.unwrap().finalized.bond, 997_000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_counts_the_batches_of_pieces_that_wait_or_are_staged() {
+    let mut cluster = Cluster::start();
+    let groups = cluster.three_batches(true).await.each_ref().map(testing::prove);
+    let pieces = cluster.pieces(&groups[1..], 1 << 20);
+    assert_eq!(cluster.client.status().await.unwrap().offered_batches, 0);
+    cluster.client.submit(&pieces[..1]).await.unwrap();
+    assert_eq!(cluster.client.status().await.unwrap().offered_batches, 2);
+    cluster.stall(false).await;
+    assert_eq!(cluster.wait_for(|it| it.finalized.posted_bytes > 0).await.offered_batches, 2);
+}

@@ -1,10 +1,11 @@
-//! Whether the log's history is the ledger's and the builders'. Each may have gone back to a backup.
+//! Whether the log's history is the ledger's, the builders' and the gateways'. A group may have
+//! gone back to a backup.
 
 use std::collections::BTreeSet;
 
 use veil_protocol::{Height, RollupState, Unavailable};
 
-use super::messages::{Holding, Surroundings};
+use super::messages::{Holding, ShownReceipt, Surroundings};
 use crate::ordering::OrderingState;
 
 /// More than can pass while a tip is fresh, even at the shortest block time.
@@ -70,11 +71,23 @@ impl Agreement {
         if has_lost || is_anchored(surroundings, ordering) == Some(false) {
             return Some(Unavailable::LedgerRolledBack);
         }
+        if lacks_receipt(surroundings, ordering) {
+            return Some(Unavailable::BehindLedger);
+        }
         let Some(holdings) = &surroundings.holdings else { return Some(Unavailable::NoBuilder) };
         let holds_other_batches =
             holdings.iter().any(|it| !self.accepts(it, ordering, &last.rollup));
         holds_other_batches.then_some(Unavailable::BehindLedger)
     }
+}
+
+/// Only the operator gives up a receipt, as with `trust_disk`. That takes a fence, which earlier rules lack.
+pub fn lacks_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> bool {
+    let (state, lineage) = (ordering.state(), &ordering.state().lineage);
+    let lacks = |it: ShownReceipt| it.position >= state.notes && it.height >= lineage.given_up;
+    surroundings.receipt.is_some_and(lacks)
+        && surroundings.reign <= lineage.reign
+        && state.charter.fourth.is_some()
 }
 
 /// Whether the ledger has the log's latest final block. `None` until it has shown one at that height.

@@ -26,7 +26,7 @@ pub struct Fencing {
     first_height: Option<Height>,
     /// The builders that have been seen to hold no other batch.
     answered: BTreeSet<BuilderName>,
-    /// The log is old, or another batch has shown itself. That may come back from the ledger's pool.
+    /// The log is old, or another batch has shown itself, if only by a piece in the ledger's pool.
     is_contested: bool,
 }
 
@@ -38,9 +38,8 @@ impl Fencing {
         agreement: &Agreement,
         block_time: Duration,
     ) {
-        let Some(last) = surroundings.ledger.as_ref().map(|tip| &tip.status.finalized) else {
-            return;
-        };
+        let Some(status) = surroundings.ledger.as_ref().map(|tip| &tip.status) else { return };
+        let last = &status.finalized;
         let first_height = *self.first_height.get_or_insert(last.height);
         let holdings = surroundings.holdings.iter().flatten();
         let sound = holdings.filter(|it| agreement.accepts(it, ordering, &last.rollup));
@@ -54,7 +53,9 @@ impl Fencing {
             let doubt = agreement.doubt(surroundings, ordering, false);
             let age = block_time * (first_height - ordering.state().height);
             let is_old = ordering.state().height > 0 && age >= BACKUP_AGE;
-            self.is_contested |= is_old || doubt == Some(Unavailable::BehindLedger);
+            let has_other_pieces = status.offered_batches > ordering.state().open.number;
+            self.is_contested |=
+                is_old || has_other_pieces || doubt == Some(Unavailable::BehindLedger);
         }
     }
 
@@ -89,7 +90,9 @@ impl Fencing {
         if self.lacks_fence(surroundings, &lineage) {
             // The head, as this view of the ledger may be a moment older than the loss.
             lineage.fence = status.head.height.max(last.height + 1);
-            lineage.reign = lineage.reign.max(surroundings.reign);
+            if surroundings.reign > lineage.reign {
+                (lineage.reign, lineage.given_up) = (surroundings.reign, lineage.fence);
+            }
         }
         if self.lacks_roll_call(surroundings, ordering) {
             let first_height = self.first_height?;

@@ -21,6 +21,7 @@ pub type FinalBlocks = Arc<BTreeMap<Height, Hash>>;
 /// Names one gateway's stream to this replica.
 pub type StreamId = u64;
 
+#[expect(clippy::large_enum_variant, reason = "the inbox holds only a few hundred")]
 pub enum Input {
     /// Comes every few milliseconds, and whenever the lead or the ledger changes.
     Tick(Surroundings),
@@ -66,10 +67,20 @@ pub struct Surroundings {
     pub is_unbroken: bool,
     /// `None` until the first builder has reported.
     pub holdings: Option<Vec<Holding>>,
+    /// The latest that a gateway has shown.
+    pub receipt: Option<ShownReceipt>,
     /// That of the builder that posts. `None` if no builder is working.
     pub outlook: Option<Outlook>,
     pub short_of_room: bool,
     pub unix_time: Duration,
+}
+
+/// Where a receipt has put its action. The later of two is the greater.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ShownReceipt {
+    pub height: Height,
+    /// Of its first successor in the note tree.
+    pub position: u64,
 }
 
 /// What one builder has lately reported.
@@ -153,6 +164,8 @@ pub struct Summary {
     pub doubt: Option<Unavailable>,
     /// The ledger has a batch that the log lacks.
     pub lacks_batches: bool,
+    /// A gateway has a receipt that the log lacks, and has not given up.
+    pub lacks_receipt: bool,
     /// Until it is set, a deposit that is not live may have been before.
     pub has_earlier_deposits: bool,
     /// The height of the block that the ledger must be seen to have.

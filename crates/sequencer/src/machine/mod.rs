@@ -136,7 +136,8 @@ impl Machine {
         if let Some(FinalBlock { hash, charter, inbox_waiting }) = block {
             (state.anchor, state.charter) = (Some((height, hash)), charter);
             state.notes_before_rebuild = state.notes + inbox_waiting;
-            (state.lineage.reign, state.lineage.fence) = (old.lineage.reign, height);
+            (state.lineage.fence, state.lineage.given_up) = (height, height);
+            state.lineage.reign = old.lineage.reign;
             (state.tombstones, state.first_tombstones) = (old.tombstones, old.first_tombstones);
         }
         let (live, frontiers) = (Vec::new(), Frontiers::starting_at(&rollup));

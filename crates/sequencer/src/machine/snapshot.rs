@@ -40,7 +40,7 @@ impl Encoded for SavedBook {
 
     /// Version 4 adds what follows `state`.
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 3).then(|| [body, &[0; 33]].concat())
+        (version == 3).then(|| [body, &[0; 37]].concat())
     }
 }
 

@@ -18,6 +18,8 @@ pub struct Lineage {
     pub reign: u64,
     /// Nothing is decided until a batch of at least this height is final.
     pub fence: Height,
+    /// The latest fence that the operator has asked for. Lost receipts of earlier heights are given up.
+    pub given_up: Height,
     /// The builders that run on their own, and so keep their batches while all sequencers are down.
     pub builders: BTreeSet<BuilderName>,
     /// Like `fence`, but only while one of `builders` has not been heard.

@@ -136,3 +136,50 @@ fn a_replica_that_leads_at_once_in_a_rolling_restart_awaits_no_builder() {
     world.hear(&[1]);
     assert_eq!(world.core.summary(world.now).doubt, None);
 }
+
+#[test]
+fn a_batch_of_which_the_ledger_has_a_piece_at_a_start_is_fenced_off_unless_it_is_the_logs_own() {
+    for offered in [1, 2] {
+        let (mut world, chain) = World::settled();
+        world.restart();
+        world.status().offered_batches = offered;
+        world.hear(&[1, 2]);
+        if offered == 2 {
+            world.assert_fenced_at(6, &chain);
+        }
+        assert_eq!(world.core.summary(world.now).doubt, None);
+    }
+}
+
+#[test]
+fn a_log_that_lacks_a_gateways_receipt_decides_nothing_until_that_is_given_up() {
+    let (mut world, chain) = World::settled();
+    let notes = world.core.ordering().state().notes;
+    world.restart();
+    world.surroundings.receipt = Some(ShownReceipt { height: 5, position: notes - 1 });
+    world.hear(&[1, 2]);
+    assert_eq!(world.core.summary(world.now).doubt, None);
+
+    // The gateway is heard only when the log's age has set off a fence.
+    world.restart();
+    world.reach(500, |_| ());
+    world.surroundings.receipt = Some(ShownReceipt { height: 5, position: notes });
+    world.assert_in_doubt(&chain, Unavailable::BehindLedger);
+    world.surroundings.reign = 9;
+    world.hear(&[1, 2]);
+    world.assert_fenced_at(501, &chain);
+}
+
+/// A known limit, see journal/bugs/young_backup_lacks_receipt.md.
+#[test]
+#[should_panic(expected = "a backup was taken for the latest data")]
+fn a_young_backup_is_noticed_though_no_other_node_remembers_what_it_lacks() {
+    let ((mut lost, chain), (mut backup, _)) = (World::settled(), World::settled());
+    lost.send(0, 0, &chain);
+    lost.commit();
+    assert_eq!(lost.placed(), 1);
+    backup.restart();
+    backup.hear(&[1, 2]);
+    let doubt = backup.core.summary(backup.now).doubt;
+    assert!(doubt.is_some(), "a backup was taken for the latest data");
+}

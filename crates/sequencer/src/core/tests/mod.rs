@@ -56,6 +56,7 @@ impl World {
             fees_earned: 0,
             late_batches: 0,
             short_of_room: false,
+            offered_batches: 0,
             pace: None,
             operator: genesis.operator,
         };
@@ -66,6 +67,7 @@ impl World {
             reign: 0,
             is_unbroken: false,
             holdings: Some(Vec::new()),
+            receipt: None,
             outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,
             unix_time: Duration::ZERO,

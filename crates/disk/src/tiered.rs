@@ -125,6 +125,11 @@ impl Part {
         self.fits(&self.link)
     }
 
+    /// Whether `dir` has a file of its name and length, linked or not.
+    pub fn is_stored_in(&self, dir: &Path) -> bool {
+        self.fits(&self.name_in(dir))
+    }
+
     fn fits(&self, copy: &Path) -> bool {
         fs::metadata(copy).is_ok_and(|file| file.len() == self.bytes.end - self.bytes.start)
     }

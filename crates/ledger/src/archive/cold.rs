@@ -268,8 +268,37 @@ impl Mover {
             };
         }
         let bytes = part.bytes.end - part.bytes.start;
-        let dir = self.roomiest(bytes).ok_or_else(|| io::Error::other("none has room"))?;
+        // A copy from before the archive was emptied would otherwise stay there for ever.
+        let earlier = self.dirs.iter().find(|dir| part.is_stored_in(dir)).cloned();
+        let dir = earlier.or_else(|| self.roomiest(bytes));
+        let dir = dir.ok_or_else(|| io::Error::other("none has room"))?;
         owner::claim(&dir, &self.owner)?;
         part.move_to(&dir, file).map(|()| bytes)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_that_is_emptied_and_filled_again_leaves_no_part_on_a_retired_disk() {
+        let root = tempfile::tempdir().unwrap();
+        let [archive, a, b] = ["archive", "a", "b"].map(|it| root.path().join(it));
+        [&a, &b].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+        let move_to = |dirs: &[&PathBuf]| {
+            let dirs = dirs.iter().copied().cloned().collect();
+            let mover = Mover::open(&archive, &ColdStorage { dirs, keep_mib: 0 }, 0, "chain");
+            mover.unwrap().round(vec![("file".into(), 2 << 20)]).unwrap();
+        };
+        for dirs in [&[&a][..], &[&a, &b]] {
+            let _ = fs::remove_dir_all(&archive);
+            fs::create_dir(&archive).unwrap();
+            fs::write(archive.join("file"), vec![1; 2 << 20]).unwrap();
+            move_to(dirs);
+        }
+        move_to(&[&b]);
+        let left = fs::read_dir(a.join("ledger-0")).unwrap().map(|it| it.unwrap().file_name());
+        assert_eq!(Vec::from_iter(left), [".owner"]);
     }
 }

@@ -14,3 +14,12 @@ rebuild. First copies are taken as ever. The same holds after `trust_disk`, and 
 **What remains.** An action does not say when it was signed. So one that was refused is still taken if someone sends it again without `resend`, or if the sequencers go back to a younger backup that
 lacks no batch and therefore needs no rebuild. The first has no fix within this protocol. Take one past in which the action was refused and the disks were lost, and another in which it was signed
 after the rebuild. The sequencers see the same bytes in both, and refusing in both would freeze every earlier note. An order would have to sign its time, which changes the circuit.
+
+| Considered | Why it fails |
+|---|---|
+| Gateways remember refusals, and mark later copies as resends | The sender picks the gateway, and one that has restarted remembers nothing |
+| Put each refusal on the ledger before giving it | A refusal would take four blocks and cost gas, and a resend needs no funds |
+| Refuse every action on earlier notes whose orders could have been signed before the rebuild | An order may expire as late as its owner likes, so that is every order |
+| Take such an action only with a mark in its salt that names the rebuild | It ends every resting order and offer, and freezes the notes of each client that does not know the mark |
+
+So this is one case of [losing most disks](known-4-most-disks-lost.md): a refusal is kept by the same majority as a receipt. `a_refusal_outlasts_a_rebuild_even_for_a_copy_that_is_not_marked_as_a_resend` is expected to fail.

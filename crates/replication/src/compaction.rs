@@ -85,3 +85,16 @@ async fn needless(
 fn has_room(log_bytes: u64, free_bytes: u64) -> bool {
     free_bytes > FREE_BYTES_MIN.min(2 * log_bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known limit, see journal/bugs/known-60-cache-disk-fills.md.
+    #[test]
+    #[should_panic(expected = "the member must start over")]
+    fn the_log_that_grows_while_a_member_is_sent_a_snapshot_is_kept_for_it() {
+        let (log_bytes, free_bytes) = (30 << 30, 2 << 30);
+        assert!(has_room(log_bytes, free_bytes), "the member must start over");
+    }
+}

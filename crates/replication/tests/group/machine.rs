@@ -16,6 +16,8 @@ use veil_replication::{
 pub const GROWING_FILE: &str = "commands";
 /// Applying the command with this number fails, as on a full disk.
 pub const POISON: u64 = u64::MAX;
+/// So does every command while the member's disk has a file of this name.
+pub const DISK_IS_FULL: &str = "full";
 /// Applying the command with this number begins an era.
 pub const REBUILD: u64 = u64::MAX - 1;
 
@@ -52,7 +54,7 @@ impl StateMachine for Recorder {
 
     async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<usize> {
         let number = u64::from_le_bytes(command[..8].try_into().unwrap());
-        if number == POISON {
+        if number == POISON || self.dir.with_file_name(DISK_IS_FULL).exists() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.file().write_all(&command)?;

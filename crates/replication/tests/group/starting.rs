@@ -4,7 +4,7 @@ use veil_rpc::Role;
 use crate::client::{Client, assert_waits};
 use crate::disks::flip_a_bit_in_the_log;
 use crate::harness::{Group, block_on, eventually};
-use crate::machine::{GROWING_FILE, POISON, command};
+use crate::machine::{DISK_IS_FULL, GROWING_FILE, POISON, command};
 
 #[test]
 fn groups_of_one_three_and_five_keep_their_commands_when_all_members_stop_at_once() {
@@ -132,6 +132,24 @@ fn a_failed_write_stops_the_replica() {
     assert!(block_on(replica.failed()).to_string().contains("no storage space"));
     let refusal = block_on(replica.propose(command(1, 8)));
     assert_eq!(refusal, Err(ProposeError::NotLeader { leader: None }));
+}
+
+/// A known limit, see journal/bugs/known-42-followers-fill-up.md.
+#[test]
+#[should_panic(expected = "the follower has stopped")]
+fn a_follower_waits_for_room_when_its_disk_is_full() {
+    let group = Group::running(3, Tuning::default());
+    let follower = group.roles().1[0];
+    std::fs::write(group.disk(follower).join(DISK_IS_FULL), "").unwrap();
+    Client::new(100).write(&group, 1);
+    let waits_for = eventually("it to notice", || {
+        group
+            .replica(follower)
+            .status()
+            .waiting_for
+            .filter(|it| it.contains("stopped") || it.contains("room"))
+    });
+    assert!(waits_for.contains("room"), "the follower has stopped");
 }
 
 #[test]

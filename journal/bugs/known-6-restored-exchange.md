@@ -12,10 +12,9 @@ A model saw it on 0.2.0.
 
 **Cost.** A lone member that is moved by copying loses its resting orders, though the copy is whole.
 
-**Open.** A snapshot of a whole file system keeps inodes, and a copy from an earlier release has no mark. `rolled_back_exchange_revives_order.py` is expected to fail.
+A snapshot of a whole file system keeps inodes, and a copy from an earlier release has no mark. [The gateways tell of those](rolled_back_exchange_revives_order.md).
 The copy's market rules come back with it.
 
 | Option | Why not |
 |---|---|
 | End every order whenever all members have been down | A power cut would empty the book |
-| Have the operator witness the log's length | A cancel must work while the operator is down, so the witness can lag. It would also show when orders come |

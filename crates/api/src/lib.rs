@@ -21,4 +21,5 @@ mod query;
 mod relay;
 pub mod sequencer;
 
+pub use generated::anchor;
 pub use genesis::{GenesisFileError, read_genesis};

@@ -13,6 +13,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod anchor;
 mod config;
 mod engine;
 mod leader;
@@ -46,6 +47,7 @@ use veil_protocol::hash_of;
 use veil_replication::{Need, Replica};
 use veil_rpc::{Clients, keyfile};
 
+use crate::anchor::Anchor;
 pub use crate::config::{Config, Error};
 use crate::engine::Engine;
 use crate::leader::Member;
@@ -77,6 +79,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let rules_path = SavedRules::path(&config.data_key);
     let saved_rules = SavedRules::read(&rules_path)?;
     let shared = Shared::new(Engine::new(&genesis), chain, key.clone());
+    let anchor = Anchor::new(&config.gateways, &config.identity, id, key.clone())?;
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
     let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
     let replica = Replica::start(replication, &config.identity, &name, machine).await?;
@@ -105,6 +108,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         operator,
         old_book: OldBook::new(config.data_dir.clone(), shared.clone()),
         lead,
+        anchor,
         is_copy: found == Found::Copy,
         exchange: id,
         data_dir: config.data_dir,

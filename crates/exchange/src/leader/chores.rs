@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use crate::anchor::Anchor;
 use crate::engine::Command;
 use crate::machine::Shared;
 use crate::operator::Operator;
@@ -19,8 +20,14 @@ const STEP_INTERVAL: Duration = Duration::from_millis(25);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Until the leader takes no more `inputs`.
-pub async fn run(shared: Arc<Shared>, operator: Operator, inputs: mpsc::Sender<Input>) {
+pub async fn run(
+    shared: Arc<Shared>,
+    operator: Operator,
+    anchor: Anchor,
+    inputs: mpsc::Sender<Input>,
+) {
     tokio::select! {
+        never = anchor.keep_up(|| shared.state.lock().engine.now()) => match never {},
         never = follow_status(&shared, &operator, &inputs) => match never {},
         never = sweep(&shared, &operator, &inputs) => match never {},
         () = inputs.closed() => {}

@@ -22,6 +22,7 @@ use veil_replication::Replica;
 #[cfg(test)]
 pub use self::early_fills::EarlyFills;
 use self::proposer::Proposer;
+use crate::anchor::Anchor;
 use crate::engine::Command;
 use crate::legacy::OldBook;
 use crate::machine::{Applied, Entry, Shared};
@@ -51,6 +52,7 @@ pub struct Member {
     pub data_dir: PathBuf,
     /// Whether that was a copy at the start.
     pub is_copy: bool,
+    pub anchor: Anchor,
     pub exchange: ExchangeId,
 }
 
@@ -81,6 +83,13 @@ impl Member {
         let originals = FuturesUnordered::from_iter(self.replica.others().into_iter().map(ask));
         let majority = members.len() / 2 + 1;
         timeout(ORIGINALS_PATIENCE, originals.take(majority).count()).await == Ok(majority)
+    }
+
+    /// Only a stop of the whole group can have been that.
+    async fn has_gone_back(&self) -> bool {
+        let now = self.shared.state.lock().engine.now();
+        let has_served = self.shared.witness.lock().has_applied_new();
+        !has_served && self.anchor.is_past(now).await
     }
 
     async fn mark_once_trusted(&self) -> Result<(), Error> {
@@ -123,7 +132,8 @@ impl Member {
         // engine then knows all the matches that those have made.
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
         let reign = self.replica.reign();
-        let is_copy = self.may_lack_cancels() && !self.most_are_originals().await;
+        let is_copy = self.has_gone_back().await
+            || (self.may_lack_cancels() && !self.most_are_originals().await);
         if is_copy {
             tracing::warn!(
                 "the data directory is a copy that may lack cancels, so every order ends"
@@ -163,7 +173,10 @@ impl Member {
         self.lead.send_replace(Some(Lead { term, inputs: inputs.clone(), ahead }));
         // They wait for the engine's lock, which the proposer's thread must not do for them.
         let (shared, operator) = (self.shared.clone(), self.operator.clone());
-        let chores = veil_host::thread("chores", chores::run(shared, operator, inputs))?;
+        let chores = veil_host::thread(
+            "chores",
+            chores::run(shared, operator, self.anchor.clone(), inputs),
+        )?;
         tokio::select! {
             () = proposer.run([first, queue]) => Ok(()),
             ended = chores => Ok(ended?),

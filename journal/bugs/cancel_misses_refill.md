@@ -6,7 +6,7 @@ A model found it by reading.
 
 **Cause.** Only the daemon knew which order was the rest of which.
 
-**Fix.** The rest's id follows from the old one. A cancel that finds a quote out of fills goes on to that id, which bars it if it has not arrived. The daemon's own case for this is gone. A cancel whose report does not come in time also no longer lists its order as ended, until the wallet has seen that it was cancelled. That part has no test.
+**Fix.** The rest's id follows from the old one. A cancel that finds a quote out of fills goes on to that id, which bars it if it has not arrived. The daemon's own case for this is gone. A cancel whose report does not come in time also no longer lists its order as ended, until the wallet has seen that it was cancelled. `tests/repro/cancel_rerun_says_failed.py` has that part.
 
 **Tests.** `tests/repro/cancel_misses_refill.py`.
 

@@ -12,4 +12,4 @@ Found by a model that tested the real programs.
 
 **Cost.** An honest refusal of that kind is `unknown` too, until a rerun gets through or the order expires. If the operator already says that it refuses trades, the wallet signs nothing, and that is `refused`.
 
-**Left.** Refusals are unsigned, so an exchange believes every other refusal of its gateway, such as that a note is spent or an order has expired.
+[Another fix](order_ended_by_lying_gateway.md) covers the other refusals.

@@ -12,4 +12,4 @@ Found by a model, testing the released code on real processes.
 
 **Cost.** None.
 
-**Left.** A name that is set while such a command is still running can meet the same end.
+[A later fix](quote_on_note_spent_by_command.md) has the exchange check every note.

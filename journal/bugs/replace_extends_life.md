@@ -11,5 +11,3 @@ Found by a model, testing the released code on real processes.
 **Tests.** `tests/repro/replace_extends_life.py` and `a_replacement_ends_when_the_old_order_would_have`.
 
 **Cost.** None.
-
-**Left.** A replacement that has to spend the old order's note first is a new order to the exchange, and gets the time that its blocks should take.

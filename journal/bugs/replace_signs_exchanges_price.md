@@ -12,4 +12,4 @@ Found by a model that tested the real programs.
 
 **Cost.** One more round trip, and a new request.
 
-**Left.** The exchange can show any other order that the owner has signed on such a note, and a quote's limit in place of its price.
+[A later fix](replace_takes_other_orders_terms.md) ties the terms to the id.

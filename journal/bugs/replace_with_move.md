@@ -12,7 +12,7 @@ A model found it by reading.
 
 **Cost.** Two new requests. An order whose wallet dies in a pause does not trade for 30 s. Keeping all those fills can take one more move, and a `replace` that cannot set their fees aside is refused.
 
-**Left.** If the wallet dies after the move, the old order ends with its pause. A rerun after that places the new one, whatever was cancelled meanwhile.
+**Left.** If the wallet dies after the move, the old order ends with its pause, and [its rerun](replace_rerun_after_cancel.md) places the new one.
 A post-only order that the market crosses during its pause ends when it resumes.
 
 **Not done.** Resuming as the maker would avoid that, but would let anyone end others' post-only orders for free.

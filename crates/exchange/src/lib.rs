@@ -18,7 +18,6 @@ mod config;
 mod engine;
 mod leader;
 mod legacy;
-mod lookup_allowance;
 mod machine;
 mod metrics;
 mod old_keys;
@@ -77,14 +76,14 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         watch::channel(Group { exchange, chain: chain.0.to_vec().into(), ..Group::default() });
 
     let rules_path = SavedRules::path(&config.data_key);
-    let saved_rules = SavedRules::read(&rules_path)?;
+    let saved_rules = SavedRules::read_for_member(&rules_path)?;
     let shared = Shared::new(Engine::new(&genesis), chain, key.clone());
     let anchor = Anchor::new(&config.gateways, &config.identity, id, key.clone())?;
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
     let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
     let replica = Replica::start(replication, &config.identity, &name, machine).await?;
     replica.report_to(&monitor);
-    metrics::report_to(&monitor, shared.clone(), &group.borrow().exchange);
+    metrics::report_to(&monitor, shared.clone(), replica.leadership(), &group.borrow().exchange);
     tracing::info!(listen = %config.listen, %chain, "exchange started");
 
     let (lead, leads) = watch::channel(None);

@@ -1,7 +1,7 @@
 //! All that an exchange asks of the operator, through a gateway, as any wallet could.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -10,7 +10,7 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateways::Gateways;
 use veil_node::LedgerTip;
-use veil_protocol::{Charter, Fee, Genesis, Height, Note};
+use veil_protocol::{Breach, Charter, Fee, Genesis, Height, Note, Refusal, Unavailable};
 
 use crate::engine::{BOOK_WEIGHT_MAX, OperatorStatus, Settings};
 
@@ -18,9 +18,6 @@ use crate::engine::{BOOK_WEIGHT_MAX, OperatorStatus, Settings};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Few enough that questions gather into calls under load, and enough that none waits long for one.
 const CALLS_AT_ONCE: usize = 8;
-
-/// A running wallet's idea of the fee is never this far from the exchange's.
-const FEE_NEWS_BLOCKS: Height = 25;
 
 type Question = (Note, oneshot::Sender<bool>);
 
@@ -30,6 +27,7 @@ pub struct Operator {
     ledger: watch::Receiver<Option<LedgerTip>>,
     /// Of the tokens at genesis.
     decimals: Arc<[u8]>,
+    block_time: Duration,
     /// Bounded by each stream's window.
     questions: mpsc::UnboundedSender<Question>,
 }
@@ -44,7 +42,13 @@ impl Operator {
         let (questions, asked) = mpsc::unbounded_channel();
         let decimals = genesis.tokens.iter().map(|token| token.decimals).collect();
         (
-            Self { gateways: gateways.clone(), ledger, decimals, questions },
+            Self {
+                gateways: gateways.clone(),
+                ledger,
+                decimals,
+                block_time: genesis.block_time(),
+                questions,
+            },
             ask_in_batches(gateways, asked),
         )
     }
@@ -80,13 +84,30 @@ impl Operator {
         fees.into_iter().take(3).filter(|fee| *fee != present).collect()
     }
 
-    /// Whether every wallet has long known the fee that holds now, and knows of no other that is near.
-    pub fn is_fee_steady(&self) -> bool {
-        self.ledger.borrow().as_ref().is_some_and(|tip| {
-            let height = tip.status.finalized.height;
-            let change =
-                tip.status.charter.fee_change_after(height.saturating_sub(FEE_NEWS_BLOCKS));
-            change.is_none_or(|(from, _)| from > height + FEE_NEWS_BLOCKS)
+    pub fn is_frozen(&self) -> bool {
+        self.ledger.borrow().as_ref().is_some_and(|tip| tip.status.finalized.frozen)
+    }
+
+    /// What the engine may make of a gateway's `refusal` of a match.
+    pub fn vetted(&self, refusal: Refusal) -> Refusal {
+        match refusal {
+            Refusal::Expired { height } if height > self.greatest_height() => {
+                Unavailable::LedgerStalled.retry_after(self.block_time)
+            }
+            // The engine finds this one before it sends anything, so traders take it for final.
+            Refusal::Invalid(Breach::FeeOverdrawn) => Breach::Mismatch.into(),
+            refusal => refusal,
+        }
+    }
+
+    /// The most that the ledger can have made final. The engine's height never falls, so a gateway
+    /// that was believed beyond this could end every order, and every later one.
+    fn greatest_height(&self) -> Height {
+        self.ledger.borrow().as_ref().map_or(0, |tip| {
+            let blocks = Instant::now()
+                .saturating_duration_since(tip.asked_at)
+                .div_duration_f64(self.block_time);
+            tip.status.head.height.saturating_add(blocks as Height)
         })
     }
 
@@ -94,7 +115,8 @@ impl Operator {
     /// `known` until the ledger has answered, and is never that of a height below the one `reached`.
     pub async fn status(&self, known: Fee, reached: Height) -> Option<OperatorStatus> {
         let status = timeout(PATIENCE, self.gateways.any().status()).await.ok()?.ok()?;
-        let (height, accepting) = (status.height.max(reached), status.refusing.is_none());
+        let height = status.height.min(self.greatest_height()).max(reached);
+        let accepting = status.refusing.is_none();
         let fee = self.charter().map_or(known, |it| it.fee_at(height));
         status.leader.then_some(OperatorStatus { height, accepting, fee })
     }

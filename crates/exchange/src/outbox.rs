@@ -13,7 +13,6 @@ use veil_protocol::{Encoded, PublicKey};
 use veil_rpc::Unsent;
 
 use crate::engine::Guards;
-use crate::lookup_allowance::LookupAllowance;
 
 /// What an item takes in memory beside its bytes.
 const ITEM_BYTES: usize = 128;
@@ -30,7 +29,6 @@ enum Outgoing {
 pub struct Outbox {
     /// Tells this stream from every other.
     pub stream: u64,
-    pub lookup_allowance: LookupAllowance,
     queue: mpsc::UnboundedSender<Outgoing>,
     /// Bounds the queue. A trader who falls further behind is cut off.
     unsent: Arc<Mutex<Unsent>>,
@@ -77,7 +75,6 @@ impl Outbox {
         let overflowed = CancellationToken::new();
         let outbox = Self {
             stream: rand::random(),
-            lookup_allowance: LookupAllowance::default(),
             queue,
             unsent: unsent.clone(),
             overflowed: overflowed.clone(),

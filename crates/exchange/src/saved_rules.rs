@@ -8,7 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{Market, RuleChange, Rules};
 use veil_disk::durable;
-use veil_protocol::{Encoded, Format};
+use veil_protocol::{Encoded, Format, hash_of};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 
@@ -31,14 +31,37 @@ impl SavedRules {
     pub fn read(path: &Path) -> io::Result<Self> {
         let saved = match std::fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            read => read.and_then(|bytes| Self::decode(&bytes).map_err(io::Error::other)),
+            read => read.and_then(|bytes| Self::checked(&bytes)),
         };
         saved.map_err(durable::at(path))
     }
 
-    /// Writes the file.
+    /// A member does without a damaged file, which it writes again from its log.
+    pub(crate) fn read_for_member(path: &Path) -> io::Result<Self> {
+        match Self::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%error, "only the markets' rules in the log count");
+                Ok(Self::default())
+            }
+            read => read,
+        }
+    }
+
+    /// Writes the file, which ends with the hash of the rest.
     pub fn write(&self, path: &Path) -> io::Result<()> {
-        durable::write(path, &self.encode())
+        let body = self.encode();
+        durable::write(path, &[&body[..], &checksum(&body)].concat())
+    }
+
+    fn checked(bytes: &[u8]) -> io::Result<Self> {
+        let damaged = || {
+            io::Error::new(
+                io::ErrorKind::InvalidData,
+                "it is damaged; copy it from an exchange's `keys` folder",
+            )
+        };
+        let whole = bytes.split_last_chunk().filter(|(body, hash)| checksum(body) == **hash);
+        Self::decode(whole.ok_or_else(damaged)?.0).map_err(io::Error::other)
     }
 
     /// Replaces those of the same market, whichever way round.
@@ -88,4 +111,8 @@ impl SavedRules {
             }
         }
     }
+}
+
+fn checksum(body: &[u8]) -> [u8; 32] {
+    hash_of("veil/market-rules", &body)
 }

@@ -283,6 +283,11 @@ pub enum Ending {
     Halted,
     #[error("its exchange was restored from a copy, which may lack its cancel")]
     Restored,
+    /// A refusal is only a gateway's word, so the refused match is not proven void until the note is spent.
+    #[error("nothing more could be traded at once, after the operator refused a match")]
+    UnmatchedAfterRefusal,
+    #[error("the rollup is frozen")]
+    Frozen,
 }
 
 /// Why a request changed nothing.

@@ -44,6 +44,7 @@ enum EndCause {
     FeeRaised,
     Halted,
     Restored,
+    Frozen,
     Refused,
 }
 
@@ -56,7 +57,7 @@ impl Standing {
             OrderState::Sent => (
                 OrderStatus::Unknown,
                 None,
-                "it was sent, and its exchange has not answered".into(),
+                "its exchange has not answered, or its fills are not checked yet".into(),
             ),
             OrderState::Lost => (OrderStatus::Lost, None, "its exchange no longer has it".into()),
             OrderState::Rejected => (
@@ -95,7 +96,7 @@ impl EndCause {
             Ending::Expired => Self::Expired,
             Ending::Disconnected => Self::Disconnected,
             Ending::TimerFired => Self::TimerFired,
-            Ending::Unmatched => Self::Unmatched,
+            Ending::Unmatched | Ending::UnmatchedAfterRefusal => Self::Unmatched,
             Ending::WouldTake => Self::WouldTake,
             Ending::SelfTrade => Self::SelfTrade,
             Ending::NoteSpent => Self::NoteSpent,
@@ -104,6 +105,7 @@ impl EndCause {
             Ending::FeeRaised => Self::FeeRaised,
             Ending::Halted => Self::Halted,
             Ending::Restored => Self::Restored,
+            Ending::Frozen => Self::Frozen,
             Ending::Refused(_) => Self::Refused,
         }
     }

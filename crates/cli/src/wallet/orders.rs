@@ -20,7 +20,7 @@ use super::{Session, order_rows};
 /// How long a cancel that has taken effect waits for the ledger, in order to say more.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 const ALONE: &str =
-    "the ledger did not answer, so only the exchanges were asked, and amounts are left out";
+    "the ledger did not answer, so only the exchanges were asked, and no fill is checked or shown";
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -188,7 +188,7 @@ impl Cancel {
             anyhow::Ok((wallet.finish_cancel(&cancel, &ahead, id).await?, wallet))
         };
         let (request, mut wallet) = opened.await.map_err(|cause| match ahead.ended.is_empty() {
-            true => unstarted(cause),
+            true => unstarted(cause).after_ending(&[]),
             false => {
                 let mut failure = Failure::from(cause.context("the orders are off the book, but"));
                 failure.verdict = Verdict::Unknown;

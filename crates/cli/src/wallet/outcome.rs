@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use utoipa::ToSchema;
+use veil_api::ledger::LedgerError;
 use veil_protocol::Asset;
 use veil_wallet::{
     Command, Effect, Error, Outcome, Request, RequestId, Rollup, Untold, Verdict, Wallet,
@@ -177,9 +178,11 @@ impl Failure {
         if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
     }
 
-    /// For a command that had taken the orders `ended` off the book before it failed.
+    /// For a cancel that had taken the orders `ended` off the book before it failed. It goes to the
+    /// exchange before it saves anything, so with a node out of reach, this run or an earlier one may
+    /// have taken off others.
     pub fn after_ending(mut self, ended: &[veil_api::exchange::OrderId]) -> Self {
-        if !ended.is_empty() && self.verdict == Verdict::Failed {
+        if (!ended.is_empty() || is_outage(&self.cause)) && self.verdict == Verdict::Failed {
             self.verdict = Verdict::Unknown;
         }
         let ended = ended.iter().map(ToString::to_string);
@@ -244,6 +247,19 @@ impl From<Error> for Failure {
     fn from(cause: Error) -> Self {
         anyhow::Error::from(cause).into()
     }
+}
+
+fn is_outage(cause: &anyhow::Error) -> bool {
+    matches!(cause.downcast_ref(), Some(LedgerError::Unavailable(_)))
+        || matches!(
+            cause.downcast_ref(),
+            Some(
+                Error::Ledger(LedgerError::Unavailable(_))
+                    | Error::OperatorDown(_)
+                    | Error::Exchange(_)
+                    | Error::CannotLookUp(_)
+            )
+        )
 }
 
 fn forget(untold: Untold) {

@@ -93,13 +93,18 @@ fn a_flood_at_the_faucet_neither_keeps_an_exit_out_nor_makes_it_name_the_owner()
 fn an_operator_that_gives_receipts_and_settles_none_puts_an_exit_off_only_until_their_deadline() {
     let cluster = Cluster::up("--block-time 600ms --exit-delay 60");
     let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
-    await_deposits(&[&alice]);
+    let (bob, _) = cluster.trader("bob", "1 ETH 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    let order = bob.json("sell 1 ETH/USDC --price 2000")["id"].as_str().unwrap().to_owned();
+    bob.await_final();
     alice.await_final();
     let report = eventually("receipts with no prover", || alice.run_with_no_prover("exit"));
     assert!(sentence(&report["withdrawn"]).ends_with("100 USDC"), "{report}");
     let report = alice.json("exit --wait");
     assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &true.into()));
     assert_eq!(tokens(&report), "100 USDC");
+    assert_eq!(bob.json(&format!("orders {order}"))["cause"], "frozen");
+    eventually("an empty book", || bob.json("book ETH/USDC")["ask"].is_null().then_some(()));
 }
 
 #[test]

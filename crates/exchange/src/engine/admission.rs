@@ -45,7 +45,11 @@ impl Engine {
             Some(fills) => old.fills.len() == fills as usize,
             None => old.whole_note() == first_note(&chain),
         };
-        let replaced = replaces.map(|id| self.idle_order(OrderKey { trader, id }, is_unchanged));
+        let replaces = replaces.map(|id| OrderKey { trader, id });
+        let late =
+            replaces.and_then(|old| Some((old, self.late_replacement(old, replaced_after)?)));
+        let replaced =
+            replaces.filter(|_| late.is_none()).map(|old| self.idle_order(old, is_unchanged));
         let replaced = replaced.transpose()?;
         self.admit(trader, &chain, fee, replaced)?;
         let lifetime = lifetime_ms.unwrap_or_else(|| self.time_until(chain.order.expiry));
@@ -59,6 +63,11 @@ impl Engine {
             if lifetime_ms.is_none() && chain.order.expiry <= old.order.expiry {
                 deadline = deadline.min(old.deadline);
             }
+        }
+
+        if let Some((old, until)) = late {
+            self.lapsed.stop(old.timer());
+            deadline = deadline.min(until);
         }
 
         let mut arrival = self.next_arrival();

@@ -50,6 +50,7 @@ impl Engine {
             self.make_wait(serial);
         }
         self.book.advance(serial, after);
+        self.forget_refusals(self.book[serial].key);
         let order = &mut self.book[serial];
         let fill = order.party(0).fill(amounts, receipt, leg);
         (order.value, order.refused_before) = (order.value.saturating_add(fill.value), false);
@@ -63,6 +64,7 @@ impl Engine {
         made.orders.into_iter().for_each(|serial| self.make_wait(serial));
         let side_of = |leg: u8| usize::from(leg > 0) ^ made.first;
         let taker = made.orders[TAKER];
+        self.note_refusal(taker);
         match refusal {
             Refusal::Spent { leg } => self.end(made.orders[side_of(leg)], Ending::NoteSpent),
             Refusal::UnknownNote { leg } => {
@@ -74,10 +76,13 @@ impl Engine {
             }
             Refusal::Expired { height } => self.expire(height),
             Refusal::Unavailable { .. } => self.flow(pair).paused = Some(refusal),
-            Refusal::RefusedBefore if made.first == 0 => self.book[taker].refused_before = true,
+            Refusal::RefusedBefore => self.note_bar(made),
             Refusal::Invalid(
                 Breach::Unsigned | Breach::WeakKey | Breach::WidePad | Breach::KeyTooNew,
-            ) => self.blame_link(made, refusal),
+            ) => {
+                self.note_forgery(pair);
+                self.blame_link(made, refusal)
+            }
             _ => self.end(taker, Ending::Refused(refusal)),
         }
     }
@@ -92,7 +97,7 @@ impl Engine {
                 Refusal::Invalid(Breach::KeyTooNew) => {
                     makers.signed.order.head.key.kind() == KeyKind::Ed25519
                 }
-                _ => makers.fill(fill).is_ok() && makers.signed.is_signed(&self.chain),
+                _ => self.is_sound(makers, fill),
             };
             self.end(made.orders[if is_good { TAKER } else { MAKER }], Ending::Refused(refusal));
         }

@@ -149,6 +149,8 @@ pub enum Command {
         /// Its disk is a copy, and no majority of the members has the originals.
         is_copy: bool,
     },
+    /// The ledger has frozen the rollup.
+    Frozen,
 }
 
 /// What keeps a step from taking effect too late.

@@ -25,10 +25,10 @@ pub struct Deal {
 pub struct Obstacle(pub usize, pub Ending);
 
 impl Deal {
-    /// As much as both have left, at the maker's price.
-    pub fn between(orders: [&OpenOrder; 2], flat_fee: Fee) -> Result<Self, Obstacle> {
+    /// As much as both have left, at the maker's price, after so many `halvings`.
+    pub fn between(orders: [&OpenOrder; 2], flat_fee: Fee, halvings: u8) -> Result<Self, Obstacle> {
         let terms = orders.map(OpenOrder::terms);
-        let room = [MAKER, TAKER].map(|side| room(orders[side], &terms[side]));
+        let room = [MAKER, TAKER].map(|side| room(orders[side], &terms[side]) >> halvings);
         // A seller's size is in what it gives, and a buyer's in what the other gives.
         let sized_in = |side: usize| side ^ usize::from(orders[side].order.side == Side::Buy);
         let mut caps = [u64::MAX; 2];

@@ -72,7 +72,8 @@ impl From<EngineV3> for Engine {
         let EngineV3 { book, ended, flows, timers, settings, rules, legacy_disconnects, .. } = old;
         let (chain, block_time_ms, fee, height, clock, arrivals, matches) = old.counters;
         let leases = Leases::from_version_3(old.leases.0, &old.leases.1);
-        let (fill_times, sweeps, pauses, reign, effects) = Default::default();
+        let (fill_times, sweeps, pauses, lapsed, refused, forgeries, reign, effects) =
+            Default::default();
         Self {
             chain,
             block_time_ms,
@@ -89,6 +90,9 @@ impl From<EngineV3> for Engine {
             leases,
             sweeps,
             pauses,
+            lapsed,
+            refused,
+            forgeries,
             reign,
             settings,
             rules,

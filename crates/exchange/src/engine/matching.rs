@@ -97,6 +97,7 @@ impl Engine {
                 self.meet([maker, taker]);
             }
         }
+        self.own_up_to_refusal(taker);
         self.rest(taker);
     }
 
@@ -129,7 +130,10 @@ impl Engine {
     }
 
     fn meet(&mut self, orders: [Serial; 2]) {
-        match Deal::between(orders.map(|serial| &self.book[serial]), self.fee) {
+        let deal =
+            |halvings| Deal::between(orders.map(|serial| &self.book[serial]), self.fee, halvings);
+        let deal = deal(self.halvings(orders[TAKER])).or_else(|_| deal(0));
+        match deal.and_then(|deal| self.check_links(orders, deal)) {
             Ok(deal) => self.send(orders, deal),
             Err(Obstacle(side, ending)) => self.book[orders[side]].stop = Some(ending),
         }

@@ -10,6 +10,7 @@ mod deal;
 mod ended;
 mod fill_times;
 mod flow;
+mod forgeries;
 mod import;
 mod leases;
 mod markets;
@@ -18,6 +19,7 @@ mod order;
 mod pauses;
 mod queries;
 mod queue;
+mod refusals;
 mod repricing;
 mod slots;
 mod steps;
@@ -70,6 +72,14 @@ pub struct Engine {
     sweeps: Sweeps,
     /// When each paused order resumes.
     pauses: Timers,
+    /// The orders whose pauses ran out, each until its deadline or a cancel. One that then ends for
+    /// its spent note can still be replaced.
+    lapsed: Timers,
+    /// The takers that have had a match refused since their last fill, and how many were barred for
+    /// good. Entries up to version 3 kept no count, so it is `None` until a later leader has led.
+    refused: Option<Map<OrderKey, u8>>,
+    /// When a forged link was last found in each market.
+    forgeries: Map<Pair, u64>,
     /// That of the last leader.
     reign: u64,
     settings: Option<Settings>,
@@ -99,6 +109,9 @@ impl Engine {
             leases: Leases::default(),
             sweeps: Sweeps::default(),
             pauses: Timers::default(),
+            lapsed: Timers::default(),
+            refused: None,
+            forgeries: Map::default(),
             reign: 0,
             settings: None,
             rules: Map::default(),
@@ -119,6 +132,9 @@ impl Engine {
             leases: self.leases.for_saving(),
             sweeps: self.sweeps.clone(),
             pauses: self.pauses.clone(),
+            lapsed: self.lapsed.clone(),
+            refused: self.refused.clone(),
+            forgeries: self.forgeries.clone(),
             settings: self.settings.clone(),
             rules: self.rules.clone(),
             legacy_disconnects: self.legacy_disconnects.clone(),
@@ -149,6 +165,10 @@ impl Engine {
                 match (self.book.find(&key), command) {
                     (Some(serial), Command::Cancel(_)) => self.end(serial, Ending::Cancelled),
                     (Some(_), _) => {}
+                    (None, Command::Cancel(_)) => {
+                        self.lapsed.stop(key.timer());
+                        self.ended.bar(key);
+                    }
                     (None, _) => self.ended.bar(key),
                 }
             }
@@ -162,10 +182,13 @@ impl Engine {
             Command::Pause(key) => self.pause(key),
             Command::Resume(key) => self.resume_order(key),
             Command::Lead { reign, is_copy } => {
+                self.refused.get_or_insert_default();
+                // The log may have lost entries, and any of those may have been a cancel.
                 if std::mem::replace(&mut self.reign, reign) != reign || is_copy {
-                    self.end_every_order();
+                    self.end_every_order(Ending::Restored);
                 }
             }
+            Command::Frozen => self.end_every_order(Ending::Frozen),
             Command::Configure(settings) => self.configure(settings),
             Command::ChangeRules(change) => self.change_rules(change),
             Command::LegacyFlag { trader, wanted: true } => {
@@ -231,6 +254,9 @@ impl Engine {
 
     /// Stops matching the order. It closes once its matches are answered.
     fn end(&mut self, serial: Serial, ending: Ending) {
+        if ending != Ending::NoteSpent {
+            self.lapsed.stop(self.book[serial].key.timer());
+        }
         self.book.end(serial, ending);
         self.close_if_over(serial);
     }
@@ -243,6 +269,10 @@ impl Engine {
         let order = self.book.remove(serial);
         self.leases.forget(&order.key);
         self.pauses.stop(order.key.timer());
+        if ending != Ending::NoteSpent {
+            self.lapsed.stop(order.key.timer());
+        }
+        self.forget_refusals(order.key);
         if let Some(flow) = self.flows.get_mut(&order.place.pair) {
             flow.forget(order.place.arrival);
         }

@@ -1,10 +1,12 @@
 //! Holding an order still while its trader prepares what is to replace it. It stays open meanwhile,
 //! so whatever cancels it also stops its replacement.
 
-use veil_api::exchange::PAUSE;
+use veil_api::exchange::{OrderId, PAUSE};
+use veil_protocol::PublicKey;
 
 use super::command::OrderKey;
 use super::order::Standing;
+use super::queue::Pair;
 use super::{Engine, Serial};
 
 impl Engine {
@@ -32,6 +34,39 @@ impl Engine {
         if let Some(serial) = paused {
             self.make_wait(serial);
             self.match_waiting(self.book[serial].place.pair);
+        }
+    }
+
+    pub(super) fn end_pauses_due_by(&mut self, now: u64) {
+        while let Some(timer @ (trader, id)) = self.pauses.first_due(now) {
+            let key = OrderKey { trader, id: OrderId(id) };
+            let deadline =
+                self.book.get(&key).filter(|it| it.ending.is_none()).map(|it| it.deadline);
+            // Without room, a late replacement is only rejected.
+            let _ = self.lapsed.set(timer, deadline, false);
+            self.resume_order(key);
+        }
+        while let Some(timer) = self.lapsed.first_due(now) {
+            self.lapsed.stop(timer);
+        }
+    }
+
+    /// The deadline of an order that has ended after so many `fills`, only because its trader spent
+    /// its note for a replacement and then took too long.
+    pub(super) fn late_replacement(&self, key: OrderKey, fills: Option<u32>) -> Option<u64> {
+        self.lapsed
+            .due(key.timer())
+            .filter(|_| fills.is_some() && self.ended.get(&key).map(|it| it.report.fills) == fills)
+    }
+
+    pub(super) fn forget_lapsed(&mut self, trader: PublicKey, pair: Option<Pair>) {
+        for timer @ (_, id) in Vec::from_iter(self.lapsed.of(trader)) {
+            let key = OrderKey { trader, id: OrderId(id) };
+            let market = self.ended.get(&key).map(|it| it.report.order.market);
+            let market = market.or(self.book.get(&key).map(|it| it.order.market));
+            if pair.is_none() || pair == market.map(Pair::of) {
+                self.lapsed.stop(timer);
+            }
         }
     }
 

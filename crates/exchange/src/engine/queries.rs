@@ -165,6 +165,11 @@ impl Engine {
         self.book.len()
     }
 
+    /// Whether any order has no ending yet.
+    pub fn has_live_orders(&self) -> bool {
+        self.book.first_overdue(u64::MAX).is_some()
+    }
+
     pub fn matches_in_flight(&self) -> usize {
         self.flows.values().map(|flow| flow.in_flight.len()).sum()
     }

@@ -6,7 +6,7 @@ use veil_protocol::PublicKey;
 use super::Engine;
 use super::command::OrderKey;
 use super::queue::Pair;
-use super::timers::TimerKey;
+use super::timers::{TimerKey, Timers};
 
 /// A clock that goes back further than two machines' clocks differ hides how long a lease has run.
 const CLOCKS_DIFFER_MS: u64 = 250;
@@ -32,15 +32,13 @@ impl Engine {
             self.end_all(timer.0, None, Ending::TimerFired);
         }
         self.end_leases_due_by(now);
-        while let Some((trader, id)) = self.pauses.first_due(now) {
-            self.resume_order(OrderKey { trader, id: OrderId(id) });
-        }
+        self.end_pauses_due_by(now);
     }
 
-    /// The log may have lost entries, and any of those may have been a cancel.
-    pub(super) fn end_every_order(&mut self) {
+    pub(super) fn end_every_order(&mut self, ending: Ending) {
+        self.lapsed = Timers::default();
         for serial in Vec::from_iter(self.book.orders(0).map(|(serial, _)| serial)) {
-            self.end(serial, Ending::Restored);
+            self.end(serial, ending.clone());
         }
     }
 
@@ -58,6 +56,7 @@ impl Engine {
     ) -> Vec<OrderId> {
         self.sweeps.add(trader, market.map(Pair::of), self.clock.now());
         self.effects.swept.push(trader);
+        self.forget_lapsed(trader, market.map(Pair::of));
         let serials = self.book.live_orders(trader, market.map(Pair::of));
         let ids = serials.iter().map(|serial| self.book[*serial].key.id).collect();
         serials.into_iter().for_each(|serial| self.end(serial, ending.clone()));

@@ -60,7 +60,7 @@ impl Timers {
         has_orders: bool,
     ) -> Result<(), Rejection> {
         if self.stop(key).is_none() && due.is_some() {
-            if self.by_key.range((key.0, 0)..=(key.0, u64::MAX)).count() >= TIMERS_A_TRADER {
+            if self.of(key.0).count() >= TIMERS_A_TRADER {
                 return Err(Rejection::TraderFull);
             } else if !has_orders && self.by_key.len() >= TIMERS_MAX {
                 return Err(Rejection::Overloaded);
@@ -76,6 +76,10 @@ impl Timers {
     /// Returns when it was due, if it was running.
     pub fn stop(&mut self, key: TimerKey) -> Option<u64> {
         self.by_key.remove(&key).inspect(|due| _ = self.by_time.remove(&(*due, key)))
+    }
+
+    pub fn of(&self, trader: PublicKey) -> impl Iterator<Item = TimerKey> {
+        self.by_key.range((trader, 0)..=(trader, u64::MAX)).map(|(key, _)| *key)
     }
 
     pub fn due(&self, key: TimerKey) -> Option<u64> {

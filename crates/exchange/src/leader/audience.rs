@@ -72,11 +72,6 @@ impl Audience {
         for (trader, event) in events {
             let Some(streams) = self.streams.get(trader) else { continue };
             streams.values().for_each(|stream| stream.outbox.tell(event));
-            // To one stream, or more streams would multiply it.
-            if let Event::Filled(_) = event {
-                let earner = streams.values().nth(rand::random_range(0..streams.len()));
-                earner.into_iter().for_each(|stream| stream.outbox.lookup_allowance.earn());
-            }
         }
         if !self.watchers.is_empty() {
             self.changed.extend(markets);

@@ -49,6 +49,9 @@ async fn follow_status(
         if let Some(status) = status.filter(|status| shared.state.lock().engine.is_news(status)) {
             let _ = inputs.send(Input::Command(Command::Status(status))).await;
         }
+        if operator.is_frozen() && shared.state.lock().engine.has_live_orders() {
+            let _ = inputs.send(Input::Command(Command::Frozen)).await;
+        }
         let logged = shared.state.lock().engine.settings().cloned();
         let settings = operator.settings(logged.as_ref());
         if Some(&settings) != logged.as_ref() {

@@ -168,8 +168,7 @@ impl Member {
         }
         let (inputs, queue) = mpsc::channel(INPUTS_QUEUED);
         let (ahead, first) = mpsc::channel(AHEAD_QUEUED);
-        let proposer =
-            Proposer::new(&self.replica, &self.shared, &self.operator.gateways, term, clock);
+        let proposer = Proposer::new(&self.replica, &self.shared, &self.operator, term, clock);
         self.lead.send_replace(Some(Lead { term, inputs: inputs.clone(), ahead }));
         // They wait for the engine's lock, which the proposer's thread must not do for them.
         let (shared, operator) = (self.shared.clone(), self.operator.clone());

@@ -8,7 +8,6 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
 use veil_api::exchange::{LeaseId, LeaseStep, Market, OrderId, Rejection, Reply, Rules};
-use veil_api::gateways::Gateways;
 use veil_monitor::Stage;
 use veil_replication::Replica;
 
@@ -17,6 +16,7 @@ use super::early_fills::EarlyFills;
 use super::matches::{Answered, resubmit, submit};
 use crate::engine::{Command, OrderKey, Step};
 use crate::machine::{Applied, Entry, Shared};
+use crate::operator::Operator;
 use crate::outbox::ReplyTo;
 use crate::patience::Patience;
 use crate::stopwatch::{PULSE, Stopwatch};
@@ -66,7 +66,7 @@ struct Gathered {
 pub struct Proposer<'a> {
     replica: &'a Replica<Applied>,
     shared: &'a Shared,
-    gateways: &'a Gateways,
+    operator: &'a Operator,
     term: u64,
     /// The engine's time.
     clock: Stopwatch,
@@ -129,21 +129,21 @@ impl<'a> Proposer<'a> {
     pub fn new(
         replica: &'a Replica<Applied>,
         shared: &'a Shared,
-        gateways: &'a Gateways,
+        operator: &'a Operator,
         term: u64,
         clock: Stopwatch,
     ) -> Self {
         let (mut early_fills, submitted) = (EarlyFills::default(), FuturesUnordered::new());
         for swap in shared.state.lock().engine.unanswered() {
             early_fills.expect(swap.id);
-            submitted.push(resubmit(gateways, swap));
+            submitted.push(resubmit(&operator.gateways, swap));
         }
         shared.proposed.lock().clear();
         let (next, proposed, in_log, has_proposed, patience, audience) = Default::default();
         Self {
             replica,
             shared,
-            gateways,
+            operator,
             term,
             clock,
             next,
@@ -253,6 +253,7 @@ impl<'a> Proposer<'a> {
     }
 
     fn take_answer(&mut self, Answered { id, answer, fills }: Answered) {
+        let answer = answer.map_err(|refusal| self.operator.vetted(refusal));
         self.next.add(Command::Answer(id, answer), Owed::Nothing);
         self.audience.tell(&self.early_fills.answer(id, fills), Vec::new());
     }
@@ -308,7 +309,7 @@ impl<'a> Proposer<'a> {
         self.in_log -= waiting.size;
         for swap in effects.swaps {
             self.early_fills.expect(swap.id);
-            self.submitted.push(submit(self.gateways, swap));
+            self.submitted.push(submit(&self.operator.gateways, swap));
         }
         for trader in effects.swept {
             self.audience.tell_sweep(trader, self.shared.state.lock().engine.sweep_of(trader));

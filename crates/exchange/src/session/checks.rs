@@ -54,13 +54,7 @@ impl Checker {
         let candidate = |(to, request): (ReplyTo, Request)| {
             let (chain, has_new_note) = chain_of(&request).unzip();
             // A requote brings no new note onto the book, so the operator is not asked about it.
-            let is_paid = has_new_note == Some(true) && to.outbox.lookup_allowance.spend();
-            let needs_lookup = has_new_note == Some(true) && !is_paid;
-            // Around a change of the fee, only the signature tells which one the chain is for.
-            let is_spared = |chain: &Chain| {
-                is_paid && self.operator.is_fee_steady() && chain.check(fee).is_ok()
-            };
-            let needs_signature = chain.is_some_and(|chain| !is_spared(chain));
+            let (needs_signature, needs_lookup) = (chain.is_some(), has_new_note == Some(true));
             Candidate { to, request, needs_signature, needs_lookup, verdict: Ok(fee) }
         };
         let candidates = Vec::from_iter(requests.into_iter().map(candidate));

@@ -80,7 +80,8 @@ fn seed(trader: u8) -> Seed {
 impl World {
     fn new() -> Self {
         let rollup = Rollup::new(veil_testkit::chain::genesis());
-        let engine = Engine::new(rollup.genesis());
+        let mut engine = Engine::new(rollup.genesis());
+        engine.apply(Command::Lead { reign: 0, is_copy: false }).unwrap();
         let (sent, effects, live, spent, notes, receipts, has_forgeries) = Default::default();
         let rules = rollup.genesis().rules();
         Self { rollup, engine, sent, effects, live, spent, notes, receipts, rules, has_forgeries }

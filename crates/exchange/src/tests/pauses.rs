@@ -74,3 +74,37 @@ fn a_paused_order_goes_back_to_its_place_when_it_is_resumed_or_renewed_or_its_ti
         assert_eq!([old, behind].map(|it| world.fills(it)), [vec![(1, 10)], vec![]], "{way}");
     }
 }
+
+#[test]
+fn an_order_whose_note_was_spent_in_a_pause_can_be_replaced_once_until_a_cancel_or_its_deadline() {
+    let pause = PAUSE.as_millis() as u64;
+    for event in ["none", "other market", "cancel", "all", "market", "timer", "deadline", "restore"]
+    {
+        let mut world = World::new();
+        let placement = world.sign(1, sell(10, 10), 4);
+        let conditions = Conditions { lifetime_ms: Some(3 * pause), ..Default::default() };
+        let old = world.hand_in_with(1, placement, conditions).unwrap();
+        world.apply(Command::Pause(old)).unwrap();
+        world.engine.set_time(pause, 0);
+        world.apply(Command::Gone(world.notes[0].nullifier())).unwrap();
+        assert_eq!(world.ending(old), Some(Ending::NoteSpent));
+        world.engine = world.engine.restored();
+        let (trader, other) = (old.trader, Market { base: Asset(3), ..MARKET });
+        let command = match event {
+            "other market" => Command::CancelAll { trader, market: Some(other) },
+            "cancel" => Command::Cancel(old),
+            "all" => Command::CancelAll { trader, market: None },
+            "market" => Command::CancelAll { trader, market: Some(MARKET.inverse()) },
+            "timer" => Command::CancelAfter { trader, ms: Some(1) },
+            "restore" => Command::Lead { reign: 1, is_copy: false },
+            _ => Command::Resolve(old),
+        };
+        world.apply(command).unwrap();
+        world.engine.set_time(if event == "deadline" { 3 * pause } else { 2 * pause }, 0);
+        let new = world.replace(old, sell(20, 11));
+        assert_eq!(new.is_ok(), ["none", "other market"].contains(&event), "{event}");
+        assert_eq!(world.replace(old, sell(20, 12)).err(), Some(Rejection::Overtaken));
+        world.engine.set_time(3 * pause, 0);
+        assert_eq!(world.shown(), [None; 2]);
+    }
+}

@@ -190,3 +190,77 @@ fn when_the_fee_falls_under_matches_in_flight_the_order_goes_on_from_the_note_th
         assert!(fill.fee.units() == share - 3 && world.live.contains(&fill.leg.commitment));
     }
 }
+
+#[test]
+fn two_orders_whose_match_is_barred_again_and_again_still_trade_in_full() {
+    for bars in 2..8 {
+        let mut world = World::new();
+        let (maker, taker) = (world.trade(1, sell(80, 10)), world.place(2, buy(80, 10)));
+        let mut barred = Vec::new();
+        for _ in 0..bars {
+            assert!(!barred.contains(&world.sent[0].1));
+            barred.push(world.sent[0].1.clone());
+            (0..world.sent.len()).for_each(|_| world.refuse_one(Refusal::RefusedBefore));
+            world.engine = world.engine.restored();
+        }
+        assert!(!barred.contains(&world.sent[0].1));
+        world.settle();
+        let first = 80 >> (bars / 2);
+        assert_eq!(world.fills(maker), [first, 80 - first].map(|size| (size, size * 10)));
+        assert_eq!(world.ending(taker), Some(Ending::Filled));
+    }
+}
+
+#[test]
+fn entries_up_to_version_3_end_a_taker_at_its_second_bar() {
+    let mut world = World::new();
+    world.engine = Engine::new(world.rollup.genesis());
+    let (_, taker) = (world.trade(1, sell(80, 10)), world.place(2, buy(80, 10)));
+    (0..2).for_each(|_| world.refuse_one(Refusal::RefusedBefore));
+    assert_eq!(world.ending(taker), Some(Ending::Refused(Refusal::RefusedBefore)));
+}
+
+#[test]
+fn an_immediate_order_says_so_if_a_refused_match_could_still_spend_its_note() {
+    for (has_other_ask, ending) in
+        [(false, Ending::UnmatchedAfterRefusal), (true, Ending::Unmatched)]
+    {
+        let mut world = World::new();
+        world.trade(1, sell(5, 9));
+        has_other_ask.then(|| world.trade(2, sell(1, 10)));
+        let taker = world.place(3, LimitOrder { kind: Kind::ImmediateOrCancel, ..buy(5, 10) });
+        world.refuse_one(Refusal::Spent { leg: 0 });
+        world.settle();
+        assert_eq!(world.ending(taker), Some(ending));
+    }
+}
+
+#[test]
+fn a_freeze_ends_every_order() {
+    let mut world = World::new();
+    let order = world.trade(1, sell(5, 9));
+    assert!(world.engine.has_live_orders());
+    world.apply(Command::Frozen).unwrap();
+    assert_eq!(
+        (world.ending(order), world.engine.has_live_orders()),
+        (Some(Ending::Frozen), false)
+    );
+}
+
+#[test]
+fn after_one_forged_link_no_match_of_its_market_is_sent_with_another() {
+    let mut world = World::new();
+    for is_first in [true, false] {
+        // An operator that meets a later forgery fails the test.
+        world.has_forgeries = is_first;
+        let mut placement = world.sign(1, sell(10, 9), 4);
+        placement.chain.links[1].salt.0[0] ^= 1;
+        let forged = world.hand_in(1, placement).unwrap();
+        world.trade(2, sell(4, 10));
+        let takers = [3, 4, 5].map(|trader| world.place(trader, buy(2, 10)));
+        world.settle();
+        assert_eq!(world.ending(forged), Some(Ending::Refused(Breach::Unsigned.into())));
+        assert_eq!(takers.map(|key| world.fills(key)), [[(2, 18)], [(2, 20)], [(2, 20)]]);
+        world.engine = world.engine.restored();
+    }
+}

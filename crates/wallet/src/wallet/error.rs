@@ -141,7 +141,7 @@ pub enum Error {
     #[error("the exchange has not confirmed cancel on disconnect yet; try again in 1 s")]
     NoLease,
     #[error(
-        "the exchange reports other terms for the order than were signed; cancel it, and place a new one"
+        "nothing proves the terms that the exchange reports: the order is a quote or another device's from an earlier release, or the exchange lies; cancel it, and place a new one"
     )]
     FalseTerms,
     #[error("its call was interrupted before it was placed; set it anew")]

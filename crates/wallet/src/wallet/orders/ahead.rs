@@ -102,7 +102,15 @@ impl Canceller<'_> {
     }
 
     /// Makes a whole cancel's result its outcome, for a caller that has no ledger to catch up with.
-    pub fn conclude_alone(&self, ahead: CancelledAhead) -> Result<CancelledAhead, Error> {
+    ///
+    /// Nothing can check a fill then, so how an order that has any has ended is not known.
+    pub fn conclude_alone(&self, mut ahead: CancelledAhead) -> Result<CancelledAhead, Error> {
+        for order in &mut ahead.orders {
+            let is_filled = matches!(order.state, OrderState::Ended(Ending::Filled | Ending::Dust));
+            if is_filled || !order.fills.is_empty() {
+                (order.fills, order.state) = (Vec::new(), OrderState::Sent);
+            }
+        }
         match ahead.chain {
             Some(chain) => self.conclude(&chain, ahead),
             None => Ok(ahead),

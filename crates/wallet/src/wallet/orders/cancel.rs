@@ -46,6 +46,7 @@ impl Wallet {
             Some(id) => self.target_order(&mut view, id).await?,
             None => self.target_open_orders(|order| is_in(order.terms.market)),
         }
+        self.stop_replacing(|it| order.map_or(is_in(it.terms.market), |id| id == it.id))?;
         let targets = self.intent().orders.iter().map(|target| target.id);
         let ids: Vec<_> = targets.filter(|id| order.is_none_or(|named| named == *id)).collect();
         self.ask_to_cancel(&mut view, &ids).await?;
@@ -86,6 +87,26 @@ impl Wallet {
             self.vault.save(&concluded.name, &concluded)?;
         }
         Ok(effect)
+    }
+
+    /// Keeps the rerun of a `replace` that has spent the old order's note from placing the new one,
+    /// even if the exchange never hears of this cancel.
+    fn stop_replacing(&mut self, is_wanted: impl Fn(&Tracked) -> bool) -> Result<(), Error> {
+        let has_sent = |intent: &Intent| {
+            let mut attempts = intent.attempts.iter().filter_map(|id| self.tracked(*id));
+            attempts.any(|order| order.state != OrderState::Rejected)
+        };
+        let is_half_replaced = |order: &&Tracked| {
+            order.state == OrderState::Ended(Ending::Replaced)
+                && self.state.intents.iter().any(|it| it.is_replacing(order.id) && !has_sent(it))
+        };
+        let stopped = self.state.orders.iter().filter(is_half_replaced).filter(|it| is_wanted(it));
+        for id in Vec::from_iter(stopped.map(|order| order.id)) {
+            self.tracked_mut(id).expect("it was just found").state =
+                OrderState::Ended(Ending::Cancelled);
+            self.save()?;
+        }
+        Ok(())
     }
 
     /// An order that has left its book can still fill, and an interrupted run or another device may have
@@ -149,6 +170,8 @@ impl Wallet {
     async fn ask_to_cancel(&mut self, view: &mut View, ids: &[OrderId]) -> Result<(), Error> {
         let orders = ids.iter().filter_map(|id| self.tracked(*id));
         let open = orders.filter(|order| match order.state() {
+            // Another device may have spent it for a replacement.
+            OrderState::Ended(Ending::NoteSpent) => true,
             OrderState::Ended(ending) => may_be_refilled(order.terms.kind, Some(&ending)),
             state => state.is_open() || order.state == OrderState::Lost,
         });

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use veil_api::exchange::{Kind, LimitOrder, Market, OrderId, Rate, Side};
 use veil_protocol::{Nullifier, Receipt, hash_of};
 
+use super::ids::CHECK_BITS;
 use super::visits::within;
 use super::{Order, OrderState, Tracked, Venue};
 use crate::mark::ChainTag;
@@ -17,8 +18,6 @@ use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Limit, OrderRequest, ReplaceRequest, Wallet};
 use crate::{Activity, Event, Mark, Swap};
 
-/// The end of an id, which its request does not choose.
-const UNCHOSEN_BITS: u32 = 16;
 /// An order that never arrived uses its id up. After so many, a request's ids are random.
 const ATTEMPTS: u64 = 4;
 
@@ -41,7 +40,7 @@ impl Wallet {
     }
 
     pub(super) fn chain_tag(&self, id: OrderId) -> ChainTag {
-        let hash = hash_of("veil/chain-tag", &(&self.seed, id.0 >> UNCHOSEN_BITS));
+        let hash = hash_of("veil/chain-tag", &(&self.seed, id.0 >> CHECK_BITS));
         *hash.first_chunk().expect("a hash is longer")
     }
 
@@ -117,8 +116,8 @@ impl Wallet {
         let Some(id) = &intent.id else { return Vec::new() };
         let chosen_by = (&self.seed, self.rollup().chain(), id, &intent.request);
         let number = u64::from_le_bytes(hash_of("veil/request-order", &chosen_by).as_chunks().0[0]);
-        let first = (number >> UNCHOSEN_BITS) / ATTEMPTS * ATTEMPTS;
-        Vec::from_iter((first..first + ATTEMPTS).map(|start| OrderId(start << UNCHOSEN_BITS)))
+        let first = (number >> CHECK_BITS) / ATTEMPTS * ATTEMPTS;
+        Vec::from_iter((first..first + ATTEMPTS).map(|start| OrderId(start << CHECK_BITS)))
     }
 
     /// Makes the running intent's own the order that another folder has placed for it, if one has.
@@ -222,5 +221,5 @@ impl Sought {
 }
 
 fn are_alike(one: OrderId, other: OrderId) -> bool {
-    one.0 >> UNCHOSEN_BITS == other.0 >> UNCHOSEN_BITS
+    one.0 >> CHECK_BITS == other.0 >> CHECK_BITS
 }

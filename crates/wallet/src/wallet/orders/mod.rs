@@ -3,7 +3,9 @@
 mod ahead;
 mod cancel;
 mod elsewhere;
+mod ids;
 mod place;
+mod refused;
 mod replace;
 mod tracked;
 mod venues;

@@ -9,6 +9,7 @@ use veil_api::exchange::{
 };
 use veil_protocol::{Asset, Breach, Nullifier, Seed};
 
+use super::ids::id_for;
 use super::visits::within;
 use super::{Order, OrderState, Tracked, Venue};
 use crate::chain::sign_tagged;
@@ -52,7 +53,7 @@ impl Wallet {
             match placed {
                 Err(Error::DepositArriving) if !has_waited => self.await_usable_deposits().await?,
                 placed => {
-                    return self.see_through(&mut view, placed?, request.fills.is_none()).await;
+                    return self.see_through(&mut view, placed, request.fills.is_none()).await;
                 }
             }
             has_waited = true;
@@ -61,8 +62,7 @@ impl Wallet {
 
     /// The order that the running intent has placed, if any has arrived.
     pub(super) fn attempt(&self) -> Result<Option<OrderId>, Error> {
-        let mut attempts = self.intent().attempts.iter().filter_map(|id| self.tracked(*id));
-        match attempts.find(|order| order.was_placed() || order.state == OrderState::Sent) {
+        match self.attempts().find(|order| order.was_placed() || order.state == OrderState::Sent) {
             Some(order) if order.state() == OrderState::Sent => Err(Error::OrderUnknown(order.id)),
             found => Ok(found.map(|order| order.id)),
         }
@@ -96,6 +96,11 @@ impl Wallet {
         let backed = match self.on_earlier_note(view) {
             Some(backed) => Backed { order: LimitOrder { expiry, ..backed.order }, ..backed },
             None => {
+                // Only on one note is it certain that no two attempts trade.
+                self.void_refused_matches(view).await?;
+                if let Some(id) = self.attempt()? {
+                    return Ok(id);
+                }
                 let price = limit_price(&client, &request).await?;
                 let mut notes = self.spendable(view).await?;
                 if size == Amount::All {
@@ -166,7 +171,7 @@ impl Wallet {
         at_market: bool,
         (replaces, conditions): (Option<OrderId>, Conditions),
     ) -> Result<OrderId, Error> {
-        let id = OrderId(self.next_order_number());
+        let id = id_for(&self.seed, self.next_order_number(), &backed.order);
         let (chain, notes) = self.sign(id, &backed)?;
         let order = Tracked::new(id, backed.order, Venue::of(client), OrderState::Sent);
         self.state.orders.push(Tracked { at_market, chains: vec![notes], ..order });
@@ -185,16 +190,32 @@ impl Wallet {
     pub(super) async fn see_through(
         &mut self,
         view: &mut View,
-        id: OrderId,
+        placed: Result<OrderId, Error>,
         may_renew: bool,
     ) -> Result<Order, Error> {
+        match placed {
+            Ok(id) if may_renew => self.renew_while_used_up(view, id).await?,
+            Err(error) if !error.is_refusal() => return Err(error),
+            _ => {}
+        }
+        // After a first refusal for the time being, a rerun can try the same note again for no fee.
+        let is_put_off = |id| {
+            self.intent().attempts == [id] && self.tracked(id).is_some_and(Tracked::is_put_off)
+        };
+        if !placed.as_ref().is_ok_and(|id| is_put_off(*id)) {
+            self.void_refused_matches(view).await?;
+        }
+        let id = self.attempt()?.map_or(placed, Ok)?;
+        self.tracked(id).expect("its intent needs it").judged()
+    }
+
+    async fn renew_while_used_up(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {
         let shown = |wallet: &Self| wallet.tracked(id).expect("its intent needs it").shown();
         // While a link is left, an exchange could fill both chains.
         let is_used_up =
             |wallet: &Self| wallet.tracked(id).and_then(Tracked::links_left) == Some(0);
         let mut fills = 0;
-        while may_renew
-            && is_used_up(self)
+        while is_used_up(self)
             && shown(self).state == OrderState::Ended(Ending::OutOfLinks)
             && std::mem::replace(&mut fills, shown(self).fills.len()) < fills
         {
@@ -204,7 +225,7 @@ impl Wallet {
                 renewed => renewed?,
             }
         }
-        self.tracked(id).expect("its intent needs it").judged()
+        Ok(())
     }
 
     async fn renew(&mut self, view: &mut View, id: OrderId) -> Result<(), Error> {

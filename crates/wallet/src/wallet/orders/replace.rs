@@ -6,6 +6,7 @@ use veil_api::exchange::{
 };
 use veil_protocol::Terms;
 
+use super::ids::id_for;
 use super::place::{Backed, price_met};
 use super::visits::within;
 use super::{Order, OrderState, Tracked};
@@ -17,7 +18,8 @@ use crate::wallet::{Error, ReplaceRequest, Wallet};
 enum Old {
     Trading,
     Paused,
-    /// A run that was interrupted has spent its note, and its pause has run out.
+    /// A run that was interrupted has spent its note, and its pause has run out. The exchange takes
+    /// its replacement unless a cancel has come since.
     Gone,
 }
 
@@ -32,14 +34,18 @@ impl Wallet {
         if let Some(order) = self.replaced_elsewhere(&mut view, request).await? {
             return Ok(order);
         }
-        let id = match self.attempt()? {
-            Some(id) => id,
-            None => self.replace_anew(&mut view, request).await?,
+        let placed = match self.attempt()? {
+            Some(id) => Ok(id),
+            None => self.replace_anew(&mut view, request).await,
         };
         // Its arrival has ended the old order, even if it then ended itself.
-        self.tracked_mut(request.order).expect("its intent needs it").withdraw(Ending::Replaced);
+        if placed.is_ok() {
+            self.tracked_mut(request.order)
+                .expect("its intent needs it")
+                .withdraw(Ending::Replaced);
+        }
         // A renewal could take it past the old order's limit on fills.
-        self.see_through(&mut view, id, false).await
+        self.see_through(&mut view, placed, false).await
     }
 
     /// The old order is paused if takers keep changing it, or if the new one needs its funds and more.
@@ -49,7 +55,8 @@ impl Wallet {
         request: ReplaceRequest,
     ) -> Result<OrderId, Error> {
         let old = self.tracked(request.order).expect("its intent needs it").clone();
-        if !old.state().is_open() && !self.has_spent_its_note() {
+        let is_cancelled = old.state == OrderState::Ended(Ending::Cancelled);
+        if is_cancelled || !old.state().is_open() && !self.has_spent_its_note() {
             return Err(Error::OrderNotOpen);
         }
         self.require_operator(view)?;
@@ -84,19 +91,22 @@ impl Wallet {
         let id = request.order;
         let report = Report { id, ..within(client.pause(id)).await? };
         self.absorb(view, client, &report).await?;
-        match report.ending {
-            None => self.swap(view, client, request, Old::Paused).await,
+        let ending = match report.ending {
+            None => return self.swap(view, client, request, Old::Paused).await,
             Some(Ending::NoteSpent) if self.has_spent_its_note() => {
-                self.swap(view, client, request, Old::Gone).await
+                match self.swap(view, client, request, Old::Gone).await {
+                    Err(Error::Exchange(ExchangeError::Rejected(Rejection::Overtaken))) => {
+                        Ending::Cancelled
+                    }
+                    swapped => return swapped,
+                }
             }
-            Some(ending) => {
-                self.tracked_mut(id).expect("its intent needs it").state =
-                    OrderState::Ended(ending);
-                // So a rerun too finds an order that is not open, and that it has not ended.
-                self.intent_mut().doomed.clear();
-                self.save().and(Err(Error::OrderNotOpen))
-            }
-        }
+            Some(ending) => ending,
+        };
+        self.tracked_mut(id).expect("its intent needs it").state = OrderState::Ended(ending);
+        // So a rerun too finds an order that is not open, and that it has not ended.
+        self.intent_mut().doomed.clear();
+        self.save().and(Err(Error::OrderNotOpen))
     }
 
     async fn swap(
@@ -132,11 +142,9 @@ impl Wallet {
             None => self.on_another_note(view, client, (&old, state), (order, links)).await?,
         };
         let backed = Backed { links: backed.links.min(links), ..backed };
-        // A note that the wallet lacks proves nothing, as the order may have moved on to the next.
-        let replaces = (state != Old::Gone).then_some(old.id);
-        let replaced_after = replaces.map(|_| old.fills.len() as u32);
+        let replaced_after = Some(old.fills.len() as u32);
         let conditions = Conditions { replaced_after, ..Conditions::default() };
-        self.hand_in(view, client, backed, false, (replaces, conditions)).await
+        self.hand_in(view, client, backed, false, (Some(old.id), conditions)).await
     }
 
     /// The terms of another device's order are its exchange's word, and are about to be signed.
@@ -146,6 +154,9 @@ impl Wallet {
         client: &ExchangeClient,
         old: &Tracked,
     ) -> Result<(), Error> {
+        if id_for(&self.seed, old.id.0, &old.terms) != old.id {
+            return Err(Error::FalseTerms);
+        }
         let link = within(client.next_link(old.id)).await?;
         if !view.holds(&link.order.head.nullifier()) {
             return Err(ExchangeError::from(Rejection::Overtaken).into());

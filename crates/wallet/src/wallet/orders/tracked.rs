@@ -4,8 +4,8 @@
 //! from the owner's own legs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{BATCH_ITEMS_MAX, Ending, ExchangeId, LimitOrder, OrderId, Report};
-use veil_protocol::{Nullifier, Receipt, Refusal, hash_of};
+use veil_api::exchange::{BATCH_ITEMS_MAX, Ending, ExchangeId, Kind, LimitOrder, OrderId, Report};
+use veil_protocol::{Breach, Nullifier, Receipt, Refusal, hash_of};
 
 use crate::Swap;
 use crate::wallet::view::View;
@@ -145,16 +145,23 @@ impl Tracked {
             }
     }
 
-    /// Whether it ended because its exchange's gateway turned a match away for the time being. That
-    /// gateway can still pass the match on.
+    /// Whether it ended on the word of its exchange's gateway, which can still pass a match on.
     pub fn may_yet_fill(&self) -> bool {
-        let is_put_off = matches!(
-            self.state(),
-            OrderState::Ended(Ending::Refused(
-                Refusal::Unavailable { .. } | Refusal::RefusedBefore
-            ))
-        );
-        is_put_off && !self.chains.is_empty()
+        let OrderState::Ended(ending) = self.state() else { return false };
+        let is_hearsay = match ending {
+            // The exchange finds this by itself, and sends no match.
+            Ending::Refused(Refusal::Invalid(Breach::FeeOverdrawn)) => false,
+            Ending::Refused(_) | Ending::NoteSpent | Ending::UnmatchedAfterRefusal => true,
+            Ending::Expired => self.terms.kind == Kind::ImmediateOrCancel,
+            _ => false,
+        };
+        is_hearsay && !self.chains.is_empty()
+    }
+
+    /// Whether it was turned away for a cause that passes.
+    pub fn is_put_off(&self) -> bool {
+        self.fills.is_empty()
+            && matches!(self.state, OrderState::Ended(Ending::Refused(Refusal::Unavailable { .. })))
     }
 
     /// Whether a rerun has to reckon with it: it was placed, or its signatures are still good.
@@ -239,6 +246,9 @@ impl Tracked {
 
     /// Ends the order if it can never fill again, whatever its exchange says.
     pub fn follow(&mut self, view: &View) {
+        if self.state.is_open() && view.is_frozen_for_good() {
+            self.state = OrderState::Ended(Ending::Frozen);
+        }
         let is_expired = self.terms.expiry < view.height();
         if self.state == OrderState::Open && (is_expired || self.is_gone(view)) {
             let is_last = |chain: &Vec<_>| chain.last().is_some_and(|note| view.holds(note));
@@ -260,7 +270,9 @@ impl Tracked {
     pub fn forget_dead_links(&mut self, view: &View) {
         let is_dead = self.terms.expiry < view.height() || self.is_gone(view);
         // Without the operator, its last fills may not have been seen yet.
-        if !self.state().is_open() && view.operator.is_ok() && is_dead {
+        if !self.state().is_open()
+            && (view.operator.is_ok() && is_dead || view.is_frozen_for_good())
+        {
             self.chains.clear();
         }
     }
@@ -283,12 +295,27 @@ impl Tracked {
     }
 }
 
+impl View {
+    /// Whether it has every fill that there will ever be.
+    fn is_frozen_for_good(&self) -> bool {
+        self.ledger.finalized.frozen && !self.is_behind
+    }
+}
+
 /// Whether an order that ended in this way, with no fills, had its chance on the book.
 pub(in crate::wallet) fn ran_its_course(ending: &Ending) -> bool {
-    use Ending::{Cancelled, Disconnected, Expired, Replaced, Restored, TimerFired, Unmatched};
+    use Ending::*;
     matches!(
         ending,
-        Unmatched | Expired | Cancelled | Replaced | Disconnected | TimerFired | Restored
+        Unmatched
+            | UnmatchedAfterRefusal
+            | Frozen
+            | Expired
+            | Cancelled
+            | Replaced
+            | Disconnected
+            | TimerFired
+            | Restored
     )
 }
 

@@ -1,0 +1,11 @@
+# An exchange's member with no data reported 0 open orders
+
+Found by a model that tested the real programs.
+
+**Cause.** The gauges read the engine whether or not it had caught up.
+
+**Fix.** They are left out until the member is ready.
+
+**Tests.** `tests/repro/exchange_metrics_zero.py`.
+
+**Cost.** None.

@@ -56,7 +56,7 @@ pub fn add(path: &Path, key: &[u8; 32], in_use: bool) -> Result<Vec<Secret>, Err
 
 fn read_lines(path: &Path) -> Result<Vec<Line>, Error> {
     warn_if_public(path);
-    let text = Zeroizing::new(read_bytes(path)?);
+    let text = as_ascii(&Zeroizing::new(read_bytes(path)?));
     let decode = |line: &[u8]| {
         let (mut key, unused) = (Zeroizing::new([0; 32]), line.strip_prefix(NOT_IN_USE.as_bytes()));
         hex::decode_to_slice(unused.unwrap_or(line).trim_ascii(), key.as_mut())
@@ -64,6 +64,17 @@ fn read_lines(path: &Path) -> Result<Vec<Line>, Error> {
             .map_err(|_| Error::MalformedKey { path: path.into() })
     };
     text.trim_ascii().split(|byte| *byte == b'\n').map(decode).collect()
+}
+
+/// An editor may have added a byte order mark, or saved the file as UTF-16.
+fn as_ascii(saved: &[u8]) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new(match saved {
+        [0xef, 0xbb, 0xbf, text @ ..] => text.to_vec(),
+        [0xff, 0xfe, text @ ..] | [0xfe, 0xff, text @ ..] => {
+            text.iter().copied().filter(|byte| *byte != 0).collect()
+        }
+        text => text.to_vec(),
+    })
 }
 
 /// Copies every key at `from` to a new file.
@@ -151,6 +162,19 @@ mod tests {
             .unwrap();
         assert_eq!((held(), read(&path).unwrap()[0]), (vec![2, 3, 1], 2));
         assert_eq!(read_oldest(&path).unwrap()[0], 1);
+    }
+
+    #[test]
+    fn a_key_that_an_editor_saved_with_a_mark_or_as_utf_16_reads_the_same() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a.key");
+        let key = generate(&path).unwrap();
+        let text = format!("\u{feff}{}\r\n", fs::read_to_string(&path).unwrap());
+        let wide = |order: fn(u16) -> [u8; 2]| Vec::from_iter(text.encode_utf16().flat_map(order));
+        for saved in [text.clone().into_bytes(), wide(u16::to_le_bytes), wide(u16::to_be_bytes)] {
+            fs::write(&path, saved).unwrap();
+            assert_eq!(read(&path).unwrap(), key);
+        }
     }
 
     #[test]

@@ -5,14 +5,16 @@
 
 use std::path::Path;
 
+use anyhow::Context;
 use veil_api::custody::KeyKind;
 use veil_chain::Decree;
 use veil_protocol::{Governor, SigningKey, UnsealingKey};
 use veil_rpc::keyfile::{self, Secret};
 use veil_rpc::{Authority, Role};
 
-use super::courier::Courier;
+use super::courier::{Courier, RESTORE_KEY_FILE};
 use crate::cluster::Node;
+use crate::node::succession::Predecessors;
 
 /// Each lengthens every certificate by about 670 bytes, and a handshake can carry 64 KiB.
 const AUTHORITIES_MAX: usize = 64;
@@ -58,9 +60,27 @@ pub async fn rotate(courier: &mut Courier, key: Key) -> anyhow::Result<()> {
         Key::Governor => {
             let new = |path: &Path| anyhow::Ok(signer(&new_key(path, true)?).public());
             let [a, b, c] = courier.cluster.governor_key_paths().map(|path| new(&path));
-            courier.quorum.enact(Decree::Governor(Governor([a?, b?, c?]))).await.map(drop)
+            courier.quorum.enact(Decree::Governor(Governor([a?, b?, c?]))).await?;
+            warn_of_unfinished_moves(courier).await
         }
     }
+}
+
+/// The revocations in a moved replica's folder are signed by the governor of that time.
+async fn warn_of_unfinished_moves(courier: &Courier) -> anyhow::Result<()> {
+    let charter = courier.quorum.charter().await?;
+    for node in courier.cluster.nodes() {
+        let earlier = courier.cluster.identity(node).and_then(|it| Predecessors::read(&it));
+        let is_due = |it| !charter.revoked_certificates.contains(&it);
+        if earlier.is_ok_and(|earlier| earlier.fingerprints().any(is_due)) {
+            notice!(
+                "warning: {} can no longer revoke its old machine's certificate; run `veil cluster \
+                 replace` for it again, with the same address, and start the new folder",
+                node.name
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Replaces a key that the charter names.
@@ -71,7 +91,7 @@ async fn replace_named(
     decree: impl Fn(&Secret) -> Decree,
 ) -> anyhow::Result<()> {
     let cluster = &courier.cluster;
-    let new = new_key(&cluster.key_path(kind), false)?;
+    let new = spare_key(&cluster.key_path(kind))?;
     courier.hand_key(holders, kind, &new, false).await?;
     courier.quorum.enact(decree(&new)).await?;
     keyfile::add(&cluster.key_path(kind), &new, true)?;
@@ -81,7 +101,7 @@ async fn replace_named(
 /// Replicas read what their leader encrypts, so all must have a key before any uses it.
 async fn replace_data_keys(courier: &Courier) -> anyhow::Result<()> {
     let (cluster, kind) = (&courier.cluster, KeyKind::Data);
-    let new = new_key(&cluster.key_path(kind), false)?;
+    let new = spare_key(&cluster.key_path(kind))?;
     let mut groups = vec![(Vec::from_iter(cluster.with_role(Role::Sequencer)), new.clone())];
     let exchanges = cluster.exchanges().map(|first| Vec::from_iter(cluster.members(first)));
     groups.extend(exchanges.map(|members| (members, Secret::new(rand::random()))));
@@ -135,8 +155,27 @@ async fn install_authority(courier: &mut Courier) -> anyhow::Result<()> {
     courier.spread_trust().await
 }
 
+/// A file that was made anew would lack the earlier keys, which old data and new nodes need.
+fn spare_key(path: &Path) -> anyhow::Result<Secret> {
+    keyfile::read(path).context(RESTORE_KEY_FILE)?;
+    new_key(path, false)
+}
+
 fn new_key(path: &Path, in_use: bool) -> anyhow::Result<Secret> {
     let key = Secret::new(rand::random());
     keyfile::add(path, &key, in_use)?;
     Ok(key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_file_that_is_missing_is_not_made_anew() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("receipt.key");
+        assert_eq!(spare_key(&path).unwrap_err().to_string(), RESTORE_KEY_FILE);
+        assert!(!path.exists());
+    }
 }

@@ -113,7 +113,7 @@ impl Exchange for Service {
     ) -> Result<Response<SavedRulesReply>, Status> {
         require_role(&request, &[Role::Exchange])?;
         let path = self.rules_path.clone();
-        let saved = veil_host::blocking(move || SavedRules::read(&path)).await;
+        let saved = veil_host::blocking(move || SavedRules::read_for_member(&path)).await;
         let saved = saved.map_err(|crash| Status::internal(crash.to_string()))??;
         Ok(Response::new(SavedRulesReply { rules: borsh::to_vec(saved.all())?.into() }))
     }

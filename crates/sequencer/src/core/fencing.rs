@@ -68,6 +68,10 @@ impl Fencing {
         let (state, tip) = (ordering.state(), surroundings.ledger.as_ref()?);
         // Earlier rules have no empty batch.
         state.charter.fourth.as_ref()?;
+        // A freeze rules out every lost batch, and a fence could never settle.
+        if tip.status.finalized.frozen {
+            return None;
+        }
         let (lineage, settled) = (&state.lineage, tip.status.finalized.rollup.height);
         let is_fenced = settled >= lineage.fence
             && !self.lacks_fence(surroundings, lineage)

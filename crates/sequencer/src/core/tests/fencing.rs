@@ -183,3 +183,17 @@ fn a_young_backup_is_noticed_though_no_other_node_remembers_what_it_lacks() {
     let doubt = backup.core.summary(backup.now).doubt;
     assert!(doubt.is_some(), "a backup was taken for the latest data");
 }
+
+#[test]
+fn a_final_freeze_stands_in_for_a_fence() {
+    let (mut world, chain) = World::settled();
+    (world.surroundings.reign, world.status().head.height) = (9, 8);
+    world.hear(&[1, 2]);
+    world.restart();
+    world.status().head.frozen = true;
+    world.reach(7, |_| ());
+    world.assert_in_doubt(&chain, Unavailable::Fencing);
+    world.status().finalized.frozen = true;
+    world.wait(TICK);
+    assert_eq!(world.core.summary(world.now).doubt, None);
+}

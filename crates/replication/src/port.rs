@@ -53,7 +53,7 @@ impl Port {
     }
 
     pub fn sends_clients_on(&self, now: Instant) -> bool {
-        self.sent_on_at.is_some_and(|at| now - at < INTERVAL * 3 / 2)
+        self.sent_on_at.is_some_and(|at| now - at < INTERVAL)
     }
 
     pub fn is_shut(&self, now: Instant) -> bool {

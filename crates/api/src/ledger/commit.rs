@@ -1,14 +1,17 @@
 //! Sending transactions, and seeing them through reorgs, failovers and a full pool.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::error::Error as _;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use futures::TryFutureExt;
+use tonic::{Response, Status};
 use veil_chain::{Call, Hash, Refusal, Transaction, encode};
 use veil_protocol::{Height, SigningKey};
 
 use super::{
-    LedgerClient, LedgerError, Progress, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, decode, one_each,
-    proto,
+    LedgerClient, LedgerError, Progress, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, Stub, decode,
+    one_each, proto,
 };
 
 /// Every copy of a write goes into the ledger's log. Over slow links between the replicas, copies of a
@@ -92,13 +95,24 @@ impl LedgerClient {
                 continue;
             }
             let request = &proto::SubmitRequest { transactions: encode(&sending).into() };
-            let attempts = AtomicUsize::new(0);
+            let (attempts, has_missed_one) = (AtomicUsize::new(0), AtomicBool::new(false));
             let hedges = self.hedges && request.transactions.len() <= HEDGED_BYTES_MAX;
             let client = Self { hedges, ..self.clone() };
             let reply = client.call(|mut stub| {
-                let has_tried_all = attempts.fetch_add(1, Relaxed) >= self.replicas.nodes().len();
-                let request = self.detour.request(request.clone(), has_tried_all);
-                async move { stub.submit(request).await }
+                let attempt = attempts.fetch_add(1, Relaxed);
+                let is_barred =
+                    attempt >= self.replicas.nodes().len() && has_missed_one.load(Relaxed);
+                let is_copy = attempt > 0 && request.transactions.len() > HEDGED_BYTES_MAX;
+                let request = self.detour.request(request.clone(), is_barred);
+                async move {
+                    if is_copy && let Some(taken) = already_taken(&mut stub, sending).await? {
+                        return Ok(taken);
+                    }
+                    stub.submit(request).await
+                }
+                .inspect_err(|status| {
+                    _ = has_missed_one.fetch_or(status.source().is_some(), Relaxed)
+                })
             });
             let answers = one_each(decode(&reply.await?.progress)?, sending.len())?;
             let full = answers.contains(&busy);
@@ -121,6 +135,19 @@ impl LedgerClient {
         }
         Ok(progress)
     }
+}
+
+/// A write whose answer was lost may still be in the log, and on a slow link a second copy there would
+/// cost the leader its lease, and so bring a third.
+async fn already_taken(
+    stub: &mut Stub,
+    sent: &[Transaction],
+) -> Result<Option<Response<proto::ProgressReply>>, Status> {
+    let ids = encode(&Vec::from_iter(sent.iter().map(Transaction::id))).into();
+    let reply = stub.get_progress(proto::ProgressRequest { ids }).await?;
+    let is_taken = |it: &Progress| matches!(it, Progress::Pending | Progress::Included { .. });
+    let answers = decode::<Vec<Progress>>(&reply.get_ref().progress);
+    Ok(answers.is_ok_and(|answers| answers.iter().all(is_taken)).then_some(reply))
 }
 
 /// As many of the first transactions as fit in a request.
@@ -177,5 +204,56 @@ impl Flight<'_> {
             _ => None,
         };
         self.progress.iter().map(outcome).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use parking_lot::Mutex;
+    use tonic::codegen::http::{HeaderMap, Uri};
+    use tonic::service::Routes;
+    use veil_protocol::{Asset, ChainId};
+    use veil_rpc::{Authority, Role};
+
+    use super::super::PASS_ON_HEADER;
+    use super::*;
+
+    /// The calls for a faucet of so many `assets`, to a replica that fails two and rejects the third.
+    async fn calls(assets: usize) -> Vec<String> {
+        let (dir, authority) =
+            (tempfile::tempdir().unwrap(), Authority::from_seed(&[9; 32]).unwrap());
+        let identity = authority.issue(Role::Ledger, "ledger", dir.path()).unwrap();
+        let listener = veil_rpc::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+        let url = authority.url(Role::Ledger, listener.local_addr().unwrap()).unwrap();
+        let calls = Arc::new(Mutex::new(Vec::new()));
+        let noted = calls.clone();
+        let answer = move |uri: Uri, headers: HeaderMap| {
+            let detour = if headers.contains_key(PASS_ON_HEADER) { " by a detour" } else { "" };
+            let mut calls = noted.lock();
+            let method = uri.path().strip_prefix("/veil.v1.ledger.Ledger/");
+            calls.extend(method.map(|method| format!("{method}{detour}")));
+            let fail = if calls.len() < 3 { Status::unavailable } else { Status::invalid_argument };
+            std::future::ready(fail("no").into_http::<String>())
+        };
+        let routes = Routes::default().into_axum_router().fallback(answer).into();
+
+        let (key, call) =
+            (SigningKey::from_bytes(&[1; 32]), Call::Faucet(vec![(Asset::FEE, 1); assets]));
+        let write = [Transaction::sign(&key, &ChainId([0; 32]), 0, call)];
+        let client = LedgerClient::new(&[url], Some(&identity)).unwrap();
+        tokio::select! {
+            ended = veil_rpc::serve_on(listener, &identity, routes, Default::default()) => panic!("{ended:?}"),
+            answer = client.submit(&write) => assert!(matches!(answer, Err(LedgerError::Rejected(_)))),
+        }
+        calls.lock().clone()
+    }
+
+    #[tokio::test]
+    async fn a_write_that_a_replica_fails_takes_no_detour_and_a_large_one_is_not_sent_again_blindly()
+     {
+        assert_eq!(calls(1).await, ["Submit"; 3]);
+        assert_eq!(calls(1000).await, ["Submit", "GetProgress", "GetProgress"]);
     }
 }

@@ -19,9 +19,11 @@ const LASTS: Duration = Duration::from_secs(60);
 pub(super) struct Detour(Arc<Mutex<Option<Instant>>>);
 
 impl Detour {
-    pub fn request<T>(&self, write: T, has_tried_every_replica: bool) -> Request<T> {
+    /// A writer `is_barred` once every replica has failed it, and not all by an answer. Otherwise it
+    /// has reached the leader, and followers would only fill their links.
+    pub fn request<T>(&self, write: T, is_barred: bool) -> Request<T> {
         let (mut request, mut began) = (Request::new(write), self.0.lock());
-        if has_tried_every_replica {
+        if is_barred {
             *began = Some(Instant::now());
         }
         if began.is_some_and(|began| began.elapsed() < LASTS) {

@@ -6,7 +6,7 @@ A model found it by reading. The default rate for one address is 200,000 actions
 
 **Fix.** It spares the clients that have a sixteenth as much in line as the largest. They are then at the front. If they hold over a quarter of the line together, the overload is everyone's, and none is spared.
 
-**Test.** `one_clients_flood_gets_no_other_client_refused` in `veil-gateway`. It was not run on real processes.
+**Test.** `one_clients_flood_gets_no_other_client_refused` in `veil-gateway`. On real processes, one address sent about 95,000 invalid actions a second to a gateway on one core. Another's trades got 12 receipts in 44 tries before, and 40 in 40 after. That is one run of each.
 
 **Cost.** Beside a flood, other clients wait for up to half a second.
 

@@ -62,6 +62,7 @@ pub(super) struct Doubt {
     pub quote: Option<Quote>,
     /// What stood under its name.
     pub before: Option<OrderId>,
+    pub arrival: Arrival,
 }
 
 /// An order that is, or may be, on the book.

@@ -45,6 +45,9 @@ impl Shared {
         }
         if let Some(doubt) = doubt {
             let result = self.find_out(client, doubt).await?;
+            if let Requoted::Placed(order) = result {
+                self.board.lock().slot(name).last_set = Some((order, doubt.arrival));
+            }
             let noted = self.board.lock().calls.note_result(&doubt.call, doubt.index, result);
             noted.map_err(|error| ExchangeError::Unreachable(error.to_string()))?;
         }
@@ -58,7 +61,7 @@ impl Shared {
     pub(super) async fn find_out(
         &self,
         client: &ExchangeClient,
-        Doubt { call, index, quote, before }: Doubt,
+        Doubt { call, index, quote, before, .. }: Doubt,
     ) -> Result<Requoted, ExchangeError> {
         let placed = self.resolve(client, call.order(index)).await?;
         let mut found = placed.filter(|report| !was_turned_away(report));

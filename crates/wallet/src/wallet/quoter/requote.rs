@@ -241,6 +241,7 @@ impl Requoting<'_> {
             index,
             quote: self.changes[index].quote,
             before: self.before[index],
+            arrival: self.arrival,
         }
     }
 

@@ -18,4 +18,6 @@ Each copy was logged whole, and cost the lease again.
 | 7.5 KB | 1,995 of 3,586 receipts final after 300 s | All in time, but only after 194 s |
 | 30 KB | None | 1,995, and a leader still began 33 times |
 
+**What failed.** Having the ledger answer a post that it already holds, without logging it, did not help by itself.
+
 A buffer of 30 KB holds 480 ms, which is more than a lease. Only the log is paced, so any large answer to a reader fills it. The next step is to pace those too. The case takes five minutes and depends on chance, so CI does not have it.

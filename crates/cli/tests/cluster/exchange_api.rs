@@ -117,13 +117,11 @@ fn after_a_thousand_fills_while_away_one_command_withdraws_everything() {
             if filled == FILLS / 2 {
                 let made = client.fill_times(report.id, 0).await.unwrap();
                 assert!(made.len() == 1 && (began - 1000..=unix_ms()).contains(&made[0]));
-                // By now its orders are not checked first. A false one costs the maker nothing.
-                let report = client.place(sign(&invented)).await.unwrap();
-                assert!(report.fills == 0 && report.ending.is_some());
+                // However much it has traded, its orders are checked first.
+                assert_eq!(rejection(sign(&invented)).await, Rejection::NoSuchNote);
                 let mut forged = sign(&note);
                 forged.chain.order.size = 2;
-                let report = client.place(forged).await.unwrap();
-                assert!(report.fills == 0 && matches!(report.ending, Some(Ending::Refused(_))));
+                assert_eq!(rejection(forged).await, Flaw::Invalid(Breach::Unsigned).into());
             }
         }
     });

@@ -9,12 +9,12 @@ others were weighed on paper. *Reasoned* means that the choice was made by argum
 
 ## Open
 
-The README's [known issues](../README.md#known-issues) list the open bugs, and [bugs](bugs) has a file for each bug that was taken up.
+The README's [known issues](../README.md#known-issues) list the open bugs, and [bugs](bugs) has a file for each bug that was taken up. [Leads](leads) says what became of each suspicion.
 
 ### Wrong answers, losses and leaks
 
-- `tests/promises` passed once, unchanged, at cb9ca2c. Two earlier runs on an overloaded machine failed, and it is not in CI. A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
-- Of the simulator's six seeds that failed at 1c766de, 4674, 4739 and 5488 still do, and 1467 passes by chance. None loses a receipt. The 10,000 have not been played again ([simulator](simulator.md)).
+- A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
+- Of the simulator's six seeds that failed at 1c766de, 4739 still does. It loses no receipt. The 10,000 have not been played again, but seeds 0 to 1,389 passed at d7a9588 ([simulator](simulator.md)).
 - A sequencer whose key file has a flipped bit in its version stays down until that data is removed.
 
 ### Speed
@@ -145,6 +145,8 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [crate-boundaries](crate-boundaries.md) | What does each program compile? | Clients leave out the prover | Reasoned | |
 | [one-home](one-home.md) | What was solved twice, and which files imported each other? | One ledger follower and one shutdown order, and no circles | Reasoned | |
 | [fault-testing](fault-testing.md) | How are the promises checked under faults? | Real processes, and a record that is judged afterwards | Partly | |
+| [fault-sweep](fault-sweep.md) | Does any one cut link or hung disk stop trading? | Each is played in turn | Measured | |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after beddc04 cost? | | Measured | |
 | [simulator](simulator.md) | How does a failure replay? | The real nodes run on virtual time | Reasoned | |
 | [load-tool](load-tool.md) | How does the load go on through refusals? | Doomed trades are undone at once | Measured | |
 | [baseline](baseline.md) | What did the first whole version do? | None: it is the point of comparison | Measured | [speed-on-one-machine](speed-on-one-machine.md) |

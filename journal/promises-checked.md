@@ -21,14 +21,29 @@ processes, at 6b8ffdc or 8d084e2. Loads were at most a few hundred trades a seco
 | O10, I3 | Upgrades | From 0.3.0 and beddc04, with orders, receipts and exits in flight | 1 find |
 | O11, S10, S12, M1, M3, M5 | Load, audit and status | Valid chains only, and each of 15 nodes paused | Held. A paused prover shows as up |
 
-Nothing of that kind checked the rest:
+Three more such models tried these at d7a9588, and others then tried the changes that followed.
+
+| Promises | About | How | Result |
+|---|---|---|---|
+| B2, B4 to B6, B8, B18, R1 to R6, R8, R12, S2, S3 | Receipts settle once and in time | Two recorded runs with faults and 20,304 raw actions. Those were matched with the export only by count and by the escrow's sum | Held |
+| R10, X9 | Long outages | Two real outages of 615 s, and one that froze the rollup | 1 find. Reopening took 15 blocks, against R12 |
+| R15 | Slow links | 0.5 Mbit/s for the sequencers, and for the ledger's replicas | 2 finds, at the ledger |
+| S6, S7, L1, L2, S10, S11, and S8 and B13 in part | Bad input | 134 actions with edge values against a model of the rules, and about 7,000 bad reads, calls, actions and exports | Held |
+| S13, X7, X8 | Challenges | Kept, broken, repeated and forged receipts | 1 find |
+| E1 to E3, E6, E7, E10, E11, E14, W8, W9, W11, W14, W19 | Matching, leases and fees | Three recorded loads on three daemons, and directed cases with kills and pauses | Held |
+| A1 to A11, A13, L7, W3, W5 | The daemon | Its answers against `/openapi.json`, 4,096 quotes through a failover, and its guards. The feed's cut-off was not tried | 5 finds |
+| O2 to O7, O9, O10, K2 to K8, K12, I3, I7, L8 | The operator's procedures | 75 random steps, 18 rebuilds, 11 rotations under load and two upgrades. Two runs ended early on a starved machine | 5 finds |
+| M1 to M4, I5 | Status and damage | Missing keys, removed nodes and flipped bits | 4 finds |
+| O12, P2, P3 | Saved files, and planted values | Hosts files and a trace as people save them, and a search of all files and logs | Held |
+
+Nothing of that kind checked the rest, or only by reading:
 
 | Promises | About |
 |---|---|
-| B9, P1, P3 to P5, P7 to P10 | Privacy beyond the search for planted values |
-| B10, B11, B14, B16, B17, R13 to R15, S5, W20 | Scale, cost, overload and slow links |
-| B12, B13, B15, S6 to S8, S11, S13, X2, X6, X8 to X10 | The ledger's rules against bad input, and floods |
-| K1, K2, K4, K9 to K11, K13 | Stolen keys |
-| R9, W8, W9, W11, W14, W15 | Gateways that are silent or lie about balances, and fees |
-| E1 to E3, E6, E10 to E14, A1 to A3, A5, A6, A9, A10, A12, A13 | Matching, leases and the daemon's guards |
-| O1, O12, M2, M4, M6, L1 to L8, I1, I2, I4, I6 to I8 | Alerts, limits and installing |
+| B9, P1, P4, P5, P7 to P10 | Privacy beyond the search for planted values |
+| B10, B11, B14, B16, B17, R13, R14, S5, W20 | Scale, cost and a gateway's overload |
+| B12, B15, X2, X6, X10 | The ledger's replication, and floods of exits |
+| K1, K9 to K11, K13 | Stolen keys |
+| R9, W15 | Gateways that are silent or lie about balances |
+| E12, E13, A12 | The exchange's raw stream, and switches against waiting calls |
+| O1, M6, L3 to L6, I1, I2, I4, I6, I8 | Alerts, limits and installing |

@@ -7,7 +7,10 @@ With all three prepared, the new machines found only each other, and founded an 
 
 **Cause.** Each folder lists every move so far, and members believe what they hear of a move. Nothing checked that the earlier moves had happened.
 
-**Fix.** The command refuses until each other member that has moved has caught up at its listed address. `--without NAME` is for one whose data is on no machine, as when two were lost together.
+**Fix.** The command refuses until each other member that has moved has data at its listed address. `--without NAME` is for one whose data is on no machine, as when two were lost together.
+
+**What the first version broke.** A model found both on real processes. `--without` let a working member move while another was lost, which cost the majority (`without_stops_healthy_member`).
+Now such a member stays until the others are a majority. And a survivor that had moved long ago and restarted was called unfinished, as it was not ready (`survivor_called_unmoved`).
 
 **Tests.** The scripts `two_moves_prepared` and `all_moves_prepared`.
 

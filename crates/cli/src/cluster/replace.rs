@@ -7,10 +7,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use toml::{Table, Value};
 use veil_chain::Decree;
 use veil_protocol::{Charter, SigningKey};
-use veil_rpc::{Authority, Identity, NodeUrl};
+use veil_replication::Status;
+use veil_rpc::{Authority, NodeUrl};
 
 use super::dir::{ClusterDir, Node};
 use super::node_files::interface_for;
@@ -76,27 +78,53 @@ async fn ensure_moves_finished(
 ) -> anyhow::Result<()> {
     lost.iter().try_for_each(|name| cluster.node(name).map(drop))?;
     let roster = group_of(cluster, moving)?.roster();
-    for (node, member) in cluster.members(moving).zip(roster) {
-        let Node { name, url: Some(url), .. } = node else { continue };
-        if *name != moving.name && !member.former.is_empty() && !lost.contains(name) {
-            ensure!(
-                has_caught_up(url, &cluster.admin_identity()).await,
-                "{name} has not caught up at {}, to which it was moved; start it there, and run this \
-                 again once it is ready. If no machine has its data, add --without {name}",
-                url.address()
-            );
-        }
+    let others = Vec::from_iter(
+        cluster.members(moving).zip(roster).filter(|(it, _)| it.name != moving.name),
+    );
+    if lost.is_empty() && others.iter().all(|(_, member)| member.former.is_empty()) {
+        return Ok(());
+    }
+    // One that has restarted is not ready without a majority, which this move may be meant to restore.
+    let has_data = |it: &Status| it.leadership.ready || it.last_index > 0;
+    for (node, member) in &others {
+        let name = &node.name;
+        ensure!(
+            member.former.is_empty()
+                || lost.contains(name)
+                || shows(cluster, node, has_data, MEMBER_PATIENCE).await,
+            "{name} has no data at {}, to which it was moved; start it there, and run this again \
+             once it is ready. If no machine has its data, add --without {name}",
+            member.address
+        );
+    }
+    let is_ready = |it: &Status| it.leadership.ready;
+    if shows(cluster, moving, is_ready, MEMBER_PATIENCE / 5).await {
+        let ready =
+            join_all(others.iter().map(|(it, _)| shows(cluster, it, is_ready, MEMBER_PATIENCE)));
+        ensure!(
+            ready.await.into_iter().filter(|it| *it).count() > others.len() / 2,
+            "{} is working, and its group would have no majority while it moves; bring the others \
+             back first, and run this again once they are ready",
+            moving.name
+        );
     }
     Ok(())
 }
 
-async fn has_caught_up(url: &NodeUrl, admin: &Identity) -> bool {
-    let catching_up = async {
-        while !veil_replication::status_of(url, admin).await.is_ok_and(|it| it.leadership.ready) {
+/// Whether the replica at its listed address gives such a status in time.
+async fn shows(
+    cluster: &ClusterDir,
+    node: &Node,
+    wanted: impl Fn(&Status) -> bool,
+    patience: Duration,
+) -> bool {
+    let (Some(url), admin) = (&node.url, cluster.admin_identity()) else { return false };
+    let asking = async {
+        while !veil_replication::status_of(url, &admin).await.is_ok_and(|it| wanted(&it)) {
             tokio::time::sleep(POLL).await;
         }
     };
-    tokio::time::timeout(MEMBER_PATIENCE, catching_up).await.is_ok()
+    tokio::time::timeout(patience, asking).await.is_ok()
 }
 
 /// The old machine keeps a copy of the old one, which the replica revokes once it has caught up.

@@ -85,7 +85,10 @@ impl Agreement {
 pub fn lacks_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> bool {
     let (state, lineage) = (ordering.state(), &ordering.state().lineage);
     let lacks = |it: ShownReceipt| it.position >= state.notes && it.height >= lineage.given_up;
+    // Nothing can settle then, and no rebuild could end the doubt.
+    let is_frozen = surroundings.ledger.as_ref().is_some_and(|tip| tip.status.finalized.frozen);
     surroundings.receipt.is_some_and(lacks)
+        && !is_frozen
         && surroundings.reign <= lineage.reign
         && state.charter.fourth.is_some()
 }

@@ -197,3 +197,14 @@ fn a_final_freeze_stands_in_for_a_fence() {
     world.wait(TICK);
     assert_eq!(world.core.summary(world.now).doubt, None);
 }
+
+#[test]
+fn a_final_freeze_gives_up_a_receipt_that_the_log_lacks() {
+    let (mut world, chain) = World::settled();
+    let position = world.core.ordering().state().notes;
+    world.surroundings.receipt = Some(ShownReceipt { height: 5, position });
+    world.assert_in_doubt(&chain, Unavailable::BehindLedger);
+    world.status().finalized.frozen = true;
+    world.wait(TICK);
+    assert_eq!(world.core.summary(world.now).doubt, None);
+}

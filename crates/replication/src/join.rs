@@ -1,5 +1,6 @@
 //! A member's way from starting to taking part: survey, promise, catch up. See `survey` for why.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 
 use futures::future::join_all;
@@ -25,11 +26,15 @@ pub(crate) struct Join<'a> {
     node: &'a Node,
     started: Instant,
     parting: Option<Parting>,
+    /// Whether the latest floor came from a group that had not stopped. This member's log is such
+    /// only once it has reached that floor.
+    is_floor_unbroken: AtomicBool,
 }
 
 impl<'a> Join<'a> {
     pub fn new(node: &'a Node) -> Self {
-        Self { node, started: Instant::now(), parting: Parting::find(node) }
+        let parting = Parting::find(node);
+        Self { node, started: Instant::now(), parting, is_floor_unbroken: false.into() }
     }
 
     /// Waits until the other members have told enough, then starts Raft as a follower that votes
@@ -115,6 +120,7 @@ impl<'a> Join<'a> {
         self.node.disk.mark_whole().await?;
         let mut standing = self.node.standing.lock();
         standing.floor = None;
+        standing.is_unbroken |= self.is_floor_unbroken.load(Relaxed);
         // A vouched disk must stay so until the members that rely on it have joined.
         if standing.condition != Condition::Vouched {
             standing.condition = Condition::Current;
@@ -139,8 +145,9 @@ impl<'a> Join<'a> {
         });
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         let floor = decide(&reports, uptime, is_witnessed);
-        if floor.is_ok() && reports.iter().flatten().any(|report| report.is_unbroken) {
-            self.node.standing.lock().is_unbroken = true;
+        if floor.is_ok() {
+            let is_unbroken = reports.iter().flatten().any(|report| report.is_unbroken);
+            self.is_floor_unbroken.store(is_unbroken, Relaxed);
         }
         floor.map_err(|waiting| match failures.find(|status| !veil_rpc::is_transient(status)) {
             Some(refusal) => format!("a member that refuses to answer: {}", refusal.message()),

@@ -292,3 +292,22 @@ fn commands_outlast_the_loss_of_both_disks_that_hold_them() {
     group.start_all();
     client.check(&group);
 }
+
+#[test]
+fn a_member_counts_as_unbroken_only_once_it_has_the_log_of_one_that_is() {
+    let (mut group, cables, _, stale) = with_a_stale_member();
+    let holder = group.roles().0;
+    let forgetful = 3 - holder - stale;
+    group.replica(stale).mark_unbroken();
+    group.kill(holder);
+    group.kill(forgetful);
+    group.start(holder).unwrap();
+    group.wipe(forgetful);
+    cables.pass_only(move |from, to| from == forgetful || to == forgetful);
+    group.start(forgetful).unwrap();
+    assert_waits(&group, forgetful, "the log up to entry");
+    assert!(!group.replica(forgetful).is_unbroken());
+    cables.heal();
+    group.start_all();
+    assert!(group.replica(forgetful).is_unbroken());
+}

@@ -1,0 +1,24 @@
+# Leads on storage, rejoining and the sequencers
+
+Models read these in the code or saw them once. "Read" means that the result was not checked by a run.
+
+| Lead | What was done | Result |
+|---|---|---|
+| Of five members, one dies just after voting for itself, and the survey then waits for a dead one | Ran its test | Fixed earlier. `a_member_that_died_as_a_candidate_rejoins_three_of_five_and_keeps_its_promise` |
+| `/ready` stays 200 on a follower that has fallen far behind | Read | Fixed earlier. Such a member says how many seconds it is behind |
+| Sequencers on a very recent backup never compare their batches with a builder's | Ran `backup_behind_builder.py` | [Fixed earlier](../bugs/backup_behind_builder.md) |
+| A backup that lacks only unsealed receipts is not noticed | Reproduced | [Fixed](../bugs/young_backup_lacks_receipt.md), unless the gateways restart too |
+| A builder inside a sequencer reads only that one's batch files, and a damaged one is not mended | Read | True, and left. The damage is logged, another builder posts, and this one starts again from the ledger once the batch is final. Until then a resend of one of its actions can stay unknown, and a snapshot that holds the file cannot be sent |
+| A leader with a damaged data key commits entries that no follower can read | Read | [Narrowed earlier](../bugs/damaged_data_key.md) to a key that has never encrypted anything. The followers then stop and name the key. Key files still have no checksum, as other programs read them as plain hex |
+| After one failed `unlink`, a replica deletes no more log | Read | Fixed earlier. It tries again every 5 s |
+| Calls between replicas carry no group id | Read | Fixed earlier. Each call names its group |
+| A rebuild puts the charter back to that of genesis | Read | Fixed earlier. The order carries the ledger's charter |
+| Anyone can replay the pieces of a batch that a rebuild gave up | Ran `cut_off_builder_overtakes.py` | [A fence](../bugs/cut_off_builder_overtakes.md) rules that out |
+| `cluster rebuild` finds no leader with two backups from before an earlier rebuild | Read, and a script showed the same with two empty disks | [It now says](../bugs/rebuild_with_one_disk_left.md) what each waits for |
+| Parts stay on a retired cold disk | Found the cause by reading, and wrote a test | [Fixed](../bugs/retired_disk_keeps_parts.md) |
+| A joining sequencer takes its group for unbroken before it has caught up | Read, and wrote a test | [Fixed](../bugs/unbroken_before_catching_up.md) |
+| Two of three sequencers go back to a backup while a cut-off third runs on, and no builder is awaited | Read | True. It is a case of [losing most disks](../bugs/known-4-most-disks-lost.md). A gateway's receipt still shows the loss |
+| After an outage of ten minutes, resends on earlier notes are refused for good | Read | True, and meant: such a log may be a backup that has [lost refusals](../bugs/refusal_after_rebuild.md). The action must be signed again |
+| While a fence waits for a prover or for funds, the status names only the fence | Read | True, and left |
+| With a stale data key, a sequencer advises repairing the disk | Read | True, and left. Its error names the key before that advice, and no data is discarded |
+| A ledger's backup that was copied with its links followed does not start | Not tried | The manual says to keep the links |

@@ -10,7 +10,7 @@ If the lost batch waited in the ledger's pool, or with a cut-off builder that th
 **Fix.** Two more witnesses are heard.
 
 - Each gateway keeps the latest receipt that it has passed on, and shows it whenever it calls a sequencer. The receipt is signed, so the gateway need not be trusted. A log that has not reached its place decides nothing,
-  until it is started on its latest data or the operator gives the receipt up with `cluster rebuild` or `trust_disk`. If the ledger lacks nothing, that rebuild is only a fence. A final freeze gives the receipt up too.
+  until it is started on its latest data or the operator gives the receipt up with `cluster rebuild` or `trust_disk`. If the ledger lacks nothing, that rebuild is only a fence.
 - The ledger's status counts the batches of which it has a piece, in its pool or staged. Sequencers that start with fewer sealed batches settle a fence first. A builder posts a batch's data before its proof, so this also covers most cut-off builders.
 
 **Tests.** `a_log_that_lacks_a_gateways_receipt_decides_nothing_until_that_is_given_up`, `a_batch_of_which_the_ledger_has_a_piece_at_a_start_is_fenced_off_unless_it_is_the_logs_own`,

@@ -1,13 +1,13 @@
 # Leads on storage, rejoining and the sequencers
 
-Models read these in the code or saw them once. "Read" means that the result was not checked by a run.
+Models read these in the code or saw them once. "Read" means that the result was not checked by a run. [Another list](settlement.md) has those on look-ups and builders.
 
 | Lead | What was done | Result |
 |---|---|---|
 | Of five members, one dies just after voting for itself, and the survey then waits for a dead one | Ran its test | Fixed earlier. `a_member_that_died_as_a_candidate_rejoins_three_of_five_and_keeps_its_promise` |
 | `/ready` stays 200 on a follower that has fallen far behind | Read | Fixed earlier. Such a member says how many seconds it is behind |
 | Sequencers on a very recent backup never compare their batches with a builder's | Ran `backup_behind_builder.py` | [Fixed earlier](../bugs/backup_behind_builder.md) |
-| A backup that lacks only unsealed receipts is not noticed | Reproduced | [Fixed](../bugs/young_backup_lacks_receipt.md), unless the gateways restart too |
+| A backup that lacks only unsealed receipts is not noticed | Reproduced | [Fixed](../bugs/young_backup_lacks_receipt.md), unless the gateways restart too or are away |
 | A builder inside a sequencer reads only that one's batch files, and a damaged one is not mended | Read | True, and left. The damage is logged, another builder posts, and this one starts again from the ledger once the batch is final. Until then a resend of one of its actions can stay unknown, and a snapshot that holds the file cannot be sent |
 | A leader with a damaged data key commits entries that no follower can read | Read | [Narrowed earlier](../bugs/damaged_data_key.md) to a key that has never encrypted anything. The followers then stop and name the key. Key files still have no checksum, as other programs read them as plain hex |
 | After one failed `unlink`, a replica deletes no more log | Read | Fixed earlier. It tries again every 5 s |
@@ -22,3 +22,5 @@ Models read these in the code or saw them once. "Read" means that the result was
 | While a fence waits for a prover or for funds, the status names only the fence | Read | True, and left |
 | With a stale data key, a sequencer advises repairing the disk | Read | True, and left. Its error names the key before that advice, and no data is discarded |
 | A ledger's backup that was copied with its links followed does not start | Not tried | The manual says to keep the links |
+| A sequencer ignores a gateway's receipt if it is above the ledger's head, or under a key that it has yet to learn of | Read | True, and left. That backup then goes unnoticed, as with no gateway |
+| If the ledger has gone back too, a rebuild may not give up a gateway's receipt | Read | True until the ledger has passed the receipt's height. Trading is not meant to resume on such a ledger |

@@ -12,7 +12,9 @@ pub(super) const CHECK_BITS: u32 = 16;
 /// The id of `order` that starts as `number` does.
 pub(super) fn id_for(seed: &Seed, number: u64, order: &LimitOrder) -> OrderId {
     let start = number >> CHECK_BITS << CHECK_BITS;
-    let [low, high, ..] = hash_of("veil/order-id", &(seed, start, order));
+    // Two folders that run one request at different heights must make one id. A link proves the expiry.
+    let terms = LimitOrder { expiry: 0, ..*order };
+    let [low, high, ..] = hash_of("veil/order-id", &(seed, start, terms));
     OrderId(start | u64::from(u16::from_le_bytes([low, high])))
 }
 
@@ -38,6 +40,7 @@ mod tests {
         };
         let id = id_for(&seed(1), u64::MAX / 3, &order);
         assert_eq!(id_for(&seed(1), id.0, &order), id);
+        assert_eq!(id_for(&seed(1), id.0, &LimitOrder { expiry: 10, ..order }), id);
         assert_ne!(id_for(&seed(2), id.0, &order), id);
         for other in [
             LimitOrder { market: market.inverse(), ..order },
@@ -45,7 +48,6 @@ mod tests {
             LimitOrder { size: 6, ..order },
             LimitOrder { price: price.inverse(), ..order },
             LimitOrder { kind: Kind::PostOnly, ..order },
-            LimitOrder { expiry: 10, ..order },
         ] {
             assert_ne!(id_for(&seed(1), id.0, &other), id);
         }

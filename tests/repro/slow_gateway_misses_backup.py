@@ -13,6 +13,9 @@ def scenario():
         first = raw.gateway
         (c.scratch / "public" / "keys" / "gateway-1").symlink_to(c.dir / "gateway-1" / "keys")
         second = client.Node(c.scratch / "public", c.nodes("gateway")[1])
+        # Or the deposits' batch could settle after the backup, and show the loss.
+        until(lambda: c.status()["batches"]["final"], "a final batch")
+        c.quiet()
         c.back_up("sequencer-0")
         c.trading()
         action = until(raw.withdraw, "receipt")

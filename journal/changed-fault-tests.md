@@ -63,3 +63,33 @@ chance or pass with nothing shown, and their authors then tightened them. Nobody
 | Followers that vouch for signatures | Those assertions went with the feature |
 | The harness's wrong proofs | The mock shares a real prover's certificate, which is now barred, so it delivers only two in two minutes |
 | `crowd.py` | It is back, but checks only answers, and was not seen to fail on older code |
+
+## With the last fixes
+
+A model that wrote none of them read every change to a test from d7a9588 to 3a762e1, and the new tests. It also read the script edits from cb9ca2c to d7a9588, which nobody else had.
+It ran none. No seed, deadline or limit of an existing fault schedule changed. Seeds 640 to 651 now restore the exchange, and the mock prover is harsher, as it has certificates of its own.
+
+Most of those earlier edits are stricter: they require exact outcomes, or fail a set-up that used to pass. The others wait out a refusal that passes, or take the branch that the script is about.
+`authority_rotated_too_often` now tries 12 rotations where it tried four, and `cancel_misses_refill` starts again if the daemon gave the rest up. Both keep their checks.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Simulator seeds 1467, 4674 and 5488, and four scripts that were expected to fail | They must now pass | Stricter |
+| A busy trader's false orders | They must be rejected on arrival, with exact causes | Stricter. The test of the allowance went with that feature |
+| A freeze under an exit, and the two tests of a moved replica | More checks | Stricter |
+| A killed withdrawal | The one beside it is retried after "try again in" | As strict. Other commands in those tests already were |
+| `fee_change` | It also reruns an unknown outcome that names a backlog of proofs | As strict. The outcome in the end must be the same |
+| `cut_off_builder_overtakes` | The gateway restarts too | As strict. Otherwise the gateway would show the loss, and the script would not reach the fence |
+| `revoke_misses_offer_of_all_fee` | The offer that showed the bug may be refused. It then offers the most that is allowed | It follows the fix. Its checks were then made exact |
+| `rebuilding.rs` | The test starts the stopped nodes, and checks that a rebuild without `--yes` starts none | These tests no longer show that `--yes` starts them |
+
+It found new scripts that could pass with nothing shown, and tests that could fail by chance. Most got the edits that it proposed. One of those is weaker: `rolled_back_exchange_revives_order` now waits three blocks before its
+cancel, as the gateways may get no later mark in a leader's first half second. That gap is real, and in the README. `repeated_quote_not_refilled` gets three turns, and the bug never refills. These are left:
+
+| Script | It also passes if |
+|---|---|
+| `rebuild_with_one_disk_left` | The rebuild fails and names `trust_disk`. That step is not tried |
+| `receipt_block_drifts`, `stranger_resends_dropped_payment` | The machine is so slow that the action is final before the fault |
+
+Several expected failures show a cause and not its harm. Those of a wiped sequencer and of one client that occupies the provers only compare constants. That of a short exit delay shows a late entry in a model,
+and no freeze. `wallet_cannot_know` and `reprice_of_matched_quote` need a race to go their way, and simulator seed 4739 misses its time by so little that another build may pass it.

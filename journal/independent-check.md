@@ -195,3 +195,7 @@ The new fixtures' offer lasts 60 days. A shorter one also ends by the clock, whi
 
 Reading the code gave another cause for the 135 rows that were an hour early. History drops a wallet's own time if it lies outside the life of its batch, and it measured that life by the ledger's clock.
 It now ignores an end that comes before the beginning. That has a unit test, and the check was not run again. The other eight rows are not mended.
+
+## Since then
+
+[The times were fixed](bugs/known-12-times-of-rows.md). The checker now passes unchanged on a local cluster, and CI runs it.

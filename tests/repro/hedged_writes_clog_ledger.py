@@ -37,9 +37,7 @@ def scenario():
         c.children.append(load)
         first, began = height(), now()
         is_funded = within(70, lambda: "trading:" in c.log("load"))
-        logs = (c.data(it) / "raft" for it in ledgers)
-        logged = max(sum(f.stat().st_blocks for f in it.rglob("*")) for it in logs) // 2
-        made = f"{height() - first:.0f} blocks of 2 s in {now() - began:.0f} s, and a log of {logged} KiB"
+        made = f"{height() - first:.0f} blocks of 2 s in {now() - began:.0f} s"
         check(is_funded, f"the deposits are not final: the ledger has made {made}")
         return f"the deposits are final, after {made}"
 

@@ -8,7 +8,8 @@ def scenario():
         name = "exchange-0"
         path = c.home(name) / "keys" / "market-rules"
         c.operator("market", "T1/USDC", "--halt")
-        until(lambda: len(path.read_bytes()) > 5, "saved rules")
+        # With no rules, it has only a version, a count and a checksum.
+        until(lambda: len(path.read_bytes()) > 37, "saved rules")
         c.stop(name)
         if not CONTROL:
             data = bytearray(path.read_bytes())

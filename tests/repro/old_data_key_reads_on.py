@@ -13,7 +13,10 @@ AMOUNT = 731_942_856_107_353
 
 def shows(path, key, context):
     """Opens each entry of a log as docs/spec/storage.md has it."""
-    data, at = path.read_bytes(), 3
+    try:
+        data, at = path.read_bytes(), 3
+    except FileNotFoundError:
+        return False
     while (at := data.find(b"\2", at + 1)) > 0:
         (length,) = struct.unpack_from("<I", data, at - 4)
         if 41 < length <= len(data) - at:

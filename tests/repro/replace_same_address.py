@@ -35,7 +35,7 @@ def scenario():
         done = veil("cluster", "replace", "--dir", c.dir, name, host, must=False)
         say(done.code, done.err)
         if done.code or "its old certificate is revoked" not in done.err:
-            return "`replace` promised no revocation"
+            raise Broken("`replace` promised no revocation")
         shutil.rmtree(c.home(name))
         c.deploy(name), c.ready(name), c.blocks(10)
         check(

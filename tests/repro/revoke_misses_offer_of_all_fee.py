@@ -18,7 +18,11 @@ def scenario():
         revoked = phone.attempt("revoke")
         c.accepting()
         taken = taker.attempt("accept", file)
-        check(revoked.code or taken.code, "`revoke` was done, and the offer was then taken")
+        check(revoked.code == 0, f"`revoke` gave {revoked.code}: {revoked.message}")
+        check(
+            taken.kind == "refused" and "or revoked" in taken.message,
+            f"after `revoke`, `accept` gave {taken.code}: {taken.message}",
+        )
         return "the offer was revoked"
 
 

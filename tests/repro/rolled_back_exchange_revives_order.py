@@ -31,6 +31,8 @@ def scenario():
 
         order = maker("sell", 1, "ETH/USDC", "--price", 2000)["id"]
         restart(take_snapshot)
+        # Its first half second is an open bug: the gateways have no later mark yet.
+        c.blocks(3)
         maker("cancel", order)
         restart(go_back)
         bought = take(taker)

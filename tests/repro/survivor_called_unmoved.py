@@ -17,7 +17,7 @@ def scenario():
         done = replace("sequencer-1", c.host(), must=False)
         say(done.code, done.message, c.http(name, "/ready"))
         check(
-            not done.code or "start it there" not in done.message,
+            not done.code,
             f"{name} runs with all its data, and `replace` says: {done.message}",
         )
         return "it worked"

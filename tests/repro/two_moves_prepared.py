@@ -14,6 +14,7 @@ def scenario():
         if not CONTROL:
             # A `replace` that refuses while another move is unfinished is a fix.
             names = [name for name in names if replace(name).code == 0]
+            check(names, "no move was allowed")
         for name in names:
             if CONTROL and replace(name).code:
                 raise Broken("`replace` failed")

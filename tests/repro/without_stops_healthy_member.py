@@ -14,6 +14,7 @@ def scenario():
             moved.append(lost), c.deploy(lost), c.ready(lost)
         old, done = c.running[name], replace(name, c.host(), "--without", lost, must=False)
         if done.code or "trust_disk" in done.err:
+            check(not done.code or "no majority" in done.message, done.message)
             return "`replace` refused or warned"
         moved.append(name), c.deploy(name)
         until(lambda: old.poll() is not None, "the old machine's end")

@@ -103,7 +103,8 @@ fn an_operator_that_gives_receipts_and_settles_none_puts_an_exit_off_only_until_
     let report = alice.json("exit --wait");
     assert_eq!((&report["finished"], &report["frozen"]), (&true.into(), &true.into()));
     assert_eq!(tokens(&report), "100 USDC");
-    assert_eq!(bob.json(&format!("orders {order}"))["cause"], "frozen");
+    let cause = || bob.json(&format!("orders {order}"))["cause"].as_str().map(String::from);
+    assert_eq!(eventually("the order's end", cause), "frozen");
     eventually("an empty book", || bob.json("book ETH/USDC")["ask"].is_null().then_some(()));
 }
 

@@ -419,7 +419,8 @@ mod tests {
 
     #[test]
     fn the_makers_and_racers_seeds_play_each_of_their_scenarios() {
-        let schedules = Vec::from_iter(MAKER_SEEDS.chain(RACE_SEEDS).map(Schedule::of_seed));
+        let seeds = MAKER_SEEDS.chain(RESTORED_EXCHANGE_SEEDS).chain(RACE_SEEDS);
+        let schedules = Vec::from_iter(seeds.map(Schedule::of_seed));
         play_alone_and_overlapping(&schedules, |scenario| scenario == Scenario::KillMakers);
         for &scenario in Scenario::value_variants().iter().filter(|it| **it > Scenario::KillMakers)
         {

@@ -20,9 +20,7 @@ With n traded orders of other folders, a new id is taken for a used one with a c
 **Open.** An order that ended with no fill leaves no trace once its exchange has forgotten it, and one that rests on a silent exchange cannot be seen. Nor does an offer that could pay for no move leave any.
 `tests/repro/wallet_cannot_know.py` shows the first, and is expected to fail.
 
-A model that tested the fix also ran one request in two folders at once. Each looks before it signs, so both send the order. An exchange takes one for each id, but an id ends in
-[a hash of the terms](replace_takes_other_orders_terms.md), and their expiries differed. The hash now leaves the expiry out, as the test in `ids.rs` checks. The ids still differ if the price or the size
-does. The loser can also be `refused`, or report no fills. That is a race, so no script can be expected to fail for it.
+[Two folders can also race](paused_folder_orders_twice.md).
 
 **What would not do.** A move before each order would leave that trace, at a fee and a round trip for each. It would not show that the order was then placed, so a rerun could say `done` for one that never was.
 An offer's own salt has no room, as it holds the time at which the offer lapses.

@@ -3,7 +3,7 @@
 //! Another device knows an order only from its exchange, which could show it any other that the owner
 //! has signed. So an id ends in a keyed hash of the rest of it and of the order.
 
-use veil_api::exchange::{LimitOrder, OrderId};
+use veil_api::exchange::{Kind, LimitOrder, OrderId};
 use veil_protocol::{Seed, hash_of};
 
 /// An exchange has one guess, and the other 48 bits keep ids apart.
@@ -12,15 +12,17 @@ pub(super) const CHECK_BITS: u32 = 16;
 /// The id of `order` that starts as `number` does.
 pub(super) fn id_for(seed: &Seed, number: u64, order: &LimitOrder) -> OrderId {
     let start = number >> CHECK_BITS << CHECK_BITS;
-    // Two folders that run one request at different heights must make one id. A link proves the expiry.
-    let terms = LimitOrder { expiry: 0, ..*order };
+    // Two folders that run one request must make one id, at any height and any market price. A link
+    // proves the expiry, and an order that never rests is never replaced.
+    let terms =
+        (order.kind != Kind::ImmediateOrCancel).then_some(LimitOrder { expiry: 0, ..*order });
     let [low, high, ..] = hash_of("veil/order-id", &(seed, start, terms));
     OrderId(start | u64::from(u16::from_le_bytes([low, high])))
 }
 
 #[cfg(test)]
 mod tests {
-    use veil_api::exchange::{Kind, Market, Rate, Side};
+    use veil_api::exchange::{Market, Rate, Side};
     use veil_protocol::Asset;
 
     use super::*;
@@ -41,6 +43,10 @@ mod tests {
         let id = id_for(&seed(1), u64::MAX / 3, &order);
         assert_eq!(id_for(&seed(1), id.0, &order), id);
         assert_eq!(id_for(&seed(1), id.0, &LimitOrder { expiry: 10, ..order }), id);
+        let at_market = |price| LimitOrder { kind: Kind::ImmediateOrCancel, price, ..order };
+        let [one, other] =
+            [price, price.inverse()].map(|it| id_for(&seed(1), id.0, &at_market(it)));
+        assert_eq!(one, other);
         assert_ne!(id_for(&seed(2), id.0, &order), id);
         for other in [
             LimitOrder { market: market.inverse(), ..order },

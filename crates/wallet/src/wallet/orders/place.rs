@@ -37,7 +37,8 @@ pub(super) struct Backed {
 impl Wallet {
     /// Places an order, and returns once it rests or has ended.
     pub(in crate::wallet) async fn place(&mut self, request: OrderRequest) -> Result<Order, Error> {
-        let mut has_waited = false;
+        // It may lose a note to another folder that runs the same request, whose order is then its own.
+        let (mut has_waited, mut may_be_raced) = (false, self.intent().id.is_some());
         loop {
             if self.intent().attempts.is_empty() {
                 self.check_switches(request.market)?;
@@ -51,12 +52,15 @@ impl Wallet {
                 None => self.place_anew(&mut view, request).await,
             };
             match placed {
-                Err(Error::DepositArriving) if !has_waited => self.await_usable_deposits().await?,
+                Err(Error::DepositArriving) if !has_waited => {
+                    self.await_usable_deposits().await?;
+                    has_waited = true;
+                }
+                Err(Error::SpentElsewhere) if may_be_raced => may_be_raced = false,
                 placed => {
                     return self.see_through(&mut view, placed, request.fills.is_none()).await;
                 }
             }
-            has_waited = true;
         }
     }
 

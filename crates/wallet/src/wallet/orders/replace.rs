@@ -154,7 +154,9 @@ impl Wallet {
         client: &ExchangeClient,
         old: &Tracked,
     ) -> Result<(), Error> {
-        if id_for(&self.seed, old.id.0, &old.terms) != old.id {
+        if old.terms.kind == Kind::ImmediateOrCancel
+            || id_for(&self.seed, old.id.0, &old.terms) != old.id
+        {
             return Err(Error::FalseTerms);
         }
         let link = within(client.next_link(old.id)).await?;

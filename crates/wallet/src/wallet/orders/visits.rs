@@ -15,7 +15,7 @@ use veil_rpc::NodeUrl;
 use super::{OrderState, Tracked, Venue};
 use crate::wallet::view::{View, Visit};
 use crate::wallet::{Error, Wallet};
-use crate::{Activity, OwnedNote};
+use crate::{Activity, Mark, OwnedNote};
 
 /// Each takes a share of the stream's window, which quotes need too.
 pub(in crate::wallet) const FETCHES_AT_ONCE: usize = 16;
@@ -367,7 +367,9 @@ impl Wallet {
                 && !self.state.history.is_broken(&receipt)
                 && self.record(view, receipt.clone(), vec![leg], None).await.is_ok()
             {
-                genuine.push((order, spent, receipt));
+                let is_tagged =
+                    Mark::chain_in(&self.seed, &leg.key, &leg.salt) == Some(self.chain_tag(order));
+                genuine.push((order, spent, is_tagged, receipt));
             }
         }
         let earliest = genuine.iter().map(|(.., receipt)| receipt.promise.batch).min();
@@ -376,11 +378,15 @@ impl Wallet {
         let orders = self.state.orders.iter();
         let mut owners: HashMap<_, _> =
             orders.flat_map(|it| it.fills.iter().map(|fill| (fill.spent, it.id))).collect();
-        for (id, spent, receipt) in genuine {
+        for (id, spent, is_tagged, receipt) in genuine {
             let order = self.tracked_mut(id).expect("the caller has added it");
-            // An order that was signed here starts on its own note. Another device may have renewed it.
+            // An order that was signed here starts on its own note, unless another folder sent the same
+            // request first. Another device may have renewed it.
             let can_be_its = owners.get(&spent).is_none_or(|owner| *owner == id)
-                && (order.chains.is_empty() || order.is_on(&spent) || !order.fills.is_empty());
+                && (is_tagged
+                    || order.chains.is_empty()
+                    || order.is_on(&spent)
+                    || !order.fills.is_empty());
             if let Some(swap) = trades.get(&spent).filter(|_| can_be_its)
                 && order.count_fill(spent, *swap, Some(&receipt))
             {

@@ -108,6 +108,7 @@ impl Task {
                 }
             },
             Request::Reprice(repricing) => Self::Step(Step::Reprice(repricing)),
+            Request::RepriceWhole(repricing) => Self::Step(Step::RepriceWhole(repricing)),
             Request::Cancel(id) => Self::Change(Command::Cancel(OrderKey { trader, id })),
             Request::Resolve(id) => Self::Change(Command::Resolve(OrderKey { trader, id })),
             Request::Pause(id) => Self::Change(Command::Pause(OrderKey { trader, id })),

@@ -95,6 +95,7 @@ pub enum Change {
     Place(Box<Placement>, Conditions),
     Reprice(Repricing),
     Cancel(OrderId),
+    RepriceWhole(Repricing),
 }
 
 /// New links for an order that is open, or that ended for lack of them.
@@ -162,6 +163,8 @@ pub enum Request {
     Resume(OrderId),
     /// The link that an open order's next fill would use. It proves the order's terms to its owner.
     NextLink(OrderId),
+    /// [`Self::Reprice`], for an order that has no fill, made or under way.
+    RepriceWhole(Repricing),
 }
 
 /// The answer to a request that was not rejected.
@@ -360,6 +363,7 @@ impl From<Change> for Request {
             Change::Place(placement, conditions) => Self::PlaceWith(placement, conditions),
             Change::Reprice(repricing) => Self::Reprice(repricing),
             Change::Cancel(id) => Self::Cancel(id),
+            Change::RepriceWhole(repricing) => Self::RepriceWhole(repricing),
         }
     }
 }

@@ -167,6 +167,7 @@ pub enum Step {
     Place(Box<Placement>, Conditions, Fee),
     Renew(Box<Renewal>, Fee),
     Reprice(Repricing),
+    RepriceWhole(Repricing),
 }
 
 /// What commands have caused since it was last taken.
@@ -202,7 +203,7 @@ impl Step {
         match self {
             Self::Place(placement, ..) => Some(&placement.chain),
             Self::Renew(renewal, _) => Some(&renewal.chain),
-            Self::Reprice(_) => None,
+            Self::Reprice(_) | Self::RepriceWhole(_) => None,
         }
     }
 
@@ -211,7 +212,7 @@ impl Step {
         match self {
             Self::Place(placement, ..) => Some(placement.id),
             Self::Renew(renewal, _) => Some(renewal.id),
-            Self::Reprice(_) => None,
+            Self::Reprice(_) | Self::RepriceWhole(_) => None,
         }
     }
 }

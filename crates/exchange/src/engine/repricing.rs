@@ -9,6 +9,20 @@ use super::order::Standing;
 use super::queue::Place;
 
 impl Engine {
+    /// The repeat of one that was made succeeds, whatever has traded since.
+    pub(super) fn reprice_whole(
+        &mut self,
+        trader: PublicKey,
+        repricing: Repricing,
+    ) -> Result<(), Rejection> {
+        let order = self.book.get(&OrderKey { trader, id: repricing.id });
+        if order.is_some_and(|it| repricing.revision > it.revision && it.ahead.left < it.order.size)
+        {
+            return Err(Rejection::Overtaken);
+        }
+        self.reprice(trader, repricing)
+    }
+
     pub(super) fn reprice(
         &mut self,
         trader: PublicKey,

@@ -40,6 +40,7 @@ impl Engine {
             }
             Step::Renew(renewal, fee) => self.renew(trader, *renewal, fee),
             Step::Reprice(repricing) => self.reprice(trader, repricing),
+            Step::RepriceWhole(repricing) => self.reprice_whole(trader, repricing),
         });
         if let (Ok(()), Some(order), Some(lease)) = (&result, order, guards.lease) {
             self.cover(order, lease);

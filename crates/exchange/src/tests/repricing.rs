@@ -104,3 +104,22 @@ fn a_brokers_order_may_take_from_its_own() {
     world.settle();
     assert_eq!(world.fills(maker), [(4, 400)]);
 }
+
+#[test]
+fn a_repricing_of_the_whole_order_is_rejected_from_its_first_match_on() {
+    let mut world = World::new();
+    let ask = world.trade(1, sell(10, 100));
+    let reprice = |world: &mut World, revision, price| {
+        let repricing = Repricing { id: ask.id, revision, price: rate(price) };
+        world.take_step(ask.trader, None, Step::RepriceWhole(repricing))
+    };
+    assert_eq!(reprice(&mut world, 1, 110), Ok(()));
+    world.place(2, buy(9, 110));
+    for _ in ["under way", "made"] {
+        assert_eq!(reprice(&mut world, 1, 110), Ok(()));
+        assert_eq!(reprice(&mut world, 2, 110), Err(Rejection::Overtaken));
+        assert_eq!(reprice(&mut world, 3, 120), Err(Rejection::Overtaken));
+        world.settle();
+    }
+    assert_eq!(world.shown(), [None, Some(110)]);
+}

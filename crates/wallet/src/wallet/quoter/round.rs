@@ -38,7 +38,7 @@ enum Sent {
 impl Sent {
     fn of(change: &Change) -> Self {
         match change {
-            Change::Reprice(repricing) => Self::Reprice(repricing.id),
+            Change::Reprice(it) | Change::RepriceWhole(it) => Self::Reprice(it.id),
             Change::Cancel(_) => Self::Cancel,
             Change::Place(placement, _) => Self::Place { replaces: placement.replaces },
         }
@@ -186,8 +186,10 @@ impl Requoting<'_> {
                 self.results[index] = Some(Requoted::Cancelled);
                 return None;
             }
-            // Even at its present price, as only the exchange knows that it still stands.
-            (Some(Step::Reprice(repricing)), Some(_)) => return Some(Change::Reprice(repricing)),
+            // Even at its present price, as only the exchange knows that it still stands, and is whole.
+            (Some(Step::Reprice(repricing)), Some(_)) => {
+                return Some(Change::RepriceWhole(repricing));
+            }
             (Some(Step::Place { order: Ok(signed), replaces }), Some(quote)) => {
                 (*signed, replaces, quote)
             }

@@ -19,7 +19,7 @@ use crate::wallet::{Amount, Error, Limit, OrderRequest, ReplaceRequest, Wallet};
 use crate::{Activity, Event, Mark, Swap};
 
 /// An order that never arrived uses its id up. After so many, a request's ids are random.
-const ATTEMPTS: u64 = 4;
+pub(super) const ATTEMPTS: u64 = 4;
 
 /// What a request says of its order.
 struct Sought {
@@ -133,7 +133,8 @@ impl Wallet {
             ended.retain(|report| is_chosen(report.id) && self.tracked(report.id).is_none());
             self.absorb_all(view, &client, &ended).await?;
         }
-        let is_it = |it: &&Tracked| is_chosen(it.id) && it.was_placed() && sought.fits(&it.terms);
+        let is_it =
+            |it: &&Tracked| is_chosen(it.id) && it.may_have_rested() && sought.fits(&it.terms);
         let found = match self.state.orders.iter().find(is_it) {
             Some(listed) => listed.shown(),
             None => match self.forgotten(view, &ids, &sought)? {

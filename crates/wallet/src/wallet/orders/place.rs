@@ -5,10 +5,11 @@ use std::time::Duration;
 use tokio::time::timeout;
 use veil_api::exchange::{
     Chain, Conditions, Ending, ExchangeClient, ExchangeError, Flaw, Kind, LimitOrder, OrderId,
-    Placement, Rate, Renewal, Report, Side,
+    Placement, Rate, Rejection, Renewal, Report, Side,
 };
 use veil_protocol::{Asset, Breach, Nullifier, Seed};
 
+use super::elsewhere::ATTEMPTS;
 use super::ids::id_for;
 use super::visits::within;
 use super::{Order, OrderState, Tracked, Venue};
@@ -39,6 +40,7 @@ impl Wallet {
     pub(in crate::wallet) async fn place(&mut self, request: OrderRequest) -> Result<Order, Error> {
         // It may lose a note to another folder that runs the same request, whose order is then its own.
         let (mut has_waited, mut may_be_raced) = (false, self.intent().id.is_some());
+        let mut spare_ids = if self.intent().id.is_some() { ATTEMPTS } else { 0 };
         loop {
             if self.intent().attempts.is_empty() {
                 self.check_switches(request.market)?;
@@ -57,6 +59,12 @@ impl Wallet {
                     has_waited = true;
                 }
                 Err(Error::SpentElsewhere) if may_be_raced => may_be_raced = false,
+                // Another folder has lost its order under that one of the request's ids.
+                Err(Error::Exchange(ExchangeError::Rejected(Rejection::Barred)))
+                    if spare_ids > 0 =>
+                {
+                    spare_ids -= 1
+                }
                 placed => {
                     return self.see_through(&mut view, placed, request.fills.is_none()).await;
                 }

@@ -158,6 +158,13 @@ impl Tracked {
         is_hearsay && !self.chains.is_empty()
     }
 
+    /// Whether it was placed, or has ended for good in a way in which resting orders end too.
+    pub fn may_have_rested(&self) -> bool {
+        let has_ended =
+            matches!(self.state, OrderState::Ended(Ending::NoteSpent | Ending::FeeRaised));
+        self.was_placed() || has_ended && !self.may_yet_fill()
+    }
+
     /// Whether it was turned away for a cause that passes.
     pub fn is_put_off(&self) -> bool {
         self.fills.is_empty()

@@ -219,7 +219,7 @@ impl Wallet {
                     if known.state == OrderState::Ended(Ending::Replaced)
                         && self.state.intents.iter().any(|it| it.is_replacing(known.id)) => {}
                 // An old disk can bring back an order that its owner was told is over.
-                Some(known) if known.is_withdrawn() || known.state == OrderState::Rejected => {
+                Some(known) if known.is_withdrawn() => {
                     let answer = within(client.cancel(report.id)).await;
                     self.absorb_answer(view, &client, report.id, answer).await?;
                 }

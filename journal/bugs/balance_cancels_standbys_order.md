@@ -1,0 +1,11 @@
+# `balance` cancelled the order that another folder had placed under the same request id
+
+A model found it by reading [a new fix](copied_folder_orders_again.md), and showed it on the real programs.
+
+**Cause.** A wallet cancelled any listed order that it knew as rejected. That was safe while ids were random, but two folders now choose the same one.
+
+**Fix.** It shows such an order as open, and cancels only those that its owner had ended.
+
+**Tests.** `tests/repro/balance_cancels_standbys_order.py`.
+
+**Cost.** If a dishonest exchange rejects an order and then lists it, its owner has to cancel it.

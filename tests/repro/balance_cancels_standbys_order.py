@@ -1,0 +1,33 @@
+"""The exchange turns an order down for the time being. A standby folder later places it under the same request id. `balance` in the first folder must not cancel it. In the control the standby uses another id."""
+
+from cuttable import *
+
+CONTROL = sys.argv[1:] == ["control"]
+
+
+def scenario():
+    with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
+        (link,) = relay(c, "exchange", "gateway").values()
+        (seller,) = c.funded(seller="5 ETH 5 FEE")
+        sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--request-id")
+        link.cut()
+        first = seller.attempt(*sell, "order-1")
+        print(first.code, first.message)
+        if "cannot reach the operator" not in first.message:
+            raise Broken(f"the first run gave {first.code}: {first.message}")
+        link.is_cut = False
+        standby = seller.restored("standby")
+        until(lambda: not standby.attempt(*sell[:-1]).code, "link to the gateway")
+        standby("cancel", "--all")
+        order = standby(*sell, "order-2" if CONTROL else "order-1")
+        print(order["status"], seller("balance").json.get("warnings"))
+        status = standby("orders", order["id"]).json
+        print(status)
+        check(
+            standby("orders")["orders"],
+            f"the standby's order was {order['status']}, and `balance` in the first folder cancelled it",
+        )
+        return "the order stands"
+
+
+main(scenario)

@@ -24,3 +24,22 @@ SEED=5 benches/one-machine.sh receipts 25000 20000 2 --proof-cost 0s --block-tim
 The median wait at 2,000 a second is 0.3 to 3 ms longer. The two slower runs also waited longest for their host's cores, but a run of beddc04 that waited nearly as long was not slowed. All else is within the spread.
 
 The leader now checks every signature itself. That only differs above 18,000 trades a second, and two seconds on one machine are too few to show it. The run at 50,000 on many machines was not repeated.
+
+## Through an exchange
+
+These compare db4116f, at which an exchange checks every new order on arrival, in the same way. No trade was refused or lost.
+
+```sh
+SEED=5 benches/one-machine.sh exchange 1000 5000 20 --proof-cost 0s --block-time 2s --provers 2 --prover-slots 10
+```
+
+| 1,000 fills a second for 20 s | beddc04 | db4116f |
+|---|---|---|
+| Receipt p50, ms | 12.0, 12.3, 14.2 | 12.2, 12.6, 13.5 |
+| Receipt p99, ms | 31, 31, 118 | 23, 23, 26 |
+| Requote p50, ms | 3.9, 4.0, 4.6 | 6.7, 7.0, 7.4 |
+| CPU-seconds of the exchange | 81, 83, 84 | 89, 92, 92 |
+| CPU-seconds of sequencers and their builders | 73, 73, 75 | 93, 94, 96 |
+| CPU-seconds of gateways | 17, 17, 18 | 26, 26, 27 |
+
+A requote takes 3 ms longer. Gateways use half as much CPU again and sequencers a quarter more, probably for the look-ups of new orders' notes. The makers signed 19,000 quotes where they had signed 31,000, which was not traced.

@@ -209,7 +209,7 @@ fn trade_on_the_third_release(cluster: &Cluster) {
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 
-/// By the steps in docs/governing.md.
+/// By the steps in CHANGELOG.md.
 #[test]
 fn an_old_exchange_becomes_a_group_of_three_that_outlives_its_first_member() {
     let cluster = unpack("0.2.0");

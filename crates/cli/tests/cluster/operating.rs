@@ -7,7 +7,7 @@ use serde_json::Value;
 use crate::harness::{Cluster, ask, await_deposits, await_ready, eventually, stderr};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
-const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
+const MANUAL: &str = include_str!("../../../../docs/spec/metrics.md");
 
 fn metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');

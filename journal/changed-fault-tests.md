@@ -49,6 +49,7 @@ That rule has since gone, and the wait with it.
 - Each script has a network of its own. A new cluster could draw the port of a node that another script had stopped.
 - The scripts that keep a prover busy get five cores each, as the fault schedules do. On a third of their usual share, `fee_change` was refused a step of its set-up for a backlog of
   proofs, and `feed_livelock_slow_link` had late batches. `fee_change` also waits out that one refusal.
+- Both tests of killed exits poll both devices for the last payment, and not one. [The bug](bugs/exit_test_waited_on_wrong_device.md) says why.
 
 ## With the fixes of the older known bugs
 

@@ -148,6 +148,13 @@ impl<'a> Owner<'a> {
         orders.iter().map(|order| order["amount"].as_str().unwrap().parse().unwrap()).collect()
     }
 
+    /// A reorg can drop the last demand, which the next command of its folder sends again.
+    /// `balance` makes no demand of its own.
+    fn await_last_payment(&self) {
+        let devices = [&self.laptop, &self.phone];
+        eventually("the last payment", || (devices.map(Trader::holds) == ["", ""]).then_some(()));
+    }
+
     /// What both devices show of `symbol`, in the rollup and in the account, once all is final.
     fn settled(&self, symbol: &str) -> [u64; 2] {
         let units = |list: &Value| {
@@ -279,7 +286,7 @@ fn an_exit_pays_once() {
         Request::Exit
     };
     owner.kill_everywhere(exit, |_, _| ());
-    eventually("the last payment", || owner.phone.holds().is_empty().then_some(()));
+    owner.await_last_payment();
     assert_eq!(owner.settled("T1"), [0, 100_000]);
 }
 
@@ -295,6 +302,6 @@ fn an_exit_by_withdrawals_pays_once() {
         Request::Leave
     };
     owner.kill_everywhere(leave, |_, _| ());
-    eventually("the last payment", || owner.phone.holds().is_empty().then_some(()));
+    owner.await_last_payment();
     assert_eq!(owner.settled("T1"), [0, 100_000]);
 }

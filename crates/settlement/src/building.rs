@@ -10,7 +10,6 @@ const ASSUMED: Duration = Duration::from_millis(400);
 /// Several seconds of a busy builder, so that one slow batch does not shut admission.
 const SAMPLES: usize = 64;
 
-#[derive(Default)]
 pub struct Building {
     /// The number after the last batch that is built.
     pub built: u64,
@@ -18,10 +17,17 @@ pub struct Building {
     started: u64,
     /// Since when the next batch has been first in line.
     busy_since: Option<Instant>,
-    samples: VecDeque<(Work, Duration)>,
+    samples: VecDeque<(Instant, Work, Duration)>,
+    /// A receipt's. No sample counts for longer, or as longer, since a stall could otherwise shut
+    /// admission so that nothing else is timed.
+    deadline: Duration,
 }
 
 impl Building {
+    pub fn new(deadline: Duration) -> Self {
+        Self { built: 0, started: 0, busy_since: None, samples: VecDeque::new(), deadline }
+    }
+
     /// The trees are those after `batches`.
     pub fn resume(&mut self, batches: u64) {
         (self.built, self.started, self.busy_since) = (batches, batches, None);
@@ -35,7 +41,7 @@ impl Building {
 
     pub fn finish(&mut self, now: Instant, number: u64, work: Work) {
         self.samples.truncate(SAMPLES - 1);
-        self.samples.push_front((work, self.in_hand(now)));
+        self.samples.push_front((now, work, self.in_hand(now).min(self.deadline)));
         self.built = number + 1;
         self.busy_since = (self.started > self.built).then_some(now);
     }
@@ -43,7 +49,8 @@ impl Building {
     /// The mean, with the batch in hand, so that a builder that hangs looks ever slower.
     pub fn pace(&self, now: Instant) -> Pace {
         let start = (Work::FULL, ASSUMED + self.in_hand(now));
-        let (work, took) = self.samples.iter().fold(start, |a, b| (a.0 + b.0, a.1 + b.1));
+        let recent = self.samples.iter().filter(|(at, ..)| now - *at <= self.deadline);
+        let (work, took) = recent.fold(start, |a, b| (a.0 + b.1, a.1 + b.2));
         Pace::of(work, took)
     }
 
@@ -57,13 +64,25 @@ impl Building {
 mod tests {
     use super::*;
 
+    const DEADLINE: Duration = Duration::from_secs(600);
+
+    #[test]
+    fn a_stall_that_has_ended_counts_for_one_deadline_at_most() {
+        let (mut building, start) = (Building::new(DEADLINE), Instant::now());
+        let mended = start + 100 * DEADLINE;
+        building.start(start, 0);
+        building.finish(mended, 0, Work::FULL);
+        assert_eq!(full_batch_ms(&building, mended) / 1000, 300);
+        assert_eq!(full_batch_ms(&building, mended + 2 * DEADLINE), 399);
+    }
+
     fn full_batch_ms(building: &Building, now: Instant) -> u128 {
         building.pace(now).time_for(Work::FULL).as_millis()
     }
 
     #[test]
     fn the_pace_counts_neither_queueing_nor_idling_but_does_count_a_hang() {
-        let (mut building, mut now) = (Building::default(), Instant::now());
+        let (mut building, mut now) = (Building::new(DEADLINE), Instant::now());
         for burst in [0..50, 50..100] {
             now += Duration::from_secs(60);
             burst.clone().for_each(|number| building.start(now, number));

@@ -46,9 +46,13 @@ pub struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// Timings count for `memory`.
-    pub fn new(memory: Duration) -> Self {
-        Self { provers: Provers::default(), batches: Jobs::new(memory), groups: Jobs::new(memory) }
+    /// For receipts that are due within `deadline`.
+    pub fn new(deadline: Duration) -> Self {
+        Self {
+            provers: Provers::default(),
+            batches: Jobs::new(deadline),
+            groups: Jobs::new(deadline),
+        }
     }
 
     pub fn wants(&self, id: &JobId) -> bool {
@@ -100,9 +104,7 @@ impl Dispatcher {
     pub fn finish(&mut self, now: Instant, worker: WorkerId, id: &JobId, took: Duration) -> bool {
         let is_batch = id.task == Task::Prove;
         let jobs = if is_batch { &mut self.batches } else { &mut self.groups };
-        let prover = self.provers.get(worker);
-        let hung_within = |time| prover.is_some_and(|prover| prover.hung_within(now, time));
-        let beaten = jobs.finish(now, worker, id, took, hung_within);
+        let beaten = jobs.finish(now, worker, id, took, self.provers.get(worker));
         for &slower in beaten.iter().flatten() {
             self.provers.update(slower, |prover| match id.task {
                 Task::Prove => prover.delivers = false,

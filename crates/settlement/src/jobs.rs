@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use veil_api::proving::{JobId, LEASE};
 
-use crate::provers::WorkerId;
+use crate::provers::{Prover, WorkerId};
 use crate::speed::{Pace, Timings, Work};
 
 /// Certificates on one job at once, not counting those that are stuck.
@@ -37,6 +37,8 @@ pub struct Job {
     /// When each certificate first held it. Passing the job on to another run does not make it newer.
     first_held: BTreeMap<u64, Instant>,
     last_held: Option<Instant>,
+    /// When this builder first knew of anyone at work on it.
+    watched_since: Option<Instant>,
 }
 
 impl Job {
@@ -44,6 +46,13 @@ impl Job {
         self.leases.push(Lease { worker, since: now });
         self.first_held.entry(worker.certificate).or_insert(now);
         self.last_held = Some(now);
+        self.watched_since.get_or_insert(now);
+    }
+
+    /// Whether only other certificates than `worker`'s hold it, and each for longer than `patience`.
+    fn is_kept_from(&self, now: Instant, worker: WorkerId, patience: Duration) -> bool {
+        let mut holders = self.leases.iter().map(|lease| lease.worker.certificate);
+        holders.all(|it| it != worker.certificate && now - self.first_held[&it] > patience)
     }
 
     fn held_since(&self, worker: WorkerId) -> Option<Instant> {
@@ -58,14 +67,17 @@ pub struct Jobs {
     newest_finished_lease: Option<Instant>,
     /// As of the last [`Self::estimate`].
     pace: Pace,
+    /// How long one certificate may keep the oldest job from an idle one. Its holder can bend the pace.
+    patience: Duration,
 }
 
 impl Jobs {
-    /// Timings count for `memory`.
-    pub fn new(memory: Duration) -> Self {
+    /// Timings count for as long as a receipt's `deadline`.
+    pub fn new(deadline: Duration) -> Self {
         Self {
             open: BTreeMap::new(),
-            timings: Timings::new(memory),
+            timings: Timings::new(deadline),
+            patience: deadline / 2,
             newest_finished_lease: None,
             pace: Pace::default(),
         }
@@ -78,6 +90,7 @@ impl Jobs {
             leases: Vec::new(),
             first_held: BTreeMap::new(),
             last_held: None,
+            watched_since: None,
         });
     }
 
@@ -154,7 +167,15 @@ impl Jobs {
             job.lease(now, worker);
             *id
         };
-        needy.take(count).map(lease).collect()
+        let mut granted: Vec<_> = needy.take(count).map(lease).collect();
+        if let Some((id, oldest)) = self.open.iter_mut().find(|(id, _)| id.first >= first)
+            && granted.len() < count
+            && oldest.is_kept_from(now, worker, self.patience)
+        {
+            oldest.lease(now, worker);
+            granted.push(*id);
+        }
+        granted
     }
 
     /// Closes a job that `worker` says `took` this long. Returns those who started before it, or
@@ -165,13 +186,19 @@ impl Jobs {
         worker: WorkerId,
         id: &JobId,
         took: Duration,
-        hung_within: impl Fn(Duration) -> bool,
+        prover: Option<&Prover>,
     ) -> Option<Vec<WorkerId>> {
         let job = self.open.remove(id)?;
         let since = job.held_since(worker);
         let took = took.max(now - since.unwrap_or(now));
+        let watched_since = job.watched_since.zip(prover).map(|(at, it)| at.max(it.known_since));
+        let watched = now - watched_since.unwrap_or(now);
         // A hang says nothing of the pace, and could shut admission so that nothing else is timed.
-        if job.is_telling && !hung_within(took) {
+        if job.is_telling && !prover.is_some_and(|prover| prover.hung_within(now, took)) {
+            // Time that this builder did not see pass may be a hang too, or a lie.
+            let is_seen = took <= watched + LEASE;
+            let took =
+                if is_seen { took } else { took.min(watched.max(self.pace.time_for(job.work))) };
             self.newest_finished_lease = self.newest_finished_lease.max(since);
             self.timings.record(now, job.work, took);
         }
@@ -217,10 +244,29 @@ impl Jobs {
 mod tests {
     use super::*;
 
+    const DEADLINE: Duration = Duration::from_secs(600);
+
+    #[test]
+    fn however_slow_the_pace_an_idle_certificate_gets_the_oldest_job_within_half_a_deadline() {
+        let (mut jobs, start) = (Jobs::new(DEADLINE), Instant::now());
+        let id = JobId::of_batch(0, [0; 32]);
+        jobs.add(id, Work::FULL, true);
+        jobs.estimate(start, Pace::of(Work::FULL, 1000 * DEADLINE), 0);
+        let granted_at = (0..600).find(|&second| {
+            let (now, thief) =
+                (start + Duration::from_secs(second), WorkerId { certificate: 1, run: second });
+            jobs.end_leases(now, |_| true);
+            jobs.take_report(now, thief, |_| true);
+            assert_eq!(jobs.grant(now, WorkerId { run: u64::MAX, ..thief }, 0, 1), []);
+            jobs.grant(now, 2.into(), 0, 1) == [id]
+        });
+        assert_eq!(granted_at, Some(301));
+    }
+
     #[test]
     fn a_job_that_is_passed_from_run_to_run_of_one_certificate_still_falls_overdue() {
         for honest in [WorkerId { certificate: 1, run: u64::MAX }, 2.into()] {
-            let (mut jobs, start) = (Jobs::new(Duration::ZERO), Instant::now());
+            let (mut jobs, start) = (Jobs::new(DEADLINE), Instant::now());
             let id = JobId::of_batch(0, [0; 32]);
             jobs.add(id, Work::FULL, true);
             jobs.estimate(start, Pace::of(Work::FULL, Duration::from_secs(30)), 0);
@@ -238,7 +284,7 @@ mod tests {
 
     #[test]
     fn after_an_outage_the_oldest_job_goes_to_one_prover() {
-        let (mut jobs, start) = (Jobs::new(Duration::ZERO), Instant::now());
+        let (mut jobs, start) = (Jobs::new(DEADLINE), Instant::now());
         let (id, later) = (JobId::of_batch(0, [0; 32]), start + Duration::from_secs(120));
         jobs.add(id, Work::FULL, true);
         jobs.estimate(start, Pace::of(Work::FULL, Duration::from_secs(30)), 0);

@@ -48,6 +48,7 @@ pub struct Prover {
     pub trial: Option<JobId>,
     /// Its proofs of batches that were the first to arrive.
     pub proofs: u64,
+    pub known_since: Instant,
     seen: Instant,
     /// When it last checked in after being down, and the time before that.
     back_at: [Option<Instant>; 2],
@@ -111,6 +112,7 @@ impl Provers {
             delivers: false,
             trial: None,
             proofs: 0,
+            known_since: now,
             seen: now,
             back_at: [None; 2],
             barred_at: None,

@@ -64,7 +64,7 @@ impl Tracker {
     pub fn new(now: Instant, block_time: Duration, exit_delay: Height) -> Self {
         Self {
             batches: Batches::new(),
-            building: Building::default(),
+            building: Building::new(block_time * DEADLINE_BLOCKS),
             dispatcher: Dispatcher::new(block_time * DEADLINE_BLOCKS),
             groups: Groups::default(),
             uplink: Uplink::default(),

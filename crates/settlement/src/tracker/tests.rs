@@ -112,6 +112,26 @@ fn a_job_during_which_its_prover_hung_does_not_set_the_pace() {
 }
 
 #[test]
+fn a_time_that_the_builder_did_not_see_pass_does_not_slow_the_pace() {
+    // The builder starts during a hang, the prover is forgotten in one, or the prover lies.
+    for (is_granted, wait) in [(false, BLOCK * 55), (true, BLOCK * 1000), (true, Duration::ZERO)] {
+        let start = Instant::now();
+        let (mut tracker, now) = (idle_tracker(start, 128 << 20), start + wait);
+        let before = tracker.outlook(start).pool.pace;
+        let id = build(&mut tracker, start, 0, 80);
+        if is_granted {
+            assert_eq!(tracker.check_in(start, &idle_report(1), true).start, [id]);
+        }
+        tracker.dispatcher.refresh(now);
+        tracker.dispatcher.provers.list(now);
+        let worker = if is_granted { 1 } else { 2 };
+        tracker.check_in(now, &Report { finished: [id].into(), ..idle_report(worker) }, true);
+        assert!(tracker.proven(now, worker.into(), &id, wait.max(BLOCK * 55)));
+        assert_eq!(tracker.outlook(now).pool.pace, before);
+    }
+}
+
+#[test]
 fn a_slow_prover_that_keeps_checking_in_sets_the_pace() {
     let start = Instant::now();
     let mut tracker = idle_tracker(start, 128 << 20);

@@ -9,15 +9,20 @@ use super::order::Standing;
 use super::queue::Place;
 
 impl Engine {
-    /// The repeat of one that was made succeeds, whatever has traded since.
+    /// Whether the order, open or ended, has had this revision or a later one.
+    pub(super) fn has_made(&self, trader: PublicKey, repricing: &Repricing) -> bool {
+        let key = OrderKey { trader, id: repricing.id };
+        let open = self.book.get(&key).map(|order| order.revision);
+        open.or_else(|| Some(self.ended.get(&key)?.revision)) >= Some(repricing.revision)
+    }
+
     pub(super) fn reprice_whole(
         &mut self,
         trader: PublicKey,
         repricing: Repricing,
     ) -> Result<(), Rejection> {
         let order = self.book.get(&OrderKey { trader, id: repricing.id });
-        if order.is_some_and(|it| repricing.revision > it.revision && it.ahead.left < it.order.size)
-        {
+        if order.is_some_and(|it| it.ahead.left < it.order.size) {
             return Err(Rejection::Overtaken);
         }
         self.reprice(trader, repricing)
@@ -32,9 +37,6 @@ impl Engine {
         let order = &self.book[serial];
         if order.ending.is_some() {
             return Err(Rejection::Overtaken);
-        }
-        if revision <= order.revision {
-            return Ok(());
         }
         let moved = order.chain.order.improved_to(price).ok_or(Rejection::BeyondLimit)?;
         let (from, is_queued) = (order.place, order.is_queued());

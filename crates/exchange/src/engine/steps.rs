@@ -30,8 +30,13 @@ impl Engine {
     fn take_step(&mut self, trader: PublicKey, guards: Guards, step: Step, replacing: Replacing) {
         let order = step.reported().map(|id| OrderKey { trader, id });
         self.effects.touched.extend(order);
-        // The repeat of a placement gets the first one's report, whatever has happened since.
-        if matches!(step, Step::Place(..)) && order.is_some_and(|order| self.knows(&order)) {
+        // A repeat succeeds as the first did, whatever has happened since.
+        let is_repeat = match &step {
+            Step::Place(..) => order.is_some_and(|order| self.knows(&order)),
+            Step::Reprice(it) | Step::RepriceWhole(it) => self.has_made(trader, it),
+            Step::Renew(..) => false,
+        };
+        if is_repeat {
             return self.effects.steps.push(Ok(()));
         }
         let result = self.check_guards(trader, guards, &step).and_then(|()| match step {

@@ -62,6 +62,7 @@ fn a_repricing_goes_to_the_back_and_a_late_or_repeated_one_changes_nothing() {
     assert_eq!(world.reprice(stranger, 9, rate(200)), Err(Rejection::Overtaken));
     world.apply(Command::Cancel(first)).unwrap();
     assert_eq!(world.reprice(first, 9, rate(200)), Err(Rejection::Overtaken));
+    assert_eq!(world.reprice(first, 2, rate(101)), Ok(()), "it was made before the end");
 }
 
 #[test]

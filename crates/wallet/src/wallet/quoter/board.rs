@@ -50,8 +50,8 @@ pub(super) struct Slot {
     pub awaits_settling: bool,
     /// When a cancel last overtook the calls that have its turn or wait for it.
     pub stopped: Option<Instant>,
-    /// The order that its last call left standing, and that call's arrival.
-    pub last_set: Option<(OrderId, Arrival)>,
+    /// The order that its last call left standing, what that call asked for, and its arrival.
+    pub last_set: Option<(OrderId, Quote, Arrival)>,
 }
 
 /// A change that has no result yet.
@@ -242,10 +242,9 @@ impl Board {
 
     /// Takes in a report whose fills have been followed.
     pub fn hear(&mut self, report: &Report) -> Option<News> {
-        let Some(ending) = &report.ending else {
-            self.live(report.id)?.quote.price = report.order.price;
-            return self.tell_of(report.id);
-        };
+        // Also at its end, which can come before the answer to its last move.
+        self.live(report.id).into_iter().for_each(|it| it.quote.price = report.order.price);
+        let Some(ending) = &report.ending else { return self.tell_of(report.id) };
         self.orders.remove(&report.id);
         let (name, order) = self.remove(report.id)?;
         if order.order.fills != report.fills || *ending == Ending::NoteSpent {

@@ -50,6 +50,8 @@ enum Fact {
     Result(u8, Requoted),
     /// An order that it is about to send.
     Signed(Signed),
+    /// A change is about to move the order that stood under its name to another price.
+    Moving(u8),
 }
 
 /// What it takes to tell an order's fills among the owner's trades, without its exchange.
@@ -68,6 +70,8 @@ struct Known {
     progress: Option<Progress>,
     names: Option<Arc<[String]>>,
     results: Vec<(u8, Requoted)>,
+    /// A bit for each change.
+    moving: u64,
 }
 
 pub(super) struct Calls {
@@ -163,6 +167,11 @@ impl Calls {
         results.find(|(at, _)| usize::from(*at) == index).map(|(_, result)| result.clone())
     }
 
+    /// Whether a change may have moved an order to another price.
+    pub fn is_moving(&self, call: &Call, index: usize) -> bool {
+        self.known(call.key).any(|known| known.moving >> index & 1 == 1)
+    }
+
     /// The name of the quote that a call placed as `order`.
     pub fn name_of(&self, order: OrderId) -> Option<String> {
         let key = CallKey::of(order);
@@ -186,6 +195,10 @@ impl Calls {
 
     pub fn note_signed(&mut self, call: &Call, signed: Signed) -> io::Result<()> {
         self.note(call, Fact::Signed(signed))
+    }
+
+    pub fn note_moving(&mut self, call: &Call, index: usize) -> io::Result<()> {
+        self.note(call, Fact::Moving(index as u8))
     }
 
     /// Has the order remembered until it has [left](Self::note_left).
@@ -259,6 +272,7 @@ impl Calls {
             Fact::Begun(before) => known.progress = Some(Progress::Begun(before)),
             Fact::Ended { results, fee } => known.progress = Some(Progress::Ended { results, fee }),
             Fact::Result(index, result) => known.results.push((index, result)),
+            Fact::Moving(index) => known.moving |= 1 << index,
             Fact::Signed(_) => {}
             Fact::Names(names) => {
                 let names = self.names.get(&names[..]).cloned().unwrap_or_else(|| names.into());

@@ -22,6 +22,7 @@ impl Quoter {
             let client = self.shared.client()?;
             try_join_all(orders.iter().map(|id| self.shared.cancel(&client, *id))).await?;
         }
+        self.shared.confirm_no_leftovers().await?;
         Ok(orders)
     }
 

@@ -45,8 +45,8 @@ impl Shared {
         }
         if let Some(doubt) = doubt {
             let result = self.find_out(client, doubt).await?;
-            if let Requoted::Placed(order) = result {
-                self.board.lock().slot(name).last_set = Some((order, doubt.arrival));
+            if let (&Requoted::Placed(order), Some(quote)) = (&result, doubt.quote) {
+                self.board.lock().slot(name).last_set = Some((order, quote, doubt.arrival));
             }
             let noted = self.board.lock().calls.note_result(&doubt.call, doubt.index, result);
             noted.map_err(|error| ExchangeError::Unreachable(error.to_string()))?;
@@ -61,15 +61,16 @@ impl Shared {
     pub(super) async fn find_out(
         &self,
         client: &ExchangeClient,
-        Doubt { call, index, quote, before, .. }: Doubt,
+        doubt @ Doubt { call, index, quote, before, .. }: Doubt,
     ) -> Result<Requoted, ExchangeError> {
         let placed = self.resolve(client, call.order(index)).await?;
         let mut found = placed.filter(|report| !was_turned_away(report));
         if let Some(old) = before.filter(|_| found.is_none()) {
-            let is_moved = |it: &_| quote.is_some_and(|quote| quote.is_in(it));
+            let is_moved = |it: &_| self.has_moved(&doubt, it);
             found = self.resolve(client, old).await?.filter(is_moved);
             if found.is_none() {
-                self.cancel(client, old).await?;
+                // Until the order has ended, the move can still arrive and trade.
+                found = self.cancel(client, old).await?.filter(|it| is_moved(it) && it.fills > 0);
             }
         }
         Ok(match (found, quote) {
@@ -77,6 +78,13 @@ impl Shared {
             (None, None) => Requoted::Cancelled,
             (None, Some(_)) => Requoted::refused(&Error::Interrupted),
         })
+    }
+
+    /// Only a price that the order did not have before shows that. To set it to the same price
+    /// changes nothing, so that can always count as not done.
+    pub(super) fn has_moved(&self, doubt: &Doubt, report: &Report) -> bool {
+        doubt.quote.is_some_and(|quote| quote.price == report.order.price)
+            && self.board.lock().calls.is_moving(&doubt.call, doubt.index)
     }
 }
 

@@ -14,6 +14,7 @@ use veil_rpc::NodeUrl;
 
 use super::line::Line;
 use super::{News, Quoter, Reach, Shared};
+use crate::Error;
 use crate::wallet::orders::within;
 use crate::wallet::receipts::unix_ms;
 
@@ -142,6 +143,17 @@ impl Shared {
             board.is_quote(report.id) && !board.has(report.id)
         });
         try_join_all(open.iter().map(|report| within(client.cancel(report.id)))).await.map(drop)
+    }
+
+    /// No stream counts as up before it has cancelled those at its exchange.
+    pub(super) async fn confirm_no_leftovers(&self) -> Result<(), Error> {
+        let expiry = *self.leftovers_expiry.lock();
+        if expiry >= Some(self.terms.borrow().height) {
+            self.client()?;
+            try_join_all(self.others_once_tried()).await?;
+            *self.leftovers_expiry.lock() = None;
+        }
+        Ok(())
     }
 
     pub(super) async fn take(self: &Arc<Self>, client: &ExchangeClient, event: Event) {

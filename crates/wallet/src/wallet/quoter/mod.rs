@@ -88,6 +88,8 @@ struct Shared {
     /// The latest sweep that the client before this one had heard of.
     earlier_sweep: Mutex<Option<Sweep>>,
     others: Mutex<Vec<line::Other>>,
+    /// When the last of an earlier quoter's quotes expires, until they are known to be gone.
+    leftovers_expiry: Mutex<Option<Height>>,
     reach: latest::Sender<Reach>,
     /// Counts the streams that it has had, between which events may have been missed.
     streams: Mutex<u64>,
@@ -152,6 +154,7 @@ impl Quoter {
             first: Mutex::new(first.into()),
             earlier_sweep: Mutex::default(),
             others: Mutex::default(),
+            leftovers_expiry: unwatched.iter().map(|it| it.terms.expiry).max().into(),
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
@@ -180,6 +183,7 @@ impl Quoter {
         tasks.spawn(shared.clone().keep_linked(tried));
         shared.open_other_lines();
         let _ = tokio::join!(has_tried, join_all(shared.others_once_tried()));
+        let _ = shared.confirm_no_leftovers().await;
         let known = shared.survey().await?;
         // The fills that it has found are past, and no news for whoever listens from now on.
         let last = shared.record.lock().last();

@@ -4,9 +4,7 @@ use std::cmp::Ordering::{Greater, Less};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{
-    Ending, Kind, LINKS_MAX, LimitOrder, Market, OrderId, Rate, Report, Side,
-};
+use veil_api::exchange::{Ending, Kind, LINKS_MAX, LimitOrder, Market, OrderId, Rate, Side};
 use veil_protocol::Height;
 
 use crate::{Error, Rollup};
@@ -101,12 +99,6 @@ impl Quote {
         // The next block may come at once.
         let expiry = rollup.expiry(height + 1, Duration::from_millis(self.lifetime_ms));
         LimitOrder { market, side, size, price, kind: Kind::PostOnly, expiry }
-    }
-
-    /// Whether the order in `report` stands, or last stood, as this quote.
-    pub(super) fn is_in(&self, report: &Report) -> bool {
-        let LimitOrder { market, side, size, price, .. } = report.order;
-        (market, side, size, price) == (self.market, self.side, self.size, self.price)
     }
 }
 

@@ -43,13 +43,13 @@ impl Shared {
         signed_at: Instant,
         until: Instant,
     ) -> Option<()> {
-        let StandingQuote { name, id, quote, filled, .. } = ended;
+        let StandingQuote { name, id, filled, .. } = ended;
         let turns = self.take_turns([name].into_iter()).await;
-        let (_, arrival) =
-            self.board.lock().slot(name).last_set.filter(|(order, _)| order == id)?;
+        let (_, quote, arrival) =
+            self.board.lock().slot(name).last_set.filter(|(order, ..)| order == id)?;
         let changes = [Requote {
             name: name.clone(),
-            quote: Some(self.rest_of(quote, *filled, signed_at).await?),
+            quote: Some(self.rest_of(&quote, *filled, signed_at).await?),
         }];
         let call = Call::refilling(*id, &changes);
         let quoted =

@@ -251,7 +251,8 @@ impl Requoting<'_> {
     }
 
     pub(super) fn placed(&mut self, board: &mut Board, index: usize, order: OrderId) {
-        board.slot(&self.changes[index].name).last_set = Some((order, self.arrival));
+        let Requote { name, quote } = &self.changes[index];
+        board.slot(name).last_set = quote.map(|quote| (order, quote, self.arrival));
         self.results[index] = Some(Requoted::Placed(order));
     }
 

@@ -49,22 +49,38 @@ impl Requoting<'_> {
     pub(super) async fn send_round(&mut self) -> Result<(), ExchangeError> {
         let steps = self.sign(self.plan()).await;
         let unsaved = |error: std::io::Error| ExchangeError::Unreachable(error.to_string());
-        let mut places = false;
-        for (_, step) in &steps {
-            if let Some(Step::Place { order: Ok(placing), .. }) = step {
-                let order = signed(&placing.0, spent_by(&placing.1));
-                self.shared.board.lock().calls.note_signed(&self.call, order).map_err(unsaved)?;
-                places = true;
-            }
-        }
+        let sets = self.note(&steps).map_err(unsaved)?;
         let synced = self.shared.board.lock().calls.sync().map_err(unsaved);
-        // Only the log tells the next quoter that an order is one of its own to cancel.
-        if places {
+        // Only the log tells the next quoter that an order is its own, or that a call has moved one.
+        if sets {
             synced.await?;
             return self.send(steps).await;
         }
         self.send(steps).await?;
         synced.await
+    }
+
+    /// Logs the steps that place an order or give one another price. Returns whether there are any.
+    fn note(&self, steps: &Steps<Signed>) -> std::io::Result<bool> {
+        let mut sets = false;
+        for (index, step) in steps {
+            match step {
+                Some(Step::Place { order: Ok(placing), .. }) => {
+                    let order = signed(&placing.0, spent_by(&placing.1));
+                    self.shared.board.lock().calls.note_signed(&self.call, order)?;
+                }
+                Some(Step::Reprice(Repricing { id, price, .. })) => {
+                    let mut board = self.shared.board.lock();
+                    if board.live(*id).is_none_or(|it| it.quote.price == *price) {
+                        continue;
+                    }
+                    board.calls.note_moving(&self.call, *index)?;
+                }
+                _ => continue,
+            }
+            sets = true;
+        }
+        Ok(sets)
     }
 
     /// What can be sent at once. A change that cannot, for lack of a note, has its old quote cancelled.

@@ -94,3 +94,13 @@ cancel, as the gateways may get no later mark in a leader's first half second. T
 
 Several expected failures show a cause and not its harm. Those of a wiped sequencer and of one client that occupies the provers only compare constants. That of a short exit delay shows a late entry in a model,
 and no freeze. `wallet_cannot_know` and `reprice_of_matched_quote` need a race to go their way, and simulator seed 4739 misses its time by so little that another build may pass it.
+
+## With the runs of an exchange
+
+| Test | Change |
+|---|---|
+| The four scripts on an exchange's snapshot | They share `snapshots.py`, and all run on a fleet. Their check is the same, and three must now pass |
+| `rolled_back_exchange_revives_order` | It no longer waits three blocks before its cancel |
+| `rollback_with_gateway_away` | It no longer waits three blocks after its cancel. The link is mended once the exchange answers, as before |
+| `rolled_back_exchange_and_gateways` | Only the exchange stops for the snapshot, so that a gateway hears from it afterwards. Every node still restarts at the rollback |
+| `exchange_hides_quote_fill` | Its stand-in moved to `false_exchange.py`, and can now answer a cancel |

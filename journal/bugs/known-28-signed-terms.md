@@ -11,4 +11,4 @@ Refusing both would break honest receipts. Past the 50 blocks, each one costs th
 **What holds.** No fill passes the signed price, size or fee. The wallet does not forget an offer or order while it could be filled, and `exit` revokes every key that one could lead to.
 On a chain of 0.2.0, heights from before its upgrade end with the first later batch, and an idle chain now [settles one](known-3-idle-fork.md).
 
-**Tests.** The tests of rules L5 to L9 and C4. `an_operator_that_fills_an_order_after_its_expiry_is_refused_or_pays` is expected to fail.
+**Tests.** The tests of rules L5 to L9 and C4. `an_operator_that_fills_an_order_after_its_expiry_is_refused_or_pays` is expected to fail, and so is `tests/repro/exchange_ignores_cancel.py`.

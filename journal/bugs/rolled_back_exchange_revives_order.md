@@ -11,8 +11,7 @@ The mark is encrypted under the exchange's data key and sent at a steady pace, s
 
 **Cost.** One small call twice a second to each gateway. After a start of the whole exchange, a gateway that hangs delays the first leader by 3 s.
 
-**What remains.** Gateways keep the mark in memory. If all of them restart too, or none answers, the snapshot is not noticed, and `tests/repro/rolled_back_exchange_and_gateways.py` is expected to fail. Nor is a snapshot noticed
-that was taken of a running exchange in the last half second before it stopped.
+**What remains.** This fix had four gaps, which [a later one](rollback_with_gateway_away.md) closed.
 
 | Not chosen | Why |
 |---|---|

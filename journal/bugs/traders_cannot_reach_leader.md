@@ -11,3 +11,4 @@ A model found it by reading. A firewall that lets the members in and keeps the p
 **Cost.** A stranger who calls only the followers can move the lead of an exchange to which nobody is connected. That disturbs no trader.
 
 **What remains.** One caller that does reach the leader keeps it in place. That can be a maker inside the firewall, or a gateway while someone watches its page.
+`one_trader_keeps_leader.py` is expected to fail. No fix was built: if followers' word outweighed the traders who are there, a stranger who calls only the followers could keep moving the lead of a busy exchange.

@@ -3,9 +3,9 @@
 from lib import *
 
 
-def take(taker, amount=1):
-    """What an immediate purchase of ETH at 2000 fills, once the nodes have stopped putting it off."""
-    line = ("buy", amount, "ETH/USDC", "--price", 2000, "--ioc")
+def buy(taker, amount, *flags):
+    """A purchase of ETH at 2000, once the nodes have stopped putting it off."""
+    line = ("buy", amount, "ETH/USDC", "--price", 2000, *flags)
 
     def attempt():
         # An equal command takes over one whose outcome is unknown.
@@ -15,4 +15,9 @@ def take(taker, amount=1):
             raise Broken(f"a purchase gave {result.code}: {result.message}")
         return not result.code and result
 
-    return until(attempt, "purchase", 90, 0.5)["filled"]
+    return until(attempt, "purchase", 90, 0.5)
+
+
+def take(taker, amount=1):
+    """What an immediate purchase fills."""
+    return buy(taker, amount, "--ioc")["filled"]

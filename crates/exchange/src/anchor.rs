@@ -1,14 +1,16 @@
 //! Telling that the whole exchange has gone back to a snapshot, which nothing on its own disks can show.
 //!
-//! The leader keeps telling the gateways how far the log's clock has come. The mark is encrypted and
-//! sent at a steady pace, so it shows nothing of when orders come, and a gateway cannot make one up.
+//! The leader keeps telling the gateways how far the log has come. The mark is encrypted and sent at
+//! a steady pace, so it shows nothing of when orders come, and a gateway cannot make one up.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+use tonic::Code;
 use tonic::transport::Channel;
 use veil_api::anchor::anchor_client::AnchorClient;
 use veil_api::anchor::{FindRequest, KeepRequest};
@@ -16,16 +18,52 @@ use veil_api::exchange::ExchangeId;
 use veil_disk::DataKey;
 use veil_rpc::{Identity, NodeUrl};
 
+use crate::machine::Shared;
+
 const CONTEXT: &[u8] = b"anchor";
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Cancels must work while the operator is down.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+type Gateway = AnchorClient<Channel>;
+
 #[derive(Clone)]
 pub struct Anchor {
-    gateways: Vec<AnchorClient<Channel>>,
+    gateways: Vec<Gateway>,
     exchange: Bytes,
+    /// It comes from the oldest data key, which a snapshot of any age has.
     key: DataKey,
+    shared: Arc<Shared>,
+}
+
+/// What one gateway's mark says of the log.
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    Silent,
+    /// The log has not come so far.
+    Lost,
+    /// The gateway heard from the exchange until the log's end, and no longer.
+    Level,
+    /// It has no mark, or was out of touch before that.
+    Behind,
+}
+
+/// One for each gateway.
+pub struct Findings(Vec<Finding>);
+
+impl Findings {
+    /// `None` if that depends on a silent gateway, which may be the only one that knows.
+    pub fn is_whole(&self) -> Option<bool> {
+        match self.0.contains(&Finding::Lost) {
+            true => Some(false),
+            false => (!self.0.contains(&Finding::Silent)).then_some(true),
+        }
+    }
+
+    /// For when the silent ones can be awaited no longer. One dead gateway must not empty the book.
+    pub fn is_whole_without_the_silent(&self) -> bool {
+        self.is_whole().unwrap_or(self.0.contains(&Finding::Level))
+    }
 }
 
 impl Anchor {
@@ -34,33 +72,66 @@ impl Anchor {
         identity: &Identity,
         exchange: ExchangeId,
         key: DataKey,
+        shared: Arc<Shared>,
     ) -> Result<Self, veil_rpc::Error> {
         let connect = |url| veil_rpc::channel(url, Some(identity)).map(AnchorClient::new);
         let gateways = gateways.iter().map(connect).collect::<Result<_, _>>()?;
-        Ok(Self { gateways, exchange: exchange.0.to_vec().into(), key })
+        Ok(Self { gateways, exchange: exchange.0.to_vec().into(), key, shared })
     }
 
-    /// Whether a gateway knows that the log has come further than the engine's time `now`.
-    pub async fn is_past(&self, now: u64) -> bool {
-        let find = async |mut gateway: AnchorClient<Channel>| {
-            let request = FindRequest { exchange: self.exchange.clone() };
-            let reply = timeout(PATIENCE, gateway.find(request)).await.ok()?.ok()?;
-            let time = self.key.open(CONTEXT, &reply.get_ref().mark).ok()?;
-            Some(u64::from_le_bytes(time.try_into().ok()?))
-        };
-        join_all(self.gateways.iter().cloned().map(find)).await.into_iter().any(|it| it > Some(now))
+    pub async fn ask_all(&self) -> Findings {
+        Findings(join_all(self.gateways.iter().map(|it| self.ask(it))).await)
     }
 
-    /// `now` is the engine's time, which only committed entries move.
-    pub async fn keep_up(&self, now: impl Fn() -> u64) -> Infallible {
-        let tell = async |mut gateway: AnchorClient<Channel>| {
+    /// Asks the silent gateways until all have answered, or one shows a loss.
+    pub async fn complete(&self, findings: &mut Findings) {
+        while findings.is_whole().is_none() {
+            let asked = self.gateways.iter().zip(&mut findings.0);
+            let silent = asked.filter(|(_, finding)| **finding == Finding::Silent);
+            join_all(silent.map(async |(gateway, it)| *it = self.ask(gateway).await)).await;
+            tokio::join!(self.tell_heard(findings), sleep(INTERVAL));
+        }
+    }
+
+    /// A mark that may show a loss stays where it is, until the log has drawn the consequence.
+    pub async fn tell_heard(&self, Findings(findings): &Findings) {
+        let asked = self.gateways.iter().zip(findings);
+        let heard = asked.filter(|(_, it)| matches!(it, Finding::Level | Finding::Behind));
+        join_all(heard.map(|(gateway, _)| self.tell(gateway))).await;
+    }
+
+    /// Only for a log that is not in doubt.
+    pub async fn keep_up(&self) -> Infallible {
+        let keep_up = async |gateway| {
             loop {
-                let mark = self.key.seal(CONTEXT, &now().to_le_bytes()).into();
-                let request = KeepRequest { exchange: self.exchange.clone(), mark };
-                let _ = tokio::join!(timeout(PATIENCE, gateway.keep(request)), sleep(INTERVAL));
+                tokio::join!(self.tell(gateway), sleep(INTERVAL));
             }
         };
-        let _: Vec<Infallible> = join_all(self.gateways.iter().cloned().map(tell)).await;
+        let _: Vec<Infallible> = join_all(self.gateways.iter().map(keep_up)).await;
         std::future::pending().await
+    }
+
+    async fn ask(&self, gateway: &Gateway) -> Finding {
+        let request = FindRequest { exchange: self.exchange.clone() };
+        let sealed = match timeout(PATIENCE, gateway.clone().find(request)).await {
+            Ok(Ok(reply)) => reply.into_inner().mark,
+            // It is of a release that kept none.
+            Ok(Err(status)) if status.code() == Code::Unimplemented => Bytes::new(),
+            _ => return Finding::Silent,
+        };
+        let mark = self.key.open(CONTEXT, &sealed).ok().and_then(|it| borsh::from_slice(&it).ok());
+        let engine = &self.shared.state.lock().engine;
+        match mark.filter(|it| engine.has_reached(*it)) {
+            Some(mark) if engine.is_level_with(mark) => Finding::Level,
+            None if !sealed.is_empty() => Finding::Lost,
+            _ => Finding::Behind,
+        }
+    }
+
+    async fn tell(&self, gateway: &Gateway) {
+        let mark = borsh::to_vec(&self.shared.state.lock().engine.mark()).expect("it is in memory");
+        let mark = self.key.seal(CONTEXT, &mark).into();
+        let request = KeepRequest { exchange: self.exchange.clone(), mark };
+        let _ = timeout(PATIENCE, gateway.clone().keep(request)).await;
     }
 }

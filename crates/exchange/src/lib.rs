@@ -40,6 +40,7 @@ use tokio_util::sync::CancellationToken;
 use veil_api::exchange::ExchangeId;
 use veil_api::exchange::proto::Group;
 use veil_api::gateways::Gateways;
+use veil_disk::DataKey;
 use veil_monitor::Monitor;
 use veil_node::{Custody, serve_beside};
 use veil_protocol::hash_of;
@@ -70,7 +71,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let gateways = Gateways::connect(&config.gateways)?;
     let (operator, asking) = Operator::new(&genesis, gateways.clone(), custody.ledger_tips());
 
-    let id = ExchangeId(hash_of("veil/exchange", &*keyfile::read_oldest(&config.data_key)?));
+    let oldest_key = keyfile::read_oldest(&config.data_key)?;
+    let id = ExchangeId(hash_of("veil/exchange", &*oldest_key));
     let (exchange, found) = (id.0.to_vec().into(), original::examine(&config.data_dir)?);
     let (described, group) =
         watch::channel(Group { exchange, chain: chain.0.to_vec().into(), ..Group::default() });
@@ -78,7 +80,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let rules_path = SavedRules::path(&config.data_key);
     let saved_rules = SavedRules::read_for_member(&rules_path)?;
     let shared = Shared::new(Engine::new(&genesis), chain, key.clone());
-    let anchor = Anchor::new(&config.gateways, &config.identity, id, key.clone())?;
+    let mark_key = DataKey::new(hash_of("veil/exchange/marks", &*oldest_key));
+    let anchor = Anchor::new(&config.gateways, &config.identity, id, mark_key, shared.clone())?;
     let machine = Machine::new(shared.clone(), config.data_dir.join("growing"));
     let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
     let replica = Replica::start(replication, &config.identity, &name, machine).await?;

@@ -32,6 +32,8 @@ pub enum Entry {
     OldBook { first: bool, last: bool, part: Vec<u8> },
     /// With the engine's time as the leader has measured it. The time of day only dates fills.
     Timed { now: u64, wall_ms: u64, commands: Vec<Command> },
+    /// The first of a run. Without `now`, the time of day moves the clock.
+    Start { run: u64, now: Option<u64>, wall_ms: u64, commands: Vec<Command> },
 }
 
 /// All that the members replicate.
@@ -212,6 +214,14 @@ impl StateMachine for Machine {
             }
             Entry::Timed { now, wall_ms, commands } => {
                 state.engine.set_time(now, wall_ms);
+                state.apply(commands)
+            }
+            Entry::Start { run, now, wall_ms, commands } => {
+                state.engine.start_run(run);
+                match now {
+                    Some(now) => state.engine.set_time(now, wall_ms),
+                    None => state.engine.pass_time(wall_ms),
+                }
                 state.apply(commands)
             }
             Entry::OldBookV3 { first, last, part } => {

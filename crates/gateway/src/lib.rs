@@ -1,4 +1,4 @@
-//! The stateless front door: unseals and checks actions, and passes them to the sequencer in order.
+//! The front door: unseals and checks actions, and passes them to the sequencer in order.
 //!
 //! ```text
 //! sessions ──► waiting line ──► checker ──► outstanding ──► link to the leader
@@ -76,7 +76,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = start_monitor(&config, genesis, &service)?;
     let readiness = become_ready(&monitor, service.sequencer.clone(), service.outage.clone());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
-    let routes = custody.add_routes(anchors::add_routes(service.routes()));
+    let routes = custody.add_routes(anchors::add_routes(service.routes(), &config.unsealing_key));
     let serving = veil_rpc::serve_on(port, &config.identity, routes, shutdown);
     tokio::select! {
         served = serving => Ok(served?),

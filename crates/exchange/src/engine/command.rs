@@ -151,6 +151,10 @@ pub enum Command {
     },
     /// The ledger has frozen the rollup.
     Frozen,
+    /// Whether the gateways' marks show that the log has lost nothing.
+    Verdict {
+        is_whole: bool,
+    },
 }
 
 /// What keeps a step from taking effect too late.

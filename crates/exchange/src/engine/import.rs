@@ -72,7 +72,7 @@ impl From<EngineV3> for Engine {
         let EngineV3 { book, ended, flows, timers, settings, rules, legacy_disconnects, .. } = old;
         let (chain, block_time_ms, fee, height, clock, arrivals, matches) = old.counters;
         let leases = Leases::from_version_3(old.leases.0, &old.leases.1);
-        let (fill_times, sweeps, pauses, lapsed, refused, forgeries, reign, effects) =
+        let (fill_times, sweeps, pauses, lapsed, refused, forgeries, reign, runs, effects) =
             Default::default();
         Self {
             chain,
@@ -94,6 +94,7 @@ impl From<EngineV3> for Engine {
             refused,
             forgeries,
             reign,
+            runs,
             settings,
             rules,
             legacy_disconnects,

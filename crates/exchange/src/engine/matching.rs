@@ -4,7 +4,10 @@
 //! many times in a round trip. No order is ever passed over: each meeting makes a fill or stops one
 //! of the two. So the book is never crossed, and the work is in proportion to what happens.
 
+use std::time::Duration;
+
 use veil_api::exchange::{Ending, Kind};
+use veil_protocol::Unavailable;
 
 use super::command::Swap;
 use super::deal::{Deal, Obstacle, TAKER};
@@ -12,6 +15,8 @@ use super::flow::{Flow, Match};
 use super::order::Standing;
 use super::queue::Pair;
 use super::{Engine, Serial};
+
+const DOUBT_RETRY: Duration = Duration::from_secs(1);
 
 impl Engine {
     pub(super) fn match_waiting(&mut self, pair: Pair) {
@@ -86,6 +91,10 @@ impl Engine {
                     order.stop.get_or_insert(Ending::OutOfLinks);
                 }
                 break;
+            }
+            if self.is_in_doubt() {
+                let refusal = Unavailable::Unreachable.retry_after(DOUBT_RETRY);
+                self.flow(place.pair).paused.get_or_insert(refusal);
             }
             if let Some(ending) = self.reason_not_to_take(maker, taker) {
                 self.book[taker].stop = Some(ending);

@@ -7,6 +7,7 @@ mod book;
 mod by_key;
 mod command;
 mod deal;
+mod doubt;
 mod ended;
 mod fill_times;
 mod flow;
@@ -21,6 +22,7 @@ mod queries;
 mod queue;
 mod refusals;
 mod repricing;
+mod runs;
 mod slots;
 mod steps;
 mod sweeps;
@@ -47,6 +49,7 @@ pub use self::import::{EngineV2, EngineV3};
 use self::leases::Leases;
 pub use self::order::{LargeLinks, OpenOrder, Progress, Standing};
 pub use self::queue::{Pair, Serial};
+use self::runs::Runs;
 use self::sweeps::Sweeps;
 use self::timers::{Clock, Timers};
 
@@ -82,6 +85,7 @@ pub struct Engine {
     forgeries: Map<Pair, u64>,
     /// That of the last leader.
     reign: u64,
+    runs: Runs,
     settings: Option<Settings>,
     /// Only those that the operator has set.
     rules: Map<Pair, Rules>,
@@ -113,6 +117,7 @@ impl Engine {
             refused: None,
             forgeries: Map::default(),
             reign: 0,
+            runs: Runs::default(),
             settings: None,
             rules: Map::default(),
             legacy_disconnects: Map::default(),
@@ -135,6 +140,7 @@ impl Engine {
             lapsed: self.lapsed.clone(),
             refused: self.refused.clone(),
             forgeries: self.forgeries.clone(),
+            runs: self.runs.clone(),
             settings: self.settings.clone(),
             rules: self.rules.clone(),
             legacy_disconnects: self.legacy_disconnects.clone(),
@@ -184,10 +190,12 @@ impl Engine {
             Command::Lead { reign, is_copy } => {
                 self.refused.get_or_insert_default();
                 // The log may have lost entries, and any of those may have been a cancel.
-                if std::mem::replace(&mut self.reign, reign) != reign || is_copy {
-                    self.end_every_order(Ending::Restored);
+                let is_short = std::mem::replace(&mut self.reign, reign) != reign || is_copy;
+                if is_short || !self.has_live_orders() {
+                    self.end_doubt(!is_short);
                 }
             }
+            Command::Verdict { is_whole } => self.end_doubt(is_whole),
             Command::Frozen => self.end_every_order(Ending::Frozen),
             Command::Configure(settings) => self.configure(settings),
             Command::ChangeRules(change) => self.change_rules(change),
@@ -228,10 +236,14 @@ impl Engine {
             }
         }
         if accepting {
-            let paused = self.flows.iter().filter(|(_, flow)| flow.paused.is_some());
-            for pair in paused.map(|(pair, _)| *pair).collect::<Vec<_>>() {
-                self.resume(pair);
-            }
+            self.resume_markets();
+        }
+    }
+
+    fn resume_markets(&mut self) {
+        let paused = self.flows.iter().filter(|(_, flow)| flow.paused.is_some());
+        for pair in paused.map(|(pair, _)| *pair).collect::<Vec<_>>() {
+            self.resume(pair);
         }
     }
 

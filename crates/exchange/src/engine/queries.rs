@@ -112,7 +112,7 @@ impl Engine {
     pub fn is_news(&self, status: &OperatorStatus) -> bool {
         status.height > self.height
             || status.fee != self.fee
-            || status.accepting && self.is_paused()
+            || status.accepting && self.is_paused() && !self.is_in_doubt()
     }
 
     /// The number of the trader's latest sweep.

@@ -7,13 +7,15 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use crate::anchor::Anchor;
+use crate::anchor::{Anchor, Findings};
 use crate::engine::Command;
 use crate::machine::Shared;
 use crate::operator::Operator;
 use crate::task::Input;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// For how long a silent gateway may hold up matching after a start.
+const SILENCE_MAX: Duration = Duration::from_secs(15);
 /// A sweep takes small steps, as orders wait behind each, here and at the operator.
 const SWEEP_NOTES: usize = 100;
 const STEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -23,14 +25,50 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 pub async fn run(
     shared: Arc<Shared>,
     operator: Operator,
-    anchor: Anchor,
+    (anchor, findings): (Anchor, Option<Findings>),
     inputs: mpsc::Sender<Input>,
 ) {
+    let keep_marks = async {
+        if let Some(findings) = findings.filter(|_| shared.state.lock().engine.is_in_doubt()) {
+            end_doubt(&shared, &operator, &anchor, findings, &inputs).await;
+        }
+        anchor.keep_up().await
+    };
     tokio::select! {
-        never = anchor.keep_up(|| shared.state.lock().engine.now()) => match never {},
+        never = keep_marks => match never {},
         never = follow_status(&shared, &operator, &inputs) => match never {},
         never = sweep(&shared, &operator, &inputs) => match never {},
         () = inputs.closed() => {}
+    }
+}
+
+async fn end_doubt(
+    shared: &Shared,
+    operator: &Operator,
+    anchor: &Anchor,
+    mut findings: Findings,
+    inputs: &mpsc::Sender<Input>,
+) {
+    tracing::warn!("a gateway is silent, so nothing matches until the log is known to be whole");
+    let patience = async {
+        // Until then nothing could fill anyway.
+        let fee = *shared.fee.lock();
+        while !operator.status(fee, 0).await.is_some_and(|status| status.accepting) {
+            sleep(STATUS_INTERVAL).await;
+        }
+        sleep(SILENCE_MAX).await
+    };
+    tokio::select! {
+        () = anchor.complete(&mut findings) => {}
+        () = patience => {}
+    }
+    let is_whole = findings.is_whole_without_the_silent();
+    if !is_whole {
+        tracing::warn!("the log may lack cancels, so every order ends");
+    }
+    let _ = inputs.send(Input::Command(Command::Verdict { is_whole })).await;
+    while shared.state.lock().engine.is_in_doubt() {
+        sleep(STATUS_INTERVAL).await;
     }
 }
 

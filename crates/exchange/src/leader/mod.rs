@@ -22,7 +22,7 @@ use veil_replication::Replica;
 #[cfg(test)]
 pub use self::early_fills::EarlyFills;
 use self::proposer::Proposer;
-use crate::anchor::Anchor;
+use crate::anchor::{Anchor, Findings};
 use crate::engine::Command;
 use crate::legacy::OldBook;
 use crate::machine::{Applied, Entry, Shared};
@@ -85,13 +85,6 @@ impl Member {
         timeout(ORIGINALS_PATIENCE, originals.take(majority).count()).await == Ok(majority)
     }
 
-    /// Only a stop of the whole group can have been that.
-    async fn has_gone_back(&self) -> bool {
-        let now = self.shared.state.lock().engine.now();
-        let has_served = self.shared.witness.lock().has_applied_new();
-        !has_served && self.anchor.is_past(now).await
-    }
-
     async fn mark_once_trusted(&self) -> Result<(), Error> {
         while self.may_lack_cancels() {
             sleep(POLL).await;
@@ -132,7 +125,12 @@ impl Member {
         // engine then knows all the matches that those have made.
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
         let reign = self.replica.reign();
-        let is_copy = self.has_gone_back().await
+        // Only after a stop of the whole group can it have gone back to a snapshot.
+        let is_start = !self.shared.witness.lock().has_applied_new();
+        let must_ask = is_start || self.shared.state.lock().engine.is_in_doubt();
+        let findings = if must_ask { Some(self.anchor.ask_all().await) } else { None };
+        let is_whole = findings.as_ref().and_then(Findings::is_whole);
+        let is_copy = is_whole == Some(false)
             || (self.may_lack_cancels() && !self.most_are_originals().await);
         if is_copy {
             tracing::warn!(
@@ -144,10 +142,13 @@ impl Member {
         if is_copy || self.shared.state.lock().engine.settings().is_none() {
             commands.extend(self.lost_rules(saved).await);
         }
+        if is_whole == Some(true) {
+            commands.push(Command::Verdict { is_whole: true });
+        }
         let (wall_ms, at) = (proposer::wall_ms(), Instant::now());
         let first = match self.shared.witness.lock().time(at) {
-            Some(now) => Entry::Timed { now, wall_ms, commands },
-            None => Entry::Commands { wall_ms, commands },
+            Some(now) if !is_start => Entry::Timed { now, wall_ms, commands },
+            now => Entry::Start { run: rand::random(), now, wall_ms, commands },
         };
         let mut clock = Stopwatch { ms: 0, at };
         for entry in self.old_book.entries()?.iter().chain([&first]) {
@@ -166,16 +167,18 @@ impl Member {
                 return Ok(());
             }
         }
+        // So that no cancel of this run comes before its first mark.
+        if let Some(findings) = &findings {
+            self.anchor.tell_heard(findings).await;
+        }
         let (inputs, queue) = mpsc::channel(INPUTS_QUEUED);
         let (ahead, first) = mpsc::channel(AHEAD_QUEUED);
         let proposer = Proposer::new(&self.replica, &self.shared, &self.operator, term, clock);
         self.lead.send_replace(Some(Lead { term, inputs: inputs.clone(), ahead }));
         // They wait for the engine's lock, which the proposer's thread must not do for them.
         let (shared, operator) = (self.shared.clone(), self.operator.clone());
-        let chores = veil_host::thread(
-            "chores",
-            chores::run(shared, operator, self.anchor.clone(), inputs),
-        )?;
+        let chores = chores::run(shared, operator, (self.anchor.clone(), findings), inputs);
+        let chores = veil_host::thread("chores", chores)?;
         tokio::select! {
             () = proposer.run([first, queue]) => Ok(()),
             ended = chores => Ok(ended?),

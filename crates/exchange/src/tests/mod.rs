@@ -12,6 +12,7 @@ mod refusals;
 mod replacing;
 mod repricing;
 mod rules;
+mod runs;
 mod sweeps;
 
 use std::collections::{HashMap, HashSet, VecDeque};

@@ -193,6 +193,20 @@ mod tests {
         assert!(sign(&next).links.iter().all(|link| is_revoked(link.key)));
     }
 
+    /// `later_quotes_can_be_spotted.md`
+    #[test]
+    #[should_panic(expected = "an earlier quote names the note")]
+    fn an_exchange_that_saw_one_quote_cannot_spot_the_second_fill_of_the_next() {
+        let (mut operator, seed) = (Operator::new(), seed(1));
+        let (note, rollup) = (operator.deposit(&seed, 1000, &[(1, 20)]), &operator.rollup);
+        let is_spotted = |mark| {
+            let sign = || sign_links(&seed, rollup, &note, sale(), (3, mark)).unwrap().0;
+            sign().nullifier(1).unwrap() == sign().nullifier(1).unwrap()
+        };
+        assert!(!is_spotted(Mark::Order));
+        assert!(!is_spotted(Mark::Quote), "an earlier quote names the note");
+    }
+
     #[test]
     fn an_exit_revokes_every_key_of_a_chain_whichever_side_of_the_upgrade_it_was_signed_on() {
         const LINKS: usize = 3;

@@ -78,12 +78,14 @@ impl Judge {
 }
 
 impl Trust {
-    /// [`Identity::adopt`] for all of this process's anonymous calls to URLs that name `authority`.
-    pub fn heed(self, authority: AuthorityKey) {
+    /// [`Identity::adopt`] for all of this process's anonymous calls to URLs that name any of `authorities`.
+    pub fn heed(&self, authorities: impl Iterator<Item = [u8; 32]>) {
         let mut heeded = HEEDED.lock();
-        if heeded.get(&authority.0).is_none_or(|known| known.revision < self.revision) {
-            heeded.insert(authority.0, self);
-            HEEDINGS.fetch_add(1, SeqCst);
+        for authority in authorities {
+            if heeded.get(&authority).is_none_or(|known| known.revision < self.revision) {
+                heeded.insert(authority, self.clone());
+                HEEDINGS.fetch_add(1, SeqCst);
+            }
         }
     }
 

@@ -213,8 +213,10 @@ impl LedgerClient {
         let reply = client.call(|mut stub| async move { stub.get_status(request).await });
         let status = LedgerStatus::from_reply(&reply.await?)?;
         // So no client that reads the ledger goes on calling a node whose certificate it has revoked.
-        let trust = trust_in(&status.charter);
-        self.replicas.urls().iter().for_each(|url| trust.clone().heed(url.authority()));
+        // Its other URLs may name an earlier or later authority than those of the ledger.
+        let urls = self.replicas.urls();
+        let named = urls.iter().map(|url| url.authority().to_bytes());
+        trust_in(&status.charter).heed(named.chain(status.charter.authorities.iter().copied()));
         Ok(status)
     }
 

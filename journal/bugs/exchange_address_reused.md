@@ -8,7 +8,9 @@ Found by a model, testing the released code on real processes.
 
 **Fix.** An order's exchange is known by its id, and a wallet signs in there or says that it cannot. Where no id is known, the exchange that has most of the given URLs is meant, and a tie is an error.
 
-**Tests.** `tests/repro/exchange_address_reused.py`.
+A model later found that the new exchange still won while the first had no leader. Now any member that greets for another exchange within a second makes that an error too.
+
+**Tests.** `tests/repro/exchange_address_reused.py` and `reused_address_without_leader.py`.
 
 **Cost.** A list that is mostly out of date can add a second to a sign-in.
 

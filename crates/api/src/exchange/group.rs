@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -118,7 +119,16 @@ impl Group {
         if expected.is_some() || own == 0 || own > others.len() {
             return Ok(found);
         }
-        match timeout(RIVAL_PATIENCE, Self::first_at(&others, None)).await {
+        let first = found.0.exchange();
+        let is_rivals = move |url: NodeUrl| async move {
+            let greeting = timeout(RIVAL_PATIENCE, greeting_at(url)).await;
+            greeting.is_ok_and(|it| it.is_ok_and(|it| it.exchange != first))
+        };
+        let (rival, greeted) = tokio::join!(
+            timeout(RIVAL_PATIENCE, Self::first_at(&others, None)),
+            join_all(Vec::from_iter(others.iter().cloned().map(is_rivals)))
+        );
+        match rival {
             Ok(Ok(rival)) if rival.0.exchange != found.0.exchange => {
                 let rivals = others.iter().filter(|it| !rival.0.strangers.contains(it)).count();
                 match rivals.cmp(&own) {
@@ -129,6 +139,9 @@ impl Group {
                     )),
                 }
             }
+            _ if greeted.contains(&true) => Err(unreachable(
+                "its addresses lead to two exchanges, and one has no leader; get the cluster's present ones",
+            )),
             _ => Ok(found),
         }
     }
@@ -285,9 +298,12 @@ impl Member {
 
 /// Whether the member at `url` is one of `exchange`, and says that its disk is no copy.
 pub async fn is_original(url: NodeUrl, exchange: ExchangeId) -> bool {
-    let Ok(member) = Member::new(url) else { return false };
-    let greeting = greeting(member.stub, member.binding).await;
-    greeting.is_ok_and(|it| it.exchange == exchange && it.group.is_original)
+    greeting_at(url).await.is_ok_and(|it| it.exchange == exchange && it.group.is_original)
+}
+
+async fn greeting_at(url: NodeUrl) -> Result<Greeting, ExchangeError> {
+    let member = Member::new(url)?;
+    greeting(member.stub, member.binding).await
 }
 
 async fn greeting(mut stub: Stub, binding: LaterBinding) -> Result<Greeting, ExchangeError> {

@@ -40,12 +40,13 @@ use tokio_util::sync::CancellationToken;
 use veil_api::exchange::ExchangeId;
 use veil_api::exchange::proto::Group;
 use veil_api::gateways::Gateways;
+use veil_api::ledger::LedgerClient;
 use veil_disk::DataKey;
 use veil_monitor::Monitor;
 use veil_node::{Custody, serve_beside};
 use veil_protocol::hash_of;
 use veil_replication::{Need, Replica};
-use veil_rpc::{Clients, keyfile};
+use veil_rpc::{Clients, NodeUrl, keyfile};
 
 use crate::anchor::Anchor;
 pub use crate::config::{Config, Error};
@@ -69,7 +70,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     monitor.watch_disks([replication.data_dir.clone()]);
     let gateways = Gateways::connect(&config.gateways)?;
-    let (operator, asking) = Operator::new(&genesis, gateways.clone(), custody.ledger_tips());
+    let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
+    let authority = config.ledgers.first().map(NodeUrl::authority);
+    let (operator, asking) = Operator::new(&genesis, gateways, custody.ledger_tips(), authority);
 
     let oldest_key = keyfile::read_oldest(&config.data_key)?;
     let id = ExchangeId(hash_of("veil/exchange", &*oldest_key));
@@ -107,7 +110,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         replica: replica.clone(),
         identity: config.identity.clone(),
         shared: shared.clone(),
-        operator,
+        operator: operator.clone(),
         old_book: OldBook::new(config.data_dir.clone(), shared.clone()),
         lead,
         anchor,
@@ -120,7 +123,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let _stop_on_return = stop.clone().drop_guard();
     let leading = stop.clone().run_until_cancelled_owned(member.run(saved_rules.clone()));
     let leading = veil_host::thread("leader", leading)?;
-    let reaches_gateway = || async { gateways.any().status().await.is_ok() };
+    let reaches_ledger = || async { ledger.status().await.is_ok() };
     // Until a leader has served, the log may be from a backup, and the file newer.
     let rules_in_force = || {
         let has_served = shared.witness.lock().has_applied_new();
@@ -131,7 +134,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             failure = replica.failed() => Err(failure.into()),
             ended = leading => ended.map_err(Error::Io).and_then(|it| it.map_or(Ok(()), Err)),
             never = describe_group(described, replica.members(), &shared, found) => match never {},
-            never = replica.watch_link(Need::Gateway, reaches_gateway) => match never {},
+            never = replica.watch_link(Need::Gateway, || operator.is_in_reach()) => match never {},
+            never = replica.watch_link(Need::Ledger, reaches_ledger) => match never {},
             never = saved_rules.follow(rules_path, rules_in_force) => match never {},
             never = old_keys::erase(key, &replica, genesis.block_time()) => match never {},
             () = asking => Ok(()),

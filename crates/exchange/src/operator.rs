@@ -1,6 +1,7 @@
 //! All that an exchange asks of the operator, through a gateway, as any wallet could.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -11,6 +12,7 @@ use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateways::Gateways;
 use veil_node::LedgerTip;
 use veil_protocol::{Breach, Charter, Fee, Genesis, Height, Note, Refusal, Unavailable};
+use veil_rpc::AuthorityKey;
 
 use crate::engine::{BOOK_WEIGHT_MAX, OperatorStatus, Settings};
 
@@ -25,6 +27,10 @@ type Question = (Note, oneshot::Sender<bool>);
 pub struct Operator {
     pub gateways: Gateways,
     ledger: watch::Receiver<Option<LedgerTip>>,
+    /// The latest of a charter that this member, or the log, has gone by.
+    revision: Arc<AtomicU64>,
+    /// That of the ledger's URLs.
+    authority: Option<AuthorityKey>,
     /// Of the tokens at genesis.
     decimals: Arc<[u8]>,
     block_time: Duration,
@@ -38,6 +44,7 @@ impl Operator {
         genesis: &Genesis,
         gateways: Gateways,
         ledger: watch::Receiver<Option<LedgerTip>>,
+        authority: Option<AuthorityKey>,
     ) -> (Self, impl Future<Output = ()>) {
         let (questions, asked) = mpsc::unbounded_channel();
         let decimals = genesis.tokens.iter().map(|token| token.decimals).collect();
@@ -45,6 +52,8 @@ impl Operator {
             Self {
                 gateways: gateways.clone(),
                 ledger,
+                revision: Arc::default(),
+                authority,
                 decimals,
                 block_time: genesis.block_time(),
                 questions,
@@ -61,8 +70,20 @@ impl Operator {
         async { answer.await.ok()?.ok() }
     }
 
+    /// A member that has lost the ledger has an old one, and so has a ledger that is on a backup.
     fn charter(&self) -> Option<Arc<Charter>> {
-        self.ledger.borrow().as_ref().map(|tip| tip.status.charter.clone())
+        let charter = self.ledger.borrow().as_ref().map(|tip| tip.status.charter.clone());
+        charter.filter(|it| self.raise_revision(it.revision) == it.revision)
+    }
+
+    /// Ignores any earlier charter from now on. Returns the latest revision that it knows of.
+    pub fn raise_revision(&self, revision: u64) -> u64 {
+        self.revision.fetch_max(revision, SeqCst).max(revision)
+    }
+
+    /// Whether a gateway would pass a match on.
+    pub async fn is_in_reach(&self) -> bool {
+        self.gateways.any().status().await.is_ok_and(|status| status.waiting_for.is_none())
     }
 
     /// They stay as they were `logged` until the ledger has answered.
@@ -70,7 +91,15 @@ impl Operator {
         let charter = self.charter();
         let listed = charter.iter().flat_map(|it| &it.listed).map(|token| token.decimals);
         let decimals = self.decimals.iter().copied().chain(listed).collect();
-        let first_authority = charter.as_ref().and_then(|it| it.authorities.last().copied());
+        // It is named before any rotation, as a trader with later URLs could not tell it from those.
+        let first_authority = charter.as_ref().and_then(|it| {
+            let unrotated = self.authority.map(AuthorityKey::to_bytes);
+            it.authorities
+                .last()
+                .copied()
+                .or(logged.and_then(|it| it.first_authority))
+                .or(unrotated)
+        });
         let known = Settings { decimals, first_authority, room: BOOK_WEIGHT_MAX };
         logged.filter(|_| charter.is_none()).cloned().unwrap_or(known)
     }
@@ -116,7 +145,7 @@ impl Operator {
     pub async fn status(&self, known: Fee, reached: Height) -> Option<OperatorStatus> {
         let status = timeout(PATIENCE, self.gateways.any().status()).await.ok()?.ok()?;
         let height = status.height.min(self.greatest_height()).max(reached);
-        let accepting = status.refusing.is_none();
+        let accepting = status.refusing.is_none() && status.waiting_for.is_none();
         let fee = self.charter().map_or(known, |it| it.fee_at(height));
         status.leader.then_some(OperatorStatus { height, accepting, fee })
     }

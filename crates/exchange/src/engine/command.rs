@@ -155,6 +155,8 @@ pub enum Command {
     Verdict {
         is_whole: bool,
     },
+    /// That of the charter from which later commands take the fee and the settings.
+    Revision(u64),
 }
 
 /// What keeps a step from taking effect too late.

@@ -95,6 +95,7 @@ impl From<EngineV3> for Engine {
             forgeries,
             reign,
             runs,
+            revision: 0,
             settings,
             rules,
             legacy_disconnects,

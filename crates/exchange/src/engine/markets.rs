@@ -11,11 +11,13 @@ impl Engine {
         self.settings.as_ref()
     }
 
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
     pub fn rules(&self, market: Market) -> Option<Rules> {
-        let decimals = &self.settings.as_ref()?.decimals;
-        let of =
-            |asset: veil_protocol::Asset| decimals.get(usize::from(asset.0)).map_or(0, |it| *it);
-        let usual = || Rules::usual(market, [market.base, market.quote].map(of));
+        let settings = self.settings.as_ref()?;
+        let usual = || Rules::usual(market, decimals_of(settings, market));
         Some(self.rules.get(&Pair::of(market)).copied().unwrap_or_else(usual))
     }
 
@@ -29,6 +31,14 @@ impl Engine {
     }
 
     pub(super) fn configure(&mut self, settings: Settings) {
+        // Rules may be set before their token is known. Entries up to version 3 left them so.
+        for rules in self.all_rules().into_iter().filter(|_| self.refused.is_some()) {
+            let (pair, decimals) = (Pair::of(rules.market), decimals_of(&settings, rules.market));
+            if decimals != rules.decimals {
+                self.rules.insert(pair, Rules { decimals, ..rules });
+                self.effects.markets.push(pair);
+            }
+        }
         self.settings = Some(settings);
         // The upgrade has closed their streams.
         for trader in std::mem::take(&mut self.legacy_disconnects).keys() {
@@ -59,4 +69,9 @@ impl Engine {
             self.book[serial].stop = Some(Ending::BelowLeast);
         }
     }
+}
+
+fn decimals_of(settings: &Settings, market: Market) -> [u8; 2] {
+    let known = &settings.decimals;
+    [market.base, market.quote].map(|asset| known.get(usize::from(asset.0)).map_or(0, |it| *it))
 }

@@ -86,6 +86,8 @@ pub struct Engine {
     /// That of the last leader.
     reign: u64,
     runs: Runs,
+    /// The latest of the chain's charter that a leader has gone by.
+    revision: u64,
     settings: Option<Settings>,
     /// Only those that the operator has set.
     rules: Map<Pair, Rules>,
@@ -118,6 +120,7 @@ impl Engine {
             forgeries: Map::default(),
             reign: 0,
             runs: Runs::default(),
+            revision: 0,
             settings: None,
             rules: Map::default(),
             legacy_disconnects: Map::default(),
@@ -196,6 +199,7 @@ impl Engine {
                 }
             }
             Command::Verdict { is_whole } => self.end_doubt(is_whole),
+            Command::Revision(revision) => self.revision = self.revision.max(revision),
             Command::Frozen => self.end_every_order(Ending::Frozen),
             Command::Configure(settings) => self.configure(settings),
             Command::ChangeRules(change) => self.change_rules(change),

@@ -84,14 +84,18 @@ async fn follow_status(
         reached = reached.max(shared.state.lock().engine.height());
         let status = operator.status(fee, reached).await;
         reached = status.map_or(reached, |status| status.height);
+        let logged = shared.state.lock().engine.settings().cloned();
+        let settings = operator.settings(logged.as_ref());
+        let revision = operator.raise_revision(0);
+        if revision > shared.state.lock().engine.revision() {
+            let _ = inputs.send(Input::Command(Command::Revision(revision))).await;
+        }
         if let Some(status) = status.filter(|status| shared.state.lock().engine.is_news(status)) {
             let _ = inputs.send(Input::Command(Command::Status(status))).await;
         }
         if operator.is_frozen() && shared.state.lock().engine.has_live_orders() {
             let _ = inputs.send(Input::Command(Command::Frozen)).await;
         }
-        let logged = shared.state.lock().engine.settings().cloned();
-        let settings = operator.settings(logged.as_ref());
         if Some(&settings) != logged.as_ref() {
             let _ = inputs.send(Input::Command(Command::Configure(settings))).await;
         }

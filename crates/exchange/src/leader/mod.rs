@@ -123,7 +123,9 @@ impl Member {
     async fn lead(&self, term: u64, saved: &SavedRules) -> Result<(), Error> {
         // The last of these comes after every entry of an earlier attempt in this term, so the
         // engine then knows all the matches that those have made.
+        self.operator.raise_revision(self.shared.state.lock().engine.revision());
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
+        let revision = Command::Revision(self.operator.raise_revision(0));
         let reign = self.replica.reign();
         // Only after a stop of the whole group can it have gone back to a snapshot.
         let is_start = !self.shared.witness.lock().has_applied_new();
@@ -137,7 +139,8 @@ impl Member {
                 "the data directory is a copy that may lack cancels, so every order ends"
             );
         }
-        let mut commands = vec![Command::Lead { reign, is_copy }, Command::Configure(settings)];
+        let mut commands =
+            vec![Command::Lead { reign, is_copy }, revision, Command::Configure(settings)];
         // In the same entry, as the next leader will not find the log new.
         if is_copy || self.shared.state.lock().engine.settings().is_none() {
             commands.extend(self.lost_rules(saved).await);

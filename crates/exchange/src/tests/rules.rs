@@ -134,3 +134,15 @@ fn orders_that_never_trade_cannot_keep_another_trader_off_the_book() {
     let honest = world.sign(20, sell(100, 10), 8);
     assert!(world.hand_in(20, honest).is_ok(), "a trader with no order is kept out");
 }
+
+#[test]
+fn rules_that_were_set_before_their_token_was_known_get_its_decimals() {
+    let mut world = World::new();
+    world.apply(Command::Lead { reign: 0, is_copy: false }).unwrap();
+    world.configure(&[], usize::MAX);
+    world.apply(Command::ChangeRules(RuleChange { halted: Some(true), ..NO_CHANGE })).unwrap();
+    world.configure(&DECIMALS, usize::MAX);
+    let rules = world.engine.rules(MARKET).unwrap();
+    let decimals = [MARKET.base, MARKET.quote].map(|asset| DECIMALS[usize::from(asset.0)]);
+    assert_eq!((rules.decimals, rules.halted), (decimals, true));
+}

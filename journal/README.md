@@ -35,7 +35,8 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
   The cluster test of a stolen prover certificate passes without its fix, which only unit tests guard.
 - The signature scheme has had two readings by models. Its 100 proven bits rest on a recent theorem, with about a bit to spare ([proven-security](proven-security.md)).
 - The tree has grown from 108,000 lines to 135,000, and `docs/spec` has 24,000 words against a budget of 15,000 ([one-home](one-home.md)).
-- `cargo install` and the archive were last tried at 6178051. The systemd units have never been run, and security advisories have not been checked.
+- The last long run was on a starved machine, which refused 30% of its trades, and was before the last fixes ([reference-run](reference-run.md)).
+- `cargo install` and the archive were last tried at 50d2b1c. The systemd units have never been run, and security advisories have not been checked.
 - `veil cluster status` blames a missing key when a trader runs it with only `cluster.toml`.
 
 ## Protocol and proofs
@@ -170,4 +171,5 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [changed-tests-review](changed-tests-review.md) | The tests that changed after 0.3.0 |
 | [changed-fault-tests](changed-fault-tests.md) | The tests that changed after 6fc3a2e |
 | [independent-check](independent-check.md) | Every promise, from outside, while nodes fail |
+| [reference-run](reference-run.md) | Thirty minutes of the reference traffic with faults, on a starved machine |
 | [promises-checked](promises-checked.md) | Which promises were tried on real processes after beddc04, and which were not |

@@ -34,7 +34,7 @@ A fault came every two minutes:
 | Traders whose phrases gave their exact balances | 10,000 of 10,000 |
 | `veil audit`, from genesis | Valid: 179 blocks, 111 batches, 202,271 actions, and no bond burned |
 | A killed node was ready again | Within 8 s of its start |
-| `veil-faults check` | 11 checks kept, 21 not observed, and `HealthyTradesPass` broken |
+| `veil-faults check` | 12 checks kept, 20 not observed, and `HealthyTradesPass` broken |
 
 | Refused | Because | When |
 |---|---|---|
@@ -50,5 +50,5 @@ The checker counts a cluster as healthy between faults, and 48,315 refusals fell
 - **The highest rate of one machine.** It settled 109 trades a second. Thirty-two idle cores should prove over ten times that.
 - **That a healthy cluster takes every trade.** That needs a run on an idle machine.
 - **The release itself.** The fixes after 4594b78 were not in it.
-- **Exchanges, wallet commands and daemons.** The traffic is direct swaps. The 21 checks that saw nothing need those, or the fault harness.
+- **Exchanges, wallet commands and daemons.** The traffic is direct swaps. The 20 checks that saw nothing need those, or the fault harness.
 - **A set that is larger than memory, or lost disks and cut links.** The derived files were in memory, and the faults were only those above.

@@ -101,12 +101,12 @@ class Sealed:
             + item_list([uint(n, 64) for n in inputs])
             + item_list([s.encoded() for s in swaps])
         )
-        return encode(
-            [
-                (1, body),
-                (2, receipt_key.sign(tagged("veil/endorsement", self.chain, outline)).signature),
-            ]
+        sealed = hashed("veil/sealed-batch", self.chain, uint(len(body), 32), body)
+        signed = (
+            tagged("veil/endorsement", self.chain, outline),
+            tagged("veil/sealed-batch", sealed),
         )
+        return encode([(1, body), (2, b"".join(receipt_key.sign(it).signature for it in signed))])
 
 
 def paired(batches, receipt_key):

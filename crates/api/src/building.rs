@@ -5,7 +5,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tonic::transport::Channel;
-use veil_protocol::{Action, BatchOutline, Encoded, Format, InboxEntry, Rules, Signature};
+use veil_protocol::{
+    Action, BatchOutline, ChainId, Charter, Encoded, Format, InboxEntry, Rules, Signature,
+    SigningKey, hash_of,
+};
 use veil_rpc::{Identity, NodeUrl};
 
 pub use crate::generated::building as proto;
@@ -23,6 +26,7 @@ pub const LANES: u64 = 2;
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 /// A builder judges its source by the time between two pieces.
 const PIECE_BYTES: usize = 32 << 10;
+const SEAL_DOMAIN: &str = "veil/sealed-batch";
 
 /// What the builder at `url` says of itself, if it answers soon. `identity` must have the admin role.
 pub async fn status_of(url: &NodeUrl, identity: &Identity) -> Option<proto::BuilderStatus> {
@@ -60,16 +64,39 @@ pub struct Endorsed {
     pub batch: Bytes,
     /// The receipt key's signature on its outline.
     pub endorsement: Signature,
+    /// The same key's on all of its bytes, most of which the outline does not cover.
+    pub seal: Signature,
 }
 
 impl Endorsed {
+    /// `receipt_key` must be the one for the height in `outline`, which is that of `batch`.
+    pub fn new(
+        batch: Bytes,
+        outline: &BatchOutline,
+        chain: &ChainId,
+        receipt_key: &SigningKey,
+    ) -> Self {
+        let seal = receipt_key.sign(SEAL_DOMAIN, &sealed(chain, &batch));
+        Self { batch, endorsement: outline.endorse(chain, receipt_key), seal }
+    }
+
+    /// Whether it is just as a sequencer sent it, whichever builders have passed it on.
+    pub fn is_genuine(&self, charter: &Charter) -> bool {
+        SealedBatch::outline_of(&self.batch).is_ok_and(|outline| {
+            let (key, sealed) =
+                (charter.receipt_key_at(outline.height), sealed(charter.chain(), &self.batch));
+            outline.is_endorsed(charter, &self.endorsement)
+                && key.has_signed(SEAL_DOMAIN, &sealed, &self.seal)
+        })
+    }
+
     /// All of batch `number` that the maker of `request` lacks.
     pub fn pieces(
         self,
         number: u64,
         request: &proto::FollowRequest,
     ) -> impl Iterator<Item = proto::Piece> + use<> {
-        let Self { batch, endorsement } = self;
+        let Self { batch, endorsement, seal } = self;
         let held = batch.get(..request.held_bytes as usize).filter(|held| {
             number == request.from
                 && held.len() < batch.len()
@@ -79,7 +106,8 @@ impl Endorsed {
         std::iter::from_fn(move || {
             let offset = (batch.len() - rest.len()) as u64;
             let bytes = rest.split_to(rest.len().min(PIECE_BYTES));
-            let endorsement = rest.is_empty().then(|| veil_chain::encode(&endorsement).into());
+            let endorsement =
+                rest.is_empty().then(|| veil_chain::encode(&(endorsement, seal)).into());
             (!bytes.is_empty()).then_some(proto::Piece { bytes, endorsement, offset })
         })
     }
@@ -92,8 +120,12 @@ impl proto::FollowRequest {
     }
 }
 
+fn sealed(chain: &ChainId, batch: &[u8]) -> [u8; 32] {
+    hash_of(SEAL_DOMAIN, &(chain, batch))
+}
+
 fn hash_of_start(held: &[u8]) -> Bytes {
-    veil_protocol::hash_of("veil/start-of-batch", &held).to_vec().into()
+    hash_of("veil/start-of-batch", &held).to_vec().into()
 }
 
 impl Encoded for SealedBatch {

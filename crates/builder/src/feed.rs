@@ -230,10 +230,11 @@ impl Lane {
             return Err(Status::not_found("the sequencer no longer has the batch"));
         }
         // One that the ledger would refuse must not be kept, as it would hold up every later batch.
-        let endorsement = borsh::from_slice(&endorsement)?;
-        let holds = |tip: &LedgerTip| outline.is_endorsed(&tip.status.charter, &endorsement);
-        if !self.sources.statuses.borrow().as_ref().is_some_and(holds) {
-            return Err(Status::unavailable("the sequencer lacks the batch's receipt key"));
+        let (endorsement, seal) = borsh::from_slice(&endorsement)?;
+        let batch = Endorsed { batch: batch.into(), endorsement, seal };
+        let tip = self.sources.statuses.borrow().clone();
+        if !tip.is_some_and(|tip| batch.is_genuine(&tip.status.charter)) {
+            return Err(Status::unavailable("the batch is not as its receipt key signed it"));
         }
         let is_fenced = |tip: &LedgerTip| {
             let last = &tip.status.finalized.rollup;
@@ -243,7 +244,7 @@ impl Lane {
             return Err(Status::unavailable("the source's batches have been given up"));
         }
         self.following = Some(following);
-        Ok((outline, Endorsed { batch: batch.into(), endorsement }))
+        Ok((outline, batch))
     }
 
     async fn follow(&self, source: Source, from: u64) -> Result<Following, Status> {

@@ -51,7 +51,7 @@ impl Intake {
                     fetched.recv().await
                 }
             };
-            let Some(Endorsed { batch, endorsement }) = batch else { break };
+            let Some(Endorsed { batch, endorsement, .. }) = batch else { break };
             self.pipeline.batch_started(number);
             self.pipeline.batch_endorsed(number, endorsement);
             let _ = executed.send(self.pool.install(|| execute(&batch))?).await;
@@ -77,7 +77,7 @@ mod tests {
     use tokio::sync::watch;
     use tokio_util::sync::CancellationToken;
     use veil_node::LedgerTip;
-    use veil_protocol::{BatchOutline, Witness};
+    use veil_protocol::{BatchOutline, Charter, Witness};
     use veil_rpc::Role;
     use veil_sample::{Mix, Sample};
     use veil_settlement::{ProofCheck, Setup};
@@ -95,8 +95,24 @@ mod tests {
             inputs: Vec::new(),
             actions: actions.clone(),
         };
-        let endorsement = chain::endorse(&statement.rules.chain, &statement.batch);
-        Endorsed { batch: batch.encode().into(), endorsement }
+        Endorsed::new(
+            batch.encode().into(),
+            &batch.outline,
+            &chain::genesis().rules().chain,
+            &chain::key("receipts"),
+        )
+    }
+
+    #[test]
+    fn a_batch_with_any_byte_changed_on_its_way_is_not_genuine() {
+        let charter = Charter::at_genesis(&chain::genesis());
+        let sent = fetched(&Sample::new(1, 0, 100).unwrap().batch(Mix::swaps(1)).unwrap());
+        assert!(sent.is_genuine(&charter));
+        for at in 0..sent.batch.len() {
+            let mut batch = sent.batch.to_vec();
+            batch[at] ^= 1;
+            assert!(!Endorsed { batch: batch.into(), ..sent }.is_genuine(&charter), "byte {at}");
+        }
     }
 
     #[tokio::test(flavor = "multi_thread")]

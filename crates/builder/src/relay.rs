@@ -84,7 +84,9 @@ mod tests {
     fn it_passes_on_only_the_latest_batches_of_this_run_and_this_rebuild() {
         let relay = Relay::new(2);
         let endorsement = borsh::from_slice(&[0; 64]).unwrap();
-        let add = |number: u8| relay.add(Endorsed { batch: vec![number].into(), endorsement });
+        let add = |number: u8| {
+            relay.add(Endorsed { batch: vec![number].into(), endorsement, seal: endorsement })
+        };
         let follow = |from, rebuilt_at| relay.follow(FollowRequest::new(from, rebuilt_at, &[]));
         // `None` while it waits, and `Some(None)` once it has failed.
         let next = |pieces: &mut BoxStream<Result<Piece, Status>>| {
@@ -107,7 +109,7 @@ mod tests {
     fn a_batch_is_resumed_only_after_the_very_bytes_that_it_starts_with() {
         let relay = Relay::new(1);
         let endorsement = borsh::from_slice(&[0; 64]).unwrap();
-        relay.add(Endorsed { batch: "abcd".into(), endorsement });
+        relay.add(Endorsed { batch: "abcd".into(), endorsement, seal: endorsement });
         let first_piece = |held: &str| {
             let mut pieces = relay.follow(FollowRequest::new(0, 0, held.as_bytes()));
             let piece = pieces.next().now_or_never().flatten().unwrap().unwrap();

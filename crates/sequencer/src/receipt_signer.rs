@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
+use veil_api::building::{Endorsed, SealedBatch};
 use veil_api::guide::Leaves;
 use veil_node::{LedgerTip, SigningKeys};
-use veil_protocol::{
-    BatchOutline, Charter, PostedAction, Promise, PublicKey, Receipt, Signature, SigningKey,
-};
+use veil_protocol::{Charter, PostedAction, Promise, PublicKey, Receipt, SigningKey};
 
 use crate::core::Summary;
 use crate::ordering::Placement;
@@ -41,9 +40,11 @@ impl ReceiptSigner {
         }
     }
 
-    pub fn endorse(&self, batch: &BatchOutline) -> Signature {
-        let charter = self.charter();
-        batch.endorse(charter.chain(), &self.key(&charter.receipt_key_at(batch.height)))
+    /// Takes an encoded [`SealedBatch`].
+    pub fn endorse(&self, batch: Vec<u8>) -> std::io::Result<Endorsed> {
+        let (charter, outline) = (self.charter(), SealedBatch::outline_of(&batch)?);
+        let key = self.key(&charter.receipt_key_at(outline.height));
+        Ok(Endorsed::new(batch.into(), &outline, charter.chain(), &key))
     }
 
     pub fn attest(&self, leaves: Leaves) -> Leaves {

@@ -7,11 +7,11 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
+use veil_api::building::LANES;
 use veil_api::building::proto::feed_server::{Feed, FeedServer};
 use veil_api::building::proto::{
     BuilderList, BuilderReport, FollowRequest, Nothing, Piece, ReportReply,
 };
-use veil_api::building::{Endorsed, LANES, SealedBatch};
 use veil_protocol::hash_of;
 use veil_replication::Leadership;
 use veil_rpc::{Role, require_role};
@@ -74,7 +74,8 @@ impl Feed for Service {
                 let read = read.map_err(|crash| Status::internal(crash.to_string()))?;
                 let batch =
                     read.inspect_err(|error| tracing::error!(%error, "cannot read a batch"))?;
-                let batch = batch.map(|batch| endorse(batch, &signer)).transpose()?;
+                // Only now, as this replica may have been given the key since it stored the batch.
+                let batch = batch.map(|batch| signer.endorse(batch)).transpose()?;
                 let pieces =
                     batch.map(|it| it.pieces(number, &request)).into_iter().flatten().map(Ok);
                 Ok::<_, Status>(Some((stream::iter(pieces), number + LANES)))
@@ -125,10 +126,4 @@ impl Feed for Service {
         require_role(&request, &[Role::Prover])?;
         Ok(Response::new(self.builders.list()))
     }
-}
-
-/// It is endorsed only now, because this replica may have been given the key since it stored the batch.
-fn endorse(batch: Vec<u8>, signer: &ReceiptSigner) -> std::io::Result<Endorsed> {
-    let endorsement = signer.endorse(&SealedBatch::outline_of(&batch)?);
-    Ok(Endorsed { batch: batch.into(), endorsement })
 }

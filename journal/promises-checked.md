@@ -36,14 +36,23 @@ Three more such models tried these at d7a9588, and others then tried the changes
 | M1 to M4, I5 | Status and damage | Missing keys, removed nodes and flipped bits | 4 finds |
 | O12, P2, P3 | Saved files, and planted values | Hosts files and a trace as people save them, and a search of all files and logs | Held |
 
+Three more tried these at 4594b78, and others again tried the changes that followed.
+
+| Promises | About | How | Result |
+|---|---|---|---|
+| B1, B2, B4 to B8, B18, R1 to R6, S1 to S3, S8, S9, K3, K4, K7, P2, L5 | Receipts settle once and in time | Four recorded runs with 16,616 receipts, each matched with the export by nullifier, commitment and position. The checker caught seven planted defects | Held |
+| P3, P4, K13, R12 | Stolen and replaced keys, and reopening | Every call with each node's certificate and with none, a mock prover and builder, and long stalls | 5 finds |
+| A3, A4, A6 to A8, A11, E4, E5, E7, E13, W1, W2, W10, W13, W16, W17, W19, X1, X2 | Quotes, replacements and books on several devices | Seven recorded loads with 4,100 fills under kills and pauses, and directed cases with lost packets and a full disk | 9 finds |
+| O2 to O7, O10, O11, K3, K5, K7, K8, K12, I3, M3, R7, S11 | The operator's procedures | Four random runs of rotations, moves, restores and rebuilds under trading, two upgrades, and 771 flipped bits in an export | 7 finds, all at the exchange |
+
 Nothing of that kind checked the rest, or only by reading:
 
 | Promises | About |
 |---|---|
-| B9, P1, P4, P5, P7 to P10 | Privacy beyond the search for planted values |
+| B9, P1, P5, P7 to P10 | Privacy beyond the search for planted values |
 | B10, B11, B14, B16, B17, R13, R14, S5, W20 | Scale, cost and a gateway's overload |
-| B12, B15, X2, X6, X10 | The ledger's replication, and floods of exits |
-| K1, K9 to K11, K13 | Stolen keys |
+| B12, B15, X6, X10 | The ledger's replication, and floods of exits |
+| K1, K9 to K11 | Stolen keys |
 | R9, W15 | Gateways that are silent or lie about balances |
-| E12, E13, A12 | The exchange's raw stream, and switches against waiting calls |
-| O1, M6, L3 to L6, I1, I2, I4, I6, I8 | Alerts, limits and installing |
+| E12, A12 | The exchange's raw stream, and switches against waiting calls |
+| O1, M6, L3, L4, L6, I1, I2, I4, I6, I8 | Alerts, limits and installing |

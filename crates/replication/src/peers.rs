@@ -29,8 +29,7 @@ pub(crate) struct Peer {
     pub window_bytes: AtomicU64,
     /// Of the log, since this member started.
     pub delivered_bytes: AtomicU64,
-    /// What it lacked of the growing files when it was last offered a snapshot. `u64::MAX` before
-    /// the first offer of a transfer.
+    /// What it lacked of the growing files before the round that has just ended, or `u64::MAX`.
     pub lacked_bytes: AtomicU64,
     /// The last entry of the snapshot that it is being sent, or zero.
     pub needs_log_after: AtomicU64,

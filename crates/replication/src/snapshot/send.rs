@@ -32,6 +32,7 @@ pub(crate) async fn send(
     tuning: &Tuning,
 ) -> Result<Option<Ballot>, Status> {
     let (manifest, mut client) = (snapshot.manifest.clone(), peer.snapshot.clone());
+    let lacked_before = peer.lacked_bytes.swap(u64::MAX, Relaxed);
     let offsets: Vec<u64> = client.offer_snapshot(Frame::of(&manifest)).await?.get_ref().open()?;
     let fixed = manifest.fixed.iter().map(|file| (snapshot.dir.join(&file.name), file.length));
     let growing = manifest.growing.iter();
@@ -42,11 +43,12 @@ pub(crate) async fn send(
 
     let lacked: u64 = growing.iter().map(|part| part.end.saturating_sub(part.start)).sum();
     // Unless each round halves what is lacking, the rounds would never end.
-    let is_gaining = lacked < peer.lacked_bytes.swap(lacked, Relaxed) / 2;
-    let sender =
-        Sender { peer, snapshots, tuning, snapshot: manifest.id, due: Instant::now().into() };
-    if is_gaining && lacked > tuning.snapshot_every_bytes {
-        peer.needs_log_after.store(u64::MAX, Relaxed);
+    let is_bulk = lacked < lacked_before / 2 && lacked > tuning.snapshot_every_bytes;
+    let needs_log_after = if is_bulk { u64::MAX } else { manifest.last.index };
+    peer.needs_log_after.store(needs_log_after, Relaxed);
+    let due = Instant::now().into();
+    let sender = Sender { peer, snapshots, tuning, snapshot: manifest.id, needs_log_after, due };
+    if is_bulk {
         drop(snapshot);
         let outrun = async {
             let limit = manifest.growing_bytes() + lacked / 2;
@@ -54,12 +56,14 @@ pub(crate) async fn send(
                 sleep(tuning.queue_time()).await;
             }
         };
-        return tokio::select! {
-            sent = sender.send_all(&growing, |_| ()) => sent.map(|()| None),
-            () = outrun => Ok(None),
-        };
+        tokio::select! {
+            sent = sender.send_all(&growing, |_| ()) => sent?,
+            () = outrun => {}
+        }
+        // Only now, as a round that is broken off shows nothing about who is gaining.
+        peer.lacked_bytes.store(lacked, Relaxed);
+        return Ok(None);
     }
-    peer.needs_log_after.store(manifest.last.index, Relaxed);
     sender.send_all(&growing, |_| ()).await?;
     sender.send_all(&fixed, |part| snapshot.release(part.path.clone())).await?;
     // The install may take minutes, and the files take room.
@@ -71,9 +75,7 @@ pub(crate) async fn send(
     if reply.as_ref().map_or_else(|status| status.code() == Code::DataLoss, |it| it.met_damage) {
         snapshots.suspected.notify_one();
     }
-    let ballot = reply?.ballot;
-    peer.lacked_bytes.store(u64::MAX, Relaxed);
-    Ok(Some(ballot))
+    Ok(Some(reply?.ballot))
 }
 
 /// What the receiver lacks of one file.
@@ -89,6 +91,7 @@ struct Sender<'a> {
     snapshots: &'a Snapshots,
     tuning: &'a Tuning,
     snapshot: u64,
+    needs_log_after: u64,
     /// When the pace allows the next chunk.
     due: Mutex<Instant>,
 }
@@ -115,6 +118,8 @@ impl Sender<'_> {
         while offset < part.end {
             let length = size.bytes().min(part.end - offset);
             sleep_until(self.book(length)).await;
+            // A transfer that this one replaced may have ended only since, and undone both.
+            self.peer.needs_log_after.store(self.needs_log_after, Relaxed);
             self.peer.feed_for(self.tuning.hung_after());
             let (path, started) = (part.path.clone(), Instant::now());
             let data = blocking(move || read_part(&path, offset, length).map_err(at(&path)));

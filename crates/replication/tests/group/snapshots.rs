@@ -1,9 +1,9 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use veil_replication::Tuning;
+use veil_replication::{Need, Tuning};
 
 use crate::client::{Client, assert_waits};
 use crate::disks::{flip_a_bit, flip_a_bit_in_the_log};
@@ -30,6 +30,19 @@ fn outrun_the_log(group: &Group, client: &mut Client) {
                 .then_some(())
         });
     }
+}
+
+/// Wipes a follower, and has the others write `count` commands and forget their log. It goes first,
+/// so that each command needs both others: one that fell behind would need a slow transfer too.
+fn leave_one_empty(group: &mut Group, client: &mut Client, count: usize) -> usize {
+    client.write(group, 1);
+    client.check(group);
+    let empty = group.roles().1[0];
+    group.kill(empty);
+    group.wipe(empty);
+    client.write(group, count);
+    outrun_the_log(group, client);
+    empty
 }
 
 fn files_under(path: &Path) -> Vec<PathBuf> {
@@ -109,21 +122,42 @@ fn damage_on_the_leader_reaches_no_member_that_is_refilled_and_is_mended() {
     let (mut group, mut client) = (Group::running(3, forgetful()), Client::new(1000));
     outrun_the_log(&group, &mut client);
     let (leader, followers) = group.roles();
+    // The leader runs on, and a snapshot that is being written or deleted cannot be damaged.
+    let snapshots = eventually("one snapshot, and none due", || {
+        let status = group.replica(leader).status();
+        let behind = status.last_index.saturating_sub(status.snapshot_index);
+        // From 50 commands on, a snapshot is due on any member.
+        if (20..60).contains(&behind) {
+            client.write(&group, 1);
+        }
+        let files = files_under(&group.configs[leader].data_dir.join("snapshots"));
+        (behind < 20 && files.len() == 2).then_some(files)
+    });
     let paths = [0, 1, 2].map(|member| group.disk(member).join("growing").join(GROWING_FILE));
     let start_of = |member: usize| fs::read(&paths[member]).unwrap()[..1000].to_vec();
     let sound = start_of(leader);
     let file = fs::File::options().write(true).open(&paths[leader]).unwrap();
     file.write_all_at(&[!sound[40]], 40).unwrap();
-    let snapshots = files_under(&group.configs[leader].data_dir.join("snapshots"));
     snapshots.iter().filter(|path| path.ends_with("state")).for_each(|path| flip_a_bit(path));
 
-    for member in followers {
+    let refill = |group: &mut Group, member| {
         group.kill(member);
         group.wipe(member);
         group.start_all();
         assert!(start_of(member) == sound);
-    }
-    eventually("the leader to be mended", || (start_of(leader) == sound).then_some(()));
+    };
+    let epoch = |group: &Group| group.replica(leader).status().leadership.leading;
+    let mut refilled_in = epoch(&group);
+    followers.iter().for_each(|&member| refill(&mut group, member));
+    eventually("the leader to be mended", || {
+        // The damage shows when it is sent. If an election spared it that, it must lead again.
+        followers.iter().for_each(|&it| group.replica(it).set_lacking(Need::Gateway, true));
+        if let Some(now) = epoch(&group).filter(|now| Some(*now) != refilled_in) {
+            refilled_in = Some(now);
+            refill(&mut group, followers[0]);
+        }
+        (start_of(leader) == sound).then_some(())
+    });
     client.check(&group);
 }
 
@@ -131,12 +165,8 @@ fn damage_on_the_leader_reaches_no_member_that_is_refilled_and_is_mended() {
 fn a_transfer_resumes_after_both_ends_have_restarted() {
     let tuning = Tuning { transfer_bytes_per_s: 8 * MIB, ..forgetful() };
     let (mut group, mut client) = (Group::running(3, tuning), Client::new(100_000));
-    client.write(&group, 300);
-    outrun_the_log(&group, &mut client);
-    let (sender, followers) = group.roles();
-    let receiver = followers[0];
-    group.kill(receiver);
-    group.wipe(receiver);
+    let receiver = leave_one_empty(&mut group, &mut client, 300);
+    let sender = group.roles().0;
     group.start(receiver).unwrap();
 
     let staged = group.disk(receiver).join("growing/.incoming");
@@ -205,36 +235,67 @@ fn a_member_that_hangs_does_not_keep_the_leader_from_deleting_its_log() {
 fn an_empty_member_catches_up_although_the_log_is_cut_many_times_during_its_transfer_and_restore() {
     let tuning = Tuning { transfer_bytes_per_s: MIB, ..forgetful() };
     let (mut group, mut client) = (Group::running(3, tuning), Client::new(10_000));
-    client.write(&group, 300);
-    outrun_the_log(&group, &mut client);
-    let empty = group.roles().1[0];
-    group.kill(empty);
-    group.wipe(empty);
+    let empty = leave_one_empty(&mut group, &mut client, 300);
     outrun_the_log(&group, &mut client);
     group.restore_time = Duration::from_secs(3);
     group.start(empty).unwrap();
-    // Each round is two snapshots' worth of log.
+    // Each round is two snapshots' worth of log. The pause keeps the writes below the pace of the
+    // transfer and half that of the disks, or no member could gain on them.
     eventually("the member to catch up", || {
+        let started = Instant::now();
         client.write(&group, 10);
+        std::thread::sleep(started.elapsed() + Duration::from_millis(200));
         group.replica(empty).status().leadership.ready.then_some(())
     });
     client.check(&group);
 }
 
+/// Wipes a follower, and returns it once it is being sent 200 commands or more.
+fn start_a_transfer(group: &mut Group, client: &mut Client) -> usize {
+    let empty = leave_one_empty(group, client, 200);
+    // A snapshot that lags far behind would be outrun by the next.
+    eventually("the snapshots to catch up", || {
+        let mut all = group.up().map(|member| group.replica(member).status());
+        all.all(|status| status.last_index < status.snapshot_index + 20).then_some(())
+    });
+    group.start(empty).unwrap();
+    eventually("the transfer to start", || (staged_bytes(group, empty) > 0).then_some(()));
+    empty
+}
+
+fn staged_bytes(group: &Group, member: usize) -> u64 {
+    bytes_under(&group.disk(member).join("growing/.incoming"))
+}
+
 #[test]
-fn no_log_is_kept_for_an_empty_member_while_it_copies_the_bulk_of_the_growing_files() {
+fn a_round_that_the_writes_outrun_gives_way_to_a_later_snapshot() {
+    let tuning = Tuning { transfer_bytes_per_s: 1000, ..forgetful() };
+    let (mut group, mut client) = (Group::running(3, tuning), Client::new(10_000));
+    let empty = start_a_transfer(&mut group, &mut client);
+    let offered = || files_under(&group.configs[empty].data_dir.join("snapshots/.incoming")).pop();
+    let first = eventually("an offer", offered);
+    eventually("another offer", || {
+        client.write(&group, 10);
+        offered().filter(|it| *it != first)
+    });
+}
+
+/// The member restarts `breaks` times after its transfer has begun.
+fn no_log_is_kept_during_the_bulk(breaks: usize) {
     let tuning = Tuning { transfer_bytes_per_s: 100_000, ..forgetful() };
     let (mut group, mut client) = (Group::running(3, tuning), Client::new(100_000));
-    client.write(&group, 200);
-    outrun_the_log(&group, &mut client);
-    let empty = group.roles().1[0];
-    group.kill(empty);
-    group.wipe(empty);
-    group.start(empty).unwrap();
-    let staged = group.disk(empty).join("growing/.incoming");
-    eventually("the transfer to start", || (bytes_under(&staged) > 0).then_some(()));
+    let empty = start_a_transfer(&mut group, &mut client);
+    for _ in 0..breaks {
+        group.kill(empty);
+        let before = staged_bytes(&group, empty);
+        group.start(empty).unwrap();
+        eventually("the transfer to go on", || {
+            (staged_bytes(&group, empty) > before).then_some(())
+        });
+    }
 
-    client.write(&group, 50);
+    // A command with no answer is sent again. Fifty more could outrun the round, which ends it.
+    (0..50).for_each(|_| client.write(&group, 1));
     let mut trickle = Client::new(8);
     eventually("the leader's log to shrink", || {
         trickle.write(&group, 1);
@@ -243,6 +304,16 @@ fn no_log_is_kept_for_an_empty_member_while_it_copies_the_bulk_of_the_growing_fi
         (bytes_under(&group.configs[leader].data_dir.join("log")) < MIB).then_some(())
     });
     assert!(!group.replica(empty).status().leadership.ready);
+}
+
+#[test]
+fn no_log_is_kept_for_an_empty_member_while_it_copies_the_bulk_of_the_growing_files() {
+    no_log_is_kept_during_the_bulk(0);
+}
+
+#[test]
+fn no_log_is_kept_for_an_empty_member_whose_copying_of_the_bulk_was_broken_off() {
+    no_log_is_kept_during_the_bulk(1);
 }
 
 #[test]

@@ -174,6 +174,8 @@ impl ledger_server::Ledger for Service {
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::ProgressReply> {
         self.meter.charge(&request, cost_of(&request.get_ref().transactions))?;
+        // First, so that what is malformed is told so whether or not a leader can be reached.
+        let transactions = decode_list(&request.get_ref().transactions)?;
         if let Some(leader) = self.peers.leader_for(&request) {
             let write = request.into_inner();
             return self
@@ -181,7 +183,6 @@ impl ledger_server::Ledger for Service {
                 .forward(leader, |mut stub| async move { stub.submit(write).await })
                 .await;
         }
-        let transactions = decode_list(&request.into_inner().transactions)?;
         self.room.admit(&transactions)?;
         let command = Command::DrawnSubmit(transactions, rand::random());
         let Output::Submit(progress) = self.propose(command).await? else {
@@ -379,6 +380,7 @@ impl ledger_server::Ledger for Service {
 
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<proto::AdminReply> {
         self.meter.charge(&request, PAGE)?;
+        let order = decode(&request.get_ref().order)?;
         if let Some(leader) = self.peers.leader_for(&request) {
             let write = request.into_inner();
             return self
@@ -386,7 +388,6 @@ impl ledger_server::Ledger for Service {
                 .forward(leader, |mut stub| async move { stub.administer(write).await })
                 .await;
         }
-        let order = decode(&request.into_inner().order)?;
         let Output::Admin(result) = self.propose(Command::Admin(order)).await? else {
             return Err(mismatched());
         };

@@ -104,3 +104,16 @@ and no freeze. `wallet_cannot_know` and `reprice_of_matched_quote` need a race t
 | `rollback_with_gateway_away` | It no longer waits three blocks after its cancel. The link is mended once the exchange answers, as before |
 | `rolled_back_exchange_and_gateways` | Only the exchange stops for the snapshot, so that a gateway hears from it afterwards. Every node still restarts at the rollback |
 | `exchange_hides_quote_fill` | Its stand-in moved to `false_exchange.py`, and can now answer a cancel |
+
+## Tests that assumed a quiet machine
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `an_empty_member_catches_up_although_the_log_is_cut_many_times…` | It wrote as fast as the machine could, to a member that is sent 1 MB/s and has the same disk. After one election no system could catch up in time | Each round is followed by a pause, and the limit is the same. It still fails if no log is kept for the member. Only on a fast disk did it also show that an outrun round ends, which `a_round_that_the_writes_outrun_gives_way_to_a_later_snapshot` now shows on any |
+| `no_log_is_kept_for_an_empty_member_while…` | A lagging snapshot, or 50 commands that were resent together, could outrun the round | It waits for the snapshots, and sends the same 50 one at a time. The checks are the same, and a second test breaks the transfer off |
+| Those two, and `a_transfer_resumes_after_both_ends_have_restarted` | A follower that fell behind in the set-up needed the slow transfer too | The member is wiped before those writes, so each needs both others. Sizes, paces and checks are the same |
+| `damage_on_the_leader_reaches_no_member_that_is_refilled_and_is_mended` | After an election the damaged member sends nothing, and so does not notice. It also damaged snapshots that were being deleted | It waits until there is one. Only if that member's lead lapsed, it is made to lead and to refill a member again |
+| Both tests of `bad_gateway.rs` | They failed if a lead ended under their stream. One waited for ever for a report to a former leader | They turn to the next leader, as a gateway does. One leader must still give all the same answers |
+
+`malformed_and_extreme_requests_are_answered_and_harm_nothing` is unchanged, as [the ledger was at fault](bugs/malformed_write_called_unavailable.md).
+`a_commit_carries_on_while_each_replica_in_turn_loses_its_disks` is unchanged too. Once, with the machine loaded many times over, its wiped replica did not answer within the client's 30 s. We did not find why.

@@ -161,3 +161,12 @@ The two tests that had come to withdraw use `--force` again, and an exit by with
 
 `a_trace_through_two_exchanges_makes_exactly_its_trades` began to fail, because no quote was filled twice. Trades had become so quick that a maker with one note never waited, and so never split it.
 The load tool now halves such a note between trades, and the test is unchanged.
+
+## The wait for an exit's last payment
+
+A model that did not write it read [the change](bugs/exit_test_waited_on_wrong_device.md) to the two tests of exits in `kills.rs`, against the wallet's code. It did not run them.
+
+- **The old test was wrong.** Its ledger drops transactions, and the manual says that the folder's next command sends a dropped one again. Only that folder has the transaction, and the test waited on the other device alone.
+- **The new test is as strict.** It waits for the old condition and for one more, with the same limit, seed and final sums. A balance counts a note until its exit is paid, so the wait cannot end early. `balance` resends what
+  was signed, but only `exit` makes a demand, so a note that an exit missed still fails the test.
+- **What it cannot see** is an exit that needs a later `balance` without any reorg. The old test ran one after the last exit too.

@@ -1,9 +1,11 @@
 //! A gateway with a good certificate sends what no sound gateway would.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use tokio::time::timeout;
 use veil_api::gateway::Outcome;
 use veil_api::sequencer::Stub;
 use veil_api::sequencer::proto::{Contents, Parcel, ParcelCopy, ReportsRequest, Request};
@@ -11,7 +13,7 @@ use veil_protocol::{Action, Encoded, Fee, Fill, Leg, Refusal, Rules, hash_of};
 use veil_rpc::Role;
 use veil_sample::Held;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
 
 fn parcel(rules: &Rules, action: Vec<u8>, request: Request) -> Parcel {
     let rules = borsh::to_vec(rules).unwrap().into();
@@ -53,18 +55,28 @@ fn replica(cluster: &Cluster, member: usize, caller: Role) -> Stub {
     Stub::new(veil_rpc::channel(url, Some(&identity)).unwrap())
 }
 
+/// One leader's answers to all of `parcels`. A busy machine can end a lead. Then they go to the next
+/// leader, as any gateway's would, and whatever got a receipt gets the same again.
 async fn send_to_leader(cluster: &Cluster, parcels: Vec<Parcel>) -> Vec<Outcome> {
-    let mut leader = replica(cluster, cluster.accepting_leader().await, Role::Gateway);
     let count = parcels.iter().map(|parcel| parcel.requests.len()).sum();
     let numbered = parcels.into_iter().zip(0..).map(|(it, n)| Parcel { first_id: 64 * n, ..it });
-    let requests = futures::stream::iter(numbered).chain(futures::stream::pending());
-    let mut replies = leader.order(requests).await.unwrap().into_inner();
-    let mut outcomes = BTreeMap::new();
-    while outcomes.len() < count {
-        let answers = replies.message().await.unwrap().expect("the leader stays").answers;
-        outcomes.extend(answers.iter().map(|it| (it.id, Outcome::of_answer(it))));
-    }
-    outcomes.into_values().collect()
+    let open = |member| {
+        let requests = futures::stream::iter(numbered.clone()).chain(futures::stream::pending());
+        Box::pin(async move { replica(cluster, member, Role::Gateway).order(requests).await })
+    };
+    eventually("a leader's answers", async || {
+        cluster.accepting_leader().await;
+        // Only a leader answers the call.
+        let mut replies =
+            futures::future::select_ok((0..3).map(open)).await.unwrap().0.into_inner();
+        let mut outcomes = BTreeMap::new();
+        while outcomes.len() < count {
+            let reply = replies.message().await.unwrap()?;
+            outcomes.extend(reply.answers.iter().map(|it| (it.id, Outcome::of_answer(it))));
+        }
+        Some(outcomes.into_values().collect())
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -120,16 +132,22 @@ async fn a_forged_parcel_that_every_follower_reports_is_not_taken_and_a_broadcas
     let sound = Vec::from_iter((0..12).map(|_| broadcast_parcel(&mut cluster, &mut notes, true)));
     let forged = broadcast_parcel(&mut cluster, &mut others, false);
 
-    let leader = cluster.accepting_leader().await;
-    let (follower, request) = ((leader + 1) % 3, ReportsRequest { member: leader as u32 });
-    assert!(replica(&cluster, follower, Role::Gateway).follow_reports(request).await.is_err());
-    let mut as_leader = replica(&cluster, follower, Role::Sequencer);
-    let mut reports = as_leader.follow_reports(request).await.unwrap().into_inner();
-    for parcel in [&sound[0], &forged] {
-        shelve(&cluster, follower, parcel).await;
-        let [report] = &reports.message().await.unwrap().unwrap().reports[..] else { panic!() };
-        assert_eq!(report.parcel, id_of(parcel));
-    }
+    // A follower reports to no member that has lost the lead meanwhile.
+    eventually("reports to the leader", async || {
+        let leader = cluster.accepting_leader().await;
+        let (follower, request) = ((leader + 1) % 3, ReportsRequest { member: leader as u32 });
+        assert!(replica(&cluster, follower, Role::Gateway).follow_reports(request).await.is_err());
+        let mut as_leader = replica(&cluster, follower, Role::Sequencer);
+        let mut reports = as_leader.follow_reports(request).await.unwrap().into_inner();
+        for parcel in [&sound[0], &forged] {
+            shelve(&cluster, follower, parcel).await;
+            let message = timeout(Duration::from_secs(5), reports.message()).await.ok()?;
+            let [report] = &message.unwrap().unwrap().reports[..] else { panic!() };
+            assert_eq!(report.parcel, id_of(parcel));
+        }
+        Some(())
+    })
+    .await;
     for parcel in sound[..6].iter().chain([&forged]) {
         for member in 0..3 {
             shelve(&cluster, member, parcel).await;

@@ -10,5 +10,4 @@ A model found it by reading [a new fix](copied_folder_orders_again.md), and show
 
 **Cost.** One round trip for each barred id.
 
-**Open.** `replace` does not go on in this way. And a request has four ids, after which they are random, so no other folder finds an order that took five runs. More ids would only move that limit, and
-make it likelier that a new request is taken for a used one. Neither has a script here.
+`replace` [now does the same](folders_disagree_on_order.md), and a request's ids [are never random](fifth_attempt_orders_twice.md).

@@ -17,7 +17,7 @@ It is what remained of [a bug](known-8-copied-folder.md) that a model found by r
 **Cost.** An order with a request id asks each exchange for one page of ended orders, and an offer makes one look-up. A fill takes 40 more bytes in the history.
 With n traded orders of other folders, a new id is taken for a used one with a chance of 4n in 2^40.
 
-**Open.** An order that ended with no fill leaves no trace once its exchange has forgotten it, and one that rests on a silent exchange cannot be seen. Nor does an offer that could pay for no move leave any.
+**Open.** An order that ended with no fill leaves no trace once its exchange has forgotten it, and one that rests on a silent exchange cannot be seen. An offer that could pay for no move [is now refused](poor_offer_made_again.md).
 `tests/repro/wallet_cannot_know.py` shows the first, and is expected to fail.
 
 [Two folders can also race](paused_folder_orders_twice.md).

@@ -9,5 +9,4 @@ A model that tested [the fix for copied folders](copied_folder_orders_again.md) 
 
 **Cost.** Nothing measurable.
 
-**Open.** Two exchanges know nothing of each other's ids, and two resting sales of `all` can differ in size. A folder can also be refused for a cause of its own, such as a busy operator, while the other succeeds.
-These are races, so no script can be expected to fail for them.
+**Open.** [A later fix](folders_disagree_on_order.md) covers two exchanges, and says what remains.

@@ -9,6 +9,9 @@ A model found it by reading. A script showed it.
 **Fix.** It always sends a replacement. The exchange remembers each order whose pause ran out. If that ends for its spent note, it can be replaced once, with its old deadline, until a cancel of its id, a sweep or a restore.
 A cancel in the same directory also stops the rerun without the exchange.
 
+A model later read two more faults there, and the script showed both. `revoke --all` did not stop the rerun, and now sweeps each exchange that answers, as `cancel --all` does.
+And after a late replacement the old order was shown as `cancelled`. The exchange and the wallet now record it as `replaced`.
+
 **Tests.** `tests/repro/replace_rerun_after_cancel.py` and `an_order_whose_note_was_spent_in_a_pause_can_be_replaced_once_until_a_cancel_or_its_deadline`.
 
 **Cost.** Until the rerun no order rests, as the old note is spent and nothing is signed on the new one. The rerun of such a `replace` from before the upgrade is refused.

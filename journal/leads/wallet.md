@@ -17,4 +17,6 @@ A model read each lead against the code. Those that were already fixed name thei
 | `wallet new` stores a phrase that it never shows | Read `keys.rs` | [Already fixed](../bugs/wallet_says_too_much_or_little.md) |
 | Other devices call a late row `final` | Read `Entry::judged` | [Already fixed](../bugs/late_after_restore.md) |
 | Fills from just before a daemon stopped have no `order` in the history | Made `history` ask the exchanges about any such fill | [Fixed](../bugs/known-12-times-of-rows.md) while the exchange remembers the order. It was not reproduced with a daemon |
+| `revoke --all` does not stop a half-done `replace`, and a late replacement leaves the old order `cancelled` | Reproduced both | [Fixed](../bugs/replace_rerun_after_cancel.md) |
+| An immediate order stays `unknown` in a wallet with no FEE | Read `void_refused_matches` | That is the true answer. The wallet cannot pay to void a refused match, which can settle until the order expires two minutes later |
 | The private search was not tried with deposits from fresh accounts | Read `Scanner::fingerprints` | Not there: a scan of a withdrawal adds its account before the next batch is chosen |

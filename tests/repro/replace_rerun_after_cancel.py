@@ -1,6 +1,7 @@
 """A `replace` dies just after spending the old note, and is run again once the old order has ended. It must place the new order unless a cancel came between."""
 
 from books import bare
+from patient import steadily
 from tampering import *
 from wire import address
 
@@ -10,7 +11,7 @@ CANCELS = {"by_id": lambda order: order[:8], "all": lambda _: "--all", "none": N
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
-        names = [*CANCELS, "unheard"]
+        names = [*CANCELS, "unheard", "revoked", "revoked_unheard"]
         wallets = c.funded(**dict.fromkeys(names, "3000 USDC 20 FEE"))
         moved, orders = threading.Event(), {}
 
@@ -41,6 +42,17 @@ def scenario():
                 gone = urls("exchange").replace(address(c.nodes("exchange")[0]), free_address())
                 nodes = {role: c.nodes(role) for role in ("ledger", "gateway")}
                 bare(wallet, "cancel", order, exchange=[{"url": gone}], **nodes)
+            elif name == "revoked" and not CONTROL:
+                steadily(phone, "revoke", "--all")
+            elif name == "revoked_unheard" and not CONTROL:
+                wallet("balance")
+                nodes = {role: c.nodes(role) for role in ("ledger", "gateway")}
+                until(
+                    lambda: not bare(wallet, "revoke", "--all", must=False, **nodes).code, "revoke"
+                )
+            elif name == "none":
+                # It learns of the old order's end before it has the move's receipt.
+                bare(wallet, "orders", ledger=c.nodes("ledger"), exchange=c.nodes("exchange"))
             elif CANCELS.get(name) and not CONTROL:
                 phone("cancel", CANCELS[name](order))
             rerun = wallet.attempt(*replace(order))
@@ -50,6 +62,9 @@ def scenario():
                 (rerun.code, prices) == ((0, ["2500"]) if CONTROL or name == "none" else (1, [])),
                 f"with the cancel `{name}`, the rerun gave {rerun.code} and left {prices}",
             )
+            if name == "none":
+                old = [it("orders", order)["status"] for it in (wallet, wallet.restored("new"))]
+                check(old == ["replaced"] * 2, f"the folder and a new one call the old order {old}")
         return "each rerun heeded the cancel before it"
 
 

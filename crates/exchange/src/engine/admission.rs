@@ -67,6 +67,7 @@ impl Engine {
 
         if let Some((old, until)) = late {
             self.lapsed.stop(old.timer());
+            self.ended.mark_replaced(&old);
             deadline = deadline.min(until);
         }
 

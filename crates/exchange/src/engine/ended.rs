@@ -114,6 +114,13 @@ impl Ended {
         }
     }
 
+    /// For an order whose replacement has come after its end.
+    pub fn mark_replaced(&mut self, key: &OrderKey) {
+        if let Some((list, turn)) = self.places.get(key) {
+            Arc::make_mut(&mut self.orders[list][&turn].1).report.ending = Some(Ending::Replaced);
+        }
+    }
+
     pub fn hand_over(&mut self, key: OrderKey, trader: PublicKey) {
         let order = self.remove(&key).expect("the order has ended");
         self.insert(OrderKey { trader, ..key }, EndedOrder { adopted: true, ..order });

@@ -103,6 +103,7 @@ fn an_order_whose_note_was_spent_in_a_pause_can_be_replaced_once_until_a_cancel_
         world.engine.set_time(if event == "deadline" { 3 * pause } else { 2 * pause }, 0);
         let new = world.replace(old, sell(20, 11));
         assert_eq!(new.is_ok(), ["none", "other market"].contains(&event), "{event}");
+        assert_eq!(world.ending(old) == Some(Ending::Replaced), new.is_ok(), "{event}");
         assert_eq!(world.replace(old, sell(20, 12)).err(), Some(Rejection::Overtaken));
         world.engine.set_time(3 * pause, 0);
         assert_eq!(world.shown(), [None; 2]);

@@ -107,6 +107,10 @@ pub enum Error {
         "another folder has placed this order, and the operator cannot be asked what it has traded"
     )]
     PlacedElsewhere,
+    #[error("this request's order was lost or turned away too often; a new try needs a new id")]
+    OutOfAttempts,
+    #[error("{0}; the exchange cannot be asked whether another folder has placed this order")]
+    MaybePlacedElsewhere(Box<Error>),
     #[error("nothing was traded, and the order is not on the book: {0}")]
     NotPlaced(Ending),
     #[error("the exchange knows no such order of this wallet; see `veil wallet orders --all`")]
@@ -123,6 +127,10 @@ pub enum Error {
          device placed there with `veil wallet revoke --all`"
     )]
     NotAllCancelled(ExchangeError),
+    #[error(
+        "the order is off the book, but it was signed elsewhere, and nothing proves that another open order's note cannot fill it; use the folder that placed it, or `veil wallet cancel --all --hard`"
+    )]
+    NoteUnproven,
     #[error("the order has filled or ended; see `veil wallet orders --all`")]
     OrderNotOpen,
     #[error(
@@ -212,8 +220,10 @@ impl Error {
                 | Self::Exchange(ExchangeError::Rejected(_))
                 | Self::NoSuchOrder
                 | Self::NotAllCancelled(_)
+                | Self::NoteUnproven
                 | Self::OrderNotOpen
                 | Self::FalseTerms
+                | Self::OutOfAttempts
                 | Self::NotPlaced(_)
                 | Self::NoPrice
                 | Self::CancelledMeanwhile
@@ -246,9 +256,9 @@ impl Error {
                 | Rejection::FeeRaised
                 | Rejection::Lapsed,
             )) => Some(EXCHANGE_RETRY_MS),
-            Self::TooManyCommands | Self::NoLease => Some(EXCHANGE_RETRY_MS),
+            Self::TooManyCommands | Self::NoLease | Self::OutOfAttempts => Some(EXCHANGE_RETRY_MS),
             Self::Withdrawing => Some(EXCHANGE_RETRY_MS),
-            Self::Unproven(cause) => cause.retry_after_ms(),
+            Self::Unproven(cause) | Self::MaybePlacedElsewhere(cause) => cause.retry_after_ms(),
             Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,
             _ => None,
         }

@@ -19,7 +19,7 @@ pub(super) enum Exposure {
     /// Its key has been given out, or is about to be: by this directory, which knows whether that offer
     /// or order is open, or for an order that never rests.
     Shown,
-    /// The ledger shows that it was made for an offer, and this directory did not make it.
+    /// The ledger shows that it was made for an offer, and another directory may have signed one.
     OfferedElsewhere,
     /// The same for an order.
     OrderedElsewhere,
@@ -67,14 +67,24 @@ impl Exposures {
     }
 
     /// Takes note of a move that this directory sent, whose successors may be among `held`.
-    pub fn moved<'a>(&mut self, receipt: &Receipt, held: impl Iterator<Item = &'a OwnedNote>) {
+    /// If it `is_named` by a request id, any folder may sign that request's offer on it.
+    pub fn moved<'a>(
+        &mut self,
+        receipt: &Receipt,
+        held: impl Iterator<Item = &'a OwnedNote>,
+        is_named: bool,
+    ) {
         let spent: Vec<_> = receipt.promise.legs.iter().map(|leg| leg.nullifier).collect();
         self.spent_in(receipt.promise.batch, &spent);
         for note in held.filter(|note| spent.contains(&note.origin)) {
             // Other devices would not look for an offer on a note that is marked for an order.
             self.notes.entry(note.nullifier()).and_modify(|it| {
                 let is_for_offer = matches!(it, Exposure::OfferedElsewhere | Exposure::Prepared);
-                *it = if is_for_offer { Exposure::Prepared } else { Exposure::Shown };
+                *it = match (is_for_offer, is_named) {
+                    (true, true) => Exposure::OfferedElsewhere,
+                    (true, false) => Exposure::Prepared,
+                    (false, _) => Exposure::Shown,
+                };
             });
         }
     }

@@ -92,7 +92,9 @@ impl Wallet {
     /// Adds a receipt to the record of the intent that its action was sent for.
     fn credit(&mut self, view: &View, flight: &Flight, action: &Submission, receipt: &Receipt) {
         if is_move(action) {
-            self.state.exposures.moved(receipt, view.notes());
+            let is_named =
+                self.intent_named(flight.intent.as_ref()).is_some_and(|it| it.id.is_some());
+            self.state.exposures.moved(receipt, view.notes(), is_named);
         }
         let mut intents = self.state.intents.iter_mut();
         let Some(intent) = intents.find(|it| Some(&it.name) == flight.intent.as_ref()) else {

@@ -23,7 +23,7 @@ impl Wallet {
             state,
             running: None,
             quoter: None,
-            cancelled_ahead: Vec::new(),
+            cancelled_ahead: Default::default(),
             awaited: "",
             warnings: Mutex::default(),
         })

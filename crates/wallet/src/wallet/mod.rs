@@ -84,7 +84,7 @@ pub struct Wallet {
     /// The quoter that it runs behind, if it does.
     quoter: Option<Behind>,
     /// The orders that the first step of the next cancel has ended.
-    cancelled_ahead: Vec<veil_api::exchange::OrderId>,
+    cancelled_ahead: (Vec<veil_api::exchange::OrderId>, orders::Backing),
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
     /// What the running command has warned of.

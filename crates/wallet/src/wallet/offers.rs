@@ -57,7 +57,12 @@ impl Wallet {
             return self.offer_again(&view, request, split).await;
         }
         let id = id.as_ref().filter(|_| split.is_none());
-        let note = match self.note_for_offer(&mut view, request, id).await {
+        let note = match split.filter(|it| view.holds(&it.note.nullifier())) {
+            // Another folder's offer may stand on it, and of two on one note only one can be taken.
+            Some(split) => Ok(split.note),
+            None => self.note_for_offer(&mut view, request, id).await,
+        };
+        let note = match note {
             // Another folder may have run the same request at the same time.
             Err(Error::SpentElsewhere) if id.is_some() => {
                 let split = self.split_for(id, request).await?.ok_or(Error::SpentElsewhere)?;
@@ -105,8 +110,9 @@ impl Wallet {
                 purse.notes().iter().find(|it| it.key() == key).ok_or(PurseError::NoSuchNote)?;
             let is_marked =
                 note.origin == Nullifier::of_key(&blank.key()) || is_fresh(&note.nullifier());
-            let can_be_revoked = is_marked || self.is_too_poor_to_mark(note);
-            can_be_revoked.then(|| (moves, note.clone())).ok_or(Shortfall::Fees.into())
+            // Without that move, another folder would make the offer again under its request id.
+            let can_be_found = is_marked || (id.is_none() && self.is_too_poor_to_mark(note));
+            can_be_found.then(|| (moves, note.clone())).ok_or(Shortfall::Fees.into())
         })?;
         self.send(view, moves).await.map_err(explain_own)?;
         Ok(note)

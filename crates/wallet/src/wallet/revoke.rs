@@ -39,6 +39,10 @@ impl Wallet {
         self.spend_notes(&mut view, |wallet, view| wallet.to_revoke(view, request)).await?;
         // Only so that the books do not show what can no longer fill.
         self.tell_exchanges_of_endings(&view).await;
+        if *request == RevokeRequest::Everything {
+            self.stop_replacing(|_| true)?;
+            view.stop_replacements().await;
+        }
         let intent = self.intent();
         let revoked = intent.offers.iter().filter(|offer| intent.has_spent(&offer.nullifier));
         let revoked: Vec<_> = revoked.cloned().collect();

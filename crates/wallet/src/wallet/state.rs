@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::exchange::OrderId;
 use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
@@ -57,6 +58,8 @@ pub(super) struct State {
     /// What the legs of the flight and the doubts have made in final batches.
     pub landed: Vec<Commitment>,
     pub elsewhere: Elsewhere,
+    /// Those of `orders` that can never fill, whatever their exchanges do.
+    pub dead_orders: BTreeSet<OrderId>,
 }
 
 /// What other folders of the phrase have paid or ordered, perhaps under request ids.

@@ -11,7 +11,7 @@ use veil_protocol::{Asset, ChainId};
 use veil_rpc::NodeUrl;
 
 use super::visits::within;
-use super::{Order, OrderFill, OrderName, OrderState, Venue, rest_of, saved_venues};
+use super::{Backing, Order, OrderFill, OrderName, OrderState, Venue, rest_of, saved_venues};
 use crate::wallet::intent::{Intent, Target, request_name};
 use crate::{Effect, Error, Outcome, Phrase, Request, RequestId, Vault};
 
@@ -46,6 +46,8 @@ pub struct CancelledAhead {
     exchange: Option<ExchangeId>,
     /// As the exchanges report them.
     pub(in crate::wallet) orders: Vec<Order>,
+    /// Of the named order, for a hard cancel.
+    pub(in crate::wallet) backing: Backing,
 }
 
 /// One cancel, which takes effect once for its `id`.
@@ -156,6 +158,7 @@ impl Canceller<'_> {
             all.orders.extend(each.orders);
             (all.order, all.chain) = (all.order.or(each.order), all.chain.or(each.chain));
             all.is_whole &= each.is_whole;
+            all.backing.link = all.backing.link.or(each.backing.link);
         }
         let is_found = self.cancel.order.is_none() || all.orders.len() == 1;
         CancelledAhead { is_whole: all.is_whole && is_found && all.chain.is_some(), ..all }
@@ -196,7 +199,7 @@ impl Canceller<'_> {
         let ahead =
             CancelledAhead { chain: Some(chain), exchange: Some(exchange), ..Default::default() };
         match (self.earlier(&chain), &self.cancel.order) {
-            (Ok(None), Some(name)) => cancel_one(&client, name, ahead).await,
+            (Ok(None), Some(name)) => cancel_one(&client, name, self.cancel.hard, ahead).await,
             (Ok(None), None) => cancel_all(&client, self.cancel.market, sent, ahead).await,
             _ => Ok(ahead),
         }
@@ -230,11 +233,16 @@ pub(super) async fn cancel_with_rest(
 async fn cancel_one(
     client: &ExchangeClient,
     name: &OrderName,
+    hard: bool,
     mut ahead: CancelledAhead,
 ) -> Result<CancelledAhead, ExchangeError> {
     ahead.order = open_order(client, name).await?;
     ahead.is_whole = ahead.order.is_none();
     let Some(id) = ahead.order.or(name.whole()) else { return Ok(ahead) };
+    if hard && ahead.order.is_some() {
+        // There is none once the order has ended.
+        ahead.backing.link = within(client.next_link(id)).await.ok();
+    }
     let cancel = async {
         let (report, rest) = cancel_with_rest(client, id).await?;
         ahead.ended.extend(rest);

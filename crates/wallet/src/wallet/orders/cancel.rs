@@ -25,7 +25,8 @@ impl Wallet {
             (_, found) => found,
         };
         // One whose report did not come counts as ended only if it turns out to be cancelled.
-        self.cancelled_ahead = ahead.ended.iter().copied().chain(ahead.order).collect();
+        let ended = ahead.ended.iter().copied().chain(ahead.order).collect();
+        self.cancelled_ahead = (ended, ahead.backing.clone());
         Ok(cancel.request(order))
     }
 
@@ -38,7 +39,8 @@ impl Wallet {
         hard: bool,
     ) -> Result<Effect, Error> {
         let mut view = self.sync_to_act().await?;
-        for id in std::mem::take(&mut self.cancelled_ahead) {
+        let (ended, backing) = std::mem::take(&mut self.cancelled_ahead);
+        for id in ended {
             self.target_ended(&mut view, id).await?;
         }
         let is_in = |it: Market| market.is_none_or(|market| [it, it.inverse()].contains(&market));
@@ -49,7 +51,19 @@ impl Wallet {
         self.stop_replacing(|it| order.map_or(is_in(it.terms.market), |id| id == it.id))?;
         let targets = self.intent().orders.iter().map(|target| target.id);
         let ids: Vec<_> = targets.filter(|id| order.is_none_or(|named| named == *id)).collect();
+        // After a freeze nothing can fill.
+        let distrusts = hard && !view.ledger.finalized.frozen;
+        let hearsay =
+            order.filter(|id| distrusts && self.tracked(*id).is_some_and(|it| self.is_hearsay(it)));
+        let proven = match hearsay {
+            Some(id) => self.proven_notes(&view, id, backing).await?,
+            None => Vec::new(),
+        };
         self.ask_to_cancel(&mut view, &ids).await?;
+        // Only the operator can show the latest notes of other devices.
+        if distrusts && (order.is_none() || hearsay.is_some()) {
+            self.require_operator(&mut view)?;
+        }
 
         let doomed = |wallet: &Self, view: &View| {
             let orders = ids.iter().filter_map(|id| wallet.tracked(*id));
@@ -58,21 +72,33 @@ impl Wallet {
             if hard && order.is_none() {
                 notes.extend(wallet.notes_that_may_back_orders(view));
             }
+            if let Some(id) = hearsay {
+                let (suspects, busy) =
+                    (wallet.suspect_notes(view, id, &proven), wallet.notes_in_orders(view));
+                let may_go = |it| !busy.contains(it) || notes.contains(it) || proven.contains(it);
+                // A mere suspicion ends no other order, and then spending the rest would be in vain.
+                if suspects.iter().all(may_go) {
+                    notes.extend(suspects);
+                }
+            }
             notes.sort();
             notes.dedup();
             notes
         };
         self.spend_notes(&mut view, doomed).await?;
-        for id in &ids {
-            let order = self.tracked_mut(*id).expect("its intent needs it");
-            order.follow(&view);
-            order.forget_dead_links(&view);
-            if order.state().is_open() {
-                // Another device's, on a note that the wallet has not found.
-                return Err(Error::OrderUnknown(*id));
-            }
+        self.follow_orders(&view);
+        // Another device's, on a note that the wallet has not found.
+        let is_open = |id: &&OrderId| self.tracked(**id).is_some_and(|it| it.state().is_open());
+        if let Some(id) = ids.iter().find(is_open) {
+            return Err(Error::OrderUnknown(*id));
         }
         self.intent_mut().cancelling = false;
+        if let Some(id) = hearsay {
+            if self.suspect_notes(&view, id, &proven).iter().any(|note| !view.is_parked(note)) {
+                return self.save().and(Err(Error::NoteUnproven));
+            }
+            self.state.dead_orders.insert(id);
+        }
         match view.silent_exchange().filter(|_| order.is_none()) {
             Some(silence) => return Err(Error::NotAllCancelled(silence.clone())),
             None if order.is_none() && view.visits.is_empty() => return Err(Error::NoExchange),
@@ -91,7 +117,10 @@ impl Wallet {
 
     /// Keeps the rerun of a `replace` that has spent the old order's note from placing the new one,
     /// even if the exchange never hears of this cancel.
-    fn stop_replacing(&mut self, is_wanted: impl Fn(&Tracked) -> bool) -> Result<(), Error> {
+    pub(in crate::wallet) fn stop_replacing(
+        &mut self,
+        is_wanted: impl Fn(&Tracked) -> bool,
+    ) -> Result<(), Error> {
         let has_sent = |intent: &Intent| {
             let mut attempts = intent.attempts.iter().filter_map(|id| self.tracked(*id));
             attempts.any(|order| order.state != OrderState::Rejected)

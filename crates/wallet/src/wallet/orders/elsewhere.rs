@@ -5,8 +5,9 @@
 
 use std::collections::HashSet;
 
-use veil_api::exchange::{Kind, LimitOrder, Market, OrderId, Rate, Side};
-use veil_protocol::{Nullifier, Receipt, hash_of};
+use futures::future::join_all;
+use veil_api::exchange::{ExchangeClient, Kind, LimitOrder, Market, OrderId, Rate, Report, Side};
+use veil_protocol::{Nullifier, PublicKey, Receipt, hash_of};
 
 use super::ids::CHECK_BITS;
 use super::visits::within;
@@ -18,11 +19,12 @@ use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Limit, OrderRequest, ReplaceRequest, Wallet};
 use crate::{Activity, Event, Mark, Swap};
 
-/// An order that never arrived uses its id up. After so many, a request's ids are random.
-pub(super) const ATTEMPTS: u64 = 4;
+/// An order that never arrived uses its id up. A request has no more, as each one makes it likelier that
+/// a new request is taken for one that has traded.
+const ATTEMPTS: u64 = 4;
 
 /// What a request says of its order.
-struct Sought {
+pub(super) struct Sought {
     market: Market,
     side: Side,
     kind: Kind,
@@ -34,9 +36,12 @@ type Fill = (Nullifier, Swap, Option<Receipt>);
 
 impl Wallet {
     /// What the id of the running intent's next order is made of.
-    pub(super) fn next_order_number(&self) -> u64 {
+    pub(super) fn next_order_number(&self) -> Result<u64, Error> {
+        if self.intent().id.is_none() {
+            return Ok(rand::random());
+        }
         let is_free = |id: &OrderId| !self.state.orders.iter().any(|it| are_alike(it.id, *id));
-        self.chosen_ids().into_iter().find(is_free).map_or_else(rand::random, |id| id.0)
+        self.chosen_ids().into_iter().find(is_free).map(|id| id.0).ok_or(Error::OutOfAttempts)
     }
 
     pub(super) fn chain_tag(&self, id: OrderId) -> ChainTag {
@@ -62,26 +67,31 @@ impl Wallet {
         }
     }
 
-    pub(super) async fn placed_elsewhere(
-        &mut self,
-        view: &mut View,
-        &OrderRequest { market, side, size, limit, kind, .. }: &OrderRequest,
-    ) -> Result<Option<Order>, Error> {
-        let size = if let Amount::Units(units) = size { Some(units) } else { None };
-        let price = if let Limit::Price(price) = limit { Some(price) } else { None };
-        let found = self.adopt(view, Sought { market, side, kind, size, price }).await?;
-        Ok(found.map(|order| Order { at_market: price.is_none(), ..order }))
-    }
-
-    pub(super) async fn replaced_elsewhere(
-        &mut self,
-        view: &mut View,
+    pub(super) fn replacement(
+        &self,
         ReplaceRequest { order, size, price }: ReplaceRequest,
-    ) -> Result<Option<Order>, Error> {
+    ) -> Sought {
         let old = self.tracked(order).expect("its intent needs it");
         let LimitOrder { market, side, kind, .. } = old.terms;
-        let price = price.or(Some(old.terms.price));
-        self.adopt(view, Sought { market, side, kind, size, price }).await
+        Sought { market, side, kind, size, price: price.or(Some(old.terms.price)) }
+    }
+
+    /// Keeps another folder from placing the request's order `id` on any exchange but `chosen`.
+    pub(super) async fn bar_at_others(
+        &mut self,
+        view: &mut View,
+        chosen: &ExchangeClient,
+        id: OrderId,
+    ) -> Result<(), Error> {
+        let mut others = view.exchanges();
+        others.retain(|it| self.intent().id.is_some() && it.exchange() != chosen.exchange());
+        let answers = join_all(others.iter().map(|client| within(client.resolve(id)))).await;
+        // One that is silent must not stop trading on the rest.
+        let found = others.iter().zip(answers).find_map(|(client, it)| Some((client, it.ok()?)));
+        let Some((client, report)) = found else { return Ok(()) };
+        let absorbed = self.absorb(view, client, &Report { id, ..report }).await;
+        absorbed.map_err(|cause| Error::MaybePlacedElsewhere(cause.into()))?;
+        Err(Error::PlacedElsewhere)
     }
 
     /// Asks the exchanges about the fills that have no order, unless they have been asked since the latest.
@@ -121,7 +131,11 @@ impl Wallet {
     }
 
     /// Makes the running intent's own the order that another folder has placed for it, if one has.
-    async fn adopt(&mut self, view: &mut View, sought: Sought) -> Result<Option<Order>, Error> {
+    pub(super) async fn adopt(
+        &mut self,
+        view: &mut View,
+        sought: Sought,
+    ) -> Result<Option<Order>, Error> {
         let ids = self.chosen_ids();
         if ids.is_empty() || self.attempt()?.is_some() {
             return Ok(None);
@@ -147,7 +161,7 @@ impl Wallet {
             return Err(Error::PlacedElsewhere);
         }
         self.running.iter_mut().for_each(|running| running.repeated = true);
-        Ok(Some(found))
+        Ok(Some(Order { at_market: sought.price.is_none(), ..found }))
     }
 
     /// The order with one of `ids`, as its fills show it.
@@ -161,7 +175,7 @@ impl Wallet {
         let has_traded =
             |id: &&OrderId| self.state.elsewhere.chains.contains(&self.chain_tag(**id));
         for &id in ids.iter().filter(has_traded) {
-            let fills = self.fills_of(self.chain_tag(id))?;
+            let (fills, _) = self.fills_of(self.chain_tag(id))?;
             let amounts =
                 fills.iter().map(|(_, it, _)| side.give_and_get(it.give.amount, it.get.amount));
             let (filled, value) = amounts.fold((0, 0), |(filled, value), (size, worth)| {
@@ -184,8 +198,9 @@ impl Wallet {
         Ok(None)
     }
 
-    /// The fills that stand, of the chains with `tag`. It reads one file of the history at a time.
-    fn fills_of(&self, tag: ChainTag) -> Result<Vec<Fill>, Error> {
+    /// The fills that stand, of the chains with `tag`, and the keys that they have led to. It reads one
+    /// file of the history at a time.
+    pub(super) fn fills_of(&self, tag: ChainTag) -> Result<(Vec<Fill>, HashSet<PublicKey>), Error> {
         let (seed, history) = (&self.seed, &self.state.history);
         let (mut fills, mut next_keys) = (Vec::new(), HashSet::new());
         let mut follow = |event: &Event, link: Option<Link>, receipt: Option<&Receipt>| {
@@ -210,11 +225,17 @@ impl Wallet {
         for held in self.state.receipted.iter().filter(|held| !held.disowned) {
             follow(&held.event, held.own_leg().map(Link::of), Some(&held.receipt));
         }
-        Ok(fills)
+        Ok((fills, next_keys))
     }
 }
 
 impl Sought {
+    pub fn of(&OrderRequest { market, side, size, limit, kind, .. }: &OrderRequest) -> Self {
+        let size = if let Amount::Units(units) = size { Some(units) } else { None };
+        let price = if let Limit::Price(price) = limit { Some(price) } else { None };
+        Self { market, side, kind, size, price }
+    }
+
     fn fits(&self, order: &LimitOrder) -> bool {
         (self.market, self.side, self.kind) == (order.market, order.side, order.kind)
             && self.size.is_none_or(|size| size == order.size)

@@ -1,6 +1,7 @@
 //! The orders that a wallet has on exchanges, and looking at them.
 
 mod ahead;
+mod backing;
 mod cancel;
 mod elsewhere;
 mod ids;
@@ -21,8 +22,8 @@ use veil_api::gateway::Spend;
 use veil_api::ledger::ScanLeg;
 
 pub use self::ahead::{Cancel, CancelledAhead, Canceller};
+pub(super) use self::tracked::{Backing, Tracked, Venue, ran_its_course, rest_of};
 pub use self::tracked::{Order, OrderFill, OrderState};
-pub(super) use self::tracked::{Tracked, Venue, ran_its_course, rest_of};
 pub(super) use self::venues::saved_venues;
 pub(super) use self::visits::{FETCHES_AT_ONCE, within};
 use super::connection::ask;
@@ -148,8 +149,9 @@ impl Wallet {
         for order in &mut self.state.orders {
             order.follow(view);
             // Its replacement is to have no more links than it had left.
-            if !intents.iter().any(|it| it.is_replacing(order.id)) {
-                order.forget_dead_links(view);
+            if !intents.iter().any(|it| it.is_replacing(order.id)) && order.forget_dead_links(view)
+            {
+                self.state.dead_orders.insert(order.id);
             }
         }
         self.state.orders.reverse();
@@ -161,6 +163,10 @@ impl Wallet {
             bytes <= ENDED_BYTES_KEPT
         });
         self.state.orders.reverse();
+        // Another folder may have placed its own order under the id of one that was rejected here.
+        let ended = self.state.orders.iter().filter(|order| !order.state().is_open());
+        let ended: HashSet<_> = ended.map(|order| order.id).collect();
+        self.state.dead_orders.retain(|id| ended.contains(id));
     }
 
     fn tracked_mut(&mut self, id: OrderId) -> Option<&mut Tracked> {
@@ -255,7 +261,7 @@ fn silence_in(asked: Result<(), Error>) -> Result<Option<ExchangeError>, Error> 
 }
 
 impl OrderName {
-    fn fits(&self, id: OrderId) -> bool {
+    pub(super) fn fits(&self, id: OrderId) -> bool {
         id.to_string().starts_with(&self.0)
     }
 

@@ -9,7 +9,7 @@ use veil_api::exchange::{
 };
 use veil_protocol::{Asset, Breach, Nullifier, Seed};
 
-use super::elsewhere::ATTEMPTS;
+use super::elsewhere::Sought;
 use super::ids::id_for;
 use super::visits::within;
 use super::{Order, OrderState, Tracked, Venue};
@@ -40,13 +40,12 @@ impl Wallet {
     pub(in crate::wallet) async fn place(&mut self, request: OrderRequest) -> Result<Order, Error> {
         // It may lose a note to another folder that runs the same request, whose order is then its own.
         let (mut has_waited, mut may_be_raced) = (false, self.intent().id.is_some());
-        let mut spare_ids = if self.intent().id.is_some() { ATTEMPTS } else { 0 };
         loop {
             if self.intent().attempts.is_empty() {
                 self.check_switches(request.market)?;
             }
             let mut view = self.sync_to_act().await?;
-            if let Some(order) = self.placed_elsewhere(&mut view, &request).await? {
+            if let Some(order) = self.adopt(&mut view, Sought::of(&request)).await? {
                 return Ok(order);
             }
             let placed = match self.attempt()? {
@@ -59,12 +58,8 @@ impl Wallet {
                     has_waited = true;
                 }
                 Err(Error::SpentElsewhere) if may_be_raced => may_be_raced = false,
-                // Another folder has lost its order under that one of the request's ids.
-                Err(Error::Exchange(ExchangeError::Rejected(Rejection::Barred)))
-                    if spare_ids > 0 =>
-                {
-                    spare_ids -= 1
-                }
+                // That id is used up now, and the next round judges its order.
+                Err(Error::PlacedElsewhere) => {}
                 placed => {
                     return self.see_through(&mut view, placed, request.fills.is_none()).await;
                 }
@@ -101,6 +96,7 @@ impl Wallet {
             return Err(Error::NoExchange);
         }
         let client = view.chosen_exchange()?;
+        self.next_order_number()?;
         let OrderRequest { market, side, size, limit, kind, lifetime_ms, fills } = request;
         let is_immediate = kind == Kind::ImmediateOrCancel;
         let lifetime_ms = if is_immediate { IMMEDIATE_LIFETIME_MS } else { lifetime_ms };
@@ -183,19 +179,29 @@ impl Wallet {
         at_market: bool,
         (replaces, conditions): (Option<OrderId>, Conditions),
     ) -> Result<OrderId, Error> {
-        let id = id_for(&self.seed, self.next_order_number(), &backed.order);
-        let (chain, notes) = self.sign(id, &backed)?;
-        let order = Tracked::new(id, backed.order, Venue::of(client), OrderState::Sent);
-        self.state.orders.push(Tracked { at_market, chains: vec![notes], ..order });
-        self.intent_mut().attempts.push(id);
-        self.begin_afresh();
-        self.save_venues(view)?;
-        self.save()?;
-        let place = |client: &ExchangeClient| {
-            client.place_with(Placement { id, replaces, chain }, conditions)
-        };
-        let answer = self.past_switches(client, (id, backed.order.market), place);
-        self.await_answer(view, client, id, answer, OrderState::Rejected).await.map(|()| id)
+        loop {
+            let id = id_for(&self.seed, self.next_order_number()?, &backed.order);
+            if replaces.is_none() {
+                self.bar_at_others(view, client, id).await?;
+            }
+            let (chain, notes) = self.sign(id, &backed)?;
+            let order = Tracked::new(id, backed.order, Venue::of(client), OrderState::Sent);
+            self.state.orders.push(Tracked { at_market, chains: vec![notes], ..order });
+            self.intent_mut().attempts.push(id);
+            self.begin_afresh();
+            self.save_venues(view)?;
+            self.save()?;
+            let place = |client: &ExchangeClient| {
+                client.place_with(Placement { id, replaces, chain }, conditions)
+            };
+            let answer = self.past_switches(client, (id, backed.order.market), place);
+            match self.await_answer(view, client, id, answer, OrderState::Rejected).await {
+                // Another folder has lost its order under that one of the request's ids.
+                Err(Error::Exchange(ExchangeError::Rejected(Rejection::Barred)))
+                    if self.intent().id.is_some() => {}
+                answered => return answered.map(|()| id),
+            }
+        }
     }
 
     /// Renews the order for as long as it has links to run out of, and judges how it ended.

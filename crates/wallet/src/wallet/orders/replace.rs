@@ -31,7 +31,7 @@ impl Wallet {
     ) -> Result<Order, Error> {
         let mut view = self.sync_to_act().await?;
         self.target_order(&mut view, request.order).await?;
-        if let Some(order) = self.replaced_elsewhere(&mut view, request).await? {
+        if let Some(order) = self.adopt(&mut view, self.replacement(request)).await? {
             return Ok(order);
         }
         let placed = match self.attempt()? {
@@ -117,6 +117,7 @@ impl Wallet {
         state: Old,
     ) -> Result<OrderId, Error> {
         let old = self.tracked(request.order).expect("its intent needs it").clone();
+        self.next_order_number()?;
         // A run that has spent the note had checked them, and they cannot change since.
         if old.chains.is_empty() && !self.has_spent_its_note() {
             self.check_terms(view, client, &old).await?;

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{BATCH_ITEMS_MAX, Ending, ExchangeId, Kind, LimitOrder, OrderId, Report};
-use veil_protocol::{Breach, Nullifier, Receipt, Refusal, hash_of};
+use veil_protocol::{Breach, Nullifier, Receipt, Refusal, SignedOrder, hash_of};
 
 use crate::Swap;
 use crate::wallet::view::View;
@@ -77,6 +77,15 @@ pub(in crate::wallet) struct Tracked {
     pub fills: Vec<OrderFill>,
     /// As last heard or decided. [`Self::state`] checks it against the fills.
     pub state: OrderState,
+}
+
+/// What could be learned of an order's notes while it was still open.
+#[derive(Clone, Default)]
+pub(in crate::wallet) struct Backing {
+    /// Its next link, as its exchange shows it.
+    pub link: Option<SignedOrder>,
+    /// Those of its links, if this process has signed it as a quote.
+    pub quoted: Vec<Nullifier>,
 }
 
 impl Order {
@@ -184,7 +193,10 @@ impl Tracked {
 
     /// Ends it at its owner's wish, unless it has ended by itself.
     pub fn withdraw(&mut self, ending: Ending) {
-        if self.state().is_open() || self.state == OrderState::Lost {
+        // Its exchange may have found the note spent before the move had its receipt here.
+        let is_late =
+            ending == Ending::Replaced && self.state == OrderState::Ended(Ending::NoteSpent);
+        if self.state().is_open() || self.state == OrderState::Lost || is_late {
             self.state = OrderState::Ended(ending);
         }
     }
@@ -273,15 +285,13 @@ impl Tracked {
         }
     }
 
-    /// Forgets the links of an ended order, once none of them can fill.
-    pub fn forget_dead_links(&mut self, view: &View) {
+    /// Forgets the links of an ended order, once none of them can fill. Returns whether it had any.
+    pub fn forget_dead_links(&mut self, view: &View) -> bool {
         let is_dead = self.terms.expiry < view.height() || self.is_gone(view);
         // Without the operator, its last fills may not have been seen yet.
-        if !self.state().is_open()
+        !self.state().is_open()
             && (view.operator.is_ok() && is_dead || view.is_frozen_for_good())
-        {
-            self.chains.clear();
-        }
+            && !std::mem::take(&mut self.chains).is_empty()
     }
 
     /// How many more times it can fill, if its last links were signed here.

@@ -48,6 +48,12 @@ impl View {
         self.visits.iter().filter_map(|visit| visit.client.clone().ok()).collect()
     }
 
+    /// Has each exchange that answers turn away the rerun of any device's half-done `replace`.
+    pub(in crate::wallet) async fn stop_replacements(&self) {
+        join_all(self.exchanges().iter().map(|client| within(client.ahead().cancel_all(None))))
+            .await;
+    }
+
     /// The orders that an exchange called open.
     pub(super) fn listed_at(&self, client: &ExchangeClient) -> Vec<Report> {
         let is_it = |visit: &&Visit| {

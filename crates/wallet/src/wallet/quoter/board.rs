@@ -99,6 +99,18 @@ impl Board {
         reserved
     }
 
+    /// The note that each link spends, of those standing quotes that are wanted.
+    pub fn notes_of(
+        &self,
+        is_wanted: impl Fn(OrderId) -> bool,
+    ) -> BTreeMap<OrderId, Vec<Nullifier>> {
+        let quotes = self.slots.values().flat_map(|slot| &slot.orders);
+        quotes
+            .filter(|it| is_wanted(it.order.id))
+            .map(|it| (it.order.id, it.notes.clone()))
+            .collect()
+    }
+
     /// Has `send` put an order into the stream, wholly before or after any switch that fires.
     pub fn past_switches<T>(
         &mut self,

@@ -43,6 +43,8 @@ impl Quoter {
         } else {
             Vec::new()
         };
+        let named = cancel.order.as_ref().filter(|_| cancel.hard);
+        let quoted = named.map(|name| shared.board.lock().notes_of(|id| name.fits(id)));
         let knows_all = shared.open_other_lines();
         let cancel_at = async |client: Result<ExchangeClient, Error>, sent| {
             Ok::<_, Error>(canceller.cancel_at(client?, sent).await?)
@@ -53,6 +55,8 @@ impl Quoter {
         each.insert(0, at_first);
         let mut ahead = canceller.gather(each);
         ahead.is_whole &= knows_all;
+        ahead.backing.quoted =
+            quoted.zip(ahead.order).and_then(|(mut all, id)| all.remove(&id)).unwrap_or_default();
         // The wallet spends the notes only of the orders that it is told of.
         if cancel.order.is_none() && !cancel.hard {
             ahead.leave_out(|order| shared.board.lock().is_quote(order));

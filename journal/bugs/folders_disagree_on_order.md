@@ -1,0 +1,17 @@
+# Two folders placed one request's order twice, or one said `refused` and the other placed it
+
+A model found these by reading. A script showed them.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a lost `replace`, a standby said `refused`, and the first folder then replaced the order | Only a placement went past [a barred id](barred_id_refuses_standby.md) | Both do, in the step that they share |
+| The order rested on two exchanges | Exchanges know nothing of each other's ids | The wallet has the others bar an id before it sends it. Of two folders that race, one then finds the other's order or has its own barred |
+
+**Test.** `tests/repro/folders_disagree_on_order.py`.
+
+**Cost.** With several exchanges, an order that has a request id takes one more round trip.
+
+**Open.** A folder that is refused for a cause of its own does not stop another. Two resting sales of `all` can differ in size, and so in id. An exchange that is silent bars nothing.
+
+**Tried.** Barring a request's four ids before each refusal worked in a script. But it cost three round trips, made some refusals `unknown`, and kept a standby from placing an order that was only put off, which
+`balance_cancels_standbys_order.py` relies on.

@@ -1,0 +1,26 @@
+"""Reruns that the manual allows."""
+
+from lib import *
+
+
+def outcome(wallet, *args):
+    """Runs a command again for as long as it is unknown, or could not start."""
+    is_over = lambda it: it.code == 0 or it.kind == "refused"
+    return until(lambda: is_over(it := wallet.attempt(*args)) and it, f"outcome of {args[0]}", 120)
+
+
+def is_put_off(result):
+    """Whether it ended for a cause that passes, such as a busy operator."""
+    return bool(result.code and result["error"]["retry_after_ms"])
+
+
+def steadily(wallet, *args):
+    """Sees a command with no request id done, through the refusals that pass."""
+
+    def done():
+        if (result := outcome(wallet, *args)).code == 0:
+            return result
+        if not is_put_off(result):
+            raise Broken(f"{args[0]} was refused: {result.message}")
+
+    return until(done, args[0], 120, 1)

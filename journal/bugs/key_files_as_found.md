@@ -6,6 +6,6 @@
 
 **Fix.** The command stops at a missing file, and says to copy it back. Key files may have the mark, or be in UTF-16.
 
-**Tests.** `a_key_file_that_is_missing_is_not_made_anew` and `a_key_that_an_editor_saved_with_a_mark_or_as_utf_16_reads_the_same`.
+**Tests.** `a_new_key_joins_the_old_ones_and_is_not_used_until_it_is_chosen` and `a_key_that_an_editor_saved_with_a_mark_or_as_utf_16_reads_the_same`.
 
 **Cost.** None.

@@ -166,7 +166,7 @@ impl Custody {
 }
 
 impl KeyFile {
-    /// A key has no checksum. A leader that went on with a damaged one would commit entries that no
+    /// An old key has no checksum. A leader that went on with a damaged one would commit entries that no
     /// other replica can read.
     fn add(&self, secret: &[u8; 32], in_use: bool) -> Result<(), Status> {
         let (mut held, stored) =
@@ -195,7 +195,8 @@ mod tests {
     fn a_delivery_does_not_put_a_damaged_key_to_use() {
         let dir = tempfile::tempdir().unwrap();
         let (path, in_use) = (dir.path().join("data.key"), Arc::new(Mutex::new([1; 32])));
-        let (held, shown) = (keyfile::add(&path, &[1; 32], true).unwrap().into(), in_use.clone());
+        let (held, shown) =
+            (keyfile::add_or_create(&path, &[1; 32]).unwrap().into(), in_use.clone());
         let apply = Box::new(move |keys: &[Secret]| *shown.lock() = *keys[0]);
         let file = KeyFile { path: path.clone(), apply, held };
         file.add(&[2; 32], true).unwrap();

@@ -9,6 +9,14 @@ pub enum Error {
     Write { path: PathBuf, cause: io::Error },
     #[error("{} is not a key file (64 hex digits); restore it from a backup", path.display())]
     MalformedKey { path: PathBuf },
+    #[error("a key in {} is damaged; restore the file from a backup", path.display())]
+    DamagedKey { path: PathBuf },
+    #[error(
+        "there is no {}, and a key file must keep its earlier keys; copy it back from a backup, or \
+         from a node that has it",
+        path.display()
+    )]
+    MissingKeys { path: PathBuf },
     #[error(
         "{text:?} is not a node URL ({reason}); the form is veil://ROLE@HOST:PORT/AUTHORITY_KEY"
     )]

@@ -2,6 +2,9 @@
 //!
 //! Once a key has been replaced, its file has a line for each, the newest first. The key in use is the
 //! first whose line does not start with `+`.
+//!
+//! The case of a key's letters is its checksum, so other programs can still read it as plain hex. A
+//! key in one case, as earlier releases wrote it, has none.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
@@ -38,17 +41,35 @@ pub fn read_oldest(path: &Path) -> Result<Secret, Error> {
     Ok(read_lines(path)?.pop().expect("a key file has a line").key)
 }
 
-/// Adds `key` to the file at `path`, which is made if it is missing. With `in_use`, it becomes the
-/// key in use, also if it was there before. No key is ever taken out. Returns as [`read_all`] does.
+/// Adds `key` to the file at `path`. With `in_use`, it becomes the key in use, also if it was there
+/// before. No key is ever taken out. Returns as [`read_all`] does.
+///
+/// A missing file is an error, as a new one would lack the earlier keys, which old data and new nodes need.
 pub fn add(path: &Path, key: &[u8; 32], in_use: bool) -> Result<Vec<Secret>, Error> {
-    let mut lines = if path.exists() { read_lines(path)? } else { Vec::new() };
+    if !path.exists() {
+        return Err(Error::MissingKeys { path: path.into() });
+    }
+    add_to(read_lines(path)?, path, key, in_use)
+}
+
+/// Like [`add`] with `in_use`, for a file that need not exist yet.
+pub fn add_or_create(path: &Path, key: &[u8; 32]) -> Result<Vec<Secret>, Error> {
+    add_to(if path.exists() { read_lines(path)? } else { Vec::new() }, path, key, true)
+}
+
+fn add_to(
+    mut lines: Vec<Line>,
+    path: &Path,
+    key: &[u8; 32],
+    in_use: bool,
+) -> Result<Vec<Secret>, Error> {
     lines.retain(|line| !in_use || *line.key != *key);
     if lines.iter().all(|line| *line.key != *key) {
         lines.insert(0, Line { key: Zeroizing::new(*key), has_been_used: in_use });
     }
     let write = |Line { key, has_been_used }: &Line| {
         let mark = if *has_been_used { "" } else { NOT_IN_USE };
-        format!("{mark}{}\n", hex::encode(&key[..]))
+        format!("{mark}{}\n", *spelled(key))
     };
     replace_private(path, Zeroizing::new(String::from_iter(lines.iter().map(write))).as_bytes())?;
     read_all(path)
@@ -56,25 +77,31 @@ pub fn add(path: &Path, key: &[u8; 32], in_use: bool) -> Result<Vec<Secret>, Err
 
 fn read_lines(path: &Path) -> Result<Vec<Line>, Error> {
     warn_if_public(path);
-    let text = as_ascii(&Zeroizing::new(read_bytes(path)?));
-    let decode = |line: &[u8]| {
-        let (mut key, unused) = (Zeroizing::new([0; 32]), line.strip_prefix(NOT_IN_USE.as_bytes()));
-        hex::decode_to_slice(unused.unwrap_or(line).trim_ascii(), key.as_mut())
-            .map(|()| Line { key, has_been_used: unused.is_none() })
-            .map_err(|_| Error::MalformedKey { path: path.into() })
+    // An editor may have added a byte order mark, or saved the file as UTF-16.
+    let saved = Zeroizing::new(read_bytes(path)?);
+    let text = Zeroizing::new(encoding_rs::UTF_8.decode(&saved).0.into_owned());
+    let decode = |line: &str| {
+        let (mut key, unused) = (Zeroizing::new([0; 32]), line.strip_prefix(NOT_IN_USE));
+        let digits = unused.unwrap_or(line).trim_ascii();
+        hex::decode_to_slice(digits, key.as_mut())
+            .map_err(|_| Error::MalformedKey { path: path.into() })?;
+        let is_mixed = digits.contains(char::is_lowercase) && digits.contains(char::is_uppercase);
+        if is_mixed && digits != *spelled(&key) {
+            return Err(Error::DamagedKey { path: path.into() });
+        }
+        Ok(Line { key, has_been_used: unused.is_none() })
     };
-    text.trim_ascii().split(|byte| *byte == b'\n').map(decode).collect()
+    text.trim_ascii().split('\n').map(decode).collect()
 }
 
-/// An editor may have added a byte order mark, or saved the file as UTF-16.
-fn as_ascii(saved: &[u8]) -> Zeroizing<Vec<u8>> {
-    Zeroizing::new(match saved {
-        [0xef, 0xbb, 0xbf, text @ ..] => text.to_vec(),
-        [0xff, 0xfe, text @ ..] | [0xfe, 0xff, text @ ..] => {
-            text.iter().copied().filter(|byte| *byte != 0).collect()
-        }
-        text => text.to_vec(),
-    })
+/// In hex, with each letter's case taken from a hash of the key. That checks about 24 bits.
+fn spelled(key: &[u8; 32]) -> Zeroizing<String> {
+    let hash = blake3::derive_key("veil/key-file", key);
+    let mut digits = Zeroizing::new(hex::encode(key));
+    for at in (0..digits.len()).filter(|at| hash[at / 8] >> (at % 8) & 1 == 1) {
+        digits[at..=at].make_ascii_uppercase();
+    }
+    digits
 }
 
 /// Copies every key at `from` to a new file.
@@ -84,7 +111,7 @@ pub fn copy(from: &Path, to: &Path) -> Result<(), Error> {
 
 /// Writes `key` durably to a new file. An existing key is never overwritten.
 pub fn write(path: &Path, key: &[u8; 32]) -> Result<(), Error> {
-    write_private(path, Zeroizing::new(hex::encode(key)).as_bytes())
+    write_private(path, spelled(key).as_bytes())
 }
 
 /// Writes a fresh random key to a new file, and returns it.
@@ -148,6 +175,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("a.key");
         let held = || Vec::from_iter(read_all(&path).unwrap().iter().map(|key| key[0]));
+        assert!(matches!(add(&path, &[1; 32], true), Err(Error::MissingKeys { .. })));
+        add_or_create(&path, &[1; 32]).unwrap();
         for (key, in_use, expected) in [
             (1, true, &[1][..]),
             (2, false, &[1, 2]),
@@ -173,6 +202,39 @@ mod tests {
         let wide = |order: fn(u16) -> [u8; 2]| Vec::from_iter(text.encode_utf16().flat_map(order));
         for saved in [text.clone().into_bytes(), wide(u16::to_le_bytes), wide(u16::to_be_bytes)] {
             fs::write(&path, saved).unwrap();
+            assert_eq!(read(&path).unwrap(), key);
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_gives_another_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a.key");
+        let [first, second] = ["first", "second"].map(|name| blake3::derive_key(name, &[]));
+        write(&path, &first).unwrap();
+        for is_rotated in [false, true] {
+            if is_rotated {
+                add(&path, &second, false).unwrap();
+            }
+            let (keys, sound) = (read_all(&path).unwrap(), fs::read(&path).unwrap());
+            for bit in 0..8 * sound.len() {
+                let mut damaged = sound.clone();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                fs::write(&path, damaged).unwrap();
+                assert!(read_all(&path).ok().is_none_or(|read| read == keys), "bit {bit}");
+            }
+            fs::write(&path, sound).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_key_in_one_case_is_read_and_any_is_plain_hex() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a.key");
+        let key = generate(&path).unwrap();
+        assert_eq!(hex::decode(fs::read(&path).unwrap()).unwrap(), *key);
+        for text in [hex::encode(*key), hex::encode_upper(*key)] {
+            fs::write(&path, text).unwrap();
             assert_eq!(read(&path).unwrap(), key);
         }
     }

@@ -143,7 +143,7 @@ impl Governed {
     }
 
     fn next_authority(&self) -> Authority {
-        keyfile::add(&self.dir.path().join("authority.key"), &rand::random(), true).unwrap();
+        keyfile::add_or_create(&self.dir.path().join("authority.key"), &rand::random()).unwrap();
         self.authority()
     }
 

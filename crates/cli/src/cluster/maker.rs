@@ -121,7 +121,7 @@ impl ClusterDir {
         let name = exchange.name.replace("exchange-0", "wallet");
         let (dir, key) = (self.node_dir(&as_node()).join(name), self.keys_dir().join("maker.key"));
         if !key.exists() {
-            keyfile::add(&key, &keyfile::Secret::new(rand::random()), true)?;
+            keyfile::add_or_create(&key, &keyfile::Secret::new(rand::random()))?;
         }
         let passphrase = hex::encode(*keyfile::read(&key)?);
         let vault = match Vault::exists(&dir) {

@@ -115,7 +115,8 @@ impl ClusterDir {
     /// Call it before the node can have the certificate.
     pub fn record_certificate(&self, node: &Node, certificate: &Fingerprint) -> anyhow::Result<()> {
         durable::create_dir(&self.certificates_dir())?;
-        Ok(keyfile::add(&self.certificates_dir().join(&node.name), certificate, true).map(drop)?)
+        Ok(keyfile::add_or_create(&self.certificates_dir().join(&node.name), certificate)
+            .map(drop)?)
     }
 
     /// For when a decree has voided all but each node's present certificate.

@@ -15,9 +15,6 @@ use crate::cluster::{ClusterDir, Node};
 const HEARING_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
-pub const RESTORE_KEY_FILE: &str =
-    "a key file must keep its earlier keys; copy it back from a backup, or from a node that has it";
-
 pub struct Courier {
     pub cluster: ClusterDir,
     pub quorum: Quorum,
@@ -36,7 +33,6 @@ impl Courier {
     ) -> anyhow::Result<()> {
         let hand = async |node: &&Node| {
             let path = self.cluster.node_key_path(node, kind)?;
-            keyfile::read(&path).context(RESTORE_KEY_FILE)?;
             for held in keyfile::add(&path, key, in_use)? {
                 let in_use = in_use && held == *key;
                 self.deliver(node, &Delivery::Key { kind, secret: *held, in_use }).await?;

@@ -5,14 +5,13 @@
 
 use std::path::Path;
 
-use anyhow::Context;
 use veil_api::custody::KeyKind;
 use veil_chain::Decree;
 use veil_protocol::{Governor, SigningKey, UnsealingKey};
 use veil_rpc::keyfile::{self, Secret};
 use veil_rpc::{Authority, Role};
 
-use super::courier::{Courier, RESTORE_KEY_FILE};
+use super::courier::Courier;
 use crate::cluster::Node;
 use crate::node::succession::Predecessors;
 
@@ -58,7 +57,11 @@ pub async fn rotate(courier: &mut Courier, key: Key) -> anyhow::Result<()> {
         Key::Data => replace_data_keys(courier).await,
         Key::Authority => replace_authority(courier).await,
         Key::Governor => {
-            let new = |path: &Path| anyhow::Ok(signer(&new_key(path, true)?).public());
+            // The old files may have been taken away for safe keeping.
+            let new = |path: &Path| {
+                let key = Secret::new(rand::random());
+                keyfile::add_or_create(path, &key).map(|_| signer(&key).public())
+            };
             let [a, b, c] = courier.cluster.governor_key_paths().map(|path| new(&path));
             courier.quorum.enact(Decree::Governor(Governor([a?, b?, c?]))).await?;
             warn_of_unfinished_moves(courier).await
@@ -91,7 +94,7 @@ async fn replace_named(
     decree: impl Fn(&Secret) -> Decree,
 ) -> anyhow::Result<()> {
     let cluster = &courier.cluster;
-    let new = spare_key(&cluster.key_path(kind))?;
+    let new = new_key(&cluster.key_path(kind), false)?;
     courier.hand_key(holders, kind, &new, false).await?;
     courier.quorum.enact(decree(&new)).await?;
     keyfile::add(&cluster.key_path(kind), &new, true)?;
@@ -101,7 +104,7 @@ async fn replace_named(
 /// Replicas read what their leader encrypts, so all must have a key before any uses it.
 async fn replace_data_keys(courier: &Courier) -> anyhow::Result<()> {
     let (cluster, kind) = (&courier.cluster, KeyKind::Data);
-    let new = spare_key(&cluster.key_path(kind))?;
+    let new = new_key(&cluster.key_path(kind), false)?;
     let mut groups = vec![(Vec::from_iter(cluster.with_role(Role::Sequencer)), new.clone())];
     let exchanges = cluster.exchanges().map(|first| Vec::from_iter(cluster.members(first)));
     groups.extend(exchanges.map(|members| (members, Secret::new(rand::random()))));
@@ -155,27 +158,8 @@ async fn install_authority(courier: &mut Courier) -> anyhow::Result<()> {
     courier.spread_trust().await
 }
 
-/// A file that was made anew would lack the earlier keys, which old data and new nodes need.
-fn spare_key(path: &Path) -> anyhow::Result<Secret> {
-    keyfile::read(path).context(RESTORE_KEY_FILE)?;
-    new_key(path, false)
-}
-
 fn new_key(path: &Path, in_use: bool) -> anyhow::Result<Secret> {
     let key = Secret::new(rand::random());
     keyfile::add(path, &key, in_use)?;
     Ok(key)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_key_file_that_is_missing_is_not_made_anew() {
-        let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("receipt.key");
-        assert_eq!(spare_key(&path).unwrap_err().to_string(), RESTORE_KEY_FILE);
-        assert!(!path.exists());
-    }
 }

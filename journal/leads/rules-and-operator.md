@@ -19,7 +19,7 @@ Models that read the code, or saw something once, left these suspicions. Another
 | Provers never learn of revocations | Reproduced | [Fixed](../bugs/provers_miss_revocations.md) |
 | `rotate-key` makes a missing key file anew, without the earlier keys | Read, and tested | [Fixed](../bugs/key_files_as_found.md) |
 | A key file with a byte order mark, or in UTF-16, is called damaged | Tested | [Fixed](../bugs/key_files_as_found.md) |
-| Replacing the governor before a moved replica starts voids its revocations | Read | Real. `rotate-key governor` now names the replica and the cure. That has no test |
+| Replacing the governor before a moved replica starts voids its revocations | Reproduced | [Fixed](../bugs/governor_replaced_during_move.md) |
 | A stock TLS client is locked out by a rotation | Read | [Already fixed](../bugs/stock_client_after_rotations.md) |
 | Prepaid lateness stays as credit | Read | [Already fixed](../bugs/prepaid_lateness.md) |
 | `cluster.toml` and `node.toml` are read as strict UTF-8 | Read | [Already fixed](../bugs/cluster_toml_utf16.md) |

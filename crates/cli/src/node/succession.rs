@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Call, Decree, SignedDecree};
 use veil_disk::durable;
-use veil_protocol::{Encoded, Format};
+use veil_protocol::{Charter, Encoded, Format};
 use veil_rpc::{Fingerprint, Identity, NodeUrl};
 
 const RETRY: Duration = Duration::from_secs(10);
@@ -40,6 +40,13 @@ impl Predecessors {
 
     pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
         self.0.iter().filter_map(revoked_by)
+    }
+
+    /// Those that `charter` lacks. A `replace` that was interrupted may have left one for the replica's own.
+    pub fn due(self, identity: &Identity, charter: &Charter) -> anyhow::Result<Vec<SignedDecree>> {
+        let own = identity.fingerprint()?;
+        let is_due = |it: Fingerprint| it != own && !charter.revoked_certificates.contains(&it);
+        Ok(self.0.into_iter().filter(|it| revoked_by(it).is_some_and(is_due)).collect())
     }
 }
 
@@ -79,18 +86,17 @@ pub async fn await_own_revocation(identity: Identity, ledgers: Vec<NodeUrl>) -> 
 }
 
 async fn try_to_revoke(identity: &Identity, ledgers: &[NodeUrl]) -> anyhow::Result<()> {
-    for decree in Predecessors::read(identity)?.0 {
-        let ledger = LedgerClient::new(ledgers, None)?;
-        let charter = ledger.status().await?.charter;
-        // A `replace` that was interrupted may not have given it a new one.
-        let own = identity.fingerprint()?;
-        let is_due = |it: Fingerprint| it != own && !charter.revoked_certificates.contains(&it);
-        if revoked_by(&decree).is_some_and(is_due) {
-            anyhow::ensure!(charter.fourth.is_some(), "run `veil operator upgrade`");
-            let outcome = ledger.commit_anonymously(Call::Decree(decree.into())).await?;
-            outcome.context("if this lasts, run `veil operator rotate-key authority`")?;
-            tracing::info!("revoked the certificate of this replica's old machine");
-        }
+    let predecessors = Predecessors::read(identity)?;
+    if predecessors.0.is_empty() {
+        return Ok(());
+    }
+    let ledger = LedgerClient::new(ledgers, None)?;
+    let charter = ledger.status().await?.charter;
+    for decree in predecessors.due(identity, &charter)? {
+        anyhow::ensure!(charter.fourth.is_some(), "run `veil operator upgrade`");
+        let outcome = ledger.commit_anonymously(Call::Decree(decree.into())).await?;
+        outcome.context("if this lasts, run `veil operator rotate-key authority`")?;
+        tracing::info!("revoked the certificate of this replica's old machine");
     }
     Ok(())
 }

@@ -57,31 +57,39 @@ pub async fn rotate(courier: &mut Courier, key: Key) -> anyhow::Result<()> {
         Key::Data => replace_data_keys(courier).await,
         Key::Authority => replace_authority(courier).await,
         Key::Governor => {
+            see_moves_through(courier).await?;
             // The old files may have been taken away for safe keeping.
             let new = |path: &Path| {
                 let key = Secret::new(rand::random());
                 keyfile::add_or_create(path, &key).map(|_| signer(&key).public())
             };
             let [a, b, c] = courier.cluster.governor_key_paths().map(|path| new(&path));
-            courier.quorum.enact(Decree::Governor(Governor([a?, b?, c?]))).await?;
-            warn_of_unfinished_moves(courier).await
+            courier.quorum.enact(Decree::Governor(Governor([a?, b?, c?]))).await.map(drop)
         }
     }
 }
 
-/// The revocations in a moved replica's folder are signed by the governor of that time.
-async fn warn_of_unfinished_moves(courier: &Courier) -> anyhow::Result<()> {
-    let charter = courier.quorum.charter().await?;
-    for node in courier.cluster.nodes() {
-        let earlier = courier.cluster.identity(node).and_then(|it| Predecessors::read(&it));
-        let is_due = |it| !charter.revoked_certificates.contains(&it);
-        if earlier.is_ok_and(|earlier| earlier.fingerprints().any(is_due)) {
-            notice!(
-                "warning: {} can no longer revoke its old machine's certificate; run `veil cluster \
-                 replace` for it again, with the same address, and start the new folder",
-                node.name
-            );
-        }
+/// A new governor would void the revocations that wait in a moved replica's folder. They are made here only
+/// for a replica that is left out, as its old machine may still be working.
+async fn see_moves_through(courier: &Courier) -> anyhow::Result<()> {
+    let (charter, mut due) = (courier.quorum.charter().await?, Vec::new());
+    for node in courier.cluster.nodes().iter().filter(|node| node.group().is_some()) {
+        let (name, is_left_out) = (&node.name, courier.skipped.contains(&node.name));
+        let identity = match courier.cluster.identity(node) {
+            Err(_) if is_left_out => continue,
+            identity => identity?,
+        };
+        let waiting = Predecessors::read(&identity)?.due(&identity, &charter)?;
+        anyhow::ensure!(
+            waiting.is_empty() || is_left_out,
+            "{name} has yet to revoke its old machine's certificate, and could not under a new \
+             governor; start its new folder and run this again, or add --without {name} to cut \
+             the old machine off now"
+        );
+        due.extend(waiting);
+    }
+    for signed in due {
+        courier.quorum.enact(signed.decree).await?;
     }
     Ok(())
 }

@@ -12,4 +12,7 @@ The finder's two scripts passed once with the fix. CI does not have them, as one
 
 **Cost.** A builder that restarts learns of slow provers up to one proof later. A pool that needs over 25 blocks for a job may make the oldest twice, with slots that are idle.
 
-**Left.** By the code, a stolen prover that really is slow can still bend the pace, and so have trades refused or receipts late. Nobody has shown that.
+**Then broken.** Another model had its mock beat the honest prover to one group, which bars that from groups for two minutes, and then take none. The chain froze again.
+The rule of 25 blocks now also holds for a barred prover and a group that nobody has. `a_prover_that_was_beaten_to_a_group_gets_one_that_the_winner_leaves` shows it.
+
+**Left.** By the code, two hangs in one job still count as proving time. And a stolen prover that really is slow can still bend the pace, and so have trades refused or receipts late. Nobody has shown that.

@@ -94,6 +94,9 @@ impl Dispatcher {
         let mut granted = Vec::new();
         if self.provers.may_aggregate(now, worker) {
             granted = self.groups.grant(now, worker, first, count);
+        } else if count > 0 {
+            // Whoever beat it may have done so only to have the groups to itself.
+            granted.extend(self.groups.grant_if_kept(now, worker, first));
         }
         granted.extend(self.batches.grant(now, worker, first, count - granted.len()));
         granted
@@ -170,5 +173,29 @@ impl Dispatcher {
 
     fn slots(&self, now: Instant) -> usize {
         self.provers.up(now).map(|(_, prover)| prover.claims.slots).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prover_that_was_beaten_to_a_group_gets_one_that_the_winner_leaves() {
+        let (mut dispatcher, start) = (Dispatcher::new(Duration::from_secs(50)), Instant::now());
+        let [honest, thief] = [1, 2].map(WorkerId::from);
+        let id = JobId { task: Task::Aggregate, ..JobId::of_batch(0, [0; 32]) };
+        dispatcher.groups.add(id, Work::FULL_GROUP, true);
+        let granted_at = (0..120).find(|&second| {
+            let now = start + Duration::from_secs(second);
+            for worker in [honest, thief] {
+                dispatcher.provers.check_in(now, worker, &Claims::default());
+            }
+            dispatcher.provers.update(thief, |prover| prover.delivers = true);
+            dispatcher.provers.update(honest, |prover| prover.held_up_group(start));
+            dispatcher.refresh(now);
+            dispatcher.grant(now, honest, 0, 1) == [id]
+        });
+        assert_eq!(granted_at, Some(26));
     }
 }

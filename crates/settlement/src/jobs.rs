@@ -39,6 +39,7 @@ pub struct Job {
     last_held: Option<Instant>,
     /// When this builder first knew of anyone at work on it.
     watched_since: Option<Instant>,
+    open_since: Option<Instant>,
 }
 
 impl Job {
@@ -49,10 +50,11 @@ impl Job {
         self.watched_since.get_or_insert(now);
     }
 
-    /// Whether only other certificates than `worker`'s hold it, and each for longer than `patience`.
+    /// Whether it is older than `patience`, as is each hold on it, and none is by `worker`'s certificate.
     fn is_kept_from(&self, now: Instant, worker: WorkerId, patience: Duration) -> bool {
         let mut holders = self.leases.iter().map(|lease| lease.worker.certificate);
-        holders.all(|it| it != worker.certificate && now - self.first_held[&it] > patience)
+        self.open_since.is_some_and(|at| now - at > patience)
+            && holders.all(|it| it != worker.certificate && now - self.first_held[&it] > patience)
     }
 
     fn held_since(&self, worker: WorkerId) -> Option<Instant> {
@@ -91,6 +93,7 @@ impl Jobs {
             first_held: BTreeMap::new(),
             last_held: None,
             watched_since: None,
+            open_since: None,
         });
     }
 
@@ -118,6 +121,7 @@ impl Jobs {
 
     pub fn end_leases(&mut self, now: Instant, ended: impl Fn(WorkerId) -> bool) {
         for job in self.open.values_mut() {
+            job.open_since.get_or_insert(now);
             // Any other prover that was working has had a free slot by now, so this is an outage.
             let needs = self.pace.time_for(job.work);
             if job.leases.is_empty() && job.last_held.is_some_and(|at| now - at > needs) {
@@ -168,14 +172,19 @@ impl Jobs {
             *id
         };
         let mut granted: Vec<_> = needy.take(count).map(lease).collect();
-        if let Some((id, oldest)) = self.open.iter_mut().find(|(id, _)| id.first >= first)
-            && granted.len() < count
-            && oldest.is_kept_from(now, worker, self.patience)
-        {
-            oldest.lease(now, worker);
-            granted.push(*id);
+        if granted.len() < count {
+            granted.extend(self.grant_if_kept(now, worker, first));
         }
         granted
+    }
+
+    /// Gives `worker` the oldest job from batch `first` on, if others have long held it or left it.
+    pub fn grant_if_kept(&mut self, now: Instant, worker: WorkerId, first: u64) -> Option<JobId> {
+        let (id, oldest) = self.open.iter_mut().find(|(id, _)| id.first >= first)?;
+        oldest.is_kept_from(now, worker, self.patience).then(|| {
+            oldest.lease(now, worker);
+            *id
+        })
     }
 
     /// Closes a job that `worker` says `took` this long. Returns those who started before it, or

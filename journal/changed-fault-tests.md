@@ -96,6 +96,9 @@ cancel, as the gateways may get no later mark in a leader's first half second. T
 Several expected failures show a cause and not its harm. Those of a wiped sequencer and of one client that occupies the provers only compare constants. That of a short exit delay shows a late entry in a model,
 and no freeze. `wallet_cannot_know` and `reprice_of_matched_quote` need a race to go their way, and simulator seed 4739 misses its time by so little that another build may pass it.
 
+`slow_gateway_misses_backup.py` was expected to fail, and must now pass. Before the kill, a rival is refused at the second gateway, so that no message to it is still on its way. It stops asking for a receipt 5 s
+after the status names the loss, where it asked for 120 s, and then checks a rebuild too. It still fails on the code before the fix.
+
 ## With the runs of an exchange
 
 | Test | Change |

@@ -1,5 +1,5 @@
 """O6, R4: the sequencer goes back to a young backup. No gateway restarts, but the one that passed on the last receipt is paused
-meanwhile. A rival spend gets a receipt at the other, and the loss goes unnoticed even once the first is back.
+meanwhile. A rival spend must get no receipt at the other, which must go on alone once the operator has given the first up.
 
 With `control` no gateway is paused.
 """
@@ -18,25 +18,35 @@ def scenario():
         c.quiet()
         c.back_up("sequencer-0")
         c.trading()
-        action = until(raw.withdraw, "receipt")
+        until(raw.withdraw, "receipt")
+        # Once the other has had an answer too, no message to it is still on its way.
+        raw.gateway = second
+        until(lambda: raw.send(raw.withdrawal()) == "Spent", "refusal of a rival")
         c.kill("sequencer-0")
         if not CONTROL:
             c.signal(signal.SIGSTOP, "gateway-0")
         c.restore("sequencer-0")
         c.start("sequencer-0")
-        c.blocks(2)
-        raw.gateway = second
-        rival = within(15 if CONTROL else 120, raw.withdraw, 1)
+
+        def outcome():
+            if raw.send(raw.withdrawal()) == "receipt":
+                return "receipt"
+            return "older than" in (c.status()["refusing"] or "")
+
+        if not check(
+            until(outcome, "word on the backup", 150, 0.5) != "receipt"
+            and not within(5, lambda: outcome() == "receipt"),
+            "two spends of one note have receipts",
+        ):
+            return None
+        check(c.rebuild("--yes", timeout=200).json.get("rebuilt"), "the rebuild failed")
+        until(lambda: raw.withdraw(1), "a receipt after the rebuild")
         c.signal(signal.SIGCONT, "gateway-0")
-        c.blocks(8)
         raw.gateway = first
-        status = {key: it for key, it in c.status().items() if key != "nodes"}
-        again = raw.send(action, resend=True)
-        check(
-            not rival,
-            f"two spends of one note have receipts; the first's resend gets {again}, and the status is {status}",
-        )
-        return f"no rival receipt, and the status is {status}"
+        until(lambda: raw.send(raw.withdrawal(1)) == "Spent", "answer through the first gateway")
+        c.blocks(2)
+        check("older than" not in (c.status()["refusing"] or ""), "a given-up receipt still counts")
+        return "the backup was noticed, and one gateway was enough"
 
 
 main(scenario)

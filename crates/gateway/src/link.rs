@@ -57,7 +57,7 @@ impl Link {
         self.unanswered = self.unanswered.saturating_sub(message.answers.len());
         (self.heard_at, self.set_aside) = (Instant::now(), message.set_aside as usize);
         self.wants_broadcast = message.wants_broadcast;
-        self.last_receipt.note(&message.answers);
+        self.last_receipt.note(&message);
         Some(message)
     }
 }

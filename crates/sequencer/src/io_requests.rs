@@ -13,7 +13,7 @@ use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
 use crate::builders::Builders;
-use crate::core::{FinalBlocks, Input, ShownReceipt, Surroundings};
+use crate::core::{FinalBlocks, Input, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
 use crate::log::Codec;
 
@@ -27,7 +27,7 @@ pub struct Senses {
     pub leadership: watch::Receiver<Leadership>,
     pub ledger: watch::Receiver<(Option<LedgerTip>, FinalBlocks)>,
     pub builders: Arc<Builders>,
-    pub receipt: watch::Receiver<Option<ShownReceipt>>,
+    pub testimony: watch::Receiver<Testimony>,
     pub short_of_room: watch::Receiver<bool>,
 }
 
@@ -47,7 +47,7 @@ impl Senses {
                 reign: self.replica.reign(),
                 is_unbroken: self.replica.is_unbroken(),
                 holdings: self.builders.holdings.at(std::time::Instant::now()),
-                receipt: *self.receipt.borrow_and_update(),
+                testimony: *self.testimony.borrow_and_update(),
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),
@@ -64,7 +64,7 @@ impl Senses {
             tokio::select! {
                 Ok(()) = self.leadership.changed() => {}
                 Ok(()) = self.ledger.changed() => {}
-                Ok(()) = self.receipt.changed() => {}
+                Ok(()) = self.testimony.changed() => {}
                 () = tokio::time::sleep(TICK) => {}
             }
         }

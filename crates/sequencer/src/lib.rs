@@ -44,10 +44,12 @@ mod self_check;
 mod service;
 mod session;
 mod shortener;
+mod shown_receipt;
 mod start;
 mod table;
 #[cfg(test)]
 mod testing;
+mod witnesses;
 
 use std::sync::Arc;
 

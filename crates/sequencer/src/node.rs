@@ -9,12 +9,11 @@ use veil_builder::Builder;
 use veil_host::Workers;
 use veil_monitor::Counter;
 use veil_node::{DiskWatch, LedgerTip};
-use veil_protocol::{ChainId, Height, Receipt, Unavailable};
+use veil_protocol::{ChainId, Height, Unavailable};
 use veil_replication::Replica;
 
 use crate::archive::Archive;
 use crate::builders::Builders;
-use crate::core::ShownReceipt;
 use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::io_requests::unix_time;
@@ -22,6 +21,7 @@ use crate::links::Gateways;
 use crate::log::Codec;
 use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;
+use crate::witnesses::Witnesses;
 
 const LOADING_WAIT: Duration = Duration::from_secs(1);
 
@@ -45,7 +45,7 @@ pub struct Node {
     pub archive: Archive,
     /// The parcels that failed the second check.
     pub bad_parcels: Counter,
-    pub shown_receipt: watch::Sender<Option<ShownReceipt>>,
+    pub witnesses: Witnesses,
     /// The ledger's height when a rebuild was first ordered, until it begins.
     pub rebuild_asked_at: parking_lot::Mutex<Option<Height>>,
 }
@@ -59,20 +59,6 @@ impl Node {
         }
         self.ledger.borrow().as_ref()?;
         Some(format!("its builder, as {}", self.own_builder.get()?.own_need()?))
-    }
-
-    /// Takes a gateway's latest receipt as proof of how far the log has been. A gateway is not trusted,
-    /// and no fence could give up a receipt of a height that is still to come.
-    pub fn see_receipt(&self, receipt: &Receipt) {
-        let (charter, height) = (self.receipt_signer.charter(), receipt.promise.height());
-        let head = self.ledger.borrow().as_ref().map(|tip| tip.status.head.height);
-        if head.is_none_or(|head| height <= head)
-            && receipt.is_signed(&self.chain, &charter.receipt_key_at(height))
-        {
-            let first_leg = receipt.promise.legs.first();
-            let shown = first_leg.map(|leg| ShownReceipt { height, position: leg.position });
-            self.shown_receipt.send_modify(|latest| *latest = shown.max(*latest));
-        }
     }
 
     pub fn status(&self) -> SequencerStatus {

@@ -74,16 +74,15 @@ impl Sequencer for Service {
     ) -> Result<Response<Self::OrderStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
         let shown = request.metadata().get_bin(RECEIPT_HEADER);
-        if let Some(receipt) = shown.and_then(|it| Receipt::decode(&it.to_bytes().ok()?).ok()) {
-            self.node.see_receipt(&receipt);
-        }
+        let shown = shown.and_then(|it| Receipt::decode(&it.to_bytes().ok()?).ok());
+        let shown = shown.and_then(|receipt| self.node.see_receipt(receipt));
         let mut leading = self.node.core.leading.clone();
         let epoch = leading.wait_for(Option::is_some).await.ok().and_then(|epoch| *epoch);
         let epoch = epoch.ok_or_else(|| Status::unavailable("this sequencer is stopping"))?;
 
         let session = Session::new(self.node.clone(), self.streams_opened.fetch_add(1, Relaxed));
         let (answers, to_send) = mpsc::channel(QUEUED_ANSWERS);
-        tokio::spawn(session.run(epoch, request.into_inner(), answers));
+        tokio::spawn(session.run(epoch, shown, request.into_inner(), answers));
         let mut response = Response::new(ReceiverStream::new(to_send).map(Ok).boxed());
         response.metadata_mut().insert(EPOCH_HEADER, epoch.into());
         Ok(response)

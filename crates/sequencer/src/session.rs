@@ -4,6 +4,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -39,22 +40,34 @@ pub struct Session {
     punctual: Punctual,
     /// The requests that are decided or parked.
     cleared: watch::Sender<usize>,
+    /// Until the log is known to have the gateway's receipt, no later one may make it forget that.
+    may_tell: AtomicBool,
 }
 
 impl Session {
     pub fn new(node: Arc<Node>, stream: StreamId) -> Self {
-        Self { node, stream, punctual: Punctual::default(), cleared: watch::Sender::new(0) }
+        let (punctual, cleared, may_tell) = Default::default();
+        Self { node, stream, punctual, cleared, may_tell }
     }
 
-    /// Returns when the gateway leaves, or `epoch` ends.
+    /// Returns when the gateway leaves, or `epoch` ends. It has `shown` its latest receipt.
     pub async fn run(
         self,
         epoch: u64,
+        shown: Option<Promise>,
         parcels: Streaming<proto::Parcel>,
         answers: mpsc::Sender<Answers>,
     ) {
         let replies = self.node.core.join(self.stream, epoch).await;
+        let comparing = async {
+            if let Some(promise) = shown {
+                self.node.await_kept(promise).await;
+            }
+            self.may_tell.store(true, Relaxed);
+            std::future::pending::<Infallible>().await
+        };
         tokio::select! {
+            never = comparing => match never {},
             Err(status) = self.read(parcels) => tracing::debug!("a gateway has left: {status}"),
             _ = self.write(replies, &answers) => {}
             () = answers.closed() => {}
@@ -123,12 +136,15 @@ impl Session {
         let signing = UnboundedReceiverStream::new(replies).map(|reply| self.sign(reply));
         let mut signed = std::pin::pin!(signing.buffered(AT_ONCE));
         let (mut retries, mut decided, mut last) = (JoinSet::new(), 0, StreamStanding::default());
+        let (mut latest, mut is_quiet) = (self.node.witnesses.latest.subscribe(), false);
+        latest.mark_changed();
         loop {
-            let mut message = Answers::default();
+            let (mut message, mut has_receipt) = (Answers::default(), false);
             tokio::select! {
                 next = signed.next() => {
                     let Signed { answers, to_look_up, standing, terms, made_at } = next?;
                     Stage::Signing.record_since(made_at, answers.len());
+                    has_receipt = self.node.witnesses.spread(&answers);
                     decided += answers.len() + to_look_up.len();
                     self.cleared.send_replace(decided + standing.parked);
                     (message.answers, message.terms, last) = (answers, terms.into(), standing);
@@ -143,6 +159,15 @@ impl Session {
                 Some(first) = retries.join_next() => {
                     let ready = std::iter::from_fn(|| retries.try_join_next()).take(SIGNING_CHUNK);
                     message.answers.extend([first].into_iter().chain(ready).flatten());
+                }
+                // The first receipt after a lull goes at once, and later ones with the pulses.
+                Ok(()) = latest.changed(), if is_quiet => latest.mark_changed(),
+            }
+            if self.may_tell.load(Relaxed) {
+                let latest = latest.borrow_and_update();
+                is_quiet = !latest.has_changed();
+                if !is_quiet && !has_receipt {
+                    message.latest_receipt = latest.clone();
                 }
             }
             message.set_aside = (last.parked + retries.len()) as u32;

@@ -30,6 +30,7 @@ use crate::parcel_cache::ParcelCache;
 use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unstored_batches_max};
 use crate::second_check::SecondCheck;
+use crate::witnesses::Witnesses;
 use crate::{Config, Error, final_blocks, self_check};
 
 /// A replica whose state is loaded.
@@ -131,9 +132,9 @@ pub async fn start(
     let (leadership, (traced, ledger_tip)) =
         (replica.leadership(), watch::channel(Default::default()));
     shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));
-    let (shown_receipt, receipt) = watch::channel(None);
+    let witnesses = Witnesses::default();
     let senses = Senses {
-        receipt,
+        testimony: witnesses.testimony.subscribe(),
         replica: replica.clone(),
         leadership,
         ledger: ledger_tip,
@@ -165,7 +166,7 @@ pub async fn start(
         chain: genesis_rules.chain,
         archive: Archive::new(files.clone(), builders.clone(), ledger, tip.clone()),
         bad_parcels: Default::default(),
-        shown_receipt,
+        witnesses,
         rebuild_asked_at: Default::default(),
         block_time,
         codec,

@@ -6,7 +6,7 @@ use veil_node::LedgerTip;
 use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 use veil_settlement::Gate;
 
-use super::agreement::{Agreement, is_anchored};
+use super::agreement::{Agreement, has_displaced_receipt, is_anchored};
 use super::fencing::Fencing;
 use super::messages::Surroundings;
 use crate::ordering::{Lineage, OrderingState};
@@ -50,8 +50,20 @@ impl Admission {
         self.surroundings.as_ref()?.ledger.as_ref()
     }
 
-    /// See [`Agreement::doubt`] and [`Fencing::doubt`].
+    /// Why nothing may be said from this log, if that is so.
     pub(super) fn doubt(&self, ordering: &OrderingState, now: Instant) -> Option<Unavailable> {
+        let has_displaced =
+            self.surroundings().is_some_and(|it| has_displaced_receipt(it, ordering));
+        self.doubt_of_batches(ordering, now).or(has_displaced.then_some(Unavailable::BehindLedger))
+    }
+
+    /// See [`Agreement::doubt`] and [`Fencing::doubt`]. A displaced receipt is no reason to stop
+    /// sealing, as what took its place has been promised too.
+    pub(super) fn doubt_of_batches(
+        &self,
+        ordering: &OrderingState,
+        now: Instant,
+    ) -> Option<Unavailable> {
         let Some(surroundings) = &self.surroundings else {
             return Some(Unavailable::LedgerStalled);
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use veil_protocol::{Height, RollupState, Unavailable};
 
-use super::messages::{Holding, ShownReceipt, Surroundings};
+use super::messages::{Holding, Surroundings};
 use crate::ordering::OrderingState;
 
 /// More than can pass while a tip is fresh, even at the shortest block time.
@@ -81,13 +81,22 @@ impl Agreement {
     }
 }
 
-/// Only the operator gives up a receipt, as with `trust_disk`. That takes a fence, which earlier rules lack.
+/// Whether the log has not reached the place of a gateway's receipt.
 pub fn lacks_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> bool {
+    let beyond = surroundings.testimony.latest.filter(|it| it.position >= ordering.state().notes);
+    beyond.is_some_and(|it| still_binds(it.height, surroundings, ordering))
+}
+
+pub fn has_displaced_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> bool {
+    surroundings.testimony.displaced.is_some_and(|it| still_binds(it, surroundings, ordering))
+}
+
+/// Only the operator gives up a receipt, as with `trust_disk`. That takes a fence, which earlier rules lack.
+fn still_binds(height: Height, surroundings: &Surroundings, ordering: &OrderingState) -> bool {
     let (state, lineage) = (ordering.state(), &ordering.state().lineage);
-    let lacks = |it: ShownReceipt| it.position >= state.notes && it.height >= lineage.given_up;
     // Nothing can settle then, and no rebuild could end the doubt.
     let is_frozen = surroundings.ledger.as_ref().is_some_and(|tip| tip.status.finalized.frozen);
-    surroundings.receipt.is_some_and(lacks)
+    height >= lineage.given_up
         && !is_frozen
         && surroundings.reign <= lineage.reign
         && state.charter.fourth.is_some()

@@ -138,7 +138,7 @@ impl Leader {
         // More batches would hide that this log has lost some, and could never settle. But only a
         // batch can be a fence.
         let is_at_fence = |doubt: &_| *doubt == Unavailable::Fencing && has_lineage;
-        let doubt = admission.doubt(ordering, now).filter(|it| !is_at_fence(it));
+        let doubt = admission.doubt_of_batches(ordering, now).filter(|it| !is_at_fence(it));
         let may_seal = matches!(doubt, None | Some(Unavailable::LedgerRolledBack));
         let usable = admission.surroundings().filter(|_| may_seal);
         let Some((outlook, ledger)) =

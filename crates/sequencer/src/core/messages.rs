@@ -67,12 +67,19 @@ pub struct Surroundings {
     pub is_unbroken: bool,
     /// `None` until the first builder has reported.
     pub holdings: Option<Vec<Holding>>,
-    /// The latest that a gateway has shown.
-    pub receipt: Option<ShownReceipt>,
+    pub testimony: Testimony,
     /// That of the builder that posts. `None` if no builder is working.
     pub outlook: Option<Outlook>,
     pub short_of_room: bool,
     pub unix_time: Duration,
+}
+
+/// What the receipts that gateways have shown say of the log.
+#[derive(Clone, Copy, Default)]
+pub struct Testimony {
+    pub latest: Option<ShownReceipt>,
+    /// The greatest height of one whose place the log has given to something else.
+    pub displaced: Option<Height>,
 }
 
 /// Where a receipt has put its action. The later of two is the greater.

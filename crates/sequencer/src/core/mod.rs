@@ -24,7 +24,7 @@ pub use self::admission::Admission;
 use self::leader::Leader;
 pub use self::messages::{
     Decision, FinalBlocks, Holding, Input, Output, Reply, Request, ShownReceipt, StreamId,
-    StreamStanding, Summary, Surroundings,
+    StreamStanding, Summary, Surroundings, Testimony,
 };
 use crate::ordering::{Command, OrderingState};
 
@@ -94,10 +94,10 @@ impl Core {
                 .admission
                 .ledger()
                 .is_some_and(|tip| !ordering.leads_to(&tip.status.head.rollup)),
-            lacks_receipt: self
-                .admission
-                .surroundings()
-                .is_some_and(|it| agreement::lacks_receipt(it, ordering)),
+            lacks_receipt: self.admission.surroundings().is_some_and(|it| {
+                agreement::lacks_receipt(it, ordering)
+                    || agreement::has_displaced_receipt(it, ordering)
+            }),
             has_earlier_deposits: self.admission.agreement.has_earlier_deposits(ordering),
             anchor: state.anchor.map(|(height, _)| height),
             height: state.height.max(ledger_height),

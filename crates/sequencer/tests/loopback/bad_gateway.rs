@@ -50,7 +50,7 @@ fn bad_parcels(cluster: &mut Cluster, notes: &[Held; 2]) -> Vec<Parcel> {
     parcels
 }
 
-fn replica(cluster: &Cluster, member: usize, caller: Role) -> Stub {
+pub fn replica(cluster: &Cluster, member: usize, caller: Role) -> Stub {
     let (url, identity) = (&cluster.sequencer_urls()[member], cluster.authority.identity(caller));
     Stub::new(veil_rpc::channel(url, Some(&identity)).unwrap())
 }

@@ -4,6 +4,7 @@ mod bad_gateway;
 mod cluster;
 mod faults;
 mod refusals;
+mod witnesses;
 
 use std::path::Path;
 

@@ -156,18 +156,36 @@ fn a_log_that_lacks_a_gateways_receipt_decides_nothing_until_that_is_given_up() 
     let (mut world, chain) = World::settled();
     let notes = world.core.ordering().state().notes;
     world.restart();
-    world.surroundings.receipt = Some(ShownReceipt { height: 5, position: notes - 1 });
+    world.surroundings.testimony.latest = Some(ShownReceipt { height: 5, position: notes - 1 });
     world.hear(&[1, 2]);
     assert_eq!(world.core.summary(world.now).doubt, None);
 
     // The gateway is heard only when the log's age has set off a fence.
     world.restart();
     world.reach(500, |_| ());
-    world.surroundings.receipt = Some(ShownReceipt { height: 5, position: notes });
+    world.surroundings.testimony.latest = Some(ShownReceipt { height: 5, position: notes });
     world.assert_in_doubt(&chain, Unavailable::BehindLedger);
     world.surroundings.reign = 9;
     world.hear(&[1, 2]);
     world.assert_fenced_at(501, &chain);
+}
+
+#[test]
+fn a_log_that_has_displaced_a_receipt_decides_nothing_but_seals_what_it_has_promised() {
+    let (mut world, chain) = World::settled();
+    world.send(0, 0, &chain);
+    world.commit();
+    world.surroundings.testimony.displaced = Some(5);
+    world.wait(Duration::from_mins(3));
+    world.commit();
+    let summary = world.core.summary(world.now);
+    assert_eq!((summary.doubt, summary.sealed_batches), (Some(Unavailable::BehindLedger), 2));
+    assert!(summary.lacks_receipt && summary.refusing.is_some());
+
+    let lineage = world.core.ordering().state().lineage.clone();
+    let lineage = crate::ordering::Lineage { given_up: 6, ..lineage };
+    world.step(Input::Committed(Command::Chore(Chore::Lineage { lineage, inbox_entries: 0 })));
+    assert_eq!(world.core.summary(world.now).doubt, None);
 }
 
 /// A known limit, see journal/bugs/young_backup_lacks_receipt.md.
@@ -202,7 +220,7 @@ fn a_final_freeze_stands_in_for_a_fence() {
 fn a_final_freeze_gives_up_a_receipt_that_the_log_lacks() {
     let (mut world, chain) = World::settled();
     let position = world.core.ordering().state().notes;
-    world.surroundings.receipt = Some(ShownReceipt { height: 5, position });
+    world.surroundings.testimony.latest = Some(ShownReceipt { height: 5, position });
     world.assert_in_doubt(&chain, Unavailable::BehindLedger);
     world.status().finalized.frozen = true;
     world.wait(TICK);

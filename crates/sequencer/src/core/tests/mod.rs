@@ -67,7 +67,7 @@ impl World {
             reign: 0,
             is_unbroken: false,
             holdings: Some(Vec::new()),
-            receipt: None,
+            testimony: Testimony::default(),
             outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,
             unix_time: Duration::ZERO,

@@ -1,0 +1,26 @@
+//! Gateways as witnesses of how far the log has been. Each is told of new receipts, and shows the
+//! latest when it calls. So any one of them can reveal that the group has gone back to a backup.
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use veil_api::gateway::proto::{ActionAnswer, action_answer::Outcome};
+
+use crate::core::Testimony;
+
+#[derive(Default)]
+pub struct Witnesses {
+    pub testimony: watch::Sender<Testimony>,
+    /// The receipt that this replica gave last, encoded.
+    pub latest: watch::Sender<Bytes>,
+}
+
+impl Witnesses {
+    /// Has the other gateways told of the last receipt in `answers`. Returns whether there is one.
+    pub fn spread(&self, answers: &[ActionAnswer]) -> bool {
+        let receipt = answers.iter().rev().find_map(|answer| match &answer.outcome {
+            Some(Outcome::Accepted(bytes)) => Some(bytes.clone()),
+            _ => None,
+        });
+        receipt.map(|it| self.latest.send_replace(it)).is_some()
+    }
+}

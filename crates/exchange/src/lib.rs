@@ -20,7 +20,6 @@ mod leader;
 mod legacy;
 mod machine;
 mod metrics;
-mod old_keys;
 mod operator;
 mod original;
 mod outbox;
@@ -45,7 +44,7 @@ use veil_disk::DataKey;
 use veil_monitor::Monitor;
 use veil_node::{Custody, serve_beside};
 use veil_protocol::hash_of;
-use veil_replication::{Need, Replica};
+use veil_replication::{Need, Replica, erase_old_keys};
 use veil_rpc::{Clients, NodeUrl, keyfile};
 
 use crate::anchor::Anchor;
@@ -137,7 +136,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             never = replica.watch_link(Need::Gateway, || operator.is_in_reach()) => match never {},
             never = replica.watch_link(Need::Ledger, reaches_ledger) => match never {},
             never = saved_rules.follow(rules_path, rules_in_force) => match never {},
-            never = old_keys::erase(key, &replica, genesis.block_time()) => match never {},
+            never = erase_old_keys(key, replica.clone(), genesis.block_time()) => match never {},
             () = asking => Ok(()),
             () = shutdown.cancelled() => Ok(()),
         }

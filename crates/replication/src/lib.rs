@@ -32,6 +32,7 @@ mod monitor;
 mod needs;
 mod network;
 mod node;
+mod old_keys;
 mod parting;
 mod peers;
 mod port;
@@ -59,6 +60,7 @@ pub use machine::{
     EntryShortener, GrowingFile, HashedFile, Saved, SnapshotJob, StateMachine, snapshot_job,
 };
 pub use needs::{Lacks, Need};
+pub use old_keys::erase_old_keys;
 pub use proposal::Proposal;
 pub use replica::Replica;
 pub use snapshot::receive::arriving_files;

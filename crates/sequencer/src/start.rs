@@ -150,6 +150,7 @@ pub async fn start(
         ledger.clone(),
     ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
+    shells.spawn(veil_replication::erase_old_keys(codec.key.clone(), replica.clone(), block_time));
 
     let (gateways, member, asked) = (Gateways::default(), replica.clone(), ledger.clone());
     shells.spawn(links::watch(member, asked, builders.clone(), gateways.clone()));

@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use veil_disk::DataKey;
-use veil_replication::Replica;
 
-use crate::machine::Applied;
+use crate::replica::Replica;
 
 /// The log is cut one snapshot late, and the leader may have got the new key after this member.
 const SNAPSHOTS: u32 = 4;
 const BLOCKS_APART: u32 = 5;
 
 /// Also after each start, as the last may have been cut short, or the key replaced meanwhile.
-pub async fn erase(key: DataKey, replica: &Replica<Applied>, block_time: Duration) -> Infallible {
+pub async fn erase_old_keys<O: Send + Sync + 'static>(
+    key: DataKey,
+    replica: Replica<O>,
+    block_time: Duration,
+) -> Infallible {
     let (mut seen, mut due, mut applied) = (None, 0, 0);
     loop {
         sleep(block_time * BLOCKS_APART).await;

@@ -17,5 +17,6 @@ With five sequencers it could be done, by a log that tolerates lies in place of 
 [stolen sequencer](known-19-dishonest-sequencer.md). It was not built.
 
 **Tests.** `with_no_builder_line_builders_go_where_no_sequencer_runs` passes. `none_of_three_machines_holds_both_keys_that_settle_a_batch` is expected to fail.
+So is `settlement_goes_on_when_a_stolen_builder_empties_the_operators_account`, as whoever posts must be able to spend that gas.
 
 **Cost.** Two more processes in such a cluster.

@@ -12,3 +12,4 @@ The link from the sequencers had a like gap. A batch's own download and building
 **Cost.** 13 KB a second from an idle poster. The round trip counts as time on the link, so a distant ledger admits a smaller first burst, until large rounds have been timed.
 
 **What remains.** Only the builder that posts measures its link, and a slow one gives way only once a round takes three blocks. A link from the sequencers is known only once batches have crossed it.
+Receipts that are already given can be late if the link then slows: `no_receipt_is_late_when_the_link_to_the_ledger_slows_to_a_third` is expected to fail.

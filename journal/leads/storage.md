@@ -8,8 +8,8 @@ Models read these in the code or saw them once. "Read" means that the result was
 | `/ready` stays 200 on a follower that has fallen far behind | Read | Fixed earlier. Such a member says how many seconds it is behind |
 | Sequencers on a very recent backup never compare their batches with a builder's | Ran `backup_behind_builder.py` | [Fixed earlier](../bugs/backup_behind_builder.md) |
 | A backup that lacks only unsealed receipts is not noticed | Reproduced | [Fixed](../bugs/young_backup_lacks_receipt.md), unless the gateways restart too or are away |
-| A builder inside a sequencer reads only that one's batch files, and a damaged one is not mended | Read | True, and left. The damage is logged, another builder posts, and this one starts again from the ledger once the batch is final. Until then a resend of one of its actions can stay unknown, and a snapshot that holds the file cannot be sent |
-| A leader with a damaged data key commits entries that no follower can read | Read | [Narrowed earlier](../bugs/damaged_data_key.md) to a key that has never encrypted anything. The followers then stop and name the key. Key files still have no checksum, as other programs read them as plain hex |
+| A builder inside a sequencer reads only that one's batch files, and a damaged one is not mended | Read, and wrote a test | True, and [open](../bugs/damaged_batch_file.md) |
+| A leader with a damaged data key commits entries that no follower can read | Read, and wrote a test | [Fixed](../bugs/damaged_data_key.md) for each key file that this release writes |
 | After one failed `unlink`, a replica deletes no more log | Read | Fixed earlier. It tries again every 5 s |
 | Calls between replicas carry no group id | Read | Fixed earlier. Each call names its group |
 | A rebuild puts the charter back to that of genesis | Read | Fixed earlier. The order carries the ledger's charter |

@@ -21,6 +21,22 @@ fn a_false_receipt_pays_its_owner_what_it_promised() {
     assert!(paid >= promised.into(), "the bond paid less than the harm");
 }
 
+/// `known-2-one-machine-holds-both-keys.md`
+#[test]
+#[should_panic(expected = "an honest builder cannot post")]
+fn settlement_goes_on_when_a_stolen_builder_empties_the_operators_account() {
+    let mut world = World::credulous(|_| ());
+    let [note] = world.notes();
+    for _ in 0..10 {
+        let loot = world.state.operator_funds().saturating_sub(1000);
+        world.call("operator", transfer("thief", Asset::FEE, loot)).unwrap();
+    }
+    let action = world.rollup.owner.withdraw(&note).0;
+    let group = world.batch(vec![action]);
+    let posted = world.post(&group);
+    assert!(posted.is_ok(), "an honest builder cannot post: {posted:?}");
+}
+
 /// `known-28-signed-terms.md`
 #[test]
 #[should_panic(expected = "an expired order was filled for free")]

@@ -1,11 +1,15 @@
 //! Receipts survive the loss of nodes and disks, and refusals stay true.
 
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use veil_api::gateway::proto::LookupRequest;
 use veil_api::gateway::{GatewayClient, Outcome, Spend};
 use veil_protocol::{Receipt, Submission};
+use veil_rpc::Role;
 use veil_sample::Held;
 
+use crate::bad_gateway::replica;
 use crate::cluster::{Cluster, eventually};
 
 const LINKS: usize = 60;
@@ -110,5 +114,37 @@ async fn without_a_quorum_new_actions_are_refused_and_unknown_ones_are_resolved_
         (Ok(given), [Some(Spend::Action { receipt, .. }), None]) => assert_eq!(given, *receipt),
         (Err(_), [None, None]) => {}
         other => panic!("the answer and the log disagree: {other:?}"),
+    }
+}
+
+/// A known limit, see journal/bugs/damaged_batch_file.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a replica did not mend its batch")]
+async fn a_replica_takes_a_batch_whose_file_is_damaged_from_another() {
+    let mut cluster = Cluster::planned().started();
+    let mut notes = cluster.deposit().await;
+    let (client, mut first) = (cluster.client(0), replica(&cluster, 0, Role::Gateway));
+    // A batch is read from its file only until it is final, which a look-up may not be quick enough for.
+    for _ in 0..20 {
+        let (_, receipt) = cluster.trade(&client, &mut notes).await;
+        let (batch, nullifier) = (receipt.promise.batch, receipt.promise.legs[0].nullifier);
+        let path = cluster.sequencer_configs[0].data_dir.join(format!("batches/batch-{batch}"));
+        let request = LookupRequest { nullifiers: vec![borsh::to_vec(&nullifier).unwrap().into()] };
+        let asking = async {
+            loop {
+                if let Ok(file) = std::fs::File::options().write(true).open(&path) {
+                    file.write_all_at(&[0; 16], 64).unwrap();
+                }
+                if let Err(status) = first.lookup(request.clone()).await {
+                    let is_damage = status.message().contains("batches/batch-");
+                    assert!(!is_damage, "a replica did not mend its batch: {status}");
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! {
+            () = asking => {}
+            () = cluster.assert_settled(std::slice::from_ref(&receipt)) => {}
+        }
     }
 }

@@ -142,6 +142,17 @@ fn no_receipt_is_late_when_the_pool_slows_to_a_fifth() {
     assert_in_time(Fault::PoolCrawls, 0);
 }
 
+/// The model does not time the link, so no trade is offered once it is slow.
+#[test]
+#[should_panic(expected = "a receipt was late")]
+fn no_receipt_is_late_when_the_link_to_the_ledger_slows_to_a_third() {
+    let world = World::new(1, Fault::LinkCrawls);
+    let slow_from = world.outage.start;
+    let rate = |second| if second < slow_from { CAPACITY * 10 } else { 0 };
+    let wait = world.run_with(rate, 2 * TRAFFIC_S).longest_wait_s;
+    assert!(wait <= DEADLINE_S, "a receipt was late, after {wait} s");
+}
+
 #[test]
 #[should_panic(expected = "an inbox entry was late")]
 fn a_starved_pool_keeps_no_inbox_entry_waiting_for_a_short_exit_delay() {

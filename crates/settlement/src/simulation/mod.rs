@@ -64,6 +64,8 @@ enum Fault {
     NoBuilder,
     /// Every proof takes five times as long.
     PoolCrawls,
+    /// The link to the ledger carries one batch's data in each block, about a third of the load.
+    LinkCrawls,
 }
 
 struct World {
@@ -213,7 +215,9 @@ impl World {
                 Post::Data(number) if is_posted(number) => {}
                 Post::Data(_) if bytes > room => break,
                 Post::Data(number) => {
-                    room -= bytes;
+                    let crawls =
+                        self.fault == Fault::LinkCrawls && self.second >= self.outage.start;
+                    room = if crawls { 0 } else { room - bytes };
                     data.insert(number);
                 }
                 Post::Group(job) => {

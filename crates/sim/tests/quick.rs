@@ -154,3 +154,13 @@ fn service_returns_soon_though_connections_broke_during_a_burst() {
 fn trading_resumes_in_time_though_both_followers_need_a_snapshot_over_a_slow_link() {
     passes("play 4739");
 }
+
+/// A known limit, see journal/bugs/known-61-simulator-seeds.md. Which seeds fail differs between builds.
+#[test]
+#[should_panic(expected = "BROKEN")]
+fn a_burst_is_served_at_its_pace_though_connections_break_and_a_disk_is_slow() {
+    let faults = "burst,forget-connections,slow-disk,reset-connections";
+    for first in (4660..4760).step_by(4) {
+        passes(&format!("run --seeds {first}..{} -- --faults {faults}", first + 4));
+    }
+}

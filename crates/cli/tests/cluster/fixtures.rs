@@ -1,8 +1,9 @@
 //! Files that earlier releases wrote, which every later release must open. See docs/spec/formats.md.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use futures::TryStreamExt;
 use serde_json::Value;
@@ -42,9 +43,14 @@ fn copy(from: &Path, to: &Path, host: &str) {
 
 #[test]
 fn each_releases_export_audits_as_it_did() {
-    for (release, actions) in
-        [("0.1.0", 5), ("0.2.0", 6), ("0.3.0", 8), ("beddc04", 11), ("beddc04-upgraded", 11)]
-    {
+    for (release, actions) in [
+        ("0.1.0", 5),
+        ("0.2.0", 6),
+        ("0.3.0", 8),
+        ("beddc04", 11),
+        ("beddc04-upgraded", 11),
+        ("0.4.0", 11),
+    ] {
         let files = unpack(release);
         let audit = files.json("audit --file ledger.export");
         let expected: Value =
@@ -150,7 +156,10 @@ fn trades_go_on_while_the_third_rules_begin() {
 
 #[test]
 fn the_fourth_releases_builder_rebuilt_sequencer_lease_and_fills_carry_on_where_they_stopped() {
-    let cluster = unpack("beddc04");
+    trade_on_the_fourth_release(unpack("beddc04"));
+}
+
+fn trade_on_the_fourth_release(cluster: Cluster) {
     cluster.json("cluster up --dir cluster --detach");
     assert!(has_short_legs(&cluster));
     assert_eq!(cluster.json("operator market ETH/USDC")["tick"], "5");
@@ -175,6 +184,40 @@ fn the_fourth_releases_receipt_orders_and_waiting_exit_outlive_its_rules() {
     let erin = Trader { cluster: &cluster, name: "erin" };
     eventually("the lease to end", || (erin.json("prices BTC/USDC")["ask"] == "50").then_some(()));
     trade_on_the_third_release(&cluster);
+}
+
+#[test]
+fn the_fifth_releases_cluster_and_wallets_carry_on_where_they_stopped() {
+    let cluster = unpack("0.4.0");
+    // These files name their own inodes, as they would on the disks that wrote them.
+    for member in 0..3 {
+        let mark = cluster.path(&format!("cluster/exchange-{member}/data/original"));
+        let file = fs::metadata(&mark).unwrap();
+        let created = file.created().map(|time| time.duration_since(UNIX_EPOCH).unwrap());
+        let identity = format!("{} {}\n", file.ino(), created.unwrap_or_default().as_nanos());
+        fs::write(mark, identity).unwrap();
+    }
+    trade_on_the_fourth_release(cluster);
+}
+
+#[test]
+fn a_backup_of_the_fifth_releases_cluster_ends_its_orders_and_loses_nothing_else() {
+    let cluster = unpack("0.4.0");
+    cluster.json("cluster up --dir cluster --detach");
+    let [alice, bob, carol] =
+        ["alice", "bob", "carol"].map(|name| Trader { cluster: &cluster, name });
+    let ended = eventually("the order to end", || {
+        Some(bob.json("orders --all")["orders"][0].clone()).filter(|it| it["cause"] == "restored")
+    });
+    assert_eq!(ended["filled"], "0.25");
+    assert_eq!(alice.json("prices ETH/USDC")["bid"], Value::Null);
+
+    bob.json("accept offer.json");
+    eventually("the offer's fill", || alice.holds().ends_with("800 USDC, 1.75 ETH").then_some(()));
+    alice.await_final();
+    assert!(bob.holds().ends_with("160 USDC, 3.25 ETH"));
+    eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
+    assert_eq!(cluster.json("audit")["valid"], true);
 }
 
 /// Its one ledger replica has all of this in its log, and stops if it replays that into other blocks.

@@ -33,6 +33,7 @@ killed leader and reorganizations, so no test has a starved cluster beside an ol
 
 | Test | What is lost |
 |---|---|
+| Simulator seed 4674 | It had to pass, and is now played among those that are expected to fail. It fails on 0.4.0, by [a bug that is open](bugs/known-61-simulator-seeds.md) |
 | `far_resends.py` was deleted | It filled the list of refusals with a million resends on real processes. CI had never run it, and only unit tests cover that limit |
 | `crowd.py`, `wallet_costs.py` and `meter.py` were deleted | They measured, and checked no limit |
 | Immediate orders side by side | Nine calls replace a batch of 42, as the daemon no longer has that call |

@@ -20,5 +20,7 @@ field that it had for actions under old rules, so an action that has a receipt s
 
 **Tests.** `snapshots_arrive_over_slow_links_and_a_builder_that_wakes_counts_no_dead_prover`. `service_returns_soon_though_connections_broke_during_a_burst`, and `a_resend_that_has_waited_as_long_as_a_first_copy_may_is_to_be_refused_for_overload` in `veil-gateway`.
 
-**Open.** With the four faults of seed 4674, two of the seeds 4660 to 4675 broke `NoQueueStands` or `CapacityIsUsed` on each of two builds, and they were not the same two. None lost a receipt. The cause was not traced.
-So 4674 itself passes on some builds only. `a_burst_is_served_at_its_pace_though_connections_break_and_a_disk_is_slow` tries seeds until one fails, and is expected to.
+**Open.** With the four faults of seed 4674, two of the seeds 4660 to 4675 broke `NoQueueStands` or `CapacityIsUsed` on each of two builds, and they were not the same two. None lost a receipt.
+So 4674 itself passes on some builds only, and fails on 0.4.0 with 33 receipts where there was room for 260. Its trace shows the cost above. After the breaks and a change of leader, some 900 resends
+take 10 s to cross the link, only to be refused, and leave no room for new trades. A fix would refuse a resend by its id alone, which changes the protocol between gateways and sequencers. It was not tried.
+`a_burst_is_served_at_its_pace_though_connections_break_and_a_disk_is_slow` plays 4674 and then other seeds until one fails, and is expected to.

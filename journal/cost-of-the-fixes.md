@@ -43,3 +43,30 @@ SEED=5 benches/one-machine.sh exchange 1000 5000 20 --proof-cost 0s --block-time
 | CPU-seconds of gateways | 17, 17, 18 | 26, 26, 27 |
 
 A requote takes 3 ms longer. Gateways use half as much CPU again and sequencers a quarter more, probably for the look-ups of new orders' notes. The makers signed 19,000 quotes where they had signed 31,000, which was not traced.
+
+## Release 0.4.0
+
+These compare f6734772 with beddc04 in the same way. All 44,083 trades became final in every run, and none was refused.
+
+```sh
+SEED=5 benches/one-machine.sh receipts 2000 20000 20 --proof-cost 0s --block-time 2s --provers 2 --prover-slots 12
+```
+
+| 2,000 trades a second for 20 s | beddc04 | f6734772 |
+|---|---|---|
+| Receipt p50, ms | 5.4, 6.6, 7.5 | 5.6, 6.3, 6.4 |
+| Receipt p99, ms | 13, 20, 75 | 14, 18, 19 |
+| Receipt to final p99, s | 34, 37, 45 | 34, 35, 36 |
+| CPU-seconds of sequencers and their builders | 98, 103, 104 | 101, 102, 104 |
+| CPU-seconds of gateways | 27, 27, 28 | 25, 25, 25 |
+| CPU-seconds of the exchange | 5, 6, 6 | 7, 7, 7 |
+| CPU-seconds of the ledger | 13, 15, 22 | 17, 17, 18 |
+| CPU-seconds of provers | 460, 504, 680 | 475, 490, 502 |
+| Trades a CPU-second | 72, 68, 53 | 70, 69, 67 |
+| Gas a trade | 6,738, 6,741, 7,091 | 6,739, 6,757, 6,823 |
+
+Gateways use about 2 CPU-seconds less and the exchange about 1 more, of some 640 for all nodes. Neither was traced. All else in the table is within the spread.
+
+That spread is wide. The two slower runs of beddc04 waited 25 and 28 s for their host's cores, and those of f6734772 12 s each, so the release's better worst figures are no evidence of a gain. In the quiet run of each, which waited under 2 s, the median receipt took 5.4 ms at beddc04 and 5.6 ms at f6734772.
+
+The runs at 25,000 a second and through an exchange were not repeated.

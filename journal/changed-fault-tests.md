@@ -83,7 +83,7 @@ Most of those earlier edits are stricter: they require exact outcomes, or fail a
 | `fee_change` | It also reruns an unknown outcome that names a backlog of proofs | As strict. The outcome in the end must be the same |
 | `cut_off_builder_overtakes` | The gateway restarts too | As strict. Otherwise the gateway would show the loss, and the script would not reach the fence |
 | `revoke_misses_offer_of_all_fee` | The offer that showed the bug may be refused. It then offers the most that is allowed | It follows the fix. Its checks were then made exact |
-| `fifth_attempt_orders_twice` | It was expected to fail. The fifth run may now be refused, if a restored folder agrees and nothing was sold | It follows the fix. No more than one order may trade, as before. It came later, and only its author has read it |
+| `fifth_attempt_orders_twice` | It was expected to fail. The fifth run may now be refused, if a restored folder agrees and nothing was sold | It follows the fix. No more than one order may trade, as before. |
 | `rebuilding.rs` | The test starts the stopped nodes, and checks that a rebuild without `--yes` starts none | These tests no longer show that `--yes` starts them |
 
 It found new scripts that could pass with nothing shown, and tests that could fail by chance. Most got the edits that it proposed. One of those is weaker: `rolled_back_exchange_revives_order` now waits three blocks before its

@@ -170,3 +170,18 @@ A model that did not write it read [the change](bugs/exit_test_waited_on_wrong_d
 - **The new test is as strict.** It waits for the old condition and for one more, with the same limit, seed and final sums. A balance counts a note until its exit is paid, so the wait cannot end early. `balance` resends what
   was signed, but only `exit` makes a demand, so a note that an exit missed still fails the test.
 - **What it cannot see** is an exit that needs a later `balance` without any reorg. The old test ran one after the last exit too.
+
+## The last changes before 0.4.0
+
+A model that wrote none of these read each against its earlier form, and saw them pass in one run of CI.
+
+| Test | Verdict |
+|---|---|
+| The four scripts on an exchange's snapshot, and `exchange_hides_quote_fill` | As strict, and two wait less. `rolled_back_exchange_and_gateways` now lets a gateway hear from the exchange. The case in which none does is `rollback_unheard_by_gateways`, which is open |
+| `slow_gateway_misses_backup` | It follows the fix. It leaves out the moment in which the latest receipt is still on its way to the other gateway |
+| `fifth_attempt_orders_twice` | As strict on what trades. It accepts a refusal, which is the fix |
+| `no_log_is_kept…`, `a_transfer_resumes…` and `damage_on_the_leader…` | The checks are the same. The set-up no longer depends on who leads or lags |
+| `an_empty_member_catches_up…` | Its workload is lighter. The old one wrote faster than its own limit let the member receive, so it was wrong |
+| `bad_gateway.rs` | The same answers are required. A report that is lost once, with no change of leader, would now go unnoticed |
+
+Only their author has read the second signature in `same_action.py`, and the move of simulator seed 4674.

@@ -36,7 +36,7 @@ Three more such models tried these at d7a9588, and others then tried the changes
 | M1 to M4, I5 | Status and damage | Missing keys, removed nodes and flipped bits | 4 finds |
 | O12, P2, P3 | Saved files, and planted values | Hosts files and a trace as people save them, and a search of all files and logs | Held |
 
-Three more tried these at 4594b78, and others again tried the changes that followed.
+Three more tried these at 4594b78. Of the fixes that followed, only that of the provers' pace is known to have been tried by another model, which broke it once. The rest have their own tests, and CI.
 
 | Promises | About | How | Result |
 |---|---|---|---|

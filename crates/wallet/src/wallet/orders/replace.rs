@@ -13,6 +13,9 @@ use super::{Order, OrderState, Tracked};
 use crate::wallet::view::View;
 use crate::wallet::{Error, ReplaceRequest, Wallet};
 
+/// Another device can take the note of each.
+const PUT_BACK_TRIES: usize = 3;
+
 /// The old order, as its exchange has it.
 #[derive(Clone, Copy, PartialEq)]
 enum Old {
@@ -76,8 +79,15 @@ impl Wallet {
         let is_unknown =
             matches!(swapped, Err(Error::OrderUnknown(_))) || self.state.flight.is_some();
         if swapped.is_err() && !is_unknown {
+            let mut is_stale = swapped.as_ref().is_err_and(is_raced);
             // If this fails, the order resumes or ends when its pause does.
-            let _ = self.put_back(view, &client, old.id).await;
+            for _ in 0..PUT_BACK_TRIES {
+                let put = self.put_back(view, &client, old.id, is_stale).await;
+                is_stale = put.as_ref().is_err_and(is_raced);
+                if !is_stale {
+                    break;
+                }
+            }
         }
         swapped
     }
@@ -175,11 +185,21 @@ impl Wallet {
         view: &mut View,
         client: &ExchangeClient,
         id: OrderId,
+        is_stale: bool,
     ) -> Result<(), Error> {
         if !self.has_spent_its_note() {
             let resumed = within(client.resume(id)).await;
             self.absorb_answer(view, client, id, resumed).await?;
             return self.save();
+        }
+        if is_stale {
+            // The exchanges too, or it could spend the note of the other device's new order.
+            *view = Box::pin(self.sync_to_act()).await?;
+            // A rejection is only the exchange's word, and it could fill what it has rejected.
+            let old = self.tracked(id).expect("its intent needs it");
+            if self.attempt()?.is_some() || !old.live_notes(view).is_empty() {
+                return Ok(());
+            }
         }
         let links = links_left(client, self.tracked(id).expect("its intent needs it")).await?;
         let (renewal, before) = self.sign_renewal(view, id, Some(links)).await?;
@@ -248,6 +268,15 @@ fn is_within(order: &LimitOrder, signed: &Terms) -> bool {
 fn is_overtaken(error: &Error) -> bool {
     use Rejection::{NoSuchNote, Overtaken};
     matches!(error, Error::Exchange(ExchangeError::Rejected(Overtaken | NoSuchNote)))
+}
+
+/// Whether another device has taken a note since the wallet looked.
+fn is_raced(error: &Error) -> bool {
+    use Rejection::{NoSuchNote, NoteInUse};
+    matches!(
+        error,
+        Error::SpentElsewhere | Error::Exchange(ExchangeError::Rejected(NoSuchNote | NoteInUse))
+    )
 }
 
 async fn links_left(client: &ExchangeClient, order: &Tracked) -> Result<usize, ExchangeError> {

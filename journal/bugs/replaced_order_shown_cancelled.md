@@ -1,9 +1,15 @@
-# An order that another device replaced stays `cancelled` on the one that placed it
+# An order that another device replaced stayed `cancelled` on the one that placed it
 
-A model found it on real processes. It is open, and no fix has been tried.
+**Found by.** A model, on real processes.
 
 **How it showed.** The placing folder caught up between another device's move and its new order. It kept the old order as `cancelled`, while other folders said `replaced`.
 
-**Cause.** `Tracked::follow` ends an order whose note is gone, though its exchange lists it as paused. The wallet never asks about an ended order again.
+**Cause.** `Tracked::follow` ended an order whose note was gone, though its exchange listed it as paused. The wallet never asked about an ended order again.
 
-**Next step.** Ask the exchange again about an order that ended for its note while it was still listed.
+**Fix.** Such an order stays open while its exchange lists it, as it does on other devices. A command that is about the order still ends it without the exchange. If it has ended for its note, as when the pause ran out or the exchange was silent, `orders ID` and `orders --all` ask whether it has been replaced since.
+
+**Test.** `tests/repro/replaced_order_shown_cancelled.py`.
+
+**Cost.** An order whose note another device has revoked reads `open` until its exchange notices, which looks every 250 ms.
+
+**Not chosen.** Asking about every such order in every catch-up would cost a call for each until it expires.

@@ -16,7 +16,7 @@ use std::collections::HashSet;
 use std::str::FromStr;
 
 use veil_api::exchange::{
-    ExchangeClient, ExchangeError, Market, OrderId, Prices, Rejection, Rules,
+    Ending, ExchangeClient, ExchangeError, Market, OrderId, Prices, Rejection, Rules,
 };
 use veil_api::gateway::Spend;
 use veil_api::ledger::ScanLeg;
@@ -74,6 +74,11 @@ impl Wallet {
     pub async fn order(&mut self, name: &OrderName) -> Result<Order, Error> {
         let mut view = self.sync_to_read().await?;
         let id = self.find(&mut view, name).await?;
+        if self.tracked(id).is_some_and(Tracked::may_be_replaced) {
+            self.look_up(&mut view, id).await?;
+            let saved = self.save();
+            self.unless_only_reading(saved)?;
+        }
         let mut order = self.tracked(id).expect("it was just found").shown();
         let mut lacking: Vec<_> =
             order.fills.iter_mut().filter(|it| it.receipt.is_none()).collect();
@@ -146,8 +151,12 @@ impl Wallet {
     /// Ends the orders that can never fill again, and forgets those that ended long ago.
     pub(super) fn follow_orders(&mut self, view: &View) {
         let (intents, mut bytes) = (&self.state.intents, 0);
+        let listed: HashSet<_> =
+            view.visits.iter().flat_map(|visit| &visit.open).map(|report| report.id).collect();
         for order in &mut self.state.orders {
-            order.follow(view);
+            // A command that is about the order must not depend on its exchange to see it end.
+            let is_target = intents.iter().any(|it| it.needs(order.id));
+            order.follow(view, listed.contains(&order.id) && !is_target);
             // Its replacement is to have no more links than it had left.
             if !intents.iter().any(|it| it.is_replacing(order.id)) && order.forget_dead_links(view)
             {
@@ -237,7 +246,11 @@ impl Wallet {
                 }
                 ended.extend(view.listed_at(&client).into_iter().filter(|it| ids.insert(it.id)));
                 ended.retain(|it| {
-                    name.is_none_or(|name| name.fits(it.id)) && self.tracked(it.id).is_none()
+                    let is_news = |own: &Tracked| {
+                        own.may_be_replaced() && it.ending == Some(Ending::Replaced)
+                    };
+                    name.is_none_or(|name| name.fits(it.id))
+                        && self.tracked(it.id).is_none_or(is_news)
                 });
                 self.absorb_all(view, &client, &ended).await
             };

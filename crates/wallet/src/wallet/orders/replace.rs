@@ -34,6 +34,8 @@ impl Wallet {
     ) -> Result<Order, Error> {
         let mut view = self.sync_to_act().await?;
         self.target_order(&mut view, request.order).await?;
+        // If another device has spent its note, that one's replacement must not be disturbed.
+        self.follow_orders(&view);
         if let Some(order) = self.adopt(&mut view, self.replacement(request)).await? {
             return Ok(order);
         }

@@ -185,6 +185,11 @@ impl Tracked {
         self.was_placed() || self.state == OrderState::Sent || !self.chains.is_empty()
     }
 
+    /// Whether it has ended for its note, so that a replacement can still come late.
+    pub fn may_be_replaced(&self) -> bool {
+        self.state == OrderState::Ended(Ending::NoteSpent)
+    }
+
     /// Whether its owner ended it.
     pub fn is_withdrawn(&self) -> bool {
         use Ending::{Cancelled, Disconnected, Replaced, TimerFired};
@@ -263,19 +268,21 @@ impl Tracked {
         }
     }
 
-    /// Ends the order if it can never fill again, whatever its exchange says.
-    pub fn follow(&mut self, view: &View) {
+    /// Ends the order if it can never fill again. One that `is_listed` outlasts its note, which another
+    /// device may have spent to replace or renew it.
+    pub fn follow(&mut self, view: &View, is_listed: bool) {
         if self.state.is_open() && view.is_frozen_for_good() {
             self.state = OrderState::Ended(Ending::Frozen);
         }
         let is_expired = self.terms.expiry < view.height();
         if self.state == OrderState::Open && (is_expired || self.is_gone(view)) {
             let is_last = |chain: &Vec<_>| chain.last().is_some_and(|note| view.holds(note));
-            self.state = OrderState::Ended(match () {
-                () if is_expired => Ending::Expired,
-                () if self.chains.iter().any(is_last) => Ending::OutOfLinks,
-                () => Ending::NoteSpent,
-            });
+            self.state = match () {
+                () if is_expired => OrderState::Ended(Ending::Expired),
+                () if self.chains.iter().any(is_last) => OrderState::Ended(Ending::OutOfLinks),
+                () if is_listed => OrderState::Open,
+                () => OrderState::Ended(Ending::NoteSpent),
+            };
         }
         if self.state == OrderState::Sent && is_expired && view.operator.is_ok() {
             self.state = match self.fills.is_empty() {

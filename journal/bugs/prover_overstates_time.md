@@ -15,4 +15,4 @@ The finder's two scripts passed once with the fix. CI does not have them, as one
 **Then broken.** Another model had its mock beat the honest prover to one group, which bars that from groups for two minutes, and then take none. The chain froze again.
 The rule of 25 blocks now also holds for a barred prover and a group that nobody has. `a_prover_that_was_beaten_to_a_group_gets_one_that_the_winner_leaves` shows it.
 
-**Left.** By the code, two hangs in one job still count as proving time. And a stolen prover that really is slow can still bend the pace, and so have trades refused or receipts late. Nobody has shown that.
+**Left.** [Two hangs in one job](shut_after_two_prover_hangs.md) and [a stolen prover that really is slow](stolen_prover_holds_jobs.md) have files of their own.

@@ -25,6 +25,7 @@ Each was read in the code or seen once, by a model, at commit beddc04 or since.
 | Receipts go on while the only builder's disk hangs, or a leader's `data_dir` does | Reproduced | [Fixed](../bugs/hung_disk_gets_receipts.md) |
 | A poster with no room stays, and a paused prover is `up` | Reproduced, the first in a unit test | [Fixed](../bugs/hung_disk_gets_receipts.md) |
 | A leader that loses 45% of its packets to the gateways stays | Reproduced | [Fixed](../bugs/leader_loses_packets_to_gateways.md) |
+| A prover that has delivered once can claim any number of slots | Simulated | [Fixed](../bugs/stolen_prover_holds_jobs.md) |
 | The fault harness's mock prover shares an honest prover's certificate | Read | It now has its own, and a new one after each wrong proof |
 
 ## Read at 4594b78, and not tried
@@ -33,5 +34,4 @@ A model read these in the code. Each needs a stolen key.
 
 - Sequencers sign whatever nullifier root a builder returns, so a stolen builder might show spent funds as unspent until the wallet checks them against the ledger.
 - A gateway's certificate can ask whether any posted commitment is live, which links spends that went through other gateways.
-- A prover that has delivered once can claim any number of slots, so receipts might come late.
 - One stolen replica can redirect other nodes through `Directory.Watch` until they restart.

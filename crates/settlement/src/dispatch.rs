@@ -16,6 +16,8 @@ use crate::speed::{Pace, Work};
 const REAL_PROVING: Duration = Duration::from_secs(15);
 /// Assumed for a full group until groups have been timed.
 const AGGREGATING: Duration = Duration::from_secs(5);
+/// An idle prover waits for another's job for this many times what the provers say a full batch costs.
+const PATIENCE_BATCHES: u32 = 3;
 
 pub struct Report {
     pub worker: WorkerId,
@@ -64,7 +66,12 @@ impl Dispatcher {
         let up: BTreeSet<_> = self.provers.up(now).map(|(worker, _)| worker).collect();
         self.batches.end_leases(now, |worker| !up.contains(&worker));
         self.groups.end_leases(now, |worker| !up.contains(&worker));
-        let assumed = Pace::of(Work::FULL, self.provers.claimed_cost(now).max(REAL_PROVING));
+        let cost = self.provers.claimed_cost(now).max(REAL_PROVING);
+        for jobs in [&mut self.batches, &mut self.groups] {
+            jobs.set_patience(cost.saturating_mul(PATIENCE_BATCHES));
+            jobs.forget_past_hangs(now, &self.provers);
+        }
+        let assumed = Pace::of(Work::FULL, cost);
         // One proof for each slot, to notice a slowdown within a round.
         self.batches.estimate(now, assumed, self.slots(now));
         // Provers that are slow at batches will be as slow at their first groups.
@@ -106,6 +113,10 @@ impl Dispatcher {
     /// job's first.
     pub fn finish(&mut self, now: Instant, worker: WorkerId, id: &JobId, took: Duration) -> bool {
         let is_batch = id.task == Task::Prove;
+        if let Some(job) = self.batches.get(id) {
+            let round = self.batches.pace().time_for(Work::FULL);
+            self.provers.note_proof(now, worker.certificate, job.work, round);
+        }
         let jobs = if is_batch { &mut self.batches } else { &mut self.groups };
         let beaten = jobs.finish(now, worker, id, took, self.provers.get(worker));
         for &slower in beaten.iter().flatten() {
@@ -139,14 +150,15 @@ impl Dispatcher {
             chosen.map(|(_, slots)| slots).sum::<usize>()
         };
         let (shown, claimed) = (slots_where(true), slots_where(false));
+        // Slots are only a claim until a proof comes. Counting no more than this keeps the loss
+        // within the deadline's slack if every such claim is false.
+        let trusted_slots = match any_delivers {
+            true => shown + claimed.min(shown / 2),
+            false => self.plausible_slots(now, &working),
+        };
         Pool {
             slots: self.slots(now),
-            // Slots are only a claim until a proof comes. Counting no more than this keeps the loss
-            // within the deadline's slack if every such claim is false.
-            trusted_slots: match any_delivers {
-                true => shown + claimed.min(shown / 2),
-                false => self.plausible_slots(now, &working),
-            },
+            trusted_slots: trusted_slots.min(self.provers.credible_slots(now)),
             pace: self.batches.pace(),
             group_pace: self.groups.pace(),
             backlog: self.batches.backlog(now, first, believed)

@@ -1,10 +1,13 @@
 //! The provers that have checked in, and how far each is believed.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use veil_api::overview::{ProverProgress, ProverState};
 use veil_api::proving::{JobId, LEASE};
+
+use crate::speed::Work;
 
 const NAME_CHARS_MAX: usize = 40;
 const PROVERS_MAX: usize = 4096;
@@ -22,6 +25,12 @@ pub struct WorkerId {
     /// The start of its fingerprint.
     pub certificate: u64,
     pub run: u64,
+}
+
+impl WorkerId {
+    fn runs_of(certificate: u64) -> RangeInclusive<Self> {
+        Self { certificate, run: 0 }..=Self { certificate, run: u64::MAX }
+    }
 }
 
 #[cfg(test)]
@@ -52,6 +61,8 @@ pub struct Prover {
     seen: Instant,
     /// When it last checked in after being down, and the time before that.
     back_at: [Option<Instant>; 2],
+    /// For how long it was up between those two.
+    last_spell: Duration,
     barred_at: Option<Instant>,
     held_up_group_at: Option<Instant>,
 }
@@ -76,9 +87,14 @@ impl Prover {
         }
     }
 
-    /// Whether it was down just once in the last `time`. One that keeps going down is simply slow.
-    pub fn hung_within(&self, now: Instant, time: Duration) -> bool {
-        self.last_downs(now).map(|at| at.is_some_and(|at| now - at <= time)) == [true, false]
+    /// How often it was down in the last `time`, up to twice.
+    pub fn hangs_within(&self, now: Instant, time: Duration) -> usize {
+        self.last_downs(now).into_iter().flatten().filter(|at| now - *at <= time).count()
+    }
+
+    /// Whether it has now been up for `at_least`, and for twice as long as between its last hangs.
+    pub fn has_stopped_hanging(&self, at_least: Duration) -> bool {
+        self.back_at[0].is_none_or(|at| self.seen - at > at_least.max(2 * self.last_spell))
     }
 
     fn bar(&mut self, now: Instant) {
@@ -94,11 +110,19 @@ impl Prover {
     }
 }
 
+/// What one certificate has proven, in rounds that are as long as a full batch's proof.
+struct Output {
+    round_began: Instant,
+    in_round: Work,
+    in_best_round: Work,
+}
+
 #[derive(Default)]
 pub struct Provers {
     all: BTreeMap<WorkerId, Prover>,
     /// The runs whose proofs were lately wrong, and when. They outlast the runs' own entries.
     wrong: BTreeMap<WorkerId, Instant>,
+    outputs: BTreeMap<u64, Output>,
 }
 
 impl Provers {
@@ -115,11 +139,15 @@ impl Provers {
             known_since: now,
             seen: now,
             back_at: [None; 2],
+            last_spell: Duration::ZERO,
             barred_at: None,
             held_up_group_at: None,
         });
         prover.claims =
             Claims { name: claims.name.chars().take(NAME_CHARS_MAX).collect(), ..*claims };
+        if prover.state(now) == ProverState::Down {
+            prover.last_spell = prover.seen - prover.back_at[0].unwrap_or(prover.seen);
+        }
         prover.back_at = prover.last_downs(now);
         prover.seen = now;
         let barred_at = Self::certificate_barred_at(&self.wrong, now, worker.certificate);
@@ -153,8 +181,7 @@ impl Provers {
         now: Instant,
         certificate: u64,
     ) -> Option<Instant> {
-        let runs = WorkerId { certificate, run: 0 }..=WorkerId { certificate, run: u64::MAX };
-        let mut times = wrong.range(runs).map(|(_, at)| *at);
+        let mut times = wrong.range(WorkerId::runs_of(certificate)).map(|(_, at)| *at);
         Some(times.next()?.max(times.next()?)).filter(|since| now - *since < BAR)
     }
 
@@ -188,11 +215,41 @@ impl Provers {
 
     /// The lower median of the slots that the certificates claim.
     pub fn usual_slots(&self, now: Instant) -> usize {
+        lower_median(self.claimed_slots(now).into_values())
+    }
+
+    /// The most slots to count on. The deadline's slack covers the loss of half, so one certificate
+    /// counts for more than all the others only as far as it has proven that much at once.
+    pub fn credible_slots(&self, now: Instant) -> usize {
+        let claimed = self.claimed_slots(now);
+        let Some((largest, most)) = claimed.iter().max_by_key(|(_, slots)| **slots) else {
+            return 0;
+        };
+        let proven = self.outputs.get(largest).map_or(0, |it| it.in_best_round.full_batches());
+        match claimed.values().sum::<usize>() - most {
+            0 => *most,
+            others => others + others.max(proven),
+        }
+    }
+
+    /// For a batch's first proof, when a full one takes a `round`.
+    pub fn note_proof(&mut self, now: Instant, certificate: u64, work: Work, round: Duration) {
+        let last = self.outputs.get(&certificate);
+        let (round_began, in_round) = match last {
+            Some(it) if now - it.round_began < round => (it.round_began, it.in_round + work),
+            _ => (now, work),
+        };
+        let in_best_round = last.map_or(in_round, |it| it.in_best_round.max(in_round));
+        self.outputs.insert(certificate, Output { round_began, in_round, in_best_round });
+    }
+
+    /// By certificate.
+    fn claimed_slots(&self, now: Instant) -> BTreeMap<u64, usize> {
         let mut claimed = BTreeMap::<_, usize>::new();
         for (worker, prover) in self.up(now) {
             *claimed.entry(worker.certificate).or_default() += prover.claims.slots;
         }
-        lower_median(claimed.into_values())
+        claimed
     }
 
     /// Every later batch waits for a group, so one that has held a group up gets none while others can.
@@ -238,6 +295,7 @@ impl Provers {
         self.all.retain(|_, Prover { claims, seen, .. }| {
             now - *seen <= if last_heard[&claims.name] > *seen { LEASE } else { MEMORY }
         });
+        self.outputs.retain(|it, _| self.all.range(WorkerId::runs_of(*it)).next().is_some());
     }
 }
 

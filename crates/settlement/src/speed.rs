@@ -35,6 +35,10 @@ impl Work {
     pub const fn of_rows(rows: usize) -> Self {
         Self(rows.div_ceil(128) as u32)
     }
+
+    pub fn full_batches(self) -> usize {
+        (self.0 / Self::FULL.0) as usize
+    }
 }
 
 impl std::ops::Add for Work {
@@ -93,6 +97,10 @@ impl Timings {
             self.samples.pop_front();
         }
         self.samples.push_back((now, work, Pace::of(work, took)));
+    }
+
+    pub fn forget(&mut self, recorded_at: Instant) {
+        self.samples.retain(|(at, ..)| *at != recorded_at);
     }
 
     /// The median by work of the last `lookback` or so, so that one paused prover does not sway it.

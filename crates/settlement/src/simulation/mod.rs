@@ -3,6 +3,7 @@
 mod burst;
 mod deadline;
 mod groups;
+mod thief;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -66,6 +67,10 @@ enum Fault {
     PoolCrawls,
     /// The link to the ledger carries one batch's data in each block, about a third of the load.
     LinkCrawls,
+    /// A new worker proves with one slot, and claims as many as a report can hold.
+    ThiefBoasts,
+    /// A new worker takes every job, and delivers each just before another worker would.
+    ThiefDawdles,
 }
 
 struct World {
@@ -236,6 +241,9 @@ impl World {
         let (now, second, struck) = (self.now(), self.second, self.second >= self.outage.start);
         let Machines { workers, slots, .. } = self.machines;
         let boasts = worker == workers;
+        if boasts && struck && matches!(self.fault, Fault::ThiefBoasts | Fault::ThiefDawdles) {
+            return self.run_thief();
+        }
         if boasts && !(self.fault == Fault::WorkerBoasts && struck) {
             return;
         }

@@ -243,6 +243,52 @@ fn a_prover_that_keeps_hanging_during_a_job_sets_the_pace() {
     assert_eq!(tracker.outlook(start + took).pool.pace, Pace::of(Work::FULL, took));
 }
 
+/// The seconds from a prover's last hang until trades are taken, after a job with two hangs.
+fn reopens_after(is_heard: impl Fn(u64) -> bool) -> Option<u64> {
+    let start = Instant::now();
+    let (at, mut tracker) =
+        (|second| start + Duration::from_secs(second), idle_tracker(start, 128 << 20));
+    let job = build(&mut tracker, start, 0, 80);
+    assert_eq!(tracker.check_in(start, &idle_report(1), true).start, [job]);
+    for second in [150, 300] {
+        tracker.check_in(at(second), &Report { working: [job].into(), ..idle_report(1) }, true);
+    }
+    assert!(tracker.proven(at(300), 1.into(), &job, at(300) - start));
+    tracker.observe(at(300), LedgerView { included: 1, finalized: 1, ..tracker.ledger() });
+    (0..500).filter(|second| is_heard(*second)).find(|second| {
+        tracker.check_in(at(300 + second), &idle_report(1), true);
+        room(&mut tracker, at(300 + second)).is_ok()
+    })
+}
+
+#[test]
+fn a_prover_that_hung_twice_in_a_job_counts_as_slow_only_while_it_goes_on_hanging() {
+    assert_eq!(reopens_after(|_| true), Some(28));
+    assert_eq!(reopens_after(|second| second % 100 < 20), None);
+}
+
+#[test]
+fn a_certificate_outweighs_all_others_only_as_far_as_it_has_proven_at_once() {
+    let now = Instant::now();
+    let mut tracker = idle_tracker(now, 128 << 20);
+    let mut large = idle_report(2);
+    large.claims.slots = 10;
+    tracker.dispatcher.refresh(now);
+    let mut numbers = 0..;
+    let trusted = [1, 4, 2, 30].map(|at_once| {
+        let now = now + BLOCK * 2 * numbers.start as u32;
+        for report in [&idle_report(1), &large] {
+            tracker.check_in(now, report, true);
+        }
+        for number in numbers.by_ref().take(at_once) {
+            let id = build(&mut tracker, now, number, BATCH_ACTIONS_MAX);
+            tracker.proven(now, large.worker, &id, Duration::from_secs(15));
+        }
+        tracker.outlook(now).pool.trusted_slots
+    });
+    assert_eq!(trusted, [2, 5, 5, 11]);
+}
+
 #[test]
 fn no_one_claim_inflates_a_pool_that_has_yet_to_deliver() {
     let now = Instant::now();

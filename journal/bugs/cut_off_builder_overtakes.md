@@ -20,4 +20,5 @@ the whole group each must show what it holds, and one that stays silent for thre
 **Not chosen.** A parent root in the endorsement does not help, as the lost batch and the new one have the same parent. A fence after every start would add a minute to each power cut.
 
 **What remains.** A backup that is under ten minutes old gets no fence if [no witness](young_backup_lacks_receipt.md) knows of more.
+A builder that joined after it is not awaited, so its batch can still settle: `a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt` is expected to fail.
 Chains that lack the fourth rules have no empty batch, and so no fence.

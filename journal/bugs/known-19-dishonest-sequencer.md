@@ -14,4 +14,4 @@ Found by a model that read the code.
 
 **What remains.** A stolen sequencer needs no false word: it has the receipt key, and can win an election. Raft tolerates members that fail, and not members that lie. A fix needs receipts that a
 majority signs after each has checked, which is a new receipt format and new ledger rules. In a group of three [even that fails](known-2-one-machine-holds-both-keys.md).
-No test shows it, as it takes a sequencer that was changed.
+`a_stolen_leader_that_logs_an_unsigned_action_does_not_stop_settlement` is expected to fail. It hands an honest replica the log entry of such a leader, as real processes would take a sequencer that was changed.

@@ -13,3 +13,5 @@ The finder's script takes four minutes and depends on chance, so CI does not hav
 **Cost.** Beyond six setbacks in 16 blocks, batches are smaller and so cost more for each trade. A ledger that reorganizes at nearly every block gets no trades.
 
 **What remains.** At a rate of 1, we reckon that a post lasts one time in five. A receipt from the first 15 blocks of such a spell can still be late, as no poster can make a post last.
+`a_batch_is_final_in_time_when_every_block_has_a_reorg` in `veil-ledger` is expected to fail. It gives each of 200 batches the 33 blocks that admission leaves, and posts again before every block.
+It passes at a rate of 0.25. At 0.5 it fails too, on a batch that met about 20 reorganizations in 30 blocks.

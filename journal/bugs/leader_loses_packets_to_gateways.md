@@ -9,6 +9,6 @@ A leader with no gateway that counts hands over, as before.
 
 **Test.** `tests/repro/leader_loses_packets_to_gateways.py`.
 
-**Cost.** One system call for each gateway every 200 ms. One gateway with a sound link keeps the leader in place, though others suffer.
+**Cost.** One system call for each gateway every 200 ms. One gateway with a sound link keeps the leader in place, though others suffer. `tests/repro/one_gateway_keeps_leader.py` shows that, and is expected to fail.
 
 **What failed.** The kernel's timeouts alone missed packets that were lost on their way to the leader. Timing round trips was dropped, as a busy or slow link looks the same, and would pass the lead round.

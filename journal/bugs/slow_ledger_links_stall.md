@@ -21,3 +21,5 @@ Each copy was logged whole, and cost the lease again.
 **What failed.** Having the ledger answer a post that it already holds, without logging it, did not help by itself.
 
 A buffer of 30 KB holds 480 ms, which is more than a lease. Only the log is paced, so any large answer to a reader fills it. The next step is to pace those too. The case takes five minutes and depends on chance, so CI does not have it.
+
+`tests/repro/slow_ledger_links_stall.py` shows the readers' part alone, and is expected to fail. With three auditors at each replica and nothing to post, the ledger made 11 to 13 of 30 blocks. With none it kept up.

@@ -1,8 +1,8 @@
 use std::path::Path;
 
 use veil_api::ledger::{Fate, Reorg};
-use veil_protocol::{Asset, StartingRules};
-use veil_testkit::chain::key;
+use veil_protocol::{Asset, DEADLINE_BLOCKS, StartingRules};
+use veil_testkit::chain::{self, Group, TestRollup, key};
 
 use super::*;
 
@@ -106,6 +106,41 @@ fn t6_the_refusals_that_are_kept_do_not_grow_with_those_that_are_made() {
         assert!(matches!(ledger.send(&ledger.sign("ann", 0, unpaid)), Progress::Refused(_)));
     }
     assert!(ledger.barred.count() < 100, "each refusal is kept");
+}
+
+/// With a poster that sends everything again before each block.
+fn assert_that_posts_last(reorg_rate: f64) {
+    /// What admission allows a batch before it is posted.
+    const SETTLING_BLOCKS: u32 = 17;
+    let (dir, genesis) = (tempfile::tempdir().unwrap(), chain::genesis());
+    let mut rollup = TestRollup::new(&dir.path().join("rollup"), &genesis);
+    let (id, verifier) = (genesis.rules().chain, Verifier::without_threads(|_, _| Ok(())));
+    let archive = dir.path().join("archive");
+    let mut ledger = Ledger::restore(genesis.into(), verifier.into(), &archive, None).unwrap();
+    ledger.controls.settings.reorg_rate = reorg_rate;
+    for number in 0..200 {
+        let height = ledger.finalized.header().height;
+        let batch = rollup.build(height, Vec::new(), Vec::new()).statement.batch;
+        let pieces = chain::pieces(&id, &Group::unproven(vec![batch]), 1 << 20);
+        let is_in_time = (SETTLING_BLOCKS..DEADLINE_BLOCKS).any(|_| {
+            ledger.submit(&pieces, None);
+            ledger.make_block().unwrap();
+            ledger.finalized.header().rollup.batches > number
+        });
+        assert!(is_in_time, "no post of batch {number} lasted within the deadline");
+    }
+}
+
+#[test]
+fn a_batch_is_final_in_time_when_every_fourth_block_has_a_reorg() {
+    assert_that_posts_last(0.25);
+}
+
+/// A known limit, see journal/bugs/late_under_reorgs.md.
+#[test]
+#[should_panic(expected = "lasted within the deadline")]
+fn a_batch_is_final_in_time_when_every_block_has_a_reorg() {
+    assert_that_posts_last(1.0);
 }
 
 #[test]

@@ -1,0 +1,65 @@
+//! Histories that a log cannot rule out. Each has its file in `journal/bugs`.
+
+use veil_protocol::Action;
+
+use super::*;
+use crate::ordering::Entry;
+
+/// Builder 3 joins before or after a backup. It is then cut off with a batch that the backup lacks.
+fn restore_without_a_builder(is_in_backup: bool) {
+    let ((mut lost, chain), (mut backup, _)) = (World::settled(), World::settled());
+    lost.hear(&[1, 2, 3]);
+    lost.send(0, 0, &chain);
+    lost.commit();
+    assert_eq!(lost.placed(), 1);
+    let held = lost.core.ordering().state().open.clone();
+
+    if is_in_backup {
+        backup.hear(&[1, 2, 3]);
+    }
+    backup.restart();
+    backup.hear(&[1, 2]);
+    backup.reach(8, |_| ());
+    backup.wait(TICK);
+    backup.commit();
+    if backup.core.summary(backup.now).sealed_batches > held.number {
+        backup.settle(8);
+    }
+    backup.send(0, 0, &chain);
+    backup.commit();
+    assert_eq!(backup.placed(), 1);
+    let last = &backup.status().finalized.rollup;
+    let can_settle = held.number == last.batches && held.height >= last.height;
+    assert!(!can_settle, "a receipt was given in the place of a batch that can still settle");
+}
+
+#[test]
+fn a_cut_off_builder_that_a_backup_knows_breaks_no_later_receipt() {
+    restore_without_a_builder(true);
+}
+
+/// `cut_off_builder_overtakes.md`
+#[test]
+#[should_panic(expected = "in the place of a batch that can still settle")]
+fn a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt() {
+    restore_without_a_builder(false);
+}
+
+/// `known-19-dishonest-sequencer.md`
+#[test]
+#[should_panic(expected = "an honest replica sealed an action that no proof can cover")]
+fn a_stolen_leader_that_logs_an_unsigned_action_does_not_stop_settlement() {
+    let mut follower = Bench::new();
+    let [a, b] = follower.deposit();
+    let (mut action, _) = follower.owner.swap(&a, &b);
+    let Action::Swap { legs, .. } = &mut action else { unreachable!() };
+    legs[0].signed.order.salt.0[0] ^= 1;
+    let entry = Entry { action: follower.check(action), resend: false, decline: None };
+    follower.apply(Command::Actions(vec![entry]));
+    follower.seal();
+    follower.built();
+    let checked =
+        follower.sealed.into_iter().flat_map(|it| Action::check_all(it.actions, &it.rules));
+    let unprovable = checked.filter(Result::is_err).count();
+    assert!(unprovable == 0, "an honest replica sealed an action that no proof can cover");
+}

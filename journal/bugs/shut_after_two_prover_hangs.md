@@ -7,6 +7,7 @@ A model found it on real processes. The only prover was paused for 25 blocks, ch
 **Fix.** Such a timing counts only while its prover goes on hanging, which an idle one shows by its check-ins. It is dropped once the prover has been up for 2 blocks and 3 s, and for twice as long as between its last two hangs.
 
 **Test.** `a_prover_that_hung_twice_in_a_job_counts_as_slow_only_while_it_goes_on_hanging` in `veil-settlement`. The finder's script takes over two minutes, so CI does not have it.
+With the fix, on a very busy machine, trading reopened after 9, 9 and 16 blocks, which still misses that script's 8. In the run of 16 the interrupted proof itself took that long.
 
 **Cost.** A prover that hangs in bouts is believed again between them, and what is admitted then has only the deadline's slack.
 

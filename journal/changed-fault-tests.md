@@ -122,3 +122,12 @@ after the status names the loss, where it asked for 120 s, and then checks a reb
 
 `malformed_and_extreme_requests_are_answered_and_harm_nothing` is unchanged, as [the ledger was at fault](bugs/malformed_write_called_unavailable.md).
 `a_commit_carries_on_while_each_replica_in_turn_loses_its_disks` is unchanged too. Once, with the machine loaded many times over, its wiped replica did not answer within the client's 30 s. We did not find why.
+
+## The daemon's tests on a busy machine
+
+Both races were found by reading, and neither was seen in CI. No second model has checked these changes yet.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `the_feed_has_every_fill_once…` | It failed if one status showed no leader | It waits for one, and kills that |
+| Tests in `serve` whose calls need the operator | They took a refusal with `retry_after_ms` for a failure, though `Cluster::json` and `Daemon::set` try again | They try again too, under a new request id after a refusal. Repeats use the id that had the outcome, and every assertion is kept |

@@ -81,6 +81,28 @@ impl Daemon {
         answer
     }
 
+    /// Tries again while a node asks for that, as the operator may on a busy machine. A refusal binds
+    /// its request id, so `body` is left with the one that had the last answer.
+    pub fn decided(&self, call: &str, body: &mut Value) -> (u16, Value) {
+        eventually(call, || {
+            let (status, answer) = self.call(call, body);
+            let results = answer["results"].as_array().into_iter().flatten();
+            let passes = results.chain([&answer["error"]]).any(|it| it["retry_after_ms"].is_u64());
+            if passes && status < 500 {
+                body["request_id"] = format!("{}+", body["request_id"].as_str().unwrap()).into();
+            }
+            (!passes).then_some((status, answer))
+        })
+    }
+
+    /// [`Self::done`], for a call that needs the operator.
+    #[track_caller]
+    pub fn done_in_time(&self, call: &str, mut body: Value) -> Value {
+        let (status, answer) = self.decided(call, &mut body);
+        assert_eq!(status, 200, "{call}: {answer}");
+        answer
+    }
+
     pub fn get(&self, path: &str) -> Value {
         self.done(&format!("GET {path}"), Value::Null)
     }

@@ -15,9 +15,11 @@ fn buy(id: impl ToString, amount: u32) -> Value {
     })
 }
 
-/// Repeats a call until it has an outcome that does not pass.
-fn settled(daemon: &Daemon, order: &Value) -> (u16, Value) {
-    eventually("an outcome", || Some(daemon.call("POST /orders", order)).filter(|it| it.0 < 500))
+/// Repeats a call until it has an outcome that does not pass. Also returns the request id of that.
+fn settled(daemon: &Daemon, mut order: Value) -> (String, Value) {
+    let decided = || Some(daemon.decided("POST /orders", &mut order)).filter(|it| it.0 < 500);
+    let (_, outcome) = eventually("an outcome", decided);
+    (order["request_id"].as_str().unwrap().into(), outcome)
 }
 
 #[test]
@@ -29,11 +31,11 @@ fn orders_side_by_side_each_trade_once_and_their_ids_bind_every_later_run() {
     let mut feed = daemon.feed("");
 
     // One id comes twice.
-    let results = std::thread::scope(|scope| {
+    let (ids, results): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
         let daemon = &daemon;
-        let place = |id| scope.spawn(move || settled(daemon, &buy(id, 2)).1);
+        let place = |id| scope.spawn(move || settled(daemon, buy(id, 2)));
         let calls = Vec::from_iter((0..8).chain([7]).map(place));
-        Vec::from_iter(calls.into_iter().map(|call| call.join().unwrap()))
+        calls.into_iter().map(|call| call.join().unwrap()).unzip()
     });
     assert!(results.iter().all(|it| it["filled"] == "2"), "{results:?}");
     let receipts = results.iter().map(|it| it["fills"][0]["receipt"].to_string());
@@ -41,20 +43,25 @@ fn orders_side_by_side_each_trade_once_and_their_ids_bind_every_later_run() {
     assert_eq!(BTreeSet::from_iter(receipts), BTreeSet::from_iter(told));
 
     cluster.json("operator market T0/T1 --halt");
-    assert_eq!(daemon.call("POST /orders", &buy("refused", 1)).0, 409);
+    let mut refused = buy("refused", 1);
+    assert_eq!(daemon.decided("POST /orders", &mut refused).0, 409);
     cluster.json("operator market T0/T1 --resume");
 
-    daemon.done("POST /withdraw", json!({ "request_id": "out", "amount": "16", "asset": "T0" }));
+    daemon.done_in_time(
+        "POST /withdraw",
+        json!({ "request_id": "out", "amount": "16", "asset": "T0" }),
+    );
     drop(daemon);
     let mut first = results[3].clone();
     first["repeated"] = true.into();
     let rerun = "buy 2 T0/T1 --price 100 --ioc --request-id";
-    assert_eq!(taker.json(&format!("{rerun} 3")), first);
-    taker.fails("withdraw 1 T0 --request-id 4", "other terms");
-    taker.fails("buy 1 T0/T1 --price 100 --ioc --request-id refused", "halted");
+    assert_eq!(taker.json(&format!("{rerun} {}", ids[3])), first);
+    taker.fails(&format!("withdraw 1 T0 --request-id {}", ids[4]), "other terms");
+    let refused = refused["request_id"].as_str().unwrap();
+    taker.fails(&format!("buy 1 T0/T1 --price 100 --ioc --request-id {refused}"), "halted");
     let daemon = Daemon::start(&taker, "");
-    assert_eq!(daemon.done("POST /orders", buy(4, 2))["id"], results[4]["id"]);
-    assert_eq!(daemon.call("POST /orders", &buy(5, 3)).0, 400);
+    assert_eq!(daemon.done("POST /orders", buy(&ids[4], 2))["id"], results[4]["id"]);
+    assert_eq!(daemon.call("POST /orders", &buy(&ids[5], 3)).0, 400);
     let balance = daemon.get("/balance");
     assert_eq!([held(&balance, "T0"), held(&balance, "T1")], [10_000, 1_000_000 - 1600]);
 }
@@ -66,7 +73,7 @@ fn an_exit_gets_ahead_of_every_immediate_order_that_could_still_be_filled() {
     let daemon = Daemon::start(&taker, "");
     let mut deep = buy("deep", 200);
     deep["fills"] = 200.into();
-    assert_eq!(daemon.done("POST /orders", deep)["cause"], "unmatched");
+    assert_eq!(daemon.done_in_time("POST /orders", deep)["cause"], "unmatched");
     drop(daemon);
     let entries =
         || block_on(async { cluster.ledger().status().await.unwrap().head.inbox_entries });
@@ -86,7 +93,7 @@ fn an_order_that_sweeps_more_than_it_was_signed_for_is_renewed() {
     };
     let quoting = Daemon::start(&maker, "");
     quoting.set(&Vec::from_iter((0..12).map(named)));
-    let (_, order) = settled(&Daemon::start(&taker, ""), &buy("deep", 12));
+    let (_, order) = settled(&Daemon::start(&taker, ""), buy("deep", 12));
     assert_eq!(
         (&order["status"], order["fills"].as_array().unwrap().len()),
         (&"filled".into(), 12)
@@ -102,8 +109,8 @@ fn funds_in_a_quotes_note_stay_there_until_it_ends() {
     taker.json("buy 5 T0/T1 --price 100 --ioc");
     let standing = || daemon.get("/quotes")["quotes"][0]["id"].clone();
     let withdraw = |id| {
-        let all_and_proceeds = json!({ "request_id": id, "amount": "1000500", "asset": "T1" });
-        daemon.call("POST /withdraw", &all_and_proceeds).0
+        let mut all_and_proceeds = json!({ "request_id": id, "amount": "1000500", "asset": "T1" });
+        daemon.decided("POST /withdraw", &mut all_and_proceeds).0
     };
     let before = standing();
     assert_eq!((withdraw("early"), standing()), (409, before));

@@ -87,19 +87,19 @@ fn each_command_runs_once_for_its_id_and_the_feed_follows_an_order_to_finality()
     await_deposits(&[&alice, &bob]);
     let daemon = Daemon::start(&alice, "");
     let mut feed = daemon.feed("markets=ETH/USDC");
-    let twice = |path: &str, mut call: Value| {
+    let twice_with_id = |path: &str, mut call: Value| {
         call["request_id"] = path.into();
-        let [mut first, second] =
-            [(); 2].map(|()| daemon.done(&format!("POST {path}"), call.clone()));
-        assert_eq!(first["repeated"], false);
+        let (status, mut first) = daemon.decided(&format!("POST {path}"), &mut call);
+        assert_eq!((status, &first["repeated"]), (200, &false.into()), "{first}");
         first["repeated"] = true.into();
-        assert_eq!(first, second);
-        first
+        assert_eq!(first, daemon.done(&format!("POST {path}"), call.clone()));
+        (first, call["request_id"].as_str().unwrap().to_owned())
     };
+    let twice = |path, call| twice_with_id(path, call).0;
     let funds = |amount: &str, asset: &str| json!({ "amount": amount, "asset": asset });
     twice("/faucet", json!({ "funds": [funds("5", "ETH")] }));
     twice("/deposit", json!({ "funds": [funds("all", "ETH")], "wait": true }));
-    twice("/withdraw", funds("7", "USDC"));
+    let (_, withdrawal) = twice_with_id("/withdraw", funds("7", "USDC"));
     let offer = twice("/offer", json!({ "give": funds("1", "ETH"), "get": funds("3", "USDC") }));
     std::fs::write(cluster.path("offer"), offer["file"].to_string()).unwrap();
     twice("/revoke", json!({}));
@@ -107,7 +107,7 @@ fn each_command_runs_once_for_its_id_and_the_feed_follows_an_order_to_finality()
     let file = &bob.json("offer --give 2 USDC --get 1 ETH --out bobs")["file"];
     twice("/accept", json!({ "file": file }));
     // The id is the directory's, whichever way it came.
-    assert_eq!(alice.json("withdraw 7 USDC --request-id /withdraw")["repeated"], true);
+    assert_eq!(alice.json(&format!("withdraw 7 USDC --request-id {withdrawal}"))["repeated"], true);
 
     let order = twice(
         "/orders",

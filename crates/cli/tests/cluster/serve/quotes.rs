@@ -69,14 +69,17 @@ fn a_quote_moves_for_free_is_set_once_for_its_id_and_goes_when_its_successor_is_
     // The wallet leaves the quotes' notes alone, and has them back once the quotes have gone.
     daemon.set(&[quote("sell", 10, 101)]);
     let all = |id: &str| {
-        daemon.done("POST /withdraw", json!({ "request_id": id, "amount": "all", "asset": "T0" }))
+        daemon.done_in_time(
+            "POST /withdraw",
+            json!({ "request_id": id, "amount": "all", "asset": "T0" }),
+        )
     };
     all("most");
     await_book(&taker, "91 101");
     taker.json("sell 1 T0/T1 --price 95");
     let refused =
         json!({ "request_id": "bad", "set": [quote("buy", 10, 96), quote("sell", 5000, 101)] });
-    let results = daemon.done("POST /quotes", refused)["results"].clone();
+    let results = daemon.done_in_time("POST /quotes", refused)["results"].clone();
     assert!(results[0]["message"].as_str().unwrap().contains("would have traded"), "{results}");
     assert!(results[1]["message"].as_str().unwrap().contains("too little"), "{results}");
     assert_eq!(
@@ -189,10 +192,7 @@ fn the_feed_has_every_fill_once_through_requotes_and_the_death_of_the_exchanges_
                         [take % 2];
                 eventually("a fill", || success(&taker.run(line)).filter(|it| it["filled"] != "0"));
                 if take == TAKES / 2 {
-                    let mut nodes = cluster.nodes().into_iter();
-                    let leader =
-                        nodes.find(|it| it["role"] == "exchange" && it["leader"] == true).unwrap();
-                    cluster.signal(leader["name"].as_str().unwrap(), "KILL");
+                    cluster.signal(&crate::exchange_group::leader(&cluster), "KILL");
                 }
             }
         });

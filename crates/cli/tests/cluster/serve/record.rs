@@ -100,8 +100,10 @@ fn the_operator_sets_a_markets_rules_and_halts_it() {
     let set = cluster.json("operator market T0/T1 --tick 5 --lot 2 --least 400");
     assert_eq!([&set["tick"], &set["lot"], &set["least"]], ["5", "2", "400"]);
     assert_eq!(daemon.get("/book?market=T0/T1")["rules"], set);
-    let refused =
-        daemon.done("POST /quotes", json!({ "request_id": "1", "set": [quote("sell", 10, 101)] }));
+    let refused = daemon.done_in_time(
+        "POST /quotes",
+        json!({ "request_id": "1", "set": [quote("sell", 10, 101)] }),
+    );
     assert!(refused["results"][0]["message"].as_str().unwrap().contains("tick"), "{refused}");
     daemon.set(&[lasting("sell", 100)]);
     taker.fails("buy 5 T0/T1 --price 100", "lot");

@@ -37,7 +37,7 @@ fn a_session_takes_its_own_orders_with_it_whatever_another_daemon_or_feed_does()
 
     for round in 0..3 {
         let daemon = Daemon::start(&maker, "");
-        daemon.done("POST /orders", order(&round.to_string(), 102));
+        daemon.done_in_time("POST /orders", order(&round.to_string(), 102));
         let mut feed = daemon.feed(ARMED);
         for _ in 0..round {
             drop(feed);
@@ -104,7 +104,7 @@ fn no_order_that_is_waiting_rests_after_its_session_ends_or_all_are_cancelled() 
     let daemon = Daemon::start(&maker, "");
     for switch in ["feed", "cancel"] {
         let feed = daemon.feed(ARMED);
-        daemon.done("POST /orders", order(switch, 101));
+        daemon.done_in_time("POST /orders", order(switch, 101));
         // As long as this is held, no command can start.
         let directory = maker.vault();
         std::thread::scope(|scope| {
@@ -136,8 +136,9 @@ fn a_cancel_needs_only_the_exchange_and_takes_effect_once() {
     let cluster = Cluster::up("--block-time 1s");
     let [maker, taker] = traders(&cluster);
     let daemon = Daemon::start(&maker, "");
-    let ids = [101, 102, 103, 104]
-        .map(|price| daemon.done("POST /orders", order(&price.to_string(), price))["id"].clone());
+    let ids = [101, 102, 103, 104].map(|price| {
+        daemon.done_in_time("POST /orders", order(&price.to_string(), price))["id"].clone()
+    });
     daemon.set(&[lasting("buy", 90)]);
     let mut feed = daemon.feed("");
     let ledgers =

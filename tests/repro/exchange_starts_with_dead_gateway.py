@@ -1,15 +1,7 @@
 """An exchange starts while one of two gateways is dead. Its book must return if the other was in touch until it stopped (E10), but not if the dead one alone can know of a cancel."""
 
 from snapshots import *
-from taking import buy
-
-
-def fills(taker):
-    """Whether a bid fills. It waits off the book until the exchange matches again."""
-    bid = buy(taker, "0.5")["id"]
-    has_ended = lambda: taker("orders", bid)["status"] != "open"
-    until(lambda: has_ended() or taker("book", "ETH/USDC")["bid"], "match", 120, 1)
-    return taker("orders", bid)["filled"] != "0"
+from taking import fills
 
 
 def scenario():

@@ -21,3 +21,11 @@ def buy(taker, amount, *flags):
 def take(taker, amount=1):
     """What an immediate purchase fills."""
     return buy(taker, amount, "--ioc")["filled"]
+
+
+def fills(taker):
+    """Whether a bid fills. It waits off the book until the exchange matches again."""
+    bid = buy(taker, "0.5")["id"]
+    has_ended = lambda: taker("orders", bid)["status"] != "open"
+    until(lambda: has_ended() or taker("book", "ETH/USDC")["bid"], "match", 120, 1)
+    return taker("orders", bid)["filled"] != "0"

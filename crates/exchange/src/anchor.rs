@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -24,6 +24,8 @@ const CONTEXT: &[u8] = b"anchor";
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Cancels must work while the operator is down.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A book with orders logs its time every second, and an election takes about as long.
+const GAP_MAX_MS: u64 = 5000;
 
 type Gateway = AnchorClient<Channel>;
 
@@ -79,6 +81,13 @@ impl Anchor {
         Ok(Self { gateways, exchange: exchange.0.to_vec().into(), key, shared })
     }
 
+    /// Whether another leader may have served unheard, on members that can since have gone back.
+    pub fn is_out_of_touch(&self) -> bool {
+        let now = self.shared.witness.lock().time(Instant::now());
+        let engine = &self.shared.state.lock().engine;
+        engine.has_live_orders() && now > Some(engine.now().saturating_add(GAP_MAX_MS))
+    }
+
     pub async fn ask_all(&self) -> Findings {
         Findings(join_all(self.gateways.iter().map(|it| self.ask(it))).await)
     }
@@ -97,14 +106,20 @@ impl Anchor {
     pub async fn tell_heard(&self, Findings(findings): &Findings) {
         let asked = self.gateways.iter().zip(findings);
         let heard = asked.filter(|(_, it)| matches!(it, Finding::Level | Finding::Behind));
-        join_all(heard.map(|(gateway, _)| self.tell(gateway))).await;
+        join_all(heard.map(|(gateway, it)| self.tell(gateway, *it))).await;
     }
 
     /// Only for a log that is not in doubt.
     pub async fn keep_up(&self) -> Infallible {
         let keep_up = async |gateway| {
             loop {
-                tokio::join!(self.tell(gateway), sleep(INTERVAL));
+                let tell = async {
+                    // A leader that wakes from a hang must not replace its successor's mark.
+                    if !self.is_out_of_touch() {
+                        self.tell(gateway, Finding::Level).await;
+                    }
+                };
+                tokio::join!(tell, sleep(INTERVAL));
             }
         };
         let _: Vec<Infallible> = join_all(self.gateways.iter().map(keep_up)).await;
@@ -128,8 +143,14 @@ impl Anchor {
         }
     }
 
-    async fn tell(&self, gateway: &Gateway) {
-        let mark = borsh::to_vec(&self.shared.state.lock().engine.mark()).expect("it is in memory");
+    async fn tell(&self, gateway: &Gateway, finding: Finding) {
+        let mark = {
+            let engine = &self.shared.state.lock().engine;
+            // The next leader must not take it for one that was in touch before the doubt.
+            let stays_behind = finding == Finding::Behind && engine.is_in_doubt();
+            if stays_behind { engine.mark().without_time() } else { engine.mark() }
+        };
+        let mark = borsh::to_vec(&mark).expect("it is in memory");
         let mark = self.key.seal(CONTEXT, &mark).into();
         let request = KeepRequest { exchange: self.exchange.clone(), mark };
         let _ = timeout(PATIENCE, gateway.clone().keep(request)).await;

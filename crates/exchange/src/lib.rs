@@ -88,6 +88,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let name = format!("exchange {} on chain {chain}", hex::encode(&group.borrow().exchange));
     let replica = Replica::start(replication, &config.identity, &name, machine).await?;
     replica.report_to(&monitor);
+    let served = shared.clone();
+    monitor.ready_when(move || {
+        // If it came to lead before that, it would doubt the book as after a start of the whole group.
+        let has_served = served.witness.lock().has_applied_new();
+        let is_ready = has_served || !served.state.lock().engine.has_live_orders();
+        is_ready.then_some(()).ok_or_else(|| "waiting for a leader that serves".into())
+    });
     metrics::report_to(&monitor, shared.clone(), replica.leadership(), &group.borrow().exchange);
     tracing::info!(listen = %config.listen, %chain, "exchange started");
 

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
-use veil_api::exchange::{ExchangeId, is_original};
+use veil_api::exchange::{ExchangeId, Rules, is_original};
 use veil_replication::Replica;
 
 #[cfg(test)]
@@ -127,9 +127,10 @@ impl Member {
         let settings = self.operator.settings(self.shared.state.lock().engine.settings());
         let revision = Command::Revision(self.operator.raise_revision(0));
         let reign = self.replica.reign();
-        // Only after a stop of the whole group can it have gone back to a snapshot.
+        // After a stop of the whole group it may have gone back to a snapshot.
         let is_start = !self.shared.witness.lock().has_applied_new();
-        let must_ask = is_start || self.shared.state.lock().engine.is_in_doubt();
+        let is_in_doubt = self.shared.state.lock().engine.is_in_doubt();
+        let must_ask = is_start || is_in_doubt || self.anchor.is_out_of_touch();
         let findings = if must_ask { Some(self.anchor.ask_all().await) } else { None };
         let is_whole = findings.as_ref().and_then(Findings::is_whole);
         let is_copy = is_whole == Some(false)
@@ -141,8 +142,14 @@ impl Member {
         }
         let mut commands =
             vec![Command::Lead { reign, is_copy }, revision, Command::Configure(settings)];
+        // A silent gateway would show the loss only once the log's rules have replaced the saved ones.
+        let is_lifted = |it: &Rules| {
+            it.halted
+                && !self.shared.state.lock().engine.rules(it.market).is_some_and(|it| it.halted)
+        };
+        let lacks_halt = is_start && is_whole.is_none() && saved.all().iter().any(is_lifted);
         // In the same entry, as the next leader will not find the log new.
-        if is_copy || self.shared.state.lock().engine.settings().is_none() {
+        if is_copy || lacks_halt || self.shared.state.lock().engine.settings().is_none() {
             commands.extend(self.lost_rules(saved).await);
         }
         if is_whole == Some(true) {

@@ -233,7 +233,11 @@ pub async fn cancel(State(quoter): State<Quoter>, Body(call): Body<CancelCall>) 
     let request = async move |wallet: &mut Wallet, id: &RequestId| {
         // The wallet leaves quotes alone, and a repeat must leave those that have come since.
         if let Some(quoter) = quotes.filter(|_| !wallet.has_outcome(id).unwrap_or(false)) {
-            quoter.cancel_quotes(market).await?;
+            // A hard cancel spends their notes whether or not the exchange answers.
+            match quoter.cancel_quotes(market).await {
+                Err(error) if !cancel.hard => return Err(error.into()),
+                _ => {}
+            }
         }
         Ok(wallet.finish_cancel(&cancel, &ahead, Some(id)).await?)
     };

@@ -68,7 +68,8 @@ pub struct FillsReport {
 )]
 pub async fn fills(State(quoter): State<Quoter>, Query(page): Query<Page>) -> Answer<FillsReport> {
     check_after(&quoter, page.after)?;
-    let (up_to_date, last) = (quoter.has_every_fill(), quoter.last_fill());
+    let up_to_date = quoter.catch_up().await && quoter.has_every_fill();
+    let last = quoter.last_fill();
     let fills =
         quoter.fills(page.after, page.limit.unwrap_or(PAGE_MAX).min(PAGE_MAX) as usize).await?;
     let (more, rollup) = (page.after + (fills.len() as u64) < last, quoter.rollup());

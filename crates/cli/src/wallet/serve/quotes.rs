@@ -164,11 +164,13 @@ pub async fn list(
     State(quoter): State<Quoter>,
     Query(which): Query<Which>,
 ) -> Answer<QuotesReport> {
+    let has_caught_up = quoter.catch_up().await;
     let (rollup, mut quotes) = (quoter.rollup(), quoter.quotes());
+    quotes.iter_mut().for_each(|quote| quote.is_certain &= has_caught_up);
     if let Some(market) = which.market(&rollup)? {
         quotes.retain(|it| [market, market.inverse()].contains(&it.quote.market));
     }
-    let up_to_date = quoter.reach().exchange && quotes.iter().all(|quote| quote.is_certain);
+    let up_to_date = has_caught_up && quotes.iter().all(|quote| quote.is_certain);
     let quotes = quotes.iter().map(|it| QuoteRow::new(&rollup, it)).collect();
     Ok(Json(QuotesReport { quotes, up_to_date }))
 }

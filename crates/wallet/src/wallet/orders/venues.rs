@@ -27,7 +27,10 @@ impl Wallet {
         let is_named = |venue: &&Venue| named.clone().any(|visit| visit.is_at(venue));
         let open = self.state.orders.iter().filter(|order| order.state().is_open());
         let mut venues = Vec::from_iter(open.map(|order| &order.venue));
-        venues.extend(saved.iter().flatten().filter(is_named));
+        let quoted = self.quoted_at().as_ref().map(Venue::of);
+        venues.extend(&quoted);
+        let keeps_all = self.may_have_leftovers(view);
+        venues.extend(saved.iter().flatten().filter(|it| keeps_all || is_named(it)));
         venues.sort_by_key(|venue| venue.id);
         venues.dedup_by(|one, other| one == other || (one.id.is_some() && one.id == other.id));
         let venues = Vec::from_iter(venues.into_iter().cloned());

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use veil_api::exchange::{
     Chain, Ending, ExchangeClient, Fill, LimitOrder, Market, OrderId, Report,
 };
-use veil_protocol::{Nullifier, Seed};
+use veil_protocol::{Height, Nullifier, Seed};
 
 use super::calls::{Call, Calls, Signed};
 use super::switches::{Arrival, Placing, Switches};
@@ -25,6 +25,8 @@ pub(super) type Turn = Arc<tokio::sync::Mutex<()>>;
 pub(super) struct Board {
     pub calls: Calls,
     pub switches: Switches,
+    /// When the last of an earlier quoter's quotes expires, until they are known to be gone.
+    pub leftovers_expiry: Option<Height>,
     slots: BTreeMap<String, Slot>,
     names: BTreeMap<OrderId, String>,
     /// By fills that the wallet has yet to take over.
@@ -46,6 +48,8 @@ pub(super) struct Slot {
     /// Its orders may not be as they are here.
     pub is_in_doubt: bool,
     pub unanswered: Option<Doubt>,
+    /// Its events may have been missed from then on, until it is settled.
+    pub unheard_since: Option<Instant>,
     /// A task waits for its turn to settle it.
     pub awaits_settling: bool,
     /// When a cancel last overtook the calls that have its turn or wait for it.
@@ -79,9 +83,13 @@ pub(super) struct Live {
 }
 
 impl Board {
-    pub fn new(calls: Calls) -> Self {
+    pub fn new(calls: Calls, leftovers_expiry: Option<Height>) -> Self {
         let (switches, slots, names, spent, orders) = Default::default();
-        Self { calls, switches, slots, names, spent, orders }
+        Self { calls, switches, leftovers_expiry, slots, names, spent, orders }
+    }
+
+    pub fn has_names(&self) -> bool {
+        !self.slots.is_empty()
     }
 
     /// Whether `order` is or was one of the quoter's.
@@ -189,9 +197,17 @@ impl Board {
         self.slots.get_mut(name).expect("a slot outlives its turn")
     }
 
-    /// Those that have an order, or a call that may be about to place one.
-    pub fn used_names(&self) -> Vec<String> {
-        self.slots.iter().filter(|(_, slot)| slot.is_used()).map(|(name, _)| name.clone()).collect()
+    /// Returns the names that have an order, or a call that may be about to place one.
+    pub fn note_gap(&mut self, since: Instant) -> Vec<String> {
+        let note = |(name, slot): (&String, &mut Slot)| {
+            slot.unheard_since.get_or_insert(since);
+            name.clone()
+        };
+        self.slots.iter_mut().filter(|(_, slot)| slot.is_used()).map(note).collect()
+    }
+
+    pub fn unheard_since(&self, order: OrderId) -> Option<Instant> {
+        self.slots.get(self.names.get(&order)?)?.unheard_since
     }
 
     pub fn standing(&self) -> Vec<StandingQuote> {

@@ -167,6 +167,14 @@ impl Calls {
         results.find(|(at, _)| usize::from(*at) == index).map(|(_, result)| result.clone())
     }
 
+    /// Whether the change that was to place `order` has begun, and has no result.
+    pub fn is_unanswered(&self, order: OrderId) -> bool {
+        let key = CallKey::of(order);
+        let mut results = self.known(key).flat_map(|known| &known.results);
+        matches!(self.known(key).find_map(|it| it.progress.as_ref()), Some(Progress::Begun(_)))
+            && !results.any(|(at, _)| u64::from(*at) == order.0 - key.0)
+    }
+
     /// Whether a change may have moved an order to another price.
     pub fn is_moving(&self, call: &Call, index: usize) -> bool {
         self.known(call.key).any(|known| known.moving >> index & 1 == 1)

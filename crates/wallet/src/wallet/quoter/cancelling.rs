@@ -8,6 +8,7 @@ use tokio::time::timeout;
 use veil_api::exchange::{ExchangeClient, Market, OrderId};
 
 use super::{Placing, Quoter};
+use crate::recovery::off_thread;
 use crate::wallet::orders::{Cancel, CancelledAhead, Canceller};
 use crate::{Error, Order, RequestId};
 
@@ -65,7 +66,13 @@ impl Quoter {
         if ahead.is_whole && !cancel.hard {
             self.check_fills(&mut ahead.orders).await;
         }
-        canceller.conclude(&chain, ahead)
+        // A disk that hangs must not take the threads that later cancels need.
+        let (shared, cancel, id) = (shared.clone(), cancel.clone(), id.clone());
+        let conclude = move || {
+            Canceller { vault: &shared.vault, cancel: &cancel, id: Some(&id) }
+                .conclude(&chain, ahead)
+        };
+        off_thread(conclude).await
     }
 
     /// Leaves each order only the fills that the record has, with the amounts of the owner's notes.

@@ -30,7 +30,7 @@ impl Shared {
 
     /// Brings a name up to date, and saves the result of its unanswered change. The caller holds its turn.
     pub(super) async fn settle(
-        &self,
+        self: &Arc<Self>,
         client: &ExchangeClient,
         name: &str,
     ) -> Result<(), ExchangeError> {
@@ -53,13 +53,29 @@ impl Shared {
         }
         let mut board = self.board.lock();
         let slot = board.slot(name);
-        (slot.is_in_doubt, slot.unanswered) = (false, None);
+        (slot.is_in_doubt, slot.unanswered, slot.unheard_since) = (false, None, None);
         Ok(())
+    }
+
+    /// For a change of an earlier quoter, whose first exchange may have been another.
+    pub(super) async fn find_out_anywhere(
+        self: &Arc<Self>,
+        first: &ExchangeClient,
+        doubt: Doubt,
+    ) -> Result<Requoted, ExchangeError> {
+        let mut result = self.find_out(first, doubt).await?;
+        for other in self.others_once_tried() {
+            if !matches!(result, Requoted::Placed(_)) {
+                let other = other.await.map_err(|it| ExchangeError::Unreachable(it.to_string()))?;
+                result = self.find_out(&other, doubt).await?;
+            }
+        }
+        Ok(result)
     }
 
     /// Ends a change that was interrupted. It places nothing more, and leaves no old price.
     pub(super) async fn find_out(
-        &self,
+        self: &Arc<Self>,
         client: &ExchangeClient,
         doubt @ Doubt { call, index, quote, before, .. }: Doubt,
     ) -> Result<Requoted, ExchangeError> {

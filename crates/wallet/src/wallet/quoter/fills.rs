@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
@@ -49,6 +49,15 @@ impl Quoter {
             fills.extend(wanted.take(most - fills.len()));
         }
         Ok(fills)
+    }
+
+    /// Gives a quoter that was frozen the time to take in what it has missed. Returns whether it has.
+    pub async fn catch_up(&self) -> bool {
+        let until = Instant::now() + PULSE_AGE_MAX;
+        while self.shared.was_away() && self.reach().exchange && Instant::now() < until {
+            sleep(PULSE_AGE_MAX / 100).await;
+        }
+        !self.shared.was_away() && self.reach().exchange
     }
 
     /// Whether every exchange is in reach, and every fill that they have reported is in the record.

@@ -176,6 +176,16 @@ impl Wallet {
         Some(client.ok_or_else(|| ExchangeError::Unreachable("no member answers".into())))
     }
 
+    /// The exchange that has the quoter's quotes, from the first call that is about to set one.
+    pub(in crate::wallet) fn quoted_at(&self) -> Option<ExchangeClient> {
+        self.quoter.as_ref().filter(|it| it.board.lock().has_names())?.client.borrow().clone()
+    }
+
+    /// Whether an earlier quoter's quotes may stand on some exchange.
+    pub(in crate::wallet) fn may_have_leftovers(&self, view: &View) -> bool {
+        self.quoter.as_ref().and_then(|it| it.board.lock().leftovers_expiry) >= Some(view.height())
+    }
+
     /// Fails if a switch has fired since the call arrived, so that it pays for no move in vain.
     pub(in crate::wallet) fn check_switches(&self, market: Market) -> Result<(), Error> {
         let admit =

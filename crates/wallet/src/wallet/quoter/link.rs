@@ -142,16 +142,22 @@ impl Shared {
             let board = self.board.lock();
             board.is_quote(report.id) && !board.has(report.id)
         });
-        try_join_all(open.iter().map(|report| within(client.cancel(report.id)))).await.map(drop)
+        let cancel = async |order| match within(client.cancel(order)).await {
+            // It is barred now.
+            Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => Ok(()),
+            answer => answer.map(drop),
+        };
+        let orders = open.iter().map(|report| report.id).chain(self.stragglers.iter().copied());
+        try_join_all(Vec::from_iter(orders).into_iter().map(cancel)).await.map(drop)
     }
 
     /// No stream counts as up before it has cancelled those at its exchange.
     pub(super) async fn confirm_no_leftovers(&self) -> Result<(), Error> {
-        let expiry = *self.leftovers_expiry.lock();
+        let expiry = self.board.lock().leftovers_expiry;
         if expiry >= Some(self.terms.borrow().height) {
             self.client()?;
             try_join_all(self.others_once_tried()).await?;
-            *self.leftovers_expiry.lock() = None;
+            self.board.lock().leftovers_expiry = None;
         }
         Ok(())
     }
@@ -171,12 +177,13 @@ impl Shared {
                     self.look_again.notify_one();
                 }
                 // Its fills came before it, so they are on the board or held.
-                self.take_ending(&report);
+                self.take_report(&report);
             }
             Event::Prices(market, prices) => self.tell([News::Prices(market, prices)]),
             Event::Reconnected => {
                 self.note_new_stream();
-                let names = self.board.lock().used_names();
+                let last_pulse = *self.last_pulse.lock();
+                let names = self.board.lock().note_gap(last_pulse);
                 self.settle_in_turn(client, names);
             }
         }
@@ -198,7 +205,7 @@ impl Shared {
 
     /// `None` if the order is unknown, which it then stays.
     pub(super) async fn resolve(
-        &self,
+        self: &Arc<Self>,
         client: &ExchangeClient,
         order: OrderId,
     ) -> Result<Option<Report>, ExchangeError> {
@@ -206,7 +213,7 @@ impl Shared {
     }
 
     pub(super) async fn cancel(
-        &self,
+        self: &Arc<Self>,
         client: &ExchangeClient,
         order: OrderId,
     ) -> Result<Option<Report>, ExchangeError> {
@@ -214,7 +221,7 @@ impl Shared {
     }
 
     async fn hear_answer(
-        &self,
+        self: &Arc<Self>,
         client: &ExchangeClient,
         order: OrderId,
         answer: Result<Report, ExchangeError>,
@@ -233,7 +240,7 @@ impl Shared {
 
     /// An answer can overtake the events before it, so this fetches any fills that the board lacks.
     pub(super) async fn hear(
-        &self,
+        self: &Arc<Self>,
         client: &ExchangeClient,
         report: &Report,
     ) -> Result<(), ExchangeError> {
@@ -245,8 +252,7 @@ impl Shared {
                 self.take_fill(fill, time).await;
             }
         }
-        let mut board = self.board.lock();
-        self.tell(board.hear(report));
+        self.take_report(report);
         Ok(())
     }
 }

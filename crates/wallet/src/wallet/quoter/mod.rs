@@ -88,8 +88,8 @@ struct Shared {
     /// The latest sweep that the client before this one had heard of.
     earlier_sweep: Mutex<Option<Sweep>>,
     others: Mutex<Vec<line::Other>>,
-    /// When the last of an earlier quoter's quotes expires, until they are known to be gone.
-    leftovers_expiry: Mutex<Option<Height>>,
+    /// The quotes of an earlier quoter that may still be on their way.
+    stragglers: Vec<OrderId>,
     reach: latest::Sender<Reach>,
     /// Counts the streams that it has had, between which events may have been missed.
     streams: Mutex<u64>,
@@ -154,12 +154,18 @@ impl Quoter {
             first: Mutex::new(first.into()),
             earlier_sweep: Mutex::default(),
             others: Mutex::default(),
-            leftovers_expiry: unwatched.iter().map(|it| it.terms.expiry).max().into(),
+            stragglers: unwatched
+                .iter()
+                .map(|it| it.id)
+                .filter(|id| calls.is_unanswered(*id))
+                .collect(),
             reach: latest::Sender::new(Reach { exchange: true, ledger: true }),
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
             believed_height: Mutex::default(),
-            board: Arc::new(Board::new(calls).into()),
+            board: Arc::new(
+                Board::new(calls, unwatched.iter().map(|it| it.terms.expiry).max()).into(),
+            ),
             told: latest::Sender::new(record.last()),
             record: record.into(),
             held: Held::new(unwatched).into(),

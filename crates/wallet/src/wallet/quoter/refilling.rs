@@ -14,18 +14,20 @@ use crate::wallet::orders::within;
 const GAP_MAX: Duration = Duration::from_secs(2);
 
 impl Shared {
-    /// Takes in the end of an order, and tells of it once it is known whether the rest is back.
-    pub(super) fn take_ending(self: &Arc<Self>, report: &Report) {
+    /// Takes in an event or an answer, and tells of an end once it is known whether the rest is back.
+    pub(super) fn take_report(self: &Arc<Self>, report: &Report) {
         let mut board = self.board.lock();
         let is_used_up = report.ending == Some(Ending::OutOfLinks);
         // By the fills that the board has checked, or an exchange could have it sell any amount.
         let live = board.live(report.id).filter(|it| it.order.fills as usize == it.order.links);
         let live = live.filter(|it| is_used_up && it.quote.refills);
         let checked = live.map(|it| (it.signed_at, it.order.filled));
+        let unheard_since = board.unheard_since(report.id);
         match (board.hear(report), checked) {
             (Some(News::Quote(ended)), Some((signed_at, filled))) => {
                 let ended = StandingQuote { filled, ..ended };
-                let (shared, until) = (self.clone(), *self.last_pulse.lock() + GAP_MAX);
+                let last_heard = unheard_since.unwrap_or_else(|| *self.last_pulse.lock());
+                let (shared, until) = (self.clone(), last_heard + GAP_MAX);
                 tokio::spawn(async move {
                     let is_back = shared.refill(&ended, signed_at, until).await.is_some();
                     let ending =

@@ -162,7 +162,11 @@ impl Shared {
         Ok(send_cancels(&client, orders))
     }
 
-    async fn settle_doubts(&self, turns: &Turns, repeated: bool) -> Result<ExchangeClient, Error> {
+    async fn settle_doubts(
+        self: &Arc<Self>,
+        turns: &Turns,
+        repeated: bool,
+    ) -> Result<ExchangeClient, Error> {
         let client = self.client()?;
         let doubted =
             Vec::from_iter(turns.keys().filter(|it| self.board.lock().slot(it).is_in_doubt));
@@ -205,7 +209,7 @@ impl Requoting<'_> {
             let known = self.shared.board.lock().calls.result(&self.call, index);
             self.results[index] = Some(match known {
                 Some(result) => result,
-                None => self.shared.find_out(&self.client, self.doubt(index)).await?,
+                None => self.shared.find_out_anywhere(&self.client, self.doubt(index)).await?,
             });
         }
         Ok(())

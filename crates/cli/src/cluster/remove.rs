@@ -59,7 +59,8 @@ pub(super) async fn remove(
     output.print(&json!({ "removed": names }), text)
 }
 
-/// Or the gateways' pages would call the removed nodes down for ever.
+/// Or the gateways' pages would call the removed nodes down for ever, and exchanges would await
+/// their marks at each start.
 fn unlist_peers(cluster: &ClusterDir, removed: &[Node]) -> anyhow::Result<()> {
     let is_removed = |peer: &Value| {
         let url = peer.as_str().and_then(|text| text.parse::<NodeUrl>().ok());
@@ -76,6 +77,18 @@ fn unlist_peers(cluster: &ClusterDir, removed: &[Node]) -> anyhow::Result<()> {
         {
             peers.retain(|peer| !is_removed(peer));
             config.insert("removed".into(), cluster.manifest.removed.clone().into());
+            settings::write(&path, &file)?;
+        }
+    }
+    for member in cluster.with_role(Role::Exchange) {
+        let path = cluster.node_dir(member).join(CONFIG);
+        let mut file: Table = settings::read(&path)?;
+        if let Some(Value::Table(config)) = file.get_mut(member.role.name())
+            && let Some(Value::Array(gateways)) = config.get_mut("gateways")
+            && gateways.iter().any(is_removed)
+            && !gateways.iter().all(is_removed)
+        {
+            gateways.retain(|gateway| !is_removed(gateway));
             settings::write(&path, &file)?;
         }
     }

@@ -15,3 +15,6 @@ A model later found that the new exchange still won while the first had no leade
 **Cost.** A list that is mostly out of date can add a second to a sign-in.
 
 **Left.** `cluster.toml` holds no ids. So a device that has never seen the order, and whose addresses all lead to the new exchange or to nothing, cannot tell.
+`tests/repro/reused_address_while_down.py` is expected to fail.
+
+**What would not do.** Refusing an exchange that has too few of the addresses. To the device, that looks just like its own exchange after its members have moved, which it must follow. With one member, there is nothing to count.

@@ -9,7 +9,7 @@
 **Fix, in part.** `balance` asks every replica what the wallet's named accounts hold, and takes the answer of a majority. If those that answer keep differing, it warns and is not up to date.
 So while an honest replica answers within 2 s, one liar cannot show a shop a payment that was never made.
 
-**Tests.** `tests/repro/wallet_reports_what_it_did.py`. `wallet_cannot_know.py` doubles a deposit, and is expected to fail.
+**Tests.** `tests/repro/wallet_reports_what_it_did.py`. `wallet_cannot_know.py` doubles a deposit, and `replica_inflates_fresh_account.py` a payment to a fresh account. Both are expected to fail.
 
 **Cost.** Two more calls for each `balance`, and every replica learns the accounts that one did.
 
@@ -19,6 +19,7 @@ So while an honest replica answers within 2 s, one liar cannot show a shop a pay
 |---|---|
 | Vote on every read | It triples what a wallet downloads, and catching up must end on a link that is slower than the chain |
 | Ask a second replica only about the deposits that are still held | The question shows which deposits are unspent, and leaves the other lies |
+| Vote only on the pages that pay a fresh account | A stranger's payment would then change what the wallet asks, and [give the account away](dusted_account.md) |
 | Check answers against a header | Headers have no root over the accounts, and blocks carry no signatures |
 | Replay the chain in each wallet | That is `veil audit`, which takes minutes on a long chain. It shows that a history is valid, but not that it is the only one |
 

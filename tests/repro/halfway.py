@@ -1,0 +1,37 @@
+"""A command whose first move has been taken, and whose answer is held back."""
+
+from patient import *
+from tampering import *
+
+
+class Halfway:
+    def __init__(self, c, wallet, *args):
+        moved, self.go = threading.Event(), threading.Event()
+
+        def submit(requests):
+            for reply in self.gateway.honestly(requests):
+                if reply:
+                    moved.set()
+                    while not self.go.wait(0.1):
+                        yield b""
+                yield reply
+
+        self.gateway = Gateway(c, submit)
+        urls = lambda role: ",".join(node["url"] for node in c.nodes(role))
+        line = ["--json", "wallet", *args, "--wallet", wallet.dir, "--gateway", self.gateway.url]
+        line += ["--ledger", urls("ledger"), "--exchange", urls("exchange")]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        c.accepting()
+        self.child = subprocess.Popen([VEIL, *map(str, line)], env=ENV, **pipes)
+        c.children.append(self.child)
+        until(moved.is_set, "move")
+
+    def finish(self):
+        self.go.set()
+        result = finish(self.child)
+        self.gateway.server.stop(0)
+        return result
+
+    def kill(self):
+        self.child.kill()
+        self.finish()

@@ -11,7 +11,9 @@ A model found these by reading. A script showed them.
 
 **Cost.** With several exchanges, an order that has a request id takes one more round trip.
 
-**Open.** A folder that is refused for a cause of its own does not stop another. Two resting sales of `all` can differ in size, and so in id. An exchange that is silent bars nothing.
+**Open.** A folder that is refused for a cause of its own does not stop another. An exchange that is silent bars nothing, so two folders that each reach only one both place the order.
+`tests/repro/refusal_binds_one_folder.py` shows both, and is expected to fail. Two resting sales of `all` can differ in size, and so in id, but the second then spends the first one's note, or [waits](silent_exchange_orders_twice.md).
+Both can rest only if that note is one that the second folder keeps for an offer or a withdrawal of its own. No test shows that.
 
 **Tried.** Barring a request's four ids before each refusal worked in a script. But it cost three round trips, made some refusals `unknown`, and kept a standby from placing an order that was only put off, which
-`balance_cancels_standbys_order.py` relies on.
+`balance_cancels_standbys_order.py` relies on. Waiting for every exchange before each order would let one that is down stop trading on all.

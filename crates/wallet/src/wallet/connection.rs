@@ -65,6 +65,8 @@ pub enum Notice {
     Unfinished(&'static str),
     /// The command spends a note that another device made for an offer.
     SpendsOfferedNote,
+    /// A replacement gets one fill, as nothing says how many the old order had left.
+    OneFill,
     /// The operator says that it has no action for a receipt.
     Disowned,
     /// The ledger refused a transaction that an earlier command sent.
@@ -226,6 +228,10 @@ impl fmt::Display for Notice {
                 f,
                 "an earlier `{verb}` was interrupted, and has or may have taken effect; run it again \
                  to see how it ended"
+            ),
+            Self::OneFill => f.write_str(
+                "the old order has ended, and its exchange no longer says how many fills it had \
+                 left, so the new one ends after its first",
             ),
             Self::SpendsOfferedNote => f.write_str(
                 "this needs a note that another device made for an offer, which ends if it was open",

@@ -78,6 +78,10 @@ pub enum Error {
 
     #[error("the offer was taken by someone else, or revoked; ask the maker for a new one")]
     OfferGone,
+    #[error(
+        "the note that this request made for its offer has been spent; a new try needs a new id"
+    )]
+    OfferNoteSpent,
     #[error("the offer has expired; ask the maker for a new one")]
     OfferExpired,
     #[error(
@@ -131,6 +135,15 @@ pub enum Error {
         "the order is off the book, but it was signed elsewhere, and nothing proves that another open order's note cannot fill it; use the folder that placed it, or `veil wallet cancel --all --hard`"
     )]
     NoteUnproven,
+    #[error(
+        "{0}, and another device may have put the order back on another note; try again, or end \
+         every order with `veil wallet revoke --all`"
+    )]
+    MayBeBack(ExchangeError),
+    #[error("another device has spent the order's note, and may be replacing it; try again")]
+    BeingReplaced,
+    #[error("{0}; neither the old order nor the new one trades until this is run again")]
+    NotPutBack(Box<Error>),
     #[error("the order has filled or ended; see `veil wallet orders --all`")]
     OrderNotOpen,
     #[error(
@@ -212,6 +225,7 @@ impl Error {
                 | Self::Exiting
                 | Self::Withdrawing
                 | Self::OfferGone
+                | Self::OfferNoteSpent
                 | Self::OfferExpired
                 | Self::OfferUnsound
                 | Self::OfferForOtherFee
@@ -258,7 +272,9 @@ impl Error {
             )) => Some(EXCHANGE_RETRY_MS),
             Self::TooManyCommands | Self::NoLease | Self::OutOfAttempts => Some(EXCHANGE_RETRY_MS),
             Self::Withdrawing => Some(EXCHANGE_RETRY_MS),
-            Self::Unproven(cause) | Self::MaybePlacedElsewhere(cause) => cause.retry_after_ms(),
+            Self::Unproven(cause) | Self::MaybePlacedElsewhere(cause) | Self::NotPutBack(cause) => {
+                cause.retry_after_ms()
+            }
             Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,
             _ => None,
         }

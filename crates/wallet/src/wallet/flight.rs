@@ -111,6 +111,10 @@ impl Wallet {
             let is_target = intent.orders.iter().any(|target| target.id == order.id);
             if is_target && receipt.promise.legs.iter().any(|leg| order.is_on(&leg.nullifier)) {
                 order.withdraw(ending.clone());
+                // Another device signs for it only once it has spent that note itself.
+                if !order.chains.is_empty() && order.reported.is_none() {
+                    self.state.dead_orders.insert(order.id);
+                }
             }
         }
     }

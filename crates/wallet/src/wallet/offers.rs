@@ -56,10 +56,12 @@ impl Wallet {
         {
             return self.offer_again(&view, request, split).await;
         }
-        let id = id.as_ref().filter(|_| split.is_none());
-        let note = match split.filter(|it| view.holds(&it.note.nullifier())) {
+        let id = id.as_ref();
+        let note = match split {
             // Another folder's offer may stand on it, and of two on one note only one can be taken.
-            Some(split) => Ok(split.note),
+            Some(split) if view.holds(&split.note.nullifier()) => Ok(split.note),
+            // No other folder could find an offer on a second note.
+            Some(_) => return Err(Error::OfferNoteSpent),
             None => self.note_for_offer(&mut view, request, id).await,
         };
         let note = match note {

@@ -58,7 +58,7 @@ pub(super) struct State {
     /// What the legs of the flight and the doubts have made in final batches.
     pub landed: Vec<Commitment>,
     pub elsewhere: Elsewhere,
-    /// Those of `orders` that can never fill, whatever their exchanges do.
+    /// Those of `orders` that have ended, and can fill by no links but those in their `chains`.
     pub dead_orders: BTreeSet<OrderId>,
 }
 

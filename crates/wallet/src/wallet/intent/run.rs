@@ -189,6 +189,7 @@ impl Wallet {
                 | Error::BrokenReceipt,
             ) => Verdict::Refused,
             Err(Error::PlacedElsewhere | Error::MaybePlacedElsewhere(_)) => Verdict::Unknown,
+            Err(Error::BeingReplaced) if intent.id.is_some() => Verdict::Unknown,
             Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
             Err(error) if error.is_refusal() => Verdict::Refused,
             Err(_) if self.has_acted(intent) => Verdict::Unknown,

@@ -3,8 +3,8 @@
 //! Its exchange could name any note, or none. A link with the order's tag proves one. Without that,
 //! every note that could back the order counts.
 
-use veil_api::exchange::{Kind, OrderId};
-use veil_protocol::Nullifier;
+use veil_api::exchange::{Kind, LINKS_MAX, OrderId};
+use veil_protocol::{Asset, Nullifier};
 
 use super::ids::id_for;
 use super::visits::within;
@@ -15,8 +15,26 @@ use crate::{Mark, OwnedNote};
 
 impl Wallet {
     /// Whether only its exchange says which note could fill `order`.
-    pub(super) fn is_hearsay(&self, order: &Tracked) -> bool {
-        order.chains.is_empty() && !self.state.dead_orders.contains(&order.id)
+    pub(super) fn is_hearsay(&self, view: &View, order: &Tracked) -> bool {
+        (order.chains.is_empty() || order.reported.is_some() || order.is_gone(view))
+            && !self.state.dead_orders.contains(&order.id)
+    }
+
+    /// An order can also stand on an ended offer's note, or on one that its wallet was too poor to mark.
+    pub(super) fn notes_that_may_back_orders<'a>(
+        &'a self,
+        view: &'a View,
+    ) -> impl Iterator<Item = &'a OwnedNote> {
+        let offered = Vec::from_iter(self.listed_offers(view).map(|offer| offer.nullifier));
+        // The fees of an order's fills may have left nothing for its move.
+        let fee_tokens: u128 = view.notes().map(|note| u128::from(note.held(Asset::FEE))).sum();
+        let is_poor = fee_tokens < u128::from(self.rollup().fee()) * (LINKS_MAX as u128 / 2 + 1);
+        view.notes().filter(move |note| {
+            let is_unmarked = (is_poor || self.is_too_poor_to_mark(note))
+                && !self.intent().has_spent(&note.origin);
+            (self.state.exposures.is_shown(&note.nullifier()) || is_unmarked)
+                && !offered.contains(&note.nullifier())
+        })
     }
 
     /// The notes of which spending any one ends the order `id`.
@@ -65,13 +83,7 @@ impl Wallet {
         }
         let is_vouched_for =
             terms.kind != Kind::ImmediateOrCancel && id_for(&self.seed, id.0, &terms) == id;
-        let offered = Vec::from_iter(self.listed_offers(view).map(|offer| offer.nullifier));
-        let is_suspect = |note: &&OwnedNote| {
-            let is_unmarked = || self.is_too_poor_to_mark(note) && !intent.has_spent(&note.origin);
-            (self.state.exposures.is_shown(&note.nullifier()) || is_unmarked())
-                && !offered.contains(&note.nullifier())
-                && (!is_vouched_for || note.held(terms.assets().0) > 0)
-        };
-        view.notes().filter(is_suspect).map(OwnedNote::nullifier).collect()
+        let is_suspect = |note: &&OwnedNote| !is_vouched_for || note.held(terms.assets().0) > 0;
+        self.notes_that_may_back_orders(view).filter(is_suspect).map(OwnedNote::nullifier).collect()
     }
 }

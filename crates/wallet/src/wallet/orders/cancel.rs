@@ -1,16 +1,14 @@
 //! Taking orders off their books.
 
 use veil_api::exchange::{Ending, ExchangeClient, ExchangeError, Market, OrderId};
-use veil_protocol::Nullifier;
 
 use super::ahead::{cancel_with_rest, may_be_refilled};
 use super::visits::within;
 use super::{Cancel, CancelledAhead, OrderState, Tracked};
 use crate::OwnedNote;
-use crate::wallet::exposure::Exposure;
 use crate::wallet::intent::{Intent, Target};
 use crate::wallet::view::View;
-use crate::wallet::{Effect, Error, Request, RequestId, Wallet};
+use crate::wallet::{Effect, Error, Notice, Request, RequestId, Wallet};
 
 impl Wallet {
     /// The request that does what the first step of `cancel` has left undone. Run it next.
@@ -53,8 +51,14 @@ impl Wallet {
         let ids: Vec<_> = targets.filter(|id| order.is_none_or(|named| named == *id)).collect();
         // After a freeze nothing can fill.
         let distrusts = hard && !view.ledger.finalized.frozen;
-        let hearsay =
-            order.filter(|id| distrusts && self.tracked(*id).is_some_and(|it| self.is_hearsay(it)));
+        let named = order.and_then(|id| self.tracked(id));
+        let is_hearsay = named.is_some_and(|it| self.is_hearsay(&view, it));
+        if let Some(named) = named.filter(|it| is_hearsay && it.may_be_replaced())
+            && !view.ledger.finalized.frozen
+        {
+            view.exchange_at(&named.venue).map_err(Error::MayBeBack)?;
+        }
+        let hearsay = order.filter(|_| distrusts && is_hearsay);
         let proven = match hearsay {
             Some(id) => self.proven_notes(&view, id, backing).await?,
             None => Vec::new(),
@@ -69,12 +73,14 @@ impl Wallet {
             let orders = ids.iter().filter_map(|id| wallet.tracked(*id));
             let doomed = orders.filter(|order| hard || order.state().is_open());
             let mut notes: Vec<_> = doomed.flat_map(|order| order.live_notes(view)).collect();
-            if hard && order.is_none() {
-                notes.extend(wallet.notes_that_may_back_orders(view));
+            // An order that has left its book can still fill, and the wallet may never have seen it.
+            if distrusts && order.is_none() {
+                notes.extend(wallet.notes_that_may_back_orders(view).map(OwnedNote::nullifier));
             }
             if let Some(id) = hearsay {
-                let (suspects, busy) =
+                let (suspects, mut busy) =
                     (wallet.suspect_notes(view, id, &proven), wallet.notes_in_orders(view));
+                busy.extend(wallet.sort(view).maybe_ordered.iter().map(OwnedNote::nullifier));
                 let may_go = |it| !busy.contains(it) || notes.contains(it) || proven.contains(it);
                 // A mere suspicion ends no other order, and then spending the rest would be in vain.
                 if suspects.iter().all(may_go) {
@@ -85,7 +91,12 @@ impl Wallet {
             notes.dedup();
             notes
         };
-        self.spend_notes(&mut view, doomed).await?;
+        let offered = self.sort(&view).last_resort;
+        let spent = self.spend_notes(&mut view, doomed).await;
+        if offered.iter().any(|note| self.intent().has_spent(&note.nullifier())) {
+            self.warn(Notice::SpendsOfferedNote);
+        }
+        spent?;
         self.follow_orders(&view);
         // Another device's, on a note that the wallet has not found.
         let is_open = |id: &&OrderId| self.tracked(**id).is_some_and(|it| it.state().is_open());
@@ -136,20 +147,6 @@ impl Wallet {
             self.save()?;
         }
         Ok(())
-    }
-
-    /// An order that has left its book can still fill, and an interrupted run or another device may have
-    /// taken off one that the wallet never saw. So this goes by which notes an exchange may have seen.
-    fn notes_that_may_back_orders(&self, view: &View) -> Vec<Nullifier> {
-        let unexpired = self.state.orders.iter().filter(|it| it.terms.expiry >= view.height());
-        let offered = Vec::from_iter(self.listed_offers(view).map(|offer| offer.nullifier));
-        let is_shown = |note: &&OwnedNote| {
-            let exposure = self.state.exposures.of(&note.nullifier());
-            exposure.is_some_and(|it| it != Exposure::OfferedElsewhere)
-                && !offered.contains(&note.nullifier())
-        };
-        let shown = view.notes().filter(is_shown).map(OwnedNote::nullifier);
-        unexpired.flat_map(|order| order.live_notes(view)).chain(shown).collect()
     }
 
     /// Makes the running intent about the order `id`.

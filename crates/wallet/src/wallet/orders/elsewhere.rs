@@ -6,8 +6,10 @@
 use std::collections::HashSet;
 
 use futures::future::join_all;
-use veil_api::exchange::{ExchangeClient, Kind, LimitOrder, Market, OrderId, Rate, Report, Side};
-use veil_protocol::{Nullifier, PublicKey, Receipt, hash_of};
+use veil_api::exchange::{
+    ExchangeClient, ExchangeError, Kind, LimitOrder, Market, OrderId, Rate, Rejection, Report, Side,
+};
+use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, hash_of};
 
 use super::ids::CHECK_BITS;
 use super::visits::within;
@@ -15,9 +17,11 @@ use super::{Order, OrderState, Tracked, Venue};
 use crate::mark::ChainTag;
 use crate::recovery::Succession;
 use crate::wallet::entries::Link;
+use crate::wallet::exposure::Exposure;
+use crate::wallet::notes::Notes;
 use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Limit, OrderRequest, ReplaceRequest, Wallet};
-use crate::{Activity, Event, Mark, Swap};
+use crate::{Activity, Event, Mark, OwnedNote, Swap};
 
 /// An order that never arrived uses its id up. A request has no more, as each one makes it likelier that
 /// a new request is taken for one that has traded.
@@ -76,22 +80,54 @@ impl Wallet {
         Sought { market, side, kind, size, price: price.or(Some(old.terms.price)) }
     }
 
-    /// Keeps another folder from placing the request's order `id` on any exchange but `chosen`.
+    /// Keeps another folder from placing the request's order on any exchange but `chosen`, under `id` or
+    /// an earlier one that never arrived there.
     pub(super) async fn bar_at_others(
         &mut self,
         view: &mut View,
         chosen: &ExchangeClient,
         id: OrderId,
     ) -> Result<(), Error> {
+        let ids = self.chosen_ids();
+        let rejected = self.state.orders.iter().filter(|it| it.state == OrderState::Rejected);
+        let earlier =
+            rejected.map(|it| it.id).filter(|it| ids.iter().any(|id| are_alike(*it, *id)));
+        let earlier = Vec::from_iter(earlier);
         let mut others = view.exchanges();
-        others.retain(|it| self.intent().id.is_some() && it.exchange() != chosen.exchange());
-        let answers = join_all(others.iter().map(|client| within(client.resolve(id)))).await;
-        // One that is silent must not stop trading on the rest.
-        let found = others.iter().zip(answers).find_map(|(client, it)| Some((client, it.ok()?)));
-        let Some((client, report)) = found else { return Ok(()) };
-        let absorbed = self.absorb(view, client, &Report { id, ..report }).await;
-        absorbed.map_err(|cause| Error::MaybePlacedElsewhere(cause.into()))?;
-        Err(Error::PlacedElsewhere)
+        others.retain(|it| !ids.is_empty() && it.exchange() != chosen.exchange());
+        let mut silence = view.silent_exchange().cloned();
+        for &id in earlier.iter().chain([&id]) {
+            let answers = join_all(others.iter().map(|client| within(client.resolve(id)))).await;
+            for (client, answer) in others.iter().zip(answers) {
+                match answer {
+                    Ok(report) => {
+                        let absorbed = self.absorb(view, client, &Report { id, ..report }).await;
+                        absorbed.map_err(|cause| Error::MaybePlacedElsewhere(cause.into()))?;
+                        self.tracked_mut(id).expect("it was just absorbed").venue =
+                            Venue::of(client);
+                        return Err(Error::PlacedElsewhere);
+                    }
+                    Err(ExchangeError::Rejected(Rejection::NoSuchOrder)) => {}
+                    Err(error) => silence = Some(error),
+                }
+            }
+        }
+        // One that is silent must not stop trading on the rest. But an earlier id may have been barred
+        // by a folder that then placed it there.
+        match silence.filter(|_| !earlier.is_empty()) {
+            Some(silence) => Err(Error::MaybePlacedElsewhere(Error::from(silence).into())),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether another folder may have the running request's order on a silent exchange, and on one of
+    /// `notes` that holds `asset`.
+    pub(super) fn may_back_request(&self, notes: &Notes, asset: Asset) -> bool {
+        let is_ordered = |note: &OwnedNote| {
+            self.state.exposures.of(&note.nullifier()) == Some(Exposure::OrderedElsewhere)
+        };
+        self.intent().id.is_some()
+            && notes.maybe_ordered.iter().any(|note| is_ordered(note) && note.held(asset) > 0)
     }
 
     /// Asks the exchanges about the fills that have no order, unless they have been asked since the latest.
@@ -144,7 +180,8 @@ impl Wallet {
         // The sync has found those that are open.
         for client in view.exchanges() {
             let (mut ended, _) = within(client.ended(ids[0])).await?;
-            ended.retain(|report| is_chosen(report.id) && self.tracked(report.id).is_none());
+            let is_news = |id| self.tracked(id).is_none_or(|own| own.state == OrderState::Rejected);
+            ended.retain(|report| is_chosen(report.id) && is_news(report.id));
             self.absorb_all(view, &client, &ended).await?;
         }
         let is_it =

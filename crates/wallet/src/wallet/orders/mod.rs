@@ -157,10 +157,12 @@ impl Wallet {
             // A command that is about the order must not depend on its exchange to see it end.
             let is_target = intents.iter().any(|it| it.needs(order.id));
             order.follow(view, listed.contains(&order.id) && !is_target);
-            // Its replacement is to have no more links than it had left.
-            if !intents.iter().any(|it| it.is_replacing(order.id)) && order.forget_dead_links(view)
-            {
+            if !self.state.dead_orders.contains(&order.id) && order.has_ended_on_own_links(view) {
                 self.state.dead_orders.insert(order.id);
+            }
+            // Its replacement is to have no more links than it had left.
+            if !intents.iter().any(|it| it.is_replacing(order.id)) {
+                order.forget_dead_links(view);
             }
         }
         self.state.orders.reverse();
@@ -246,8 +248,11 @@ impl Wallet {
                 }
                 ended.extend(view.listed_at(&client).into_iter().filter(|it| ids.insert(it.id)));
                 ended.retain(|it| {
+                    // Another device may have placed it, or put it back, since it ended here.
                     let is_news = |own: &Tracked| {
-                        own.may_be_replaced() && it.ending == Some(Ending::Replaced)
+                        let has_changed = it.ending != Some(Ending::NoteSpent)
+                            || it.fills as usize > own.fills.len();
+                        own.state == OrderState::Rejected || own.may_be_replaced() && has_changed
                     };
                     name.is_none_or(|name| name.fits(it.id))
                         && self.tracked(it.id).is_none_or(is_news)

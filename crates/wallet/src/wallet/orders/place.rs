@@ -19,7 +19,7 @@ use crate::purse::LINKS_FEW;
 use crate::wallet::flight::{ANSWER_PATIENCE, explain_own};
 use crate::wallet::notes::Notes;
 use crate::wallet::view::View;
-use crate::wallet::{Amount, Error, Limit, OrderRequest, Wallet};
+use crate::wallet::{Amount, Error, Limit, Notice, OrderRequest, Wallet};
 use crate::{Mark, OwnedNote, Purse, PurseError, Rollup};
 
 /// An exchange could hold even an immediate order back for as long as its signatures are good.
@@ -111,7 +111,17 @@ impl Wallet {
                 }
                 let price = limit_price(&client, &request).await?;
                 let mut notes = self.spendable(view).await?;
+                let given = side.give_and_get(market.base, market.quote).0;
+                let may_stand = self.may_back_request(&notes, given);
+                let in_doubt = || Error::MaybePlacedElsewhere(Error::MaybeOrdered.into());
                 if size == Amount::All {
+                    // The rest would have another size, and so another id.
+                    if may_stand {
+                        return Err(in_doubt());
+                    }
+                    if notes.last_resort.iter().any(|note| note.held(given) > 0) {
+                        self.warn(Notice::SpendsOfferedNote);
+                    }
                     notes.use_last_resort();
                 }
                 let (rollup, rules) =
@@ -131,7 +141,10 @@ impl Wallet {
                 {
                     rules.check(&order).map_err(|it| ExchangeError::Rejected(it.into()))?;
                 }
-                let backed = self.back(view, &notes, order, fills.map(usize::from)).await?;
+                let backed = match self.back(view, &notes, order, fills.map(usize::from)).await {
+                    Err(Error::MaybeOrdered) if may_stand => return Err(in_doubt()),
+                    backed => backed?,
+                };
                 let most =
                     if is_immediate && fills.is_none() { IMMEDIATE_LINKS } else { backed.links };
                 Backed { links: backed.links.min(most), ..backed }

@@ -4,14 +4,15 @@ use veil_api::exchange::{
     Conditions, Ending, ExchangeClient, ExchangeError, Kind, LimitOrder, OrderId, Rate, Rejection,
     Report, Side,
 };
-use veil_protocol::Terms;
+use veil_protocol::{Nullifier, Terms};
 
 use super::ids::id_for;
 use super::place::{Backed, price_met};
 use super::visits::within;
 use super::{Order, OrderState, Tracked};
+use crate::wallet::connection::ask;
 use crate::wallet::view::View;
-use crate::wallet::{Error, ReplaceRequest, Wallet};
+use crate::wallet::{Error, Notice, ReplaceRequest, Wallet};
 
 /// Another device can take the note of each.
 const PUT_BACK_TRIES: usize = 3;
@@ -86,8 +87,16 @@ impl Wallet {
             for _ in 0..PUT_BACK_TRIES {
                 let put = self.put_back(view, &client, old.id, is_stale).await;
                 is_stale = put.as_ref().is_err_and(is_raced);
-                if !is_stale {
-                    break;
+                match put {
+                    _ if is_stale => {}
+                    // A refusal would be for good, where a rerun can still leave one order.
+                    Err(cause)
+                        if self.has_spent_its_note()
+                            && (!cause.is_refusal() || cause.retry_after_ms().is_some()) =>
+                    {
+                        return Err(Error::NotPutBack(cause.into()));
+                    }
+                    _ => break,
                 }
             }
         }
@@ -144,7 +153,13 @@ impl Wallet {
         }
         let earlier = self.on_earlier_note(view).filter(|earlier| earlier.order == order);
         let links = match old.links_left() {
-            None if state == Old::Gone => earlier.as_ref().map_or(1, |earlier| earlier.links),
+            None if state == Old::Gone => earlier.as_ref().map_or_else(
+                || {
+                    self.warn(Notice::OneFill);
+                    1
+                },
+                |earlier| earlier.links,
+            ),
             _ => links_left(client, &old).await?,
         };
         if links == 0 {
@@ -173,12 +188,23 @@ impl Wallet {
             return Err(Error::FalseTerms);
         }
         let link = within(client.next_link(old.id)).await?;
-        if !view.holds(&link.order.head.nullifier()) {
-            return Err(ExchangeError::from(Rejection::Overtaken).into());
+        let note = link.order.head.nullifier();
+        if !view.holds(&note) {
+            // A fill would have moved the order on.
+            let is_stuck = self.is_spent(note).await
+                && within(client.next_link(old.id)).await?.order.head.nullifier() == note;
+            let overtaken = ExchangeError::from(Rejection::Overtaken).into();
+            return Err(if is_stuck { Error::BeingReplaced } else { overtaken });
         }
         let rest = LimitOrder { size: old.left(), ..old.terms };
         let is_true = link.is_signed(self.rollup().chain()) && is_within(&rest, &link.order.terms);
         if is_true { Ok(()) } else { Err(Error::FalseTerms) }
+    }
+
+    /// By the operator's word, if it answers.
+    async fn is_spent(&self, note: Nullifier) -> bool {
+        let Ok(gateway) = self.connection.gateway() else { return false };
+        ask(gateway.lookup(&[note])).await.is_ok_and(|spends| matches!(spends[..], [Some(_)]))
     }
 
     /// Lets the paused order trade again, on another note if its own has been spent.
@@ -190,6 +216,12 @@ impl Wallet {
         is_stale: bool,
     ) -> Result<(), Error> {
         if !self.has_spent_its_note() {
+            // On a note that another device has spent it would end, and shut that one's replacement out.
+            if let Ok(link) = within(client.next_link(id)).await
+                && self.is_spent(link.order.head.nullifier()).await
+            {
+                return Ok(());
+            }
             let resumed = within(client.resume(id)).await;
             self.absorb_answer(view, client, id, resumed).await?;
             return self.save();

@@ -292,13 +292,32 @@ impl Tracked {
         }
     }
 
-    /// Forgets the links of an ended order, once none of them can fill. Returns whether it had any.
-    pub fn forget_dead_links(&mut self, view: &View) -> bool {
+    /// Whether it has ended, and only links that were signed here can have filled it. A device that
+    /// has spent its note while it was open may have signed more.
+    pub fn has_ended_on_own_links(&self, view: &View) -> bool {
+        let is_over = self.terms.expiry < view.height()
+            || self.left() == 0
+            || self.terms.kind == Kind::ImmediateOrCancel;
+        // Any other ending is its exchange's, which then names the note of the latest links.
+        let is_own = || {
+            self.reported.is_none()
+                && (!self.may_be_replaced()
+                    || self.chains.iter().flatten().any(|it| view.holds(it)))
+        };
+        !self.state().is_open()
+            && !self.chains.is_empty()
+            && (view.operator.is_ok() && (is_over || is_own()) || view.is_frozen_for_good())
+    }
+
+    /// Forgets the links of an ended order, once none of them can fill.
+    pub fn forget_dead_links(&mut self, view: &View) {
         let is_dead = self.terms.expiry < view.height() || self.is_gone(view);
         // Without the operator, its last fills may not have been seen yet.
-        !self.state().is_open()
+        if !self.state().is_open()
             && (view.operator.is_ok() && is_dead || view.is_frozen_for_good())
-            && !std::mem::take(&mut self.chains).is_empty()
+        {
+            self.chains = Vec::new();
+        }
     }
 
     /// How many more times it can fill, if its last links were signed here.
@@ -307,7 +326,7 @@ impl Tracked {
         Some(notes.iter().filter(|note| self.fills.iter().all(|it| it.spent != **note)).count())
     }
 
-    fn is_gone(&self, view: &View) -> bool {
+    pub fn is_gone(&self, view: &View) -> bool {
         // The note of another device's order may be one that the wallet has yet to hear of.
         self.reported.is_none() && self.live_notes(view).is_empty()
     }

@@ -1,0 +1,30 @@
+"""The gateway restarts just after a `replace` has merged the old order's note. Once the command has an outcome, one order must rest."""
+
+from losing import *
+from patient import *
+
+CONTROL = sys.argv[1:] == ["control"]  # The gateway stays up.
+
+
+def scenario():
+    with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
+        (wallet,), (gateway,) = c.funded(wallet="3000 USDC 20 FEE"), c.nodes("gateway")
+        old = steadily(wallet, "buy", 1, "ETH/USDC", "--price", 1600)["id"]
+        replace = ("replace", old, "--price", 2500, "--request-id", "r")
+        link = Lossy(c)
+        c.accepting()
+        with link.delaying(wallet, *replace) as child:
+            if not CONTROL:
+                c.kill(gateway)
+        code = child.wait(120)
+        if not CONTROL:
+            c.start(gateway)
+            c.accepting()
+        again = outcome(wallet, *replace)
+        # An order that is not put back is listed until its pause ends.
+        is_lost = within(45 if again.code else 1, lambda: not wallet("orders")["orders"], 1)
+        check(not is_lost, f"no order is left, after the statuses {code} and {again.code}")
+        return "one order rests"
+
+
+main(scenario)

@@ -8,4 +8,4 @@ A model found it on real processes at 4594b78. A daemon crashed, and started aga
 
 **Test.** `tests/repro/delete_misses_leftover_quotes.py`.
 
-**Cost.** The log does not say which quotes ended. So a daemon that starts while an exchange is away gives 503 there for up to 50 minutes, even after an orderly stop.
+**Cost.** The log does not say which quotes ended. So after a crash, a daemon that starts while an exchange is away gives 503 there for up to 50 minutes. An orderly stop [leaves a mark](orderly_stop_needs_old_exchange.md) that prevents this.

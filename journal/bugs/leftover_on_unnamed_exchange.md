@@ -8,6 +8,6 @@ A model found it on real processes at 6509d22. Every cancel gave 200, and the cr
 
 **Test.** `tests/repro/leftover_on_unnamed_exchange.py`.
 
-**Cost.** None.
+**Cost.** After a crash, cancels of all and the timer fail while the old exchange is away, for up to 50 minutes. At first they did so [after an orderly stop too](orderly_stop_needs_old_exchange.md).
 
 **What remains.** Another command that runs in between, and does not name the first exchange, drops it from the list. To prevent that, the list would have to store an expiry. See also [a cancel by name](cancel_by_name_misses_leftover.md).

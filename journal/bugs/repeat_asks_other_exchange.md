@@ -4,8 +4,10 @@ A model found it on real processes at 6509d22. A bot that obeyed would have sold
 
 **Cause.** The repeat of an interrupted call asked only the present first exchange, and the log does not say where a call went.
 
-**Fix.** It asks every exchange, until one has the order.
+**Fix.** It asks every exchange, until one has the order. The wallet's list keeps the old exchange until the call is repeated or its quote expires. The first fix kept it only until the old quotes were cancelled, and a model found that a daemon with only URLs then said `refused` again.
 
 **Test.** `tests/repro/repeat_asks_other_exchange.py`.
 
-**Cost.** After a restart, such a repeat stays `unknown` while an exchange that could have the order is away.
+**Cost.** After a restart, such a repeat stays `unknown` while an exchange that could have the order is away. Cancels of all and the timer need that exchange for as long as it is on the list.
+
+**What remains.** A daemon that is not given the old exchange still says `refused` if the repeat comes after the quote's signatures have expired, or if another command has dropped that exchange from the list.

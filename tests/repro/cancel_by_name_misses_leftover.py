@@ -1,4 +1,4 @@
-"""A daemon crashes, and is started on another exchange while the first is down. A cancel of its old quote's name must not be `done` while that can still sell."""
+"""A daemon crashes, and is started on another exchange while the first is down. A cancel of its old quote's name must not be `done` while that can still sell. It can still set quotes, and cancel those."""
 
 from lib import *
 
@@ -14,6 +14,8 @@ def scenario():
         bot = Daemon(maker, "--exchange", two["name"])
         until(lambda: bot.get("/quotes")["up_to_date"], "exchange")
         answer = bot.post("/quotes", False, cancel=["ask"])
+        until(lambda: not bot.quote(ask(2200), must=False).refusals, "quote on the second exchange")
+        bot.post("/quotes", cancel=["ask"])
         bot.kill()
         c.start(one)
         line = ("book", "ETH/USDC", "--exchange", one["name"])

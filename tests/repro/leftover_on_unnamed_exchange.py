@@ -1,4 +1,7 @@
-"""A daemon that has only URLs crashes, and is started with that of another exchange. Its old quote must end, or DELETE /quotes must fail. In the control the URL is the same."""
+"""A daemon that has only URLs crashes, and is started with that of another exchange. Its old quote must end, or DELETE /quotes must fail. In the control the URL is the same.
+
+After an orderly stop there is no old quote, so the next daemon must not need that exchange.
+"""
 
 from lib import *
 from taking import take
@@ -15,10 +18,19 @@ def scenario():
         bot = Daemon(maker, "--exchange", one["url"])
         until(lambda: not bot.quote(ask(2000), must=False).refusals, "quote")
         bot.kill()
-        bot = Daemon(maker, "--exchange", (one if "control" in sys.argv else two)["url"])
+        used, spare = (one, two) if "control" in sys.argv else (two, one)
+        bot = Daemon(maker, "--exchange", used["url"])
         until(lambda: not bot.call("DELETE", "/quotes", must=False).code, "cancel")
         sold = take(taker)
         check(sold == "0", f"DELETE /quotes gave 200, and the quote then sold {sold} ETH")
+
+        until(lambda: not bot.quote(ask(2000), must=False).refusals, "second quote")
+        bot.child.terminate()
+        check(bot.child.wait() == 0, "the orderly stop failed")
+        c.kill(used)
+        bot = Daemon(maker, "--exchange", spare["url"])
+        until(lambda: not bot.call("DELETE", "/quotes", must=False).code, "cancel after a stop")
+        until(lambda: not bot.post("/cancel", False, all=True).code, "cancel of all after a stop")
         return "the quote ended"
 
 

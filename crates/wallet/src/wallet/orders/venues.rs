@@ -29,7 +29,7 @@ impl Wallet {
         let mut venues = Vec::from_iter(open.map(|order| &order.venue));
         let quoted = self.quoted_at().as_ref().map(Venue::of);
         venues.extend(&quoted);
-        let keeps_all = self.may_have_leftovers(view);
+        let keeps_all = self.needs_earlier_exchanges(view);
         venues.extend(saved.iter().flatten().filter(|it| keeps_all || is_named(it)));
         venues.sort_by_key(|venue| venue.id);
         venues.dedup_by(|one, other| one == other || (one.id.is_some() && one.id == other.id));

@@ -27,6 +27,8 @@ pub(super) struct Board {
     pub switches: Switches,
     /// When the last of an earlier quoter's quotes expires, until they are known to be gone.
     pub leftovers_expiry: Option<Height>,
+    /// The names of those, less any that this quoter has set since.
+    pub leftover_names: HashSet<String>,
     slots: BTreeMap<String, Slot>,
     names: BTreeMap<OrderId, String>,
     /// By fills that the wallet has yet to take over.
@@ -83,9 +85,11 @@ pub(super) struct Live {
 }
 
 impl Board {
-    pub fn new(calls: Calls, leftovers_expiry: Option<Height>) -> Self {
+    pub fn new(calls: Calls) -> Self {
+        let leftovers_expiry = calls.leftovers.values().copied().max();
+        let leftover_names = calls.leftovers.keys().filter_map(|it| calls.name_of(*it)).collect();
         let (switches, slots, names, spent, orders) = Default::default();
-        Self { calls, switches, leftovers_expiry, slots, names, spent, orders }
+        Self { calls, switches, leftovers_expiry, leftover_names, slots, names, spent, orders }
     }
 
     pub fn has_names(&self) -> bool {
@@ -229,6 +233,7 @@ impl Board {
 
     pub fn add(&mut self, name: &str, order: Live) {
         self.names.insert(order.order.id, name.into());
+        self.leftover_names.remove(name);
         self.calls.note_standing(order.signed());
         self.slot(name).orders.push(order);
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::exchange::{BATCH_ITEMS_MAX, LimitOrder, OrderId};
-use veil_protocol::{Nullifier, hash_of};
+use veil_protocol::{Height, Nullifier, hash_of};
 
 use super::{Requote, Requoted};
 use crate::vault::Log;
@@ -40,6 +40,7 @@ struct Record {
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Fact {
     Begun(Vec<Option<OrderId>>),
+    /// Every call has results. One with none marks that all quotes before it have ended.
     Ended {
         results: Vec<Requoted>,
         fee: u64,
@@ -87,6 +88,10 @@ pub(super) struct Calls {
     carried: usize,
     /// Most calls have the same names as many others.
     names: HashSet<Arc<[String]>>,
+    /// The expiry of each quote that an earlier quoter may have left on a book.
+    pub leftovers: HashMap<OrderId, Height>,
+    /// Earlier quoters' changes that have no result, with the expiry of the quote that each was to set.
+    interrupted: Vec<(OrderId, Height)>,
 }
 
 /// A call's id and terms, as the log knows them.
@@ -127,10 +132,25 @@ impl Calls {
     ) -> Result<(Self, Vec<Signed>), VaultError> {
         let ((log, files), (kept, names)) = (vault.log::<Record>(name)?, Default::default());
         let (salt, standing) = (vault.identity(), BTreeMap::new());
-        let mut calls = Self { log, salt, kept, calls_a_file, standing, carried: 0, names };
-        let mut last = HashMap::new();
+        let (carried, leftovers, interrupted) = Default::default();
+        let mut calls = Self {
+            log,
+            salt,
+            kept,
+            calls_a_file,
+            standing,
+            carried,
+            names,
+            leftovers,
+            interrupted,
+        };
+        let (mut last, mut all_ended) = (HashMap::new(), None);
         for (file, records) in files.into_iter().enumerate() {
             for (place, record) in records.into_iter().enumerate() {
+                if record.key == calls.all_ended() {
+                    all_ended = Some((file, place));
+                    continue;
+                }
                 let Fact::Signed(signed) = record.fact else {
                     calls.remember(file, record);
                     continue;
@@ -144,7 +164,48 @@ impl Calls {
         }
         calls.carried = calls.kept[1].values().filter(|it| it.progress.is_none()).count();
         let last = BTreeMap::from_iter(last.into_values().flatten());
+        let expiry = |(_, signed): (_, &Signed)| (signed.id, signed.terms.expiry);
+        calls.leftovers =
+            last.iter().filter(|(at, _)| Some(**at) > all_ended).map(expiry).collect();
+        calls.interrupted = calls.find_interrupted(&last.iter().map(expiry).collect());
         Ok((calls, last.into_values().rev().collect()))
+    }
+
+    fn find_interrupted(&self, expiries: &HashMap<OrderId, Height>) -> Vec<(OrderId, Height)> {
+        let mut found = Vec::new();
+        for (&key, known) in self.kept.iter().flatten() {
+            let (call, Some(Progress::Begun(before))) =
+                (Call { key, terms: known.terms }, &known.progress)
+            else {
+                continue;
+            };
+            for (index, old) in before.iter().enumerate() {
+                let moved = old.filter(|_| self.is_moving(&call, index));
+                let set = moved.into_iter().chain([call.order(index)]);
+                let expiry = set.filter_map(|order| expiries.get(&order)).max();
+                found.extend(expiry.map(|expiry| (call.order(index), *expiry)));
+            }
+        }
+        found.retain(|(change, _)| self.is_unanswered(*change));
+        found
+    }
+
+    /// Whether the repeat of an earlier quoter's call may yet have to ask that one's exchange.
+    pub fn awaits_repeat(&self, height: Height) -> bool {
+        self.interrupted
+            .iter()
+            .any(|&(change, expiry)| expiry >= height && self.is_unanswered(change))
+    }
+
+    /// No quote may be sent after this, unless it is logged anew.
+    pub fn note_all_ended(&mut self) -> io::Result<()> {
+        let fact = Fact::Ended { results: Vec::new(), fee: 0 };
+        self.log.append(&Record { key: self.all_ended(), terms: [0; 16], fact })
+    }
+
+    fn all_ended(&self) -> CallKey {
+        let key = hash_of("veil/quotes-ended", &self.salt);
+        CallKey::of(OrderId(u64::from_le_bytes(*key.first_chunk().expect("a hash is longer"))))
     }
 
     pub fn identify(&self, id: &RequestId, changes: &[Requote]) -> Call {
@@ -329,6 +390,58 @@ mod tests {
         assert_eq!([0, 1].map(|at| calls.has_made(orders[at])), [true, false]);
         assert_eq!(calls.name_of(orders[0]).unwrap(), "ask 0");
         assert_eq!(unwatched.iter().filter(|it| it.id == orders[0]).count(), 1);
+    }
+
+    fn sign(calls: &mut Calls, id: &str, expiry: Height) -> Call {
+        let (market, price) =
+            (Market { base: Asset(1), quote: Asset(2) }, Rate::new(1, 1).unwrap());
+        let terms =
+            LimitOrder { market, side: Side::Sell, size: 1, price, kind: Kind::PostOnly, expiry };
+        let call = begin(calls, id, None);
+        calls.note_signed(&call, Signed { id: call.order(0), terms, notes: Vec::new() }).unwrap();
+        call
+    }
+
+    fn begin(calls: &mut Calls, id: &str, before: Option<OrderId>) -> Call {
+        let changes = [Requote { name: "ask".into(), quote: None }];
+        let call = calls.identify(&id.parse().unwrap(), &changes);
+        calls.begin(&call, &changes, vec![before]).unwrap();
+        call
+    }
+
+    #[test]
+    fn only_quotes_since_an_orderly_stop_are_leftovers() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
+        let mut calls = Calls::open(&vault, "quotes", 9).unwrap().0;
+        sign(&mut calls, "before", 7);
+        calls.note_all_ended().unwrap();
+        let after = sign(&mut calls, "after", 5);
+        drop(calls);
+
+        let (calls, unwatched) = Calls::open(&vault, "quotes", 9).unwrap();
+        assert_eq!(calls.leftovers, HashMap::from([(after.order(0), 5)]));
+        assert_eq!(unwatched.len(), 2, "the fills of both may have been missed");
+    }
+
+    #[test]
+    fn an_interrupted_setting_or_move_awaits_its_repeat() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
+        let reopen = |calls: Calls| {
+            drop(calls);
+            Calls::open(&vault, "quotes", 9).unwrap().0
+        };
+        let mut calls = Calls::open(&vault, "quotes", 9).unwrap().0;
+        let setting = sign(&mut calls, "set", 7);
+        let mut calls = reopen(calls);
+        assert_eq!([7, 8].map(|height| calls.awaits_repeat(height)), [true, false]);
+        calls.end(&setting, vec![Requoted::Placed(setting.order(0))], 0).unwrap();
+        assert!(!calls.awaits_repeat(7));
+
+        let moving = begin(&mut calls, "move", Some(setting.order(0)));
+        calls.note_moving(&moving, 0).unwrap();
+        assert!(reopen(calls).awaits_repeat(7));
     }
 
     #[test]

@@ -181,9 +181,12 @@ impl Wallet {
         self.quoter.as_ref().filter(|it| it.board.lock().has_names())?.client.borrow().clone()
     }
 
-    /// Whether an earlier quoter's quotes may stand on some exchange.
-    pub(in crate::wallet) fn may_have_leftovers(&self, view: &View) -> bool {
-        self.quoter.as_ref().and_then(|it| it.board.lock().leftovers_expiry) >= Some(view.height())
+    /// Whether an earlier quoter's quotes may stand on some exchange, or only that knows how a call ended.
+    pub(in crate::wallet) fn needs_earlier_exchanges(&self, view: &View) -> bool {
+        self.quoter.as_ref().map(|it| it.board.lock()).is_some_and(|board| {
+            board.leftovers_expiry >= Some(view.height())
+                || board.calls.awaits_repeat(view.height())
+        })
     }
 
     /// Fails if a switch has fired since the call arrived, so that it pays for no move in vain.

@@ -151,10 +151,14 @@ impl Shared {
         try_join_all(Vec::from_iter(orders).into_iter().map(cancel)).await.map(drop)
     }
 
+    pub(super) fn may_have_leftovers(&self) -> bool {
+        let expiry = self.board.lock().leftovers_expiry;
+        expiry >= Some(self.terms.borrow().height)
+    }
+
     /// No stream counts as up before it has cancelled those at its exchange.
     pub(super) async fn confirm_no_leftovers(&self) -> Result<(), Error> {
-        let expiry = self.board.lock().leftovers_expiry;
-        if expiry >= Some(self.terms.borrow().height) {
+        if self.may_have_leftovers() {
             self.client()?;
             try_join_all(self.others_once_tried()).await?;
             self.board.lock().leftovers_expiry = None;

@@ -57,6 +57,8 @@ use crate::{RequestId, Rollup, Vault};
 const NEWS_QUEUED: usize = 1 << 16;
 /// Each has a thread, and they take turns at the directory.
 const COMMANDS_MAX: usize = 64;
+/// A disk that hangs must not hold up a stop.
+const MARK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Keeps a maker's quotes on the connection's first exchange. Clones share it.
 #[derive(Clone)]
@@ -163,9 +165,7 @@ impl Quoter {
             streams: Mutex::default(),
             last_pulse: Instant::now().into(),
             believed_height: Mutex::default(),
-            board: Arc::new(
-                Board::new(calls, unwatched.iter().map(|it| it.terms.expiry).max()).into(),
-            ),
+            board: Arc::new(Board::new(calls).into()),
             told: latest::Sender::new(record.last()),
             record: record.into(),
             held: Held::new(unwatched).into(),
@@ -191,6 +191,7 @@ impl Quoter {
         let _ = tokio::join!(has_tried, join_all(shared.others_once_tried()));
         let _ = shared.confirm_no_leftovers().await;
         let known = shared.survey().await?;
+        shared.open_other_lines();
         // The fills that it has found are past, and no news for whoever listens from now on.
         let last = shared.record.lock().last();
         let _ = shared.told.subscribe().wait_for(|told| *told >= last).await;
@@ -215,6 +216,15 @@ impl Quoter {
     pub async fn close(self) -> Result<(), Error> {
         self.shared.is_closing.send_replace(true);
         let cancelled = self.cancel_quotes(None).await;
+        if cancelled.is_ok() {
+            // Without this mark the next quoter is only more careful.
+            let written = {
+                let calls = &mut self.shared.board.lock().calls;
+                let _ = calls.note_all_ended();
+                calls.written()
+            };
+            let _ = tokio::time::timeout(MARK_PATIENCE, written).await;
+        }
         let _all = self.shared.commands.acquire_many(COMMANDS_MAX as u32).await;
         self.shared.commands.close();
         cancelled.map(drop)

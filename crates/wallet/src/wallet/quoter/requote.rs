@@ -50,6 +50,10 @@ impl Quoter {
         let (shared, arrival) = (self.shared.clone(), self.arrival());
         let call = shared.board.lock().calls.identify(&id, &changes);
         let flaws: Vec<_> = (0..changes.len()).map(|index| flaw(&changes, index)).collect();
+        let ends_leftover = {
+            let names = &shared.board.lock().leftover_names;
+            changes.iter().any(|it| it.quote.is_none() && names.contains(&it.name))
+        };
         changes
             .iter_mut()
             .zip(&flaws)
@@ -57,6 +61,10 @@ impl Quoter {
         // A call that was dropped halfway would leave its names in doubt.
         let running = tokio::spawn(async move { shared.requote(call, arrival, &changes).await });
         let mut quoted = running.await.map_err(|_| Error::Unknown)??;
+        if ends_leftover && self.shared.may_have_leftovers() {
+            // No stream counts as up before it has cancelled those at its exchange.
+            try_join_all(self.shared.others_once_tried()).await.map_err(|_| Error::Unknown)?;
+        }
         for (result, flaw) in quoted.results.iter_mut().zip(flaws) {
             flaw.inspect(|flaw| *result = Requoted::refused(flaw));
         }

@@ -8,6 +8,6 @@ A model found it on real processes at 6509d22. The daemon restarted on another e
 
 **Test.** `tests/repro/cancel_by_name_misses_leftover.py`.
 
-**Cost.** The call's other changes are made, but their results are not told until a repeat succeeds.
+**Cost.** The call's other changes are made, but their results are not told until a repeat succeeds. An exchange that was [never used](repeat_needs_unused_exchange.md) counts too.
 
 **What remains.** A setting of that name is `done` while the old quote stands, and so are later cancels of it. To fail those would stop a bot from quoting on the exchange that works. `DELETE /quotes` still tells the truth.

@@ -8,6 +8,6 @@ A model found it on real processes at 6509d22. A bot that obeyed would have sold
 
 **Test.** `tests/repro/repeat_asks_other_exchange.py`.
 
-**Cost.** After a restart, such a repeat stays `unknown` while an exchange that could have the order is away. Cancels of all and the timer need that exchange for as long as it is on the list.
+**Cost.** After a restart, such a repeat stays `unknown` while any exchange is away, [even one that was never used](repeat_needs_unused_exchange.md). Cancels of all and the timer need that exchange for as long as it is on the list.
 
 **What remains.** A daemon that is not given the old exchange still says `refused` if the repeat comes after the quote's signatures have expired, or if another command has dropped that exchange from the list.

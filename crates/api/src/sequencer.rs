@@ -10,7 +10,9 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use tonic::Status;
 use tonic::transport::Channel;
-use veil_protocol::{ChainId, Charter, Commitment, Encoded, Format, Height, Nullifier, Refusal};
+use veil_protocol::{
+    ChainId, Charter, Commitment, Encoded, Format, Height, Nullifier, Receipt, Refusal,
+};
 use veil_rpc::{Failover, Identity, NodeUrl};
 
 use crate::generated::gateway::{GuideRequest, SequencerStatusReply, SequencerStatusRequest};
@@ -28,6 +30,11 @@ pub type Stub = proto::sequencer_client::SequencerClient<Channel>;
 pub const EPOCH_HEADER: &str = "veil-epoch";
 /// The header in which a gateway shows the latest receipt that it has passed on, when it opens its stream.
 pub const RECEIPT_HEADER: &str = "veil-receipt-bin";
+
+/// Orders receipts by age. The deadline comes first, as a rebuild uses the numbers of batches again.
+pub fn recency(receipt: &Receipt) -> impl Ord + use<> {
+    (receipt.promise.deadline, receipt.promise.batch, receipt.promise.index)
+}
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 

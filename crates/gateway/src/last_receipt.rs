@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tonic::metadata::{MetadataMap, MetadataValue};
 use veil_api::gateway::proto::action_answer::Outcome;
-use veil_api::sequencer::RECEIPT_HEADER;
 use veil_api::sequencer::proto::Answers;
+use veil_api::sequencer::{RECEIPT_HEADER, recency};
 use veil_protocol::{Encoded, Receipt};
 
 /// Clones share it.
@@ -22,9 +22,8 @@ impl LastReceipt {
             _ => None,
         });
         let receipts = own.into_iter().chain([&message.latest_receipt]).filter(|it| !it.is_empty());
-        let rank = |it: &Receipt| (it.promise.deadline, it.promise.batch, it.promise.index);
         let mut last = self.0.lock();
-        *last = receipts.flat_map(|it| Receipt::decode(it)).chain(last.take()).max_by_key(rank);
+        *last = receipts.flat_map(|it| Receipt::decode(it)).chain(last.take()).max_by_key(recency);
     }
 
     pub fn show_in(&self, headers: &mut MetadataMap) {

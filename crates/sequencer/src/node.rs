@@ -9,7 +9,7 @@ use veil_builder::Builder;
 use veil_host::Workers;
 use veil_monitor::Counter;
 use veil_node::{DiskWatch, LedgerTip};
-use veil_protocol::{ChainId, Height, Unavailable};
+use veil_protocol::{ChainId, Height, PostedAction, Receipt, Unavailable};
 use veil_replication::Replica;
 
 use crate::archive::Archive;
@@ -19,6 +19,7 @@ use crate::history::History;
 use crate::io_requests::unix_time;
 use crate::links::Gateways;
 use crate::log::Codec;
+use crate::ordering::Placement;
 use crate::receipt_signer::ReceiptSigner;
 use crate::second_check::SecondCheck;
 use crate::witnesses::Witnesses;
@@ -51,6 +52,14 @@ pub struct Node {
 }
 
 impl Node {
+    /// The receipt of an action that was placed earlier. It may be the first that anyone gets, as the
+    /// leader may have died before it answered.
+    pub fn past_receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
+        let receipt = self.receipt_signer.receipt(placement, action);
+        self.witnesses.spread_if_later(&receipt);
+        receipt
+    }
+
     /// Why it could not store a batch, or the builder inside it settle one. A ledger that has yet to be
     /// heard does not count, as that may be waiting for this node to be ready.
     pub fn settling_need(&self) -> Option<String> {

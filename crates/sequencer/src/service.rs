@@ -75,9 +75,16 @@ impl Sequencer for Service {
         require_role(&request, &[Role::Gateway])?;
         let shown = request.metadata().get_bin(RECEIPT_HEADER);
         let shown = shown.and_then(|it| Receipt::decode(&it.to_bytes().ok()?).ok());
-        let shown = shown.and_then(|receipt| self.node.see_receipt(receipt));
+        let shown = match shown {
+            Some(receipt) => self.node.see_receipt(receipt).await,
+            None => None,
+        };
         let mut leading = self.node.core.leading.clone();
-        let epoch = leading.wait_for(Option::is_some).await.ok().and_then(|epoch| *epoch);
+        let epoch = tokio::select! {
+            biased;
+            epoch = leading.wait_for(Option::is_some) => epoch.ok().and_then(|epoch| *epoch),
+            never = self.node.compare_as_follower(shown.clone()) => match never {},
+        };
         let epoch = epoch.ok_or_else(|| Status::unavailable("this sequencer is stopping"))?;
 
         let session = Session::new(self.node.clone(), self.streams_opened.fetch_add(1, Relaxed));
@@ -146,9 +153,7 @@ impl Sequencer for Service {
             });
         }
         let sign = move |found: Found| match found {
-            Some((at, posted)) => {
-                Spend::Action { receipt: node.receipt_signer.receipt(at, &posted), posted }
-            }
+            Some((at, posted)) => Spend::Action { receipt: node.past_receipt(at, &posted), posted },
             None => Spend::Other,
         };
         let sign_all = move || found.into_iter().map(|found| found.map(&sign)).collect();

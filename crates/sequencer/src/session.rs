@@ -246,9 +246,9 @@ async fn retry(
         Ok(Some((placement, posted))) => {
             let shared = node.clone();
             let judge = move || {
-                let signer = &shared.receipt_signer;
-                match is_retry_of(&action, &posted, signer.charter().fee_at(placement.height)) {
-                    true => Outcome::Receipted(signer.receipt(placement, &posted)),
+                let fee = shared.receipt_signer.charter().fee_at(placement.height);
+                match is_retry_of(&action, &posted, fee) {
+                    true => Outcome::Receipted(shared.past_receipt(placement, &posted)),
                     false => Outcome::Refused(Refusal::Spent { leg: 0 }),
                 }
             };

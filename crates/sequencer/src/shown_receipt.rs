@@ -1,5 +1,6 @@
 //! Compares the receipt that a gateway shows with the log.
 
+use std::convert::Infallible;
 use std::io;
 
 use veil_protocol::{Promise, Receipt};
@@ -20,17 +21,37 @@ enum Finding {
 impl Node {
     /// Takes a gateway's latest receipt as proof of how far the log has been, and returns its promise. A
     /// gateway is not trusted, and no fence could give up a receipt of a height that is still to come.
-    pub fn see_receipt(&self, receipt: Receipt) -> Option<Promise> {
-        let (charter, height) = (self.receipt_signer.charter(), receipt.promise.height());
-        let head = self.ledger.borrow().as_ref().map(|tip| tip.status.head.height);
-        if head.is_some_and(|head| height > head)
-            || !receipt.is_signed(&self.chain, &charter.receipt_key_at(height))
-        {
+    pub async fn see_receipt(&self, receipt: Receipt) -> Option<Promise> {
+        let height = receipt.promise.height();
+        let key = || self.receipt_signer.charter().receipt_key_at(height);
+        if !receipt.is_signed(&self.chain, &key()) {
+            // A replica that has just started may not know that the key was replaced.
+            self.ledger.clone().wait_for(Option::is_some).await.ok()?;
+            receipt.is_signed(&self.chain, &key()).then_some(())?;
+        }
+        if self.ledger.borrow().as_ref().is_some_and(|tip| height > tip.status.head.height) {
             return None;
         }
         let shown = ShownReceipt { height, position: receipt.promise.legs.first()?.position };
         self.witnesses.testimony.send_modify(|it| it.latest = it.latest.max(Some(shown)));
         Some(receipt.promise)
+    }
+
+    /// Followers answer questions about notes, so they too must know of a displaced receipt.
+    pub async fn compare_as_follower(&self, shown: Option<Promise>) -> Infallible {
+        if let Some(promise) = shown {
+            loop {
+                match self.keeps(&promise).await {
+                    Some(true) => break,
+                    // A state from before a rebuild has other actions in the places of later receipts.
+                    Some(false) if self.replica.read_barrier().await.is_ok() => {
+                        break self.await_kept(promise).await;
+                    }
+                    _ => tokio::time::sleep(self.block_time / 4).await,
+                }
+            }
+        }
+        std::future::pending().await
     }
 
     /// Returns once the log has a receipt that was shown, or the operator has given it up. Until then

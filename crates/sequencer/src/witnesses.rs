@@ -4,6 +4,8 @@
 use bytes::Bytes;
 use tokio::sync::watch;
 use veil_api::gateway::proto::{ActionAnswer, action_answer::Outcome};
+use veil_api::sequencer::recency;
+use veil_protocol::{Encoded, Receipt};
 
 use crate::core::Testimony;
 
@@ -22,5 +24,17 @@ impl Witnesses {
             _ => None,
         });
         receipt.map(|it| self.latest.send_replace(it)).is_some()
+    }
+
+    /// Has the gateways told of `receipt`, unless they are told of a later one.
+    pub fn spread_if_later(&self, receipt: &Receipt) {
+        self.latest.send_if_modified(|latest| {
+            let is_later =
+                !Receipt::decode(latest).is_ok_and(|it| recency(&it) >= recency(receipt));
+            if is_later {
+                *latest = receipt.encode().into();
+            }
+            is_later
+        });
     }
 }

@@ -2,9 +2,13 @@
 
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Streaming};
-use veil_api::sequencer::RECEIPT_HEADER;
 use veil_api::sequencer::proto::Answers;
-use veil_protocol::{Encoded, Receipt, Refusal, SigningKey, Unavailable};
+use veil_api::sequencer::{RECEIPT_HEADER, SequencerClient, SequencerStatus};
+use veil_chain::Decree;
+use veil_protocol::{
+    Encoded, Nullifier, Promise, RECEIPT_KEY_NOTICE_BLOCKS, Receipt, Refusal, SigningKey,
+    Unavailable,
+};
 use veil_rpc::Role;
 
 use crate::bad_gateway::replica;
@@ -15,6 +19,65 @@ async fn show(cluster: &Cluster, member: usize, receipt: &Receipt) -> Option<Str
     let mut request = Request::new(futures::stream::pending());
     request.metadata_mut().insert_bin(RECEIPT_HEADER, MetadataValue::from_bytes(&receipt.encode()));
     Some(replica(cluster, member, Role::Gateway).order(request).await.ok()?.into_inner())
+}
+
+async fn keep_showing(cluster: &Cluster, receipt: &Receipt) {
+    let show_to = async |member| loop {
+        let call = async || show(cluster, member, receipt).await;
+        let mut answers = eventually("a leader", call).await;
+        while let Ok(Some(_)) = answers.message().await {}
+    };
+    futures::future::join_all((0..3).map(show_to)).await;
+}
+
+fn is_behind(_: usize, status: &SequencerStatus) -> bool {
+    matches!(status.refusing, Some(Refusal::Unavailable { cause: Unavailable::BehindLedger, .. }))
+}
+
+/// A client that asks only this replica.
+fn alone(cluster: &Cluster, member: usize) -> SequencerClient {
+    let identity = cluster.authority.identity(Role::Gateway);
+    SequencerClient::new(&cluster.sequencer_urls()[member..=member], &identity).unwrap()
+}
+
+/// Returns once a leader has told a gateway that sends nothing of `receipt`.
+async fn told_of(cluster: &Cluster, receipt: &Receipt) {
+    let listen = async |member| loop {
+        let call = async || {
+            replica(cluster, member, Role::Gateway).order(futures::stream::pending()).await.ok()
+        };
+        let mut answers = eventually("a leader", call).await.into_inner();
+        while let Ok(Some(message)) = answers.message().await {
+            if message.latest_receipt == receipt.encode() {
+                return;
+            }
+        }
+    };
+    futures::future::select_all((0..3).map(|member| Box::pin(listen(member)))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateways_are_told_of_a_receipt_that_a_leader_has_given_only_to_a_resend_or_a_lookup() {
+    let mut cluster = Cluster::planned().started();
+    let (mut notes, client) = (cluster.deposit().await, cluster.client(0));
+    let (action, receipt) = cluster.trade(&client, &mut notes).await;
+    for is_resent in [true, false] {
+        cluster.sequencers = Default::default();
+        (0..3).for_each(|member| cluster.start_sequencer(member));
+        let asking = eventually("a gateway to be told", async || {
+            if is_resent {
+                assert_eq!(client.resubmit(&action).await.as_ref(), Ok(&receipt));
+            } else {
+                let leader = alone(&cluster, cluster.accepting_leader().await);
+                drop(leader.lookup(&[receipt.promise.legs[0].nullifier]).await);
+            }
+            None::<()>
+        });
+        tokio::select! {
+            () = asking => unreachable!(),
+            () = told_of(&cluster, &receipt) => {}
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -29,25 +92,49 @@ async fn a_receipt_whose_place_a_rival_has_taken_stops_trading_and_the_rival_sti
     let key = SigningKey::from_bytes(&veil_sample::SECRET);
     let lost = lost.sign(&cluster.genesis.rules().chain, &key);
 
-    let showing = (0..3).map(|member| {
-        let (cluster, lost) = (&cluster, &lost);
-        async move {
-            loop {
-                let call = async || show(cluster, member, lost).await;
-                let mut answers = eventually("a leader", call).await;
-                while let Ok(Some(_)) = answers.message().await {}
-            }
+    let noticed = async {
+        cluster.replica_where(is_behind).await;
+        // A gateway that gets no answer from the leader asks the followers.
+        for member in 0..3 {
+            eventually("a replica to doubt its log", async || {
+                let refused =
+                    alone(&cluster, member).lookup(&[lost.promise.legs[0].nullifier]).await;
+                refused
+                    .err()
+                    .filter(|it| it.message().contains(&Unavailable::BehindLedger.to_string()))
+            })
+            .await;
         }
-    });
-    let noticed = cluster.replica_where(|_, status| {
-        matches!(
-            status.refusing,
-            Some(Refusal::Unavailable { cause: Unavailable::BehindLedger, .. })
-        )
-    });
+    };
     tokio::select! {
-        _ = futures::future::join_all(showing) => unreachable!(),
+        () = keep_showing(&cluster, &lost) => unreachable!(),
         _ = noticed => {}
     }
     cluster.assert_settled(&[rival]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_under_a_new_key_counts_though_it_is_shown_before_the_ledger_is_heard() {
+    let mut cluster = Cluster::planned();
+    let (ledger, key) = (cluster.ledger.client(), SigningKey::from_bytes(&[9; 32]));
+    let governor = [2, 3].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+    let decreed = ledger.decree(Decree::ReceiptKey(key.public()), governor.each_ref()).await;
+    let height = decreed.unwrap().unwrap() + RECEIPT_KEY_NOTICE_BLOCKS;
+    eventually("the new key to sign", async || {
+        ledger.status().await.ok().filter(|it| it.finalized.height >= height)
+    })
+    .await;
+    cluster.ledger.stop_replica(0).await;
+    let legs = [(Nullifier::MIN, cluster.owner.deposit().1.note.commitment())];
+    let lost = Promise::of_legs(0, 0, height, 0, legs.into_iter());
+    let lost = lost.sign(&cluster.genesis.rules().chain, &key);
+
+    let mut cluster = cluster.started();
+    cluster.replica_where(|_, status| status.leader).await;
+    // It takes far longer to start than the receipt to arrive.
+    cluster.ledger.start_replica(0);
+    tokio::select! {
+        () = keep_showing(&cluster, &lost) => unreachable!(),
+        _ = cluster.replica_where(is_behind) => {}
+    }
 }

@@ -22,5 +22,23 @@ field that it had for actions under old rules, so an action that has a receipt s
 
 **Open.** With the four faults of seed 4674, two of the seeds 4660 to 4675 broke `NoQueueStands` or `CapacityIsUsed` on each of two builds, and they were not the same two. None lost a receipt.
 So 4674 itself passes on some builds only, and fails on 0.4.0 with 33 receipts where there was room for 260. Its trace shows the cost above. After the breaks and a change of leader, some 900 resends
-take 10 s to cross the link, only to be refused, and leave no room for new trades. A fix would refuse a resend by its id alone, which changes the protocol between gateways and sequencers. It was not tried.
+take 10 s to cross the link, only to be refused, and leave no room for new trades.
 `a_burst_is_served_at_its_pace_though_connections_break_and_a_disk_is_slow` plays 4674 and then other seeds until one fails, and is expected to.
+
+**A second attempt, which failed.** A model played that test's seeds 4660 to 4759 once with each change, on one build of commit 6509d22b with switches. Nothing of it was kept.
+
+| Change | Seeds that failed, of 100 | Checks that they broke |
+|---|---|---|
+| None | 19 | `CapacityIsUsed` 10, `RefusalsArePrompt` 7, `NoQueueStands` 5, `OverloadIsNamed` 4 |
+| After a refusal by the leader, a line that has waited 2 s answers all its resends "unknown" | 10 | `NoQueueStands` 5, `OverloadIsNamed` 4, `RefusalsArePrompt` 2, `CapacityIsUsed` 1 |
+| The same after 0.4 s | 7 | `NoQueueStands` 4, `OverloadIsNamed` 3, and one each of `RefusalsArePrompt`, `ServiceReturns` and `HealthyTradesPass` |
+| A client names the actions that it has stopped waiting for, in a new field, and the gateway skips them | 6 | `OverloadIsNamed` 3, `NoQueueStands` 2, `RefusalsArePrompt` 1 |
+
+So the pile of doomed resends is about two thirds of the failures. All three changes rely on a client that gives up a refused action's heirs, as the simulator's does. A wallet waits for the answer to each of its actions, and would gain nothing.
+Two of the last six were traced, and have other causes. In both it is the links between sequencers that are slow, with a queue of nearly 0.9 s.
+
+- In 4678 the leader lost its lead every 4 s or so under the load, long after the other faults had ended. Trades were then refused with `NoQuorum`.
+- In 4699 the gateways had some 600 actions at the leader when the other faults ended. The log took 10 s to carry them, and each gateway's line stood still meanwhile.
+
+Refusing a resend by its id alone was weighed and not built. A final refusal needs a tombstone, and a log entry holds the whole action, so that changes a stored format. Nor can a gateway refuse the heir of a refused action by itself, as it cannot know that
+no other action has made the same note.

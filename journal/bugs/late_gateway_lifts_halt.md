@@ -4,10 +4,12 @@ A model found it on real processes at 6509d22. An exchange's data went back to a
 
 **Cause.** The saved rules were restored only if the loss was known at once. By the late verdict, the log's rules had replaced them.
 
-**Fix.** If a gateway is silent at the start and the leader has saved a halt that the log lacks, the members vote on the rules as for a copy.
+**Fix.** If a gateway is silent at the start and the leader has saved a halt that the log lacks, the members vote on the rules as for a copy. A member saves them once more as it stops.
 
-**Test.** `tests/repro/late_gateway_lifts_halt.py`.
+**Test.** `tests/repro/late_gateway_lifts_halt.py` and `clean_restart_undoes_resume.py`.
 
-**Cost.** An exchange that dies within a quarter of a second of `--resume`, and starts before a gateway, is halted again.
+**Cost.** An exchange that dies within a quarter of a second of `--resume`, and starts before a gateway, is halted again, with the tick and lot that it had then.
+
+**What failed.** At first a clean stop did that too, which another model showed.
 
 **What remains.** Without a lost halt, a late verdict leaves the snapshot's tick, lot and least value. To vote at every start with a silent gateway could undo a change that a whole log has.

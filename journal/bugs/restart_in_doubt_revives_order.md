@@ -4,8 +4,10 @@ Two models found it by reading, and showed it on real processes at 6509d22. An e
 
 **Cause.** The first leader gave a fresh mark to a gateway that had been out of touch. The next took that mark as proof that the gateway had been in touch until the log's end.
 
-**Fix.** While the log is in doubt, such a gateway gets a mark with the run and no time. That shows a later rollback, and vouches for nothing.
+**Fix.** While the log is in doubt, such a gateway gets a mark that is sealed under another context. That shows a later rollback, and vouches for nothing.
 
-**Test.** `tests/repro/restart_in_doubt_revives_order.py`, and `a_mark_without_its_time_shows_its_run_and_vouches_for_nothing` in `veil-exchange`. The script shares `fills` with `exchange_starts_with_dead_gateway.py`.
+**Test.** `tests/repro/restart_in_doubt_revives_order.py` and `snapshot_in_doubt_revives_order.py`. The first shares `fills` with `exchange_starts_with_dead_gateway.py`.
 
 **Cost.** None.
+
+**What failed.** The first fix left the time out of such a mark. Another model then took a snapshot during the doubt, cancelled an order and went back. The mark had that snapshot's run, so the order sold.

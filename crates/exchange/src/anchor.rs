@@ -21,6 +21,8 @@ use veil_rpc::{Identity, NodeUrl};
 use crate::machine::Shared;
 
 const CONTEXT: &[u8] = b"anchor";
+/// For a gateway that was out of touch when a doubt began. Its mark can show a loss, but is never level.
+const CONTEXT_BEHIND: &[u8] = b"anchor behind";
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Cancels must work while the operator is down.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -134,24 +136,25 @@ impl Anchor {
             Ok(Err(status)) if status.code() == Code::Unimplemented => Bytes::new(),
             _ => return Finding::Silent,
         };
-        let mark = self.key.open(CONTEXT, &sealed).ok().and_then(|it| borsh::from_slice(&it).ok());
+        let open = |context| borsh::from_slice(&self.key.open(context, &sealed).ok()?).ok();
+        let in_touch = open(CONTEXT);
+        let mark = in_touch.or_else(|| open(CONTEXT_BEHIND));
         let engine = &self.shared.state.lock().engine;
         match mark.filter(|it| engine.has_reached(*it)) {
-            Some(mark) if engine.is_level_with(mark) => Finding::Level,
+            Some(mark) if in_touch.is_some() && engine.is_level_with(mark) => Finding::Level,
             None if !sealed.is_empty() => Finding::Lost,
             _ => Finding::Behind,
         }
     }
 
     async fn tell(&self, gateway: &Gateway, finding: Finding) {
-        let mark = {
+        let (context, mark) = {
             let engine = &self.shared.state.lock().engine;
-            // The next leader must not take it for one that was in touch before the doubt.
             let stays_behind = finding == Finding::Behind && engine.is_in_doubt();
-            if stays_behind { engine.mark().without_time() } else { engine.mark() }
+            (if stays_behind { CONTEXT_BEHIND } else { CONTEXT }, engine.mark())
         };
         let mark = borsh::to_vec(&mark).expect("it is in memory");
-        let mark = self.key.seal(CONTEXT, &mark).into();
+        let mark = self.key.seal(context, &mark).into();
         let request = KeepRequest { exchange: self.exchange.clone(), mark };
         let _ = timeout(PATIENCE, gateway.clone().keep(request)).await;
     }

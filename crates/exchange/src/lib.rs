@@ -135,6 +135,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         let has_served = shared.witness.lock().has_applied_new();
         if has_served { shared.state.lock().engine.all_rules() } else { Vec::new() }
     };
+    let overdue = async {
+        shutdown.cancelled().await;
+        tokio::time::sleep(saved_rules::LAST_WRITE_MAX).await;
+    };
     let working = async {
         tokio::select! {
             failure = replica.failed() => Err(failure.into()),
@@ -142,10 +146,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             never = describe_group(described, replica.members(), &shared, found) => match never {},
             never = replica.watch_link(Need::Gateway, || operator.is_in_reach()) => match never {},
             never = replica.watch_link(Need::Ledger, reaches_ledger) => match never {},
-            never = saved_rules.follow(rules_path, rules_in_force) => match never {},
+            () = saved_rules.follow(rules_path, rules_in_force, &shutdown) => Ok(()),
             never = erase_old_keys(key, replica.clone(), genesis.block_time()) => match never {},
             () = asking => Ok(()),
-            () = shutdown.cancelled() => Ok(()),
+            () = overdue => Ok(()),
         }
     };
     serve_beside(port, &config.identity, routes, &stop, working, replica.shutdown()).await

@@ -1,16 +1,18 @@
 //! The markets' rules, kept outside the log for an exchange that is new or has lost its data.
 
-use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio_util::sync::CancellationToken;
 use veil_api::exchange::{Market, RuleChange, Rules};
 use veil_disk::durable;
 use veil_protocol::{Encoded, Format, hash_of};
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A disk that hangs must not keep a member from stopping.
+pub(crate) const LAST_WRITE_MAX: Duration = Duration::from_secs(1);
 
 /// The latest rules of each market for which the operator has set any.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -92,14 +94,16 @@ impl SavedRules {
         })
     }
 
-    /// Keeps the file up with what `in_force` gives.
+    /// Keeps the file up with what `in_force` gives, for the last time at `shutdown`.
     pub(crate) async fn follow(
         mut self,
         path: PathBuf,
         in_force: impl Fn() -> Vec<Rules>,
-    ) -> Infallible {
-        loop {
-            tokio::time::sleep(INTERVAL).await;
+        shutdown: &CancellationToken,
+    ) {
+        let mut is_last = false;
+        while !is_last {
+            is_last = tokio::time::timeout(INTERVAL, shutdown.cancelled()).await.is_ok();
             let latest = in_force().into_iter().fold(self.clone(), Self::with);
             if latest != self {
                 self = latest.clone();

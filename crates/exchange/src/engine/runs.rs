@@ -27,13 +27,6 @@ pub struct Runs {
     pub doubted_from: Option<u64>,
 }
 
-impl Mark {
-    /// It shows that its run began, and is level with nothing.
-    pub fn without_time(self) -> Self {
-        Self { time: 0, ..self }
-    }
-}
-
 impl Runs {
     pub fn start(&mut self, run: u64, now: u64) {
         self.ends.truncate(KEPT - 1);
@@ -52,6 +45,6 @@ impl Runs {
     }
 
     pub fn is_level_with(&self, mark: Mark, now: u64) -> bool {
-        mark.time > 0 && mark.time.saturating_add(LAG_MS) >= self.doubted_from.unwrap_or(now)
+        mark.time.saturating_add(LAG_MS) >= self.doubted_from.unwrap_or(now)
     }
 }

@@ -45,17 +45,6 @@ fn a_mark_is_level_with_where_the_doubt_began_however_long_that_lasts() {
 }
 
 #[test]
-fn a_mark_without_its_time_shows_its_run_and_vouches_for_nothing() {
-    let mut engine = World::new().engine;
-    let snapshot = engine.restored();
-    engine.start_run(1);
-    engine.set_time(10, 0);
-    let mark = engine.mark().without_time();
-    assert_eq!([&engine, &snapshot].map(|it| it.has_reached(mark)), [true, false]);
-    assert!(!engine.is_level_with(mark));
-}
-
-#[test]
 fn old_orders_match_only_once_the_log_is_known_to_be_whole() {
     for is_whole in [true, false] {
         let mut world = World::new();

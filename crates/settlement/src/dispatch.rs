@@ -69,7 +69,6 @@ impl Dispatcher {
         let cost = self.provers.claimed_cost(now).max(REAL_PROVING);
         for jobs in [&mut self.batches, &mut self.groups] {
             jobs.set_patience(cost.saturating_mul(PATIENCE_BATCHES));
-            jobs.forget_past_hangs(now, &self.provers);
         }
         let assumed = Pace::of(Work::FULL, cost);
         // One proof for each slot, to notice a slowdown within a round.

@@ -4,15 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use veil_api::proving::{JobId, LEASE};
-use veil_protocol::DEADLINE_BLOCKS;
 
-use crate::provers::{Prover, Provers, WorkerId};
+use crate::provers::{Prover, WorkerId};
 use crate::speed::{Pace, Timings, Work};
 
 /// Certificates on one job at once, not counting those that are stuck.
 const HOLDERS_MAX: usize = 3;
-/// Trading is to reopen within three blocks of a fault's end.
-const CALM_BLOCKS: u32 = 2;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Lease {
@@ -68,8 +65,6 @@ impl Job {
 pub struct Jobs {
     open: BTreeMap<JobId, Job>,
     timings: Timings,
-    /// When each timing of a prover that kept hanging was recorded.
-    with_hangs: Vec<(Instant, WorkerId)>,
     /// The latest start of a lease that has ended in a proof, and was timed.
     newest_finished_lease: Option<Instant>,
     /// As of the last [`Self::estimate`].
@@ -85,7 +80,6 @@ impl Jobs {
         Self {
             open: BTreeMap::new(),
             timings: Timings::new(deadline),
-            with_hangs: Vec::new(),
             patience: deadline / 2,
             deadline,
             newest_finished_lease: None,
@@ -125,17 +119,6 @@ impl Jobs {
     /// Updates the pace from the last `lookback` timings, with `assumed` for want of any.
     pub fn estimate(&mut self, now: Instant, assumed: Pace, lookback: usize) {
         self.pace = self.timings.pace(now, assumed, lookback);
-    }
-
-    /// A prover that keeps hanging is slow only while it does. Its timings could otherwise keep
-    /// admission shut, so that nothing else is timed.
-    pub fn forget_past_hangs(&mut self, now: Instant, provers: &Provers) {
-        let calm = self.deadline / DEADLINE_BLOCKS * CALM_BLOCKS + LEASE;
-        let is_past = |(at, worker): &mut (Instant, WorkerId)| {
-            now - *at > self.deadline
-                || provers.get(*worker).is_none_or(|it| it.has_stopped_hanging(calm))
-        };
-        self.with_hangs.extract_if(.., is_past).for_each(|(at, _)| self.timings.forget(at));
     }
 
     pub fn set_patience(&mut self, patience: Duration) {
@@ -224,10 +207,8 @@ impl Jobs {
         let took = took.max(now - since.unwrap_or(now));
         let watched_since = job.watched_since.zip(prover).map(|(at, it)| at.max(it.known_since));
         let watched = now - watched_since.unwrap_or(now);
-        let hangs = prover.map_or(0, |prover| prover.hangs_within(now, took));
-        // One hang says nothing of the pace, and could shut admission so that nothing else is timed.
-        if job.is_telling && hangs != 1 {
-            self.with_hangs.extend((hangs > 1).then_some((now, worker)));
+        // A hang says nothing of the pace, and could shut admission so that nothing else is timed.
+        if job.is_telling && !prover.is_some_and(|prover| prover.hung_within(now, took)) {
             // Time that this builder did not see pass may be a hang too, or a lie.
             let is_seen = took <= watched + LEASE;
             let took =

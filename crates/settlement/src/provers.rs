@@ -61,8 +61,6 @@ pub struct Prover {
     seen: Instant,
     /// When it last checked in after being down, and the time before that.
     back_at: [Option<Instant>; 2],
-    /// For how long it was up between those two.
-    last_spell: Duration,
     barred_at: Option<Instant>,
     held_up_group_at: Option<Instant>,
 }
@@ -87,14 +85,9 @@ impl Prover {
         }
     }
 
-    /// How often it was down in the last `time`, up to twice.
-    pub fn hangs_within(&self, now: Instant, time: Duration) -> usize {
-        self.last_downs(now).into_iter().flatten().filter(|at| now - *at <= time).count()
-    }
-
-    /// Whether it has now been up for `at_least`, and for twice as long as between its last hangs.
-    pub fn has_stopped_hanging(&self, at_least: Duration) -> bool {
-        self.back_at[0].is_none_or(|at| self.seen - at > at_least.max(2 * self.last_spell))
+    /// Whether it was down just once in the last `time`. One that keeps going down is simply slow.
+    pub fn hung_within(&self, now: Instant, time: Duration) -> bool {
+        self.last_downs(now).map(|at| at.is_some_and(|at| now - at <= time)) == [true, false]
     }
 
     fn bar(&mut self, now: Instant) {
@@ -139,15 +132,11 @@ impl Provers {
             known_since: now,
             seen: now,
             back_at: [None; 2],
-            last_spell: Duration::ZERO,
             barred_at: None,
             held_up_group_at: None,
         });
         prover.claims =
             Claims { name: claims.name.chars().take(NAME_CHARS_MAX).collect(), ..*claims };
-        if prover.state(now) == ProverState::Down {
-            prover.last_spell = prover.seen - prover.back_at[0].unwrap_or(prover.seen);
-        }
         prover.back_at = prover.last_downs(now);
         prover.seen = now;
         let barred_at = Self::certificate_barred_at(&self.wrong, now, worker.certificate);

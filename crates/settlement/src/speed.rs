@@ -99,10 +99,6 @@ impl Timings {
         self.samples.push_back((now, work, Pace::of(work, took)));
     }
 
-    pub fn forget(&mut self, recorded_at: Instant) {
-        self.samples.retain(|(at, ..)| *at != recorded_at);
-    }
-
     /// The median by work of the last `lookback` or so, so that one paused prover does not sway it.
     ///
     /// A small pool takes minutes for that many, so a slowdown counts once it has shown in half a full

@@ -125,9 +125,9 @@ after the status names the loss, where it asked for 120 s, and then checks a reb
 
 ## The daemon's tests on a busy machine
 
-Both races were found by reading, and neither was seen in CI. No second model has checked these changes yet.
+Both races were found by reading, and neither was seen in CI. A second model read the changes, and found that they also retried four refusals of the daemon's own. Those now fail the tests again, as it suggested.
 
 | Test | What was wrong | Now |
 |---|---|---|
 | `the_feed_has_every_fill_once…` | It failed if one status showed no leader | It waits for one, and kills that |
-| Tests in `serve` whose calls need the operator | They took a refusal with `retry_after_ms` for a failure, though `Cluster::json` and `Daemon::set` try again | They try again too, under a new request id after a refusal. Repeats use the id that had the outcome, and every assertion is kept |
+| Tests in `serve` whose calls need the operator | They took a node's refusal with `retry_after_ms` for a failure, though `Cluster::json` and `Daemon::set` try again | They try again too, under a new request id after a refusal. Repeats use the id that had the outcome, and every assertion is kept |

@@ -84,10 +84,17 @@ impl Daemon {
     /// Tries again while a node asks for that, as the operator may on a busy machine. A refusal binds
     /// its request id, so `body` is left with the one that had the last answer.
     pub fn decided(&self, call: &str, body: &mut Value) -> (u16, Value) {
+        use veil_wallet::Error::{NoLease, OutOfAttempts, TooManyCommands, Withdrawing};
+        // The daemon's own would hide calls that get in each other's way.
+        let own = [NoLease, OutOfAttempts, TooManyCommands, Withdrawing].map(|it| it.to_string());
         eventually(call, || {
             let (status, answer) = self.call(call, body);
             let results = answer["results"].as_array().into_iter().flatten();
-            let passes = results.chain([&answer["error"]]).any(|it| it["retry_after_ms"].is_u64());
+            let is_nodes = |it: &&Value| {
+                it["message"].as_str().is_some_and(|it| own.iter().all(|own| !it.contains(own)))
+            };
+            let mut refusals = results.chain([&answer["error"]]).filter(is_nodes);
+            let passes = refusals.any(|it| it["retry_after_ms"].is_u64());
             if passes && status < 500 {
                 body["request_id"] = format!("{}+", body["request_id"].as_str().unwrap()).into();
             }

@@ -9,9 +9,11 @@ A model found it by reading. A script showed it.
 **Fix.** It also spends the notes of other devices' offers, and those that could not pay for a move. If the whole wallet has less FEE than the longest order could need, about 0.82, it spends every note but those of its own offers.
 The hard cancel of one order whose note is not proven suspects the same notes.
 
-**Test.** `tests/repro/hard_cancel_all_misses_notes.py`.
+Another model broke that twice. It undid a forced exit, so a note that is leaving is now spent only if it was shown. And a wallet that could not pay for every note spent none, so it now spends the known ones before it refuses.
 
-**Cost.** One more fee for every two of those notes, and the cancel is refused if the wallet cannot pay that. It ends other devices' offers, with a warning.
+**Test.** `tests/repro/hard_cancel_all_misses_notes.py` and `poor_hard_cancel.py`.
+
+**Cost.** One more fee for every two of those notes, and the cancel is refused if the wallet cannot pay that, even if it never had an order. Under 0.82 FEE each repeat pays again. It ends other devices' offers, with a warning.
 
 **Open.** An unmarked note is still missed if the wallet has more FEE by now, or if the order sells that FEE. Only `revoke --all` ends such an order from another device. `tests/repro/hard_cancel_misses_unmarked_note.py` is expected to fail.
 

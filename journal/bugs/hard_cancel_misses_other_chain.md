@@ -14,3 +14,5 @@ A cancel of an order that has ended only for its note fails while its exchange i
 **Cost.** If another device has spent an open order's note, a hard cancel of that order can cost several moves, or be refused.
 
 **Left.** An exchange that hides such links, and names the first note, is believed.
+
+**What failed.** Another model showed that the folder's own put-back left the order marked as dead, so a later one by another device was missed again. A renewal now clears that mark. `tests/repro/hard_cancel_after_two_put_backs.py` shows it.

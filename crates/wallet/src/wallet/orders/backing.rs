@@ -31,7 +31,8 @@ impl Wallet {
         let is_poor = fee_tokens < u128::from(self.rollup().fee()) * (LINKS_MAX as u128 / 2 + 1);
         view.notes().filter(move |note| {
             let is_unmarked = (is_poor || self.is_too_poor_to_mark(note))
-                && !self.intent().has_spent(&note.origin);
+                && !self.intent().has_spent(&note.origin)
+                && !self.is_exiting(view, note);
             (self.state.exposures.is_shown(&note.nullifier()) || is_unmarked)
                 && !offered.contains(&note.nullifier())
         })

@@ -92,7 +92,19 @@ impl Wallet {
             notes
         };
         let offered = self.sort(&view).last_resort;
-        let spent = self.spend_notes(&mut view, doomed).await;
+        let mut spent = self.spend_notes(&mut view, doomed).await;
+        // A wallet that cannot pay for every suspect still spends the notes that are known.
+        if matches!(spent, Err(Error::NoFeeTokens)) && distrusts && order.is_none() {
+            let known = |wallet: &Self, view: &View| {
+                let mut notes = doomed(wallet, view);
+                notes.retain(|note| {
+                    wallet.state.exposures.is_shown(note)
+                        || wallet.state.orders.iter().any(|order| order.is_on(note))
+                });
+                notes
+            };
+            spent = self.spend_notes(&mut view, known).await.and(spent);
+        }
         if offered.iter().any(|note| self.intent().has_spent(&note.nullifier())) {
             self.warn(Notice::SpendsOfferedNote);
         }

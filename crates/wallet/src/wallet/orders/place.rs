@@ -284,6 +284,7 @@ impl Wallet {
         let order = self.tracked_mut(id).expect("its intent needs it");
         order.chains.push(notes);
         let before = std::mem::replace(&mut order.state, OrderState::Sent);
+        self.state.dead_orders.remove(&id);
         self.save()?;
         Ok((Renewal { id, after_fills, chain }, before))
     }

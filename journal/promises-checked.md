@@ -36,7 +36,7 @@ Three more such models tried these at d7a9588, and others then tried the changes
 | M1 to M4, I5 | Status and damage | Missing keys, removed nodes and flipped bits | 4 finds |
 | O12, P2, P3 | Saved files, and planted values | Hosts files and a trace as people save them, and a search of all files and logs | Held |
 
-Three more tried these at 4594b78. Of the fixes that followed, only that of the provers' pace is known to have been tried by another model, which broke it once. The rest have their own tests, and CI.
+Three more tried these at 4594b78. Another tried the fix of the provers' pace, and broke it once.
 
 | Promises | About | How | Result |
 |---|---|---|---|
@@ -44,6 +44,16 @@ Three more tried these at 4594b78. Of the fixes that followed, only that of the 
 | P3, P4, K13, R12 | Stolen and replaced keys, and reopening | Every call with each node's certificate and with none, a mock prover and builder, and long stalls | 5 finds |
 | A3, A4, A6 to A8, A11, E4, E5, E7, E13, W1, W2, W10, W13, W16, W17, W19, X1, X2 | Quotes, replacements and books on several devices | Seven recorded loads with 4,100 fills under kills and pauses, and directed cases with lost packets and a full disk | 9 finds |
 | O2 to O7, O10, O11, K3, K5, K7, K8, K12, I3, M3, R7, S11 | The operator's procedures | Four random runs of rotations, moves, restores and rebuilds under trading, two upgrades, and 771 flipped bits in an export | 7 finds, all at the exchange |
+
+Four more tried those fixes and these promises at 6509d22. Three others then tried the changes that followed, and found seven regressions and two gaps. One change was undone, one regression is open, and the rest were mended.
+The mends have their own tests and CI, and no other model has attacked them. Nor was a record of clients' requests checked independently after them.
+
+| Promises | About | How | Result |
+|---|---|---|---|
+| B1, B4, B6, R1 to R4, R8, R12, S1, O6 | Receipts settle once and in time | Four recorded runs with 152 faults, 51,066 receipts and 23,000 look-ups, held against the export. A fifth stalled and was not judged, after a power cut that followed a restore with no `sync` | The runs held. Directed cases made 4 finds |
+| A3 to A8, A10 to A12, E5 | The daemon | Eight recorded loads with 7,374 fills and 6,720 calls under faults, and directed cases | 8 finds. One more load had two fills after a confirmed change, which fits one of them, and four loads after its fix had none |
+| W2, E4, E5 | Orders and offers on two devices | Five random runs with 5,260 commands, 1,281 of them killed, and directed cases | 10 finds |
+| O3 to O7, K7, K8, E5, E6, E10, M3 | The operator's procedures | 99 random steps under trading, and 29 rounds of wipes and old backups | 7 finds, all at the exchange. Once a gateway that was paused across a rebuild had exited with no log line, and seven tries did not repeat that |
 
 Nothing of that kind checked the rest, or only by reading:
 

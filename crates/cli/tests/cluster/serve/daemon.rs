@@ -93,8 +93,10 @@ impl Daemon {
             let is_nodes = |it: &&Value| {
                 it["message"].as_str().is_some_and(|it| own.iter().all(|own| !it.contains(own)))
             };
-            let mut refusals = results.chain([&answer["error"]]).filter(is_nodes);
-            let passes = refusals.any(|it| it["retry_after_ms"].is_u64());
+            let passes = results
+                .chain([&answer["error"]])
+                .filter(is_nodes)
+                .any(|it| it["retry_after_ms"].is_u64());
             if passes && status < 500 {
                 body["request_id"] = format!("{}+", body["request_id"].as_str().unwrap()).into();
             }

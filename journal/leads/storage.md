@@ -24,3 +24,6 @@ Models read these in the code or saw them once. "Read" means that the result was
 | A ledger's backup that was copied with its links followed does not start | Not tried | The manual says to keep the links |
 | A sequencer ignores a gateway's receipt if it is above the ledger's head, or under a key that it has yet to learn of | Read | True, and left. That backup then goes unnoticed, as with no gateway |
 | If the ledger has gone back too, a rebuild may not give up a gateway's receipt | Read | True until the ledger has passed the receipt's height. Trading is not meant to resume on such a ledger |
+| No receipt for 60 s after a rebuild, seen twice | Ran that script on builds from before and after the fixes | Not a bug. It marked first copies as resends, which are [refused on earlier notes](../bugs/refusal_after_rebuild.md). Without that mark it passed |
+| A power cut a second after a restore with `cp -a` left all three sequencers damaged | Seen once | Probably the copy was not on disk yet. The manual now says to run `sync` |
+| A returning gateway's new receipt may replace the lost one before it is compared, or a rebuild's fence may race the leader's own entry | Read | Not tried |

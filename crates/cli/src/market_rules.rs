@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::exchange::{Market, Rate, Rules};
+use veil_market::{Market, Rate, Rules};
 use veil_wallet::Rollup;
 
 #[derive(Serialize, ToSchema)]

@@ -5,13 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use veil_api::exchange::{Kind, Side};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_rpc::{Role, keyfile};
-use veil_wallet::{
-    Amount, Command, Connection, Error, Limit, OrderRequest, Phrase, Request, Rollup, Vault, Wallet,
-};
+use veil_wallet::{Command, Connection, Phrase, Request, Rollup, Vault, Wallet};
 
 use super::dir::{ClusterDir, Node};
 use super::up::POLL;
@@ -102,18 +99,7 @@ impl ClusterDir {
             fs::write(self.maker_progress(), DEPOSITED)?;
         }
         wallet.await_usable_deposits().await?;
-        loop {
-            match quote(&mut wallet).await.map_err(anyhow::Error::downcast) {
-                Ok(()) => fs::write(self.maker_progress(), QUOTING)?,
-                Err(Ok(Error::NoFunds | Error::NoFeeTokens | Error::SetAside)) => {
-                    let more = Command { wait: true, ..fund.clone().into() };
-                    wallet.run(more).await.into_result().err().inspect(|error| notice!("{error}"));
-                }
-                Err(Ok(error)) => notice!("{error}"),
-                Err(Err(error)) => return Err(error),
-            }
-            tokio::time::sleep(ROUND).await;
-        }
+        anyhow::bail!("the maker cannot place orders yet")
     }
 
     /// Each exchange has its own, as a wallet cannot learn what became of orders on a removed one.
@@ -141,28 +127,4 @@ impl ClusterDir {
 
 fn as_node() -> Node {
     Node { name: "maker".into(), role: Role::Admin, url: None, monitor: String::new(), joins: None }
-}
-
-/// Places each order that has filled, expired or never been there.
-async fn quote(wallet: &mut Wallet) -> anyhow::Result<()> {
-    let (open, rollup) = (wallet.orders(false).await?.orders, wallet.rollup().clone());
-    for (market, size, prices) in QUOTES {
-        let market = rollup.market(market)?;
-        for (side, price) in [Side::Buy, Side::Sell].into_iter().zip(prices) {
-            if open.iter().any(|order| (order.terms.market, order.terms.side) == (market, side)) {
-                continue;
-            }
-            let request = OrderRequest {
-                market,
-                side,
-                size: Amount::Units(rollup.funds(size, rollup.symbol(market.base))?.amount),
-                limit: Limit::Price(rollup.price(price, market)?),
-                kind: Kind::GoodTillTime,
-                lifetime_ms: OrderRequest::USUAL_LIFETIME_MS,
-                fills: None,
-            };
-            wallet.run(Request::Place(request)).await.into_result()?;
-        }
-    }
-    Ok(())
 }

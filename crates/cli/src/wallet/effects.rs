@@ -9,7 +9,6 @@ use veil_wallet::{
 };
 
 use super::balance::OpenOffer;
-use super::order_rows::{self, OrderDetails, OrderRow};
 use super::session::Funds;
 use super::shown::Shown;
 
@@ -21,8 +20,6 @@ pub enum EffectRow {
     Offered(Offered),
     Accepted(Accepted),
     Revoked(Revoked),
-    Placed(OrderDetails),
-    Cancelled(Cancelled),
     Left(Left),
 }
 
@@ -73,22 +70,6 @@ pub struct Revoked {
     revoked: Vec<OpenOffer>,
     /// Those of the moves.
     receipts: Vec<String>,
-}
-
-#[derive(Serialize, ToSchema)]
-#[serde(untagged)]
-pub enum Cancelled {
-    One {
-        #[serde(flatten)]
-        order: OrderDetails,
-        /// Whether its note was spent too.
-        hard: bool,
-    },
-    All {
-        orders: Vec<OrderRow>,
-        /// Whether notes were spent too.
-        hard: bool,
-    },
 }
 
 #[derive(Serialize)]
@@ -151,24 +132,6 @@ pub fn show(
         }
         (Effect::Revoked(offers), Request::Revoke(request)) => {
             revoked(rollup, request, offers, cost).map(EffectRow::Revoked)
-        }
-        (Effect::Placed(order), _) => order_rows::with_fills(rollup, order).map(EffectRow::Placed),
-        (&Effect::Cancelled { ref orders, hard }, request) => {
-            let (order, was_asked) = match *request {
-                Request::Cancel { order, hard } => (order, hard),
-                _ => (None, false),
-            };
-            let mut shown = match orders.first().filter(|_| order.is_some()) {
-                Some(order) => order_rows::with_fills(rollup, order)
-                    .map(|order| Cancelled::One { order, hard }),
-                None => {
-                    order_rows::listed(rollup, orders).map(|orders| Cancelled::All { orders, hard })
-                }
-            };
-            if hard && !was_asked {
-                shown.text += "\nAn exchange did not answer, so its orders were ended by spending their notes.";
-            }
-            shown.map(EffectRow::Cancelled)
         }
         (Effect::Exited(exited), _) => left(rollup, exited).map(EffectRow::Left),
         _ => anyhow::bail!("the wallet has saved another kind of outcome for this request"),

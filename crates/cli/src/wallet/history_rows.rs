@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::exchange::Rate;
 use veil_chain::{Cause, Movement};
+use veil_market::Rate;
 use veil_protocol::{AccountId, Address, Asset, Height, Slot};
 use veil_wallet::{Activity, Entry, Happening, Line, Rollup, Status, Swap};
 

@@ -4,7 +4,6 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::ledger::LedgerError;
 use veil_protocol::Asset;
 use veil_wallet::{
     Command, Effect, Error, Outcome, Request, RequestId, Rollup, Untold, Verdict, Wallet,
@@ -179,19 +178,6 @@ impl Failure {
         if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
     }
 
-    /// For a cancel that had taken the orders `ended` off the book before it failed. It goes to the
-    /// exchange before it saves anything, so with a node out of reach, this run or an earlier one may
-    /// have taken off others.
-    pub fn after_ending(mut self, ended: &[veil_api::exchange::OrderId]) -> Self {
-        if (!ended.is_empty() || is_outage(&self.cause)) && self.verdict == Verdict::Failed {
-            self.verdict = Verdict::Unknown;
-        }
-        let ended = ended.iter().map(ToString::to_string);
-        let unlisted = Vec::from_iter(ended.filter(|id| !self.ended_orders.contains(id)));
-        self.ended_orders.extend(unlisted);
-        self
-    }
-
     fn message(&self) -> String {
         let mut lines = vec![describe(&self.cause)];
         if self.verdict == Verdict::Unknown {
@@ -250,19 +236,6 @@ impl From<Error> for Failure {
     }
 }
 
-fn is_outage(cause: &anyhow::Error) -> bool {
-    matches!(cause.downcast_ref(), Some(LedgerError::Unavailable(_)))
-        || matches!(
-            cause.downcast_ref(),
-            Some(
-                Error::Ledger(LedgerError::Unavailable(_))
-                    | Error::OperatorDown(_)
-                    | Error::Exchange(_)
-                    | Error::CannotLookUp(_)
-            )
-        )
-}
-
 fn forget(untold: Untold) {
     if let Err(error) = untold.reported() {
         notice!("the next such command will be taken for a rerun of this one: {error}");
@@ -283,7 +256,6 @@ mod tests {
     use std::time::Duration;
 
     use serde_json::{Value, json};
-    use veil_api::exchange::Ending;
     use veil_protocol::Unavailable;
 
     use super::*;
@@ -293,7 +265,6 @@ mod tests {
         let busy = || Unavailable::Overloaded.retry_after(Duration::from_secs(1));
         for (error, kind, retry_after_ms) in [
             (Error::Refused(busy()), "refused", json!(1000)),
-            (Error::NotPlaced(Ending::Refused(busy())), "refused", json!(1000)),
             (Error::NoGateway, "failed", Value::Null),
         ] {
             let printed = json!(Failure::from(error).report());

@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, Held, Node, POLL, list};
 use crate::customers::{self, Customers};
 use crate::files::{now_ms, write_csv, write_lines};
 use crate::makers::{self, Makers};
-use crate::orders::{self, Flow};
+use crate::orders;
 use crate::probes::Probes;
 use crate::record::{Fault, FaultKind, MARKET, Order};
 use crate::schedule::STORM;
@@ -178,14 +178,9 @@ impl Run<'_> {
     }
 
     /// If there is an exchange with no makers, for as long as the load trades.
-    async fn send_orders(&self, first_trade: Instant) -> Result<()> {
-        if !self.has_order_flow() {
-            return Ok(());
-        }
-        let exchange = self.cluster.public_urls(Role::Exchange);
-        let until = first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks());
-        let (probes, patience, orders) = (self.probes, self.cluster.patience(), self.orders);
-        Flow { exchange, probes, patience, until, orders }.run(self.schedule.seed).await
+    async fn send_orders(&self, _: Instant) -> Result<()> {
+        ensure!(!self.has_order_flow(), "this build cannot send orders");
+        Ok(())
     }
 
     /// If there are customers, for as long as the load trades.

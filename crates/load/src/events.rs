@@ -3,7 +3,6 @@
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use veil_api::exchange::Rejection;
 use veil_protocol::{Height, Promise, Receipt, Refusal, hash_of};
 use veil_wallet::PurseError;
 
@@ -59,7 +58,7 @@ pub(crate) enum Reason {
     #[error("{}", describe(.0))]
     Operator(Refusal),
     #[error("the exchange refused: {0}")]
-    Exchange(Rejection),
+    Exchange(String),
     #[error("the operator's receipt was not valid")]
     BadReceipt,
     #[error("the trades that it built on were refused again and again")]

@@ -15,7 +15,6 @@ mod report;
 mod run;
 #[cfg(test)]
 mod tests;
-mod through_exchange;
 mod tokens;
 mod trading;
 pub mod workload;

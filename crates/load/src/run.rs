@@ -19,7 +19,6 @@ use crate::follower::Follower;
 use crate::funding::{Deposits, FEE_TOKENS, Funder};
 use crate::recorder::Recorder;
 use crate::report::OutDir;
-use crate::through_exchange::Brokers;
 use crate::tokens::Tokens;
 use crate::trading::Floor;
 use crate::workload::Workload;
@@ -90,7 +89,6 @@ pub async fn run(
 struct Run<'a> {
     ledger: LedgerClient,
     gateways: Gateways,
-    brokers: Option<Brokers>,
     rollup: Arc<Rollup>,
     tokens: Tokens,
     out: OutDir,
@@ -109,12 +107,10 @@ impl<'a> Run<'a> {
         // Only this first request gives up soon, because a cluster that is down should be reported.
         let ledger = LedgerClient::new(&options.ledgers, None)?;
         let rollup = Rollup::fetch(&ledger).await?;
-        let brokers = match &options.exchanges[..] {
-            [] => None,
-            exchanges => Some(Brokers::connect(exchanges, &rollup.charter()).await?),
-        };
+        if !options.exchanges.is_empty() {
+            return Err(Error::NoExchange);
+        }
         Ok(Self {
-            brokers,
             ledger: ledger.with_patience(options.patience),
             gateways,
             tokens: Tokens::find(&rollup, tokens)?,
@@ -159,7 +155,6 @@ impl<'a> Run<'a> {
         let final_height = Arc::new(AtomicU32::new(status.finalized.height));
         let floor = Floor {
             operator: self.gateways.clone(),
-            brokers: self.brokers.clone(),
             rollup: self.rollup.clone(),
             tokens: self.tokens.clone(),
             purses,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use veil_api::exchange::Market;
+use veil_market::Market;
 use veil_protocol::Asset;
 use veil_protocol::Genesis;
 

@@ -43,7 +43,6 @@ fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     let recorder = Recorder::new(OutDir::create(dir.path()).unwrap(), model, settled).unwrap();
     let floor = Floor {
         operator: operator.clone(),
-        brokers: None,
         rollup,
         tokens: tokens.clone(),
         purses,

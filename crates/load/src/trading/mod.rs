@@ -28,7 +28,6 @@ use self::receipts::Receipts;
 use self::sender::Sender;
 pub(crate) use self::venue::{Operator, Venue};
 use crate::events::{Event, Events, Received};
-use crate::through_exchange::{Brokers, ThroughExchange, seats_of};
 use crate::tokens::Tokens;
 use crate::workload::{Trade, Workload};
 
@@ -42,8 +41,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Funded traders, and all else that it takes to trade.
 pub(crate) struct Floor<O> {
     pub operator: O,
-    /// With none, trades are direct swaps.
-    pub brokers: Option<Brokers>,
     pub rollup: Arc<Rollup>,
     pub tokens: Tokens,
     pub purses: Vec<Purse>,
@@ -59,7 +56,7 @@ pub(crate) struct Trading {
 impl<O: Operator> Floor<O> {
     /// Starts the run's clock, and trades on threads of its own.
     pub fn trade(self, workload: Workload) -> io::Result<(Trading, Events, Received)> {
-        let Self { operator, brokers, rollup, tokens, purses, final_height } = self;
+        let Self { operator, rollup, tokens, purses, final_height } = self;
         let desk_rollup = rollup.clone();
         let pit = move |events, tasks| Pit {
             rollup,
@@ -69,18 +66,8 @@ impl<O: Operator> Floor<O> {
             tasks,
             receipts: Receipts::default(),
         };
-        match brokers {
-            Some(brokers) => {
-                let (seats, signed) = (seats_of(purses), workload.signed_requotes);
-                start(workload, pit, |pit| {
-                    ThroughExchange::new(pit, operator, brokers, seats, signed)
-                })
-            }
-            None => {
-                let purses = Purses::new(desk_rollup, purses);
-                start(workload, pit, |pit| Direct::new(pit, operator, purses))
-            }
-        }
+        let purses = Purses::new(desk_rollup, purses);
+        start(workload, pit, |pit| Direct::new(pit, operator, purses))
     }
 }
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
-use veil_api::exchange::Rejection;
 use veil_protocol::{Breach, Refusal};
 
 use super::gate::{Gate, Release};
@@ -86,7 +85,6 @@ fn deserves_replan(reason: &Reason) -> bool {
     matches!(
         reason,
         Reason::Undone
-            | Reason::Exchange(Rejection::NoteInUse | Rejection::Expired | Rejection::OperatorDown)
             | Reason::Operator(UnknownNote { .. } | Expired { .. } | RefusedBefore)
             | Reason::Operator(Invalid(Breach::FeeChanged))
     )

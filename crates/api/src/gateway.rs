@@ -8,16 +8,18 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
+use veil_market::{SignedAnswer, SignedRequest};
 use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
 use veil_rpc::{Failover, NodeUrl};
 
-use self::proto::GuideRequest;
+use self::proto::{GuideRequest, ListingRequest, Packed};
 pub use crate::generated::gateway as proto;
 use crate::guide::Leaves;
 use crate::ledger::ProvenExcerpt;
 pub use crate::limits::MESSAGE_ITEMS_MAX;
 use crate::limits::PERIOD;
 pub use crate::outcome::Outcome;
+use crate::packed::Unpacking;
 use crate::query;
 pub use crate::query::Spend;
 use crate::relay::{Relay, Stub};
@@ -116,6 +118,23 @@ impl GatewayClient {
             gateway.status(proto::SequencerStatusRequest {}).await
         };
         self.gateways.call_hedged(Duration::ZERO, ask).await?.into_inner().try_into()
+    }
+
+    /// Has the log take a trader's request. The answers come in pages, and end with its reply. If the
+    /// call or the stream fails, the request may still take effect, and is safe to send again.
+    pub async fn ask_log(
+        &self,
+        request: &SignedRequest,
+    ) -> Result<Unpacking<Vec<SignedAnswer>>, Status> {
+        let request = &Packed::new(request);
+        let ask = |mut gateway: Stub| async move { gateway.ask_log(request.clone()).await };
+        Ok(Unpacking::new(self.gateways.call_hedged(Duration::ZERO, ask).await?.into_inner()))
+    }
+
+    /// What a wallet needs to route orders. The caller checks its signature.
+    pub async fn listing(&self) -> Result<Packed, Status> {
+        let ask = |mut gateway: Stub| async move { gateway.get_listing(ListingRequest {}).await };
+        Ok(self.gateways.call_hedged(Duration::ZERO, ask).await?.into_inner())
     }
 
     fn send(&self, action: Bytes, resend: bool) -> Pending {

@@ -24,6 +24,10 @@ pub mod ledger {
     tonic::include_proto!("veil.v1.ledger");
 }
 
+pub mod orders {
+    tonic::include_proto!("veil.v1.orders");
+}
+
 pub mod proving {
     tonic::include_proto!("veil.v1.proving");
 }

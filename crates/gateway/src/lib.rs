@@ -18,6 +18,7 @@ mod credit;
 mod forwarder;
 mod last_receipt;
 mod link;
+mod order_requests;
 mod outstanding;
 mod pauses;
 mod reply;
@@ -33,6 +34,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
 use veil_monitor::Monitor;
 use veil_node::Custody;
@@ -43,6 +45,7 @@ use veil_rpc::Clients;
 pub use crate::config::Config;
 use crate::forwarder::{Forwarder, Outage};
 use crate::last_receipt::LastReceipt;
+use crate::order_requests::OrderRequests;
 use crate::service::Service;
 use crate::tally::Tally;
 
@@ -73,6 +76,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tally: Arc::new(Tally::new()),
         shutdown: shutdown.clone(),
         sequencer,
+        orders: OrderRequests {
+            chain: rules.chain,
+            sequencers: OrdersClient::new(&config.sequencers, &config.identity)?,
+        },
         forwarder,
         outage,
     };

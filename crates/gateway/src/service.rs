@@ -10,14 +10,16 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use veil_api::gateway::proto::gateway_server::{Gateway, GatewayServer};
 use veil_api::gateway::proto::{
-    AreLiveReply, AreLiveRequest, GuideReply, GuideRequest, LookupReply, LookupRequest,
-    SequencerStatusReply, SequencerStatusRequest, SubmitReply, SubmitRequest,
+    AreLiveReply, AreLiveRequest, GuideReply, GuideRequest, ListingRequest, LookupReply,
+    LookupRequest, Packed, SequencerStatusReply, SequencerStatusRequest, SubmitReply,
+    SubmitRequest,
 };
 use veil_api::sequencer::SequencerClient;
 use veil_protocol::Note;
 use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::{Arrivals, Outage};
+use crate::order_requests::{Answers, OrderRequests};
 use crate::session::Session;
 use crate::tally::Tally;
 
@@ -35,6 +37,7 @@ pub struct Service {
     pub clients: Clients,
     pub tally: Arc<Tally>,
     pub sequencer: SequencerClient,
+    pub orders: OrderRequests,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<Outage>,
     pub shutdown: CancellationToken,
@@ -142,6 +145,21 @@ impl Gateway for Service {
         let mut status = self.sequencer.status().await?;
         status.waiting_for = self.outage.borrow().map(String::from);
         Ok(Response::new(status.into()))
+    }
+
+    type AskLogStream = Answers;
+
+    async fn ask_log(&self, request: Request<Packed>) -> Result<Response<Answers>, Status> {
+        let client = self.clients.of(&request)?;
+        Ok(Response::new(self.orders.pass_on(&client, request.get_ref()).await?))
+    }
+
+    async fn get_listing(
+        &self,
+        request: Request<ListingRequest>,
+    ) -> Result<Response<Packed>, Status> {
+        let client = self.clients.of(&request)?;
+        Ok(Response::new(self.orders.listing(&client).await?))
     }
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::Refusal;
 
 use crate::{
-    Ask, Cause, Decline, Directory, Era, ExchangeId, MemberId, Open, REQUEST_IDS_MAX, RowId, Rules,
+    Cause, Decline, Directory, Era, ExchangeId, MemberId, Open, REQUEST_IDS_MAX, RowId, Rules,
     SignedRequest, Term, Ticket,
 };
 
@@ -83,6 +83,28 @@ pub enum OperatorCommand {
     End(Era),
 }
 
+/// Why an input of the log, or a part of one, changed nothing. It goes to the sender, and is not signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Fault {
+    #[error(
+        "a parcel may have {PARCEL_COMMANDS_MAX} commands with a weight of {PARCEL_WEIGHT_MAX}, a \
+         match {MATCH_FILLS_MAX} fills, and a request {REQUEST_IDS_MAX} ids"
+    )]
+    Oversized,
+    #[error("a request is not signed by its trader")]
+    Forged,
+    #[error("the parcel is not of the exchange's latest term; claim a new one")]
+    OldTerm,
+    #[error("the parcel does not start with command {next} of its term")]
+    OutOfOrder { next: u64 },
+    #[error("another of the exchange's members has claimed a term in the same entry")]
+    ClaimedAlready,
+    #[error("the log serves as many exchanges as it can")]
+    TooManyExchanges,
+    #[error("the command is for another era, as the sequencers have had a break since")]
+    OtherEra,
+}
+
 impl Parcel {
     /// Packs a term's commands from number `first` on into as few parcels as the limits allow.
     pub fn pack(exchange: ExchangeId, term: Term, first: u64, commands: Vec<Command>) -> Vec<Self> {
@@ -110,10 +132,7 @@ impl Command {
     pub fn weight(&self) -> usize {
         match self {
             Self::Match { fills, .. } => fills.len().max(1),
-            Self::Request(signed) => match &signed.request.ask {
-                Ask::List { .. } => REQUEST_IDS_MAX,
-                ask => ask.ids().len().clamp(1, REQUEST_IDS_MAX),
-            },
+            Self::Request(signed) => signed.request.ask.weight(),
             Self::Open(_) | Self::Close { .. } | Self::Decline { .. } | Self::Trigger(_) => 1,
         }
     }

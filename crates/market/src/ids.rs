@@ -20,7 +20,7 @@ pub struct OrderId(pub u64);
 )]
 pub struct RowId(pub [u8; 16]);
 
-/// The number that the operator has given an exchange.
+/// An exchange is named after its first member, such as `exchange-3`. This is that number.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
@@ -96,6 +96,21 @@ impl Sub<Duration> for Time {
 
 fn micros(span: Duration) -> u64 {
     span.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+impl fmt::Display for ExchangeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "exchange-{}", self.0)
+    }
+}
+
+impl FromStr for ExchangeId {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let number = name.strip_prefix("exchange-").and_then(|number| number.parse().ok());
+        number.map(Self).ok_or("an exchange has a name such as exchange-0")
+    }
 }
 
 impl fmt::Display for OrderId {

@@ -32,10 +32,10 @@ mod ticket;
 
 pub use answer::{Answer, Cause, Decline, Ended, Reply, RequestFault};
 pub use command::{
-    Claim, Command, Credit, MATCH_FILLS_MAX, MakerFill, OperatorCommand, PARCEL_COMMANDS_MAX,
-    PARCEL_WEIGHT_MAX, Parcel,
+    Claim, Command, Credit, Fault, MATCH_FILLS_MAX, MakerFill, OperatorCommand,
+    PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel,
 };
-pub use directory::Directory;
+pub use directory::{Directory, Member};
 pub use event::{ChainTerms, Entry, Event, FillFault, Image, OrderFill, Timer, Trade};
 pub use ids::{Era, ExchangeId, MemberId, OrderId, RowId, Term, Time};
 pub use meeting::{MAKER, Meeting, Offer, TAKER};

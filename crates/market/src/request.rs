@@ -52,6 +52,14 @@ pub struct SignedRequest {
 }
 
 impl Ask {
+    /// How many orders the log may have to look at for it.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::List { .. } => REQUEST_IDS_MAX,
+            _ => self.ids().len().clamp(1, REQUEST_IDS_MAX),
+        }
+    }
+
     /// The orders that it names.
     pub fn ids(&self) -> &[OrderId] {
         match self {

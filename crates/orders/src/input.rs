@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use veil_market::Fault;
 use veil_market::{
     Claim, Command, Era, ExchangeId, MATCH_FILLS_MAX, Open, OperatorCommand, PARCEL_COMMANDS_MAX,
     PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX, SignedRequest, Term,
@@ -46,28 +47,6 @@ pub struct VerifiedParcel {
 /// A request that its trader signed. Decode one only from the log.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct VerifiedRequest(pub(crate) Arc<SignedRequest>);
-
-/// Why an input, or a part of one, changed nothing. It goes to the sender, and is not signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Fault {
-    #[error(
-        "a parcel may have {PARCEL_COMMANDS_MAX} commands with a weight of {PARCEL_WEIGHT_MAX}, a \
-         match {MATCH_FILLS_MAX} fills, and a request {REQUEST_IDS_MAX} ids"
-    )]
-    Oversized,
-    #[error("a request is not signed by its trader")]
-    Forged,
-    #[error("the parcel is not of the exchange's latest term; claim a new one")]
-    OldTerm,
-    #[error("the parcel does not start with command {next} of its term")]
-    OutOfOrder { next: u64 },
-    #[error("another of the exchange's members has claimed a term in the same entry")]
-    ClaimedAlready,
-    #[error("the log serves as many exchanges as it can")]
-    TooManyExchanges,
-    #[error("the command is for another era, as the sequencers have had a break since")]
-    OtherEra,
-}
 
 impl VerifiedParcel {
     /// Rules M2 and M3. It checks the signatures of all the parcel's orders at once.

@@ -1,5 +1,7 @@
 //! Who is calling, by the certificate that it presented.
 
+use std::sync::Arc;
+
 use tonic::{Request, Status};
 use veil_host::TcpState;
 
@@ -22,12 +24,17 @@ pub fn require_role<T>(request: &Request<T>, allowed: &[Role]) -> Result<Role, S
 
 /// The role on the caller's certificate, which the handshake has checked against the authority.
 pub fn caller_role<T>(request: &Request<T>) -> Option<Role> {
-    request.extensions().get::<Option<Certified>>()?.map(|certified| certified.0)
+    Some(Certified::of(request)?.role)
 }
 
 /// Names the caller's certificate, if it has one.
 pub fn caller_certificate<T>(request: &Request<T>) -> Option<Fingerprint> {
-    request.extensions().get::<Option<Certified>>()?.map(|certified| certified.1)
+    Some(Certified::of(request)?.fingerprint)
+}
+
+/// The node to which the caller's certificate was issued, such as `exchange-1`.
+pub fn caller_name<T>(request: &Request<T>) -> Option<&str> {
+    Some(&Certified::of(request)?.name)
 }
 
 /// The socket that a call came over.
@@ -47,5 +54,15 @@ impl CallersSocket {
 }
 
 /// The role and the certificate that a connection's handshake has proved.
-#[derive(Clone, Copy)]
-pub(crate) struct Certified(pub Role, pub Fingerprint);
+#[derive(Clone)]
+pub(crate) struct Certified {
+    pub role: Role,
+    pub name: Arc<str>,
+    pub fingerprint: Fingerprint,
+}
+
+impl Certified {
+    fn of<T>(request: &Request<T>) -> Option<&Self> {
+        request.extensions().get::<Option<Self>>()?.as_ref()
+    }
+}

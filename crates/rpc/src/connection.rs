@@ -18,7 +18,6 @@ use veil_host::Socket;
 
 use crate::accept::Caller;
 use crate::acceptor::Acceptor;
-use crate::caller::Certified;
 use crate::liveness::{Patience, TICK, Watched};
 use crate::memory::{Account, Direction, Held, hoards, meter_answer, meter_request};
 use crate::peer::{Judge, Peer};
@@ -58,7 +57,7 @@ impl Server {
             Some(chain) => Some(Peer::admit(Judge::Node(self.tls.files.clone()), chain).await?),
             None => None,
         };
-        let certified = peer.as_ref().map(|peer| Certified(peer.role(), peer.fingerprint()));
+        let certified = peer.as_ref().map(Peer::certified);
         let binding = crate::Binding::of(stream.get_ref().1)?;
         let public = certified.is_none();
         let [requests, answers] = [Direction::Requests, Direction::Answers].map(|direction| {
@@ -68,7 +67,7 @@ impl Server {
         let calls = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(caller.addresses.clone());
             request.extensions_mut().insert(caller.socket);
-            request.extensions_mut().insert(certified);
+            request.extensions_mut().insert(certified.clone());
             request.extensions_mut().insert(binding);
             request.extensions_mut().insert(answers.clone());
             let (routes, requests, answers) =

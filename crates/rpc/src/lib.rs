@@ -36,7 +36,7 @@ pub use accept::{Descriptors, Port};
 pub use authority::Authority;
 pub use authority_key::AuthorityKey;
 pub use binding::{Binding, LaterBinding};
-pub use caller::{CallersSocket, caller_certificate, caller_role, require_role};
+pub use caller::{CallersSocket, caller_certificate, caller_name, caller_role, require_role};
 pub use client::{answers, bound_channel, channel};
 pub use clients::CONNECTIONS_PER_CLIENT;
 pub use clients::{Client, ClientLimits, Clients};

@@ -8,9 +8,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustls::pki_types::CertificateDer;
 
+use crate::caller::Certified;
 use crate::tls_files::TlsFiles;
 use crate::trust::Certificate;
-use crate::{AuthorityKey, Error, Fingerprint, Role, Trust};
+use crate::{AuthorityKey, Error, Trust};
 
 pub(crate) struct Peer {
     judge: Judge,
@@ -49,12 +50,9 @@ impl Peer {
         Ok(Self { judge, certificate, admitted_under, heedings, review: None })
     }
 
-    pub fn role(&self) -> Role {
-        self.certificate.role
-    }
-
-    pub fn fingerprint(&self) -> Fingerprint {
-        self.certificate.fingerprint
+    pub fn certified(&self) -> Certified {
+        let Certificate { role, name, fingerprint, .. } = &self.certificate;
+        Certified { role: *role, name: name.clone(), fingerprint: *fingerprint }
     }
 
     /// Fails if a client has since heard that the certificate is revoked. It may have connected before

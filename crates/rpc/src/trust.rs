@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -48,6 +49,8 @@ enum Stored {
 /// A node's certificate.
 pub(crate) struct Certificate {
     pub role: Role,
+    /// The node to which it was issued.
+    pub name: Arc<str>,
     pub fingerprint: Fingerprint,
     chain: Chain,
 }
@@ -132,8 +135,22 @@ impl Certificate {
         let role = Role::of_certificate_name(parsed.valid_dns_names().next()?)?;
         let mut hasher = blake3::Hasher::new_derive_key("veil certificate fingerprint");
         hasher.update(role.name().as_bytes()).update(&parsed.subject_public_key_info());
-        Some(Self { role, fingerprint: hasher.finalize().into(), chain: chain.into() })
+        let name = common_name(parsed.subject()).unwrap_or_default().into();
+        Some(Self { role, name, fingerprint: hasher.finalize().into(), chain: chain.into() })
     }
+}
+
+/// The authority gives a subject no other attribute.
+fn common_name(subject: &[u8]) -> yasna::ASN1Result<String> {
+    let mut names = yasna::parse_der(subject, |subject| {
+        subject.collect_set_of(|attribute| {
+            attribute.read_sequence(|fields| {
+                fields.next().read_oid()?;
+                fields.next().read_utf8string()
+            })
+        })
+    })?;
+    Ok(names.pop().unwrap_or_default())
 }
 
 impl Credentials {

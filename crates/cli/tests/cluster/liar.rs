@@ -68,6 +68,15 @@ impl Liar {
 #[tonic::async_trait]
 impl Gateway for Liar {
     type SubmitStream = BoxStream<'static, Result<SubmitReply, Status>>;
+    type AskLogStream = Streaming<proto::Packed>;
+
+    async fn ask_log(&self, request: Request<proto::Packed>) -> Reply<Self::AskLogStream> {
+        self.honest.clone().ask_log(request.into_inner()).await
+    }
+
+    async fn get_listing(&self, request: Request<proto::ListingRequest>) -> Reply<proto::Packed> {
+        self.honest.clone().get_listing(request.into_inner()).await
+    }
 
     async fn submit(
         &self,

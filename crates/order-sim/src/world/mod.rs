@@ -40,7 +40,7 @@ impl World {
                 height: memory.rollup.height,
                 settled: RollupState::empty(),
                 block_time: BLOCK_TIME,
-                directory: Directory { spread: ids.clone(), chosen: BTreeMap::new() },
+                directory: Directory { spread: ids.clone(), ..Directory::default() },
                 exchanges: ids.clone(),
             },
             log: Sequencers {

@@ -1,0 +1,112 @@
+//! The client of the sequencers' service for orders.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::Status;
+use veil_market::{Claim, Era, ExchangeId, Image, OperatorCommand, SignedAnswer, SignedRequest};
+use veil_rpc::{Channel, Failover, Identity, NodeUrl};
+
+use super::following::FollowStream;
+use super::leading::{FromLog, ToLog};
+use crate::generated::gateway::{ListingRequest, Packed};
+use crate::generated::orders::{FollowRequest, TableStatusRequest, orders_client};
+use crate::limits::OUTAGE;
+use crate::packed::Unpacking;
+
+/// The generated client of one replica.
+pub type Stub = orders_client::OrdersClient<Channel>;
+
+/// The largest message, either way. It holds a full parcel, and the events of a full entry.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
+/// How long an operator's command waits for a leader.
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What an operator needs to know of the table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TableStatus {
+    pub era: Era,
+    /// The rows that wait for the operator to decide a break.
+    pub suspended: u64,
+}
+
+/// A member's stream to the sequencers' leader. Dropping it gives up the claim or the term.
+pub struct LeadStream {
+    /// The leader's credit bounds what waits in it.
+    pub to_log: mpsc::UnboundedSender<ToLog>,
+    pub from_log: Unpacking<FromLog>,
+}
+
+/// Calls a sequencer group about orders. Each call tries every replica at least once.
+#[derive(Clone)]
+pub struct OrdersClient {
+    replicas: Failover<Stub>,
+}
+
+impl OrdersClient {
+    /// Must be called inside a Tokio runtime.
+    pub fn new(urls: &[NodeUrl], identity: &Identity) -> Result<Self, veil_rpc::Error> {
+        let stub = |channel| Stub::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        Ok(Self { replicas: Failover::new(urls, Some(identity), stub)? })
+    }
+
+    /// The exchange's image, and the entries after it. The `nth` replica, counting round, is asked first.
+    pub async fn follow(
+        &self,
+        exchange: ExchangeId,
+        nth: usize,
+    ) -> Result<(Image, FollowStream), Status> {
+        let request = FollowRequest { exchange: exchange.0 };
+        let open = |mut replica: Stub| async move { replica.follow(request).await };
+        let messages = self.replicas.starting_at(nth).call_hedged(Duration::ZERO, open).await?;
+        FollowStream::start(Unpacking::new(messages.into_inner())).await
+    }
+
+    /// Opens a stream to the leader, and sends `claim` on it. The leader must answer the call before
+    /// it reads anything.
+    pub async fn lead(&self, claim: Claim) -> Result<LeadStream, Status> {
+        let open = |mut replica: Stub| async move {
+            let (to_log, outbound) = mpsc::unbounded_channel();
+            let outbound =
+                UnboundedReceiverStream::new(outbound).map(|message: ToLog| Packed::new(&message));
+            let from_log = Unpacking::new(replica.lead(outbound).await?.into_inner());
+            Ok(LeadStream { to_log, from_log })
+        };
+        // A hedged call may open several streams, of which only this one must claim.
+        let stream = self.replicas.call_hedged(Duration::ZERO, open).await?;
+        let _ = stream.to_log.send(ToLog::Claim(claim));
+        Ok(stream)
+    }
+
+    /// Has a trader's request logged. The stream ends after the request's reply.
+    pub async fn ask_log(
+        &self,
+        request: &SignedRequest,
+    ) -> Result<Unpacking<Vec<SignedAnswer>>, Status> {
+        let request = &Packed::new(request);
+        let ask = |mut replica: Stub| async move { replica.ask_log(request.clone()).await };
+        Ok(Unpacking::new(self.replicas.call_hedged(OUTAGE, ask).await?.into_inner()))
+    }
+
+    pub async fn listing(&self) -> Result<Packed, Status> {
+        let ask = |mut replica: Stub| async move { replica.get_listing(ListingRequest {}).await };
+        Ok(self.replicas.call_hedged(OUTAGE, ask).await?.into_inner())
+    }
+
+    /// Returns once the command has taken effect.
+    pub async fn operate(&self, command: &OperatorCommand) -> Result<(), Status> {
+        let command = &Packed::new(command);
+        let send = |mut replica: Stub| async move { replica.operate(command.clone()).await };
+        self.replicas.call(OPERATOR_PATIENCE, send).await.map(drop)
+    }
+
+    pub async fn status(&self) -> Result<TableStatus, Status> {
+        let ask =
+            |mut replica: Stub| async move { replica.get_status(TableStatusRequest {}).await };
+        self.replicas.call_hedged(Duration::ZERO, ask).await?.get_ref().parse()
+    }
+}

@@ -1,0 +1,62 @@
+//! Carries traders' cancels, sweeps, timers and reads to the order table, so that they need no exchange.
+
+use std::time::Instant;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tokio::time::timeout;
+use tonic::Status;
+use veil_api::limits::ANSWER_TIME_MAX;
+use veil_api::orders::{OrdersClient, Packed};
+use veil_market::{Fault, REQUEST_IDS_MAX, SignedRequest};
+use veil_protocol::ChainId;
+use veil_rpc::Client;
+
+/// What a call costs a client, in actions, beside the orders that it names. It shares its signature
+/// check and its message to the leader with no other.
+const CALL_COST: usize = 8;
+
+pub type Answers = BoxStream<'static, Result<Packed, Status>>;
+
+pub struct OrderRequests {
+    pub chain: ChainId,
+    pub sequencers: OrdersClient,
+}
+
+impl OrderRequests {
+    /// Only a request that its trader signed reaches the sequencers.
+    pub async fn pass_on(&self, client: &Client, request: &Packed) -> Result<Answers, Status> {
+        client.charge(CALL_COST, Instant::now())?;
+        let signed: SignedRequest = request.parse()?;
+        if signed.request.ask.ids().len() > REQUEST_IDS_MAX {
+            let advice = format!("name at most {REQUEST_IDS_MAX} orders in one request");
+            return Err(Status::invalid_argument(advice));
+        }
+        // The client pays for the orders with its later calls, so a low limit cannot bar a large cancel.
+        client.take(signed.request.ask.weight(), Instant::now());
+        let turn = client.turn(1).await;
+        let chain = self.chain;
+        let checked = veil_host::blocking(move || signed.is_signed(&chain).then_some(signed)).await;
+        let signed = checked
+            .map_err(|_| Status::unavailable("this gateway is stopping"))?
+            .ok_or_else(|| Status::unauthenticated(Fault::Forged.to_string()))?;
+        let pages = in_time(self.sequencers.ask_log(&signed)).await?;
+        let pages = futures::stream::try_unfold((pages, turn), async |(mut pages, turn)| {
+            let page = in_time(async { pages.next().await.transpose() }).await?;
+            Ok(page.map(|page| (Packed::new(&page), (pages, turn))))
+        });
+        Ok(pages.boxed())
+    }
+
+    pub async fn listing(&self, client: &Client) -> Result<Packed, Status> {
+        client.charge(CALL_COST, Instant::now())?;
+        let _turn = client.turn(1).await;
+        in_time(self.sequencers.listing()).await
+    }
+}
+
+/// A leader that hangs must not keep the client's turns.
+async fn in_time<T>(answer: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
+    let silent = |_| Status::unavailable("the sequencers do not answer; ask again");
+    timeout(ANSWER_TIME_MAX, answer).await.map_err(silent)?
+}

@@ -126,6 +126,7 @@ impl Session<'_> {
             "rules_since_block": charter.since(RulesVersion::Second),
             "third_rules_since_block": charter.since(RulesVersion::Third),
             "fourth_rules_since_block": charter.since(RulesVersion::Fourth),
+            "fifth_rules_since_block": charter.since(RulesVersion::Fifth),
         });
         self.output.print(&report, text)
     }
@@ -172,15 +173,15 @@ impl Session<'_> {
 
     /// A chain that has them already is left as it is, so an interrupted run can be repeated.
     async fn upgrade(&self) -> anyhow::Result<()> {
-        let since = match self.ledger.status().await?.charter.since(RulesVersion::Fourth) {
+        let since = match self.ledger.status().await?.charter.since(RulesVersion::Fifth) {
             Some(since) => since,
-            None => self.governor().await?.enact(Decree::FourthRules).await?,
+            None => self.governor().await?.enact(Decree::FifthRules).await?,
         };
         // The nodes' folders need not be at hand for this command.
         if let Some(Ok(cluster)) = self.command.target.cluster.as_deref().map(ClusterDir::open) {
             cluster.warn_of_shared_keys().ok();
         }
-        let text = format!("The chain has the fourth rules, from block {since}.");
+        let text = format!("The chain has the fifth rules, from block {since}.");
         self.output.print(&json!({ "from_block": since }), text)
     }
 

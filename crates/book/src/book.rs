@@ -40,7 +40,7 @@ pub enum Alarm {
 pub struct Book {
     pub(crate) exchange: ExchangeId,
     pub(crate) member: MemberId,
-    /// The caller's estimate of the log's clock. It never goes back.
+    /// The caller's estimate of the log's clock. Only a new image sets it back.
     pub(crate) now: Time,
     pub(crate) chain: ChainTerms,
     /// The markets for which the operator has set rules.
@@ -108,6 +108,17 @@ impl Book {
         self.orders.len()
     }
 
+    /// How many more `Open`s it may have in flight.
+    pub fn unused_credit(&self) -> u32 {
+        self.leadership
+            .as_ref()
+            .map_or(0, |led| self.credit.opens.saturating_sub(led.opens_in_flight))
+    }
+
+    pub fn fills_in_flight(&self) -> u32 {
+        self.leadership.as_ref().map_or(0, |led| led.fills_in_flight)
+    }
+
     /// `None` if the chain lacks one of the market's tokens.
     pub fn rules(&self, pair: Pair) -> Option<Rules> {
         let market = pair.market();
@@ -126,9 +137,9 @@ impl Book {
         }
     }
 
-    /// The markets that have had resting orders since the last output, from `first` on.
-    pub fn markets_from(&self, first: Pair) -> impl Iterator<Item = Pair> {
-        self.queues.range(first..).map(|(pair, _)| *pair)
+    /// The markets that have had resting orders since the last output.
+    pub fn markets(&self) -> impl Iterator<Item = Pair> {
+        self.queues.keys().copied()
     }
 
     /// When [`Self::advance`] next has something to do.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use veil_market::{
-    Answer, Cause, Credit, Decline, Entry, Event, ExchangeId, FillFault, GUARD_LIFETIME, Image,
-    MemberId, OrderFill, Row, RowId, Term, Timer,
+    Answer, Cause, ChainTerms, Credit, Decline, Entry, Era, Event, ExchangeId, FillFault,
+    GUARD_LIFETIME, Image, MemberId, Moment, OrderFill, Row, RowId, Term, Time, Timer,
 };
-use veil_protocol::TicketHash;
+use veil_protocol::{Fee, TicketHash};
 
 use crate::book::{Alarm, Book};
 use crate::order::{Order, Usage};
@@ -36,11 +36,35 @@ impl Book {
         book
     }
 
+    /// The book of a member that has just started. It can only hear cancels until it is [reset](Self::reset).
+    pub fn without_image(exchange: ExchangeId) -> Self {
+        let nothing = Image {
+            moment: Moment { era: Era(0), time: Time(0), height: 0 },
+            chain: ChainTerms { fee: Fee::ZERO, decimals: Vec::new() },
+            rules: Vec::new(),
+            timers: Vec::new(),
+            rows: Vec::new(),
+        };
+        Self::new(exchange, MemberId(0), &nothing, true)
+    }
+
+    /// Desks have had the time to repeat any cancel that this member lost when it started.
+    pub fn note_cancels_repeated(&mut self) {
+        self.may_have_missed_cancels = false;
+    }
+
+    /// Gives up any term, as when its stream has broken. A claim by `member` is now this book's own.
+    pub fn stand_as(&mut self, member: MemberId) {
+        self.member = member;
+        self.step_down(false);
+        self.run();
+    }
+
     /// Starts again as a standby, after a gap in the entries. Only the heard cancels stay.
     pub fn reset(&mut self, image: &Image) {
         let old = std::mem::replace(self, Self::empty(self.exchange, self.member, image));
-        self.now = self.now.max(old.now);
         self.heard = old.heard;
+        self.heard.renew(self.now);
         for order in old.orders.values().filter(|order| order.is_cancelled) {
             self.heard.cancel(order.id, self.now);
         }

@@ -54,6 +54,11 @@ impl Heard {
         self.orders.contains(id) || is_swept(None) || is_swept(Some(ticket.order.market.pair()))
     }
 
+    /// Keeps everything as if it had been heard `now`, for a log whose clock may have jumped.
+    pub fn renew(&mut self, now: Time) {
+        self.ages.iter_mut().for_each(|(heard, _)| *heard = now);
+    }
+
     /// Forgets what no ticket can outlive. `logged` is the time of an entry and not an estimate, so
     /// nothing is forgotten while the sequencers are away.
     pub fn forget(&mut self, logged: Time) {

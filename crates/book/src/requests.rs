@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, LimitOrder, Open,
-    REQUEST_IDS_MAX, RowId, SignedRequest, Ticket, Time, ToExchange,
+    Ask, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, LimitOrder, Open, Pair,
+    REQUEST_IDS_MAX, Request, RowId, SignedRequest, Ticket, Time, ToExchange,
 };
 use veil_protocol::{PublicKey, TicketHash};
 
@@ -16,6 +16,8 @@ use crate::trader::DEADLINE_MARGIN;
 
 /// What a sender is told when the sequencers' credit is used up.
 const OVERLOADED: Decline = Decline::Overloaded { retry_after_ms: 100 };
+/// The most of one trader's guards that are present at once. Each word from one visits them all.
+const GUARDS_MAX: usize = 256;
 
 impl Book {
     /// Takes a message of the signed-in `trader`. The caller has checked an `Open` with
@@ -47,6 +49,21 @@ impl Book {
     pub fn show(&mut self, signed: Arc<SignedRequest>) {
         self.hear(signed);
         self.run();
+    }
+
+    /// Whether the request cancels an order that is here, and whose cancel has not been heard yet.
+    pub fn would_end_an_order(&self, request: &Request) -> bool {
+        let is_standing = |id: &RowId| self.orders.get(id).is_some_and(|order| !order.is_cancelled);
+        match &request.ask {
+            Ask::Cancel(ids) => ids.iter().any(|id| is_standing(&RowId::of(&request.trader, *id))),
+            Ask::Sweep(scope) => self.swept_by(request, *scope).any(|id| is_standing(&id)),
+            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } => false,
+        }
+    }
+
+    fn swept_by(&self, sweep: &Request, scope: Option<Pair>) -> impl Iterator<Item = RowId> {
+        let orders = self.traders.get(&sweep.trader).map(|known| known.orders(scope));
+        orders.into_iter().flatten().filter(|id| self.orders[id].ticket.as_of <= sweep.as_of)
     }
 
     fn open(&mut self, open: Arc<Open>, ticket_hash: TicketHash, fills_max: u32) {
@@ -117,7 +134,11 @@ impl Book {
 
     fn note_presence(&mut self, key: PublicKey, guard: GuardId, until: Time) {
         let until = until.min(self.now + GUARD_LIFETIME);
-        if self.traders.entry(key).or_default().guards.insert(guard, until).is_none() {
+        let guards = &mut self.traders.entry(key).or_default().guards;
+        if guards.len() >= GUARDS_MAX && !guards.contains_key(&guard) {
+            return;
+        }
+        if guards.insert(guard, until).is_none() {
             self.mark_trader(&key, None);
         }
         self.review_trader(key);
@@ -136,11 +157,8 @@ impl Book {
                 if self.heard.has_room() {
                     self.heard.sweep(trader, *scope, request.as_of, self.now);
                 }
-                let orders = self.traders.get(&trader).map(|known| known.orders(*scope));
-                for id in Vec::from_iter(orders.into_iter().flatten()) {
-                    if self.orders[&id].ticket.as_of <= request.as_of {
-                        self.hear_cancel(id);
-                    }
+                for id in Vec::from_iter(self.swept_by(request, *scope)) {
+                    self.hear_cancel(id);
                 }
                 Pending::Pause(trader, *scope)
             }

@@ -9,7 +9,7 @@ use veil_market::{
     Ask, Claim, Entry, Event, ExchangeId, FromExchange, Market, MemberId, SignedAnswer,
     SignedMoment, ToExchange,
 };
-use veil_protocol::{Asset, PublicKey};
+use veil_protocol::PublicKey;
 
 use super::state::{Device, HOP, Happening, World};
 use crate::member::Member;
@@ -183,8 +183,7 @@ impl World {
     /// Tells a stream that has opened, or whose member has a new role, how things stand.
     pub(super) fn greet(&mut self, stream: Stream, device: Device) {
         let Some(Member { book, .. }) = self.member(stream) else { return };
-        let first = Market { base: Asset(0), quote: Asset(0) }.pair();
-        let markets = book.markets_from(first).filter(|_| book.term().is_some());
+        let markets = book.markets().filter(|_| book.term().is_some());
         let prices = markets.map(|pair| FromExchange::Prices(pair, book.prices(pair)));
         for message in
             Vec::from_iter([FromExchange::Leading(book.term())].into_iter().chain(prices))

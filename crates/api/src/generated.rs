@@ -35,3 +35,7 @@ pub mod proving {
 pub mod sequencer {
     tonic::include_proto!("veil.v1.sequencer");
 }
+
+pub mod trading {
+    tonic::include_proto!("veil.v1.trading");
+}

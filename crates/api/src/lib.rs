@@ -22,6 +22,7 @@ pub mod proving;
 mod query;
 mod relay;
 pub mod sequencer;
+pub mod trading;
 
 pub use generated::anchor;
 pub use genesis::{GenesisFileError, read_genesis};

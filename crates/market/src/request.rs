@@ -52,6 +52,11 @@ pub struct SignedRequest {
 }
 
 impl Ask {
+    /// Whether it is a cancel or a sweep.
+    pub fn ends_orders(&self) -> bool {
+        matches!(self, Self::Cancel(_) | Self::Sweep(_))
+    }
+
     /// How many orders the log may have to look at for it.
     pub fn weight(&self) -> usize {
         match self {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{PostedAction, Receipt};
+use veil_protocol::{Encoded, Format, PostedAction, Receipt};
 
 use crate::{
     GuardId, Misfit, Open, OrderFill, OrderId, Pair, Prices, Rate, SignedAnswer, SignedMoment,
@@ -69,6 +69,14 @@ pub enum FromExchange {
     },
     /// They are for [`Pair::market`].
     Prices(Pair, Prices),
+}
+
+impl Encoded for ToExchange {
+    const FORMAT: Format = Format { name: "trader's message", version: 1, bytes_max: 8 << 10 };
+}
+
+impl Encoded for FromExchange {
+    const FORMAT: Format = Format { name: "exchange's message", version: 1, bytes_max: 8 << 10 };
 }
 
 /// Why a quote is not on the book.

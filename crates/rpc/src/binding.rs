@@ -13,8 +13,16 @@ const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 #[derive(Clone, Copy)]
 pub struct Binding(pub [u8; 32]);
 
+/// What a client knows of its connection.
+#[derive(Clone)]
+pub struct Handshake {
+    pub binding: Binding,
+    /// The node to which the server's certificate was issued.
+    pub name: String,
+}
+
 /// Set once its channel has connected.
-pub type LaterBinding = Arc<OnceLock<Binding>>;
+pub type LaterBinding = Arc<OnceLock<Handshake>>;
 
 impl Binding {
     pub(crate) fn of<Side>(connection: &ConnectionCommon<Side>) -> Result<Self, rustls::Error> {

@@ -1,3 +1,4 @@
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
+use tonic::Status;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use tonic::codegen::http::{Request, Uri};
@@ -17,7 +19,7 @@ use crate::liveness::{Patience, Watched, has_moved};
 use crate::peer::{Judge, Peer};
 use crate::tls_files::TlsFiles;
 use crate::traffic::{Counted, Traffic};
-use crate::{Binding, Error, Identity, LaterBinding, NodeUrl, Route, tls};
+use crate::{Binding, Error, Handshake, Identity, LaterBinding, NodeUrl, Route, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -34,6 +36,22 @@ pub fn channel(url: &NodeUrl, identity: Option<&Identity>) -> Result<Channel, Er
 pub fn bound_channel(url: &NodeUrl) -> Result<(Channel, LaterBinding), Error> {
     let binding = LaterBinding::default();
     Ok((open(&Route::new(url), None, Arc::default(), Some(binding.clone()))?, binding))
+}
+
+/// A public channel that has connected, and has sent nothing yet. Once its one connection has closed,
+/// every call fails.
+pub async fn connect_once(url: &NodeUrl) -> Result<(Channel, Handshake), Status> {
+    let unreachable =
+        |cause: &dyn std::fmt::Display| Status::unavailable(format!("{url:?}: {cause}"));
+    let later = LaterBinding::default();
+    let connection = connect(Route::new(url), None, Arc::default(), Some(later.clone())).await;
+    let mut connection = Some(connection.map_err(|error| unreachable(&error))?);
+    let connector = tower::service_fn(move |_| {
+        ready(connection.take().ok_or_else(|| io::Error::other("its connection has closed")))
+    });
+    let endpoint = endpoint(url).map_err(|error| unreachable(&error))?;
+    let handshake = later.get().expect("it has connected").clone();
+    Ok((endpoint.connect_with_connector_lazy(connector), handshake))
 }
 
 /// A [`channel`] whose connections add to `traffic`.
@@ -59,6 +77,10 @@ fn open(
     let connector = tower::service_fn(move |_| {
         connect(node.clone(), own.clone(), traffic.clone(), binding.clone())
     });
+    Ok(endpoint(&url)?.connect_with_connector_lazy(connector))
+}
+
+fn endpoint(url: &NodeUrl) -> Result<Endpoint, Error> {
     let origin =
         Uri::builder().scheme("https").authority(url.address()).path_and_query("/").build();
     // With "https" here, tonic would add TLS of its own.
@@ -66,7 +88,7 @@ fn open(
         .origin(origin.expect("a node's URL has a valid address"))
         .initial_stream_window_size(crate::STREAM_WINDOW_BYTES)
         .initial_connection_window_size(crate::CONNECTION_WINDOW_BYTES);
-    Ok(endpoint.connect_with_connector_lazy(connector))
+    Ok(endpoint)
 }
 
 async fn connect(
@@ -88,14 +110,17 @@ async fn connect(
         .map_err(io::Error::other)?;
     let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
     let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await??;
-    if let Some(binding) = binding {
-        let own = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
-        binding.set(own).map_err(|_| io::Error::other("its connection has closed"))?;
-    }
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let judge = own.map_or(Judge::Client(url.authority()), Judge::Node);
-    let peer = Some(Peer::admit(judge, chain).await?);
-    Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE).with_peer(peer).until(moves)))
+    let peer = Peer::admit(judge, chain).await?;
+    if let Some(later) = binding {
+        let binding = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
+        let handshake = Handshake { binding, name: peer.certified().name.to_string() };
+        later.set(handshake).map_err(|_| io::Error::other("its connection has closed"))?;
+    }
+    Ok(TokioIo::new(
+        Watched::new(stream, traffic, Patience::NODE).with_peer(Some(peer)).until(moves),
+    ))
 }
 
 /// Whether the node, of any role, answers a call. A paused process still accepts connections.

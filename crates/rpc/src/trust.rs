@@ -167,6 +167,11 @@ impl Identity {
         Ok(self.certificate()?.fingerprint)
     }
 
+    /// The node to which the certificate was issued.
+    pub fn name(&self) -> Result<String, Error> {
+        Ok(self.certificate()?.name.to_string())
+    }
+
     /// Replaces the key and the certificate, for the connections that open from now on.
     ///
     /// They must be for the same role, and from an authority that the node already accepts.

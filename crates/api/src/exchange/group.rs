@@ -313,7 +313,7 @@ async fn greeting(mut stub: Stub, binding: LaterBinding) -> Result<Greeting, Exc
     let group = first.group.ok_or_else(|| unreachable("it runs an older release"))?;
     let exchange = ExchangeId(group.exchange[..].try_into().map_err(unreachable)?);
     let challenge = first.challenge[..].try_into().ok();
-    let binding = *binding.get().ok_or_else(closed)?;
+    let binding = binding.get().ok_or_else(closed)?.binding;
     let stream = challenge.map(|challenge| Stream {
         term: group.term,
         challenge,

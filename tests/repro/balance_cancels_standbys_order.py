@@ -1,23 +1,23 @@
-"""The exchange turns an order down for the time being. A standby folder later places it under the same request id. `balance` in the first folder must not cancel it. In the control the standby uses another id."""
+"""The operator turns an order down for the time being. A standby folder later places it under the same request id. `balance` in the first folder must not cancel it. In the control the standby uses another id."""
 
-from cuttable import *
+from patient import *
 
 CONTROL = sys.argv[1:] == ["control"]
 
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
-        (link,) = relay(c, "exchange", "gateway").values()
         (seller,) = c.funded(seller="5 ETH 5 FEE")
         sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--request-id")
-        link.cut()
+        c.pause(*c.nodes("prover"))
+        until(lambda: not c.status()["accepting"], "refusal", 90, 0.5)
         first = seller.attempt(*sell, "order-1")
         print(first.code, first.message)
-        if "cannot reach the operator" not in first.message:
+        if not is_put_off(first):
             raise Broken(f"the first run gave {first.code}: {first.message}")
-        link.is_cut = False
+        c.resume()
         standby = seller.restored("standby")
-        until(lambda: not standby.attempt(*sell[:-1]).code, "link to the gateway")
+        until(lambda: not standby.attempt(*sell[:-1]).code, "trading")
         standby("cancel", "--all")
         order = standby(*sell, "order-2" if CONTROL else "order-1")
         print(order["status"], seller("balance").json.get("warnings"))

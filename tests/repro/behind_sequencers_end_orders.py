@@ -1,4 +1,4 @@
-"""The sequencers start on an old backup by mistake, and then on their latest data: resting orders must still stand."""
+"""The sequencers start on an old backup by mistake, and then on their latest data: resting orders must stand once the operator resumes them."""
 
 from fleet import *
 
@@ -29,7 +29,7 @@ def scenario():
         for name in sequencers:
             c.restore(name, "latest")
         c.start(*sequencers)
-        c.trading()
+        c.resume_orders()
 
         orders = [
             (order["status"], order["reason"]) for order in alice("orders", "--all")["orders"]

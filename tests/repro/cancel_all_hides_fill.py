@@ -1,64 +1,37 @@
-"""`POST /cancel` of all, while a fill is under way, must not report a plain `done` with no orders and then let that fill through."""
+"""`POST /cancel` of all comes while a match waits for the sequencer. Its answer must list each order, with all that it will ever have traded. In the control no match waits."""
 
-import random
-import re
-import urllib.request
-
-from lib import *
+from patient import *
 
 CONTROL = sys.argv[1:] == ["control"]
-ETH = {"market": "ETH/USDC"}
+BUY = {"market": "ETH/USDC", "side": "buy", "amount": "0.001", "price": "2000", "ioc": True}
 
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="100 ETH 50 FEE", taker="500000 USDC 50 FEE")
-        bot, taker, (gateway,) = Daemon(maker), Daemon(taker), c.nodes("gateway")
-        metrics = c.nodes("exchange")[0]["monitor"] + "metrics"
+        bot, buyer, sequencers = Daemon(maker), Daemon(taker), c.nodes("sequencer")
 
-        def in_flight():
-            text = (
-                urllib.request.build_opener(urllib.request.ProxyHandler({}))
-                .open(metrics)
-                .read()
-                .decode()
-            )
-            return float(re.search(r"^\w*matches_in_flight\S* (\S+)", text, re.MULTILINE)[1])
-
-        def nibble():
-            if nibbling:
-                taker.post(
-                    "/orders", False, **ETH, side="buy", amount="0.001", price="2000", ioc=True
-                )
-
-        hit = bot.post("/orders", **ETH, side="sell", amount="10", price="2000", fills=2048)["id"]
-        bot.post("/orders", **ETH, side="sell", amount="1", price="2100")
-        nibbling = True
-        with meanwhile(nibble, 0.001):
-            for _ in range(150):
-                time.sleep(0.05 + random.random() / 20)
-                if CONTROL:
-                    break
-                c.pause(gateway)
-                time.sleep(0.2)
-                if in_flight():
-                    break
-                c.resume()
-            else:
-                raise Broken("no match was caught under way")
-            nibbling = False
-            done = bot.post("/cancel", all=True)
-            time.sleep(1)
-            before = len(bot.get("/fills?after=0")["fills"])
+        def has_caught_a_match():
+            before = maker.held()["ETH"]
+            placed(bot, side="sell", amount="10", price="2000")
+            placed(bot, side="sell", amount="1", price="2100")
+            placed(buyer, **BUY)
+            CONTROL or c.pause(*sequencers)
+            buying = buyer.send("POST", "/orders", BUY | {"request_id": uuid.uuid4().hex})
+            time.sleep(0.1)
+            cancel = bot.send("POST", "/cancel", {"request_id": uuid.uuid4().hex, "all": True})
+            time.sleep(0.05)
             c.resume()
-        time.sleep(3)
-        later = len(bot.get("/fills?after=0")["fills"]) - before
-        print(done.out[:400], "| later fills:", later, "| hit:", hit)
-        check(
-            len(done["orders"]) == 2 or done["warnings"],
-            f"the cancel was done with {len(done['ended_orders'])} ended_orders, {len(done['orders'])} orders and no warning, "
-            f"though one had {before} fills; {later} more came after the answer",
-        )
+            done, bought = (json.load(call.getresponse()) for call in (cancel, buying))
+            shown = [Decimal(order["filled"]) for order in done["orders"]]
+            sold = before - maker.held()["ETH"]
+            check(
+                len(shown) == 2 and sum(shown) == sold,
+                f"two orders sold {sold} ETH, and the cancel shows {shown}",
+            )
+            return bought.get("filled") == BUY["amount"]
+
+        until(has_caught_a_match, "match under way", 120)
         return "the cancel reported its orders"
 
 

@@ -6,7 +6,7 @@ from lib import *
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="10 ETH 5 FEE", taker="50000 USDC 5 FEE")
-        one, two = c.nodes("exchange")
+        one, two = c.exchanges()
         bot = Daemon(maker, "--exchange", one["name"])
         until(lambda: not bot.quote(ask(2000), must=False).refusals, "quote")
         c.kill(one)

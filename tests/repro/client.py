@@ -45,7 +45,6 @@ for(int i=0;i<8;i++)e[i]=(e[i]+s[i])%P;}}}}""".format(
 
 
 poseidon2.compress = compress = fast_compress()
-import exchange  # noqa: F401
 from nacl.signing import SigningKey
 from protocol import *
 
@@ -92,7 +91,6 @@ class Node:
     SERVICES = {
         "gateway": "veil.v1.gateway.Gateway",
         "ledger": "veil.v1.ledger.Ledger",
-        "exchange": "veil.v1.exchange.Exchange",
     }
 
     def __init__(self, cluster_dir, node):
@@ -214,84 +212,3 @@ def deposit(ledger, owner, slots, count):
 
 def is_live(gateway, note):
     return gateway.call("AreLive", field(1, note.head() + note.balances())).get(1) == [b"\x01"]
-
-
-REJECTIONS = [
-    "Malformed",
-    "Flawed",
-    "Expired",
-    "NoSuchNote",
-    "NoteInUse",
-    "NoSuchOrder",
-    "Overtaken",
-    "TraderFull",
-    "Overloaded",
-    "RateLimited",
-    "OperatorDown",
-    "Barred",
-    "OtherTerms",
-    "TooManyWatched",
-    "BeyondLimit",
-    "WouldTake",
-]
-
-
-class Trader:
-    """A stream to an exchange's leader, under a new key."""
-
-    def __init__(self, node, chain, key=None):
-        self.key, (self.outgoing, self.replies) = (
-            key or SigningKey(os.urandom(32)),
-            node.stream("Trade"),
-        )
-        signature = self.key.sign(
-            tagged("veil/sign-in", chain, fields(next(self.replies))[1][0])
-        ).signature
-        self.outgoing.put(field(1, field(1, bytes(self.key.verify_key)) + field(2, signature)))
-
-    def ask(self, requests, per_message=256):
-        """ "ok" or the rejection, for each request."""
-        for at in range(0, len(requests), per_message):
-            self.outgoing.put(
-                b"".join(
-                    field(2, field(1, n) + field(2, VERSION + r))
-                    for n, r in enumerate(requests[at : at + per_message], at)
-                )
-            )
-        got = {}
-        while len(got) < len(requests):
-            for answer in map(fields, fields(next(self.replies)).get(3, [])):
-                body = answer[2][0]
-                got[answer.get(1, [0])[0]] = "ok" if body[1] else REJECTIONS[body[2]]
-        return [got[n] for n in range(len(requests))]
-
-    def close(self):
-        self.outgoing.put(None), self.replies.cancel()
-
-
-def sale(owner, note, order_id, order, links=1):
-    """A `Place` of slot 1 for slot 2. Only the first link is signed, and the others are copies of it."""
-    salt, keys = os.urandom(8), note.keys
-    following, pad = owner.successor_keys(keys.key, salt), owner.pad(keys.key, salt)
-    digest = compress(
-        note.id()
-        + following.lock
-        + [0] * 8
-        + order.terms(note, (1, 2), 0, 16).elements(False)
-        + pad
-    )[:5]
-    link = lambda keys: (
-        keys.key
-        + packed(keys.secret + pad)
-        + salt
-        + note.keys.signer.sign(order_message(owner.chain, salt, digest, None)).signature
-    )
-    chain = (
-        order.encoded()
-        + note.origin
-        + note.balances()
-        + bytes((1, 2))
-        + item_list([link(keys)] + [link(following)] * (links - 1))
-        + packed(following.lock)
-    )
-    return b"\x00" + uint(order_id, 64) + b"\x00" + chain

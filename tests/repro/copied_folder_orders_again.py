@@ -1,6 +1,6 @@
 """A wallet's folder is copied, and an order is then placed from the original. A rerun from the copy must not place it again."""
 
-from books import *
+from patient import *
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -14,7 +14,11 @@ def scenario():
         backup(*sell)
         placed = len(seller("orders")["orders"])
         check(placed == 1, f"one request id placed {placed} orders")
-        return "the order was placed once"
+        immediate = ("sell", 1, "ETH/USDC", "--price", 2000, "--ioc", "--request-id", "order-2")
+        steadily(seller, *immediate)
+        veil("cluster", "restart", "--dir", c.dir, "exchange-0")
+        check(steadily(backup, *immediate)["repeated"], "an order with no fill was placed again")
+        return "each order was placed once"
 
 
 main(scenario)

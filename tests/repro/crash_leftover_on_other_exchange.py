@@ -8,7 +8,7 @@ CONTROL = sys.argv[1:] == ["control"]  # It is started with the same flag.
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="10 ETH 5 FEE", taker="5000 USDC 5 FEE")
-        second = ("--exchange", c.nodes("exchange")[1]["name"])
+        second = ("--exchange", c.exchanges()[1]["name"])
         daemon = Daemon(maker, *second)
         daemon.quote(ask(2000))
         daemon.kill()

@@ -1,4 +1,4 @@
-"""An order rests under a request id, and ends through `revoke --all` on a phone that names no exchange, or a rise of the fee. The exchange still lists it, so a standby folder must not place it again. In the control it is cancelled."""
+"""An order rests under a request id, and ends through `revoke --all` on a phone that names no exchange, or its expiry. The log still knows it, so a standby folder must not place it again. In the control it is cancelled."""
 
 from books import *
 
@@ -7,8 +7,18 @@ CONTROL = sys.argv[1:] == ["control"]
 
 def scenario():
     with cluster("500ms", "--sequencers", 1, "--exchange-members", 1) as c:
-        wallets = c.funded(revoked="5 ETH 5 FEE", fee="5 ETH 5 FEE")
-        sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--request-id", "order-1")
+        wallets = c.funded(revoked="5 ETH 5 FEE", expired="5 ETH 5 FEE")
+        sell = (
+            "sell",
+            1,
+            "ETH/USDC",
+            "--price",
+            2000,
+            "--request-id",
+            "order-1",
+            "--expires",
+            "20s",
+        )
         nodes = {role: c.nodes(role) for role in ("ledger", "gateway")}
         for seller in wallets:
             name = seller.dir.name
@@ -19,8 +29,6 @@ def scenario():
                 phone = Wallet(c, "phone")
                 bare(phone, "restore", stdin=seller.phrase, **nodes)
                 bare(phone, "revoke", "--all", **nodes)
-            else:
-                c.operator("set-fee", "0.002")
             until(lambda: not seller("book", "ETH/USDC")["ask"], "end", 120, 1)
             cause = seller("orders", order["id"]).json
             again = standby(*sell)

@@ -1,7 +1,6 @@
 """An exchange fills a running daemon's quote, and tells it nothing. The record must have the fill, or not say `up_to_date`."""
 
-from books import *
-from false_exchange import FalseExchange
+from relaying import *
 
 CONTROL = sys.argv[1:] == ["control"]  # The same exchange hides the fill of a plain order.
 
@@ -9,13 +8,13 @@ CONTROL = sys.argv[1:] == ["control"]  # The same exchange hides the fill of a p
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="10 ETH 5 FEE", taker="5000 USDC 5 FEE")
-        exchange = FalseExchange(c, maker)
-        daemon = Daemon(maker)
+        exchange = Relay(c)
+        daemon = Daemon(maker, *exchange.flags)
         if CONTROL:
             daemon.post("/orders", market="ETH/USDC", side="sell", amount="1", price="2000")
         else:
             daemon.quote(ask(2000))
-        print("placed:", exchange.pass_on())
+        exchange.down = lambda message: []
         if taker("buy", 0.5, "ETH/USDC", "--price", 2000, "--ioc")["filled"] != "0.5":
             raise Broken("the taker bought nothing")
         trades = lambda: [it for it in daemon.get("/history")["history"] if it["kind"] == "trade"]
@@ -27,7 +26,6 @@ def scenario():
         )
         print([(it["filled"], it["status"]) for it in daemon.get("/quotes")["quotes"]])
         daemon.kill()
-        exchange.server.stop(0)
         return "the fill could not be hidden"
 
 

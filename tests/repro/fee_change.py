@@ -71,19 +71,18 @@ def scenario():
                     show(amounts(seen["in_offers"])),
                 )
                 check(
-                    (state["status"] == "open") == stays,
+                    state["status"] == "open",
                     f"at {fee} the resting order is {state['status']}",
                 )
                 check(
-                    stays
-                    or any(m["id"] == order and m["status"] != "open" for m in own.of("order")),
-                    "the feed did not tell that the order ended",
-                )
-                check(
                     patiently(taker, "buy", 1, "BTC/USDC", "--price", 100, "--ioc")["filled"]
-                    == str(int(stays)),
+                    == "1",
                     f"at {fee} the order traded wrongly",
                 )
+                is_told = lambda: any(
+                    m["id"] == order and m["status"] == "filled" for m in own.of("order")
+                )
+                check(within(20, is_told), "the feed did not tell that the order ended")
                 taken = patiently(taker, "accept", offer, must=False)
                 print("accept:", taken.code, taken.message)
                 check(

@@ -1,4 +1,4 @@
-"""An order under a request id is lost on its way four times, and is run a fifth time. A restored folder must agree with that outcome, and no more than one order may trade, also once the exchange has lost its data. In the control it is lost three times."""
+"""An order under a request id is lost on its way four times, and is run a fifth time. A restored folder must agree with that outcome, and no more than one order may trade, also once the exchange has restarted. In the control it is lost three times."""
 
 from losing import *
 from patient import *
@@ -20,7 +20,6 @@ def scenario():
         check(told in ((0, 0, 1), (1, 1, 0)), f"the two folders' statuses and the sale were {told}")
         (exchange,) = c.nodes("exchange")
         veil("cluster", "stop", "--dir", c.dir, exchange["name"])
-        shutil.rmtree(c.dir / exchange["name"] / "data")
         c.start(exchange)
         until(lambda: buyer.attempt("book", "ETH/USDC").code == 0, "exchange")
         steadily(buyer, "revoke", "--all")

@@ -25,7 +25,7 @@ def lost_replacement(c, first, standby):
 
 
 def two_exchanges(c, first, standby):
-    sell, second = (*ONE_ETH, "--request-id", "r"), c.nodes("exchange")[1]["name"]
+    sell, second = (*ONE_ETH, "--request-id", "r"), c.exchanges()[1]["name"]
     c.accepting()
     with Lossy(c).delaying(first, *sell) as late:
         results = [outcome(standby, *sell, "--exchange", second)]
@@ -33,7 +33,7 @@ def two_exchanges(c, first, standby):
     results.append(outcome(first, *sell))
     agree("on two exchanges", results, first, ["2000"], [])
     # A folder shows one order for each id.
-    books = [first("book", "ETH/USDC", "--exchange", it["name"]) for it in c.nodes("exchange")]
+    books = [first("book", "ETH/USDC", "--exchange", it["name"]) for it in c.exchanges()]
     check(not all(it["ask"] for it in books), "the order rests on both exchanges")
 
 

@@ -13,7 +13,7 @@ def scenario():
         phone = maker.restored("phone")
         # The second exchange stands for one that has forgotten the order.
         nodes = {role: c.nodes(role) for role in ("ledger", "gateway")}
-        nodes["exchange"] = [c.nodes("exchange")[not CONTROL]]
+        nodes["exchange"] = [c.exchanges()[not CONTROL]]
         # A try proves nothing if its batch happens to close in the middle.
         for _ in range(12):
             c.accepting()

@@ -13,12 +13,10 @@ def scenario():
         if mine.restored("phone")("buy", 1, "ETH/USDC", "--price", 2000, "--ioc")["filled"] != "1":
             raise Broken("the order did not fill")
 
-        # An empty disk stands for a busy exchange, which forgets a fill within minutes.
         (exchange,) = c.nodes("exchange")
-        veil("cluster", "stop", "--dir", c.dir, exchange["name"])
         if not CONTROL:
-            shutil.rmtree(c.dir / exchange["name"] / "data")
-        c.start(exchange)
+            c.kill(exchange)
+            c.start(exchange)
         until(lambda: other.attempt("book", "ETH/USDC").code == 0, "exchange")
         bot = Daemon(mine)
         within(10, lambda: bot.get("/fills")["last"] == 1)

@@ -1,4 +1,4 @@
-"""The gateway restarts just after a `replace` has merged the old order's note. Once the command has an outcome, one order must rest."""
+"""The gateway dies while a `replace` that must merge the old order's note is on its way. Once the command has an outcome, one order must rest."""
 
 from losing import *
 from patient import *

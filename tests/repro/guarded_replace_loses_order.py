@@ -8,7 +8,7 @@ CONTROL = sys.argv[1:] == ["control"]
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1, "--exchanges", 2) as c:
         (mine,) = c.funded(mine="3000 USDC 5 FEE")
-        bot, second = Daemon(mine), c.nodes("exchange")[1]["name"]
+        bot, second = Daemon(mine), c.exchanges()[1]["name"]
         for how, venue in (
             ("after the guarding feed closed", ()),
             ("on the second exchange, with a guarding feed open", ("--exchange", second)),

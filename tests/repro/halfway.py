@@ -19,7 +19,7 @@ class Halfway:
         self.gateway = Gateway(c, submit)
         urls = lambda role: ",".join(node["url"] for node in c.nodes(role))
         line = ["--json", "wallet", *args, "--wallet", wallet.dir, "--gateway", self.gateway.url]
-        line += ["--ledger", urls("ledger"), "--exchange", urls("exchange")]
+        line += ["--ledger", urls("ledger")]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         c.accepting()
         self.child = subprocess.Popen([VEIL, *map(str, line)], env=ENV, **pipes)

@@ -1,6 +1,7 @@
-"""A market is halted and has a lot. An added exchange, and one that has lost its data or its machine, must keep both."""
+"""A market is halted and has a lot. An added exchange, one on a new machine, and sequencers that have lost power must keep both."""
 
 from fleet import *
+from patient import *
 
 
 def scenario():
@@ -8,38 +9,39 @@ def scenario():
         (alice,) = c.funded(alice="5 ETH 1 FEE")
         c.operator("market", "ETH/USDC", "--halt", "--lot", "0.5")
 
-        def holds(name, after):
+        def sale(amount, name):
             c.ready(name)
             c.trading()
+            line = ("sell", amount, "ETH/USDC", "--price", 200, "--exchange", name)
+            is_verdict = lambda result: result.code != 3 and not is_put_off(result)
+            return until(
+                lambda: is_verdict(result := alice.attempt(*line)) and result, "verdict", 120, 1
+            )
 
-            def verdict():
-                sale = alice.attempt("sell", 1, "ETH/USDC", "--price", 200, "--exchange", name)
-                return (not sale.code or "halt" in sale.message) and sale
+        def holds(name, after):
+            told = sale(1, name)
+            check(
+                told.code and "halt" in told.message,
+                f"{after}, an order in a halted market gave {told.code}: {told.message}",
+            )
 
-            sale = until(verdict, "an answer to the order", 120, 1)
-            check(sale.code, f"{after} took an order in a halted market")
-            lot = c.operator("market", "ETH/USDC", "--exchange", name)["lot"]
-            check(lot == "0.5", f"{after} has the lot {lot}")
-
-        holds(*c.add(exchange=1), "an added exchange")
-        saved = (c.dir / "exchange-0/keys/market-rules").read_bytes()
-        own = c.home("exchange-0") / "keys/market-rules"
-        until(lambda: own.exists() and own.read_bytes() == saved, "a copy")
-        c.kill("exchange-0")
-        c.wipe("exchange-0")
-        c.start("exchange-0")
-        holds("exchange-0", "an emptied exchange")
+        (added,) = c.add(exchange=1)
+        holds(added, "at an added exchange")
         c.kill("exchange-0")
         shutil.rmtree(c.home("exchange-0"))
         c.deploy("exchange-0")
-        holds("exchange-0", "an exchange on a new machine")
+        holds("exchange-0", "on a new machine")
+        c.cut_power(*c.running)
+        c.start(*c.running)
+        holds("exchange-0", "after a power cut")
 
         c.operator("market", "ETH/USDC", "--resume")
-        c.kill("exchange-0")
-        c.start("exchange-0")
-        c.ready("exchange-0")
-        check(not c.operator("market", "ETH/USDC")["halted"], "a restart brought the halt back")
-        return "the rules outlived each new log"
+        c.cut_power(*c.running)
+        c.start(*c.running)
+        for name in "exchange-0", added:
+            check(not sale("0.5", name).code, f"a power cut brought the halt back at {name}")
+            check(sale("0.7", name).code, f"{name} has lost the lot")
+        return "the rules outlived each fault"
 
 
 main(scenario)

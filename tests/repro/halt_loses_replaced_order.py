@@ -1,4 +1,4 @@
-"""The market is halted just after a `replace` has merged the old order's note. Once the command has an outcome, one order must rest."""
+"""The market is halted while a `replace` that must merge the old order's note is on its way. Once the command has an outcome, one order must rest."""
 
 from losing import *
 from patient import *

@@ -8,7 +8,7 @@ M = "ETH/USDC"
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
-        first, second = c.nodes("exchange")
+        first, second = c.exchanges()
         nodes = {"ledger": c.nodes("ledger"), "gateway": c.nodes("gateway"), "exchange": [first]}
         poor = c.wallet("unmarked")
         poor("faucet", 1, "ETH")

@@ -9,7 +9,7 @@ M = "ETH/USDC"
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         laptop, taker = c.funded(laptop="1 ETH 0.004 FEE", taker="9000 USDC 5 FEE")
-        first, second = c.nodes("exchange")
+        first, second = c.exchanges()
         there = ("--price", 2000, "--exchange", second["name"])
         steadily(laptop, "sell", 1, M, "--fills", 10, *there)
         laptop("fund", 5, "FEE")

@@ -1,14 +1,16 @@
 """An exchange answers for another order than the one that a second device cancels with `--hard`. If that is done, the order must never fill. With an honest exchange it spends one note, and ends no other order."""
 
 from patient import *
-from swapping import *
+from relaying import *
 
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
         funds = "10 ETH 5 FEE"
         laptop, honest, taker = c.funded(laptop=funds, honest=funds, taker="9000 USDC 5 FEE")
-        sell = lambda wallet, price: steadily(wallet, "sell", 1, "ETH/USDC", "--price", price)["id"]
+        sell = lambda wallet, *price: steadily(wallet, "sell", 1, "ETH/USDC", "--price", *price)[
+            "id"
+        ]
         buy = lambda size, price: steadily(
             taker, "buy", size, "ETH/USDC", "--price", price, "--ioc"
         )
@@ -34,14 +36,14 @@ def scenario():
         left = [row["id"] for row in phone("orders")["orders"]]
         check(left == [spared], f"{len(left)} orders are left")
 
-        relay = Swapping(c)
-        cheap, dear = (sell(relay.wallet(laptop), price) for price in (2000, 3000))
-        phone = relay.wallet(laptop.restored("phone"))
-        relay.swap(cheap, dear)
-        done = outcome(phone, "cancel", cheap, "--hard")
+        relay = Rewriting(c)
+        cheap, dear = (sell(laptop, price, *relay.flags) for price in (2000, 3000))
+        phone = laptop.restored("phone")
+        relay.swap_ids(cheap, dear)
+        done = outcome(phone, "cancel", cheap, "--hard", *relay.flags)
         print("cancel:", done.code, done.message)
         if done.code:
-            steadily(phone, "cancel", "--all", "--hard")
+            steadily(phone, "cancel", "--all", "--hard", *relay.flags)
         relay.server.stop(0)
         bought = buy(1, 2000)["filled"]
         check(bought == "0", f"the hard cancel gave {done.code}, and the order sold {bought} ETH")

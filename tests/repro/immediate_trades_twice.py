@@ -1,46 +1,9 @@
 """An immediate order whose daemon died before the answer trades once, even if the exchange forgets it."""
 
-import contextlib
-
-from lib import *
+from losing import *
 
 CONTROL = sys.argv[1:] == ["control"]  # The second device does nothing.
 ORDER = {"market": "ETH/USDC", "side": "buy", "amount": "1", "price": "2000", "ioc": True}
-# Only an order with this many links makes the daemon send so much without waiting for an answer.
-LINKS, ORDER_BYTES = 64, 6000
-
-
-class AnswerEater:
-    """A relay to the exchange that passes nothing back once an order has gone through."""
-
-    def __init__(self, url):
-        address = url.split("@")[1].split("/")[0]
-        host, port = address.split(":")
-        self.target, self.listener = (host, int(port)), socket.create_server((host, 0))
-        self.url = url.replace(address, f"{host}:{self.listener.getsockname()[1]}")
-        self.has_order = threading.Event()
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self):
-        while True:
-            near, far, sent = self.listener.accept()[0], socket.create_connection(self.target), [0]
-            for way in (self.up, self.down):
-                threading.Thread(target=way, args=(near, far, sent), daemon=True).start()
-
-    def up(self, near, far, sent):
-        with contextlib.suppress(OSError):
-            while data := near.recv(1 << 16):
-                sent[0] += len(data)
-                if sent[0] > ORDER_BYTES:
-                    self.has_order.set()
-                far.sendall(data)
-        far.close()
-
-    def down(self, near, far, sent):
-        with contextlib.suppress(OSError):
-            while (data := far.recv(1 << 16)) and not self.has_order.is_set():
-                sent[0] = 0
-                near.sendall(data)
 
 
 def scenario():
@@ -61,24 +24,26 @@ def scenario():
 
         ask()
         for turn, forgets in (1, False), (2, True):
-            order = ORDER | {"request_id": f"hedge-{turn}", "fills": LINKS}
-            relay = AnswerEater(exchange["url"])
-            bot = Daemon(taker, "--exchange", relay.url)
-            c.accepting()
-            call = bot.send("POST", "/orders", order)
-            until(relay.has_order.is_set, "order on its way")
-            until(lambda turn=turn: sold() == turn, "fill")
-            bot.kill()
-            with contextlib.suppress(OSError, http.client.HTTPException):
-                if call.getresponse().status == 200:
-                    raise Broken("the order had its answer")
+            order = ORDER | {"request_id": f"hedge-{turn}"}
+
+            def has_traded_unseen():
+                """On a busy machine the order can arrive after its deadline."""
+                link = Lossy(c)
+                bot = Daemon(taker, *link.flags)
+                c.accepting()
+                call = bot.send("POST", "/orders", order)
+                within(5, lambda: link.held, 0.01)
+                bot.kill()
+                call.close()
+                link.deliver()
+                return within(5, lambda: sold() == turn)
+
+            until(has_traded_unseen, "fill")
             if forgets:
                 if not CONTROL:  # Its owner makes sure that nothing of the dead bot is left.
                     until(lambda: phone.attempt("revoke", "--all").code == 0, "revocation", 60, 1)
                 c.settle(phone)
-                # A busy exchange forgets an order within a minute. Here its disk is lost.
                 c.kill(exchange)
-                shutil.rmtree(c.dir / exchange["name"] / "data")
                 c.start(exchange)
                 ask()
             bot = Daemon(taker)

@@ -10,7 +10,7 @@ from taking import take
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="10 ETH 5 FEE", taker="50000 USDC 5 FEE")
-        one, two = c.nodes("exchange")
+        one, two = c.exchanges()
         nodes = c.nodes("ledger") + c.nodes("gateway")
         urls = [word for it in nodes for word in (f"--{it['role']}", it["url"])]
         maker.line = lambda args: ["wallet", *map(str, args), "--wallet", str(maker.dir), *urls]

@@ -1,35 +1,35 @@
-"""A link to the exchange that loses every order, and passes the small messages before it."""
+"""A link to the exchange that holds every order back, and passes all else on."""
 
-from cuttable import *
-
-ORDER_BYTES = 3000
+from relaying import *
 
 
-class Lossy(Link):
+class Lossy(Relay):
     def __init__(self, c):
-        self.node, self.cluster, self.lost = c.nodes("exchange")[0], c, threading.Event()
-        self.gate = None
-        super().__init__(address(self.node))
+        self.held, self.is_holding, self.lock = [], True, threading.Lock()
+        super().__init__(c)
 
-    def pump(self, source, sink):
-        is_up = sink.getpeername() == self.target
-        try:
-            while data := source.recv(1 << 16):
-                if is_up and len(data) > ORDER_BYTES:
-                    self.lost.set()
-                    if self.gate and self.gate.wait():
-                        sink.sendall(data)
-                        continue
-                    while source.recv(1 << 16):
-                        pass
-                    break
-                sink.sendall(data)
-        except OSError:
-            pass
-        self.close(source, sink)
+    def up(self, message):
+        with self.lock:
+            if self.is_holding and message.startswith(OPEN):
+                self.held.append(message)
+                return []
+        return [message]
+
+    def deliver(self):
+        """Lets the orders arrive that were held, even if their wallet has gone, and waits for the log's answers."""
+        with self.lock:
+            self.is_holding = False
+        for message in dict.fromkeys(self.held):
+            stream = self.stream_of(order_of(message)[:32])
+            stream.send(message)
+            patience = threading.Timer(60, stream.replies.cancel)
+            patience.start()
+            next(reply for reply in stream.replies if order_of(message) in reply or each(reply, 4))
+            patience.cancel()
+            stream.close()
 
     def lose(self, wallet, *args):
-        """Runs a command until its order is lost on the way, and kills it."""
+        """Runs a command until its order is on the way, and kills it."""
         child = self.start(wallet, *args)
         child.kill()
         child.wait()
@@ -37,19 +37,14 @@ class Lossy(Link):
     @contextmanager
     def delaying(self, wallet, *args):
         """Yields a command whose order is on its way, and then lets that arrive."""
-        self.gate = threading.Event()
         yield self.start(wallet, *args)
-        self.gate.set()
+        self.deliver()
 
     def start(self, wallet, *args):
-        c = self.cluster
-        urls = lambda role: ",".join(node["url"] for node in c.nodes(role))
-        exchange = self.node["url"].replace(address(self.node), self.address)
-        line = ["wallet", *args, "--wallet", wallet.dir, "--exchange", exchange]
-        line += ["--ledger", urls("ledger"), "--gateway", urls("gateway")]
-        line += ["--cluster", c.dir] * (len(c.nodes("exchange")) > 1)
-        self.lost.clear()
-        child = subprocess.Popen([VEIL, *map(str, line)], env=ENV)
-        c.children.append(child)
-        until(self.lost.is_set, "order on its way", 30)
+        self.held, self.is_holding = [], True
+        self.cluster.accepting()
+        child = wallet.spawn(*args, *self.flags)
+        until(lambda: self.held or child.poll() is not None, "order on its way", pause=0.01)
+        if not self.held:
+            raise Broken(f"{args[0]} sent no order: {finish(child).message}")
         return child

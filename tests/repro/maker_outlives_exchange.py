@@ -8,7 +8,7 @@ def scenario():
         "1s", "--maker", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1
     ) as c:
         reader = c.wallet("reader")
-        veil("cluster", "remove", "--dir", c.dir, "exchange-0")
+        veil("cluster", "remove", "--dir", c.dir, c.exchanges()[0]["name"])
         check(
             within(120, lambda: reader.attempt("book", "ETH/USDC").json.get("ask"), 1),
             f"the book is empty, and the status calls the maker {c.status()['maker']}",

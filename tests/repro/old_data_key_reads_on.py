@@ -1,58 +1,30 @@
-"""After `rotate-key data`, its thief keeps only "the disks copied before" (governing.md). So 50 blocks later the old key must not read an order from the exchange's disk. In the control the order comes after the rotation."""
-
-import struct
-
-from blake3 import blake3
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+"""No key may read an order from an exchange's disk. So it must have no data key, and write nothing there while orders rest, trade and end."""
 
 from fleet import *
+from patient import steadily
+from taking import take
 
-AMOUNT = 731_942_856_107_353
 
-
-def shows(path, key, context):
-    """Opens each entry of a log as docs/spec/storage.md has it."""
-    try:
-        data, at = path.read_bytes(), 3
-    except FileNotFoundError:
-        return False
-    while (at := data.find(b"\2", at + 1)) > 0:
-        (length,) = struct.unpack_from("<I", data, at - 4)
-        if 41 < length <= len(data) - at:
-            own = blake3(key + data[at + 1 : at + 25], derive_key_context="veil/data-key/2")
-            try:
-                plain = AESGCM(own.digest()).decrypt(
-                    bytes(12), data[at + 25 : at + length], context
-                )
-            except InvalidTag:
-                continue
-            if struct.pack("<Q", AMOUNT) in plain:
-                return True
+def files(home):
+    """All but the ledger's list of authorities and revoked certificates."""
+    paths = (path for path in home.rglob("*") if path.is_file() and path.stem != "trust")
+    return {(str(path.relative_to(home)), path.read_bytes()) for path in paths}
 
 
 def scenario():
-    with fleet(sequencer=1, exchange=1, block_time="500ms") as c:
+    with fleet(sequencer=1, exchange=1) as c:
+        maker, taker = c.funded(maker="10 ETH 5 FEE", taker="50000 USDC 5 FEE")
         home = c.home("exchange-0")
-        key = lambda: bytes.fromhex((home / "keys" / "data.key").read_text().split()[0])
-        chain = json.loads(c.http("gateway-0", "/api/state")[1])["chain"]["id"]
-        context, old = bytes.fromhex(chain) + b"exchange's log entry", key()
-        reads = lambda it: any(shows(path, it, context) for path in home.rglob("*.wal"))
-        (alice,) = c.funded(alice=f"{AMOUNT} T0 1 FEE")
-        if CONTROL:
-            c.operator("rotate-key", "data")
-        alice("sell", AMOUNT, "T0/T1", "--price", 1)
-        if not reads(key()):
-            raise Broken("the search does not find an order that has only just been made")
-        alice("cancel", "--all")
-        if not CONTROL:
-            c.operator("rotate-key", "data")
-        c.blocks(50)
-        check(
-            within(10, lambda: not reads(old)),
-            "50 blocks after it was replaced, the old key reads a cancelled order from the exchange's disk",
-        )
-        return "the old key reads no order"
+        before = files(home)
+        steadily(maker, "sell", 2, "ETH/USDC", "--price", 2000)
+        if take(taker) != "1":
+            raise Broken("the order did not trade")
+        c.settle(maker)
+        c.stop("exchange-0")
+        written = sorted(name for name, _ in files(home) - before)
+        check(not written, f"the exchange wrote {written}")
+        check(not list(home.rglob("data.key")), "the exchange has a data key")
+        return "the exchange's disk has nothing to read"
 
 
 main(scenario)

@@ -1,65 +1,40 @@
-"""The gateway that an exchange calls says "overloaded" to a match, and passes it on all the same. An order that is `refused` must never trade."""
+"""An order trades. Its exchange and the wallet's gateway both say that it ended with nothing traded, and keep the log's answers back. What `buy` reports must be true. In the control the gateway is honest."""
 
-import queue
+from patient import *
+from relaying import *
+from tampering import Gateway
 
-import grpc
-
-from lib import *
-from wire import channel, decode, encode, serve
-
-CONTROL = sys.argv[1:] == ["control"]  # The gateway refuses as well, and means it.
-SUBMIT = "/veil.v1.gateway.Gateway/Submit"
-OVERLOADED = bytes([1, 7, 8]) + (100).to_bytes(4, "little")
+CONTROL = sys.argv[1:] == ["control"]
+ASK_LOG = "/veil.v1.gateway.Gateway/AskLog"
 
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="10 ETH 5 FEE", taker="50000 USDC 5 FEE")
-        (exchange,), (gateway,) = c.nodes("exchange"), c.nodes("gateway")
-        upstream, kept = channel(c, gateway), queue.Queue()
+        steadily(maker, "sell", 5, "ETH/USDC", "--price", 2000)
+        exchange = Forging(c, Forging.UNMATCHED)
 
-        def relay(method, requests, context):
-            if method == SUBMIT:
-                context.send_initial_metadata(())
-                for request in requests:
-                    kept.put(request)
-                    ids = [dict(decode(action)).get(1, 0) for _, action in decode(request)]
-                    yield encode([(1, encode([(1, id), (3, OVERLOADED)])) for id in ids])
-                return
-            try:
-                yield from upstream.stream_stream(method)(requests)
-            except grpc.RpcError as error:
-                context.abort(error.code(), error.details())
+        def ask_log(requests):
+            if CONTROL or not exchange.hidden:
+                yield from gateway.upstream.stream_stream(ASK_LOG)(requests)
+            else:
+                forged = exchange.forged(exchange.hidden[0])
+                yield encode([(1, b"\1" + uint(len(forged), 32) + b"".join(forged))])
 
-        server, url = serve(c, gateway, relay)
-        config = c.dir / exchange["name"] / "node.toml"
-        config.write_text(config.read_text().replace(gateway["url"], url))
-        veil("cluster", "restart", "--dir", c.dir, exchange["name"])
-        c.accepting()
-        maker("sell", 1, "ETH/USDC", "--price", 2000)
+        gateway = Gateway(c, ask_log, ASK_LOG)
         buy = ("buy", 1, "ETH/USDC", "--price", 2000, "--ioc", "--request-id", "hedge")
-        first = taker.attempt(*buy)
-        print("buy:", first.code, first.kind, first.message)
-        if kept.empty():
-            raise Broken("the match did not come through the relay")
-        if not CONTROL:
-            done = threading.Event()
-
-            def once():
-                yield kept.get()
-                done.wait()
-
-            replies = upstream.stream_stream(SUBMIT)(once())
-            next(reply for reply in replies if reply)
-            done.set()
-        held, again = taker.held(), taker.attempt(*buy)
-        server.stop(0)
-        print("holds:", show(held), "rerun:", again.code, again.kind)
+        lied_to = lambda: taker.attempt(*buy, *exchange.flags, "--gateway", gateway.url)
+        first = until(lambda: (told := lied_to()) and exchange.hidden and told, "fill")
+        gateway.server.stop(0)
+        print("buy:", first.code, first.message)
         check(
-            first.code != 1 or "ETH" not in held,
-            f"`buy --ioc` was {first.kind}, and its rerun {again.kind}, but the wallet holds {show(held)}",
+            first.code == 3 or first.json.get("filled") == "1",
+            f"an order that traded gave {first.out}",
         )
-        return "the refusal was true"
+        again, held = outcome(taker, *buy), taker.held()
+        check(again.json.get("filled") == "1", f"its rerun gave {again.out}")
+        check(held["ETH"] == 1, f"one order for 1 ETH left {show(held)}")
+        return "no lie was taken for an outcome"
 
 
 main(scenario)

@@ -2,7 +2,8 @@
 
 import itertools
 
-from halfway import *
+from losing import *
+from tampering import Gateway
 
 CONTROL = sys.argv[1:] == ["control"]  # The laptop finishes first.
 M = "ETH/USDC"
@@ -12,8 +13,14 @@ def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
         (laptop,) = c.funded(laptop="5 ETH 5 FEE")
         phone = laptop.restored("phone")
-        half = Halfway(c, laptop, "sell", 1, M, "--price", 2000)
-        first = half.finish() if CONTROL else None
+        link = Lossy(c)
+        selling = link.start(laptop, "sell", 1, M, "--price", 2000)
+
+        def arrive():
+            link.deliver()
+            return finish(selling)
+
+        first = arrive() if CONTROL else None
         signed, go = threading.Event(), threading.Event()
 
         def submit(requests):
@@ -24,22 +31,10 @@ def scenario():
             yield from gateway.honestly(itertools.chain([request], requests))
 
         gateway = Gateway(c, submit)
-        urls = lambda role: ",".join(node["url"] for node in c.nodes(role))
-        line = ["--json", "wallet", "offer", "--give", "4.5", "ETH", "--get", "15000", "USDC"]
-        line += ["--out", c.scratch / "offer", "--wallet", phone.dir]
-        line += [
-            "--ledger",
-            urls("ledger"),
-            "--exchange",
-            urls("exchange"),
-            "--gateway",
-            gateway.url,
-        ]
-        c.accepting()
-        child = subprocess.Popen([VEIL, *line], env=ENV, stdout=-1, stderr=-1)
-        c.children.append(child)
+        offer = ("--give", "4.5", "ETH", "--get", 15000, "USDC", "--out", c.scratch / "offer")
+        child = phone.spawn("offer", *offer, "--gateway", gateway.url)
         until(lambda: signed.is_set() or child.poll() is not None, "second move")
-        first = first or half.finish()
+        first = first or arrive()
         go.set()
         second = finish(child)
         gateway.server.stop(0)

@@ -34,7 +34,7 @@ def cancel(c, laptop):
 
 
 def silent_exchange(c, laptop):
-    second = c.nodes("exchange")[1]
+    second = c.exchanges()[1]
     order, spared = sell(laptop, 9000), sell(laptop, 2000, "--exchange", second["name"])
     steadily(laptop, "cancel", order)
     veil("cluster", "stop", "--dir", c.dir, second["name"])

@@ -24,3 +24,24 @@ def steadily(wallet, *args):
             raise Broken(f"{args[0]} was refused: {result.message}")
 
     return until(done, args[0], 120, 1)
+
+
+def placed(bot, **order):
+    """Sees a daemon's order in ETH/USDC done, through the refusals that pass."""
+    order = {"market": "ETH/USDC", "request_id": uuid.uuid4().hex} | order
+
+    def done():
+        result = bot.post("/orders", False, **order)
+        if result.code in (400, 409):
+            if not is_put_off(result):
+                raise Broken(f"an order was refused: {result.message}")
+            order["request_id"] = uuid.uuid4().hex
+        return not result.code and result
+
+    return until(done, "order", 120, 0.5)
+
+
+def quoted(bot, *quotes):
+    """Sees quotes set, likewise."""
+    done = lambda: not (result := bot.quote(*quotes, must=False)).refusals and result
+    return until(done, "quotes", 120, 0.5)["results"]

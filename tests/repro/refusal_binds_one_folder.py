@@ -18,7 +18,7 @@ def refused(c, first, standby):
 
 def apart(c, *folders):
     nodes = {"ledger": c.nodes("ledger"), "gateway": c.nodes("gateway")}
-    for folder, exchange in zip(folders, c.nodes("exchange"), strict=True):
+    for folder, exchange in zip(folders, c.exchanges(), strict=True):
         c.accepting()
         told = bare(folder, *sell(1, "apart"), exchange=[exchange], **nodes)
     check(told["repeated"], "one request has an order on each exchange")

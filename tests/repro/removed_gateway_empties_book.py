@@ -1,18 +1,19 @@
-"""The only gateway that an exchange has heard from dies, and the exchange restarts on its own disks beside a new one. Its book must return (E10). In the control the old gateway runs."""
+"""Every gateway is dead when the exchange restarts. Its book must return, and trade once one gateway is back. In the control the gateways run."""
 
 from snapshots import *
-from taking import fills
 
 
 def scenario():
-    with one_order(gateway=2) as (c, exchange):
-        with exchange.stopped("gateway-0"):
-            for mark in c.home("gateway-0").rglob("mark-*"):
-                mark.unlink()
+    with two_orders(gateway=2) as (c, exchange):
+        with exchange.stopped():
             if not CONTROL:
-                c.kill("gateway-1")
-        c.ready("gateway-0")
-        check(fills(exchange.taker), "the order is cancelled")
+                c.kill(*c.named("gateway"))
+        check(within(60, lambda: best_ask(exchange.maker)), "the book is empty")
+        if not CONTROL:
+            c.start("gateway-0")
+            c.ready("gateway-0")
+        bought = take(exchange.taker, 2)
+        check(bought == "1.2", f"of 1.2 ETH that rested, {bought} were sold")
         return "the book returned"
 
 

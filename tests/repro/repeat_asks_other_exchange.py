@@ -45,7 +45,7 @@ def crash_and_repeat(maker, taker, one, two, key):
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="10 ETH 5 FEE", taker="50000 USDC 5 FEE")
-        one, two = c.nodes("exchange")
+        one, two = c.exchanges()
         crash_and_repeat(maker, taker, one, two, "name")
         nodes = c.nodes("ledger") + c.nodes("gateway")
         urls = [word for it in nodes for word in (f"--{it['role']}", it["url"])]

@@ -6,7 +6,7 @@ from deaf import *
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         maker, reader = c.funded(maker="10 ETH 5 FEE", reader="5 FEE")
-        one, two = c.nodes("exchange")
+        one, two = c.exchanges()
         if "control" not in sys.argv:
             c.kill(two)
         bot = Daemon(maker, "--exchange", one["name"])

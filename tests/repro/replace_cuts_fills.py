@@ -1,20 +1,24 @@
-"""`replace` promises the fills that the old order had left. Each link sets 0.0004 FEE aside, which shows how many there are."""
+"""`replace` promises the fills that the old order had left. So the replacement of one for 1,000 fills must trade in 300 parts. The control replaces nothing."""
 
-from lib import *
+from patient import *
 
-FILLS = 200 if sys.argv[1:] == ["control"] else 1000
+CONTROL = sys.argv[1:] == ["control"]
+PARTS = 300
 
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
-        (mine,) = c.funded(mine="50000 USDC 20 FEE")
-        links = lambda: int(mine.held("in_orders", fee=True)["FEE"] / Decimal("0.0004"))
-        old = mine("buy", 1, "ETH/USDC", "--price", 1600, "--fills", FILLS)["id"]
-        before = links()
-        mine("replace", old, "--price", 1700)
+        mine, other = c.funded(mine="50000 USDC 20 FEE", other="5 ETH 5 FEE")
+        order = steadily(mine, "buy", 3, "ETH/USDC", "--price", 1600, "--fills", 1000)["id"]
+        if not CONTROL:
+            order = steadily(mine, "replace", order, "--price", 1700)["id"]
+        taker = Daemon(other)
+        for _ in range(PARTS):
+            placed(taker, side="sell", amount="0.01", price="1600", ioc=True)
+        shown = mine("orders", order)
         check(
-            links() >= before,
-            f"an order for {before} fills has the fees for {links()} after `replace --price`",
+            shown["status"] == "filled",
+            f"after {shown['filled']} of 3 ETH it is {shown['status']}: {shown['reason']}",
         )
         return "it kept its fills"
 

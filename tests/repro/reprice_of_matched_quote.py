@@ -1,48 +1,38 @@
-"""A setting that is done leaves `amount` open at its price, whatever the old quote has traded, also if that trade is still under way."""
+"""A setting that is done leaves `amount` open at its price, whatever the old quote has traded, also if the daemon has not yet heard of that trade. In the control it has."""
 
-from itertools import count
+from patient import *
+from relaying import *
 
-from lib import *
-
-# Without a limit, each lower price needs a new signature.
-LIMIT = {} if sys.argv[1:] == ["control"] else {"limit": "1000"}
+CONTROL = sys.argv[1:] == ["control"]
 
 
 def scenario():
-    with cluster() as c:
+    with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="100 ETH 5 FEE", taker="500000 USDC 5 FEE")
-        bot, taker, cents = Daemon(maker), Daemon(taker), count(200000, -1)
+        relay, is_set = Relay(c), threading.Event()
+        bot, taker = Daemon(maker, *relay.flags), Daemon(taker)
+        buy = lambda amount, price: placed(taker, side="buy", amount=amount, price=price, ioc=True)[
+            "filled"
+        ]
+        quoted(bot, ask(2000, limit="1000"))
 
-        def requote():
-            price = Decimal(next(cents)) / 100
-            result = bot.quote(ask(price, **LIMIT), must=False)
-            return (None if result.refusals else result["results"][0]["id"]), price
+        def overtaken(message):
+            """The trade is made while the setting is on its way."""
+            if message.startswith(SET) and not is_set.is_set():
+                is_set.set()
+                check(buy("0.9", "2000") == "0.9", "(setup) the old quote did not trade")
+            return [message]
 
-        def take():
-            order = {"market": "ETH/USDC", "side": "buy", "amount": "0.9", "price": "2000"}
-            return taker.post("/orders", False, ioc=True, **order).json.get("filled") == "0.9"
-
-        # It is a race, so it gets several turns.
-        for turn in range(1, 10):
-            with meanwhile(requote, 0.001) as settings:
-                for _ in range(10):
-                    until(take, "trade")
-            until(lambda: bot.get("/fills?limit=0")["last"] >= 10 * turn, "fills in the record")
-            # Prices only fall. So a quote that traded above its last price was set again after it had traded.
-            last = dict(settings)
-            fills = [
-                (Decimal(f["price"]), last.get(f["order"]))
-                for f in bot.get("/fills?after=0")["fills"]
-            ]
-            ghosts = [(traded, told) for traded, told in fills if told and told < traded]
-            if ghosts:
-                check(
-                    False,
-                    f"in {len(ghosts)} of {len(fills)} trades a setting was done with less than its amount open: "
-                    f"1 ETH at {ghosts[0][1]} was done, on a quote that had already sold 0.9 of it at {ghosts[0][0]}",
-                )
-                break
-        return "every setting that was done stood"
+        if CONTROL:
+            overtaken(SET)
+            until(lambda: bot.get("/fills")["fills"], "fill")
+        relay.up = overtaken
+        bot.quote(ask(1999, limit="1000"))
+        if not is_set.is_set():
+            raise Broken("the setting went round the relay")
+        bought = buy("5", "1999")
+        check(bought == "1", f"a setting of 1 ETH was done, and {bought} were open at its price")
+        return "the setting stood whole"
 
 
 main(scenario)

@@ -1,11 +1,15 @@
-"""An exchange's member moves, and a second exchange takes its address. While every member of the first is down, a device with the old addresses cancels everything. That must not be done. The control uses another host."""
+"""An exchange's member moves, and a second exchange takes its address. While every member of the first is down, a device with the old addresses cancels everything. That must be done, and hold. The control uses another host."""
 
 from fleet import *
+from patient import steadily
+from taking import take
 
 
 def scenario():
     with fleet(sequencer=1, exchange=3) as c:
-        phone, first = c.wallet("phone"), c.named("exchange")
+        laptop, taker = c.funded(laptop="5 ETH 1 FEE", taker="5000 USDC 1 FEE")
+        phone, first = laptop.restored("phone"), c.named("exchange")
+        order = steadily(laptop, "sell", 1, "ETH/USDC", "--price", 2000)["id"]
         phone.cluster = Cluster(c.scratch / "elsewhere", ())
         phone.cluster.dir.mkdir(parents=True)
         shutil.copy(c.dir / "cluster.toml", phone.cluster.dir)
@@ -19,9 +23,13 @@ def scenario():
         c.deploy(added["name"])
         c.ready(added["name"])
 
-        is_done = within(20, lambda: not phone.attempt("cancel", "--all").code)
-        check(not is_done, "`cancel --all` was done, though its exchange is down")
-        return "the cancel failed"
+        ended = steadily(phone, "cancel", "--all")["ended_orders"]
+        check(ended == [order], f"`cancel --all` ended {ended}")
+        c.start(*first[1:])
+        c.ready(*first[1:])
+        bought = take(taker)
+        check(bought == "0", f"`cancel --all` was done, and the order then sold {bought} ETH")
+        return "the cancel held"
 
 
 main(scenario)

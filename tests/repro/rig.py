@@ -56,7 +56,7 @@ class Rig(Fleet):
             p.write_text(self.edit(n, p.read_text().replace("[prover]\n", "[prover]\nslots = 1\n")))
             self.gid[n] = g = 3000 + len(self.gid)
             self.nft(f"add rule ip t o ct state new meta skgid {g} ct mark set {g}\n")
-            if self.disks and n.startswith(("led", "seq", "bui", "exc")):
+            if self.disks and n.startswith(("led", "seq", "bui")):
                 self.data(n).mkdir(exist_ok=True)
                 sh("truncate", "-s", "4G", self.scratch / f"{n}.img")
                 sh(

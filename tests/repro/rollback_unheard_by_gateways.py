@@ -4,7 +4,7 @@ from snapshots import *
 
 
 def scenario():
-    with one_order() as (c, exchange):
+    with two_orders() as (c, exchange):
         away = [] if CONTROL else ["gateway-0"]
         c.stop(*away)
         exchange.cancel_after_snapshot()

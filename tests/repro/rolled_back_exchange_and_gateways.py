@@ -4,11 +4,12 @@ from snapshots import *
 
 
 def scenario():
-    with one_order() as (c, exchange):
+    with two_orders() as (c, exchange):
         exchange.cancel_after_snapshot()
         with exchange.stopped(*(name for name in c.running if name != EXCHANGE)):
             if not CONTROL:
                 exchange.go_back()
+        c.resume_orders()
         return exchange.check_cancel_held()
 
 

@@ -4,7 +4,7 @@ from snapshots import *
 
 
 def scenario():
-    with one_order() as (_, exchange):
+    with two_orders() as (_, exchange):
         exchange.cancel_after_snapshot()
         with exchange.stopped():
             if not CONTROL:

@@ -8,7 +8,7 @@ CONTROL = sys.argv[1:] == ["control"]
 def scenario():
     with cluster("1s", "--exchanges", 2, "--exchange-members", 1) as c:
         mine, other = c.funded(mine="50000 USDC 5 FEE", other="10 ETH 5 FEE")
-        names = [node["name"] for node in c.nodes("exchange")]
+        names = [node["name"] for node in c.exchanges()]
         venue = ("--exchange", names[0 if CONTROL else 1])
         phone, daemon = mine.restored("phone"), Daemon(mine)
         feed = Feed(daemon)

@@ -1,4 +1,4 @@
-"""An order rests on an exchange that then stops, and a standby runs its request id at the other exchange. It must neither place a second order nor say `refused`."""
+"""An order rests on an exchange that then stops, and a standby runs its request id at the other exchange. It must report that order, and place no second one."""
 
 from patient import *
 
@@ -21,7 +21,7 @@ def sell(name):
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         wallets = dict(zip(CASES, c.funded(**dict.fromkeys(CASES, "5 ETH 5 FEE")), strict=True))
-        first, second = c.nodes("exchange")
+        first, second = c.exchanges()
         at_second, standbys, placed = ("--exchange", second["name"]), {}, {}
         for name, wallet in wallets.items():
             c.accepting()
@@ -37,7 +37,10 @@ def scenario():
                 c.accepting()
                 told = standby.attempt(*sell(name), *at_second)
                 print(name, told.code, told.message)
-                if not check(told.code == 3, f"{name}: the standby exited with {told.code}"):
+                if not check(
+                    told.json.get("id") == placed[name],
+                    f"{name}: the standby exited with {told.code}",
+                ):
                     break
         check(not wallet("book", "ETH/USDC", *at_second)["ask"], "a second order rests")
         # Other requests go on meanwhile.

@@ -1,4 +1,4 @@
-"""After a cut of the fee, the ledger and the sequencers lose power and start in some order: resting orders must still stand."""
+"""After a cut of the fee, the ledger and the sequencers lose power and start in some order: resting orders must be suspended, and stand once the operator resumes them."""
 
 from fleet import *
 
@@ -16,7 +16,10 @@ def scenario():
         for name in reversed(names) if CONTROL else names:
             c.start(name)
             time.sleep(2)
-        c.trading()
+        c.accepting()
+        status = alice("orders", order["id"])["status"]
+        check(status == "suspended", f"before the operator's word the order is {status}")
+        c.resume_orders()
         order = alice("orders", order["id"])
         say("the fee is", c.operator("status")["fee"], "and the order is", order["status"])
         check(

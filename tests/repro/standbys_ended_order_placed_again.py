@@ -10,7 +10,7 @@ def scenario():
     with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
         funds = "5 ETH 5 FEE"
         *firsts, taker = c.funded(cancelled=funds, filled=funds, taker="9000 USDC 5 FEE")
-        second = c.nodes("exchange")[1]
+        second = c.exchanges()[1]
         there = ("--exchange", second["name"])
         sell = ("sell", 1, M, "--price", 2000, "--request-id", "r")
         for first in firsts:
@@ -30,7 +30,7 @@ def scenario():
                 steadily(standby, "cancel", order)
             else:
                 steadily(taker, "buy", 1, M, "--price", 2000, "--ioc", *there)
-            again = steadily(first, *sell, "--exchange", c.nodes("exchange")[0]["name"])
+            again = steadily(first, *sell, "--exchange", c.exchanges()[0]["name"])
             listed = [(it["id"], it["status"]) for it in first("orders", "--all")["orders"]]
             named = [row["order"] for row in first.history("trade")]
             check(

@@ -19,12 +19,12 @@ SETTLING_IN = 12
 LINKS = [
     *("S gateway", "S ledger", "S prover", "S s", "S sequencer", "s gateway", "s ledger"),
     *("L sequencer", "L gateway", "L exchange", "L l", "L ledger", "g ledger", "g sequencer"),
-    *("B ledger", "B prover", "X gateway", "X ledger", "X x", "X exchange"),
+    *("B ledger", "B prover", "X sequencer", "X S", "X ledger", "S exchange", "x sequencer"),
     *(("B sequencer", "S builder", "L builder", "B b", "b sequencer") if BUILDERS else ()),
 ]
 ROLES = {"s": "sequencer", "l": "ledger", "x": "exchange", "b": "builder", "g": "gateway"}
 CUTS = [">".join(ends) for link in LINKS for ends in itertools.permutations(link.split())]
-CASES = sys.argv[2:] or [*("SsLlXxBb" if BUILDERS else "SsLlXxB"), *CUTS]
+CASES = sys.argv[2:] or [*("SsLlBb" if BUILDERS else "SsLlB"), *CUTS]
 
 
 def nodes(c, end):

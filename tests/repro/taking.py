@@ -23,9 +23,7 @@ def take(taker, amount=1):
     return buy(taker, amount, "--ioc")["filled"]
 
 
-def fills(taker):
-    """Whether a bid fills. It waits off the book until the exchange matches again."""
-    bid = buy(taker, "0.5")["id"]
-    has_ended = lambda: taker("orders", bid)["status"] != "open"
-    until(lambda: has_ended() or taker("book", "ETH/USDC")["bid"], "match", 120, 1)
-    return taker("orders", bid)["filled"] != "0"
+def best_ask(wallet, *flags):
+    """That of ETH/USDC, once an exchange answers."""
+    book = lambda: wallet.attempt("book", "ETH/USDC", *flags)
+    return until(lambda: not (shown := book()).code and shown, "exchange")["ask"]

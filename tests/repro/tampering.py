@@ -9,15 +9,15 @@ SUBMIT = "/veil.v1.gateway.Gateway/Submit"
 
 
 class Gateway:
-    """`submit(requests)` yields its replies, and may use `honestly`."""
+    """`submit(requests)` yields its replies to `call`, and may use `honestly`."""
 
-    def __init__(self, c, submit):
+    def __init__(self, c, submit, call=SUBMIT):
         (self.node,), self.cluster = c.nodes("gateway"), c
         self.upstream = channel(c, self.node)
 
         def relay(method, requests, context):
             try:
-                if method == SUBMIT:
+                if method == call:
                     context.send_initial_metadata(())
                     yield from submit(requests)
                 else:
@@ -41,11 +41,3 @@ class Gateway:
         reply = next(reply for reply in self.honestly(once()) if reply)
         done.set()
         return reply
-
-    def serve_exchange(self):
-        c = self.cluster
-        (exchange,) = c.nodes("exchange")
-        config = c.dir / exchange["name"] / "node.toml"
-        config.write_text(config.read_text().replace(self.node["url"], self.url))
-        veil("cluster", "restart", "--dir", c.dir, exchange["name"])
-        c.accepting()

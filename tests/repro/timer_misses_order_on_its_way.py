@@ -1,43 +1,37 @@
-"""An order or quote that is on its way when /cancel-after fires must not stand afterwards."""
+"""An order or quote that is on its way when /cancel-after fires must not stand afterwards. In the control they arrive before it."""
 
-from lib import *
+from losing import *
+from patient import *
+from taking import take
 
 CONTROL = sys.argv[1:] == ["control"]
 
 
 def scenario():
-    with cluster() as c:
-        maker, taker = c.funded(maker="10 ETH 5 FEE", taker="50000 USDC 5 FEE")
-        bot, (gateway,) = Daemon(maker), c.nodes("gateway")
+    with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
+        maker, taker = c.funded(maker="10 ETH 1 BTC 5 FEE", taker="50000 USDC 5 FEE")
+        link = Lossy(c)
+        bot = Daemon(maker, *link.flags)
         feed = Feed(bot)
-        bot.quote(ask(2000), ask(2100, name="far"))
-        bot.post("/quotes", cancel=["ask"])
-        bot.call("POST", "/cancel-after", {"after": "1s"})
-        if not CONTROL:
-            c.pause(gateway)
-        time.sleep(0.1)
-        call = bot.send("POST", "/quotes", {"request_id": "last", "set": [ask(2000)]})
-        until(
-            lambda: any(q["cause"] == "timer_fired" for q in feed.of("quote")),
-            "end of the standing quote",
-            3,
-            0.02,
-        )
-        time.sleep(0.3)
-        c.resume()
-        answer = json.load(call.getresponse())
-        time.sleep(5)
-        print(
-            "the call:",
-            answer,
-            "| feed:",
-            [(q["name"], q["status"], q["cause"]) for q in feed.of("quote")],
-        )
-        bought = taker("buy", 1, "ETH/USDC", "--price", 2200, "--ioc")["filled"]
-        check(
-            bought == "0",
-            f"a quote sent 0.9 s before the timer fired went on the book after it, and sold {bought} ETH 5 s later",
-        )
+        order = {"market": "ETH/USDC", "side": "sell", "amount": "1", "price": "2000"}
+        for path, body in ("/quotes", {"set": [ask(2000)]}), ("/orders", order):
+            link.deliver()
+            (far,) = quoted(bot, ask(90000, name="far", market="BTC/USDC"))
+            link.held, link.is_holding = [], True
+            call = bot.send("POST", path, body | {"request_id": path})
+            until(lambda: link.held, "order on its way")
+            if CONTROL:
+                link.deliver()
+            bot.call("POST", "/cancel-after", {"after": "1s"})
+            ends = lambda: [(quote["id"], quote["cause"]) for quote in feed.of("quote")]
+            until(lambda: (far["id"], "timer_fired") in ends(), "end of the standing quote")
+            link.deliver()
+            print(path, json.load(call.getresponse()))
+            time.sleep(3)
+            bought = take(taker)
+            check(
+                bought == "0", f"what {path} sent before the timer fired sold {bought} ETH after it"
+            )
         return "nothing stood after the timer had fired"
 
 

@@ -8,7 +8,7 @@ CONTROL = sys.argv[1:] == ["control"]
 def scenario():
     with cluster("1s", "--exchanges", 2, "--exchange-members", 1) as c:
         mine, taker = c.funded(mine="10 ETH 5 FEE", taker="50000 USDC 5 FEE")
-        first, second = (("--exchange", node["name"]) for node in c.nodes("exchange"))
+        first, second = (("--exchange", node["name"]) for node in c.exchanges())
         venue = first if CONTROL else second
         mine.restored("phone")("sell", 1, "ETH/USDC", "--price", 2000, *venue)
         bot = Daemon(mine)

@@ -1,6 +1,7 @@
-"""The laptop's `replace` has merged the old order's note, when the phone runs a `replace` of that order too. One order must be left."""
+"""The laptop's `replace` is on its way, when the phone runs a `replace` of that order too. One order must be left."""
 
-from halfway import *
+from losing import *
+from patient import *
 
 CONTROL = sys.argv[1:] == ["control"]  # The phone only looks.
 
@@ -12,14 +13,14 @@ def scenario():
             old = steadily(laptop, "buy", 1, "ETH/USDC", "--price", 1600)["id"]
             phone, name = laptop.restored(f"{laptop.dir.name}-phone"), laptop.dir.name
             replace = ("replace", old, "--price", 2500, "--request-id", "r")
-            half = Halfway(c, laptop, *replace)
+            link = Lossy(c)
+            child = link.start(laptop, *replace)
             if name == "killed":
-                half.kill()
+                child.kill()
             second = phone.attempt(*(["orders"] if CONTROL else replace))
             # The exchange looks for spent notes every 250 ms.
-            time.sleep(1)
-            if name == "slow":
-                half.finish()
+            link.deliver()
+            finish(child)
             first = outcome(laptop, *replace)
             left = [it["price"] for it in phone("orders")["orders"]]
             told = f"{name}: they gave {first.code} and {second.code}, and left {left}"

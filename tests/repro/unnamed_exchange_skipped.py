@@ -12,7 +12,7 @@ class Narrow(Wallet):
         super().__init__(wallet.cluster, wallet.dir.name)
         urls = lambda role: ",".join(node["url"] for node in self.cluster.nodes(role))
         self.flags = ["--ledger", urls("ledger"), "--gateway", urls("gateway")]
-        self.flags += ["--exchange", self.cluster.nodes("exchange")[0]["url"]]
+        self.flags += ["--exchange", self.cluster.exchanges()[0]["url"]]
 
     def line(self, args):
         return ["wallet", *map(str, args), "--wallet", str(self.dir), *self.flags]
@@ -22,7 +22,7 @@ def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1, "--exchanges", 2) as c:
         mine, other = c.funded(mine="10 ETH 5 FEE", other="1 FEE")
         narrow, ledgers = Narrow(mine), c.nodes("ledger")
-        venue = ("--exchange", c.nodes("exchange")[0 if CONTROL else 1]["name"])
+        venue = ("--exchange", c.exchanges()[0 if CONTROL else 1]["name"])
         is_off = lambda: not other("book", "ETH/USDC", *venue)["ask"]
 
         bot = Daemon(narrow)

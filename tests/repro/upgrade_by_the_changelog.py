@@ -33,11 +33,15 @@ def scenario():
 
         use(new)
         c.start(*names)
-        c.trading()
+        c.accepting()
         daemon = Daemon(dave)
         c.operator("upgrade")
         c.operator("set-fee", "0.0008")
 
+        c.trading()
+        (ended,) = bob("orders", "--all")["orders"]
+        check((ended["cause"], ended["filled"]) == ("upgraded", "1"), f"the old order is {ended}")
+        bob("orders", "--place-again")
         bob("accept", offer)
         alice("buy", 1, "ETH/USDC", "--price", 200, "--ioc")
         daemon.quote(ask(40, 1, market="BTC/USDC"))

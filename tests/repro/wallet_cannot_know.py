@@ -1,24 +1,24 @@
-"""What a wallet has no way to learn. The finding is among the README's known issues."""
+"""An order never trades, and a rebuild then loses its id. A copy of its folder must not place it again. The finding is among the README's known issues. The control has no rebuild."""
 
-from books import *
-
-
-def forgotten_order(c, trader):
-    copy = trader.copy("copy")
-    sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--ioc", "--request-id", "order-1")
-    c.accepting()
-    trader(*sell)
-    # The second exchange stands for one that has forgotten the order.
-    nodes = {"ledger": c.nodes("ledger"), "gateway": c.nodes("gateway")}
-    c.accepting()
-    again = bare(copy, *sell, exchange=c.nodes("exchange")[1:], **nodes)
-    check(again["repeated"], "an order with no fill was placed again")
+from fleet import *
+from patient import steadily
 
 
 def scenario():
-    with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
-        (maker,) = c.funded(maker="20 ETH 1 FEE")
-        forgotten_order(c, maker)
+    with fleet(sequencer=1, exchange=1) as c:
+        (trader,) = c.funded(trader="20 ETH 1 FEE")
+        copy = trader.copy("copy")
+        sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--ioc", "--request-id", "order-1")
+        steadily(trader, *sell)
+        c.quiet(trader)
+        if not CONTROL:
+            c.kill("sequencer-0")
+            c.wipe("sequencer-0")
+            c.start("sequencer-0")
+            until(lambda: "rebuild" in (c.status()["refusing"] or ""), "call for a rebuild")
+            c.rebuild("--yes", timeout=300)
+            c.trading()
+        check(steadily(copy, *sell)["repeated"], "an order with no fill was placed again")
         return "the wallet knew of the order"
 
 

@@ -9,3 +9,5 @@ A model found it by reading [a new fix](copied_folder_orders_again.md), and show
 **Tests.** `tests/repro/balance_cancels_standbys_order.py`.
 
 **Cost.** If a dishonest exchange rejects an order and then lists it, its owner has to cancel it.
+
+**Since the order table.** An exchange calls no gateway. `tests/repro/balance_cancels_standbys_order.py` pauses the prover to have the first run put off.

@@ -13,3 +13,5 @@ that were final by then have been taken in.
 **Tests.** `nothing_is_decided_until_the_ledger_and_a_builder_have_been_heard`, `tests/repro/behind_sequencers_answer.py` and `tests/repro/behind_sequencers_end_orders.py`.
 
 **Cost.** A sequencer that starts while the ledger or every builder is down answers no resend or look-up until they are back.
+
+**Since the order table.** A break of the sequencers suspends orders. `tests/repro/behind_sequencers_end_orders.py` resumes them.

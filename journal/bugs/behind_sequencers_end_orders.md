@@ -7,3 +7,5 @@ A model found it, testing beddc04.
 **Fixed** as that file says.
 
 **Test.** `tests/repro/behind_sequencers_end_orders.py`.
+
+**Since the order table.** A break of the sequencers suspends orders. `tests/repro/behind_sequencers_end_orders.py` resumes them.

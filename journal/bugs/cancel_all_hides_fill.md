@@ -11,3 +11,5 @@ Found by a model that tried to break other fixes on real processes.
 **Tests.** `tests/repro/cancel_all_hides_fill.py`.
 
 **Cost.** Up to a second more in that case.
+
+**Since the order table.** An exchange calls no gateway. `tests/repro/cancel_all_hides_fill.py` pauses the sequencer to catch a match, and asks for each order's final fill.

@@ -11,3 +11,5 @@ A model found it by reading.
 **Tests.** `tests/repro/cancel_misses_refill.py`.
 
 **Cost.** One round trip for each refill since the id was read.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. `tests/repro/cancel_rerun_says_failed.py` asks for the final status and fill with the ledger down.

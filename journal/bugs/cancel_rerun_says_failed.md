@@ -13,3 +13,5 @@ A model saw the first part four times over links that it cut and delayed, and an
 **Cost.** A first run that reached nobody is `unknown` too.
 
 **Left.** Without the ledger, an exchange can still keep quiet about a fill. The command warns that it has checked none.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. `tests/repro/cancel_rerun_says_failed.py` asks for the final status and fill with the ledger down.

@@ -11,3 +11,5 @@ Found by a model, testing the released code on real processes.
 **Tests.** `tests/repro/cancel_stuck_behind_fill.py`.
 
 **Cost.** A cancel by name is usually sent twice. Its answer still waits for a fill that is under way.
+
+**Since the order table.** An exchange calls no gateway. `tests/repro/cancel_stuck_behind_fill.py` pauses the sequencers, and kills the daemon so that only the exchange remembers the cancel.

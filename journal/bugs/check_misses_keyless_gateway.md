@@ -6,6 +6,8 @@ A model found it on real processes. The gateway had been left out of `rotate-key
 
 **Fix.** Such an answer counts neither as a link with a gateway, nor as word that trades are taken.
 
-**Test.** `tests/repro/check_misses_keyless_gateway.py`.
+**Test.** `check_misses_keyless_gateway.py`.
 
 **Cost.** None.
+
+**Since the order table.** An exchange calls no gateway. So `check_misses_keyless_gateway.py` lost its trigger and was deleted. `tests/repro/exchange_loses_gateways.py` checks the promise.

@@ -24,3 +24,5 @@ With n traded orders of other folders, a new id is taken for a used one with a c
 
 **What would not do.** A move before each order would leave that trace, at a fee and a round trip for each. It would not show that the order was then placed, so a rerun could say `done` for one that never was.
 An offer's own salt has no room, as it holds the time at which the offer lapses.
+
+**Since the order table.** The log decides each id for all exchanges. `tests/repro/wallet_cannot_know.py` needs a rebuild to lose the id, and its old case passes in `copied_folder_orders_again.py`.

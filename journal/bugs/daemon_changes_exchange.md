@@ -11,3 +11,5 @@ A model found it by reading.
 **Tests.** `tests/repro/daemon_changes_exchange.py`.
 
 **Cost.** None.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. `tests/repro/daemon_changes_exchange.py` asks that the quote is called neither open nor gone, and that its cancel holds.

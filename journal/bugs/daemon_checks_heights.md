@@ -9,3 +9,5 @@ A model found it by reading.
 **Tests.** `tests/repro/daemon_checks_heights.py`, which also has the [check of a receipt's height](known-16-unchecked-fills.md).
 
 **Cost.** None.
+
+**Since the order table.** Fills come on another stream. `tests/repro/daemon_checks_heights.py` changes the receipt there.

@@ -9,3 +9,5 @@ A model found it by reading [a new fix](copied_folder_orders_again.md), and show
 **Tests.** `tests/repro/ended_order_placed_again.py`.
 
 **Cost.** One that did end so on arrival is reported as done and ended, and is not tried again.
+
+**Since the order table.** A resting order pays no fee. `tests/repro/ended_order_placed_again.py` ends its second order by expiry.

@@ -18,3 +18,5 @@ A model later found that the new exchange still won while the first had no leade
 `tests/repro/reused_address_while_down.py` is expected to fail.
 
 **What would not do.** Refusing an exchange that has too few of the addresses. To the device, that looks just like its own exchange after its members have moved, which it must follow. With one member, there is nothing to count.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. So `reused_address_without_leader.py` lost its trigger and was deleted. `tests/repro/reused_address_while_down.py` checks the promise. `tests/repro/reused_address_while_down.py` asks that the cancel is done and holds, and is no longer expected to fail.

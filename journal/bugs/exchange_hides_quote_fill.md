@@ -13,3 +13,5 @@ Found by a model that tested the real programs.
 **Cost.** None more.
 
 **Left.** The fill has no `order`, and `/quotes` still shows the quote as its exchange does.
+
+**Since the order table.** Only the log's signed answers decide an order. `tests/repro/exchange_hides_quote_fill.py` has a relay drop all that the exchange says of the quote.

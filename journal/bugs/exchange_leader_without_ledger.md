@@ -9,3 +9,5 @@ A model found it on real processes.
 **Test.** `tests/repro/exchange_leader_without_ledger.py`.
 
 **Cost.** Each member polls the ledger's status. The ledger ranks above a gateway, so a member that lacks only a gateway is preferred to one that lacks only the ledger.
+
+**Since the order table.** An exchange learns the fee from the log. `tests/repro/exchange_leader_without_ledger.py` asks for a trade at the new fee, and no change of leader.

@@ -9,3 +9,5 @@ Found by a model that tested the real programs.
 **Tests.** `tests/repro/exchange_metrics_zero.py`.
 
 **Cost.** None.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. `tests/repro/exchange_metrics_zero.py` starts the member while the sequencers are down.

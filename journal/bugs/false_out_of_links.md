@@ -11,3 +11,5 @@ Found by a model that tested the real programs.
 **Tests.** `tests/repro/false_out_of_links.py`.
 
 **Cost.** An order whose chain a full book has shortened is not renewed.
+
+**Since the order table.** Only the log's signed answers decide an order. `tests/repro/false_out_of_links.py` hides the fill, and forges such an answer.

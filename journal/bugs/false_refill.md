@@ -11,3 +11,5 @@ Found by a model that tested the real programs.
 **Tests.** `tests/repro/false_refill.py`.
 
 **Cost.** A quote with a fill that is held for checking ends, and is not put back.
+
+**Since the order table.** Only the log's signed answers decide an order. `tests/repro/false_refill.py` hides the fill, and forges such an answer.

@@ -13,3 +13,5 @@ A model found it on real processes.
 **Cost.** After four losses or passing refusals, a new try needs a new request id.
 
 **Not taken.** More ids would only move the limit, and make it likelier that a new request is taken for one that has traded.
+
+**Since the order table.** The log decides each id for all exchanges. `tests/repro/fifth_attempt_orders_twice.py` restarts the exchange, which has no data to lose.

@@ -17,3 +17,5 @@ Both can rest only if that note is one that the second folder keeps for an offer
 
 **Tried.** Barring a request's four ids before each refusal worked in a script. But it cost three round trips, made some refusals `unknown`, and kept a standby from placing an order that was only put off, which
 `balance_cancels_standbys_order.py` relies on. Waiting for every exchange before each order would let one that is down stop trading on all.
+
+**Since the order table.** An exchange calls no gateway. `tests/repro/balance_cancels_standbys_order.py` pauses the prover to have the first run put off. The log decides each id for all exchanges. `tests/repro/refusal_binds_one_folder.py` is no longer expected to fail.

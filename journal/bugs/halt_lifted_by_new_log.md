@@ -14,3 +14,6 @@ Before a leader takes an order, it logs the saved rules of each market for which
 The first version [believed the leader's file alone](halt_lost_with_stale_member.md).
 
 **Cost.** One small write after each change.
+
+**Since the order table.** Market rules are in the sequencers' log. `tests/repro/halt_lifted_by_new_log.py` also cuts the power of every node, after a halt and after a resumption.
+So there is also no save of the rules left that could fail without a retry, which a model had found by reading.

@@ -14,3 +14,5 @@ In a tie a halt wins, and a halt in the log stays. A member leaves its file alon
 **Cost.** That leader waits up to 5 s for a silent member. A backup from during a halt brings the halt back.
 
 **Rejected.** A date on each rule. It would have to be in the log too, and would rest on the clocks.
+
+**Since the order table.** Market rules are in the sequencers' log. So `halt_lost_with_stale_member.py` lost its trigger and was deleted. `tests/repro/halt_lifted_by_new_log.py` checks the promise.

@@ -19,3 +19,5 @@ Another model broke that twice. It undid a forced exit, so a note that is leavin
 
 **Tried.** Spending every note, always. Each later order then needed a note of its own, so the 14th cancel in a row took eight moves where it had taken one.
 Refusing to sign on such notes would shut poor wallets out, and leave the orders of earlier releases.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. `tests/repro/hard_cancel_misses_unmarked_note.py` is no longer expected to fail.

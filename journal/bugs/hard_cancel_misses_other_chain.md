@@ -15,4 +15,6 @@ A cancel of an order that has ended only for its note fails while its exchange i
 
 **Left.** An exchange that hides such links, and names the first note, is believed.
 
-**What failed.** Another model showed that the folder's own put-back left the order marked as dead, so a later one by another device was missed again. A renewal now clears that mark. `tests/repro/hard_cancel_after_two_put_backs.py` shows it.
+**What failed.** Another model showed that the folder's own put-back left the order marked as dead, so a later one by another device was missed again. A renewal now clears that mark. `hard_cancel_after_two_put_backs.py` shows it.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. So `hard_cancel_after_two_put_backs.py` lost its trigger and was deleted. `tests/repro/hard_cancel_misses_other_chain.py` checks the promise. `tests/repro/hard_cancel_misses_other_chain.py` has two devices sign the order anew by spending its proceeds, and the cancel must be done.

@@ -12,3 +12,5 @@ Without one, it spends every note that could back the order. If one of those bac
 **Test.** `tests/repro/hard_cancel_trusts_note.py`.
 
 **Cost.** One more round trip. An order that has already ended has no next link, so its hard cancel from another device can cost several moves, or be refused. The state lists its own orders that can never fill, which cost nothing.
+
+**Since the order table.** Only the log's signed answers decide an order. `tests/repro/hard_cancel_trusts_note.py` has a relay change those answers.

@@ -11,3 +11,5 @@ Found by a model, testing unreleased code on real processes.
 **Tests.** `tests/repro/immediate_trades_twice.py`. A relay keeps the answer from the daemon, and the repeat must report exactly one fill.
 
 **Cost.** A daemon sends 12 to 28 immediate orders a second, where that path sent 1,000.
+
+**Since the order table.** The log decides each id for all exchanges. `tests/repro/immediate_trades_twice.py` kills the daemon while a relay holds its order.

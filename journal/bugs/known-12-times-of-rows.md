@@ -21,3 +21,5 @@ A mask that the maker's phrase could undo is one that the taker does not have, a
 **Fixed since: the row says so.** Such a row has `approximate_time`, and its time is a lower bound. A trade is dated no earlier than the wallet's previous signed action, which for an offer is the move that made its note. The folder
 notes the time of an offer that needed no move. The offer's own salt could not carry it, as its lapse fills that. `tests/repro/taken_offer_dated_early.py` replaces the part of `wallet_cannot_know.py` that asked for the
 time of the taking to within 2.5 s, which no maker can know.
+
+**Since the order table.** The log decides each id for all exchanges. `tests/repro/wallet_cannot_know.py` needs a rebuild to lose the id, and its old case passes in `copied_folder_orders_again.py`.

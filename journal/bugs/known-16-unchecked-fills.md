@@ -13,3 +13,5 @@ A model found it by reading.
 **Cost.** The answer to a cancel waits up to 2 s for a fill that has just been made. The cancel itself does not.
 
 [Another fix](cancel_rerun_says_failed.md) covers the command with the ledger down.
+
+**Since the order table.** Fills come on another stream. `tests/repro/daemon_checks_heights.py` changes the receipt there.

@@ -27,3 +27,5 @@ These were the reasons against that at the time. Voting on hashes answers the fi
 **Why no fix is complete.** Agreement in spite of one liar needs four replicas and a protocol for it. With three, a lying leader can commit one history with each follower. It then joins either in a majority, and only one of the two lasts.
 
 **What holds.** A lie spends no funds, as no replica has a key. A wallet that sees final blocks change fails and says so.
+
+**Since the order table.** The log decides each id for all exchanges. `tests/repro/wallet_cannot_know.py` needs a rebuild to lose the id, and its old case passes in `copied_folder_orders_again.py`.

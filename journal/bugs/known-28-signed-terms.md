@@ -12,3 +12,5 @@ Refusing both would break honest receipts. Past the 50 blocks, each one costs th
 On a chain of 0.2.0, heights from before its upgrade end with the first later batch, and an idle chain now [settles one](known-3-idle-fork.md).
 
 **Tests.** The tests of rules L5 to L9 and C4. `an_operator_that_fills_an_order_after_its_expiry_is_refused_or_pays` is expected to fail, and so is `tests/repro/exchange_ignores_cancel.py`.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. `tests/repro/exchange_ignores_cancel.py` has a false exchange send the sequencers a match of the cancelled order, and is no longer expected to fail.

@@ -17,3 +17,5 @@ its members moved. We worked through three designs:
 A client that must not be linked can [choose its own key](../../docs/spec/wire.md#exchange) for each exchange. Two exchanges can also link a trader by its notes and its address.
 
 **Test.** `tests/repro/false_exchange_learns_key.py` is expected to fail.
+
+**Since the order table.** A trader has one key at every exchange. `tests/repro/false_exchange_learns_key.py` is still expected to fail, and needs no lie and has no control.

@@ -13,3 +13,5 @@ A model found it by reading.
 **Cost.** Such a fill has no `order`, and its market is named as the record last named it. A daemon's start reads the history once, a file at a time.
 
 **Left.** Trades that an earlier release had already scanned carry no mark in the history. Only a restored directory finds those.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. `tests/repro/forgotten_fill_missed.py` only restarts the exchange.

@@ -8,7 +8,7 @@ A model saw it on 0.2.0.
 
 **Fix.** A file in the data directory holds its own inode number and time of creation, which no copy keeps. A member whose file does not fit, and which leads before it has applied another leader's entry, ends every order in its first entry, unless [most members have their originals](one_copy_ends_orders.md). The engine also does so when the log's reign has changed, which only `trust_disk` brings about.
 
-**Tests.** `tests/repro/restored_exchange_revives_order.py` and `vouched_exchange_revives_order.py`, and tests in `original.rs` and `tests/sweeps.rs`.
+**Tests.** `restored_exchange_revives_order.py` and `vouched_exchange_revives_order.py`, and tests in `original.rs` and `tests/sweeps.rs`.
 
 **Cost.** A lone member that is moved by copying loses its resting orders, though the copy is whole.
 
@@ -18,3 +18,5 @@ The copy's market rules come back with it.
 | Option | Why not |
 |---|---|
 | End every order whenever all members have been down | A power cut would empty the book |
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. So `restored_exchange_revives_order.py` and `vouched_exchange_revives_order.py` lost their triggers and were deleted. `tests/repro/rolled_back_exchange_revives_order.py`, `tests/repro/rollback_unheard_by_gateways.py` and `tests/repro/two_backups_and_lagging_member.py` check the promise.

@@ -9,3 +9,5 @@ A model found it by reading. A script showed it.
 **Open.** The command now warns. `tests/repro/late_replacement_fills_once.py` is expected to fail.
 
 **What would not do.** The note that the moves made can hold more fees than the old order had fills. Saving the count, in the wallet's state or with the exchange's ended orders, changes a stored format.
+
+**Since the order table.** A replacement and its move are one command of the log, which takes both or neither. `tests/repro/late_replacement_fills_once.py` kills `replace` while that is on its way, and is no longer expected to fail.

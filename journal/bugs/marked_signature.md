@@ -11,3 +11,5 @@
 **Tests.** `each_releases_log_of_odd_claims_gives_the_blocks_that_it_gave` in the ledger, the exchange's `tests/legacy.rs`, and `marked_signature.py`, which needs the program of 0.3.0.
 
 **Cost.** None.
+
+**Since the order table.** An exchange's old data is never read. `tests/repro/marked_signature.py` has lost its mode `exchange`, and places the order again.

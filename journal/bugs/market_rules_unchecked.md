@@ -6,6 +6,8 @@ Found by a model that tested the real programs.
 
 **Fix.** It ends with a hash. A member names a damaged file in its log, does without it, and writes it again from the replicated log. The operator's commands fail on one.
 
-**Tests.** `tests/repro/market_rules_unchecked.py`.
+**Tests.** `market_rules_unchecked.py`.
 
 **Cost.** None.
+
+**Since the order table.** Market rules are in the sequencers' log. So `market_rules_unchecked.py` lost its trigger and was deleted. `tests/repro/halt_lifted_by_new_log.py` checks the promise.

@@ -11,3 +11,5 @@
 **Tests.** The script `old_data_key_reads_on`.
 
 **Cost.** Those snapshots. A member that is away meanwhile is sent one.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. `tests/repro/old_data_key_reads_on.py` checks that an exchange has no data key and writes no file.

@@ -6,6 +6,8 @@ A model found it on real processes at 6509d22. Each member was stopped, copied a
 
 **Fix.** A member whose book has orders is ready only once it has applied such an entry.
 
-**Test.** `tests/repro/one_at_a_time_copies_end_orders.py`. Without the fix it fails only if an election goes the wrong way.
+**Test.** `one_at_a_time_copies_end_orders.py`. Without the fix it fails only if an election goes the wrong way.
 
 **Cost.** A member is ready up to a second later.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. So `one_at_a_time_copies_end_orders.py` lost its trigger and was deleted. `tests/repro/one_copy_ends_orders.py` checks the promise.

@@ -13,3 +13,5 @@ Found by a model that tried to break [the fix for restored exchanges](known-6-re
 **Cost.** A group that does start from copies waits 5 s for those answers.
 
 **Not done.** Handing the lead to any original would revive cancelled orders if that one lagged behind two copies.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. `tests/repro/one_copy_ends_orders.py` moves the members to empty machines, and also checks the orders' places.

@@ -13,3 +13,5 @@ Found by a model that tested the real programs.
 **Cost.** An honest refusal of that kind is `unknown` too, until a rerun gets through or the order expires. If the operator already says that it refuses trades, the wallet signs nothing, and that is `refused`.
 
 [Another fix](order_ended_by_lying_gateway.md) covers the other refusals.
+
+**Since the order table.** Only the log's signed answers decide an order. So `order_refused_before_by_lying_gateway.py` lost its trigger and was deleted. `tests/repro/order_refused_by_lying_gateway.py` checks the promise. `tests/repro/order_refused_by_lying_gateway.py` has the exchange and the wallet's gateway forge the end of an order that traded.

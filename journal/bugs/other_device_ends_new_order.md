@@ -9,3 +9,5 @@ A model found it on real processes.
 **Open.** No fix was tried. `tests/repro/other_device_ends_new_order.py` is expected to fail.
 
 **What would not do.** Nothing tells a note whose order is on its way from one whose order has ended. Spending such notes last would only make it rarer.
+
+**Since the order table.** The log lets nothing else spend a note that an order holds. `tests/repro/other_device_ends_new_order.py` holds the order on its way, and is no longer expected to fail.

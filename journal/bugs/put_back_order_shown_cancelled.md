@@ -11,3 +11,5 @@ A model found it by reading. A script showed it.
 **Test.** `tests/repro/put_back_order_shown_cancelled.py`.
 
 **Cost.** None.
+
+**Since the order table.** A replacement and its move are one command of the log, which takes both or neither. `tests/repro/put_back_order_shown_cancelled.py` has the phone sign the order anew by spending its proceeds.

@@ -13,3 +13,5 @@
 **Cost.** One more catch-up, only after such a race. As before, the old order cannot come back once its 30 s pause has run out, or if the other device has left too little. The error then says so.
 
 **Not chosen.** Asking only the operator could spend the note of the other device's new order. Trying the replacement again on other funds would let an exchange that lied about the first try fill both.
+
+**Since the order table.** A replacement and its move are one command of the log, which takes both or neither. `tests/repro/raced_replace_loses_order.py` holds that command on its way.

@@ -10,3 +10,5 @@ A refill was also signed at the limit of the first setting, though a later one h
 **Tests.** `tests/repro/refill_at_old_price.py` and `refill_signs_old_limit.py`.
 
 **Cost.** None.
+
+**Since the order table.** A quote fills many times on one signature, and nothing is put back. `tests/repro/refill_signs_old_limit.py` spends the quote's proceeds to have it signed anew, and reads the limit on the wire.

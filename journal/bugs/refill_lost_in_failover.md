@@ -9,3 +9,5 @@ A model found it on real processes at 6509d22. A quote of 10 ETH ended after 0.0
 **Test.** `tests/repro/refill_lost_in_failover.py`.
 
 **Cost.** None.
+
+**Since the order table.** A quote fills many times on one signature, and nothing is put back. `tests/repro/refill_lost_in_failover.py` checks that exactly the rest trades under the next leader.

@@ -7,3 +7,5 @@ A model found it on real processes at 6509d22. The exchange restarted on its own
 **Open.** `cluster remove` now takes it out of each `node.toml` in the cluster's directory, unless it is the last there. Members on other machines need that edit too. For a gateway that is only away, the exchange cannot tell this case from a rollback, and to keep the book would revive cancelled orders.
 
 **Test.** `a_retired_node_is_shut_out_for_good_and_only_the_governor_hands_out_keys` checks the list. `tests/repro/removed_gateway_empties_book.py` is expected to fail.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. `tests/repro/removed_gateway_empties_book.py` restarts the exchange with every gateway dead, and is no longer expected to fail.

@@ -9,3 +9,5 @@ A model found it on real processes. A gateway was added after the rotation, list
 **Test.** `tests/repro/removed_gateway_under_new_authority.py`, which also tries a wallet.
 
 **Cost.** None.
+
+**Since the order table.** An exchange calls no gateway. `tests/repro/removed_gateway_under_new_authority.py` watches only the wallet.

@@ -7,3 +7,5 @@ A model found it on real processes at f447da63, which caused it. The daemon rest
 **Open.** No fix was built. To ask only the exchanges on the wallet's list is not safe, as another command can drop one from it and earlier releases did not list the exchange of a quote. The change was not undone, because the old bug was worse: a setting that had sold was `refused`. The name can be set anew meanwhile.
 
 **Test.** `tests/repro/repeat_needs_unused_exchange.py` is expected to fail.
+
+**Since the order table.** A cancel goes to the log, and needs no exchange. `tests/repro/repeat_needs_unused_exchange.py` is no longer expected to fail.

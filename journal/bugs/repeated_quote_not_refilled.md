@@ -9,3 +9,5 @@ A model that tested the release found it. `tests/repro/repeated_quote_not_refill
 **Fix.** A change that is in doubt keeps its call's arrival, and records it once the quote is found to stand. So a cancel since the first call still stops the refill.
 
 **Cost.** Nothing measurable.
+
+**Since the order table.** A quote fills many times on one signature, and nothing is put back. `tests/repro/repeated_quote_not_refilled.py` asks for nine fills in a row.

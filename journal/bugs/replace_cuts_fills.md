@@ -13,3 +13,5 @@ Found by a model that tried to break other fixes on real processes.
 **Cost.** None.
 
 **Left.** A wallet that is short of fee tokens may still sign fewer links than the old order had left.
+
+**Since the order table.** A resting order sets no fees aside. `tests/repro/replace_cuts_fills.py` counts the replacement's real fills.

@@ -17,3 +17,5 @@ And after a late replacement the old order was shown as `cancelled`. The exchang
 **Cost.** Until the rerun no order rests, as the old note is spent and nothing is signed on the new one. The rerun of such a `replace` from before the upgrade is refused.
 
 **Not taken.** The order could stay paused until its deadline, but would be shown as open for a day with no way to trade.
+
+**Since the order table.** A replacement and its move are one command of the log, which takes both or neither. `tests/repro/replace_rerun_after_cancel.py` holds that command on its way, and delivers it after the cancel.

@@ -13,3 +13,5 @@ Found by a model that tested the real programs.
 **Cost.** One more round trip, and a new request.
 
 [A later fix](replace_takes_other_orders_terms.md) ties the terms to the id.
+
+**Since the order table.** Only the log's signed answers decide an order. `tests/repro/replace_signs_exchanges_price.py` has a relay change those answers.

@@ -14,3 +14,5 @@ Found by a model that tried to break [another fix](replace_signs_exchanges_price
 
 **Not taken.** A second mark could tell new ids from old ones, and let those pass. But a user may give only an id's first digits, and the exchange would then choose an old-looking rest.
 A hash of only the market and side would still let it swap a small order for a large one.
+
+**Since the order table.** Only the log's signed answers decide an order. `tests/repro/replace_takes_other_orders_terms.py` has a relay change those answers.

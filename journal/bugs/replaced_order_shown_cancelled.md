@@ -13,3 +13,5 @@
 **Cost.** An order whose note another device has revoked reads `open` until its exchange notices, which looks every 250 ms.
 
 **Not chosen.** Asking about every such order in every catch-up would cost a call for each until it expires.
+
+**Since the order table.** A replacement and its move are one command of the log, which takes both or neither. `tests/repro/replaced_order_shown_cancelled.py` holds that command on its way.

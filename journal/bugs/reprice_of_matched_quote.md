@@ -13,3 +13,5 @@ A model that tested the real programs found it.
 **Cost.** A new request. Such a setting waits for the fill, as a signed one does.
 
 **What would not do.** The daemon could ask for the order's report after each move, and sign anew if that has a fill. It cannot tell a fill just before the move from one just after, so it would sometimes sell more than `amount`.
+
+**Since the order table.** A quote keeps its id. `tests/repro/reprice_of_matched_quote.py` has a fill overtake the setting, and then buys all that is open.

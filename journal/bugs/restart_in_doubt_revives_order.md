@@ -6,8 +6,10 @@ Two models found it by reading, and showed it on real processes at 6509d22. An e
 
 **Fix.** While the log is in doubt, such a gateway gets a mark that is sealed under another context. That shows a later rollback, and vouches for nothing.
 
-**Test.** `tests/repro/restart_in_doubt_revives_order.py` and `snapshot_in_doubt_revives_order.py`. The first shares `fills` with `exchange_starts_with_dead_gateway.py`.
+**Test.** `restart_in_doubt_revives_order.py` and `snapshot_in_doubt_revives_order.py`. The first shares `fills` with `exchange_starts_with_dead_gateway.py`.
 
 **Cost.** None.
 
 **What failed.** The first fix left the time out of such a mark. Another model then took a snapshot during the doubt, cancelled an order and went back. The mark had that snapshot's run, so the order sold.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. So `restart_in_doubt_revives_order.py`, `snapshot_in_doubt_revives_order.py` and `exchange_starts_with_dead_gateway.py` lost their triggers and were deleted. `tests/repro/rolled_back_exchange_revives_order.py`, `tests/repro/rollback_unheard_by_gateways.py` and `tests/repro/removed_gateway_empties_book.py` check the promise.

@@ -29,3 +29,5 @@ No fix keeps the other promises. Every node is then in just the state that a pow
 | End every order at each start of the whole exchange | A power cut would empty the book, which is promised to return |
 | A cancel waits until a gateway has its mark | A cancel is promised to work while the operator is down. Gateways would also see when cancels come |
 | End every order if any gateway stays silent | One dead gateway would empty the book at each restart. It helps only where the others went away at the very time of the snapshot |
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. So `rollback_with_gateway_away.py`, `rollback_past_data_key.py` and `exchange_starts_with_dead_gateway.py` lost their triggers and were deleted. `tests/repro/rolled_back_exchange_revives_order.py`, `tests/repro/rollback_unheard_by_gateways.py` and `tests/repro/removed_gateway_empties_book.py` check the promise. `tests/repro/rolled_back_exchange_revives_order.py` also checks that an order which was not cancelled still trades. `tests/repro/rollback_unheard_by_gateways.py` is no longer expected to fail. `tests/repro/rolled_back_exchange_and_gateways.py` resumes the orders after its full restart.

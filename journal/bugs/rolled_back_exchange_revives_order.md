@@ -18,3 +18,5 @@ The mark is encrypted under the exchange's data key and sent at a steady pace, s
 | The sequencers' log keeps the mark | Every exchange would add entries for ever, and a rollback of all machines takes that log back too |
 | The ledger keeps it | An exchange has no account, and each mark would cost gas |
 | A cancel waits for a gateway | A cancel must work while the operator is down |
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. `tests/repro/rolled_back_exchange_revives_order.py` also checks that an order which was not cancelled still trades.

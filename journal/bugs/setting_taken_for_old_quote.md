@@ -12,3 +12,5 @@ the old quote is cancelled, and the change is `refused`. The cancel's own report
 **Cost.** A record in the daemon's log for each move. An interrupted setting of the same price loses its quote.
 
 **Not taken.** A revision in each report would tell the same, but changes the wire and the exchange's stored book.
+
+**Since the order table.** An exchange calls no gateway. `tests/repro/setting_taken_for_old_quote.py` has lost its mode `operator`, which hung one and which CI never ran.

@@ -13,3 +13,5 @@ A model found it by reading. A script showed it.
 **Cost.** While an exchange is silent, those requests stay `unknown`, as does one whose own order was lost on its way. Other requests go on. Each earlier id takes one more round trip.
 
 **Open.** See [what two folders cannot agree on](folders_disagree_on_order.md).
+
+**Since the order table.** The log decides each id for all exchanges. `tests/repro/silent_exchange_orders_twice.py` asks for the first order where it accepted `unknown`.

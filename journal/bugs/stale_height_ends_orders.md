@@ -11,3 +11,5 @@ Found by a model, testing the released code on real processes.
 **Tests.** `tests/repro/stale_height_ends_orders.py`.
 
 **Cost.** None.
+
+**Since the order table.** A break of the sequencers suspends orders. `tests/repro/stale_height_ends_orders.py` resumes them.

@@ -11,3 +11,5 @@ Found by a model, testing the released code on real processes.
 **Tests.** `tests/repro/timer_misses_order_on_its_way.py` and `a_timer_bars_the_renewal_of_an_order_that_was_off_the_book_when_it_ran_out`.
 
 **Cost.** That of the fence.
+
+**Since the order table.** An exchange calls no gateway. `tests/repro/timer_misses_order_on_its_way.py` holds a quote and an order in a relay.

@@ -11,3 +11,5 @@ A model found it on real processes at 6509d22. One member hung and missed a canc
 **Cost.** After an outage of over 5 s, a gateway that hangs delays the new leader by 3 s.
 
 **What remains.** Such a leader does not wait for a silent gateway. Nor does one ask that wakes only after the others are back, if it keeps its term. No script plays these.
+
+**Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. `tests/repro/two_backups_and_lagging_member.py` wakes a hung leader that has missed the cancel.

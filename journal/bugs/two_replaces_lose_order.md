@@ -13,3 +13,5 @@ A model found it by reading. A script showed it.
 **Cost.** Two more round trips before a resume, and when the order's note is not in view.
 
 **Left.** A pause has no owner. So a device that resumes the order just before the other's move lands still ends it.
+
+**Since the order table.** A replacement and its move are one command of the log, which takes both or neither. `tests/repro/two_replaces_lose_order.py` holds that command on its way.

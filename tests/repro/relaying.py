@@ -108,10 +108,10 @@ class Forging(Relay):
     def forged(self, order):
         """Two `SignedAnswer`s: one is under a true stamp's wrong root, and one under an unsigned root."""
         moment, signature = self.stamp[:20], self.stamp[52:]
-        now = moment[8:16]
+        now, salt = moment[8:16], bytes(16)
         answer = b"\1" + order + bytes([self.cause]) + b"\1" + now + b"\0" + now + b"\0"
-        stamps = self.stamp, moment + hashed("veil/order-answer", answer) + signature
-        return [answer + bytes(4 + 4) + stamp for stamp in stamps]
+        stamps = self.stamp, moment + hashed("veil/order-answer", salt, answer) + signature
+        return [answer + uint(0, 32) + salt + uint(0, 32) + stamp for stamp in stamps]
 
     def down(self, message):
         if message.startswith(FILL):

@@ -1,0 +1,11 @@
+# A crashed daemon's quotes stood for 10 s into its restart
+
+A model found it on real processes, in 0.4.0.
+
+**How it showed.** After 100,000 calls, the start also took 1.9 GiB.
+
+**Cause.** It read its whole log of calls first.
+
+**Fix.** A start of [the desk](../order-desk.md) reads from its last checkpoint, and looks old calls up by key.
+
+**Test.** `tests/repro/old_calls_delay_crash_cancel.py` counts the bytes that a start reads, and times nothing.

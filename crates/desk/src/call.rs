@@ -1,13 +1,16 @@
 //! What a trader asks of the desk, and what it is told.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
     Cause, Decline, ExchangeId, Flaw, Kind, LimitOrder, Market, OffBook, OrderId, Pair, Rate,
-    RequestFault, Side, Time,
+    RequestFault, Side, TICKET_LIFETIME, Time,
 };
 use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Slot};
+
+use crate::names::Tag;
 
 /// The most quotes that one call may change.
 pub const QUOTE_CHANGES_MAX: usize = 64;
@@ -16,6 +19,11 @@ pub const QUOTE_NAME_BYTES_MAX: usize = 64;
 pub const QUOTE_LIFETIME_MAX: Duration = Duration::from_mins(50);
 /// The most calls that can wait for their outcomes.
 pub const CALLS_MAX: usize = 1 << 16;
+/// The greatest limit that can be set on an order's fills.
+pub const FILLS_MAX: u16 = 2048;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const IMMEDIATE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The host's number for a call, which comes back with its outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,10 +43,12 @@ pub struct Call {
     /// How long after that it is answered at the latest, and never over a minute. By default that
     /// is 2 s for an immediate order, and otherwise 10 s.
     pub patience: Option<Duration>,
+    /// It comes from another program, so this one's cancel on disconnect does not cover its order.
+    pub is_visit: bool,
     pub wish: Wish,
 }
 
-#[derive(Clone, BorshSerialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Wish {
     Place(Placement),
     /// Swaps an order for a new one that has the time which it had left, or else leaves it.
@@ -70,26 +80,32 @@ pub enum Wish {
         funds: Slot,
         fees: u64,
     },
+    /// Cancels this folder's quotes, or those of one market.
+    CancelQuotes(Option<Pair>),
+    /// Only uses the request id up, for a command that is not the desk's.
+    Reserve,
 }
 
-#[derive(Clone, Copy, BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Placement {
     pub market: Market,
     pub side: Side,
     pub size: u64,
+    /// It sells all that is available when it is decided, whatever its `size`.
+    pub sells_all: bool,
     pub limit: Limit,
     pub kind: Kind,
     pub is_fill_or_kill: bool,
     pub stop: Option<Rate>,
     /// How long it may rest, or wait for its stop.
     pub lifetime_ms: u64,
-    /// The most fills that one signature of it pays for.
+    /// The most times that it may fill.
     pub fills: Option<u16>,
     /// `None` is the market's home.
     pub exchange: Option<ExchangeId>,
 }
 
-#[derive(Clone, Copy, BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Limit {
     Price(Rate),
     /// This many millionths worse than the best price when the call arrived.
@@ -97,7 +113,7 @@ pub enum Limit {
 }
 
 /// A resting order that never takes, and moves within its `limit` without a signature.
-#[derive(Clone, Copy, BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Quote {
     pub market: Market,
     pub side: Side,
@@ -107,6 +123,8 @@ pub struct Quote {
     pub limit: Rate,
     /// Each setting leaves it at least half of this.
     pub lifetime_ms: u64,
+    /// The most times that it may fill from now on.
+    pub fills: Option<u16>,
     pub exchange: Option<ExchangeId>,
 }
 
@@ -114,7 +132,7 @@ pub struct Quote {
 pub enum Outcome {
     Done(Effect),
     /// The log has barred the order's id, so no folder can ever place it.
-    Refused(Decline),
+    Refused(Failure),
     /// This call has had no effect, and never will. Its request id can be used again.
     Failed(Failure),
     /// It may have taken effect, or may yet. The same call again tells.
@@ -163,7 +181,7 @@ pub enum Failure {
     Overloaded,
     #[error(transparent)]
     Rejected(#[from] RequestFault),
-    #[error("a call changes up to {QUOTE_CHANGES_MAX} quotes")]
+    #[error("a call changes 1 to {QUOTE_CHANGES_MAX} quotes")]
     TooManyQuotes,
     #[error("a quote's name is 1 to {QUOTE_NAME_BYTES_MAX} bytes, and comes once in a call")]
     BadQuoteName,
@@ -175,6 +193,16 @@ pub enum Failure {
     OffBook(#[from] OffBook),
     #[error(transparent)]
     Declined(#[from] Decline),
+    #[error("an order or a quote can be limited to 1 to 2,048 fills")]
+    BadFills,
+    #[error(
+        "this chain takes no orders until it has started the fifth rules; its operator must run \
+         `veil operator upgrade`"
+    )]
+    OldRules,
+    /// An earlier release refused the request, in these words.
+    #[error("the first run with this request id was refused, and a new try needs a new id: {0}")]
+    Earlier(String),
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
@@ -186,6 +214,12 @@ pub struct Summary {
     pub status: Status,
     /// Only fills that have been checked count.
     pub traded: Traded,
+    /// Whether the log is known to have had a row for it.
+    pub has_opened: bool,
+    /// Its price is a bound that the desk worked out from a slippage.
+    pub is_at_market: bool,
+    /// The worst price that a quote has signed. Other orders have none.
+    pub quote_limit: Option<Rate>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -216,6 +250,12 @@ pub struct Fill {
     pub nullifier: Nullifier,
     /// `None` if another device's order had ended before this one heard of it.
     pub order: Option<OrderId>,
+    /// That of its order's id, even if the id is not known.
+    pub tag: Option<Tag>,
+    /// These three are its order's, as far as they are known.
+    pub market: Option<Market>,
+    pub exchange: Option<ExchangeId>,
+    pub quote: Option<String>,
     pub gave: Slot,
     pub got: Slot,
     pub fee: u64,
@@ -236,6 +276,60 @@ pub struct Balance {
     pub lent: u128,
     /// The rest. An order for this much is taken, if there is FEE for the moves that gather it.
     pub available: u128,
+}
+
+impl Wish {
+    /// How long after its arrival a call that has `asked` for so long is answered.
+    pub fn patience(&self, asked: Option<Duration>) -> Duration {
+        let usual = match self {
+            Self::Place(place) if place.is_immediate() => IMMEDIATE_PATIENCE,
+            _ => PATIENCE,
+        };
+        asked.unwrap_or(usual).min(TICKET_LIFETIME)
+    }
+
+    /// Whether it can only take orders off the books.
+    pub fn only_ends(&self) -> bool {
+        match self {
+            Self::Cancel { .. }
+            | Self::Sweep { .. }
+            | Self::Timer { .. }
+            | Self::CancelQuotes(_) => true,
+            Self::Quotes(changes) => changes.iter().all(|(_, quote)| quote.is_none()),
+            Self::Place(_) | Self::Replace { .. } | Self::Borrow { .. } | Self::Reserve => false,
+        }
+    }
+
+    /// What a repeat must share with the first call. It may name another exchange.
+    pub fn terms(&self) -> Cow<'_, Self> {
+        match self {
+            Self::Place(place) => Cow::Owned(Self::Place(Placement { exchange: None, ..*place })),
+            other => Cow::Borrowed(other),
+        }
+    }
+}
+
+impl Failure {
+    /// Whether someone has said no, as opposed to a fault that passes.
+    pub fn is_refusal(&self) -> bool {
+        !matches!(
+            self,
+            Self::OtherTerms
+                | Self::NoExchange
+                | Self::Deadline
+                | Self::Overloaded
+                | Self::OldRules
+                | Self::Rejected(RequestFault::NoRoom | RequestFault::Stale)
+                | Self::Declined(
+                    Decline::OtherEra
+                        | Decline::Late
+                        | Decline::Full
+                        | Decline::Overloaded { .. }
+                        | Decline::Unavailable(_)
+                        | Decline::Move(_)
+                )
+        )
+    }
 }
 
 impl Placement {

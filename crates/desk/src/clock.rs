@@ -11,12 +11,14 @@ const FRESH_FOR: Duration = Duration::from_secs(5);
 pub(crate) struct Clock {
     /// The latest moment, and when it was first heard.
     latest: Option<(Moment, Duration)>,
+    first_heard: Option<Duration>,
 }
 
 impl Clock {
     pub fn hear(&mut self, moment: Moment, now: Duration) {
         if self.moment().is_none_or(|latest| latest.time < moment.time) {
             self.latest = Some((moment, now));
+            self.first_heard.get_or_insert(now);
         }
     }
 
@@ -26,6 +28,10 @@ impl Clock {
 
     pub fn fresh_moment(&self, now: Duration) -> Option<Moment> {
         self.latest.filter(|(_, heard)| now < *heard + FRESH_FOR).map(|(moment, _)| moment)
+    }
+
+    pub fn was_known_at(&self, local: Duration) -> bool {
+        self.first_heard.is_some_and(|heard| heard <= local)
     }
 
     /// What the log's clock shows at the `local` time. An answer takes time to come, so this errs

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use veil_market::{Directory, ExchangeId, FromExchange, SignedAnswer, SignedRequest, ToExchange};
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_market::{
+    Directory, ExchangeId, FromExchange, Rules, SignedAnswer, SignedRequest, ToExchange,
+};
 use veil_protocol::{
     Action, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt, RollupState,
     Seed,
 };
 
-use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary};
+use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
 use crate::names::Exposure;
 use crate::record::{History, Record};
 
@@ -17,7 +20,7 @@ use crate::record::{History, Record};
 pub struct Setup {
     pub seed: Seed,
     pub chain: Chain,
-    /// A random number that the folder keeps. The desk knows its earlier starts' quotes by it.
+    /// A random number that the folder keeps. It names the timer, and marks earlier starts' quotes.
     pub folder: u64,
     /// Fresh random bytes, from which it draws all of its randomness.
     pub entropy: [u8; 32],
@@ -33,6 +36,8 @@ pub struct Chain {
     pub block_time: Duration,
     pub directory: Directory,
     pub exchanges: Vec<ExchangeId>,
+    /// Those that the operator has set.
+    pub rules: Vec<Rules>,
 }
 
 /// One of the host's streams, each of which leads to one member of an exchange.
@@ -75,9 +80,22 @@ pub enum Input {
         loan: LoanId,
         except: Vec<PublicKey>,
     },
+    /// Takes over what a folder of release 0.4.0 knew. Repeats do nothing.
+    Import(Box<Legacy>),
     Chain(Box<Chain>),
     /// The records before [`Output::Sync`] with this number are on disk, and in the history.
     Synced(u64),
+}
+
+/// What a folder knew of orders before it had a desk.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Legacy {
+    /// Each counts only if it has the next number.
+    pub fills: Vec<Fill>,
+    /// All of them have ended.
+    pub orders: Vec<Summary>,
+    /// Each request id, with its terms and its outcome.
+    pub calls: Vec<(String, Wish, Outcome)>,
 }
 
 /// The host may lose any message, as the desk repeats what gets no answer.
@@ -106,6 +124,8 @@ pub enum Report {
         call: CallId,
         outcome: Outcome,
         is_repeat: bool,
+        /// Those of the moves that were made for it.
+        moves: Vec<Receipt>,
     },
     Fill(Box<Fill>),
     /// An order has changed. A quote comes with its name.

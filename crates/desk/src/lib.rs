@@ -65,7 +65,7 @@ pub use call::{
     Wish,
 };
 pub use desk::Desk;
-pub use io::{Chain, Input, Output, Report, Setup, Stream};
+pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
 pub use names::{Exposure, Tag, order_id, trader_key};
 pub use order::Run;
 pub use record::{Fact, History, Past, Record, Subject};

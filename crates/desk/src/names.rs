@@ -51,7 +51,7 @@ pub(crate) fn quote_id(folder: u64, random: u64) -> OrderId {
 }
 
 impl Tag {
-    pub(crate) fn of(id: OrderId) -> Self {
+    pub fn of(id: OrderId) -> Self {
         Self(id.0 >> NONCE_BITS)
     }
 

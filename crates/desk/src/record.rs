@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Decline, OrderId, Time};
-use veil_protocol::{Encoded, Format, PublicKey};
+use veil_market::{OrderId, Time};
+use veil_protocol::{Encoded, Format, PublicKey, Receipt};
 
-use crate::call::{Fill, Outcome, Summary, Traded};
+use crate::call::{Failure, Fill, Outcome, Summary, Traded};
 use crate::names::Tag;
 use crate::notes::Kept;
 use crate::order::{Order, Run};
@@ -49,6 +49,8 @@ pub enum Subject {
     Call(OrderId),
     /// A note that the wallet has handed over, by its name.
     Note(PublicKey),
+    /// The moves that a call has paid for, by the id that its request id gives.
+    Moves(OrderId),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -57,6 +59,7 @@ pub enum Fact {
     Tag(Traded, Option<Run>),
     Call { request_tag: u32, outcome: Outcome },
     Note,
+    Moves(Vec<Receipt>),
 }
 
 /// An order that has ended.
@@ -69,7 +72,7 @@ pub struct Past {
     /// When the log said so.
     pub(crate) seen: Time,
     /// `None` if it opened.
-    pub(crate) refusal: Option<Decline>,
+    pub(crate) refusal: Option<Failure>,
     pub(crate) signed_on: Vec<PublicKey>,
     /// Another device may yet open its next generation.
     pub(crate) may_go_on: bool,
@@ -189,6 +192,10 @@ impl<R> Journal<R> {
     pub fn synced(&mut self, number: u64) {
         self.synced = self.synced.max(number);
         self.recent.retain(|_, (sync, _)| *sync > number);
+    }
+
+    pub fn held_reports(&self) -> impl Iterator<Item = &R> {
+        self.reports.iter().map(|(_, report)| report)
     }
 
     pub fn take_reports(&mut self) -> impl Iterator<Item = R> {

@@ -108,6 +108,9 @@ pub enum Cause {
     Unavailable,
     #[error("the sequencers refused its fill")]
     Unfillable,
+    /// Only a wallet gives this, to an order of release 0.4.0 or earlier.
+    #[error("the upgrade ended it; `veil wallet orders --place-again` signs it anew")]
+    Upgraded,
 }
 
 /// Why a ticket never opens.
@@ -181,6 +184,7 @@ impl Cause {
                 | Self::Restored
                 | Self::Frozen
                 | Self::OutOfSteps
+                | Self::Upgraded
         )
     }
 }

@@ -23,6 +23,8 @@ pub(crate) fn show_wish(wish: &Wish) -> String {
         Wish::Timer { after_ms } => format!("timer {after_ms:?}"),
         Wish::Quotes(changes) => format!("{} quotes", changes.len()),
         Wish::Borrow { .. } => "borrow".into(),
+        Wish::CancelQuotes(market) => format!("cancel the quotes of {market:?}"),
+        Wish::Reserve => "reserve".into(),
     }
 }
 

@@ -20,6 +20,7 @@ pub fn price(tokens: u64) -> Rate {
 /// An order in ETH/USDC that may take, and rests for a day.
 pub fn limit(side: Side, tokens: u64, at: u64) -> Placement {
     Placement {
+        sells_all: false,
         market: ETH_USDC,
         side,
         size: tokens * UNIT,
@@ -42,6 +43,7 @@ pub fn quote(side: Side, tokens: u64, at: u64) -> Quote {
     let worst = if side == Side::Buy { at + at / 10 } else { at - at / 10 };
     let (price, limit) = (price(at), price(worst));
     Quote {
+        fills: None,
         market: ETH_USDC,
         side,
         size: tokens * UNIT,

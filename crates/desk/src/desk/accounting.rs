@@ -60,7 +60,8 @@ impl Desk {
 
     /// What it may still give or pay, and what else its note holds that a replacement could free.
     fn funds_of(&self, order: &Order) -> (Vec<Slot>, Vec<Slot>) {
-        let has_failed = order.row.is_none() && order.work.failure.is_some();
+        let is_refused = order.refusal.is_some() && order.work.attempt.is_none();
+        let has_failed = order.row.is_none() && (order.work.failure.is_some() || is_refused);
         if order.end.is_some() || has_failed || !order.is_described {
             return (Vec::new(), Vec::new());
         }

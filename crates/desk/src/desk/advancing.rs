@@ -80,8 +80,7 @@ impl Desk {
         let work = &order.work;
         let is_awaited =
             work.callers.iter().any(|caller| matches!(caller.awaits, Awaits::Placed(_)));
-        let is_entering =
-            work.is_own && is_awaited && self.now < work.gives_up && work.fills_max.is_none();
+        let is_entering = work.is_own && is_awaited && self.now < work.gives_up;
         // A cancel goes on too, to bar the row that another device may be about to open.
         order.has_run_out_of_fees() && (is_entering || order.is_cancelled)
     }
@@ -92,7 +91,7 @@ impl Desk {
         };
         // A replacement is left to lapse, since a cancel that came too late would end both orders.
         if self.now >= order.work.gives_up && open.ticket.replaces.is_none() {
-            order.refuse(Decline::Late);
+            order.refuse(Decline::Late.into());
         } else if let Some(tries) = order.work.chases.take(Chase::Open, self.now) {
             if tries > 0 {
                 self.read(order, open.ticket.id, tries);
@@ -120,7 +119,12 @@ impl Desk {
         let may_have_traded = order.work.signings > 0 && is_other_era && self.search.is_under_way();
         let has_waited_enough = order.work.is_absent || (is_late && !order.has_opened);
         if has_waited_enough && !may_have_traded {
-            return Life::Over;
+            // A quote's id is random, so no other folder could use it.
+            let is_to_bar = order.work.is_absent && !order.has_opened && !order.wanted.is_quote;
+            let refusal = order.work.failure.take_if(|failure| is_to_bar && failure.is_refusal());
+            let Some(refusal) = refusal else { return Life::Over };
+            order.refuse(refusal);
+            return Life::GoesOn;
         }
         self.chase_read(order, order.log_id(), Read::Now);
         Life::GoesOn

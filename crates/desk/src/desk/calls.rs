@@ -2,43 +2,37 @@
 
 use std::time::Duration;
 
-use veil_market::{OrderId, TICKET_LIFETIME};
-use veil_protocol::Asset;
+use veil_market::OrderId;
+use veil_protocol::{Asset, Receipt};
 
 use super::state::{Desk, Pending, Shape, Waiter};
 use crate::call::{CALLS_MAX, Call, CallId, Effect, Failure, Outcome, Wish};
 use crate::io::Report;
 use crate::names::{order_id, request_tag};
+use crate::notes::Holder;
 use crate::planner::Need;
 use crate::record::{Fact, Subject};
 
-const PATIENCE: Duration = Duration::from_secs(10);
-const IMMEDIATE_PATIENCE: Duration = Duration::from_secs(2);
-
 /// How long after its arrival `call` is answered.
 pub(super) fn patience_of(call: &Call) -> Duration {
-    let is_immediate = matches!(call.wish, Wish::Place(place) if place.is_immediate());
-    call.patience
-        .unwrap_or(if is_immediate { IMMEDIATE_PATIENCE } else { PATIENCE })
-        .min(TICKET_LIFETIME)
+    call.wish.patience(call.patience)
 }
 
 impl Desk {
     pub(super) fn take_call(&mut self, call: Call) {
-        let is_exit =
-            matches!(call.wish, Wish::Cancel { .. } | Wish::Sweep { .. } | Wish::Timer { .. });
-        if self.calls.pending.len() >= CALLS_MAX * (1 + usize::from(is_exit)) {
+        if self.calls.pending.len() >= CALLS_MAX * (1 + usize::from(call.wish.only_ends())) {
             let outcome = Outcome::Failed(Failure::Overloaded);
             return self.journal.report(Report::Outcome {
                 call: call.id,
                 outcome,
                 is_repeat: false,
+                moves: Vec::new(),
             });
         }
         let deadline = call.arrived + patience_of(&call);
         self.calls.deadlines.insert((deadline, call.id));
-        self.calls.pending.insert(call.id, Pending::new(deadline));
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
+        self.calls.pending.insert(call.id, Pending::new(id, deadline));
         if self.repeat_call(&call, id) {
             return;
         }
@@ -51,7 +45,7 @@ impl Desk {
 
     /// Returns whether this folder has had the request id, in a call that places no order.
     fn repeat_call(&mut self, call: &Call, id: OrderId) -> bool {
-        let tag = request_tag(&self.seed, id, &call.wish);
+        let tag = request_tag(&self.seed, id, &call.wish.terms());
         let places = matches!(call.wish, Wish::Place(_) | Wish::Replace { .. });
         self.pending(call.id).places = places;
         if let Some(Fact::Call { request_tag, outcome }) = self.journal.get(Subject::Call(id)) {
@@ -68,7 +62,7 @@ impl Desk {
             } else {
                 self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
             }
-        } else if places || matches!(call.wish, Wish::Timer { .. }) {
+        } else if places || matches!(call.wish, Wish::Timer { .. } | Wish::CancelQuotes(_)) {
             return false;
         } else if self.orders.get(id).is_some() || self.journal.past(id).is_some() {
             self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
@@ -99,7 +93,15 @@ impl Desk {
                 true
             }
             Wish::Sweep { market, is_hard } => {
-                self.sweep(call.id, *market, *is_hard);
+                self.sweep(call, *market, *is_hard);
+                true
+            }
+            Wish::CancelQuotes(market) => {
+                self.cancel_quotes(call, *market);
+                true
+            }
+            Wish::Reserve => {
+                self.finish(call.id, Outcome::Done(Effect::Nothing));
                 true
             }
             Wish::Timer { after_ms } if self.moment_to_decide().is_some() => {
@@ -158,6 +160,10 @@ impl Desk {
         let mut parts = std::mem::take(&mut pending.parts)
             .into_iter()
             .map(|part| part.unwrap_or(Outcome::Unknown));
+        let order = |part| match part {
+            Outcome::Done(Effect::Order(order)) => Some(*order),
+            _ => None,
+        };
         let outcome = match &pending.shape {
             // An earlier start may have sent it, and only a round would have shown that.
             _ if !pending.is_decided && pending.places && self.search.finished == 0 => {
@@ -167,13 +173,15 @@ impl Desk {
             Shape::Quotes => Outcome::Done(Effect::Quotes(parts.collect())),
             _ if pending.missing > 0 || !pending.doomed.is_empty() => Outcome::Unknown,
             Shape::One | Shape::Cancel { .. } => parts.next().unwrap_or(Outcome::Unknown),
+            Shape::CancelQuotes => Outcome::Done(Effect::Swept {
+                orders: parts.filter_map(order).collect(),
+                unlisted: 0,
+            }),
             Shape::Sweep { swept, ends, .. } => {
                 let listed = |at| ends.iter().filter(|time| **time >= at).count() as u32;
                 let unlisted = swept.map_or(0, |(at, orders)| orders.saturating_sub(listed(at)));
                 self.search.is_wanted |= unlisted > 0;
-                let order = |part| {
-                    if let Outcome::Done(Effect::Order(order)) = part { Some(*order) } else { None }
-                };
+
                 Outcome::Done(Effect::Swept { orders: parts.filter_map(order).collect(), unlisted })
             }
         };
@@ -192,10 +200,35 @@ impl Desk {
                     .put(Subject::Call(id), Fact::Call { request_tag, outcome: outcome.clone() });
             }
         }
+        let moves = self.all_moves(&pending);
         for twin in pending.twins {
             self.finish(twin, outcome.clone());
         }
-        self.journal.report(Report::Outcome { call, outcome, is_repeat: pending.is_repeat });
+        self.journal.report(Report::Outcome { call, outcome, is_repeat: pending.is_repeat, moves });
+    }
+
+    /// Counts a move for the call that it was made for.
+    pub(super) fn charge_move(&mut self, holder: Option<Holder>, receipt: Option<&Receipt>) {
+        let payer = match holder {
+            Some(Holder::Order(id)) => self.orders.get(id).and_then(|order| order.work.payer),
+            Some(Holder::Chore(number)) => self.chores.get(&number).and_then(|chore| chore.payer),
+            _ => None,
+        };
+        if let Some(pending) = payer.and_then(|call| self.calls.pending.get_mut(&call)) {
+            pending.moves.extend(receipt.cloned());
+        }
+    }
+
+    /// The moves of a call and of its earlier runs, which are kept for its later ones.
+    fn all_moves(&mut self, pending: &Pending) -> Vec<Receipt> {
+        let subject = Subject::Moves(pending.request);
+        let earlier = pending.is_repeat.then(|| self.journal.get(subject)).flatten();
+        let mut moves = if let Some(Fact::Moves(moves)) = earlier { moves } else { Vec::new() };
+        if !pending.moves.is_empty() {
+            moves.extend_from_slice(&pending.moves);
+            self.journal.put(subject, Fact::Moves(moves.clone()));
+        }
+        moves
     }
 
     pub(super) fn expire_calls(&mut self) {

@@ -1,12 +1,13 @@
 //! Decides cancels and sweeps, and which notes a hard one must spend.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use veil_market::{Ask, Cause, OrderId, Pair, Time};
+use veil_market::{Ask, Cause, Market, OrderId, Pair, Time};
 
-use super::state::{Desk, Pending, Shape};
+use super::state::{Desk, Pending, Shape, Stopped};
 use crate::call::{Call, CallId, Effect, Failure, Outcome, Status, Wish};
-use crate::names::Exposure;
+use crate::names::{Exposure, quote_id};
 use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
 use crate::pace::Chase;
@@ -48,8 +49,9 @@ impl Desk {
         order
     }
 
-    pub(super) fn sweep(&mut self, call: CallId, market: Option<Pair>, is_hard: bool) {
-        self.fail_undecided(market);
+    pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
+        self.stop(Stopped::All, market, call.arrived);
+        let call = call.id;
         let ids = self.orders.in_market(market);
         self.shape(
             call,
@@ -66,20 +68,47 @@ impl Desk {
         self.run_errand(Ask::Sweep(market), vec![call]);
     }
 
-    /// Fails the calls that came before a switch fired, and have not been decided.
-    pub(super) fn fail_undecided(&mut self, market: Option<Pair>) {
-        let covers = |pair: Pair| market.is_none_or(|market| market == pair);
-        let is_covered = |call: &&Call| match &call.wish {
-            Wish::Place(place) => covers(place.market.pair()),
-            Wish::Quotes(changes) => {
-                changes.iter().flat_map(|(_, quote)| quote).any(|quote| covers(quote.market.pair()))
-            }
-            _ => false,
-        };
-        for call in
-            Vec::from_iter(self.calls.undecided.iter().filter(is_covered).map(|call| call.id))
-        {
+    pub(super) fn cancel_quotes(&mut self, call: &Call, market: Option<Pair>) {
+        self.stop(Stopped::Quotes, market, call.arrived);
+        let mut ids = self.orders.in_market(market);
+        ids.retain(|id| quote_id(self.folder, id.0) == *id);
+        self.shape(call.id, Shape::CancelQuotes, ids.len());
+        if ids.is_empty() {
+            self.conclude(call.id);
+        }
+        for (part, id) in ids.into_iter().enumerate() {
+            self.cancel(id, call.id, part);
+        }
+    }
+
+    /// Fails the undecided calls that had arrived when a switch `fired`, and any that are still to
+    /// reach the desk.
+    pub(super) fn stop(&mut self, kind: Stopped, market: Option<Pair>, fired: Duration) {
+        let latest = self.calls.stops.entry((kind, market)).or_default();
+        *latest = fired.max(*latest);
+        let stopped =
+            self.calls.undecided.iter().filter(|call| self.last_stop(call) >= Some(call.arrived));
+        for call in Vec::from_iter(stopped.map(|call| call.id)) {
             self.finish(call, Outcome::Failed(Failure::Cancelled));
+        }
+    }
+
+    /// When a switch last fired for anything that `call` would place.
+    pub(super) fn last_stop(&self, call: &Call) -> Option<Duration> {
+        let last = |kind, market: Market| {
+            let markets = [None, Some(market.pair())].into_iter();
+            markets.filter_map(|market| self.calls.stops.get(&(kind, market)).copied()).max()
+        };
+        match &call.wish {
+            Wish::Place(place) => last(Stopped::All, place.market),
+            Wish::Quotes(changes) => changes
+                .iter()
+                .flat_map(|(_, quote)| quote)
+                .filter_map(|quote| {
+                    last(Stopped::All, quote.market).max(last(Stopped::Quotes, quote.market))
+                })
+                .max(),
+            _ => None,
         }
     }
 

@@ -43,7 +43,8 @@ impl Desk {
             latest.extend(step.to.map(|key| (key, got)));
         }
         let ends = self.now + if signed.is_empty() { COOLING } else { PATIENCE };
-        self.chores.insert(number, Chore { moves: signed, pace: Pace::default(), ends });
+        let payer = self.calls.served;
+        self.chores.insert(number, Chore { moves: signed, pace: Pace::default(), ends, payer });
         number
     }
 

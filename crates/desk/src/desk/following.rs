@@ -68,6 +68,7 @@ impl Desk {
         if let Some(parent) = parent.filter(|_| made.iter().any(|made| !made.is_fill)) {
             keys.extend(others.into_iter().filter_map(|leg| self.follow_split(&parent, leg)));
             self.journal.report(Report::Spent(Box::new(*action), receipt.cloned()));
+            self.charge_move(parent.holder, receipt);
             if let Some(Holder::Chore(number)) = parent.holder {
                 self.note_chore_step(number, action);
             }
@@ -111,6 +112,10 @@ impl Desk {
             sequence: self.journal.last_fill() + 1,
             nullifier: leg.nullifier(),
             order: None,
+            tag: None,
+            market: None,
+            exchange: None,
+            quote: None,
             gave: Slot { amount: change.give, ..spent.held.note.balances.slot(change.give_slot) },
             got: Slot { asset: change.get_asset, amount: change.get },
             fee: change.fee.units().max(0).unsigned_abs(),
@@ -132,10 +137,14 @@ impl Desk {
 
     /// Counts `fill` for the order with this `tag`, or keeps it for when that order turns up.
     fn credit(&mut self, fill: &mut Fill, tag: Tag, run: Salt) {
+        fill.tag = Some(tag);
         if let Some(order) = self.orders.tagged(tag).and_then(|id| self.orders.stir(id)) {
             count_fill(&mut order.traded, &mut order.run, fill, run);
             order.has_opened = true;
             fill.order = Some(order.id);
+            fill.market = order.is_described.then_some(order.wanted.order.market);
+            fill.exchange = order.is_described.then_some(order.wanted.exchange);
+            fill.quote = order.name.clone();
         } else {
             let (mut traded, mut latest) = self.journal.found(tag);
             count_fill(&mut traded, &mut latest, fill, run);

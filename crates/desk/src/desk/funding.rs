@@ -78,7 +78,7 @@ impl Desk {
             (self.available(Asset::FEE) / share / u128::from(each)).clamp(1, FILLS_USUAL.into());
         let usual = if order.wanted.pays_from_proceeds() { FILLS_USUAL } else { affordable as u64 };
         let most = ((fee_max() - self.fee()) / each).max(1);
-        u64::from(order.work.pays) * order.work.fills_max.map_or(usual, u64::from).min(most)
+        u64::from(order.work.pays) * order.fills_left().map_or(usual, u64::from).min(most)
     }
 
     pub(super) fn need_of(&self, order: &Order, terms: &LimitOrder, fills: u64) -> Need {
@@ -133,7 +133,7 @@ impl Desk {
             return Err(Obstacle::Crowd(split));
         }
         // It holds no more than it must, but may pay for as many fills as the note allows.
-        let draft = Draft::on(key, terms, order.work.fills_max.map_or(FILLS_USUAL, u64::from));
+        let draft = Draft::on(key, terms, order.fills_left().map_or(FILLS_USUAL, u64::from));
         Ok(if is_ready(&key) { draft } else { draft.after(Move::renewing(key, planner.fee)) })
     }
 

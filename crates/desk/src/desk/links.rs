@@ -9,7 +9,7 @@ use veil_market::{
 use veil_protocol::Receipt;
 
 use super::following::News;
-use super::state::Desk;
+use super::state::{Desk, Stopped};
 use crate::io::Stream;
 use crate::pace::{Chase, Pace};
 
@@ -69,8 +69,9 @@ impl Desk {
                 for exchange in self.chain.exchanges.clone() {
                     self.present(exchange, guard, Time(0));
                 }
-                self.fail_undecided(None);
-                let own = self.orders.iter().filter(|order| order.work.is_own);
+                self.stop(Stopped::All, None, self.now);
+                let own =
+                    self.orders.iter().filter(|order| order.work.is_own && !order.work.is_visit);
                 for id in Vec::from_iter(own.map(|order| order.id)) {
                     self.orders.stir(id).expect("it was just listed").is_cancelled = true;
                 }

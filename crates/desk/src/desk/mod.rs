@@ -17,6 +17,7 @@ mod cancelling;
 mod chores;
 mod following;
 mod funding;
+mod importing;
 mod links;
 mod outcomes;
 mod placing;
@@ -75,7 +76,6 @@ impl Desk {
             asks: BTreeMap::new(),
             search: Search { is_wanted: true, ..Search::default() },
             guard: None,
-            timer: rng.random(),
             // Two devices must not take each other's replies for their own.
             counter: rng.random::<u64>() >> 1,
             rng,
@@ -114,6 +114,7 @@ impl Desk {
                     }
                 }
             }
+            Input::Import(legacy) => self.import(*legacy),
             Input::Chain(chain) => self.chain = *chain,
             Input::Synced(number) => self.journal.synced(number),
         }

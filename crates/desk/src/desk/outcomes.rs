@@ -42,7 +42,7 @@ impl Desk {
             ..order.summary()
         };
         let refusal =
-            (!order.has_opened).then(|| order.refusal.clone().unwrap_or(Decline::Cancelled));
+            (!order.has_opened).then(|| order.refusal.clone().unwrap_or(Decline::Cancelled.into()));
         let has_failed = order.end.is_none() && !order.has_opened;
         if let Some(row) =
             order.row.as_ref().filter(|_| summary.status == Status::Ended(Some(Cause::Filled)))
@@ -63,7 +63,7 @@ impl Desk {
             self.journal.put(Subject::Order(order.id), Fact::Order(Box::new(past)));
             self.report_order(order, Some(summary));
         }
-        let name = order.work.quote.as_ref().map(|quote| &quote.name);
+        let name = order.name.as_ref();
         if let Some(name) = name.filter(|name| self.quotes.get(*name) == Some(&order.id)) {
             self.quotes.remove(name);
         }
@@ -101,8 +101,7 @@ impl Desk {
         let is_news = order.has_opened
             && (last.is_some() || (order.open_row().is_some() && !order.is_immediate()));
         if is_news && order.work.listing.reported.replace(summary) != Some(summary) {
-            let name = order.work.quote.as_ref().map(|quote| quote.name.clone());
-            self.journal.report(Report::Order(Box::new(summary), name));
+            self.journal.report(Report::Order(Box::new(summary), order.name.clone()));
         }
     }
 }

@@ -7,11 +7,12 @@ use veil_market::{
     Ask, BadTicket, ExchangeId, Flaw, Kind, LimitOrder, Moment, OrderId, Pair, Prices, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
-use veil_protocol::Asset;
+use veil_protocol::{Asset, RulesVersion};
 
 use super::calls::patience_of;
+use super::signing::FILLS_USUAL;
 use super::state::Desk;
-use crate::call::{Call, Effect, Failure, Limit, Outcome, Placement, Wish};
+use crate::call::{Call, Effect, FILLS_MAX, Failure, Limit, Outcome, Placement, Wish};
 use crate::names::{Tag, order_id, request_tag};
 use crate::order::{Awaits, Caller, Order, Replacing, give_and_get, plain_ticket};
 use crate::planner::Need;
@@ -32,6 +33,10 @@ impl Desk {
         moment
     }
 
+    pub(super) fn takes_orders(&self) -> bool {
+        self.chain.charter.version() >= RulesVersion::Fifth
+    }
+
     /// Whether an order in `market` must wait. It would be as of before a sweep that its owner has
     /// already asked for, or the desk has yet to find what other folders have placed and traded.
     pub(super) fn must_wait(&self, market: Option<Pair>) -> bool {
@@ -45,7 +50,7 @@ impl Desk {
     /// Returns `false` if the call has to wait.
     pub(super) fn place(&mut self, call: &Call) -> bool {
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
-        let tag = request_tag(&self.seed, id, &call.wish);
+        let tag = request_tag(&self.seed, id, &call.wish.terms());
         let caller = Caller { call: call.id, part: 0, awaits: Awaits::Placed(tag) };
         if let Some(order) = self.orders.stir(id) {
             if order.request_tag.is_some_and(|first| first != tag) {
@@ -64,6 +69,10 @@ impl Desk {
                 call.id,
                 if is_same { outcome } else { Outcome::Failed(Failure::OtherTerms) },
             );
+        } else if self.last_stop(call) > Some(call.arrived) {
+            self.finish(call.id, Outcome::Failed(Failure::Cancelled));
+        } else if !self.takes_orders() {
+            self.finish(call.id, Outcome::Failed(Failure::OldRules));
         } else {
             match self.new_order(call, id) {
                 None => return false,
@@ -97,9 +106,12 @@ impl Desk {
         if order.is_immediate() {
             order.wanted.deadline = self.clock.at(call.arrived + patience_of(call));
         }
+        let (found, _) = self.journal.found(Tag::of(id));
+        if found.fills > 0 && matches!(call.wish, Wish::Place(place) if place.sells_all) {
+            order.wanted.order.size = found.filled(Side::Sell);
+        }
         let terms = order.wanted.order;
         let (give, get) = give_and_get(&terms, terms.size);
-        let (found, _) = self.journal.found(Tag::of(id));
         let is_like = (found.gave.asset, found.got.asset) == (give.asset, get.asset)
             && found.filled(terms.side) <= terms.size;
         if found.fills > 0 && order.is_described && !is_like {
@@ -133,12 +145,18 @@ impl Desk {
     pub(super) fn take_on(&mut self, order: &mut Order, call: &Call, moment: Moment) {
         // The last quarter is for learning the outcome.
         let gives_up = call.arrived + patience_of(call) * 3 / 4;
+        // Any device's sweep must stop the calls that came before it, and only those.
+        let as_of = match self.clock.was_known_at(call.arrived) {
+            true => self.clock.at(call.arrived).max(self.calls.swept),
+            false => moment.time,
+        };
         let wanted = &mut order.wanted;
         wanted.era = moment.era;
-        wanted.as_of = moment.time;
-        wanted.open_by = self.clock.at(gives_up).min(moment.time + TICKET_LIFETIME);
-        wanted.guard = self.guard.map(|(guard, _)| guard);
+        wanted.as_of = as_of;
+        wanted.open_by = self.clock.at(gives_up).min(as_of + TICKET_LIFETIME);
+        wanted.guard = self.guard.filter(|_| !call.is_visit).map(|(guard, _)| guard);
         let work = &mut order.work;
+        work.is_visit = call.is_visit;
         if !std::mem::replace(&mut work.is_own, true) {
             work.first_nonce = self.rng.random();
         }
@@ -175,7 +193,12 @@ impl Desk {
         place: &Placement,
         call: &Call,
     ) -> Option<Result<Order, Failure>> {
-        let Placement { market, side, size, kind, stop, .. } = *place;
+        let Placement { market, side, kind, stop, .. } = *place;
+        if place.fills.is_some_and(|fills| !(1..=FILLS_MAX).contains(&fills)) {
+            return Some(Err(Failure::BadFills));
+        }
+        let all = place.sells_all.then(|| self.all_to_sell(place));
+        let size = all.map_or(place.size, |all| all.max(1));
         let exchange = match self.route(market.pair(), place.exchange) {
             Ok(exchange) => exchange,
             Err(failure) => return Some(Err(failure)),
@@ -220,9 +243,20 @@ impl Desk {
             deadline: self.clock.at(call.arrived) + lifetime,
             ..plain_ticket(self.trader.public(), id, terms)
         });
-        order.work.failure = price.err();
-        order.work.fills_max = place.fills.map(|fills| fills.max(1));
+        order.work.failure = (all == Some(0)).then_some(Failure::NoFunds).or(price.err());
+        order.fills_max = place.fills.map(u32::from);
+        order.is_at_market = matches!(place.limit, Limit::Slippage(_));
         Some(Ok(order))
+    }
+
+    /// A sale of FEE leaves enough of it to gather the notes, and to pay for its fills.
+    fn all_to_sell(&self, place: &Placement) -> u64 {
+        let asset = place.market.base;
+        let actions = self.notes.len() as u64 + 1 + place.fills.map_or(FILLS_USUAL, u64::from);
+        let kept = if asset == Asset::FEE { actions * self.fee() } else { 0 };
+        let all = self.available(asset).saturating_sub(kept.into()).try_into().unwrap_or(u64::MAX);
+        let rules = self.chain.rules.iter().find(|rules| rules.market == place.market);
+        rules.map_or(all, |rules| rules.in_lots(place.market, all))
     }
 
     fn order_to_replace(

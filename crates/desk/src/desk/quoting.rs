@@ -7,8 +7,8 @@ use veil_market::{Kind, LimitOrder, Moment, OffBook, OrderId, Set, Side, Term, T
 
 use super::state::{Desk, Shape};
 use crate::call::{
-    Call, Effect, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX,
-    Quote,
+    Call, Effect, FILLS_MAX, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX,
+    QUOTE_NAME_BYTES_MAX, Quote,
 };
 use crate::names::quote_id;
 use crate::order::{Awaits, Caller, Order, Statement, Stating, give_and_get, plain_ticket};
@@ -87,6 +87,12 @@ impl Desk {
         let lifetime = Duration::from_millis(quote.lifetime_ms);
         if lifetime.is_zero() || lifetime > QUOTE_LIFETIME_MAX {
             return Err(Failure::BadQuoteLifetime);
+        } else if quote.fills.is_some_and(|fills| !(1..=FILLS_MAX).contains(&fills)) {
+            return Err(Failure::BadFills);
+        } else if self.last_stop(call) > Some(call.arrived) {
+            return Err(Failure::Cancelled);
+        } else if !self.takes_orders() {
+            return Err(Failure::OldRules);
         }
         let terms = LimitOrder {
             market,
@@ -130,12 +136,13 @@ impl Desk {
         let start = self.clock.at(call.arrived);
         order.wanted.order =
             LimitOrder { size: size.saturating_add(order.traded.filled(side)), ..terms };
+        order.name = Some(name.to_owned());
+        order.fills_max = quote.fills.map(|fills| order.traded.fills + u32::from(fills));
         order.wanted.is_quote = true;
         order.wanted.exchange = exchange;
         order.wanted.deadline = start + lifetime;
         let before = order.work.quote.take();
         order.work.quote = Some(Stating {
-            name: name.to_owned(),
             price,
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),

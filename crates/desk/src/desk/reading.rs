@@ -5,6 +5,7 @@ use veil_protocol::{Asset, HeldNote, PublicKey};
 
 use super::state::Desk;
 use crate::call::{Balance, Summary};
+use crate::io::Report;
 use crate::names::Exposure;
 use crate::order::Order;
 use crate::pool::Use;
@@ -54,6 +55,17 @@ impl Desk {
         let prices =
             link.leader.map(|_| link.prices.get(&market.pair()).copied().unwrap_or_default())?;
         Some(if market == market.pair().market() { prices } else { prices.inverse() })
+    }
+
+    /// The reports that wait for a sync. A cancel's outcome rests on the log alone, so a host whose
+    /// disk fails may pass that on.
+    pub fn held_reports(&self) -> impl Iterator<Item = &Report> {
+        self.journal.held_reports()
+    }
+
+    /// Whether the round with this number, from [`Self::search_again`], has ended.
+    pub fn has_ended_round(&self, round: u64) -> bool {
+        self.search.finished >= round && !self.orders.iter().any(Order::is_being_read)
     }
 
     /// Whether every row has been read and every note followed since anything could be missed, and

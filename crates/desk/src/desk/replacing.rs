@@ -49,7 +49,9 @@ impl Desk {
 
     pub(super) fn runs_out_of_steps(&self, order: &Order) -> bool {
         let Some((row, kept)) = order.open_row().zip(self.note_of(order)) else { return false };
-        let is_low = row.last_step < kept.step() + STEPS_LOW && !order.awaits_stop();
+        let is_low = row.last_step < kept.step() + STEPS_LOW
+            && !order.awaits_stop()
+            && order.fills_max.is_none();
         (kept.is_worn() || is_low) && self.can_replace_unasked(order)
     }
 

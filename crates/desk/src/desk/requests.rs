@@ -30,7 +30,7 @@ impl Desk {
         let earlier = self.errands.extract_if(.., is_timer).flat_map(|(_, errand)| errand.callers);
         let callers =
             earlier.filter(|call| self.calls.pending.contains_key(call)).chain([call]).collect();
-        self.run_errand(Ask::Timer { name: self.timer, deadline }, callers);
+        self.run_errand(Ask::Timer { name: self.folder, deadline }, callers);
     }
 
     /// Any reply brings the log's clock.
@@ -57,6 +57,7 @@ impl Desk {
             }
             Reply::Page { next, .. } => return self.turn_page(next),
             Reply::Swept { at, orders, .. } => {
+                self.calls.swept = self.calls.swept.max(at);
                 errand.callers.iter().for_each(|call| self.note_swept(*call, at, orders));
                 Outcome::Done(Effect::Nothing)
             }

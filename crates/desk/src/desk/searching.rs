@@ -32,6 +32,13 @@ const ROUND_GAP: Duration = Duration::from_millis(100);
 const ROUND_PERIOD: Duration = Duration::from_secs(60);
 
 impl Desk {
+    /// Asks for a round that begins after now, and returns its number.
+    pub fn search_again(&mut self) -> u64 {
+        self.search.is_wanted = true;
+        self.search.not_before = self.now;
+        self.search.started + 1
+    }
+
     /// Whether the desk has found the order's note and checked all of its fills. If not, it searches.
     pub(super) fn catch_up(&mut self, order: &mut Order) -> bool {
         let note = order

@@ -89,6 +89,9 @@ impl Desk {
     }
 
     fn sign_open(&mut self, order: &mut Order, draft: &Draft) -> Result<(), BadTicket> {
+        if let Some(old) = order.work.replacing.filter(|_| order.row.is_none()) {
+            order.fills_max = self.orders.get(old.order).and_then(Order::fills_left);
+        }
         let attempt = order.next_attempt().ok_or(BadTicket::Contradictory)?;
         let (note, funding_move) = self.make_note(&draft.note)?;
         let head = note.note.head;
@@ -123,6 +126,7 @@ impl Desk {
         let holds_only_its_fees =
             ![give.asset, get.asset].contains(&Asset::FEE) && fee_tokens == ticket.fee_budget;
         let steps = if fee == 0 || holds_only_its_fees { STEP_LIMIT } else { fills as u32 };
+        let steps = order.fills_left().map_or(steps, |left| left.min(steps));
         let last_step = (head.step() + steps).min(STEP_LIMIT - 1);
         let chain = self.chain_id();
         let hash = ticket.hash(self.chain_id());
@@ -141,6 +145,8 @@ impl Desk {
             order.wanted.order.size = draft.terms.size;
         }
         order.work.signings += 1;
+        order.work.signed_fills_max = order.fills_max;
+        order.work.payer = self.calls.served;
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
         order.work.is_absent = false;
         order.work.failure = None;

@@ -9,7 +9,7 @@ use veil_market::{
     ExchangeId, GuardId, OrderId, Pair, Prices, SignedMoment, SignedRequest, Term, Time, ToExchange,
 };
 use veil_protocol::{
-    Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Seed, SigningKey,
+    Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Receipt, Seed, SigningKey,
 };
 
 use crate::call::{Call, CallId, LoanId, Outcome};
@@ -48,8 +48,6 @@ pub struct Desk {
     pub(super) asks: BTreeMap<(Question, Route), Vec<OrderId>>,
     pub(super) search: Search,
     pub(super) guard: Option<(GuardId, Duration)>,
-    /// The name of this start's timer.
-    pub(super) timer: u64,
     /// Numbers requests, chores and look-ups.
     pub(super) counter: u64,
 }
@@ -72,9 +70,25 @@ pub(super) struct Calls {
     pub sweeps: BTreeSet<CallId>,
     /// They wait for the clock, a price or an earlier sweep, and have had no effect.
     pub undecided: VecDeque<Call>,
+    /// The one that is getting a note just now, and so pays for the moves that are signed.
+    pub served: Option<CallId>,
+    /// When the owner last asked to cancel each kind, in one market or in all. A call that arrived
+    /// before that places nothing, however late it reaches the desk.
+    pub stops: BTreeMap<(Stopped, Option<Pair>), Duration>,
+    /// When the log took the owner's latest sweep.
+    pub swept: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stopped {
+    Quotes,
+    All,
 }
 
 pub(super) struct Pending {
+    /// The id that its request id gives.
+    pub request: OrderId,
+    pub moves: Vec<Receipt>,
     pub deadline: Duration,
     pub places: bool,
     pub is_decided: bool,
@@ -92,6 +106,7 @@ pub(super) struct Pending {
 pub(super) enum Shape {
     One,
     Quotes,
+    CancelQuotes,
     Cancel {
         order: OrderId,
         is_hard: bool,
@@ -125,6 +140,7 @@ pub(super) struct Chore {
     pub moves: VecDeque<(Nullifier, Action)>,
     pub pace: Pace,
     pub ends: Duration,
+    pub payer: Option<CallId>,
 }
 
 /// A request that is repeated until the log replies to it.
@@ -191,8 +207,10 @@ impl Search {
 }
 
 impl Pending {
-    pub fn new(deadline: Duration) -> Self {
+    pub fn new(request: OrderId, deadline: Duration) -> Self {
         Self {
+            request,
+            moves: Vec::new(),
             deadline,
             places: false,
             is_decided: false,

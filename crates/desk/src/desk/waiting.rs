@@ -39,6 +39,14 @@ impl Desk {
         let queue = &self.queues[&asset];
         let is_preparing = queue.chore.is_some_and(|chore| self.chores.contains_key(&chore));
         let Some(&waiter) = queue.waiters.front().filter(|_| !is_preparing) else { return false };
+        self.calls.served = match waiter {
+            Waiter::Order(id) => self
+                .orders
+                .get(id)
+                .and_then(|order| order.work.callers.last())
+                .map(|caller| caller.call),
+            Waiter::Loan(call, ..) | Waiter::HardCancel(call) => Some(call),
+        };
         let served = match waiter {
             Waiter::Order(id) => self.fund_order(id, queue.waiters.len()),
             Waiter::Loan(call, loan, need) => self.lend(call, loan, &need),

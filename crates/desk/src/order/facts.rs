@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Cause, Decline, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, Ticket};
+use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, Ticket};
 use veil_protocol::{Asset, PublicKey, Salt};
 
-use super::tickets::{NONCE_BITS, generation_of, plain_ticket, root_of};
+use super::tickets::{LIMITED, NONCE_BITS, generation_of, plain_ticket, root_of};
 use super::work::{Position, Statement, Stating, Version, Work};
-use crate::call::{Fill, Status, Summary, Traded};
+use crate::call::{Failure, Fill, Status, Summary, Traded};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Order {
@@ -19,6 +19,11 @@ pub(crate) struct Order {
     /// If not, only its id is known, and `wanted` means nothing.
     pub is_described: bool,
     pub request_tag: Option<u32>,
+    /// That of a quote of this folder.
+    pub name: Option<String>,
+    pub is_at_market: bool,
+    /// The most fills that its owner allows, over all of its rows.
+    pub fills_max: Option<u32>,
     /// How often the desk has replaced its row, or has signed again after one ended.
     pub generation: u32,
     /// The log's latest word on this generation's row.
@@ -32,7 +37,7 @@ pub(crate) struct Order {
     /// Its owner wants it ended. The desk asks until the log says that it has.
     pub is_cancelled: bool,
     /// Why its id is being barred.
-    pub refusal: Option<Decline>,
+    pub refusal: Option<Failure>,
     /// The names of the notes on which a dishonest operator could fill it.
     pub signed_on: Vec<PublicKey>,
     #[borsh(skip)]
@@ -79,6 +84,9 @@ impl Order {
             wanted,
             is_described: true,
             request_tag: Some(wanted.request_tag),
+            name: None,
+            is_at_market: false,
+            fills_max: None,
             generation: generation_of(&wanted),
             row: None,
             seen: Position::default(),
@@ -125,14 +133,20 @@ impl Order {
     /// The `attempt` of its next ticket, which ends in the nonce of that ticket's salt.
     /// `None` once the nonces or the generations are used up.
     pub fn next_attempt(&self) -> Option<u32> {
-        let generation = u16::try_from(self.generation + u32::from(self.row.is_some())).ok()?;
+        let generation = self.generation + u32::from(self.row.is_some());
+        let limited = if self.fills_max.is_some() { LIMITED } else { 0 };
         let nonce = self.work.first_nonce.wrapping_add(self.work.signings);
-        (self.work.signings < u16::MAX)
-            .then(|| u32::from(generation) << NONCE_BITS | u32::from(nonce))
+        (self.work.signings < u16::MAX && generation < LIMITED >> NONCE_BITS)
+            .then(|| limited | generation << NONCE_BITS | u32::from(nonce))
     }
 
     pub fn open_row(&self) -> Option<&Row> {
         self.row.as_ref().filter(|_| self.end.is_none())
+    }
+
+    /// Whether the desk has yet to learn if, or how, its row has ended.
+    pub fn is_being_read(&self) -> bool {
+        self.end.is_some() || (self.row.is_some() && self.work.is_in_doubt)
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -142,6 +156,11 @@ impl Order {
     /// The base units that it may still trade.
     pub fn left(&self) -> u64 {
         self.wanted.order.size.saturating_sub(self.traded.filled(self.wanted.order.side))
+    }
+
+    /// How often it may still fill, if its owner has limited that.
+    pub fn fills_left(&self) -> Option<u32> {
+        self.fills_max.map(|most| most.saturating_sub(self.traded.fills))
     }
 
     /// Whether it is over within a round trip or two.
@@ -168,7 +187,7 @@ impl Order {
             Some(Cause::OutOfFees | Cause::OutOfSteps) => !self.wanted.is_quote,
             _ => false,
         };
-        lacked_fees && self.left() > 0
+        lacked_fees && self.left() > 0 && self.fills_left() != Some(0)
     }
 
     /// Whether it is a quote that this start has no say over.
@@ -196,6 +215,7 @@ impl Order {
             && self.wanted.order.size <= self.work.filled_before + row.ticket.order.size
             && quote.lasts_until <= row.ticket.deadline
             && row.ticket.guard == self.wanted.guard
+            && self.work.signed_fills_max == self.fills_max
             && !row.is_suspended;
         !allows && !quote.is_settled
     }
@@ -211,6 +231,12 @@ impl Order {
         let in_row = self.run.filter(|run| run.salt == row.salt).map(|run| run.traded);
         let side = row.ticket.order.side;
         self.traded.filled(side) - in_row.map_or(0, |traded| traded.filled(side))
+    }
+
+    /// The same for their fills.
+    pub fn fills_before(&self, row: &Row) -> u32 {
+        let in_row = self.run.filter(|run| run.salt == row.salt);
+        self.traded.fills - in_row.map_or(0, |run| run.traded.fills)
     }
 
     /// What a record keeps of it.
@@ -243,6 +269,9 @@ impl Order {
             terms: self.is_described.then_some(terms),
             status,
             traded: self.traded,
+            has_opened: self.has_opened,
+            is_at_market: self.is_at_market,
+            quote_limit: self.wanted.is_quote.then_some(self.wanted.order.price),
         }
     }
 }

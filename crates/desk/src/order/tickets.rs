@@ -5,10 +5,13 @@ use veil_protocol::{Fee, PublicKey, Slot};
 
 /// A ticket's `attempt` has its order's generation above this many bits of its salt's nonce.
 pub(super) const NONCE_BITS: u32 = 16;
+/// This bit of an `attempt` tells other devices that the owner has limited the order's fills to the
+/// steps that it signs.
+pub(super) const LIMITED: u32 = 1 << 31;
 
 /// The generation that a desk signed `ticket` for.
 pub(crate) fn generation_of(ticket: &Ticket) -> u32 {
-    ticket.attempt >> NONCE_BITS
+    (ticket.attempt & !LIMITED) >> NONCE_BITS
 }
 
 /// The id that the owner of `ticket` knows.

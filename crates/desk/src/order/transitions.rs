@@ -6,7 +6,7 @@ use veil_market::{Cause, Decline, Ended, Moment, OrderId, Row};
 use veil_protocol::{PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
-use super::tickets::generation_of;
+use super::tickets::{LIMITED, generation_of};
 use super::work::Position;
 use crate::call::Failure;
 
@@ -52,6 +52,9 @@ impl Order {
             self.wanted = row.ticket;
             self.wanted.order.size = size;
             self.note_signed_on(row.ticket.note);
+            let in_row = row.progress.fills + row.last_step.saturating_sub(row.progress.step);
+            let is_limited = row.ticket.attempt & LIMITED != 0;
+            self.fills_max = is_limited.then(|| self.fills_before(row) + in_row);
         }
         self.has_opened = true;
         self.is_described = true;
@@ -187,13 +190,13 @@ impl Order {
                 self.work.is_absent = true;
             }
             _ if self.has_opened => self.work.failure = Some(reason.into()),
-            _ => self.refuse(reason),
+            _ => self.refuse(reason.into()),
         }
         None
     }
 
     /// Has the log bar its id, so that the refusal binds other folders.
-    pub fn refuse(&mut self, reason: Decline) {
+    pub fn refuse(&mut self, reason: Failure) {
         self.refusal = Some(reason);
         self.is_cancelled = true;
     }

@@ -14,6 +14,8 @@ use crate::pace::Chases;
 pub(crate) struct Work {
     /// This start has the call that places it, and so may sign its first row.
     pub is_own: bool,
+    /// Its call came from another program.
+    pub is_visit: bool,
     /// The log has opened a ticket that this start signed.
     pub was_opened_here: bool,
     pub attempt: Option<Attempt>,
@@ -25,9 +27,12 @@ pub(crate) struct Work {
     pub gives_up: Duration,
     /// It signs nothing before this, and keeps the notes that it last tried.
     pub cools_until: Duration,
-    /// Whether it is signed to take, and so to pay fees, and for how many fills at most.
+    /// Whether it is signed to take, and so to pay fees.
     pub pays: bool,
-    pub fills_max: Option<u16>,
+    /// The limit on its fills when its latest ticket was signed.
+    pub signed_fills_max: Option<u32>,
+    /// The call that its latest ticket's move was made for.
+    pub payer: Option<CallId>,
     /// From then on it counts as resting, even if its exchange has not said so.
     pub rests_at: Duration,
     /// The exchange's word that this row rests after so many fills.
@@ -125,7 +130,6 @@ pub(crate) enum Awaits {
 /// What a quote's owner wants on the book, and what its exchange has been told.
 #[derive(Clone)]
 pub(crate) struct Stating {
-    pub name: String,
     pub price: Rate,
     /// The row must last until then, or else be signed again.
     pub lasts_until: Time,

@@ -147,6 +147,7 @@ impl World {
                 request_id: request_id.into(),
                 arrived: self.now,
                 patience: None,
+                is_visit: false,
                 wish,
             }),
         );
@@ -286,7 +287,7 @@ impl World {
                 );
                 host.last_told_fill = fill.sequence;
             }
-            Output::Report(Report::Outcome { call, outcome, is_repeat }) => {
+            Output::Report(Report::Outcome { call, outcome, is_repeat, .. }) => {
                 self.take_outcome(call, outcome, is_repeat)
             }
             Output::Report(Report::Order(..) | Report::Spent(..)) => {}

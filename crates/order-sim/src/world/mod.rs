@@ -42,6 +42,7 @@ impl World {
                 block_time: BLOCK_TIME,
                 directory: Directory { spread: ids.clone(), ..Directory::default() },
                 exchanges: ids.clone(),
+                rules: Vec::new(),
             },
             log: Sequencers {
                 began: memory.now,

@@ -130,7 +130,7 @@ fn an_order_that_its_exchange_sits_on_is_barred_through_a_gateway_in_time() {
     let call = world.call(alice, "sale", Wish::Place(immediate(Sell, 1, 2000)));
     world.run(ms(1400));
     world.weather = Weather::default();
-    assert_eq!(refusal(&world.wait(call).outcome), Decline::Late);
+    assert_eq!(refusal(&world.wait(call).outcome), Decline::Late.into());
     assert_eq!(available(&world, alice, ETH), 100);
     world.settle();
 }

@@ -60,7 +60,7 @@ fn a_wallet_with_no_fee_tokens_can_rest_an_order_and_buy_some() {
     let poor = world.trader(&[(ETH, 5 * UNIT)]);
     world.deposit(poor, &[(USDC, 50 * UNIT)]);
     assert_eq!(
-        failure(&world.ask(poor, "take", Wish::Place(immediate(Sell, 1, 1))).outcome),
+        refusal(&world.ask(poor, "take", Wish::Place(immediate(Sell, 1, 1))).outcome),
         Failure::NoFees
     );
     assert_eq!(place(&mut world, poor, "ask", limit(Sell, 2, 2000)).status, Status::Open);
@@ -192,9 +192,9 @@ fn no_order_stands_on_a_note_that_was_made_for_an_offer() {
     let alice = world.trader(&[(BTC, UNIT)]);
     world.deposit_offered(alice, &[(ETH, UNIT)]);
     let wish = Wish::Place(limit(Sell, 1, 2000));
-    assert_eq!(failure(&world.ask(alice, "ask", wish.clone()).outcome), Failure::NoFees);
+    assert_eq!(refusal(&world.ask(alice, "ask", wish.clone()).outcome), Failure::NoFees);
     world.deposit(alice, &[(FEE, UNIT)]);
-    done(&world.ask(alice, "ask", wish).outcome);
+    done(&world.ask(alice, "again", wish).outcome);
     assert!(world.desk(alice).notes().all(|(_, exposure)| exposure != Exposure::Offered));
     world.settle();
 }

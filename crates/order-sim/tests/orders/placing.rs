@@ -54,7 +54,7 @@ fn post_only_immediate_and_fill_or_kill_orders_keep_to_their_kinds() {
         (Status::Ended(Some(Cause::Unmatched)), 2 * UNIT)
     );
     let market = Placement { limit: Limit::Slippage(5000), ..immediate(Buy, 1, 1) };
-    assert_eq!(failure(&world.ask(bob, "market", Wish::Place(market)).outcome), Failure::NoPrice);
+    assert_eq!(refusal(&world.ask(bob, "market", Wish::Place(market)).outcome), Failure::NoPrice);
     world.settle();
 }
 
@@ -113,7 +113,7 @@ fn a_replacement_takes_what_is_left_or_leaves_the_old_order() {
         Wish::Replace { order: second.id, price: Rate::new(2_010_001, 1000), size: None };
     assert_eq!(
         refusal(&world.ask(alice, "third", off_tick).outcome),
-        Decline::Misfit(Misfit::Tick)
+        Failure::Declined(Decline::Misfit(Misfit::Tick))
     );
     assert_eq!(status(&world, alice, &second), Status::Open);
     let larger = Wish::Replace { order: second.id, price: None, size: Some(98 * UNIT) };
@@ -153,13 +153,17 @@ fn a_refusal_binds_other_folders_and_a_failure_does_not() {
     let dust = Placement { size: 10, ..limit(Sell, 1, 2000) };
     assert_eq!(
         refusal(&world.ask(alice, "dust", Wish::Place(dust)).outcome),
-        Decline::Misfit(Misfit::Least)
+        Decline::Misfit(Misfit::Least).into()
     );
     refusal(&world.ask(other, "dust", Wish::Place(limit(Sell, 1, 2000))).outcome);
 
     let large = limit(Sell, 101, 2000);
-    assert_eq!(failure(&world.ask(alice, "large", Wish::Place(large)).outcome), Failure::NoFunds);
+    assert_eq!(refusal(&world.ask(alice, "large", Wish::Place(large)).outcome), Failure::NoFunds);
     world.deposit(alice, &[(ETH, UNIT)]);
-    assert_eq!(place(&mut world, alice, "large", large).status, Status::Open);
+    refusal(&world.ask(other, "large", Wish::Place(large)).outcome);
+
+    let astray = Wish::Place(Placement { exchange: Some(veil_market::ExchangeId(99)), ..large });
+    assert_eq!(failure(&world.ask(alice, "astray", astray).outcome), Failure::NoExchange);
+    assert_eq!(place(&mut world, other, "astray", large).status, Status::Open);
     world.settle();
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use veil_desk::{Effect, Failure, Outcome, Placement, Status, Summary, Wish};
-use veil_market::{Cause, Decline, Rate};
+use veil_market::{Cause, Rate};
 use veil_order_sim::wishes::{ETH, ETH_USDC, FEE, UNIT, USDC};
 use veil_order_sim::{Answered, Device, World, show_outcome};
 use veil_protocol::Asset;
@@ -46,7 +46,7 @@ pub fn failure(outcome: &Outcome) -> Failure {
 }
 
 #[track_caller]
-pub fn refusal(outcome: &Outcome) -> Decline {
+pub fn refusal(outcome: &Outcome) -> Failure {
     match outcome {
         Outcome::Refused(reason) => reason.clone(),
         other => panic!("the call was not refused: {}", show_outcome(other)),

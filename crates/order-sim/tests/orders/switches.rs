@@ -1,6 +1,6 @@
 //! Cancels, sweeps, the dead man's timer and cancel on disconnect.
 
-use veil_desk::{Input, Outcome, Placement, Status, Wish};
+use veil_desk::{Failure, Input, Outcome, Placement, Status, Wish};
 use veil_market::Side::{Buy, Sell};
 use veil_market::{Cause, Decline};
 use veil_order_sim::wishes::*;
@@ -17,7 +17,7 @@ fn a_sweep_of_one_market_ends_what_came_before_it_and_nothing_else() {
     let sweep =
         world.call(alice, "sweep", Wish::Sweep { market: Some(ETH_USDC.pair()), is_hard: false });
     let later = place(&mut world, alice, "later", limit(Sell, 1, 2002));
-    assert_eq!(refusal(&world.wait(on_its_way).outcome), Decline::Cancelled);
+    assert_eq!(refusal(&world.wait(on_its_way).outcome), Decline::Cancelled.into());
     assert_eq!(swept(world.wait(sweep)).len(), 2);
     assert!(
         world.open_orders(alice).into_keys().eq([other.id.min(later.id), other.id.max(later.id)])
@@ -117,6 +117,9 @@ fn a_sweep_from_another_device_refuses_an_order_that_was_still_waiting_for_its_n
     swept(world.ask(other, "all", CANCEL_ALL));
     world.run(ms(500));
     world.set_gateways_up(true);
-    assert!(matches!(refusal(&world.wait(waiting).outcome), Decline::Swept | Decline::Cancelled));
+    assert!(matches!(
+        refusal(&world.wait(waiting).outcome),
+        Failure::Declined(Decline::Swept) | Failure::Declined(Decline::Cancelled)
+    ));
     world.settle();
 }

@@ -1,0 +1,36 @@
+//! Puts what a folder of release 0.4.0 knew into the history.
+
+use veil_market::Time;
+
+use super::state::Desk;
+use crate::io::Legacy;
+use crate::names::{order_id, request_tag};
+use crate::record::{Fact, Past, Subject};
+
+impl Desk {
+    pub(super) fn import(&mut self, Legacy { fills, orders, calls }: Legacy) {
+        for fill in fills {
+            if fill.sequence == self.journal.last_fill() + 1 {
+                self.journal.add_fill(fill);
+            }
+        }
+        for summary in orders {
+            let past = Past {
+                summary,
+                request_tag: None,
+                generation: 0,
+                run: None,
+                seen: Time(0),
+                refusal: None,
+                signed_on: Vec::new(),
+                may_go_on: false,
+            };
+            self.journal.put(Subject::Order(summary.id), Fact::Order(Box::new(past)));
+        }
+        for (request_id, wish, outcome) in calls {
+            let id = order_id(&self.seed, self.chain_id(), &request_id);
+            let request_tag = request_tag(&self.seed, id, &wish.terms());
+            self.journal.put(Subject::Call(id), Fact::Call { request_tag, outcome });
+        }
+    }
+}

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use veil_market::{SignedAnswer, SignedRequest};
+use veil_market::{GatewayRequest, SignedAnswer};
 use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
 use veil_rpc::{Failover, NodeUrl};
 
@@ -124,7 +124,7 @@ impl GatewayClient {
     /// call or the stream fails, the request may still take effect, and is safe to send again.
     pub async fn ask_log(
         &self,
-        request: &SignedRequest,
+        request: &GatewayRequest,
     ) -> Result<Unpacking<Vec<SignedAnswer>>, Status> {
         let request = &Packed::new(request);
         let ask = |mut gateway: Stub| async move { gateway.ask_log(request.clone()).await };

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
-    Directory, ExchangeId, FromExchange, Rules, SignedAnswer, SignedRequest, ToExchange,
+    Directory, ExchangeId, FromExchange, GatewayRequest, Rules, SignedAnswer, ToExchange,
 };
 use veil_protocol::{
     Action, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt, RollupState,
-    Seed,
+    SealingKey, Seed,
 };
 
 use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
@@ -38,6 +38,8 @@ pub struct Chain {
     pub exchanges: Vec<ExchangeId>,
     /// Those that the operator has set.
     pub rules: Vec<Rules>,
+    /// Orders' moves are sealed to it. It is `None` until the wallet has had a listing.
+    pub move_key: Option<SealingKey>,
 }
 
 /// One of the host's streams, each of which leads to one member of an exchange.
@@ -103,7 +105,7 @@ pub struct Legacy {
 pub enum Output {
     ToMember(Stream, ToExchange),
     ToAllMembers(ExchangeId, ToExchange),
-    ToGateway(Arc<SignedRequest>),
+    ToGateway(GatewayRequest),
     /// Sends a move to a gateway. Moves must go in this order.
     Submit(Box<Action>),
     /// Asks a gateway what has spent each nullifier.

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use tonic::Status;
 use veil_api::limits::ANSWER_TIME_MAX;
 use veil_api::orders::{OrdersClient, Packed};
-use veil_market::{Fault, REQUEST_IDS_MAX, SignedRequest};
+use veil_market::{Fault, GatewayRequest, REQUEST_IDS_MAX};
 use veil_protocol::ChainId;
 use veil_rpc::Client;
 
@@ -27,20 +27,20 @@ impl OrderRequests {
     /// Only a request that its trader signed reaches the sequencers.
     pub async fn pass_on(&self, client: &Client, request: &Packed) -> Result<Answers, Status> {
         client.charge(CALL_COST, Instant::now())?;
-        let signed: SignedRequest = request.parse()?;
-        if signed.request.ask.ids().len() > REQUEST_IDS_MAX {
+        let asked: GatewayRequest = request.parse()?;
+        if asked.signed.request.ask.ids().len() > REQUEST_IDS_MAX {
             let advice = format!("name at most {REQUEST_IDS_MAX} orders in one request");
             return Err(Status::invalid_argument(advice));
         }
         // The client pays for the orders with its later calls, so a low limit cannot bar a large cancel.
-        client.take(signed.request.ask.weight(), Instant::now());
+        client.take(asked.signed.request.ask.weight(), Instant::now());
         let turn = client.turn(1).await;
         let chain = self.chain;
-        let checked = veil_host::blocking(move || signed.is_signed(&chain).then_some(signed)).await;
-        let signed = checked
+        let checked = veil_host::blocking(move || asked.is_signed(&chain).then_some(asked)).await;
+        let asked = checked
             .map_err(|_| Status::unavailable("this gateway is stopping"))?
             .ok_or_else(|| Status::unauthenticated(Fault::Forged.to_string()))?;
-        let pages = in_time(self.sequencers.ask_log(&signed)).await?;
+        let pages = in_time(self.sequencers.ask_log(&asked)).await?;
         let pages = futures::stream::try_unfold((pages, turn), async |(mut pages, turn)| {
             let page = in_time(async { pages.next().await.transpose() }).await?;
             Ok(page.map(|page| (Packed::new(&page), (pages, turn))))

@@ -16,8 +16,8 @@ pub enum Answer {
     /// This ticket has never opened, and never will. Another may yet open under its id. If the reason
     /// is `Late` or `OtherEra`, it may have opened and ended, and the log has forgotten or lost that.
     Declined { trader: PublicKey, id: OrderId, ticket: TicketHash, reason: Decline },
-    /// An `Open` or a cancel of this id changed nothing, and the log has no room to make that last.
-    /// A copy may yet take effect, so send it again.
+    /// The log has no room to make a refusal last, or the id's row is at another exchange than the
+    /// one that asks. Send it again, and read the id through a gateway.
     Undecided { trader: PublicKey, id: OrderId },
     /// It follows the answers about each order that the request with this `nonce` concerned.
     Replied { trader: PublicKey, nonce: u64, reply: Reply },
@@ -61,6 +61,8 @@ pub enum RequestFault {
     TimerTooLong,
     #[error("the trader has {TIMERS_MAX} timers already; stop one, and try again in a minute")]
     TooManyTimers,
+    #[error("only a gateway may carry a request for all of a trader's orders")]
+    NeedsGateway,
 }
 
 /// Why an order is no longer open. The log stores it in one byte.

@@ -5,11 +5,12 @@
 //! | From | To | Message |
 //! |---|---|---|
 //! | Desk | Exchange | [`ToExchange`] |
-//! | Desk | The log, through an exchange or a gateway | [`SignedRequest`] |
+//! | Desk | The log, through an exchange | [`SignedRequest`] |
+//! | Desk | The log, through a gateway | [`GatewayRequest`] |
 //! | Exchange | The log | [`Claim`], and then each [`Parcel`] of [`Command`]s |
 //! | Operator | The log | [`OperatorCommand`] |
 //! | The log | An exchange's members | An [`Image`], and then each [`Entry`] of [`Event`]s |
-//! | The log | Desk | [`SignedAnswer`] and [`SignedMoment`], which anyone may carry |
+//! | The log | Desk | [`SignedAnswer`], [`SignedMoment`] and [`SignedListing`], which anyone may carry |
 //! | Exchange | Desk | [`FromExchange`] |
 //!
 //! A [`Ticket`] is the part of an order that only the sequencers enforce, and a [`Row`] is an open
@@ -19,7 +20,9 @@ mod answer;
 mod command;
 mod directory;
 mod event;
+mod funding_move;
 mod ids;
+mod listing;
 mod meeting;
 mod open;
 mod order;
@@ -37,11 +40,15 @@ pub use command::{
 };
 pub use directory::{Directory, Member};
 pub use event::{ChainTerms, Entry, Event, FillFault, Image, OrderFill, Timer, Trade};
+pub use funding_move::{FundingMove, MoveKey};
 pub use ids::{Era, ExchangeId, MemberId, OrderId, RowId, Term, Time};
+pub use listing::{Listing, SignedListing};
 pub use meeting::{MAKER, Meeting, Offer, TAKER};
 pub use open::Open;
 pub use order::{Flaw, Kind, LINKS_MAX, LimitOrder, Market, Pair, Prices, Rate, Side};
-pub use request::{Ask, REQUEST_IDS_MAX, Request, SignedRequest, TIMER_SPAN_MAX, TIMERS_MAX};
+pub use request::{
+    Ask, GatewayRequest, REQUEST_IDS_MAX, Request, SignedRequest, TIMER_SPAN_MAX, TIMERS_MAX,
+};
 pub use row::{Progress, Row};
 pub use rules::{Misfit, RuleChange, Rules};
 pub use session::{FromExchange, GUARD_LIFETIME, OffBook, Set, ToExchange};

@@ -5,7 +5,7 @@ use veil_protocol::{
     Action, Balances, Breach, CheckedAction, Note, Rules, SignedStandingOrder, TicketHash,
 };
 
-use crate::{BadTicket, Decline, Ticket};
+use crate::{BadTicket, Decline, FundingMove, MoveKey, Ticket};
 
 /// Makes a row, or gets the outcome that its id already has. Nothing in it has been checked.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -15,7 +15,7 @@ pub struct Open {
     /// What the order's first note holds.
     pub balances: Balances,
     /// A swap that makes that note. It takes effect only if the row opens.
-    pub funding_move: Option<Box<Action>>,
+    pub funding_move: Option<FundingMove>,
 }
 
 impl Open {
@@ -29,7 +29,14 @@ impl Open {
         self.signed.order.last_step.saturating_sub(self.signed.order.first_step())
     }
 
-    /// Checks all that needs no state, signatures included (rule M3).
+    /// The same with its move in the clear. `None` if it has no sealed move.
+    pub fn unseal(&self, key: &MoveKey) -> Result<Option<Self>, Decline> {
+        let Some(FundingMove::Sealed(sealed)) = &self.funding_move else { return Ok(None) };
+        let action = key.0.unseal_action(sealed).map_err(|breach| Decline::Move(breach.into()))?;
+        Ok(Some(Self { funding_move: Some(action.into()), signed: self.signed.clone(), ..*self }))
+    }
+
+    /// Checks all that needs no state, signatures included (rule M3). It passes over a sealed move.
     pub fn check(&self, rules: &Rules) -> Result<(), Decline> {
         Self::check_each(&[self], rules).remove(0)
     }
@@ -58,7 +65,10 @@ impl Open {
     /// [`Self::check`] without the signatures. Returns the move, which it has executed.
     pub fn check_unsigned(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
         self.check_order(rules)?;
-        self.funding_move.as_deref().map(|action| self.check_move(action, rules)).transpose()
+        match &self.funding_move {
+            Some(FundingMove::Plain(action)) => self.check_move(action, rules).map(Some),
+            Some(FundingMove::Sealed(_)) | None => Ok(None),
+        }
     }
 
     fn check_order(&self, rules: &Rules) -> Result<(), BadTicket> {

@@ -1,5 +1,6 @@
 //! What a trader asks of the log, apart from placing orders. Any exchange or gateway may carry it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,6 +9,7 @@ use veil_protocol::{ChainId, PublicKey, Signature, SigningKey};
 use crate::{Era, OrderId, Pair, Time};
 
 const REQUEST_DOMAIN: &str = "veil/order-request";
+const PASS_DOMAIN: &str = "veil/order-request-pass";
 
 /// The most ids in one request, and the most rows in one page.
 pub const REQUEST_IDS_MAX: usize = 256;
@@ -51,6 +53,16 @@ pub struct SignedRequest {
     pub signature: Signature,
 }
 
+/// A request that a gateway may carry, and whose answers then show rows at any exchange.
+///
+/// No exchange ever sees the pass. Without one, an exchange could send a request that it has carried
+/// through a gateway, and so read the trader's rows at the others.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GatewayRequest {
+    pub signed: Arc<SignedRequest>,
+    pub pass: Signature,
+}
+
 impl Ask {
     /// Whether it is a cancel or a sweep.
     pub fn ends_orders(&self) -> bool {
@@ -77,6 +89,18 @@ impl Ask {
 impl Request {
     pub fn sign(self, chain: &ChainId, trader: &SigningKey) -> SignedRequest {
         SignedRequest { signature: trader.sign(REQUEST_DOMAIN, &(chain, &self)), request: self }
+    }
+}
+
+impl GatewayRequest {
+    pub fn new(signed: Arc<SignedRequest>, chain: &ChainId, trader: &SigningKey) -> Self {
+        Self { pass: trader.sign(PASS_DOMAIN, &(chain, &signed.request)), signed }
+    }
+
+    pub fn is_signed(&self, chain: &ChainId) -> bool {
+        let request = &self.signed.request;
+        request.trader.has_signed(PASS_DOMAIN, &(chain, request), &self.pass)
+            && self.signed.is_signed(chain)
     }
 }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use veil_market::Fault;
 use veil_market::{
-    Claim, Command, Era, ExchangeId, MATCH_FILLS_MAX, Open, OperatorCommand, PARCEL_COMMANDS_MAX,
-    PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX, SignedRequest, Term,
+    Claim, Command, Era, ExchangeId, GatewayRequest, MATCH_FILLS_MAX, MoveKey, Open,
+    OperatorCommand, PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX,
+    SignedRequest, Term,
 };
 use veil_protocol::{ChainId, PublicKey, Refusal, Rules};
 
@@ -49,8 +50,8 @@ pub struct VerifiedParcel {
 pub struct VerifiedRequest(pub(crate) Arc<SignedRequest>);
 
 impl VerifiedParcel {
-    /// Rules M2 and M3. It checks the signatures of all the parcel's orders at once.
-    pub fn new(parcel: Parcel, rules: Rules) -> Result<Self, Fault> {
+    /// Rules M2 and M3. It unseals the parcel's moves, and checks all of its orders' signatures at once.
+    pub fn new(parcel: Parcel, rules: Rules, move_key: &MoveKey) -> Result<Self, Fault> {
         let Parcel { exchange, term, first, commands } = parcel;
         let weight: usize = commands.iter().map(Command::weight).sum();
         if commands.len() > PARCEL_COMMANDS_MAX
@@ -59,6 +60,8 @@ impl VerifiedParcel {
         {
             return Err(Fault::Oversized);
         }
+        let commands =
+            Vec::from_iter(commands.into_iter().map(|command| unseal(command, move_key)));
         let opens = commands.iter().filter_map(|command| match command {
             Command::Open(open) => Some(&**open),
             _ => None,
@@ -83,11 +86,20 @@ impl VerifiedParcel {
 }
 
 impl VerifiedRequest {
-    pub fn new(request: Arc<SignedRequest>, chain: &ChainId) -> Result<Self, Fault> {
-        if request.request.ask.ids().len() > REQUEST_IDS_MAX {
+    pub fn new(request: GatewayRequest, chain: &ChainId) -> Result<Self, Fault> {
+        if request.signed.request.ask.ids().len() > REQUEST_IDS_MAX {
             return Err(Fault::Oversized);
         }
-        request.is_signed(chain).then_some(Self(request)).ok_or(Fault::Forged)
+        request.is_signed(chain).then_some(Self(request.signed)).ok_or(Fault::Forged)
+    }
+}
+
+fn unseal(command: Command, key: &MoveKey) -> Command {
+    let Command::Open(open) = &command else { return command };
+    match open.unseal(key) {
+        Ok(Some(plain)) => Command::Open(Arc::new(plain)),
+        Ok(None) => command,
+        Err(reason) => Command::Decline { ticket: Box::new(open.ticket), reason },
     }
 }
 

@@ -11,7 +11,8 @@ use crate::{
     Action, Breach, CheckedAction, Encoded, Format, Height, Leg, Rules, hex_display, hidden_debug,
 };
 
-const INFO: &[u8] = b"veil/sealed-leg";
+const LEG_INFO: &[u8] = b"veil/sealed-leg";
+const ACTION_INFO: &[u8] = b"veil/sealed-action";
 
 /// The operator's HPKE public key, from the chain's charter.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,7 +24,14 @@ pub struct SealingKey(pub [u8; 32]);
 pub struct UnsealingKey(Vec<<DhKem as Kem>::PrivateKey>);
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SealedLeg {
+pub struct SealedLeg(Seal);
+
+/// A whole action, which passes through a party that may not read it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedAction(Seal);
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Seal {
     encapsulated: [u8; 32],
     ciphertext: Vec<u8>,
 }
@@ -86,30 +94,35 @@ impl SealingKey {
 
     /// `None` if this is not a usable X25519 key.
     pub fn seal(&self, leg: &Leg) -> Option<SealedLeg> {
-        self.seal_bytes(&leg.encode())
+        self.seal_bytes(LEG_INFO, &leg.encode()).map(SealedLeg)
     }
 
     /// Also asks the operator to refuse the leg after `until`, in Unix seconds. The leg's own
     /// expiry is a block height, which stands still while the ledger is halted.
     pub fn seal_until(&self, leg: &Leg, until: u64) -> Option<SealedLeg> {
-        self.seal_bytes(&TimedLeg { leg: leg.clone(), until }.encode())
+        self.seal_bytes(LEG_INFO, &TimedLeg { leg: leg.clone(), until }.encode()).map(SealedLeg)
     }
 
     /// Also asks the operator to refuse the leg for good, once a fee that it could not pay has been
     /// in force after the final height `made_at`.
     pub fn seal_offer(&self, leg: &Leg, made_at: Height) -> Option<SealedLeg> {
-        self.seal_bytes(&DatedLeg { leg: leg.clone(), made_at }.encode())
+        self.seal_bytes(LEG_INFO, &DatedLeg { leg: leg.clone(), made_at }.encode()).map(SealedLeg)
     }
 
-    fn seal_bytes(&self, plain: &[u8]) -> Option<SealedLeg> {
+    pub fn seal_action(&self, action: &Action) -> Option<SealedAction> {
+        let plain = borsh::to_vec(action).expect("writing to memory cannot fail");
+        self.seal_bytes(ACTION_INFO, &plain).map(SealedAction)
+    }
+
+    fn seal_bytes(&self, info: &[u8], plain: &[u8]) -> Option<Seal> {
         let recipient = Deserializable::from_bytes(&self.0).ok()?;
         let (encapsulated, ciphertext) = hpke::single_shot_seal::<
             ChaCha20Poly1305,
             HkdfSha256,
             DhKem,
-        >(&OpModeS::Base, &recipient, INFO, plain, &[])
+        >(&OpModeS::Base, &recipient, info, plain, &[])
         .ok()?;
-        Some(SealedLeg { encapsulated: encapsulated.to_bytes().into(), ciphertext })
+        Some(Seal { encapsulated: encapsulated.to_bytes().into(), ciphertext })
     }
 }
 
@@ -169,7 +182,7 @@ impl UnsealingKey {
                 Envelope::Open(leg) => return Ok(*leg),
                 Envelope::Sealed(sealed) => sealed,
             };
-            let plain = self.unseal(&sealed).ok_or(Breach::BadSeal)?;
+            let plain = self.unseal(LEG_INFO, &sealed.0).ok_or(Breach::BadSeal)?;
             let leg = match plain.first() {
                 Some(&version) if version == TimedLeg::FORMAT.version => TimedLeg::decode(&plain)
                     .map(|TimedLeg { leg, until }| {
@@ -188,14 +201,20 @@ impl UnsealingKey {
         Ok((action, said))
     }
 
-    fn unseal(&self, sealed: &SealedLeg) -> Option<Vec<u8>> {
+    /// It checks nothing but the seal.
+    pub fn unseal_action(&self, sealed: &SealedAction) -> Result<Action, Breach> {
+        let plain = self.unseal(ACTION_INFO, &sealed.0).ok_or(Breach::BadSeal)?;
+        borsh::from_slice(&plain).map_err(|_| Breach::BadSeal)
+    }
+
+    fn unseal(&self, info: &[u8], sealed: &Seal) -> Option<Vec<u8>> {
         let encapsulated = Deserializable::from_bytes(&sealed.encapsulated).ok()?;
         let open = |key| {
             hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, DhKem>(
                 &OpModeR::Base,
                 key,
                 &encapsulated,
-                INFO,
+                info,
                 &sealed.ciphertext,
                 &[],
             )

@@ -60,7 +60,7 @@ pub use charter::{Charter, RECEIPT_KEY_NOTICE_BLOCKS, UPGRADE_GRACE_BLOCKS};
 pub use closure::{LineClosure, LineCompensationClaim};
 pub use encoding::{DecodeError, Encoded, Format, hash_of};
 pub use endorsement::BatchOutline;
-pub use envelope::{Envelope, SealedLeg, SealingKey, Submission, UnsealingKey};
+pub use envelope::{Envelope, SealedAction, SealedLeg, SealingKey, Submission, UnsealingKey};
 pub use field::{Digest, Element, Elements};
 pub use genesis::{Aged, BadGenesis, Genesis, LedgerParams, Token};
 pub use governor::{Approval, Governor};

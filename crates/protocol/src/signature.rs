@@ -54,6 +54,11 @@ impl SigningKey {
         self.public
     }
 
+    /// A secret for another purpose, which tells nothing of this key.
+    pub fn derive(&self, domain: &str, value: &impl BorshSerialize) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(*blake3::keyed_hash(&self.secret, &tagged(domain, value)).as_bytes())
+    }
+
     /// Signs `value`. The domain keeps a signature from being used for another purpose.
     pub fn sign(&self, domain: &str, value: &impl BorshSerialize) -> Signature {
         self.sign_bytes(&tagged(domain, value))

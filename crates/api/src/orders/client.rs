@@ -7,7 +7,7 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::Status;
-use veil_market::{Claim, Era, ExchangeId, Image, OperatorCommand, SignedAnswer, SignedRequest};
+use veil_market::{Claim, Era, ExchangeId, GatewayRequest, Image, OperatorCommand, SignedAnswer};
 use veil_rpc::{Channel, Failover, Identity, NodeUrl};
 
 use super::following::FollowStream;
@@ -85,7 +85,7 @@ impl OrdersClient {
     /// Has a trader's request logged. The stream ends after the request's reply.
     pub async fn ask_log(
         &self,
-        request: &SignedRequest,
+        request: &GatewayRequest,
     ) -> Result<Unpacking<Vec<SignedAnswer>>, Status> {
         let request = &Packed::new(request);
         let ask = |mut replica: Stub| async move { replica.ask_log(request.clone()).await };

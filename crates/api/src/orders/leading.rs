@@ -47,12 +47,13 @@ pub struct SignedEntry {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct AnswerPath {
     pub index: u32,
+    pub salt: [u8; 16],
     pub path: Vec<[u8; 32]>,
 }
 
 impl From<SignedAnswer> for AnswerPath {
-    fn from(SignedAnswer { index, path, .. }: SignedAnswer) -> Self {
-        Self { index, path }
+    fn from(SignedAnswer { index, salt, path, .. }: SignedAnswer) -> Self {
+        Self { index, salt, path }
     }
 }
 
@@ -65,8 +66,8 @@ impl SignedEntry {
         for event in self.entry.events {
             match event {
                 Event::Answer(answer) => {
-                    let Some(AnswerPath { index, path }) = paths.next() else { continue };
-                    let signed = SignedAnswer { answer, index, path, stamp: self.stamp };
+                    let Some(AnswerPath { index, salt, path }) = paths.next() else { continue };
+                    let signed = SignedAnswer { answer, index, salt, path, stamp: self.stamp };
                     messages.push((*signed.answer.trader(), FromExchange::Answer(signed.into())));
                 }
                 Event::Moved { trader, action, .. } => {

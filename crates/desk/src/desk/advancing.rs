@@ -170,7 +170,11 @@ impl Desk {
     fn chase_cancel(&mut self, order: &mut Order) {
         let Some(tries) = order.work.chases.take(Chase::Cancel, self.now) else { return };
         let exchange = order.is_described.then_some(order.wanted.exchange);
-        let route = if tries == 0 { Route::Leader(exchange) } else { Route::Everyone(exchange) };
+        let route = match (tries, exchange) {
+            (0, Some(_)) => Route::Leader(exchange),
+            (0, None) => Route::Gateway,
+            _ => Route::Everyone(exchange),
+        };
         let ids = self.asks.entry((Question::Cancel, route)).or_default();
         ids.push(order.log_id());
         if order.row.is_some() && order.work.attempt.is_some() {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use veil_market::{
-    Ask, Era, REQUEST_IDS_MAX, Reply, Request, RequestFault, SignedRequest, Time, ToExchange,
+    Ask, Era, GatewayRequest, REQUEST_IDS_MAX, Reply, Request, RequestFault, SignedRequest, Time,
+    ToExchange,
 };
 
 use super::state::{Desk, Errand, Question, Route};
@@ -74,8 +75,9 @@ impl Desk {
         for errand in self.errands.values_mut() {
             let route = match (errand.pace.take(self.now, FIRST_GAP), &errand.signed.request.ask) {
                 (None, _) => continue,
+                // Only a gateway is told of the rows at every exchange.
+                (Some(0), Ask::Sweep(_)) if self.chain.exchanges.len() > 1 => Route::Gateway,
                 (Some(0), Ask::Sweep(_) | Ask::Timer { .. }) => Route::Leader(None),
-                // Whoever has a signed list can ask for all of the trader's rows again, at any time.
                 (Some(0), _) | (_, Ask::List { .. }) => Route::Gateway,
                 (Some(_), _) => Route::Everyone(None),
             };
@@ -107,7 +109,10 @@ impl Desk {
                 needs_gateway = true;
             }
         }
-        self.outputs.extend(needs_gateway.then_some(Output::ToGateway(signed)));
+        if needs_gateway {
+            let request = GatewayRequest::new(signed, self.chain_id(), &self.trader);
+            self.outputs.push(Output::ToGateway(request));
+        }
     }
 
     fn sign_request(&mut self, ask: Ask) -> Arc<SignedRequest> {

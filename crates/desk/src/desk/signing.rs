@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use veil_market::{BadTicket, LimitOrder, Open, OrderId, TICKET_LIFETIME, Ticket};
-use veil_protocol::{Action, Asset, Breach, Fee, HeldNote, STEP_LIMIT};
+use veil_market::{BadTicket, FundingMove, LimitOrder, Open, OrderId, TICKET_LIFETIME, Ticket};
+use veil_protocol::{Asset, Breach, Fee, HeldNote, STEP_LIMIT};
 
 use super::state::Desk;
 use crate::call::Failure;
@@ -171,7 +171,7 @@ impl Desk {
     fn make_note(
         &mut self,
         standing: &Standing,
-    ) -> Result<(HeldNote, Option<Box<Action>>), Breach> {
+    ) -> Result<(HeldNote, Option<FundingMove>), Breach> {
         let held = |key: &Key| self.notes.get(key).expect("the draft is on a note").held.clone();
         let (step, is_sender) = match standing {
             Standing::On(key) => return Ok((held(key), None)),
@@ -187,6 +187,8 @@ impl Desk {
             to.as_ref(),
             Shown { sender: is_sender, receiver: true },
         )?;
-        Ok((if is_sender { sent } else { got }, Some(Box::new(action))))
+        let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));
+        let sealed = FundingMove::Sealed(sealed.ok_or(Breach::BadSeal)?);
+        Ok((if is_sender { sent } else { got }, Some(sealed)))
     }
 }

@@ -7,7 +7,7 @@ use veil_desk::{
     Call, CallId, Desk, Fill, Input, Outcome, Output, Report, Setup, Stream, Wish, order_id,
     trader_key,
 };
-use veil_market::{OrderId, ToExchange};
+use veil_market::{FundingMove, OrderId, ToExchange};
 use veil_protocol::{Action, Asset, Receipt, Seed};
 
 use super::state::{Answered, Device, HOP, Happening, Host, Made, Trader, World};
@@ -244,7 +244,15 @@ impl World {
                 if let ToExchange::Open(open) = &message {
                     self.referee.see_signed(open);
                     self.testimony.see_signed(open, start);
-                    open.funding_move.iter().for_each(|action| self.note_action(device, action));
+                    let is_plain = matches!(open.funding_move, Some(FundingMove::Plain(_)));
+                    assert!(!is_plain, "an exchange was shown a move");
+                    let unsealed =
+                        open.unseal(&self.log.memory.move_key).expect("the seal is good");
+                    if let Some(FundingMove::Plain(action)) =
+                        unsealed.and_then(|open| open.funding_move)
+                    {
+                        self.note_action(device, &action);
+                    }
                 }
                 self.send(device, Happening::AtMember(stream, device, message));
             }

@@ -43,6 +43,7 @@ impl World {
                 directory: Directory { spread: ids.clone(), ..Directory::default() },
                 exchanges: ids.clone(),
                 rules: Vec::new(),
+                move_key: Some(memory.move_key.public()),
             },
             log: Sequencers {
                 began: memory.now,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use veil_desk::Input as DeskInput;
-use veil_market::{Era, OperatorCommand, Parcel, SignedRequest};
+use veil_market::{Era, GatewayRequest, OperatorCommand, Parcel};
 use veil_orders::testing::Committed;
 use veil_orders::{Input, Sender, VerifiedParcel, VerifiedRequest};
 use veil_protocol::{Action, Nullifier, Receipt};
@@ -92,13 +92,15 @@ impl World {
 
     pub(super) fn take_parcel(&mut self, parcel: Parcel) {
         let sender = (parcel.exchange, parcel.term);
-        if let Ok(verified) = VerifiedParcel::new(parcel, self.log.memory.rules()) {
+        if let Ok(verified) =
+            VerifiedParcel::new(parcel, self.log.memory.rules(), &self.log.memory.move_key)
+        {
             self.log.parcels.push(sender);
             self.propose(Input::Parcel(verified));
         }
     }
 
-    pub(super) fn take_request(&mut self, signed: Arc<SignedRequest>) {
+    pub(super) fn take_request(&mut self, signed: GatewayRequest) {
         if self.log.are_gateways_up {
             let verified = VerifiedRequest::new(signed, &self.log.memory.chain());
             self.propose(Input::Request(verified.expect("a desk signs its requests")));

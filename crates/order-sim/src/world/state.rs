@@ -8,7 +8,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use veil_desk::{CallId, Chain, Desk, Input, Outcome, Stream};
 use veil_market::{
-    Entry, ExchangeId, FromExchange, Open, Parcel, SignedAnswer, SignedRequest, Time, ToExchange,
+    Entry, ExchangeId, FromExchange, GatewayRequest, Open, Parcel, SignedAnswer, SignedRequest,
+    Time, ToExchange,
 };
 use veil_orders::testing::{Backup, MemoryLog};
 use veil_protocol::{Action, Asset, Nullifier, PublicKey, Seed};
@@ -135,7 +136,7 @@ pub(super) enum Happening {
         Arc<(Entry, Vec<SignedAnswer>, veil_market::SignedMoment)>,
     ),
     Parcel(Parcel),
-    Request(Arc<SignedRequest>),
+    Request(GatewayRequest),
     Submit(Device, Box<Action>),
     LookUp(Device, u64, Vec<Nullifier>),
     Commit,

@@ -221,8 +221,11 @@ fn a_clock_that_the_log_did_not_sign_moves_no_deadline() {
     let (mut world, alice, _) = scene();
     let stream = world.leader(world.home(ETH_USDC));
     let moment = Moment { era: world.era(), time: Time(u64::MAX / 2), height: 100 };
-    let forged =
-        AnswerTree::new([]).sign(moment, &ChainId([0; 32]), &SigningKey::from_bytes(&[1; 32]));
+    let forged = AnswerTree::new([], moment, &SigningKey::from_bytes(&[1; 32])).sign(
+        moment,
+        &ChainId([0; 32]),
+        &SigningKey::from_bytes(&[1; 32]),
+    );
     world.input(alice, Input::Exchange(stream, FromExchange::Clock(forged)));
     assert_eq!(place(&mut world, alice, "ask", limit(Sell, 1, 2000)).status, Status::Open);
     world.settle();

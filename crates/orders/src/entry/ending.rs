@@ -2,7 +2,7 @@
 
 use std::io;
 
-use veil_market::{Answer, Cause, Event, ExchangeId, OrderId, RowId};
+use veil_market::{Answer, Cause, Event, ExchangeId, OrderId, RowId, Ticket};
 use veil_protocol::PublicKey;
 
 use super::Entry;
@@ -19,9 +19,19 @@ impl<R: Rollup> Entry<'_, R> {
 
     pub(super) fn show(&mut self, slot: Slot, sender: Sender) {
         let row = &self.table.rows[slot];
+        let ticket = *row.ticket();
         let news =
             News::Open { row: row.shown.clone(), is_suspended: self.table.is_suspended(row) };
-        self.applied.news.push((Audience::Only(sender), news));
+        self.show_row(&ticket, news, sender);
+    }
+
+    /// Rule M35. The trader asks a gateway about what stays undecided.
+    fn show_row(&mut self, ticket: &Ticket, news: News, sender: Sender) {
+        if may_see(sender, ticket) {
+            self.applied.news.push((Audience::Only(sender), news));
+        } else {
+            self.answer(sender, Answer::Undecided { trader: ticket.trader, id: ticket.id });
+        }
     }
 
     /// Rule M6. Answers with the id's row or its outcome, and returns whether it has either.
@@ -35,7 +45,10 @@ impl<R: Rollup> Entry<'_, R> {
             self.show(slot, sender);
         } else if let Some(end) = self.table.ends.find(row) {
             let news = News::Ended { trader, id, end: end.clone() };
-            self.applied.news.push((Audience::Only(sender), news));
+            match end.row.as_ref().map(|row| row.listing.ticket) {
+                Some(ticket) => self.show_row(&ticket, news, sender),
+                None => self.applied.news.push((Audience::Only(sender), news)),
+            }
         } else if let Some(outcome) = self.rollup.recall(row)? {
             self.answer(sender, Answer::Ended(Box::new(outcome.ended(trader, id)?)));
         } else {
@@ -44,7 +57,7 @@ impl<R: Rollup> Entry<'_, R> {
         Ok(true)
     }
 
-    /// Rule M21. `asker` is told too.
+    /// Rule M21. `asker` is told too, if it may see the row.
     pub(super) fn end(&mut self, slot: Slot, cause: Cause, asker: Option<Sender>) {
         let row = self.table.rows.remove(slot);
         let (ticket, id) = (*row.ticket(), row.shown.listing.id);
@@ -63,6 +76,7 @@ impl<R: Rollup> Entry<'_, R> {
         if !ticket.is_quote {
             self.rollup.remember(id, end.outcome());
         }
+        let asker = asker.filter(|asker| may_see(*asker, &ticket));
         let audience = Audience::Both(ticket.exchange, asker.unwrap_or(sender));
         self.record(end, (ticket.trader, ticket.id), audience);
     }
@@ -108,4 +122,9 @@ impl<R: Rollup> Entry<'_, R> {
         self.applied.news.push((audience, News::Ended { trader, id, end: end.clone() }));
         self.table.ends.push(end);
     }
+}
+
+/// Rule M35.
+fn may_see(sender: Sender, ticket: &Ticket) -> bool {
+    sender == Sender::Gateway || sender == Sender::Exchange(ticket.exchange)
 }

@@ -30,6 +30,9 @@ impl<R: Rollup> Entry<'_, R> {
                 named.try_for_each(|(id, row)| self.read(row, (trader, *id), sender))?;
                 Some(Reply::Done)
             }
+            Ask::List { .. } if sender != Sender::Gateway => {
+                Some(Reply::Rejected(RequestFault::NeedsGateway))
+            }
             Ask::List { from } => Some(self.list(&trader, from, sender)),
             Ask::Sweep(market) => self.sweep(prepared, market, sender),
             Ask::Timer { name, deadline } => {

@@ -59,7 +59,9 @@ impl<R: Rollup> Entry<'_, R> {
         };
         let next = rows.get(most as usize).map(|(next, _)| *next);
         rows.truncate(most as usize);
-        let asker = walk.sweep.filter(|sweep| sweep.request.is_some()).map(|sweep| sweep.sender);
+        // The trader may be waiting at a gateway, though an exchange's copy came first.
+        let asker =
+            walk.sweep.filter(|sweep| sweep.request.is_some()).map(|_| crate::Sender::Gateway);
         for (_, slot) in &rows {
             let Some(row) = self.table.rows.get(*slot) else { continue };
             let market = walk.sweep.and_then(|sweep| sweep.market);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use veil_market::{
-    Answer, AnswerTree, Entry, Era, Event, ExchangeId, Parcel, RowId, SignedAnswer, SignedMoment,
-    SignedRequest, Time,
+    Answer, AnswerTree, Entry, Era, Event, ExchangeId, GatewayRequest, MoveKey, Parcel, RowId,
+    SignedAnswer, SignedMoment, Time,
 };
 use veil_protocol::{
     Action, ChainId, Note, NoteHead, Nullifier, PostedAction, Promise, PublicKey, Receipt, Refusal,
@@ -24,6 +24,7 @@ pub struct MemoryLog {
     pub rollup: MemoryRollup,
     /// The time of the next entry, unless the last one's was as late.
     pub now: Time,
+    pub move_key: MoveKey,
     receipt_key: SigningKey,
 }
 
@@ -63,7 +64,8 @@ impl MemoryLog {
     /// It starts in era 1, early in 2027, with one empty entry.
     pub fn new(rollup: MemoryRollup, limits: Limits) -> Self {
         let (table, now) = (Table::new(Era(1), limits), Time(1_800_000_000_000_000));
-        let mut log = Self { table, rollup, now, receipt_key: SigningKey::from_bytes(&[9; 32]) };
+        let receipt_key = SigningKey::from_bytes(&[9; 32]);
+        let mut log = Self { table, rollup, now, move_key: MoveKey::of(&receipt_key), receipt_key };
         log.commit([]);
         log
     }
@@ -91,7 +93,8 @@ impl MemoryLog {
             self.table.apply(&mut self.rollup, self.now, &inputs).expect("memory works");
         let (moment, faults) = (applied.moment, std::mem::take(&mut applied.faults));
         let events = applied.into_events();
-        let tree = AnswerTree::new(answers(&events).map(|(_, answer)| answer));
+        let tree =
+            AnswerTree::new(answers(&events).map(|(_, answer)| answer), moment, &self.receipt_key);
         let stamp = tree.sign(moment, &self.chain(), &self.receipt_key);
         self.now = moment.time;
         Committed { stamp, events, faults, tree }
@@ -105,11 +108,11 @@ impl MemoryLog {
 
     /// Verifies a parcel, and commits it in an entry of its own.
     pub fn send(&mut self, parcel: Parcel) -> Result<Committed, Fault> {
-        Ok(self.commit([Input::Parcel(VerifiedParcel::new(parcel, self.rules())?)]))
+        Ok(self.commit([Input::Parcel(VerifiedParcel::new(parcel, self.rules(), &self.move_key)?)]))
     }
 
     /// The same for a request that comes through a gateway.
-    pub fn request(&mut self, request: Arc<SignedRequest>) -> Result<Committed, Fault> {
+    pub fn request(&mut self, request: GatewayRequest) -> Result<Committed, Fault> {
         Ok(self.commit([Input::Request(VerifiedRequest::new(request, &self.chain())?)]))
     }
 

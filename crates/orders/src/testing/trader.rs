@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, ExchangeId, Kind, LimitOrder, Moment, Open, OrderId, Request, SignedRequest,
-    TICKET_LIFETIME, Ticket, Time,
+    Ask, ExchangeId, GatewayRequest, Kind, LimitOrder, Moment, Open, OrderId, Request,
+    SignedRequest, TICKET_LIFETIME, Ticket, Time,
 };
 use veil_protocol::{
     Action, Asset, Balances, ChainId, Fee, Fill, HEIGHT_LIMIT, HeldNote, KeyKind, Leg, Note,
@@ -86,6 +86,10 @@ impl Trader {
         let (era, as_of, nonce) = (decided.era, decided.time, self.next());
         let request = Request { trader: self.key, era, as_of, nonce, ask };
         Arc::new(request.sign(&self.chain, &self.signer))
+    }
+
+    pub fn for_gateway(&self, signed: Arc<SignedRequest>) -> GatewayRequest {
+        GatewayRequest::new(signed, &self.chain, &self.signer)
     }
 
     /// A move that splits `amount` of `asset`, which is not the fee token, off `held`. Returns it, and

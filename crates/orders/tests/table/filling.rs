@@ -83,7 +83,7 @@ fn m16_m30_nothing_fills_without_admission_or_in_a_halted_market_and_cancels_go_
     let unavailable = Seen::Refused(None, FillFault::Unavailable);
     let close = Command::Close { row: taker.row_id(), cause: Cause::Unavailable };
     let parcel = scene.parcel(HOME, [matching(&taker, &[(&maker, 1)]), close]);
-    let parcel = VerifiedParcel::new(parcel, scene.log.rules()).unwrap();
+    let parcel = VerifiedParcel::new(parcel, scene.log.rules(), &scene.log.move_key).unwrap();
     let parcel = parcel.refusing_trades(Unavailable::NoProvers.retry_after(SECOND));
     let committed = scene.log.commit([Input::Parcel(parcel)]);
     assert_eq!(seen(&committed), [unavailable.clone(), taker.ended(Cause::Unavailable)]);

@@ -255,7 +255,7 @@ impl Fuzz {
         {
             let (action, [_, part]) =
                 self.scene.traders[who].split(&held, (BASE, 20), &self.scene.log.rules());
-            funding_move = Some(Box::new(action));
+            funding_move = Some(action.into());
             held = part;
         }
         let last_step = held.note.head.step() + self.rng.random_range(2..12);
@@ -300,11 +300,11 @@ impl Fuzz {
         let rules = self.scene.log.rules();
         match step.clone() {
             Step::Parcel { parcel, .. } => {
-                Input::Parcel(VerifiedParcel::new(parcel, rules).unwrap())
+                Input::Parcel(VerifiedParcel::new(parcel, rules, &self.scene.log.move_key).unwrap())
             }
-            Step::Request(signed) => {
-                Input::Request(VerifiedRequest::new(signed, &rules.chain).unwrap())
-            }
+            Step::Request(signed) => Input::Request(
+                VerifiedRequest::new(self.scene.for_gateway(&signed), &rules.chain).unwrap(),
+            ),
             Step::Claim(exchange) => Input::Claim(Claim { exchange, member: MemberId(0) }),
             Step::Operator(command) => Input::Operator(command),
             Step::Break { era, has_lost } => Input::Break { era, has_lost },
@@ -391,7 +391,7 @@ fn no_change_of_a_parcels_bytes_panics_or_opens_another_order() {
     let (held, rules) = (scene.note(ANN), scene.log.rules());
     let (action, [_, part]) = scene.traders[ANN].split(&held, (BASE, 10), &rules);
     let mut maker = scene.sign_on(ANN, &part, limit(Side::Sell, 10, Kind::PostOnly), |_| {});
-    maker.open.funding_move = Some(Box::new(action));
+    maker.open.funding_move = Some(action.into());
     let taker = scene.taker(|ticket| ticket.stop = Rate::new(3, 1));
     let cancel = Command::Request(scene.signed(BOB, Ask::Cancel(vec![OrderId(77)])));
     let commands = [

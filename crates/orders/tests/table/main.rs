@@ -6,6 +6,7 @@ mod fuzz;
 mod model;
 mod opening;
 mod parcels;
+mod privacy;
 mod requests;
 mod room;
 mod scene;

@@ -224,7 +224,10 @@ impl Judge<'_> {
             && height <= ticket.order.expiry
             && !self.model.sweeps.iter().any(is_swept)
             && !self.model.used.contains(ticket);
-        let first_leg = open.funding_move.as_ref().map(|action| action.legs()[0].note());
+        let first_leg = open.funding_move.as_ref().map(|funding| match funding {
+            veil_market::FundingMove::Plain(action) => action.legs()[0].note(),
+            veil_market::FundingMove::Sealed(_) => panic!("the model is given no sealed moves"),
+        });
         let note = first_leg.unwrap_or(veil_protocol::Note {
             head: open.signed.order.head,
             balances: open.balances,

@@ -18,7 +18,7 @@ fn declined(reason: Decline) -> [Seen; 1] {
 fn funded(scene: &mut Scene, held: &HeldNote, edit: impl FnOnce(&mut Ticket)) -> (Order, HeldNote) {
     let (action, [rest, part]) = scene.traders[ANN].split(held, (BASE, 10), &scene.log.rules());
     let mut order = scene.sign_on(ANN, &part, limit(Side::Sell, 10, Kind::PostOnly), edit);
-    order.open.funding_move = Some(Box::new(action));
+    order.open.funding_move = Some(action.into());
     (order, rest)
 }
 
@@ -93,7 +93,9 @@ fn m8_m30_nothing_opens_in_a_halted_market_without_admission_or_under_earlier_ru
     let mut scene = Scene::new();
     let refusal = Unavailable::NoProvers.retry_after(SECOND);
     let opening = scene.maker(|_| {}).opening();
-    let parcel = VerifiedParcel::new(scene.parcel(HOME, [opening]), scene.log.rules()).unwrap();
+    let parcel =
+        VerifiedParcel::new(scene.parcel(HOME, [opening]), scene.log.rules(), &scene.log.move_key)
+            .unwrap();
     let committed = scene.log.commit([Input::Parcel(parcel.refusing_trades(refusal.clone()))]);
     assert_eq!(seen(&committed), declined(Decline::Unavailable(refusal)));
 
@@ -163,7 +165,7 @@ fn m9_a_move_happens_only_if_its_row_opens() {
 
     let (overtaken_by_fee, _) = funded(&mut scene, &held, |_| {});
     let parcel = scene.parcel(HOME, [overtaken_by_fee.opening()]);
-    let parcel = VerifiedParcel::new(parcel, scene.log.rules()).unwrap();
+    let parcel = VerifiedParcel::new(parcel, scene.log.rules(), &scene.log.move_key).unwrap();
     scene.log.rollup.rules.fee = Fee::new(900).unwrap();
     let committed = scene.log.commit([Input::Parcel(parcel)]);
     assert_eq!(seen(&committed), declined(Decline::Move(Breach::FeeChanged.into())));

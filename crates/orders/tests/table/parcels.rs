@@ -51,7 +51,7 @@ fn m2_an_oversized_request_changes_nothing_and_spoils_no_parcel() {
     let mut scene = Scene::new();
     let (maker, taker) = (scene.open_maker(|_| {}), scene.taker(|_| {}));
     let request = scene.signed(ANN, Ask::Cancel(vec![maker.id(); REQUEST_IDS_MAX + 1]));
-    assert_eq!(scene.log.request(request.clone()).err(), Some(Fault::Oversized));
+    assert_eq!(scene.log.request(scene.for_gateway(&request)).err(), Some(Fault::Oversized));
     let seen = scene.send([Command::Request(request), taker.opening()]);
     assert_eq!(seen, [Seen::Rejected(RequestFault::Oversized), taker.opened()]);
     assert_eq!(scene.take_one(&maker), Seen::Traded);
@@ -63,7 +63,10 @@ fn m3_a_forged_request_gets_no_signed_answer() {
     let maker = scene.open_maker(|_| {});
     let mut forged = SignedRequest::clone(&scene.signed(BOB, Ask::Cancel(vec![maker.id()])));
     forged.request.trader = scene.traders[ANN].key;
-    assert_eq!(scene.log.request(Arc::new(forged.clone())).err(), Some(Fault::Forged));
+    assert_eq!(
+        scene.log.request(scene.for_gateway(&Arc::new(forged.clone()))).err(),
+        Some(Fault::Forged)
+    );
     assert_eq!(scene.send([Command::Request(Arc::new(forged))]), [Seen::Fault(Fault::Forged)]);
     assert_eq!(scene.take_one(&maker), Seen::Traded);
 }
@@ -107,13 +110,13 @@ fn m3_a_move_must_be_signed_and_make_the_orders_note() {
     let sell = limit(Side::Sell, 10, Kind::PostOnly);
 
     let mut unrelated = scene.maker(|_| {});
-    unrelated.open.funding_move = Some(Box::new(action.clone()));
+    unrelated.open.funding_move = Some(action.clone().into());
     assert_eq!(scene.send([unrelated.opening()]), [Seen::Declined(BadTicket::Mismatched.into())]);
 
     let Action::Swap { mut legs, first } = action else { unreachable!() };
     legs[0].signed.signature = legs[1].signed.signature;
     let mut forged = scene.sign_on(ANN, &part, sell, |_| {});
-    forged.open.funding_move = Some(Box::new(Action::Swap { legs, first }));
+    forged.open.funding_move = Some(Action::Swap { legs, first }.into());
     let unsigned = Decline::Move(Breach::Unsigned.into());
     assert_eq!(scene.send([forged.opening()]), [Seen::Declined(unsigned)]);
     assert!(scene.log.rollup.placed().is_empty());
@@ -153,7 +156,7 @@ fn an_answer_is_signed_and_reaches_only_those_whom_it_concerns() {
     let mut scene = Scene::new();
     let maker = scene.open_maker(|_| {});
     let request = scene.signed(ANN, Ask::Cancel(vec![OrderId(99), maker.id()]));
-    let committed = scene.log.request(request).unwrap();
+    let committed = scene.log.request(scene.for_gateway(&request)).unwrap();
     assert!(committed.stamp.is_signed(&scene.log.chain(), &scene.log.receipt_key()));
     let heard = [Sender::Gateway, Sender::Exchange(HOME), Sender::Exchange(OTHER)];
     let answers = heard.map(|sender| committed.answers_for(sender));
@@ -175,7 +178,7 @@ fn m3_a_move_cannot_make_a_note_that_it_has_spent_the_key_of() {
     rest.note.head = held.keys.head(held.nullifier());
     rest.keys = held.keys.clone();
     let mut order = scene.sign_on(ANN, &rest, limit(Side::Sell, 10, Kind::PostOnly), |_| {});
-    order.open.funding_move = Some(Box::new(Action::Swap { legs, first }));
+    order.open.funding_move = Some(Action::Swap { legs, first }.into());
     assert_eq!(scene.send([order.opening()]), [Seen::Declined(BadTicket::Mismatched.into())]);
 }
 
@@ -188,7 +191,7 @@ fn m3_a_move_cannot_fill_a_standing_order() {
     let posted = swap.execute_under(&scene.log.rules()).unwrap()[1].posted;
     let made = scene.traders[BOB].seed.follow(&scene.log.chain(), &taker.held, &posted).unwrap();
     let mut order = scene.sign_on(BOB, &made.successor, taker.open.ticket.order, |_| {});
-    order.open.funding_move = Some(Box::new(swap));
+    order.open.funding_move = Some(swap.into());
     let refusal = Decline::Move(Breach::StandingSubmitted.into());
     assert_eq!(scene.send([order.opening()]), [Seen::Declined(refusal)]);
 }
@@ -203,7 +206,7 @@ fn m3_a_move_is_no_withdrawal() {
     let withdrawal = Withdrawal { asset: BASE, amount: 10, payee: scene.traders[ANN].key };
     leg.signed = held.keys.sign(&rules.chain, leg.signed.order, Some(&withdrawal));
     let mut order = scene.sign_on(ANN, &rest, limit(Side::Sell, 10, Kind::PostOnly), |_| {});
-    order.open.funding_move = Some(Box::new(Action::Withdrawal { leg, withdrawal }));
+    order.open.funding_move = Some(Action::Withdrawal { leg, withdrawal }.into());
     assert_eq!(scene.send([order.opening()]), [Seen::Declined(BadTicket::Mismatched.into())]);
 }
 

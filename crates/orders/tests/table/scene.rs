@@ -272,7 +272,12 @@ impl Scene {
     }
 
     pub fn resend(&mut self, request: &Arc<SignedRequest>) -> Vec<Seen> {
-        seen_by(&self.log.request(request.clone()).unwrap(), Sender::Gateway)
+        seen_by(&self.log.request(self.for_gateway(request)).unwrap(), Sender::Gateway)
+    }
+
+    pub fn for_gateway(&self, signed: &Arc<SignedRequest>) -> veil_market::GatewayRequest {
+        let trader = self.traders.iter().find(|trader| trader.key == signed.request.trader);
+        trader.expect("it is one of the scene's traders").for_gateway(signed.clone())
     }
 
     pub fn cancel(&mut self, order: &Order) -> Vec<Seen> {

@@ -8,4 +8,4 @@ A model found it on real processes, in 0.4.0.
 
 **Fix.** In [the desk](../order-desk.md), notes and orders are indexed.
 
-**Test.** `tests/repro/hard_cancel_takes_a_minute.py` asks for one call that is done within the product's own deadline.
+**Test.** `tests/repro/hard_cancel_takes_a_minute.py` asks for one call that is done within the product's own deadline. Release 0.4.0 had no deadline, and so passes it slowly.

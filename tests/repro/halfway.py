@@ -17,13 +17,8 @@ class Halfway:
                 yield reply
 
         self.gateway = Gateway(c, submit)
-        urls = lambda role: ",".join(node["url"] for node in c.nodes(role))
-        line = ["--json", "wallet", *args, "--wallet", wallet.dir, "--gateway", self.gateway.url]
-        line += ["--ledger", urls("ledger")]
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         c.accepting()
-        self.child = subprocess.Popen([VEIL, *map(str, line)], env=ENV, **pipes)
-        c.children.append(self.child)
+        self.child = wallet.spawn(*args, "--gateway", self.gateway.url)
         until(moved.is_set, "move")
 
     def finish(self):

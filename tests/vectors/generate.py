@@ -244,11 +244,6 @@ def wire_vectors(batch: Batch) -> Json:
     }
 
 
-def exchange_vectors(batch: Batch) -> Json:
-    owner, fill = Owner(bytes(range(32, 64)), CHAIN), batch.receipts[0][1:] + batch.posted_legs[0]
-    return exchange.vectors(owner, batch.deposited[0], FLAT_FEE, fill)
-
-
 def note_roots(batch: Batch) -> list[bytes]:
     counts = range(1, len(batch.leaves) + 1)
     return [packed(protocol.tree_root(batch.leaves[:count])) for count in counts]
@@ -298,7 +293,7 @@ def vectors() -> Json:
         "actions": batch.actions,
         "signature_sum": protocol.signature_sum(batch.signed),
         "note_roots": note_roots(batch),
-        "exchange": exchange_vectors(batch),
+        "exchange": exchange.vectors(CHAIN),
         "wire": wire_vectors(batch),
         "states": [{"encoding": state.encoded(), "root": state.root()} for state in states],
         "genesis": asdict(GENESIS)

@@ -1,7 +1,7 @@
 //! A book's best prices and its least amount, written so that an order which copies them trades.
 
 use num_integer::Integer;
-use veil_api::exchange::{Kind, LimitOrder, Market, Rate, Rules, Side};
+use veil_market::{Kind, LimitOrder, Market, Rate, Rules, Side};
 
 use crate::Rollup;
 use crate::market::PLACES_MAX;

@@ -2,12 +2,11 @@
 //!
 //! [`Purse`] is the core: it signs actions and keeps track of notes, in memory and with no I/O.
 //! [`Scanner`] rebuilds notes from the ledger. [`Wallet`] joins the two with an encrypted directory
-//! and the network, for one command at a time. [`Quoter`] keeps a maker's quotes beside it.
+//! and the network, for one command at a time. `veil-desk` is its engine for orders.
 //! `docs/wallet.md` shows how to use each.
 
 mod amount;
 mod best_price;
-mod chain;
 mod mark;
 mod market;
 mod moment;
@@ -21,13 +20,11 @@ mod recovery;
 mod rollup;
 #[cfg(test)]
 mod testing;
-mod trading;
 mod vault;
 mod wallet;
 
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use best_price::least_amount;
-pub use chain::sign_chain;
 pub use mark::Mark;
 pub use market::MarketError;
 pub use note::{OwnedNote, Totals, totals};
@@ -39,13 +36,10 @@ pub use recovery::{
     Activity, Checkpoint, Cursor, Event, Found, Scanner, exit_key, payout_key, recover_all,
 };
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
-pub use trading::{Followed, LiveOrder, NotePool};
 pub use vault::{Vault, VaultError};
 pub use wallet::{
-    Amount, BadRequestId, Balance, Cancel, CancelOnDisconnect, CancelledAhead, Canceller,
-    Challenged, Command, Connection, Cost, Effect, Entry, Error, Exited, Happening, Limit, Line,
-    News, Notice, OfferRequest, Order, OrderFill, OrderName, OrderRequest, OrderState, OrderTag,
-    Orders, Outcome, Quote, Quoted, Quoter, Reach, RecordedFill, ReplaceRequest, Request,
-    RequestId, Requote, Requoted, RevokeRequest, Selection, StandingQuote, Status, Unfinished,
-    Untold, Verdict, Wallet, WithdrawRequest, Withdrawn, forget_unreported, may_have_run,
+    Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
+    Exited, Happening, Line, Notice, OfferRequest, OrderTag, Outcome, Request, RequestId,
+    RevokeRequest, Selection, Status, Unfinished, Untold, Verdict, Wallet, WithdrawRequest,
+    Withdrawn, may_have_run,
 };

@@ -4,7 +4,6 @@
 //! one key. The rest is a keyed hash of what the leg was for. To anyone else that looks just as random.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Kind, LimitOrder};
 use veil_protocol::{PublicKey, Salt, SealedLeg, Seed, hash_of};
 
 use crate::Offer;
@@ -20,13 +19,13 @@ const ACCEPTANCE_KIND_BYTES: usize = 2;
 pub enum Mark {
     /// Its successor is to back an offer.
     Offer,
-    /// Its successor is to back a limit order, or is the next note of one.
+    /// Its successor is to back an order. Up to release 0.4.0, the links of chains had it too.
     Order,
-    /// Its successor is to back orders that never rest, or is the next note of one.
+    /// The same for orders that never rest, up to release 0.4.0.
     Immediate,
     /// It takes the offer whose sealed leg has this hash.
     Acceptance([u8; 32]),
-    /// It is a link of a quote. Every quote on a note leads to the same keys, its *ladder*.
+    /// It is a link of a quote of those releases. All on one note lead to the same keys, its *ladder*.
     Quote,
     /// It pays the withdrawal whose request id has this tag.
     Request(RequestTag),
@@ -35,37 +34,10 @@ pub enum Mark {
 /// Stands for a request id in a salt, all but the moment of which it fills.
 pub type RequestTag = [u8; 5];
 
-/// Stands for an order's id in the salt of a chain's first link.
-pub(crate) type ChainTag = [u8; RANDOM_BYTES];
-
 impl Mark {
     /// The mark of a leg that takes `offer`.
     pub fn accepting(offer: &Offer<SealedLeg>) -> Self {
         Self::Acceptance(hash_of("veil/accepted-offer", &offer.leg))
-    }
-
-    /// The mark of the legs of `order`, and of the move that makes its note.
-    pub fn ordering(order: &LimitOrder) -> Self {
-        if order.kind == Kind::ImmediateOrCancel { Self::Immediate } else { Self::Order }
-    }
-
-    /// A fresh salt with this mark, for a leg that spends the note under `key`.
-    pub fn salt(self, seed: &Seed, key: &PublicKey) -> Salt {
-        self.stamped(seed, key, Salt(rand::random()))
-    }
-
-    /// The salt of the first link of a chain with this tag.
-    pub(crate) fn first_salt(self, seed: &Seed, key: &PublicKey, tag: ChainTag) -> Salt {
-        let [a, b, c, d, e] = masked_tag(seed, key, tag);
-        self.stamped(seed, key, Salt([a, b, c, d, e, 0, 0, 0]))
-    }
-
-    /// The tag of the chain that a fill's leg starts. `None` for a later link, a quote or an offer.
-    pub(crate) fn chain_in(seed: &Seed, key: &PublicKey, salt: &Salt) -> Option<ChainTag> {
-        let mark =
-            [Self::Order, Self::Immediate].into_iter().find(|it| it.is_on(seed, key, salt))?;
-        let [masked @ .., _, _, _] = salt.0;
-        (*salt != mark.link_salt(seed, key)).then(|| masked_tag(seed, key, masked))
     }
 
     /// The salt of a chain's link, other than its first. As nothing in it is random, the seed and
@@ -117,12 +89,6 @@ impl Mark {
     }
 }
 
-/// Masking and unmasking are one operation.
-fn masked_tag(seed: &Seed, key: &PublicKey, tag: ChainTag) -> ChainTag {
-    let mask = hash_of("veil/chain-mask", &(seed, key));
-    std::array::from_fn(|at| tag[at] ^ mask[at])
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -137,11 +103,6 @@ mod tests {
         assert!(!Mark::Offer.is_on(&seed(2), &key, &salt));
         assert!(!Mark::Offer.is_on(&seed(1), &other_key, &salt));
         assert!(Mark::Order.is_on(&seed(1), &key, &Mark::Order.link_salt(&seed(1), &key)));
-
-        let salt = Mark::Immediate.first_salt(&seed(1), &key, [9; 5]);
-        assert_eq!(Mark::chain_in(&seed(1), &key, &salt), Some([9; 5]));
-        assert_ne!(salt.0[..5], Mark::Immediate.first_salt(&seed(1), &other_key, [9; 5]).0[..5]);
-        assert_eq!(Mark::chain_in(&seed(1), &key, &Mark::Order.link_salt(&seed(1), &key)), None);
 
         let salt = Mark::Request([9; 5]).stamped(&seed(1), &key, Salt([7; 8]));
         assert_eq!((&salt.0[..3], Mark::request_in(&seed(1), &key, &salt)), (&[7; 3][..], [9; 5]));

@@ -1,6 +1,6 @@
 //! Markets and prices as people type and read them.
 
-use veil_api::exchange::{Market, Rate};
+use veil_market::{Market, Rate};
 use veil_protocol::Asset;
 
 use crate::amount::with_point;

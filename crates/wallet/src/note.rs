@@ -94,6 +94,11 @@ impl OwnedNote {
         Note { head: self.keys.head(self.origin), balances: self.balances }
     }
 
+    /// The base units of `asset` in it.
+    pub fn held(&self, asset: Asset) -> u64 {
+        self.balances.held().find(|slot| slot.asset == asset).map_or(0, |slot| slot.amount)
+    }
+
     /// A wallet forgets an empty note: a split makes a new one at the same cost as reusing it.
     pub fn is_empty(&self) -> bool {
         self.balances == Balances::EMPTY

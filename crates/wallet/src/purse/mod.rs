@@ -2,7 +2,6 @@
 
 mod draft;
 mod exact;
-mod orders;
 mod outgoing;
 mod pending;
 mod setting_aside;
@@ -17,7 +16,6 @@ use veil_protocol::{
 pub use self::draft::{Acceptance, Draft};
 pub use self::exact::slot_for;
 use self::exact::{Drafted, Exact};
-pub(crate) use self::orders::LINKS_FEW;
 pub use self::outgoing::{Outgoing, Prepared, PurseError};
 use self::pending::Ahead;
 pub use self::pending::Ticket;

@@ -1,6 +1,5 @@
 //! What a purse hands out to be sent, and why it may not.
 
-use veil_api::exchange::Flaw;
 use veil_protocol::{Breach, Nullifier, Submission};
 
 use super::pending::Ticket;
@@ -50,9 +49,6 @@ pub enum PurseError {
     /// A payment that was refused may still settle, so another could pay twice.
     #[error("a refused action may still settle; void it first")]
     InDoubt,
-    /// The limit order could never trade.
-    #[error(transparent)]
-    Flawed(#[from] Flaw),
     /// The action would break a rule.
     #[error(transparent)]
     Invalid(#[from] Breach),

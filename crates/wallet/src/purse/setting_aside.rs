@@ -51,23 +51,6 @@ impl Purse {
         self.or_any_note(rollup, split, need, expiry)
     }
 
-    /// Like [`Self::isolate`], but the marked note keeps all that it held, so later orders need no move.
-    pub(super) fn single_out(
-        &mut self,
-        rollup: &Rollup,
-        need: Need,
-        mark: Mark,
-        expiry: Height,
-    ) -> Result<Prepared<PublicKey>, PurseError> {
-        let with_move = Need { fee: need.fee + rollup.fee(), ..need };
-        let marked = self.prepare(rollup, with_move, expiry, |purse, from| {
-            let step = Move { from, to: None, send: None, from_pays: rollup.fee() as i64 };
-            let (action, [key, _]) = purse.make_move(rollup, &step, [Some(mark), None], expiry)?;
-            Ok((action, key))
-        });
-        self.or_any_note(rollup, marked, need, expiry)
-    }
-
     /// The note that a last move makes, unless nothing can pay for that move.
     fn or_any_note(
         &mut self,

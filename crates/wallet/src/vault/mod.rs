@@ -23,7 +23,7 @@ use crate::recovery::off_thread;
 const MAGIC: &[u8] = b"veilwallet";
 const KEY_VERSION: u8 = 1;
 /// Of every other file.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const KEY_FILE: &str = "key";
 const LOCK_FILE: &str = "lock";
 /// A damaged header must not make the wallet allocate or hash without bound.
@@ -237,27 +237,27 @@ impl Vault {
     }
 
     /// Reads a file whose earlier versions have other layouts.
-    pub(crate) fn load_migrating<T: BorshDeserialize>(
+    pub(crate) fn load_migrating<T: BorshDeserialize, E: From<VaultError>>(
         &self,
         name: &str,
-        migrate: impl FnOnce(Stored) -> Result<T, VaultError>,
-    ) -> Result<Option<T>, VaultError> {
+        migrate: impl FnOnce(Stored) -> Result<T, E>,
+    ) -> Result<Option<T>, E> {
         let path = self.dir.join(name);
-        let Some(sealed) = read(&path)? else { return Ok(None) };
+        let Some(sealed) = read(&path).map_err(VaultError::from)? else { return Ok(None) };
         let damaged = || VaultError::Damaged(path.clone());
         let bytes = match self.key.open(name.as_bytes(), &sealed) {
             Ok(bytes) => Zeroizing::new(bytes),
             Err(OpenError::UnknownVersion(found)) => {
-                return Err(VaultError::UnknownVersion(path, found));
+                return Err(VaultError::UnknownVersion(path, found).into());
             }
-            Err(OpenError::NotAuthentic) => return Err(damaged()),
+            Err(OpenError::NotAuthentic) => return Err(damaged().into()),
         };
         let (&version, body) = bytes.split_first().ok_or_else(damaged)?;
         let stored = Stored { version, body, path: &path };
         match version {
-            VERSION => stored.parse().map(Some),
+            VERSION => Ok(Some(stored.parse()?)),
             1..VERSION => migrate(stored).map(Some),
-            _ => Err(VaultError::UnknownVersion(path, version)),
+            _ => Err(VaultError::UnknownVersion(path, version).into()),
         }
     }
 

@@ -59,7 +59,6 @@ impl Wallet {
             offers: self.listed_offers(&view).cloned().collect(),
             unfinished: self.unfinished(),
             up_to_date: view.operator.is_ok()
-                && view.silent_exchange().is_none()
                 && !view.is_behind
                 && accounts.is_exact
                 && self.state.unconfirmed.is_empty(),

@@ -90,7 +90,7 @@ impl Wallet {
 
     /// Ends every offer and order by spending its note, as no exchange may hold an exit up.
     async fn withdraw_everything(&mut self) -> Result<View, Error> {
-        let mut view = self.sync_without_exchanges().await?;
+        let mut view = self.sync().await?;
         self.require_operator(&mut view)?;
         if let Some(refusal) = view.operator.as_ref().ok().and_then(|it| it.refusing.clone()) {
             return Err(Error::Refused(refusal));
@@ -112,7 +112,7 @@ impl Wallet {
             let kept =
                 Vec::from_iter(view.notes().filter(|_| has_waited).map(OwnedNote::nullifier));
             self.keep_distance(batch, &kept).await?;
-            (view, has_waited) = (self.sync_without_exchanges().await?, true);
+            (view, has_waited) = (self.sync().await?, true);
         }
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         // The fee token last, as it pays for the others.

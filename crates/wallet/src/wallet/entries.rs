@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Market, OrderId};
 use veil_api::ledger::BatchHead;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
+use veil_market::{Market, OrderId};
 use veil_protocol::Withdrawal;
 use veil_protocol::{
     DEADLINE_BLOCKS, Height, Nullifier, Origin, PublicKey, Receipt, ReceiptLeg, Salt,

@@ -1,13 +1,12 @@
 //! Why a wallet command failed, and what to do about it. No message holds an amount.
 
-use veil_api::exchange::{Ending, ExchangeError, OrderId, Rejection};
 use veil_api::ledger::LedgerError;
 use veil_protocol::{Asset, Refusal};
 
 use crate::{BadAnswer, PhraseError, PurseError, VaultError};
 
-/// What an exchange's passing rejections ask for.
-const EXCHANGE_RETRY_MS: u32 = 1000;
+/// What the wallet's own passing refusals ask for.
+const RETRY_MS: u32 = 1000;
 
 /// Why a wallet command failed.
 #[derive(Debug, thiserror::Error)]
@@ -99,74 +98,6 @@ pub enum Error {
     )]
     NotOpen,
 
-    #[error(transparent)]
-    Exchange(#[from] ExchangeError),
-    #[error(
-        "this needs an exchange; give --exchange URL, or --cluster DIR of a cluster that has one"
-    )]
-    NoExchange,
-    #[error("the exchange has not answered, so order {0} may or may not be placed")]
-    OrderUnknown(OrderId),
-    #[error(
-        "another folder has placed this order, and the operator cannot be asked what it has traded"
-    )]
-    PlacedElsewhere,
-    #[error("this request's order was lost or turned away too often; a new try needs a new id")]
-    OutOfAttempts,
-    #[error("{0}; the exchange cannot be asked whether another folder has placed this order")]
-    MaybePlacedElsewhere(Box<Error>),
-    #[error("nothing was traded, and the order is not on the book: {0}")]
-    NotPlaced(Ending),
-    #[error("the exchange knows no such order of this wallet; see `veil wallet orders --all`")]
-    NoSuchOrder,
-    #[error("several orders have ids that start like that; give more of the digits")]
-    AmbiguousOrder,
-    #[error(
-        "{0}, and this directory does not know the order; check --exchange and try again, or end \
-         every order with `veil wallet revoke --all`"
-    )]
-    CannotLookUp(ExchangeError),
-    #[error(
-        "{0}, so only the orders that this directory knows were cancelled; end any that another \
-         device placed there with `veil wallet revoke --all`"
-    )]
-    NotAllCancelled(ExchangeError),
-    #[error(
-        "the order is off the book, but it was signed elsewhere, and nothing proves that another open order's note cannot fill it; use the folder that placed it, or `veil wallet cancel --all --hard`"
-    )]
-    NoteUnproven,
-    #[error(
-        "{0}, and another device may have put the order back on another note; try again, or end \
-         every order with `veil wallet revoke --all`"
-    )]
-    MayBeBack(ExchangeError),
-    #[error("another device has spent the order's note, and may be replacing it; try again")]
-    BeingReplaced,
-    #[error("{0}; neither the old order nor the new one trades until this is run again")]
-    NotPutBack(Box<Error>),
-    #[error("the order has filled or ended; see `veil wallet orders --all`")]
-    OrderNotOpen,
-    #[error(
-        "nobody is on the other side of this market; give --price to place an order that rests"
-    )]
-    NoPrice,
-
-    #[error("{0}")]
-    BadQuotes(&'static str),
-    #[error("it was cancelled while it was on its way")]
-    CancelledMeanwhile,
-    #[error(
-        "its session had cancel on disconnect, and has ended; open a new feed or a new connection"
-    )]
-    Disconnected,
-    #[error("the exchange has not confirmed cancel on disconnect yet; try again in 1 s")]
-    NoLease,
-    #[error(
-        "nothing proves the terms that the exchange reports: the order is a quote or another device's from an earlier release, or the exchange lies; cancel it, and place a new one"
-    )]
-    FalseTerms,
-    #[error("its call was interrupted before it was placed; set it anew")]
-    Interrupted,
     #[error("too many commands are waiting for the wallet; try again in 1 s")]
     TooManyCommands,
 
@@ -231,18 +162,6 @@ impl Error {
                 | Self::OfferForOtherFee
                 | Self::OwnOffer
                 | Self::NotOpen
-                | Self::Exchange(ExchangeError::Rejected(_))
-                | Self::NoSuchOrder
-                | Self::NotAllCancelled(_)
-                | Self::NoteUnproven
-                | Self::OrderNotOpen
-                | Self::FalseTerms
-                | Self::OutOfAttempts
-                | Self::NotPlaced(_)
-                | Self::NoPrice
-                | Self::CancelledMeanwhile
-                | Self::Disconnected
-                | Self::NoLease
                 | Self::AccountShort { .. }
                 | Self::NothingToDeposit
                 | Self::TooManyAssets(_)
@@ -259,22 +178,9 @@ impl Error {
     /// How long a node asked to be left, if its refusal was for a cause that passes.
     pub fn retry_after_ms(&self) -> Option<u32> {
         match self {
-            Self::Refused(Refusal::Unavailable { retry_after_ms, .. })
-            | Self::NotPlaced(Ending::Refused(Refusal::Unavailable { retry_after_ms, .. })) => {
-                Some(*retry_after_ms)
-            }
-            Self::Exchange(ExchangeError::Rejected(
-                Rejection::Overloaded
-                | Rejection::RateLimited
-                | Rejection::OperatorDown
-                | Rejection::FeeRaised
-                | Rejection::Lapsed,
-            )) => Some(EXCHANGE_RETRY_MS),
-            Self::TooManyCommands | Self::NoLease | Self::OutOfAttempts => Some(EXCHANGE_RETRY_MS),
-            Self::Withdrawing => Some(EXCHANGE_RETRY_MS),
-            Self::Unproven(cause) | Self::MaybePlacedElsewhere(cause) | Self::NotPutBack(cause) => {
-                cause.retry_after_ms()
-            }
+            Self::Refused(Refusal::Unavailable { retry_after_ms, .. }) => Some(*retry_after_ms),
+            Self::TooManyCommands | Self::Withdrawing => Some(RETRY_MS),
+            Self::Unproven(cause) => cause.retry_after_ms(),
             Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,
             _ => None,
         }

@@ -4,14 +4,13 @@
 //! revoked at the same time. So one exit delay later each note has been paid or is parked, or else the
 //! rollup has frozen, and a claim pays it at once.
 
-use veil_api::exchange::LINKS_MAX;
 use veil_chain::{BLOCK_REVOCATIONS_MAX, Call, Limits, REVOCATIONS_MAX, Refusal};
 use veil_protocol::{Asset, NoteKeys, Revocation};
 
 use super::accounts::AccountAhead;
 use super::awaiting::Goal;
 use super::exposure::Exposure;
-use super::signed::SHORT_LIFETIME;
+use super::signed::{LINKS_MAX, SHORT_LIFETIME};
 use super::transactions::{CALL_OVERHEAD_BYTES, cost_of};
 use super::view::View;
 use super::{Error, Exited, Wallet};
@@ -83,12 +82,11 @@ impl Wallet {
     async fn sync_every_note(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
         self.settled.doubt_all();
-        match self.sync_without_exchanges().await {
+        match self.sync().await {
             // No answer from a gateway may end an exit. Any other fault comes again.
             Err(error) if !error.is_ledger_outage() => {
                 let mut view = self.sync_with_ledger().await?;
                 self.apply_receipts(&mut view);
-                self.take_quoters_fills(&mut view).await?;
                 Ok(view)
             }
             synced => synced,

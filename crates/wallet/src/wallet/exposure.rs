@@ -48,16 +48,11 @@ impl Exposures {
         self.notes.insert(note, Exposure::Shown);
     }
 
-    /// Reads what a leg says of its successor. `is_own_link` if it filled an order signed here.
-    pub fn follow(
-        &mut self,
-        seed: &Seed,
-        Succession { leg, successor }: &Succession,
-        is_own_link: bool,
-    ) {
+    /// Reads what a leg says of its successor.  
+    pub fn follow(&mut self, seed: &Seed, Succession { leg, successor }: &Succession) {
         let is_marked = |mark: Mark| mark.is_on(seed, &leg.key, &leg.salt);
         let exposure = match () {
-            () if is_own_link || is_marked(Mark::Immediate) => Exposure::Shown,
+            () if is_marked(Mark::Immediate) => Exposure::Shown,
             () if is_marked(Mark::Offer) => Exposure::OfferedElsewhere,
             () if is_marked(Mark::Order) => Exposure::OrderedElsewhere,
             () if is_marked(Mark::Quote) => Exposure::Quoted,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use veil_api::exchange::Ending;
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{
     Action, Breach, Envelope, Fee, Height, Order, Receipt, Refusal, Submission, Withdrawal,
@@ -11,7 +10,7 @@ use veil_protocol::{
 
 use super::state::Flight;
 use super::view::View;
-use super::{Error, Notice, Request, Wallet};
+use super::{Error, Notice, Wallet};
 use crate::{Outgoing, PurseError};
 
 /// Long enough for several failovers.
@@ -105,18 +104,6 @@ impl Wallet {
         }
         intent.cost.fee += flight.fee.units().unsigned_abs();
         intent.cost.moves.push(receipt.clone());
-        let is_replacing = matches!(intent.request, Request::Replace(_));
-        let ending = if is_replacing { Ending::Replaced } else { Ending::Cancelled };
-        for order in &mut self.state.orders {
-            let is_target = intent.orders.iter().any(|target| target.id == order.id);
-            if is_target && receipt.promise.legs.iter().any(|leg| order.is_on(&leg.nullifier)) {
-                order.withdraw(ending.clone());
-                // Another device signs for it only once it has spent that note itself.
-                if !order.chains.is_empty() && order.reported.is_none() {
-                    self.state.dead_orders.insert(order.id);
-                }
-            }
-        }
     }
 }
 

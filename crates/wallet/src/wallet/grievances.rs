@@ -45,7 +45,6 @@ impl Wallet {
 
     /// Records that `held` will never settle.
     pub(super) fn note_broken(&mut self, held: Receipted) {
-        self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
         self.state.grievances.push(Grievance::of(&held));
         self.state.history.broken(&held);
     }

@@ -35,9 +35,8 @@ impl Wallet {
         last: usize,
         moves: bool,
     ) -> Result<View, Error> {
-        let mut view = self.sync_to_read().await?;
+        let view = self.sync_to_read().await?;
         if view.operator.is_ok() {
-            self.name_fills(&mut view).await?;
             self.fetch_receipts(last, moves).await?;
             self.save_progress()?;
         }
@@ -75,6 +74,15 @@ impl Wallet {
         let was_sent_at_once = matches!(event.activity, Activity::Move | Activity::Withdrawal(_))
             || Mark::is_any_acceptance(&self.seed, key, salt);
         was_sent_at_once.then(|| Moment::of(&self.seed, key, salt))
+    }
+
+    /// Whether `event`, in which the owner has `leg`, is a fill of an order that any device signed.
+    pub(super) fn is_fill(&self, event: &Event, leg: Option<&ScanLeg>) -> bool {
+        let is_link = |ScanLeg { key, salt, .. }: &ScanLeg| {
+            let marks = [Mark::Quote, Mark::Order, Mark::Immediate];
+            marks.iter().any(|mark| mark.is_on(&self.seed, key, salt))
+        };
+        matches!(event.activity, Activity::Trade(_)) && leg.is_some_and(is_link)
     }
 
     /// The entries of one of the history's files.

@@ -33,8 +33,6 @@ impl Wallet {
             settled,
             state,
             running: None,
-            quoter: None,
-            cancelled_ahead: Default::default(),
             awaited: "",
             warnings: Mutex::default(),
             is_scratch: false,

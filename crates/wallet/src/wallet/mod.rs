@@ -17,7 +17,6 @@ mod entries;
 mod error;
 mod exit;
 mod exposure;
-mod fill_times;
 mod flight;
 mod funding;
 mod grievances;
@@ -31,10 +30,8 @@ mod offer_times;
 mod offered_elsewhere;
 mod offers;
 mod openings;
-mod orders;
 mod payouts;
 mod queued;
-mod quoter;
 mod receipts;
 mod recheck;
 mod revoke;
@@ -58,17 +55,8 @@ pub use self::error::Error;
 pub use self::grievances::Challenged;
 use self::intent::Running;
 pub use self::intent::{
-    Amount, BadRequestId, Command, Cost, Effect, Exited, Limit, OfferRequest, OrderRequest,
-    Outcome, ReplaceRequest, Request, RequestId, RevokeRequest, Unfinished, Untold, Verdict,
-    WithdrawRequest, Withdrawn, forget_unreported, may_have_run,
-};
-pub use self::orders::{
-    Cancel, CancelledAhead, Canceller, Order, OrderFill, OrderName, OrderState, Orders,
-};
-use self::quoter::Behind;
-pub use self::quoter::{
-    CancelOnDisconnect, News, Quote, Quoted, Quoter, Reach, RecordedFill, Requote, Requoted,
-    StandingQuote,
+    Amount, BadRequestId, Command, Cost, Effect, Exited, OfferRequest, Outcome, Request, RequestId,
+    RevokeRequest, Unfinished, Untold, Verdict, WithdrawRequest, Withdrawn, may_have_run,
 };
 use self::state::{State, state_file, used_file};
 pub use self::statement::{Happening, Line, Selection};
@@ -84,10 +72,6 @@ pub struct Wallet {
     settled: Scanner,
     state: State,
     running: Option<Running>,
-    /// The quoter that it runs behind, if it does.
-    quoter: Option<Behind>,
-    /// The orders that the first step of the next cancel has ended.
-    cancelled_ahead: (Vec<veil_api::exchange::OrderId>, orders::Backing),
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
     /// What the running command has warned of.
@@ -132,9 +116,7 @@ impl Wallet {
 
     fn unless_only_reading(&self, written: Result<(), Error>) -> Result<(), Error> {
         match written {
-            Err(Error::Vault(VaultError::Io(cause)))
-                if self.running.is_none() && self.quoter.is_none() =>
-            {
+            Err(Error::Vault(VaultError::Io(cause))) if self.running.is_none() => {
                 self.connection.notify(Notice::Unsaved(cause.to_string()));
                 Ok(())
             }

@@ -2,19 +2,16 @@
 
 use std::collections::HashSet;
 
-use veil_api::ledger::ScanLeg;
 use veil_chain::Call;
-use veil_protocol::Height;
 use veil_protocol::Nullifier;
 
 use super::connection::ask;
 use super::exposure::Exposure;
-use super::signed::SHORT_LIFETIME;
 use super::transactions::demanded;
 use super::view::View;
 use super::{Error, Notice, Wallet};
 use crate::planner::Shortfall;
-use crate::{Activity, Mark, OwnedNote, Purse, PurseError};
+use crate::{OwnedNote, Purse, PurseError};
 
 /// Notes, by what stands between them and being spent.
 #[derive(Default)]
@@ -106,26 +103,13 @@ impl Wallet {
         calls.any(|call| demanded(call) == Some(*note))
     }
 
-    /// The notes that no order may stand on as they are. Another device would withdraw from those that
-    /// are unmarked, and any folder may sign an offer on one that was made for that.
-    pub(super) fn unfit_for_orders(&self, view: &View) -> Vec<Nullifier> {
-        let held = view.notes().map(OwnedNote::nullifier);
-        let exposure = |note: &_| self.state.exposures.of(note);
-        held.filter(|note| matches!(exposure(note), None | Some(Exposure::OfferedElsewhere)))
-            .collect()
-    }
-
-    pub(super) fn notes_in_orders(&self, view: &View) -> HashSet<Nullifier> {
-        let open = self.state.orders.iter().filter(|order| order.state().is_open());
-        open.flat_map(|order| order.live_notes(view)).chain(self.notes_in_quotes()).collect()
+    pub(super) fn notes_in_orders(&self, _view: &View) -> HashSet<Nullifier> {
+        HashSet::new()
     }
 
     pub(super) fn sort(&self, view: &View) -> Notes {
         let mut aside = self.notes_in_orders(view);
         aside.extend(self.listed_offers(view).map(|offer| offer.nullifier));
-        let all_answered = !view.visits.is_empty() && view.silent_exchange().is_none();
-        let is_unaccounted =
-            |note| !all_answered && !self.state.orders.iter().any(|it| it.is_on(note));
         let mut notes = Notes { arriving: self.depositing(), ..Notes::default() };
         // One may have become final while the wallet was catching up.
         notes.arriving.retain(|note| !view.is_queued(note) && !view.holds(&note.nullifier()));
@@ -136,11 +120,6 @@ impl Wallet {
                 _ if aside.contains(nullifier) => &mut notes.set_aside,
                 _ if self.is_reserved_by_another(nullifier) => &mut notes.withdrawing,
                 Some(Exposure::OfferedElsewhere) => &mut notes.last_resort,
-                Some(Exposure::OrderedElsewhere | Exposure::Quoted)
-                    if is_unaccounted(nullifier) =>
-                {
-                    &mut notes.maybe_ordered
-                }
                 _ => &mut notes.free,
             };
             kind.push((*note).clone());
@@ -148,39 +127,5 @@ impl Wallet {
         // In a fixed order, so that a retry picks the note on which the refused order was signed.
         notes.free.sort_by_key(OwnedNote::key);
         notes
-    }
-}
-
-impl Wallet {
-    /// The notes on which an order that lasts until `expiry` must not be signed.
-    ///
-    /// The phrase cannot foresee an order's first successor, so each long order that hangs from the
-    /// unsettled first fill of another would add an exit delay to an exit. A move in between ends
-    /// that, as it expires soon.
-    pub(super) fn unfit_until(&self, view: &View, expiry: Height) -> HashSet<Nullifier> {
-        let soon = self.rollup().expiry(view.height(), SHORT_LIFETIME);
-        let (seed, mut unfit) = (&self.seed, HashSet::new());
-        let is_trade = |activity| expiry > soon && matches!(activity, Activity::Trade(_));
-        for held in self.state.receipted.iter().filter(|held| is_trade(held.event.activity)) {
-            let is_own = |leg: &&ScanLeg| Nullifier::of_key(&leg.key) == held.event.id;
-            let Some(leg) = held.legs.iter().find(is_own) else { continue };
-            let is_unforeseen = match leg.salt == Mark::Order.link_salt(seed, &leg.key) {
-                true => unfit.contains(&held.event.id),
-                false
-                    if [Mark::Immediate, Mark::Quote]
-                        .iter()
-                        .any(|it| it.is_on(seed, &leg.key, &leg.salt)) =>
-                {
-                    false
-                }
-                false => self.state.signatures.expiry_of(leg).is_none_or(|until| until > soon),
-            };
-            if is_unforeseen {
-                let successors =
-                    seed.possible_successors(self.rollup().chain(), &leg.key, &leg.salt);
-                unfit.extend(successors.map(|keys| Nullifier::of_key(&keys.key())));
-            }
-        }
-        unfit
     }
 }

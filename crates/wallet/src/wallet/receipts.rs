@@ -88,7 +88,7 @@ impl Wallet {
             }
             return Err(BadAnswer::False.into());
         }
-        let news = self.apply(view, &receipt, &legs, withdrawal.as_ref());
+        let news = self.apply(view, &legs, withdrawal.as_ref());
         match news {
             Some(event) => {
                 let spent = Spent::new(&spent);
@@ -117,11 +117,8 @@ impl Wallet {
     pub(super) fn apply_receipts(&mut self, view: &mut View) {
         let receipted = std::mem::take(&mut self.state.receipted);
         let standing = || receipted.iter().filter(|held| !held.disowned);
-        let ordered: HashSet<_> =
-            self.state.orders.iter().flat_map(|it| it.notes()).copied().collect();
         let parent = |held: &Receipted| {
-            let is_plain = matches!(held.event.activity, Activity::Trade(_))
-                && !ordered.contains(&held.event.id);
+            let is_plain = matches!(held.event.activity, Activity::Trade(_));
             held.spent.origin.filter(|_| is_plain)
         };
         let (parents, mut passed) =
@@ -136,7 +133,7 @@ impl Wallet {
             if is_reached {
                 held.spent.notes().into_iter().for_each(|note| view.ahead.assume(note));
             }
-            self.apply(view, &held.receipt, &held.legs, held.withdrawal.as_ref());
+            self.apply(view, &held.legs, held.withdrawal.as_ref());
         }
         self.state.receipted = receipted;
     }
@@ -152,9 +149,6 @@ impl Wallet {
         let verdicts = self.are_disowned(0).await?;
         for (held, disowned) in self.state.receipted.iter_mut().zip(verdicts) {
             held.disowned = disowned;
-            if disowned {
-                self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
-            }
         }
         if self.state.receipted.iter().any(|held| held.disowned) {
             self.warn(Notice::Disowned);
@@ -263,15 +257,13 @@ impl Wallet {
     fn apply(
         &mut self,
         view: &mut View,
-        receipt: &Receipt,
         legs: &[ScanLeg],
         withdrawal: Option<&Withdrawal>,
     ) -> Option<Event> {
         let mut news = None;
         view.ahead.action(legs, withdrawal, None, &mut |_, event| news = Some(event));
         let trail = view.ahead.take_trail();
-        self.note_filled_elsewhere(&trail, news.as_slice());
-        self.witness(trail, news.as_slice(), Some(receipt));
+        self.witness(trail);
         news
     }
 

@@ -29,20 +29,11 @@ impl Wallet {
         };
         let known = &mut self.intent_mut().offers;
         known.extend(Vec::from_iter(offers.into_iter().filter(|it| !known.contains(it))));
-        if *request == RevokeRequest::Everything {
-            self.target_open_orders(|_| true);
-        }
         // Without the operator, the notes in the view may have been spent.
         if !(matches!(request, RevokeRequest::Offer(_)) && self.has_spent_doomed()) {
             self.require_operator(&mut view)?;
         }
         self.spend_notes(&mut view, |wallet, view| wallet.to_revoke(view, request)).await?;
-        // Only so that the books do not show what can no longer fill.
-        self.tell_exchanges_of_endings(&view).await;
-        if *request == RevokeRequest::Everything {
-            self.stop_replacing(|_| true)?;
-            view.stop_replacements().await;
-        }
         let intent = self.intent();
         let revoked = intent.offers.iter().filter(|offer| intent.has_spent(&offer.nullifier));
         let revoked: Vec<_> = revoked.cloned().collect();
@@ -81,8 +72,6 @@ impl Wallet {
                 self.plan(&notes, |purse| purse.hard_cancel_all(&rollup, &doomed, soon))?;
             if !actions.is_empty() {
                 self.begin_afresh();
-                // A note that an ended offer or order had may back another by now.
-                self.target_open_orders(|order| doomed.iter().any(|note| order.is_on(note)));
                 self.intent_mut().doomed = doomed;
             }
             match self.send(view, actions).await {

@@ -271,12 +271,11 @@ impl Wallet {
         self.close_receipts(excerpt, &events);
         self.state.history.mend(&trail);
         self.note_landed(&trail);
-        self.note_filled_elsewhere(&trail, &events);
         let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);
         trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));
         let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
         exits.for_each(|exit| signatures.forget(&exit.id));
-        self.witness(trail, &events, None);
+        self.witness(trail);
     }
 }
 

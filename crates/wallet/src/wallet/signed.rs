@@ -16,7 +16,10 @@ use crate::{Mark, Rollup};
 /// An exit from the phrase alone waits this long for unknown signatures to expire.
 pub(super) const SHORT_LIFETIME: Duration = Duration::from_hours(1);
 
-/// A chain of orders, or a single leg.
+/// The most links that a chain of release 0.4.0 or earlier has.
+pub(super) const LINKS_MAX: usize = 2048;
+
+/// A single leg, or a *chain* of them, as which releases up to 0.4.0 signed an order.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Signed {
     key: PublicKey,
@@ -57,14 +60,6 @@ impl Signatures {
     ) {
         let signed = Signed { key, salt, links: links as u32, mark, expiry, is_revoked: false };
         self.0.entry(Nullifier::of_key(&key)).or_default().push(signed);
-    }
-
-    /// Covers any number of quotes of up to `links` fills on the note under `key`, and on each note
-    /// that they lead to.
-    pub fn add_ladder(&mut self, seed: &Seed, key: PublicKey, links: usize) {
-        let known = self.take_ladder(&key).map_or(0, |ladder| ladder.links as usize);
-        let salt = Mark::Quote.link_salt(seed, &key);
-        self.add_chain(key, salt, (links.max(known), Mark::Quote), Height::MAX);
     }
 
     /// `leg` has a receipt or has settled. If it filled a quote, the next may be signed a step higher.
@@ -139,79 +134,52 @@ impl Signatures {
     pub fn doubt_revocations(&mut self) {
         self.0.values_mut().flatten().for_each(|signed| signed.is_revoked = false);
     }
-
-    pub(super) fn expiry_of(&self, leg: &ScanLeg) -> Option<Height> {
-        let on_note = self.0.get(&Nullifier::of_key(&leg.key))?;
-        on_note.iter().find(|signed| signed.salt == leg.salt).map(|signed| signed.expiry)
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use veil_api::exchange::{Kind, LimitOrder, Market, Rate, Side};
-    use veil_protocol::Asset;
-
     use super::*;
-    use crate::chain::sign_links;
     use crate::testing::{EXPIRY, Operator, seed};
-    use crate::{OwnedNote, sign_chain};
 
-    fn sale() -> LimitOrder {
-        let (market, price) =
-            (Market { base: Asset(1), quote: Asset(2) }, Rate::new(1, 1).unwrap());
-        LimitOrder {
-            market,
-            side: Side::Sell,
-            size: 10,
-            price,
-            kind: Kind::GoodTillTime,
-            expiry: EXPIRY,
-        }
+    const LINKS: usize = 3;
+
+    /// The first salt of a chain on `key`, and its successors' keys, as release 0.4.0 chose them.
+    fn chain_on(rollup: &Rollup, mut key: PublicKey, mark: Mark) -> (Salt, Vec<PublicKey>) {
+        let first = mark.stamped(&seed(1), &key, Salt(rand::random()));
+        let successors = (0..LINKS).map(|link| {
+            let salt = if link == 0 { first } else { mark.link_salt(&seed(1), &key) };
+            key = seed(1).successor_keys(rollup.chain(), rollup.key_kind(), &key, &salt).key();
+            key
+        });
+        (first, successors.collect())
+    }
+
+    fn revoked(signatures: &mut Signatures, rollup: &Rollup) -> Vec<PublicKey> {
+        signatures.take_successors(&seed(1), rollup, usize::MAX).iter().map(NoteKeys::key).collect()
     }
 
     #[test]
-    fn quotes_on_one_note_share_their_keys_and_no_note_and_the_ladder_climbs_with_their_fills() {
-        let (mut operator, seed) = (Operator::new(), seed(1));
-        let (note, rollup) = (operator.deposit(&seed, 1000, &[(1, 20)]), &operator.rollup);
-        let sign = |note| sign_links(&seed, rollup, note, sale(), (3, Mark::Quote)).unwrap().0;
-        let [old, new] = [sign(&note), sign(&note)];
-        for (old, new) in old.links.iter().zip(&new.links).skip(1) {
-            assert!(old.key == new.key && old.secret != new.secret);
-        }
-
+    fn the_ladder_of_an_earlier_releases_quotes_climbs_with_their_fills() {
+        let mut operator = Operator::new();
+        let note = operator.deposit(&seed(1), 1000, &[(1, 20)]);
+        let (key, rollup) = (note.key(), &operator.rollup);
         let mut signatures = Signatures::default();
-        signatures.add_ladder(&seed, note.key(), 3);
-        let signed = new.signed(0, rollup.flat_fee()).unwrap();
-        let leg = veil_protocol::Leg { signed, balances: note.balances };
-        let fill = veil_protocol::Fill { give: 1, get: 1, fee: veil_protocol::Fee::ZERO };
-        let leg = ScanLeg::from(&leg.fill(fill).unwrap().posted);
-        signatures.climb(&seed, rollup, &leg);
-        let (next, _) = OwnedNote::successor(&seed, rollup.chain(), &note.balances, &leg).unwrap();
-        let revoked = signatures.take_successors(&seed, rollup, usize::MAX);
-        let is_revoked = |key| revoked.iter().any(|keys| keys.key() == key);
-        assert_eq!(revoked.len(), 4);
-        assert!(sign(&next).links.iter().all(|link| is_revoked(link.key)));
-    }
+        let ladder_salt = Mark::Quote.link_salt(&seed(1), &key);
+        signatures.add_chain(key, ladder_salt, (LINKS, Mark::Quote), Height::MAX);
 
-    /// `later_quotes_can_be_spotted.md`
-    #[test]
-    #[should_panic(expected = "an earlier quote names the note")]
-    fn an_exchange_that_saw_one_quote_cannot_spot_the_second_fill_of_the_next() {
-        let (mut operator, seed) = (Operator::new(), seed(1));
-        let (note, rollup) = (operator.deposit(&seed, 1000, &[(1, 20)]), &operator.rollup);
-        let is_spotted = |mark| {
-            let sign = || sign_links(&seed, rollup, &note, sale(), (3, mark)).unwrap().0;
-            sign().nullifier(1).unwrap() == sign().nullifier(1).unwrap()
-        };
-        assert!(!is_spotted(Mark::Order));
-        assert!(!is_spotted(Mark::Quote), "an earlier quote names the note");
+        let (salt, successors) = chain_on(rollup, key, Mark::Quote);
+        let blank = ScanLeg::deserialize(&mut &[0; 256][..]).unwrap();
+        signatures.climb(&seed(1), rollup, &ScanLeg { key, salt, ..blank });
+        let revoked = revoked(&mut signatures, rollup);
+        assert_eq!(revoked.len(), 1 + LINKS);
+        let (_, later) = chain_on(rollup, successors[0], Mark::Quote);
+        assert!(successors.iter().chain(&later).all(|key| revoked.contains(key)));
     }
 
     #[test]
     fn an_exit_revokes_every_key_of_a_chain_whichever_side_of_the_upgrade_it_was_signed_on() {
-        const LINKS: usize = 3;
         // The number of steps, of a deposit, a signing and an exit, that come before the upgrade.
-        for (steps_before, revoked) in [(0, LINKS), (1, 2 * LINKS), (2, 2 * LINKS), (3, LINKS)] {
+        for (steps_before, count) in [(0, LINKS), (1, 2 * LINKS), (2, 2 * LINKS), (3, LINKS)] {
             let mut operator = Operator::before_upgrade();
             let reach = |step, operator: &mut Operator| {
                 if step == steps_before {
@@ -219,17 +187,15 @@ mod tests {
                 }
             };
             reach(0, &mut operator);
-            let note = operator.deposit(&seed(1), 1000, &[(1, 10)]);
+            let key = operator.deposit(&seed(1), 1000, &[(1, 10)]).key();
             reach(1, &mut operator);
-            let chain = sign_chain(&seed(1), &operator.rollup, &note, sale(), LINKS).unwrap();
+            let (salt, successors) = chain_on(&operator.rollup, key, Mark::Order);
             reach(2, &mut operator);
             let mut signatures = Signatures::default();
-            signatures.add_chain(note.key(), chain.links[0].salt, (LINKS, Mark::Order), EXPIRY);
-            let keys = signatures.take_successors(&seed(1), &operator.rollup, usize::MAX);
-
-            assert_eq!(keys.len(), revoked);
-            let locks = (1..LINKS).map(|link| chain.head(link).unwrap().lock());
-            assert!(locks.chain([chain.last]).all(|lock| keys.iter().any(|it| it.lock() == lock)));
+            signatures.add_chain(key, salt, (LINKS, Mark::Order), EXPIRY);
+            let revoked = revoked(&mut signatures, &operator.rollup);
+            assert_eq!(revoked.len(), count);
+            assert!(successors.iter().all(|key| revoked.contains(key)));
         }
     }
 }

@@ -1,9 +1,8 @@
 //! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::OrderId;
 use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
@@ -17,9 +16,9 @@ use super::entries::{History, Receipted};
 use super::exposure::Exposures;
 use super::intent::Intent;
 use super::leaving::Leaving;
-use super::orders::Tracked;
+use super::legacy::remains::Remains;
 use super::signed::Signatures;
-use crate::mark::{ChainTag, RequestTag};
+use crate::mark::RequestTag;
 use crate::{Offer, OwnedNote, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
@@ -38,8 +37,6 @@ pub(super) struct State {
     pub transactions: Vec<Sending>,
     /// Offers whose notes are unspent, until the block at which they expire.
     pub offers: Vec<OpenOffer>,
-    /// The open orders, whose notes are set aside, and those that ended lately.
-    pub orders: Vec<Tracked>,
     pub exposures: Exposures,
     pub intents: Vec<Intent>,
     pub signatures: Signatures,
@@ -51,18 +48,16 @@ pub(super) struct State {
     pub reservations: Vec<Reservation>,
     /// Oldest first.
     pub payouts: Vec<Payout>,
-    /// The number of the last fill that has been taken from a quoter's record.
-    pub fills_taken: u64,
     /// Final deposits and exits that wait in the inbox.
     pub queued: Vec<Sending>,
     /// What the legs of the flight and the doubts have made in final batches.
     pub landed: Vec<Commitment>,
     pub elsewhere: Elsewhere,
-    /// Those of `orders` that have ended, and can fill by no links but those in their `chains`.
-    pub dead_orders: BTreeSet<OrderId>,
+    /// What an earlier release has left of its orders, until the desk has taken that over.
+    pub remains: Option<Remains>,
 }
 
-/// What other folders of the phrase have paid or ordered, perhaps under request ids.
+/// What other folders of the phrase have paid, perhaps under request ids.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Elsewhere {
     /// For each account, the first nonce that is neither this folder's nor listed, and a block before it.
@@ -70,10 +65,6 @@ pub(super) struct Elsewhere {
     /// The final ones, with their blocks.
     pub transactions: Vec<(Height, Transaction)>,
     pub withdrawals: BTreeMap<Nullifier, WithdrawnElsewhere>,
-    /// Of the orders that have traded.
-    pub chains: BTreeSet<ChainTag>,
-    /// The latest fill that no exchange knew the order of.
-    pub unnamed: Option<Nullifier>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

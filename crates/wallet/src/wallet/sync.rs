@@ -1,19 +1,15 @@
 //! Catching up: the final ledger first, then its inbox, saved receipts, the operator and exchanges.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use veil_api::ledger::LedgerStatus;
 use veil_chain::Header;
-use veil_protocol::{Nullifier, Receipt};
 
 use super::connection::OPERATOR_PATIENCE;
-use super::orders::Visit;
 use super::state::Landmark;
 use super::view::View;
-use super::{Error, Notice, OrderTag, Wallet};
+use super::{Error, Notice, Wallet};
 use crate::recovery::{Succession, add_unsettled};
-use crate::{Activity, Event, Mark};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
 const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
@@ -24,19 +20,13 @@ impl Wallet {
     /// Catches up with everything. A node that is down is noted in the view, and no error.
     pub(super) async fn sync(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(OPERATOR_PATIENCE, self.visit_exchanges()).await
-    }
-
-    /// [`Self::sync`] for a command that no exchange may hold up.
-    pub(super) async fn sync_without_exchanges(&mut self) -> Result<View, Error> {
-        self.take_directory().await?;
-        self.sync_within(OPERATOR_PATIENCE, async { Vec::new() }).await
+        self.sync_within(OPERATOR_PATIENCE).await
     }
 
     /// [`Self::sync`] for a command that is likely to sign actions.
     pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(PATIENCE_TO_ACT, self.visit_exchanges()).await
+        self.sync_within(PATIENCE_TO_ACT).await
     }
 
     /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
@@ -54,7 +44,6 @@ impl Wallet {
         notices.extend(view.notes().any(|it| can_claim(it.nullifier())).then_some(Notice::Parked));
         notices.extend(view.is_behind.then_some(Notice::Outpaced));
         notices.extend((!self.state.unconfirmed.is_empty()).then_some(Notice::Unconfirmed));
-        notices.extend(view.silent_exchange().map(|_| Notice::ExchangeSilent));
         notices.extend(self.unfinished().iter().map(|it| Notice::Unfinished(it.request.verb())));
         let mut receipts = self.state.receipted.iter().map(|receipted| &receipted.receipt);
         let late = receipts.find(|receipt| view.is_overdue(receipt));
@@ -77,14 +66,10 @@ impl Wallet {
         }
     }
 
-    async fn sync_within(
-        &mut self,
-        patience: Duration,
-        visits: impl Future<Output = Vec<Visit>>,
-    ) -> Result<View, Error> {
+    async fn sync_within(&mut self, patience: Duration) -> Result<View, Error> {
         let connection = self.connection.clone();
         let operator = connection.operator_status(patience);
-        let (operator, visits, view) = tokio::join!(operator, visits, self.sync_with_ledger());
+        let (operator, view) = tokio::join!(operator, self.sync_with_ledger());
         // An unreachable operator is bad luck, but another chain's is a mistake to be mended.
         if let Err(error @ Error::OtherChain) = operator {
             return Err(error);
@@ -99,7 +84,6 @@ impl Wallet {
             view.operator = Err(error);
         }
         self.apply_receipts(&mut view);
-        let labels = self.take_quoters_fills(&mut view).await?;
         if view.operator.is_ok() {
             // An operator that lies must not be able to stop a balance or an exit.
             match self.sync_with_operator(&mut view).await {
@@ -109,13 +93,8 @@ impl Wallet {
                 other => other?,
             }
         }
-        // Those that follow a fill which the quoter missed have only now been found.
-        self.label(&labels);
-        self.follow_exchanges(&mut view, visits).await?;
         self.state.offers.retain(|open| open.may_be_taken(&view));
         self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
-        self.attribute_fills();
-        self.follow_orders(&view);
         self.drop_void_doubts(&view)?;
         let concludes_running = view.operator.is_err() && self.conclude_landed();
         let written = self.retire_intents().map_err(Error::from).and_then(|()| self.save());
@@ -156,10 +135,10 @@ impl Wallet {
         self.view_of(ledger).await
     }
 
-    /// Brings `view` up to the ledger's present. What it has from the operator and exchanges stays.
+    /// Brings `view` up to the ledger's present. What it has from the operator stays.
     pub(super) async fn read_ledger_again(&mut self, view: &mut View) -> Result<(), Error> {
         let stale = std::mem::replace(view, Box::pin(self.sync_with_ledger()).await?);
-        (view.operator, view.visits) = (stale.operator, stale.visits);
+        view.operator = stale.operator;
         self.apply_receipts(view);
         Ok(())
     }
@@ -206,17 +185,8 @@ impl Wallet {
         )
         .await?;
         let ([ahead], operator) = (ahead, Err(Error::NoGateway));
-        let (visits, followed_at) = (Vec::new(), None);
-        let view = View {
-            ledger,
-            operator,
-            ahead,
-            unsettled,
-            demanded_in,
-            visits,
-            is_behind,
-            followed_at,
-        };
+        let view =
+            View { ledger, operator, ahead, unsettled, demanded_in, is_behind, followed_at: None };
         self.follow_transactions(&view).await?;
         self.follow_queued(&view)?;
         Ok(view)
@@ -241,35 +211,11 @@ impl Wallet {
         Ok(())
     }
 
-    pub(super) fn attribute_fills(&mut self) {
-        let fills = self.state.orders.iter().flat_map(|order| {
-            let tag = OrderTag { id: order.id, market: order.terms.market };
-            order.fills.iter().map(move |fill| (fill.spent, tag))
-        });
-        self.attribute(&fills.collect());
-    }
-
-    /// Learns what some own legs mean for orders, and for who knows of their successors.
-    pub(super) fn witness(
-        &mut self,
-        trail: Vec<Succession>,
-        events: &[Event],
-        receipt: Option<&Receipt>,
-    ) {
-        let activities: HashMap<_, _> = events.iter().map(|it| (it.id, it.activity)).collect();
+    /// Learns who knows of the successors of some own legs, and what may be signed on those.
+    pub(super) fn witness(&mut self, trail: Vec<Succession>) {
         for step in trail {
-            let spent = Nullifier::of_key(&step.leg.key);
-            let (activity, mut is_own_link) = (activities.get(&spent), false);
-            if let Some(&Activity::Trade(swap)) = activity {
-                let is_later_link =
-                    step.leg.salt == Mark::Order.link_salt(&self.seed, &step.leg.key);
-                for order in &mut self.state.orders {
-                    is_own_link |=
-                        order.observe([spent, step.successor], is_later_link, swap, receipt);
-                }
-            }
             self.state.signatures.climb(&self.seed, &self.connection.rollup, &step.leg);
-            self.state.exposures.follow(&self.seed, &step, is_own_link);
+            self.state.exposures.follow(&self.seed, &step);
         }
     }
 }

@@ -3,13 +3,11 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
-use veil_api::exchange::{ExchangeClient, ExchangeError, Report};
 use veil_api::ledger::LedgerStatus;
 use veil_api::sequencer::SequencerStatus;
 use veil_chain::Header;
 use veil_protocol::RollupState;
 use veil_protocol::{Height, Nullifier, Receipt};
-use veil_rpc::NodeUrl;
 
 use super::Error;
 use crate::{Activity, Event, OwnedNote, Scanner};
@@ -25,8 +23,6 @@ pub(super) struct View {
     pub unsettled: Vec<Event>,
     /// The block of each exit or revocation that waits in the inbox, whoever sent it.
     pub demanded_in: HashMap<Nullifier, Height>,
-    /// One for each exchange, the connection's first among them first.
-    pub visits: Vec<Visit>,
     /// The scan has not reached the last final batch of `ledger`.
     pub is_behind: bool,
     /// When the view was found to have every action that the operator had taken.
@@ -90,12 +86,4 @@ pub(super) fn is_overdue(receipt: &Receipt, head: &Header) -> bool {
 
 pub(super) fn has_filled(state: &RollupState, receipt: &Receipt) -> bool {
     receipt.promise.legs.iter().any(|leg| leg.position < state.notes.leaves())
-}
-
-/// One exchange, as a sync found it.
-pub(in crate::wallet) struct Visit {
-    pub urls: Vec<NodeUrl>,
-    pub client: Result<ExchangeClient, ExchangeError>,
-    /// The orders that it called open, before the wallet caught up with the operator.
-    pub open: Vec<Report>,
 }

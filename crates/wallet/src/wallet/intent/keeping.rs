@@ -2,13 +2,11 @@
 
 use std::path::Path;
 
-use veil_api::exchange::OrderId;
 use veil_protocol::{ChainId, hash_of};
 
 use super::claim::{self, Claim, Standing};
 use super::presence::{self, Presence};
 use super::{Command, Intent, Request, RequestId, Running};
-use crate::wallet::orders::{OrderState, Tracked};
 use crate::wallet::state::chain_tag;
 use crate::wallet::{Error, Wallet};
 use crate::{Rollup, Vault, VaultError};
@@ -31,28 +29,13 @@ pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
     claim::names(dir, &prefix).map_or_else(is_unreadable, |names| !names.is_empty())
 }
 
-/// Counts the interrupted runs of `request` as reported, for a rerun that has finished without the wallet.
-pub fn forget_unreported(vault: &Vault, request: &Request) -> std::io::Result<()> {
-    let prefix = format!("{UNREPORTED}{}-{:08x}", request.verb(), terms_tag(vault, request));
-    for name in claim::names(vault.dir(), &prefix)? {
-        if let Standing::Abandoned(claim) = Claim::take(&vault.dir().join(name))? {
-            claim.delete()?;
-        }
-    }
-    Ok(())
-}
-
 /// Keyed, as the names of files are not encrypted.
 fn terms_tag(vault: &Vault, request: &Request) -> u32 {
     u32::from_le_bytes(hash_of("veil/unreported", &(vault.phrase(), request)).as_chunks().0[0])
 }
 
-pub(in crate::wallet) fn unreported_name(
-    request: &Request,
-    number: u64,
-    rollup: &Rollup,
-) -> String {
-    format!("{UNREPORTED}{}-{number:016x}-{}", request.verb(), chain_tag(rollup))
+pub(in crate::wallet) fn unreported_name(verb: &str, number: u64, rollup: &Rollup) -> String {
+    format!("{UNREPORTED}{verb}-{number:016x}-{}", chain_tag(rollup))
 }
 
 pub(in crate::wallet) fn request_name(id: &RequestId, chain: &ChainId) -> String {
@@ -87,7 +70,7 @@ impl Wallet {
                 None => {
                     let terms = u64::from(terms_tag(&self.vault, &request)) << 32;
                     let number = terms | u64::from(rand::random::<u32>());
-                    let name = unreported_name(&request, number, self.rollup());
+                    let name = unreported_name(request.verb(), number, self.rollup());
                     let claim = Claim::create(&self.vault.dir().join(&name));
                     (name, Some(claim.map_err(VaultError::from)?), false)
                 }
@@ -117,7 +100,10 @@ impl Wallet {
         if let Some(Running { name, .. }) = &self.running
             && self.state.intents.iter().all(|intent| intent.name != *name)
         {
-            self.state.intents.push(self.vault.require(name)?);
+            self.state.intents.push(
+                self.saved_intent(name)?
+                    .ok_or_else(|| VaultError::Damaged(self.vault.dir().join(name)))?,
+            );
         }
         Ok(())
     }
@@ -153,7 +139,7 @@ impl Wallet {
         let name = self.request_name(id);
         match self.state.intents.iter().find(|intent| intent.name == name) {
             Some(intent) => Ok(Some(intent.clone())),
-            None => Ok(self.vault.load(&name)?),
+            None => self.saved_intent(&name),
         }
     }
 
@@ -162,12 +148,9 @@ impl Wallet {
     pub(in crate::wallet) fn retire_intents(&mut self) -> Result<(), VaultError> {
         let running = self.running_name().cloned();
         for index in (0..self.state.intents.len()).rev() {
-            let mut intent = self.state.intents[index].clone();
-            intent.attempts.retain(|id| self.tracked(*id).is_some_and(Tracked::can_matter));
-            if Some(&intent.name) != running.as_ref() && self.retire(&intent)? {
+            let intent = &self.state.intents[index];
+            if Some(&intent.name) != running.as_ref() && self.retire(intent)? {
                 self.state.intents.remove(index);
-            } else {
-                self.state.intents[index] = intent;
             }
         }
         Presence::sweep(self.vault.dir());
@@ -200,66 +183,37 @@ impl Wallet {
     /// Whether something that was sent for `intent` has no lasting answer yet.
     pub(in crate::wallet) fn is_awaited(&self, intent: &Intent) -> bool {
         let is_its = |name: &Option<String>| name.as_ref() == Some(&intent.name);
-        let is_sent = |order: &Tracked| order.state() == OrderState::Sent;
         self.state.flight.as_ref().is_some_and(|flight| is_its(&flight.intent))
             || self.state.doubts.iter().any(|doubt| is_its(&doubt.intent))
             || self.state.transactions.iter().any(|sending| is_its(&sending.intent))
-            || intent.attempts.iter().any(|id| self.tracked(*id).is_some_and(is_sent))
     }
 
     /// Whether `intent` has done, or may have done, the very thing that was asked for.
     pub(super) fn is_committed(&self, intent: &Intent) -> bool {
         matches!(intent.conclusion, Some(Ok(_)))
-            || intent.cancelling
             || !intent.payments.is_empty()
             || (intent.refusal().is_none() && intent.calls.iter().any(Result::is_ok))
-            || intent
-                .attempts
-                .iter()
-                .any(|id| self.tracked(*id).is_some_and(|it| it.was_placed() || it.may_yet_fill()))
     }
 
     /// Whether it has done anything but prepare.
     pub(super) fn has_acted(&self, intent: &Intent) -> bool {
         self.is_committed(intent)
             || intent.doomed.iter().any(|note| intent.has_spent(note))
-            || !self.ended_orders(intent).is_empty()
-    }
-
-    pub(in crate::wallet) fn ended_orders(&self, intent: &Intent) -> Vec<OrderId> {
-        if let Some(Err(rebuff)) = &intent.conclusion {
-            return rebuff.ended_orders.clone();
-        }
-        let were_open = intent.orders.iter().filter(|target| target.was_open).map(|it| it.id);
-        were_open.filter(|id| self.tracked(*id).is_some_and(Tracked::is_withdrawn)).collect()
+            || !intent.ended_orders.is_empty()
     }
 
     /// Returns whether the state can do without `intent`.
     fn retire(&self, intent: &Intent) -> Result<bool, VaultError> {
         if intent.id.is_some() {
-            // A repeat that needed only the exchange may have concluded it.
-            if intent.conclusion.is_none()
-                && intent.request.verb() == "cancel"
-                && self
-                    .vault
-                    .load::<Intent>(&intent.name)?
-                    .is_some_and(|it| it.conclusion.is_some())
-            {
-                return Ok(!self.is_awaited(intent));
-            }
-            let orders = intent.attempts.len() + intent.orders.len();
             let is_queued =
                 self.state.queued.iter().any(|it| it.intent.as_ref() == Some(&intent.name));
-            let is_still = !self.is_awaited(intent)
-                && !is_queued
-                && (intent.conclusion.is_some() || orders == 0);
+            let is_still = !self.is_awaited(intent) && !is_queued;
             return is_still
                 .then(|| self.vault.save(&intent.name, intent))
                 .transpose()
                 .map(|_| is_still);
         }
-        let is_void =
-            !self.is_awaited(intent) && !self.has_acted(intent) && intent.attempts.is_empty();
+        let is_void = !self.is_awaited(intent) && !self.has_acted(intent);
         match Claim::take(&self.vault.dir().join(&intent.name))? {
             Standing::Gone => Ok(true),
             Standing::Abandoned(claim) if is_void => Ok(claim.delete().map(|()| true)?),

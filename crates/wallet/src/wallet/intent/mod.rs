@@ -13,15 +13,14 @@ mod request;
 mod run;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Market, OrderId};
+use veil_market::OrderId;
 use veil_protocol::{Nullifier, Receipt, Withdrawal};
 
-pub use self::keeping::{Unfinished, forget_unreported, may_have_run};
-pub(super) use self::keeping::{request_name, unreported_name};
+pub(super) use self::keeping::unreported_name;
+pub use self::keeping::{Unfinished, may_have_run};
 pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
 pub use self::request::{
-    Amount, BadRequestId, Command, Limit, OfferRequest, OrderRequest, ReplaceRequest, Request,
-    RequestId, RevokeRequest, WithdrawRequest,
+    Amount, BadRequestId, Command, OfferRequest, Request, RequestId, RevokeRequest, WithdrawRequest,
 };
 use crate::note::add;
 use crate::{Offer, Totals};
@@ -37,25 +36,13 @@ pub(super) struct Intent {
     pub payments: Vec<(Receipt, Option<Withdrawal>)>,
     /// What each of its ledger transactions moves, or why it never will.
     pub calls: Vec<Result<Totals, veil_chain::Refusal>>,
-    /// The orders that it has signed. Only the last can be on a book.
-    pub attempts: Vec<OrderId>,
-    /// The orders that it is to end, or found ended.
-    pub orders: Vec<Target>,
+    /// The orders that it has taken off the books.
+    pub ended_orders: Vec<OrderId>,
     /// The offers that it is to end.
     pub offers: Vec<Offer>,
     /// The notes that it last set out to spend for that.
     pub doomed: Vec<Nullifier>,
-    /// A cancellation may be on its way to an exchange.
-    pub cancelling: bool,
     pub conclusion: Option<Result<Effect, SavedRefusal>>,
-}
-
-/// An order that an intent is about.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Target {
-    pub id: OrderId,
-    pub market: Market,
-    pub was_open: bool,
 }
 
 /// A refusal, as it is kept for a request id.
@@ -63,7 +50,6 @@ pub(super) struct Target {
 pub(super) struct SavedRefusal {
     pub cause: String,
     pub retry_after_ms: Option<u32>,
-    pub ended_orders: Vec<OrderId>,
 }
 
 impl Intent {
@@ -75,11 +61,9 @@ impl Intent {
             cost: Cost::default(),
             payments: Vec::new(),
             calls: Vec::new(),
-            attempts: Vec::new(),
-            orders: Vec::new(),
+            ended_orders: Vec::new(),
             offers: Vec::new(),
             doomed: Vec::new(),
-            cancelling: false,
             conclusion: None,
         }
     }
@@ -109,18 +93,6 @@ impl Intent {
         let mut legs = self.cost.moves.iter().flat_map(|receipt| &receipt.promise.legs);
         legs.any(|leg| leg.nullifier == *note)
     }
-
-    /// Whether it still needs the wallet to remember `order`.
-    pub fn needs(&self, order: OrderId) -> bool {
-        self.conclusion.is_none()
-            && (self.attempts.contains(&order) || self.orders.iter().any(|it| it.id == order))
-    }
-
-    /// Whether it has yet to put another order in the place of `order`.
-    pub fn is_replacing(&self, order: OrderId) -> bool {
-        self.conclusion.is_none()
-            && matches!(self.request, Request::Replace(its) if its.order == order)
-    }
 }
 
 /// The command that a wallet is carrying out.
@@ -134,10 +106,6 @@ pub(in crate::wallet) struct Running {
 
 impl SavedRefusal {
     pub fn of(error: &crate::wallet::Error) -> Self {
-        Self {
-            cause: error.to_string(),
-            retry_after_ms: error.retry_after_ms(),
-            ended_orders: Vec::new(),
-        }
+        Self { cause: error.to_string(), retry_after_ms: error.retry_after_ms() }
     }
 }

@@ -3,12 +3,11 @@
 use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::OrderId;
+use veil_market::OrderId;
 use veil_protocol::{AccountId, Receipt, Withdrawal};
 
 use super::claim::Claim;
 use crate::wallet::Error;
-use crate::wallet::orders::Order;
 use crate::{Offer, Totals};
 
 /// The result of [`Wallet::run`](crate::Wallet::run).
@@ -74,10 +73,6 @@ pub enum Effect {
     Accepted(Receipt),
     /// These of the directory's open offers can never be taken.
     Revoked(Vec<Offer>),
-    /// The order, or the replacement, rests or has ended.
-    Placed(Order),
-    /// The orders have ended, perhaps in another way first. With `hard`, their notes were spent.
-    Cancelled { orders: Vec<Order>, hard: bool },
     /// The demands are in a block.
     Exited(Exited),
     /// The payment is in a block.
@@ -137,12 +132,7 @@ impl Untold {
 }
 
 impl Outcome {
-    /// Of a command that paid for no move.
-    pub(in crate::wallet) fn done(effect: Effect, ended_orders: Vec<OrderId>) -> Self {
-        Self { result: Ok(effect), ended_orders, ..Self::undone(Error::Unknown, Verdict::Done) }
-    }
-
-    /// Of one that paid for no move and ended no order.
+    /// Of a command that paid for no move and ended no order.
     pub(in crate::wallet) fn undone(error: Error, verdict: Verdict) -> Self {
         let (repeated, usable, cost, ended_orders, warnings, untold) = Default::default();
         Self { result: Err(error), verdict, repeated, usable, cost, ended_orders, warnings, untold }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{Kind, Market, OrderId, Rate, Side};
 use veil_chain::Call;
 use veil_protocol::{AccountId, Asset, Slot};
 
@@ -41,17 +40,8 @@ pub enum Request {
     Accept(Box<Offer>),
     /// Spend notes, so that what was signed on them can never fill.
     Revoke(RevokeRequest),
-    /// Place a limit order on the connection's first exchange.
-    Place(OrderRequest),
-    /// Put a new order in the place of an open one.
-    Replace(ReplaceRequest),
-    /// Take one order off its book, or with `None` every open one. With `hard`, or if the exchange
-    /// does not answer, its note is spent too, which costs a fee and needs no trust.
-    Cancel { order: Option<OrderId>, hard: bool },
     /// Demand every settled note on the ledger.
     Exit,
-    /// Take every open order of one market off its book.
-    CancelIn(Market),
     /// Mint test tokens and deposit them, with enough fee tokens to trade.
     Fund(Vec<Slot>),
     /// Pay a ledger account from the wallet's ledger accounts.
@@ -102,45 +92,6 @@ pub enum RevokeRequest {
     Everything,
 }
 
-/// An order to place.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OrderRequest {
-    /// The book.
-    pub market: Market,
-    /// Whether to buy or sell the base asset.
-    pub side: Side,
-    /// Of the base asset. Only a sale can be of all.
-    pub size: Amount,
-    /// The worst price.
-    pub limit: Limit,
-    /// Whether it may take, rest or both.
-    pub kind: Kind,
-    /// How long it may rest.
-    pub lifetime_ms: u64,
-    /// The most times that it may fill. `None` leaves that to the wallet.
-    pub fills: Option<u16>,
-}
-
-/// The worst price that an order accepts.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Limit {
-    /// This one.
-    Price(Rate),
-    /// The best price on the other side now, made worse by this many parts in a million.
-    Slippage(u32),
-}
-
-/// A change to an open order.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReplaceRequest {
-    /// The old order.
-    pub order: OrderId,
-    /// `None` for what is left of it.
-    pub size: Option<u64>,
-    /// `None` for its price.
-    pub price: Option<Rate>,
-}
-
 /// Why some text is not a request id.
 #[derive(Debug, thiserror::Error)]
 #[error("a request id is 1 to {} bytes of text, and not blank", RequestId::BYTES_MAX)]
@@ -162,10 +113,6 @@ impl Request {
             Self::Offer(_) => "offer",
             Self::Accept(_) => "accept",
             Self::Revoke(_) => "revoke",
-            Self::Place(OrderRequest { side: Side::Buy, .. }) => "buy",
-            Self::Place(OrderRequest { side: Side::Sell, .. }) => "sell",
-            Self::Replace(_) => "replace",
-            Self::Cancel { .. } | Self::CancelIn(_) => "cancel",
             Self::Exit | Self::Leave => "exit",
             Self::Fund(_) => "fund",
             Self::Transfer(_) => "transfer",
@@ -195,9 +142,7 @@ impl Request {
     pub(super) fn is_sweeping(&self) -> bool {
         matches!(
             self,
-            Self::Cancel { order: None, .. }
-                | Self::CancelIn(_)
-                | Self::Revoke(RevokeRequest::Offers | RevokeRequest::Everything)
+            Self::Revoke(RevokeRequest::Offers | RevokeRequest::Everything)
                 | Self::Exit
                 | Self::Leave
         )
@@ -207,11 +152,6 @@ impl Request {
 impl WithdrawRequest {
     /// Stands for a new account of the wallet's, which nothing ties to its others. No wallet can own it.
     pub const FRESH_ACCOUNT: AccountId = veil_protocol::PublicKey([0; 32]);
-}
-
-impl OrderRequest {
-    /// How long an order rests unless its owner says otherwise: a day.
-    pub const USUAL_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
 }
 
 impl RequestId {

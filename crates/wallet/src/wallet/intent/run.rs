@@ -1,14 +1,12 @@
 //! Carrying a command out, and judging how it ended.
 
-use veil_protocol::Receipt;
-
 use super::presence::Presence;
 use super::{
     Command, Effect, Exited, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn,
     may_have_run,
 };
 use crate::wallet::awaiting::Goal;
-use crate::wallet::{Error, Notice, OrderState, Wallet};
+use crate::wallet::{Error, Notice, Wallet};
 
 impl Wallet {
     /// Carries `command` out, or finishes an earlier run of it. Others can use the directory during
@@ -110,10 +108,6 @@ impl Wallet {
             Request::Offer(request) => Effect::Offered(self.offer(&request).await?.into()),
             Request::Accept(offer) => Effect::Accepted(self.accept(&offer).await?),
             Request::Revoke(what) => Effect::Revoked(self.revoke(&what).await?),
-            Request::Place(request) => Effect::Placed(self.place(request).await?),
-            Request::Replace(request) => Effect::Placed(self.replace(request).await?),
-            Request::Cancel { order, hard } => self.cancel(order, None, hard).await?,
-            Request::CancelIn(market) => self.cancel(None, Some(market), false).await?,
             Request::Fund(funds) => Effect::Deposited(self.fund(&funds).await?),
             Request::Transfer(request) => Effect::Transferred(self.transfer(request).await?),
             Request::Exit => Effect::Exited(self.exit(wait).await?),
@@ -121,8 +115,7 @@ impl Wallet {
         })
     }
 
-    /// A request id gets the first outcome again, unless a fill has been undone since. Without an id,
-    /// nobody has seen that outcome yet.
+    /// Adds what is not saved with an effect.
     fn brought_up_to_date(&self, effect: Effect) -> Effect {
         if let Effect::Withdrew(withdrawn) = effect {
             return Effect::Withdrew(Withdrawn { payees: self.payees(), ..withdrawn });
@@ -136,20 +129,7 @@ impl Wallet {
         if let Effect::Exited(exited) = effect {
             return Effect::Exited(Exited { withdrawn: self.intent().withdrawn(), ..exited });
         }
-        let Effect::Placed(mut order) = effect else { return effect };
-        let fills = order.fills.len();
-        let is_undone = |receipt: &_| self.is_undone(receipt);
-        order.fills.retain(|fill| !fill.receipt.as_ref().is_some_and(is_undone));
-        let has_lost_fills = order.fills.len() < fills;
-        if has_lost_fills {
-            order.state = OrderState::Lost;
-        }
-        let now = self.tracked(order.id).filter(|_| self.intent().id.is_none() || has_lost_fills);
-        Effect::Placed(now.map_or(order, |tracked| tracked.shown()))
-    }
-
-    fn is_undone(&self, receipt: &Receipt) -> bool {
-        matches!(self.check_receipts_stand(&[receipt]), Err(Error::BrokenReceipt | Error::Disowned))
+        effect
     }
 
     async fn await_funds(&mut self, effect: &Effect) -> Result<(), Error> {
@@ -185,7 +165,8 @@ impl Wallet {
             return Outcome { result, ..Outcome::undone(Error::Unknown, Verdict::Unknown) };
         };
         let intent = &self.state.intents[index];
-        let (cost, ended_orders) = (intent.cost.clone(), self.ended_orders(intent));
+        let cost = intent.cost.clone();
+        let ended_orders = intent.ended_orders.clone();
         let mut verdict = match &result {
             Ok(_) => Verdict::Done,
             Err(
@@ -194,8 +175,6 @@ impl Wallet {
                 | Error::Refunded
                 | Error::BrokenReceipt,
             ) => Verdict::Refused,
-            Err(Error::PlacedElsewhere | Error::MaybePlacedElsewhere(_)) => Verdict::Unknown,
-            Err(Error::BeingReplaced) if intent.id.is_some() => Verdict::Unknown,
             Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
             Err(error) if error.is_refusal() => Verdict::Refused,
             Err(_) if self.has_acted(intent) => Verdict::Unknown,
@@ -210,9 +189,7 @@ impl Wallet {
             && intent.id.is_some()
             && !repeated
         {
-            let rebuff =
-                SavedRefusal { ended_orders: ended_orders.clone(), ..SavedRefusal::of(error) };
-            self.state.intents[index].conclusion = Some(Err(rebuff));
+            self.state.intents[index].conclusion = Some(Err(SavedRefusal::of(error)));
             // A refusal that is not saved does not bind a rerun.
             if self.save().is_err() {
                 verdict = Verdict::Unknown;

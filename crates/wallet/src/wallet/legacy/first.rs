@@ -1,22 +1,26 @@
 //! The state of releases 0.1.0 and 0.2.0.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::{OrderId, Report};
 use veil_api::ledger::ScanLeg;
 use veil_chain::Transaction;
+use veil_market::{LimitOrder, OrderId, Side};
 use veil_protocol::{
     AccountId, Asset, Balances, Nullifier, Receipt, Submission, Withdrawal, hash_of,
 };
 use veil_rpc::NodeUrl;
 
+use super::fourth;
+use super::intent::{Intent, Request};
+use super::orders::{self, Ending, Limit, OrderRequest, OrderState};
 use crate::wallet::entries::{History, UndatedEntry};
 use crate::wallet::flight::withdrawal_in;
 use crate::wallet::intent::claim::{self, Claim};
-use crate::wallet::intent::{Intent, unreported_name};
-use crate::wallet::orders::{OrderState, Venue};
+use crate::wallet::intent::unreported_name;
 use crate::wallet::state::{OpenOffer, Sending, state_file};
-use crate::wallet::{self, Amount, Limit, OrderRequest, Request, entries, orders, state};
+use crate::wallet::{self, Amount, entries, state};
 use crate::{Activity, Event, Offer, Rollup, Vault, VaultError};
+
+const USUAL_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
 
 #[derive(BorshDeserialize)]
 pub(super) struct State {
@@ -61,31 +65,45 @@ struct Tracked {
     start: Option<Balances>,
 }
 
+/// An order as its exchange last showed it.
+#[derive(Clone, BorshDeserialize)]
+struct Report {
+    id: OrderId,
+    order: LimitOrder,
+    fills: u32,
+    _filled: u64,
+    _value: u64,
+    note: Option<Nullifier>,
+    ending: Option<Ending>,
+}
+
 /// Each guard against a repeat becomes an intent. Doing it twice is harmless.
 pub(super) fn migrate(
     first: State,
     vault: &Vault,
     rollup: &Rollup,
-) -> Result<wallet::State, VaultError> {
-    let mut state = wallet::State { history: first.history.migrated(), ..Default::default() };
-    let adopt = |intents: &mut Vec<Intent>, request: Request| {
-        let name = unreported_name(&request, intents.len() as u64, rollup);
+) -> Result<fourth::State, VaultError> {
+    let mut state = fourth::State { history: first.history.migrated(), ..Default::default() };
+    let adopt = |intents: &mut Vec<Intent>, verb, request: Request| {
+        let name = unreported_name(verb, intents.len() as u64, rollup);
         Claim::create(&vault.dir().join(&name))?;
-        intents.push(Intent::new(name, None, request));
+        intents.push(Intent::new(name, request));
         Ok::<_, VaultError>(intents.len() - 1)
     };
     for name in claim::names(vault.dir(), &(state_file(rollup) + "-withdrawal-"))? {
         let (flight, receipts): (Flight, Vec<Receipt>) = vault.require(&name)?;
         if let Some(request) = flight.request.filter(|_| first.flight.as_ref() != Some(&flight)) {
             // The old file goes on as the claim, so it is deleted once the outcome is reported.
-            let mut intent = Intent::new(name, None, request.into());
+            let mut intent = Intent::new(name, request.into());
             let payments = receipts.into_iter().zip(flight.actions.iter().map(withdrawal_in));
-            intent.payments = payments.filter(|(_, payment)| payment.is_some()).collect();
+            intent.progress.payments = payments.filter(|(_, payment)| payment.is_some()).collect();
             state.intents.push(intent);
         }
     }
     if let Some(Flight { actions, request }) = first.flight {
-        let index = request.map(|request| adopt(&mut state.intents, request.into())).transpose()?;
+        let index = request
+            .map(|request| adopt(&mut state.intents, "withdraw", request.into()))
+            .transpose()?;
         let intent = index.map(|index| state.intents[index].name.clone());
         state.flight = Some(state::Flight { actions, fee: rollup.genesis().fee, intent });
     }
@@ -116,8 +134,9 @@ pub(super) fn migrate(
         let mut order = old.migrated(&state);
         old.notes.iter().for_each(|note| state.exposures.show(*note));
         if let Some(request) = first.placing.and_then(|placing| old.request(placing)) {
-            let index = adopt(&mut state.intents, Request::Place(request))?;
-            state.intents[index].attempts.push(order.id);
+            let verb = if request.side == Side::Buy { "buy" } else { "sell" };
+            let index = adopt(&mut state.intents, verb, Request::Place(request))?;
+            state.intents[index].progress.attempts.push(order.id);
             order.state = OrderState::Sent;
         }
         state.orders.push(order);
@@ -126,11 +145,10 @@ pub(super) fn migrate(
 }
 
 impl Tracked {
-    fn migrated(&self, state: &wallet::State) -> orders::Tracked {
+    fn migrated(&self, state: &fourth::State) -> orders::Tracked {
         let Report { id, order, fills, note, ending, .. } = self.report.clone();
-        let venue = Venue { id: None, urls: vec![self.exchange.clone()] };
         let standing = ending.map_or(OrderState::Open, OrderState::Ended);
-        let mut tracked = orders::Tracked::new(id, order, venue, standing);
+        let mut tracked = orders::Tracked::new(id, order, standing);
         if self.start.is_none() {
             tracked.reported = note;
             return tracked;
@@ -158,7 +176,7 @@ impl Tracked {
             [Limit::Price(order.price)].into_iter().chain((0..1_000_000).map(Limit::Slippage));
         let terms = |limit| (url.address(), market, side, order.size, limit, kind);
         let limit = limits.find(|&limit| hash_of("veil/order-request", &terms(limit)) == hash)?;
-        let (size, lifetime_ms) = (Amount::Units(order.size), OrderRequest::USUAL_LIFETIME_MS);
+        let (size, lifetime_ms) = (Amount::Units(order.size), USUAL_LIFETIME_MS);
         Some(OrderRequest { market, side, size, limit, kind, lifetime_ms, fills: None })
     }
 }

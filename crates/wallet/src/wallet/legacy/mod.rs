@@ -1,10 +1,16 @@
-//! Reading the state that earlier releases saved.
+//! Reading what earlier releases saved.
 
 mod first;
+mod fourth;
+mod intent;
+mod orders;
+pub(super) mod remains;
 mod second;
 mod third;
 
+use super::intent::Intent;
 use super::state::State;
+use super::{Error, Wallet};
 use crate::vault::Stored;
 use crate::{Checkpoint, Rollup, Vault, VaultError};
 
@@ -13,15 +19,30 @@ pub(super) fn migrate(
     vault: &Vault,
     rollup: &Rollup,
 ) -> Result<(Checkpoint, State), VaultError> {
-    if stored.version == 1 {
-        let ((cursor, notes), state) = stored.parse()?;
-        let checkpoint = Checkpoint { cursor, notes, doubted: Default::default() };
-        return Ok((checkpoint, first::migrate(state, vault, rollup)?));
-    }
-    if stored.version == 3 {
-        let (checkpoint, state): (_, third::State) = stored.parse()?;
-        return Ok((checkpoint, state.into()));
-    }
-    let (checkpoint, state): (_, second::State) = stored.parse()?;
+    let (checkpoint, state): (_, fourth::State) = match stored.version {
+        1 => {
+            let ((cursor, notes), state) = stored.parse()?;
+            let checkpoint = Checkpoint { cursor, notes, doubted: Default::default() };
+            (checkpoint, first::migrate(state, vault, rollup)?)
+        }
+        2 => {
+            let (checkpoint, state): (_, second::State) = stored.parse()?;
+            (checkpoint, state.into())
+        }
+        3 => {
+            let (checkpoint, state): (_, third::State) = stored.parse()?;
+            (checkpoint, state.into())
+        }
+        _ => stored.parse()?,
+    };
     Ok((checkpoint, state.into()))
+}
+
+impl Wallet {
+    /// The intent that any release has put away in the file `name`.
+    pub(super) fn saved_intent(&self, name: &str) -> Result<Option<Intent>, Error> {
+        self.vault.load_migrating(name, |stored| {
+            stored.parse::<intent::Intent>()?.migrated().ok_or(Error::OtherTerms)
+        })
+    }
 }

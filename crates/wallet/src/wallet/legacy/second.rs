@@ -4,14 +4,15 @@ use borsh::BorshDeserialize;
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{Receipt, Withdrawal};
 
+use super::fourth;
+use super::intent::Intent;
+use super::orders::Tracked;
+use crate::wallet::entries;
 use crate::wallet::entries::{History, UndatedEntry};
 use crate::wallet::exposure::Exposures;
-use crate::wallet::intent::Intent;
 use crate::wallet::leaving::Leaving;
-use crate::wallet::orders::Tracked;
 use crate::wallet::signed::Signatures;
 use crate::wallet::state::{Flight, Grievance, Landmark, OpenOffer, Sending, Unconfirmed};
-use crate::wallet::{self, entries};
 use crate::{Event, OwnedNote};
 
 #[derive(BorshDeserialize)]
@@ -41,7 +42,7 @@ pub(super) struct Receipted {
     disowned: bool,
 }
 
-impl From<State> for wallet::State {
+impl From<State> for fourth::State {
     fn from(old: State) -> Self {
         Self {
             history: old.history.migrated(),

@@ -3,17 +3,18 @@
 use borsh::BorshDeserialize;
 use veil_protocol::{Height, Nullifier, Withdrawal};
 
+use super::fourth;
+use super::intent::Intent;
+use super::orders::Tracked;
 use super::second;
 use crate::wallet::entries::{History, UnsignedEntry};
 use crate::wallet::exposure::Exposures;
-use crate::wallet::intent::Intent;
 use crate::wallet::leaving::Leaving;
-use crate::wallet::orders::Tracked;
 use crate::wallet::signed::Signatures;
 use crate::wallet::state::{
     Doubt, Flight, Grievance, Landmark, OpenOffer, Reservation, Sending, Unconfirmed,
 };
-use crate::wallet::{self, OrderTag, entries, state};
+use crate::wallet::{OrderTag, entries, state};
 
 #[derive(BorshDeserialize)]
 pub(super) struct State {
@@ -52,7 +53,7 @@ struct Payout {
     watched_from: u64,
 }
 
-impl From<State> for wallet::State {
+impl From<State> for fourth::State {
     fn from(old: State) -> Self {
         Self {
             history: old.history.migrated(),

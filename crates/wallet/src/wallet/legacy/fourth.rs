@@ -1,0 +1,74 @@
+//! The state of release 0.4.0. Every earlier one is brought to this first.
+
+use borsh::BorshDeserialize;
+use veil_market::OrderId;
+use veil_protocol::{Commitment, Nullifier};
+
+use super::intent::Intent;
+use super::orders::Tracked;
+use super::remains::Remains;
+use crate::wallet::entries::{History, Receipted};
+use crate::wallet::exposure::Exposures;
+use crate::wallet::leaving::Leaving;
+use crate::wallet::signed::Signatures;
+use crate::wallet::state::{
+    self, Doubt, Elsewhere, Flight, Grievance, Landmark, OpenOffer, Payout, Reservation, Sending,
+    Unconfirmed,
+};
+
+#[derive(Default, BorshDeserialize)]
+pub(super) struct State {
+    pub history: History,
+    pub landmark: Option<Landmark>,
+    pub unconfirmed: Vec<Unconfirmed>,
+    pub receipted: Vec<Receipted>,
+    pub flight: Option<Flight>,
+    pub transactions: Vec<Sending>,
+    pub offers: Vec<OpenOffer>,
+    pub orders: Vec<Tracked>,
+    pub exposures: Exposures,
+    pub intents: Vec<Intent>,
+    pub signatures: Signatures,
+    pub leaving: Option<Leaving>,
+    pub grievances: Vec<Grievance>,
+    pub doubts: Vec<Doubt>,
+    pub reservations: Vec<Reservation>,
+    pub payouts: Vec<Payout>,
+    pub fills_taken: u64,
+    pub queued: Vec<Sending>,
+    pub landed: Vec<Commitment>,
+    pub elsewhere: Elsewhere,
+    pub _chains_elsewhere: Vec<[u8; 5]>,
+    pub _unnamed_fill: Option<Nullifier>,
+    pub _dead_orders: Vec<OrderId>,
+}
+
+impl From<State> for state::State {
+    fn from(old: State) -> Self {
+        Self {
+            history: old.history,
+            landmark: old.landmark,
+            unconfirmed: old.unconfirmed,
+            receipted: old.receipted,
+            flight: old.flight,
+            transactions: old.transactions,
+            offers: old.offers,
+            exposures: old.exposures,
+            signatures: old.signatures,
+            leaving: old.leaving,
+            grievances: old.grievances,
+            doubts: old.doubts,
+            reservations: old.reservations,
+            payouts: old.payouts,
+            queued: old.queued,
+            landed: old.landed,
+            elsewhere: old.elsewhere,
+            intents: old.intents.iter().filter_map(Intent::migrated).collect(),
+            remains: Some(Remains {
+                orders: old.orders,
+                intents: old.intents,
+                fills_taken: old.fills_taken,
+            }),
+        }
+    }
+}

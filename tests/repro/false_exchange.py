@@ -5,7 +5,7 @@ import grpc
 from trading import *
 
 LEAD = "/veil.v1.orders.Orders/Lead"
-CLAIM, PARCEL, PULSE = b"\1\0", b"\1\1", b"\1\2"
+CLAIM, PARCEL, PULSE = b"\0", b"\1", b"\2"
 JUDGED = b"\5"
 
 

@@ -1,16 +1,23 @@
-"""Another device's `cancel --hard` is killed once its move has been taken. Its rerun must be `done`, and pay for no second move."""
+"""Another device's `cancel --hard` is killed once its move has been taken, on an order that has traded or has not. Its rerun must be `done`, and pay for no second move."""
+
+import itertools
 
 from halfway import *
+from taking import take
 
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
-        (laptop,) = c.funded(laptop="5 ETH 5 FEE")
+        laptop, taker = c.funded(laptop="5 ETH 5 FEE", taker="5000 USDC 5 FEE")
         phone = laptop.restored("phone")
-        for flags in (), ("--request-id", "stop"):
+        for has_traded, is_named in itertools.product((False, True), repeat=2):
             order = steadily(laptop, "sell", 1, "ETH/USDC", "--price", 2000)["id"]
-            cancel, before = ("cancel", order, "--hard", *flags), laptop.held(fee=True)["FEE"]
+            if has_traded:
+                take(taker, "0.25")
+            cancel = ("cancel", order, "--hard", *["--request-id", order] * is_named)
+            before = laptop.held(fee=True)["FEE"]
             Halfway(c, phone, *cancel).kill()
+            phone("balance")
             again = outcome(phone, *cancel)
             check(
                 again.json.get("status") == "cancelled", f"the rerun gave {again.code}: {again.out}"

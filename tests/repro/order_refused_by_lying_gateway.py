@@ -19,7 +19,7 @@ def scenario():
                 yield from gateway.upstream.stream_stream(ASK_LOG)(requests)
             else:
                 forged = exchange.forged(exchange.hidden[0])
-                yield encode([(1, b"\1" + uint(len(forged), 32) + b"".join(forged))])
+                yield encode([(1, uint(len(forged), 32) + b"".join(forged))])
 
         gateway = Gateway(c, ask_log, ASK_LOG)
         buy = ("buy", 1, "ETH/USDC", "--price", 2000, "--ioc", "--request-id", "hedge")

@@ -205,7 +205,10 @@ fn a_listing_is_signed_and_gives_the_same_homes() {
 
 #[test]
 fn the_page_numbers_every_cause_and_rejection_as_the_code_does() {
-    assert_listed::<Cause>("Cause");
+    assert_listed::<Cause>("Ending");
+    assert_listed::<veil_market::BadTicket>("Bad ticket");
+    assert_listed::<veil_market::OffBook>("Off the book");
+    assert_listed::<veil_market::RequestFault>("Request fault");
     assert_listed::<Decline>("Decline");
     assert_listed::<Rejection>("Rejection");
     assert_listed::<veil_market::Flaw>("Flaw");

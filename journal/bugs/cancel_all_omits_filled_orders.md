@@ -9,3 +9,5 @@ A model found it on real processes, in 0.4.0.
 **Fix.** In [the log's table](../order-table.md), a sweep answers for each row that it ends, and its reply counts them.
 
 **Test.** `tests/repro/cancel_all_omits_filled_orders.py`.
+
+Release 0.4.0 loses that race only some of the time, and passed the script in one run on three busy cores.

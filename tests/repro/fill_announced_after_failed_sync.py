@@ -35,7 +35,7 @@ def scenario():
                 print("the daemon said:", daemon.log.read_text()[-300:])
                 daemon.child.terminate()
                 daemon.child.wait()
-                (record,) = [path for path in maker.dir.glob("fills-*") if path.stat().st_size]
+                record = maker.desk_log()
                 cached = record.read_bytes()
                 sh("umount", volume.path)  # As a reboot does, this empties the page cache.
                 sh("mount", "-o", "loop", volume.image, volume.path)

@@ -23,19 +23,14 @@ def scenario():
         daemon.child.terminate()
         daemon.child.wait()
 
-        # Stands for an exchange that has forgotten these orders, as a busy one does within minutes.
-        (exchange,) = c.nodes("exchange")
-        stop(c, exchange)
-        shutil.rmtree(exchange["data_dir"])
-        start(c, exchange)
-        (record,) = [path for path in maker.dir.glob("fills-*") if path.stat().st_size]
+        record = maker.desk_log()
         sound = record.read_bytes()
         if not CONTROL:
             flipped = bytearray(sound)
             flipped[len(sound) // 4] ^= 1
             record.write_bytes(flipped)
         taker("sell", "0.5", "ETH/USDC", "--price", 1900)
-        maker("buy", "0.5", "ETH/USDC", "--price", 1900, "--ioc")
+        maker.restored("phone")("buy", "0.5", "ETH/USDC", "--price", 1900, "--ioc")
         try:
             daemon = Daemon(maker)
         except Broken as refusal:

@@ -5,11 +5,12 @@ from tampering import *
 
 
 class Halfway:
-    def __init__(self, c, wallet, *args):
+    def __init__(self, c, wallet, *args, is_taken=True):
         moved, self.go = threading.Event(), threading.Event()
 
         def submit(requests):
-            for reply in self.gateway.honestly(requests):
+            # A move that is not to be taken waits here in place of its answer.
+            for reply in self.gateway.honestly(requests) if is_taken else requests:
                 if reply:
                     moved.set()
                     while not self.go.wait(0.1):

@@ -1,4 +1,4 @@
-"""Another device's `cancel --hard` is killed once its move has been taken, on an order that has traded or has not. Its rerun must be `done`, and pay for no second move."""
+"""Another device's `cancel --hard` is killed just before or after its move is taken, on an order that has traded or has not. Its rerun must be `done`, and pay for no second move."""
 
 import itertools
 
@@ -10,13 +10,13 @@ def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
         laptop, taker = c.funded(laptop="5 ETH 5 FEE", taker="5000 USDC 5 FEE")
         phone = laptop.restored("phone")
-        for has_traded, is_named in itertools.product((False, True), repeat=2):
+        for has_traded, is_named, is_taken in itertools.product((False, True), repeat=3):
             order = steadily(laptop, "sell", 1, "ETH/USDC", "--price", 2000)["id"]
             if has_traded:
                 take(taker, "0.25")
             cancel = ("cancel", order, "--hard", *["--request-id", order] * is_named)
             before = laptop.held(fee=True)["FEE"]
-            Halfway(c, phone, *cancel).kill()
+            Halfway(c, phone, *cancel, is_taken=is_taken).kill()
             phone("balance")
             again = outcome(phone, *cancel)
             check(

@@ -5,7 +5,7 @@ The daemon is killed, or with `stop` stopped in order a little later.
 
 from faulty import *
 
-# Without a limit each setting is signed, and is sent only once it is saved.
+# Without a limit each setting is signed anew.
 LIMIT = {} if CONTROL else {"limit": "1900"}
 
 
@@ -15,17 +15,12 @@ def scenario():
         with Disk(maker.dir, 16) as disk:
             bot = Daemon(maker)
             bot.quote(ask(2000, **LIMIT))
-            # The log can grow to the end of its page. So that this does not go by chance, the disk fills when that is near.
-            (log,) = [it for it in maker.dir.glob("quotes-*") if it.name.count("-") == 1]
-            until(
-                lambda: bot.quote(ask(2000, **LIMIT)) and -log.stat().st_size % 4096 < 60,
-                "end of a page",
-                60,
-                0,
-            )
             disk.fill()
-            price = 1999
-            first = bot.quote(ask(price, **LIMIT), request_id=str(price), must=False)
+            # The log can still grow to the end of its page.
+            for price in range(1999, 1900, -1):
+                first = bot.quote(ask(price, **LIMIT), request_id=str(price), must=False)
+                if first.code:
+                    break
             if first.code not in (503, 504):
                 raise Broken(f"the call gave {first.code}")
             if "stop" in sys.argv:

@@ -267,7 +267,7 @@ pub struct Fill {
 }
 
 /// What the desk has of one asset.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Balance {
     pub asset: Asset,
     pub total: u128,
@@ -276,6 +276,15 @@ pub struct Balance {
     pub lent: u128,
     /// The rest. An order for this much is taken, if there is FEE for the moves that gather it.
     pub available: u128,
+}
+
+impl LoanId {
+    /// A command is about to spend the notes, and orders wait for them. It does not outlast a start.
+    pub const BRIEF: Self = Self(u64::MAX);
+    /// The notes back offers, wait to be withdrawn or are leaving. Their successors are free.
+    pub const LASTING: Self = Self(u64::MAX - 1);
+    /// The notes may back other devices' offers. The desk takes one back if no other will do.
+    pub const LAST_RESORT: Self = Self(u64::MAX - 2);
 }
 
 impl Wish {

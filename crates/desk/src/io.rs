@@ -13,6 +13,7 @@ use veil_protocol::{
 };
 
 use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
+use crate::conference::Briefing;
 use crate::names::Exposure;
 use crate::record::{History, Record};
 
@@ -82,6 +83,7 @@ pub enum Input {
         loan: LoanId,
         except: Vec<PublicKey>,
     },
+    Brief(Box<Briefing>),
     /// Takes over what a folder of release 0.4.0 knew. Repeats do nothing.
     Import(Box<Legacy>),
     Chain(Box<Chain>),
@@ -132,6 +134,4 @@ pub enum Report {
     Fill(Box<Fill>),
     /// An order has changed. A quote comes with its name.
     Order(Box<Summary>, Option<String>),
-    /// An action that is no fill has spent a note: a move, or what the wallet did with a loan.
-    Spent(Box<PostedAction>, Option<Receipt>),
 }

@@ -47,6 +47,7 @@
 
 mod call;
 mod clock;
+mod conference;
 mod desk;
 mod io;
 mod moves;
@@ -64,6 +65,7 @@ pub use call::{
     QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Status, Summary, Traded,
     Wish,
 };
+pub use conference::{Briefing, Holding, Holdings, Sighting, Spend};
 pub use desk::Desk;
 pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
 pub use names::{Exposure, Tag, order_id, trader_key};

@@ -45,6 +45,12 @@ pub(crate) struct Notes {
     pub pool: Pool,
 }
 
+impl Holder {
+    fn outlasts_a_start(&self) -> bool {
+        matches!(self, Self::Loan(loan) if *loan != LoanId::BRIEF)
+    }
+}
+
 impl Kept {
     pub fn new(held: HeldNote, exposure: Exposure) -> Self {
         Self { name: held.note.head.posted_key(), held, run: None, exposure, holder: None }
@@ -75,12 +81,17 @@ impl Kept {
         }
     }
 
-    /// Only a loan outlasts a start.
+    pub fn loan(&self) -> Option<LoanId> {
+        if let Some(Holder::Loan(loan)) = self.holder { Some(loan) } else { None }
+    }
+
+    /// Who has its successors.
+    pub fn heir(&self) -> Option<Holder> {
+        self.holder.filter(|_| !matches!(self.loan(), Some(LoanId::LASTING | LoanId::LAST_RESORT)))
+    }
+
     fn saved(&self) -> Self {
-        Self {
-            holder: self.holder.filter(|holder| matches!(holder, Holder::Loan(_))),
-            ..self.clone()
-        }
+        Self { holder: self.holder.filter(Holder::outlasts_a_start), ..self.clone() }
     }
 }
 
@@ -145,7 +156,7 @@ impl Notes {
             self.reserved.remove(&(before, *key));
         }
         self.reserved.extend(holder.map(|holder| (holder, *key)));
-        if [before, holder].iter().any(|holder| matches!(holder, Some(Holder::Loan(_)))) {
+        if before != holder && [before, holder].iter().flatten().any(Holder::outlasts_a_start) {
             self.changed.insert(*key);
         }
         self.list(key);
@@ -190,6 +201,8 @@ impl Notes {
     fn list(&mut self, key: &Key) {
         let kept = &self.kept[key];
         let usage = match kept.holder {
+            Some(Holder::Loan(LoanId::BRIEF)) => Use::Busy,
+            Some(Holder::Loan(LoanId::LAST_RESORT)) => Use::LastResort,
             Some(Holder::Loan(_)) => Use::Lent,
             Some(_) => Use::Busy,
             None => self.claims_on(kept).map(|(_, usage)| usage).max().unwrap_or(Use::Free),

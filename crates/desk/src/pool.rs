@@ -18,6 +18,8 @@ pub(crate) enum Use {
     Busy,
     /// A resting order holds it.
     Resting,
+    /// It may back another device's offer, and is used only if no other note will do.
+    LastResort,
     /// The rest of the wallet has borrowed it.
     Lent,
 }

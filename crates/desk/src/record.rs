@@ -10,6 +10,7 @@ use veil_market::{OrderId, Time};
 use veil_protocol::{Encoded, Format, PublicKey, Receipt};
 
 use crate::call::{Failure, Fill, Outcome, Summary, Traded};
+use crate::conference::Spend;
 use crate::names::Tag;
 use crate::notes::Kept;
 use crate::order::{Order, Run};
@@ -24,8 +25,11 @@ pub struct Record {
     pub(crate) notes: Vec<(Key, Option<Kept>)>,
     pub(crate) orders: Vec<(OrderId, Option<Order>)>,
     pub(crate) last_fill: u64,
+    pub(crate) last_spend: u64,
     /// The host serves these by their sequence. The desk never reads them again.
     pub fills: Vec<Fill>,
+    /// The host serves these in the same way, to the rest of the wallet.
+    pub spends: Vec<Spend>,
     /// The host files these for [`History`]. A later fact replaces an earlier one on its subject.
     pub facts: Vec<(Subject, Fact)>,
 }
@@ -110,9 +114,10 @@ impl Record {
 impl<R> Journal<R> {
     pub fn new(history: Box<dyn History + Send>, records: &[Record]) -> Self {
         let last_fill = records.last().map_or(0, |record| record.last_fill);
+        let last_spend = records.last().map_or(0, |record| record.last_spend);
         Self {
             history,
-            next: Record { last_fill, ..Record::default() },
+            next: Record { last_fill, last_spend, ..Record::default() },
             recent: BTreeMap::new(),
             reports: Vec::new(),
             asked: 0,
@@ -153,6 +158,18 @@ impl<R> Journal<R> {
         self.next.fills.push(fill);
     }
 
+    /// Gives `spend` its number.
+    pub fn add_spend(&mut self, spend: Spend) {
+        self.next.last_spend += 1;
+        self.next.spends.push(Spend { sequence: self.next.last_spend, ..spend });
+    }
+
+    /// A record that has only the counts so far.
+    pub fn empty_record(&self) -> Record {
+        let Record { last_fill, last_spend, .. } = self.next;
+        Record { last_fill, last_spend, ..Record::default() }
+    }
+
     /// Holds `report` back until all that has happened so far is on disk.
     pub fn report(&mut self, report: R) {
         self.reports.push((u64::MAX, report));
@@ -164,7 +181,7 @@ impl<R> Journal<R> {
         notes: Vec<(Key, Option<Kept>)>,
         orders: Vec<(OrderId, Option<Order>)>,
     ) -> Option<Record> {
-        let empty = Record { last_fill: self.last_fill(), ..Record::default() };
+        let empty = self.empty_record();
         let record = Record { notes, orders, ..std::mem::replace(&mut self.next, empty) };
         self.changes_since_checkpoint += record.changes();
         self.has_unsynced |= record.changes() > 0;

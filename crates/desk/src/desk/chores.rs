@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use veil_protocol::{HeldNote, Nullifier, PostedAction};
+use veil_protocol::{HeldNote, Nullifier, PostedLeg};
 
 use super::state::{Chore, Desk};
 use crate::io::Output;
@@ -59,9 +59,9 @@ impl Desk {
         }
     }
 
-    pub(super) fn note_chore_step(&mut self, number: u64, action: &PostedAction) {
+    pub(super) fn note_chore_step(&mut self, number: u64, legs: &[PostedLeg]) {
         let Some(chore) = self.chores.get_mut(&number) else { return };
-        let spent = Vec::from_iter(action.legs().iter().map(|leg| leg.nullifier()));
+        let spent = Vec::from_iter(legs.iter().map(|leg| leg.nullifier()));
         chore.moves.retain(|(first, _)| !spent.contains(first));
         if chore.moves.is_empty() {
             chore.ends = self.now;

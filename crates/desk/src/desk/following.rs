@@ -6,10 +6,12 @@
 use veil_market::Time;
 use veil_protocol::{
     Balances, Followed, HeldNote, Nullifier, PostedAction, PostedLeg, Receipt, Salt, Slot, SpentBy,
+    Withdrawal,
 };
 
 use super::state::Desk;
 use crate::call::Fill;
+use crate::conference::Spend;
 use crate::io::Report;
 use crate::names::{Exposure, Tag, exposure_in};
 use crate::notes::{Holder, Kept};
@@ -23,6 +25,8 @@ pub(super) enum News {
     /// It has only just happened.
     Pushed,
     Found,
+    /// The rest of the wallet has told of it, and keeps its receipt.
+    Sighted,
 }
 
 /// What a leg has made of one of the desk's notes.
@@ -48,7 +52,7 @@ impl Desk {
     ) -> Vec<Key> {
         let spends_a_note = action.legs().iter().any(|leg| self.notes.named(&leg.key).is_some());
         match spends_a_note && self.believes(receipt, action.legs()) {
-            true => self.follow(action, Some(receipt), news),
+            true => self.follow(action.legs(), action.withdrawal(), Some(receipt), news),
             false => Vec::new(),
         }
     }
@@ -56,21 +60,31 @@ impl Desk {
     /// The same for an action whose receipt has been checked, or that is final and needs none.
     pub(super) fn follow(
         &mut self,
-        action: &PostedAction,
+        legs: &[PostedLeg],
+        withdrawal: Option<&Withdrawal>,
         receipt: Option<&Receipt>,
         news: News,
     ) -> Vec<Key> {
         let (own, others): (Vec<&PostedLeg>, Vec<_>) =
-            action.legs().iter().partition(|leg| self.notes.named(&leg.key).is_some());
+            legs.iter().partition(|leg| self.notes.named(&leg.key).is_some());
         let parent = own.first().and_then(|leg| self.notes.named(&leg.key)).cloned();
         let made = Vec::from_iter(own.iter().filter_map(|leg| self.follow_leg(leg, receipt, news)));
         let mut keys = Vec::from_iter(made.iter().map(|made| made.key));
         if let Some(parent) = parent.filter(|_| made.iter().any(|made| !made.is_fill)) {
             keys.extend(others.into_iter().filter_map(|leg| self.follow_split(&parent, leg)));
-            self.journal.report(Report::Spent(Box::new(*action), receipt.cloned()));
+            if news != News::Sighted {
+                self.journal.add_spend(Spend {
+                    sequence: 0,
+                    legs: legs.to_vec(),
+                    withdrawal: withdrawal.copied(),
+                    receipt: receipt.cloned(),
+                    order: None,
+                    time: None,
+                });
+            }
             self.charge_move(parent.holder, receipt);
             if let Some(Holder::Chore(number)) = parent.holder {
-                self.note_chore_step(number, action);
+                self.note_chore_step(number, legs);
             }
         }
         keys
@@ -100,7 +114,7 @@ impl Desk {
         let (run, time) = match spent_by {
             SpentBy::PlainOrder => {
                 let kept = Kept::new(successor, exposure_in(&self.seed, &leg.key, &leg.salt));
-                let key = self.keep_note(Kept { holder: spent.holder, ..kept });
+                let key = self.keep_note(Kept { holder: spent.heir(), ..kept });
                 return Some(Made { key, is_fill: false });
             }
             SpentBy::FirstFill(_) => (Some((leg.key, leg.salt)), None),
@@ -129,9 +143,17 @@ impl Desk {
             // The exchange has a row that the desk has not been shown.
             self.search.is_wanted |= fill.order.is_none() && news == News::Pushed;
         }
+        self.journal.add_spend(Spend {
+            sequence: 0,
+            legs: vec![*leg],
+            withdrawal: None,
+            receipt: receipt.cloned(),
+            order: fill.order.map(|id| (id, fill.market)),
+            time: fill.is_time_exact.then_some(fill.time),
+        });
         self.journal.add_fill(fill.clone());
         self.journal.report(Report::Fill(Box::new(fill)));
-        let kept = Kept { run, holder: spent.holder, ..Kept::new(successor, Exposure::Shown) };
+        let kept = Kept { run, holder: spent.heir(), ..Kept::new(successor, Exposure::Shown) };
         Some(Made { key: self.keep_note(kept), is_fill: true })
     }
 
@@ -160,7 +182,7 @@ impl Desk {
         blank.note.balances = Balances::EMPTY;
         let followed = self.seed.follow(self.chain_id(), &blank, leg)?;
         let kept = Kept::new(followed.successor, exposure_in(&self.seed, &leg.key, &leg.salt));
-        Some(self.keep_note(Kept { holder: parent.holder, ..kept }))
+        Some(self.keep_note(Kept { holder: parent.heir(), ..kept }))
     }
 
     /// An empty note is forgotten, since a split makes a new one at the same cost as reusing it.

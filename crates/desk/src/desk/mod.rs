@@ -4,7 +4,7 @@
 //! | Files | Do |
 //! |---|---|
 //! | `calls`, `placing`, `quoting`, `cancelling` | Turn calls into orders and wishes |
-//! | `links`, `answers`, `following` | Take in what exchanges, the log and gateways say |
+//! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `outcomes`, `accounting` | Take an order's next step, answer its calls, and index it |
 //! | `waiting`, `funding`, `replacing`, `signing`, `chores` | Queue for a note, choose one, sign on it, and make moves |
 //! | `requests`, `searching` | Ask the log and the gateways until they answer |
@@ -15,6 +15,7 @@ mod answers;
 mod calls;
 mod cancelling;
 mod chores;
+mod conferring;
 mod following;
 mod funding;
 mod importing;
@@ -44,7 +45,7 @@ use crate::io::{Input, Output, Setup};
 use crate::names::trader_key;
 use crate::notes::{Holder, Kept, Notes};
 use crate::orders::Orders;
-use crate::record::{Fact, Journal, Record, Subject};
+use crate::record::{Journal, Record};
 
 /// While anything waits for what no input will announce, the desk looks again this often.
 const TICK: Duration = Duration::from_millis(50);
@@ -97,16 +98,13 @@ impl Desk {
                 self.follow_receipted(&action, &receipt, News::Pushed);
             }
             Input::Settled(action) => {
-                self.follow(&action, None, News::Found);
+                self.follow(action.legs(), None, None, News::Sighted);
             }
             Input::Refused(nullifier) => self.drop_refused_chore(&nullifier),
             Input::LookedUp(number, spends) => self.take_spends(number, &spends),
             Input::Found { note, exposure } => self.take_note(Kept::new(*note, exposure)),
-            Input::Exited(name) => {
-                if let Some(key) = self.notes.named(&name).map(Kept::key) {
-                    self.drop_note(&key);
-                }
-            }
+            Input::Exited(name) => self.take_exit(&name),
+            Input::Brief(briefing) => self.take_briefing(*briefing),
             Input::GiveBack { loan, except } => {
                 for key in self.notes.reserved_by(Holder::Loan(loan)) {
                     if self.notes.get(&key).is_some_and(|kept| !except.contains(&kept.name)) {
@@ -171,16 +169,6 @@ impl Desk {
         self.orders.take_changes();
     }
 
-    fn take_note(&mut self, kept: Kept) {
-        let subject = Subject::Note(kept.name);
-        if self.journal.get(subject).is_none() && self.notes.get(&kept.key()).is_none() {
-            self.journal.put(subject, Fact::Note);
-            // Another device may have spent it already.
-            self.check_note(kept.key());
-            self.keep_note(kept);
-        }
-    }
-
     fn save(&mut self) {
         let changes = self.journal.close(self.notes.take_changes(), self.orders.take_changes());
         if let Some(record) = changes {
@@ -189,8 +177,7 @@ impl Desk {
                 let checkpoint = Record {
                     notes: self.notes.checkpoint(),
                     orders: self.orders.checkpoint(),
-                    last_fill: self.journal.last_fill(),
-                    ..Record::default()
+                    ..self.journal.empty_record()
                 };
                 self.outputs.push(Output::Checkpoint(Box::new(checkpoint)));
             }

@@ -68,11 +68,9 @@ impl Desk {
         self.search.finished >= round && !self.orders.iter().any(Order::is_being_read)
     }
 
-    /// Whether every row has been read and every note followed since anything could be missed, and
-    /// every exchange is in reach.
+    /// Whether it [has searched](Self::has_searched), and every exchange is in reach.
     pub fn is_up_to_date(&self) -> bool {
-        !self.search.is_under_way()
-            && self.search.lookups.is_empty()
+        self.has_searched()
             && self.chain.exchanges.iter().all(|exchange| self.leader(*exchange).is_some())
     }
 }

@@ -253,7 +253,7 @@ impl Desk {
     }
 
     pub(super) fn unlent(&self, asset: Asset) -> u128 {
-        [Use::Free, Use::Busy, Use::Resting]
+        [Use::Free, Use::Busy, Use::Resting, Use::LastResort]
             .iter()
             .map(|usage| self.notes.pool.sum(*usage, asset))
             .sum()

@@ -75,7 +75,14 @@ impl Desk {
                 self.queues.entry(asset).or_default().chore = Some(chore);
                 return false;
             }
-            Some(Obstacle::Short(lacking)) => self.turn_away(waiter, lacking),
+            Some(Obstacle::Short(lacking)) => {
+                let spared = self.notes.pool.fullest(Use::LastResort, lacking).next().copied();
+                if let Some(note) = spared {
+                    self.notes.set_holder(&note.key, None);
+                    return true;
+                }
+                self.turn_away(waiter, lacking);
+            }
         }
         self.queues.entry(asset).or_default().waiters.pop_front();
         if let Waiter::Order(id) = waiter
@@ -118,7 +125,7 @@ impl Desk {
     fn spend_doomed(&mut self, call: CallId) -> Result<(), Obstacle> {
         let Some(pending) = self.calls.pending.get_mut(&call) else { return Ok(()) };
         let is_gone =
-            |key: &mut _| self.notes.pool.get(key).is_none_or(|note| note.usage == Use::Lent);
+            |key: &mut _| self.notes.pool.get(key).is_none_or(|note| note.usage >= Use::LastResort);
         while pending.doomed.pop_if(is_gone).is_some() {}
         let notes =
             pending.doomed.iter().rev().take(SPENDS_MAX).filter_map(|key| self.notes.pool.get(key));
@@ -133,7 +140,7 @@ impl Desk {
                 self.move_from_under(&first.key)?;
                 return Err(Obstacle::Busy);
             }
-            Use::Busy | Use::Lent => return Err(Obstacle::Busy),
+            Use::Busy | Use::LastResort | Use::Lent => return Err(Obstacle::Busy),
         }
         let fee = self.fee();
         let free = notes.iter().filter(|note| note.usage == Use::Free);

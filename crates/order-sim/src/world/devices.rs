@@ -298,7 +298,7 @@ impl World {
             Output::Report(Report::Outcome { call, outcome, is_repeat, .. }) => {
                 self.take_outcome(call, outcome, is_repeat)
             }
-            Output::Report(Report::Order(..) | Report::Spent(..)) => {}
+            Output::Report(Report::Order(..)) => {}
         }
     }
 

@@ -1,0 +1,70 @@
+//! What passes between the desk and the rest of the wallet.
+//!
+//! The rest of the wallet reads the ledger, and makes offers, swaps and withdrawals. It gives the
+//! desk a [`Briefing`], and reads back its [`Holdings`] and each [`Spend`] that it has followed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_market::{Market, OrderId, Time};
+use veil_protocol::{HeldNote, PostedLeg, PublicKey, Receipt, Withdrawal};
+
+use crate::call::{Balance, LoanId};
+use crate::names::Exposure;
+
+/// Its lists name notes by what they will post. Each replaces that of the briefing before, so a
+/// command that dies leaves no loan behind.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Briefing {
+    /// They come in the order in which they happened. Repeats do nothing.
+    pub sightings: Vec<Sighting>,
+    /// The notes to lend as [`LoanId::BRIEF`].
+    pub borrowed: Vec<PublicKey>,
+    /// The notes to lend as [`LoanId::LASTING`].
+    pub kept: Vec<PublicKey>,
+    /// The notes to lend as [`LoanId::LAST_RESORT`].
+    pub spared: Vec<PublicKey>,
+}
+
+/// Something that the wallet has checked for itself.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Sighting {
+    /// As [`crate::Input::Found`].
+    Found(Box<HeldNote>, Exposure),
+    /// An action's legs, or at least the owner's. One that has no receipt is final.
+    Spent(Vec<PostedLeg>, Option<Receipt>),
+    /// As [`crate::Input::Exited`].
+    Exited(PublicKey),
+}
+
+/// All that the desk holds, at one moment.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Holdings {
+    pub notes: Vec<Holding>,
+    pub balances: Vec<Balance>,
+    /// As [`crate::Desk::has_searched`].
+    pub has_searched: bool,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Holding {
+    /// What the leg that spends the note will post.
+    pub name: PublicKey,
+    pub exposure: Exposure,
+    pub loan: Option<LoanId>,
+    /// An order or a move of the desk's has it.
+    pub is_in_use: bool,
+}
+
+/// A fill, or a receipted action that the wallet did not tell the desk of.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Spend {
+    /// It counts from 1 with no gaps.
+    pub sequence: u64,
+    /// At least the owner's.
+    pub legs: Vec<PostedLeg>,
+    pub withdrawal: Option<Withdrawal>,
+    pub receipt: Option<Receipt>,
+    /// The order that it filled, and that order's market, as far as they are known.
+    pub order: Option<(OrderId, Option<Market>)>,
+    /// When it filled, if that is known exactly.
+    pub time: Option<Time>,
+}

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use veil_market::{GatewayRequest, SignedAnswer};
+use veil_market::{GatewayRequest, SignedAnswer, SignedListing};
 use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
 use veil_rpc::{Failover, NodeUrl};
 
@@ -132,9 +132,9 @@ impl GatewayClient {
     }
 
     /// What a wallet needs to route orders. The caller checks its signature.
-    pub async fn listing(&self) -> Result<Packed, Status> {
+    pub async fn listing(&self) -> Result<SignedListing, Status> {
         let ask = |mut gateway: Stub| async move { gateway.get_listing(ListingRequest {}).await };
-        Ok(self.gateways.call_hedged(Duration::ZERO, ask).await?.into_inner())
+        self.gateways.call_hedged(Duration::ZERO, ask).await?.get_ref().parse()
     }
 
     fn send(&self, action: Bytes, resend: bool) -> Pending {

@@ -51,7 +51,9 @@ impl OrderRequests {
     pub async fn listing(&self, client: &Client) -> Result<Packed, Status> {
         client.charge(CALL_COST, Instant::now())?;
         let _turn = client.turn(1).await;
-        in_time(self.sequencers.listing()).await
+        let signed = in_time(self.sequencers.listing()).await?;
+        client.take(signed.listing.rules.len(), Instant::now());
+        Ok(Packed::new(&signed))
     }
 }
 

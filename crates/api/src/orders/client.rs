@@ -7,7 +7,9 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::Status;
-use veil_market::{Claim, Era, ExchangeId, GatewayRequest, Image, OperatorCommand, SignedAnswer};
+use veil_market::{
+    Claim, Era, ExchangeId, GatewayRequest, Image, OperatorCommand, SignedAnswer, SignedListing,
+};
 use veil_rpc::{Channel, Failover, Identity, NodeUrl};
 
 use super::following::FollowStream;
@@ -92,9 +94,9 @@ impl OrdersClient {
         Ok(Unpacking::new(self.replicas.call_hedged(OUTAGE, ask).await?.into_inner()))
     }
 
-    pub async fn listing(&self) -> Result<Packed, Status> {
+    pub async fn listing(&self) -> Result<SignedListing, Status> {
         let ask = |mut replica: Stub| async move { replica.get_listing(ListingRequest {}).await };
-        Ok(self.replicas.call_hedged(OUTAGE, ask).await?.into_inner())
+        self.replicas.call_hedged(OUTAGE, ask).await?.get_ref().parse()
     }
 
     /// Returns once the command has taken effect.

@@ -41,7 +41,7 @@ fn orders_rest_fill_and_are_cancelled_or_replaced_for_free() {
     assert_eq!(outcome(&sold), "open 0 for 0");
     let balance = alice.json("balance");
     assert_eq!(sentence(&balance["balances"]), "0.9976 FEE, 10 ETH");
-    assert_eq!(sentence(&balance["in_orders"]), "0.0624 FEE, 1 ETH");
+    assert_eq!(sentence(&balance["in_orders"]), "1 ETH");
     assert_eq!(bob.json("prices eth/usdc")["ask"], "2000");
     bob.fails("buy 1 ETH/USDC --price 2000 --post-only", "would have traded");
     alice.fails("withdraw 10 ETH", "veil wallet cancel");
@@ -67,7 +67,7 @@ fn orders_rest_fill_and_are_cancelled_or_replaced_for_free() {
         [receipts(&alice.history("trade")), receipts(&bob.history("trade"))],
         [&fills[..]; 2]
     );
-    assert_eq!(alice.holds(), "0.9952 FEE, 2000 USDC, 9 ETH");
+    assert_eq!(alice.holds(), "0.9976 FEE, 2000 USDC, 9 ETH");
 
     // A larger order needs another note, and a wallet restored from the phrase can cancel it.
     let small = text(&alice.json("sell 1 ETH/USDC --price 3000"), "id");
@@ -84,15 +84,16 @@ fn orders_rest_fill_and_are_cancelled_or_replaced_for_free() {
 }
 
 #[test]
-fn a_killed_exchange_restores_its_book_and_a_hard_cancel_needs_no_exchange() {
+fn a_killed_exchange_restores_its_book_and_a_cancel_needs_no_exchange() {
     const TAKES: usize = 12;
     let cluster = Cluster::up("--block-time 1s --exchanges 2");
     let (alice, _) = cluster.trader("alice", "10 ETH 10 FEE");
     let (bob, _) = cluster.trader("bob", "10000 USDC 10 FEE");
     await_deposits(&[&alice, &bob]);
-    let start = || cluster.json("cluster start exchange-0");
+    assert_eq!(cluster.json("operator market ETH/USDC")["home"], "exchange-1");
+    let start = || cluster.json("cluster start exchange-1");
     let sold = text(&alice.json("sell 1.2345678 ETH/USDC --price 2000"), "id");
-    alice.json("sell 1 ETH/USDC --price 2500 --exchange exchange-1");
+    alice.json("sell 1 ETH/USDC --price 2500 --exchange exchange-0");
 
     // Alice is away. A command that the kill interrupts is simply run again.
     std::thread::scope(|scope| {
@@ -104,9 +105,9 @@ fn a_killed_exchange_restores_its_book_and_a_hard_cancel_needs_no_exchange() {
         });
         for pause in [300, 900, 1400, 600] {
             std::thread::sleep(std::time::Duration::from_millis(pause));
-            cluster.signal("exchange-0", "KILL");
+            cluster.signal("exchange-1", "KILL");
             eventually("a restart", || {
-                cluster.run("cluster stop exchange-0", "").status.success().then(start)
+                cluster.run("cluster stop exchange-1", "").status.success().then(start)
             });
         }
         buying.join().unwrap();
@@ -117,25 +118,25 @@ fn a_killed_exchange_restores_its_book_and_a_hard_cancel_needs_no_exchange() {
     assert_eq!(outcome(&order), "open 0.12 for 240");
     assert_eq!(receipts(order["fills"].as_array().unwrap()), receipts(&bob.history("trade")));
 
-    // The exchange never hears of this cancel, and comes back with the order on its book.
-    cluster.json("cluster stop exchange-0");
-    bob.fails(&format!("cancel {sold}"), "check --exchange and try again");
+    // The exchange is away for this cancel, which spends no note.
+    cluster.json("cluster stop exchange-1");
+    bob.fails(&format!("cancel {sold}"), "veil wallet orders --all");
     let cancelled = alice.json(&format!("cancel {sold}"));
     assert_eq!(
         (outcome(&cancelled), &cancelled["hard"]),
-        ("cancelled 0.12 for 240".into(), &true.into())
+        ("cancelled 0.12 for 240".into(), &false.into())
     );
     start();
     let late = eventually("an order", || success(&bob.run("buy 1 ETH/USDC --price 2500 --json")));
     assert_eq!(outcome(&late), "open 0 for 0");
-    let elsewhere = take(&bob, "buy 1 ETH/USDC --price 2500 --exchange exchange-1");
+    let elsewhere = take(&bob, "buy 1 ETH/USDC --price 2500 --exchange exchange-0");
     assert_eq!(outcome(&elsewhere), "filled 1 for 2500");
     assert_eq!(alice.json("withdraw all USDC")["funds"][0]["amount"], "2740");
     assert_eq!(alice.json("withdraw all ETH")["funds"][0]["amount"], "8.88");
 }
 
 #[test]
-fn an_exchange_that_is_down_is_not_said_to_know_no_such_order() {
+fn only_the_sequencers_can_say_that_there_is_no_such_order() {
     let cluster = Cluster::up("--block-time 1s");
     let (alice, _) = cluster.trader("alice", "10 ETH 1 FEE");
     let (bob, _) = cluster.trader("bob", "1 FEE");
@@ -143,11 +144,13 @@ fn an_exchange_that_is_down_is_not_said_to_know_no_such_order() {
     let [open, ended] = [(); 2].map(|()| text(&alice.json("sell 1 ETH/USDC --price 2000"), "id"));
     alice.json(&format!("cancel {ended}"));
     assert_eq!(alice.json(&format!("orders {ended}"))["status"], "cancelled");
-    bob.fails(&format!("orders {ended}"), "knows no such order");
+    bob.fails(&format!("orders {ended}"), "no such order");
 
     cluster.json("cluster stop exchange-0");
     assert_eq!(alice.json(&format!("orders {ended}"))["status"], "cancelled");
-    let message = bob.fails(&format!("orders {ended}"), "the exchange is out of reach");
+    bob.fails(&format!("orders {ended}"), "no such order");
+    cluster.json("cluster stop gateway-0");
+    let message = bob.fails(&format!("orders {ended}"), "out of reach");
     assert!(!message.contains("no such order"), "{message}");
     assert_eq!(alice.json(&format!("orders {open}"))["status"], "open");
 }

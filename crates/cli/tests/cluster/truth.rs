@@ -41,9 +41,9 @@ fn a_restored_wallet_sees_its_orders_at_any_address_and_leaves_their_notes_alone
 
     // The fill is not final yet.
     let (phone, restored) = cluster.restore("phone", &phrase);
-    assert_eq!(sentence(&restored["balances"]), "4.9964 FEE, 500 USDC, 1.75 ETH");
+    assert_eq!(sentence(&restored["balances"]), "4.9976 FEE, 500 USDC, 1.75 ETH");
     assert_eq!(restored["in_orders"], laptop.json("balance")["in_orders"]);
-    assert!(sentence(&restored["in_orders"]).ends_with("500 USDC, 0.75 ETH"));
+    assert_eq!(sentence(&restored["in_orders"]), "0.75 ETH");
     phone.json("withdraw 0.5 ETH");
     phone.fails("withdraw 0.75 ETH", "set aside");
     let alias = exchange(&cluster)["url"].as_str().unwrap().replace("127.0.0.1", "localhost");
@@ -52,8 +52,8 @@ fn a_restored_wallet_sees_its_orders_at_any_address_and_leaves_their_notes_alone
 
     restart_exchange(&cluster, || {
         let (desk, restored) = cluster.restore("desk", &phrase);
-        assert_eq!(restored["up_to_date"], false);
-        desk.fails("withdraw 0.75 ETH", "may back another device's order");
+        assert_eq!(sentence(&restored["in_orders"]), "0.75 ETH");
+        desk.fails("withdraw 0.75 ETH", "set aside");
         move_exchange(&cluster);
     });
     let (watch, _) = cluster.restore("watch", &phrase);
@@ -89,7 +89,7 @@ fn another_device_revokes_offers_and_with_all_everything_that_was_signed() {
     bob.fails("accept first", "or revoked");
     assert_eq!(bob.json("book ETH/USDC")["bid"], "20");
 
-    // The exchange hears nothing of it, and comes back with the order on its book.
+    // The exchange is away, and hears nothing of it.
     offer("second");
     restart_exchange(&cluster, || drop(phone.json("revoke --all")));
     bob.fails("accept second", "or revoked");
@@ -100,7 +100,7 @@ fn another_device_revokes_offers_and_with_all_everything_that_was_signed() {
 }
 
 #[test]
-fn a_hard_cancel_from_another_device_spends_the_note_and_names_every_order_that_it_ends() {
+fn a_hard_cancel_from_another_device_spends_the_note_and_ends_no_later_order_on_it() {
     let cluster = Cluster::up("--block-time 1s");
     let (laptop, phrase) = cluster.trader("laptop", "10 ETH 1 FEE");
     await_deposits(&[&laptop]);
@@ -110,7 +110,11 @@ fn a_hard_cancel_from_another_device_spends_the_note_and_names_every_order_that_
     assert_eq!(second["moves"], json!([]), "it is on the first one's note");
 
     let (phone, _) = cluster.restore("phone", &phrase);
-    let cancelled = phone.json(&format!("cancel {first} --hard"));
+    assert_eq!(phone.json(&format!("cancel {first} --hard"))["ended_orders"], json!([]));
+    assert_eq!(open_orders(&laptop, ""), [id(second.clone())]);
+
+    let cancelled = phone.json(&format!("cancel {} --hard", id(second.clone())));
+    assert_eq!(cancelled["moves"].as_array().unwrap().len(), 1);
     assert_eq!(
         (&cancelled["hard"], &cancelled["ended_orders"]),
         (&true.into(), &json!([second["id"]]))
@@ -141,7 +145,7 @@ fn an_exchange_with_an_old_disk_hides_no_fill_repeats_no_order_and_revives_none(
     await_deposits(&[&alice, &bob]);
     let [filled, cancelled] =
         [1000, 2000].map(|at| id(alice.json(&format!("sell 1 ETH/USDC --price {at}"))));
-    let (data, old) = (cluster.path("cluster/exchange-0/data"), cluster.path("old"));
+    let (data, old) = (cluster.path("cluster/exchange-0"), cluster.path("old"));
     restart_exchange(&cluster, || copy_dir(&data, &old));
 
     alice.json(&format!("cancel {cancelled}"));
@@ -253,15 +257,15 @@ fn an_order_and_an_offer_end_by_the_clock_while_the_ledger_stands_still() {
 fn a_market_order_shows_what_it_paid_and_a_taker_is_renewed_until_it_is_filled() {
     let cluster = Cluster::up("--block-time 1s");
     let (alice, _) = cluster.trader("alice", "10 ETH 5 FEE");
-    // So few fee tokens that one chain has fewer links than there are asks.
-    let (bob, _) = cluster.trader("bob", "100000 USDC 0.04 FEE");
+    let (bob, _) = cluster.trader("bob", "100000 USDC 1 FEE");
     await_deposits(&[&alice, &bob]);
     alice.json("sell 1 ETH/USDC --price 900");
     let bought = bob.json("buy 1 ETH/USDC --slippage 10%");
     assert_eq!([&bought["price"], &bought["limit"]], ["900", "990"]);
 
-    for _ in 0..20 {
-        alice.json("sell 0.1 ETH/USDC --price 1000 --fills 1");
+    // There are more asks than the 64 fees that one signature may pay.
+    for _ in 0..80 {
+        alice.json("sell 0.025 ETH/USDC --price 1000 --fills 1");
     }
     let markets = bob.json("markets");
     assert_eq!(markets["markets"], json!([{ "market": "ETH/USDC", "bid": null, "ask": "1000" }]));

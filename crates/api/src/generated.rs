@@ -1,9 +1,5 @@
 //! The messages, clients and servers that the build makes from the `.proto` files.
 
-pub mod anchor {
-    tonic::include_proto!("veil.v1.anchor");
-}
-
 pub mod building {
     tonic::include_proto!("veil.v1.building");
 }

@@ -24,5 +24,4 @@ mod relay;
 pub mod sequencer;
 pub mod trading;
 
-pub use generated::anchor;
 pub use genesis::{GenesisFileError, read_genesis};

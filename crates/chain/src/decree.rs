@@ -41,8 +41,7 @@ pub enum Decree {
     /// Starts the fourth rules, and the third if the chain lacks them.
     FourthRules,
     /// Starts the fifth rules, and any earlier ones that the chain lacks. They let one signature fill
-    /// an order many times. No command sends this decree until the exchanges and wallets place
-    /// such orders (`journal/fifth-rules.md`).
+    /// an order many times.
     FifthRules,
 }
 

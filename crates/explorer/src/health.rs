@@ -38,9 +38,8 @@ impl Health {
         };
         match (&node.url, node.role) {
             _ if !up => Self::default(),
-            (Some(url), Role::Ledger | Role::Sequencer | Role::Exchange) => {
-                replica(url, identity).await
-            }
+            (Some(url), Role::Ledger | Role::Sequencer) => replica(url, identity).await,
+            (Some(url), Role::Exchange) => member(url, identity).await,
             (Some(url), Role::Builder) => builder(url, identity).await,
             (Some(url), Role::Gateway) => Self::needing(gateway_need(url).await),
             _ => Self::needing(prover_need(&node.monitor).await),
@@ -74,6 +73,13 @@ async fn sequencer_need(url: &NodeUrl, identity: &Identity) -> Option<String> {
     match SequencerClient::new(std::slice::from_ref(url), identity).ok()?.status().await {
         Ok(status) => status.waiting_for,
         Err(_) => Some(SILENT.into()),
+    }
+}
+
+async fn member(url: &NodeUrl, identity: &Identity) -> Health {
+    match veil_api::trading::status_of(url, identity).await {
+        Some(status) => Health { leader: status.is_leading, ..Health::needing(status.waiting_for) },
+        None => Health::needing(Some(SILENT.into())),
     }
 }
 

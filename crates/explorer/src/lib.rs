@@ -27,6 +27,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
+use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
 use veil_protocol::Genesis;
 use veil_rpc::{Identity, NodeUrl};
@@ -66,13 +67,14 @@ pub fn routes(
     listing: PathBuf,
     replicas: &[NodeUrl],
     sequencers: SequencerClient,
+    orders: OrdersClient,
     identity: &Identity,
     answers: impl Fn() -> Answers + Send + Sync + 'static,
 ) -> Router {
     let explorer = Arc::new(Explorer {
         chain: genesis.rules().chain,
         genesis,
-        nodes: Nodes::new(listing, replicas, identity).into(),
+        nodes: Nodes::new(listing, replicas, orders, identity).into(),
         sequencers,
         answers: Box::new(answers),
         latest: Mutex::default(),

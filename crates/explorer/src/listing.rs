@@ -1,6 +1,7 @@
 //! The cluster's list of nodes, of which each gateway has a copy for its page.
 
 use serde::{Deserialize, Serialize};
+use veil_market::Directory;
 use veil_protocol::Charter;
 use veil_rpc::{Fingerprint, NodeUrl, Role};
 
@@ -22,7 +23,7 @@ pub struct Listed {
     pub url: Option<NodeUrl>,
     /// The `HOST:PORT` of its health checks.
     pub monitor: String,
-    /// The replicated group that it belongs to: `ledger`, `sequencer`, or an exchange's name.
+    /// The group that it belongs to: `ledger`, `sequencer`, or an exchange's name.
     pub group: Option<String>,
     /// Its certificate when the list was written, if that was at hand.
     pub certificate: Option<Fingerprint>,
@@ -44,6 +45,18 @@ impl Listing {
             }
         };
         Self { nodes: urls.iter().enumerate().map(listed).collect(), removed: Vec::new() }
+    }
+
+    /// The log knows where the exchanges' members are now, so the list need not be copied for a move.
+    pub(crate) fn follow_members(&mut self, directory: &Directory) {
+        for member in directory.exchanges.values().flatten() {
+            let listed = self.nodes.iter_mut().filter(|node| node.name == member.name);
+            for url in listed.flat_map(|node| &mut node.url) {
+                if let Ok(moved) = NodeUrl::new(Role::Exchange, &member.address, url.authority()) {
+                    *url = moved;
+                }
+            }
+        }
     }
 
     /// Takes out the nodes that have been retired since the copy was made. A replica that has moved

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::timeout;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
+use veil_api::orders::{OrdersClient, TableStatus};
 use veil_api::overview::{Overview, ProverState};
 use veil_api::sequencer::{SequencerClient, SequencerStatus};
 use veil_chain::Header;
@@ -24,6 +25,7 @@ const DISK_PATIENCE: Duration = Duration::from_millis(200);
 
 pub struct Nodes {
     identity: Identity,
+    orders: OrdersClient,
     path: PathBuf,
     /// As the file last had it.
     listing: Listing,
@@ -32,6 +34,8 @@ pub struct Nodes {
     has_warned: bool,
     /// The names of each group's members, and where they are now.
     groups: Vec<(Vec<String>, Directory)>,
+    /// The last that the sequencers showed.
+    exchanges: veil_market::Directory,
     /// The last that the ledger showed.
     charter: Option<Arc<Charter>>,
 }
@@ -53,15 +57,31 @@ pub struct Survey {
     pub is_whole: bool,
     /// From the leader, or else from any replica. The overview is a builder's, if one answers.
     pub sequencer: Option<(SequencerStatus, Option<Overview>)>,
+    pub table: Option<TableStatus>,
     pub ledger: Option<LedgerNews>,
 }
 
 impl Nodes {
     /// The list of nodes is at `path`. Until that can be read, it knows only the `replicas`.
-    pub fn new(path: PathBuf, replicas: &[NodeUrl], identity: &Identity) -> Self {
+    pub fn new(
+        path: PathBuf,
+        replicas: &[NodeUrl],
+        orders: OrdersClient,
+        identity: &Identity,
+    ) -> Self {
         let (identity, listing) = (identity.clone(), Listing::of_replicas(replicas));
         let groups = follow_groups(&listing, &identity);
-        Self { identity, path, listing, has_file: false, has_warned: false, groups, charter: None }
+        Self {
+            identity,
+            orders,
+            exchanges: Default::default(),
+            path,
+            listing,
+            has_file: false,
+            has_warned: false,
+            groups,
+            charter: None,
+        }
     }
 
     pub async fn survey(&mut self) -> Survey {
@@ -71,13 +91,18 @@ impl Nodes {
             listing.nodes.iter().flat_map(|node| &node.url).filter(move |url| url.role() == role)
         };
         let identity = &self.identity;
-        let (healths, sequencers, ledgers) = tokio::join!(
+        let (healths, sequencers, ledgers, table) = tokio::join!(
             join_all(Vec::from_iter(
                 listing.nodes.iter().map(|node| Health::of(node, None, identity))
             )),
             join_all(Vec::from_iter(urls(Role::Sequencer).map(|url| ask_sequencer(url, identity)))),
             join_all(Vec::from_iter(urls(Role::Ledger).map(ask_ledger))),
+            ask_table(&self.orders),
         );
+        let (table, exchanges) = table.unzip();
+        if let Some(exchanges) = exchanges {
+            self.exchanges = exchanges;
+        }
         let sequencer = sequencers.into_iter().flatten().max_by_key(|(status, _)| status.leader);
         let ledger = ledgers.into_iter().flatten().max_by_key(|news| news.status.revision);
         let mut nodes = Vec::from_iter(listing.nodes.iter().cloned().zip(healths));
@@ -97,7 +122,14 @@ impl Nodes {
                 .filter(|(node, _)| node.role == Role::Prover && node.name == working.name);
             own.for_each(|(_, health)| health.up = true);
         }
-        Survey { nodes, removed: listing.removed, is_whole: self.has_file, sequencer, ledger }
+        Survey {
+            nodes,
+            removed: listing.removed,
+            is_whole: self.has_file,
+            sequencer,
+            table,
+            ledger,
+        }
     }
 
     /// The last list stands if the file cannot be read.
@@ -128,6 +160,7 @@ impl Nodes {
     /// Replicas tell their callers of their moves, so the list need not be copied again for those.
     fn where_they_are_now(&self) -> Listing {
         let mut listing = self.listing.clone();
+        listing.follow_members(&self.exchanges);
         for (names, directory) in &self.groups {
             let members = listing.nodes.iter_mut().filter(|node| names.contains(&node.name));
             members.zip(directory.routes()).for_each(|(node, route)| node.url = Some(route.url()));
@@ -137,7 +170,8 @@ impl Nodes {
 }
 
 fn follow_groups(listing: &Listing, identity: &Identity) -> Vec<(Vec<String>, Directory)> {
-    let groups = BTreeSet::from_iter(listing.nodes.iter().flat_map(|node| &node.group));
+    let replicas = listing.nodes.iter().filter(|node| node.role != Role::Exchange);
+    let groups = BTreeSet::from_iter(replicas.flat_map(|node| &node.group));
     let follow = |group: &String| {
         let members = listing.nodes.iter().filter(|node| node.group.as_ref() == Some(group));
         let members = members.filter_map(|node| Some((node.name.clone(), node.url.clone()?)));
@@ -157,6 +191,12 @@ async fn ask_sequencer(
         timeout(BUILDER_PATIENCE, replica.overview())
     );
     Some((status.ok()?.ok()?, overview.ok().and_then(Result::ok)))
+}
+
+async fn ask_table(sequencers: &OrdersClient) -> Option<(TableStatus, veil_market::Directory)> {
+    let ask = async { tokio::try_join!(sequencers.status(Duration::ZERO), sequencers.listing()) };
+    let (status, listing) = timeout(PATIENCE, ask).await.ok()?.ok()?;
+    Some((status, listing.directory))
 }
 
 async fn ask_ledger(url: &NodeUrl) -> Option<LedgerNews> {

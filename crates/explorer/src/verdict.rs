@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use veil_api::ledger::LedgerStatus;
+use veil_api::orders::TableStatus;
 use veil_api::sequencer::SequencerStatus;
 use veil_protocol::{Refusal, RulesVersion, Unavailable};
-use veil_replication::Need;
 use veil_rpc::Role;
 
 use crate::health::Health;
@@ -12,6 +12,8 @@ use crate::listing::Listed;
 
 const NO_FENCES: &str = "This chain's rules have no fences, so sequencers that go back to a backup \
                          may not notice it. Run `veil operator upgrade`.";
+
+const NO_ORDERS: &str = "this chain's rules have no standing orders; run `veil operator upgrade`";
 
 #[derive(Serialize)]
 pub struct Verdict {
@@ -24,7 +26,9 @@ pub struct Verdict {
     #[serde(skip)]
     pub needs_operator: bool,
     pub exchanges: Vec<ExchangeStatus>,
-    /// What the operator should mend, though it stops no trade.
+    /// The orders that wait for the operator to decide a break. `None` if no sequencer leads.
+    pub suspended_orders: Option<u64>,
+    /// What the operator should mend, though it stops no new trade.
     pub warnings: Vec<String>,
 }
 
@@ -32,10 +36,12 @@ pub struct Verdict {
 #[derive(Serialize)]
 pub struct ExchangeStatus {
     pub name: String,
-    /// Whether a member leads and reaches a gateway and the ledger, so that orders can be placed and cancelled.
+    /// Whether a member leads and the chain has the rules for orders, so that they can be placed.
     pub trading: bool,
     /// Why it is not `trading`, and what to do about that.
     pub trouble: Option<String>,
+    #[serde(skip)]
+    pub has_leader: bool,
     pub members: usize,
     /// The members that are down.
     pub down: Vec<String>,
@@ -46,6 +52,7 @@ impl Verdict {
     pub fn of(
         nodes: &[(Listed, Health)],
         leader: Option<&SequencerStatus>,
+        table: Option<TableStatus>,
         ledger: Option<&LedgerStatus>,
     ) -> Self {
         let gateways = nodes.iter().filter(|(node, _)| node.role == Role::Gateway);
@@ -66,57 +73,61 @@ impl Verdict {
         let is_first_member =
             |node: &&Listed| node.role == Role::Exchange && node.group.as_ref() == Some(&node.name);
         let firsts = nodes.iter().map(|(node, _)| node).filter(is_first_member);
-        let exchanges =
-            Vec::from_iter(firsts.map(|first| ExchangeStatus::of(first, nodes, ledger.is_some())));
-        let lacks_fences =
-            ledger.is_some_and(|ledger| ledger.charter.version() < RulesVersion::Fourth);
+        let lacks = |rules| ledger.is_some_and(|ledger| ledger.charter.version() < rules);
+        let exchanges = Vec::from_iter(
+            firsts.map(|first| ExchangeStatus::of(first, nodes, lacks(RulesVersion::Fifth))),
+        );
+        let suspended_orders = table.map(|table| table.suspended);
+        let mut warnings = Vec::from_iter(lacks(RulesVersion::Fourth).then(|| NO_FENCES.into()));
+        warnings.extend(suspended_orders.filter(|count| *count > 0).map(suspension));
         Self {
             trading: Some(refusing.is_none() && exchanges.iter().all(|exchange| exchange.trading)),
             accepting: refusing.is_none(),
             refusing,
             needs_operator: remedy.is_some(),
             exchanges,
-            warnings: Vec::from_iter(lacks_fences.then(|| NO_FENCES.into())),
+            suspended_orders,
+            warnings,
         }
     }
 }
 
 impl ExchangeStatus {
-    /// While the ledger is down for everyone, no fee can change behind an exchange's back.
-    fn of(first: &Listed, nodes: &[(Listed, Health)], ledger_answers: bool) -> Self {
+    fn of(first: &Listed, nodes: &[(Listed, Health)], lacks_rules: bool) -> Self {
         let members = nodes
             .iter()
             .filter(|(node, _)| node.role == Role::Exchange && node.group == first.group);
         let members = Vec::from_iter(members);
         let down = members.iter().filter(|(_, health)| !health.up);
         let down = Vec::from_iter(down.map(|(node, _)| node.name.clone()));
-        let leaders = members.iter().filter(|(_, health)| health.leader);
-        let trouble = match leaders.map(|(_, health)| health.lacks).min() {
-            None => Some(format!(
-                "takes no orders and no cancels: none of its {} members leads; {}",
-                members.len(),
-                match &down[..] {
-                    [] => "`veil cluster status` lists what they wait for".into(),
-                    down => format!("start {}", down.join(", ")),
-                }
-            )),
-            Some(lacks) if lacks.contains(Need::Gateway) => Some(
-                "takes no orders: it reaches no gateway; check its links, and `gateways` in its members' node.toml".into(),
-            ),
-            Some(lacks) if lacks.contains(Need::Ledger) && ledger_answers => Some(
-                "does not reach the ledger, so it refuses orders after any change of fee; check its links, and \
-                 `ledgers` in its members' node.toml".into(),
-            ),
-            Some(_) => None,
+        let has_leader = members.iter().any(|(_, health)| health.leader);
+        let trouble = if has_leader {
+            lacks_rules.then(|| NO_ORDERS.to_owned())
+        } else {
+            let remedy = match &down[..] {
+                [] => "`veil cluster status` lists what they wait for".into(),
+                down => format!("start {}", down.join(", ")),
+            };
+            Some(format!("none of its {} members leads; {remedy}", members.len()))
         };
         Self {
             name: first.name.clone(),
             trading: trouble.is_none(),
-            trouble: trouble.map(|trouble| format!("Exchange {} {trouble}", first.name)),
+            trouble: trouble
+                .map(|trouble| format!("Exchange {} takes no orders: {trouble}", first.name)),
+            has_leader,
             members: members.len(),
             down,
         }
     }
+}
+
+fn suspension(count: u64) -> String {
+    let orders = if count == 1 { "1 order is".into() } else { format!("{count} orders are") };
+    format!(
+        "{orders} suspended, because the sequencers stopped. Run `veil operator orders end` if any \
+         sequencer's data came back from a backup, and `veil operator orders resume` if not."
+    )
 }
 
 /// The cause of a refusal that no wait will end, with its remedy.

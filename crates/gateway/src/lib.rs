@@ -10,7 +10,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod anchors;
 mod broadcast;
 mod checker;
 mod config;
@@ -88,7 +87,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = start_monitor(&config, genesis, &service);
     let readiness = become_ready(&monitor, service.sequencer.clone(), service.outage.clone());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
-    let routes = custody.add_routes(anchors::add_routes(service.routes(), &config.unsealing_key));
+    let routes = custody.add_routes(service.routes());
     let serving = veil_rpc::serve_on(port, &config.identity, routes, shutdown);
     tokio::select! {
         served = serving => Ok(served?),
@@ -108,6 +107,7 @@ fn start_monitor(config: &Config, genesis: Genesis, service: &Service) -> Monito
         listing,
         &replicas,
         service.sequencer.clone(),
+        service.orders.sequencers.clone(),
         &config.identity,
         answers,
     );

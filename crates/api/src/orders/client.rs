@@ -26,7 +26,7 @@ pub type Stub = orders_client::OrdersClient<Channel>;
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
 /// How long an operator's command waits for a leader.
-const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
+pub const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What an operator needs to know of the table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -106,9 +106,10 @@ impl OrdersClient {
         self.replicas.call(OPERATOR_PATIENCE, send).await.map(drop)
     }
 
-    pub async fn status(&self) -> Result<TableStatus, Status> {
+    /// Waits up to `patience` for a leader.
+    pub async fn status(&self, patience: Duration) -> Result<TableStatus, Status> {
         let ask =
             |mut replica: Stub| async move { replica.get_status(TableStatusRequest {}).await };
-        self.replicas.call_hedged(Duration::ZERO, ask).await?.get_ref().parse()
+        self.replicas.call_hedged(patience, ask).await?.get_ref().parse()
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use veil_disk::durable;
 use veil_protocol::Genesis;
 use veil_rpc::{Identity, NodeUrl, Role};
 
@@ -35,7 +36,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// Names the replicated group that it belongs to. An exchange is named after its first member.
+    /// Names the group that it belongs to. An exchange is named after its first member.
     pub fn group(&self) -> Option<&str> {
         match self.role {
             Role::Ledger | Role::Sequencer => Some(self.role.name()),
@@ -94,7 +95,24 @@ impl ClusterDir {
 
     pub(super) fn save(&self) -> anyhow::Result<()> {
         self.copy_listing()?;
+        self.update_directory()?;
         settings::write(&self.path.join(MANIFEST), &self.manifest)
+    }
+
+    /// Brings the file `name` up to date in each folder of that role which is at hand.
+    pub(super) fn copy_to_folders(
+        &self,
+        role: Role,
+        name: &str,
+        contents: &[u8],
+    ) -> anyhow::Result<()> {
+        let folders = self.with_role(role).map(|node| self.node_dir(node));
+        for path in folders.filter(|folder| folder.exists()).map(|folder| folder.join(name)) {
+            if !std::fs::read(&path).is_ok_and(|old| old == contents) {
+                durable::write(&path, contents)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn path(&self) -> &Path {

@@ -1,6 +1,5 @@
 //! The copies of the list of nodes that the gateways' pages go by.
 
-use veil_disk::durable;
 use veil_explorer::{LISTING_FILE, Listed, Listing};
 use veil_rpc::Role;
 
@@ -22,14 +21,6 @@ impl ClusterDir {
 
     /// Brings the copy in each gateway's folder up to date. A running gateway reads it again by itself.
     pub(super) fn copy_listing(&self) -> anyhow::Result<()> {
-        let text = serde_json::to_vec(&self.listing())?;
-        let folders = self.with_role(Role::Gateway).map(|gateway| self.node_dir(gateway));
-        for path in folders.filter(|folder| folder.exists()).map(|folder| folder.join(LISTING_FILE))
-        {
-            if std::fs::read(&path).ok().as_ref() != Some(&text) {
-                durable::write(&path, &text)?;
-            }
-        }
-        Ok(())
+        self.copy_to_folders(Role::Gateway, LISTING_FILE, &serde_json::to_vec(&self.listing())?)
     }
 }

@@ -2,6 +2,7 @@
 
 mod create;
 mod dir;
+mod exchanges;
 mod governor;
 mod host;
 mod hosts;
@@ -9,6 +10,7 @@ mod listing;
 mod maker;
 mod market_rules;
 mod node_files;
+mod order_table;
 mod process;
 mod rebuild;
 mod remove;
@@ -30,6 +32,7 @@ use veil_rpc::Role;
 
 pub use create::ChainOptions;
 pub use dir::{ClusterDir, Node};
+pub use order_table::OrderTable;
 pub use status::{NodeStatus, Status};
 pub use up::Up;
 
@@ -78,7 +81,9 @@ pub enum Command {
     },
     /// Rewrite the folders of a stopped cluster that an earlier release made. `up` does so too.
     Upgrade(Dir),
-    /// Move a replica to a new address, while the cluster goes on trading.
+    /// Tell the sequencers of the exchanges and the markets' rules in the cluster's directory.
+    Publish(Dir),
+    /// Move a replica or an exchange's member to a new address, while the cluster goes on trading.
     Replace {
         #[command(flatten)]
         node: NodeName,
@@ -207,6 +212,11 @@ impl Command {
                 };
                 output.print(&serde_json::json!({ "upgraded": upgraded }), text)
             }
+            Self::Publish(dir) => {
+                OrderTable::of(&dir.open()?)?.publish().await?;
+                let text = "The sequencers have the exchanges and the markets' rules.";
+                output.print(&serde_json::json!({ "published": true }), text)
+            }
             Self::Remove { dir, names, governor } => {
                 remove::remove(dir.open()?, &names, &governor, output).await
             }
@@ -242,6 +252,9 @@ impl Command {
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
                 let added = add(&mut cluster, &hosts)?;
+                if added.iter().any(|node| node.role == Role::Exchange) {
+                    OrderTable::of(&cluster)?.announce_exchanges().await;
+                }
                 print_folders(&cluster, &added, output)
             }
         }
@@ -266,7 +279,7 @@ fn init(hosts: &Path, out: &Path, chain: &ChainOptions) -> anyhow::Result<Cluste
 }
 
 fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
-    ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
+    cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
     let nodes = hosts::read(hosts, cluster.nodes().iter().flat_map(Node::addresses).collect())?;
     let replicas = nodes.iter().any(|node| matches!(node.role, Role::Ledger | Role::Sequencer));
@@ -288,8 +301,8 @@ fn print_folders(cluster: &ClusterDir, nodes: &[Node], output: Output) -> anyhow
         nodes.iter().filter(|it| it.role == Role::Exchange && cluster.members(it).count() == 1)
     {
         notice!(
-            "warning: {} has one member, so its book lasts only as long as one disk; for a \
-             replicated exchange, put three hosts on its line",
+            "warning: {} has one member, so its markets stop whenever that is down; for \
+             standbys, put three hosts on its line",
             lone.name
         );
     }

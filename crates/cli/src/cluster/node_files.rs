@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use veil_disk::durable;
-use veil_exchange::SavedRules;
 use veil_rpc::{Authority, Identity, Role, keyfile};
 
 use super::dir::{ClusterDir, DATA, GENESIS, Node, UPGRADE};
@@ -138,13 +137,11 @@ impl NodeFiles<'_> {
             }
             Role::Exchange => NodeConfig::Exchange(veil_exchange::Config {
                 listen: self.listen()?,
-                data_dir: DATA.into(),
-                data_key: self.exchange_key()?,
+                exchange: self.node.exchange()?.0,
                 genesis,
-                gateways: self.cluster.urls(Role::Gateway),
+                sequencers,
                 ledgers: self.cluster.urls(Role::Ledger),
                 identity,
-                replication: Some(self.replication()),
                 limits: Default::default(),
                 monitor,
             }),
@@ -165,20 +162,6 @@ impl NodeFiles<'_> {
         }
         durable::write(&self.cluster.node_dir(self.node).join(UPGRADE), &std::fs::read(original)?)?;
         Ok(Some(UPGRADE.into()))
-    }
-
-    /// The data key of an exchange, which is made for its first member and is known to no other role.
-    /// The markets' rules go beside it.
-    fn exchange_key(&self) -> anyhow::Result<PathBuf> {
-        let path =
-            |node| self.cluster.node_dir(node).join(keys_of(self.cluster, node)).join(DATA_KEY);
-        match self.cluster.members(self.node).next().filter(|first| first.name != self.node.name) {
-            Some(first) => keyfile::copy(&path(first), &path(self.node))?,
-            None => drop(keyfile::generate(&path(self.node))?),
-        }
-        let rules = SavedRules::read(&self.cluster.market_rules_path())?;
-        rules.write(&SavedRules::path(&path(self.node)))?;
-        Ok(self.keys.join(DATA_KEY))
     }
 
     /// Copies one of the cluster's keys to this node.

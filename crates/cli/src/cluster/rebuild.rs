@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use veil_api::building;
 use veil_api::ledger::LedgerClient;
@@ -12,6 +12,7 @@ use veil_node::LOST_FINAL_BLOCKS;
 use veil_rpc::Role;
 
 use super::dir::ClusterDir;
+use super::order_table::OrderTable;
 use super::status::Status;
 use super::up::{POLL, wait_until_accepting};
 use crate::Output;
@@ -25,7 +26,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 const GIVEN_UP: &str = "\
 A rebuild gives up every action that has a receipt and is not on the ledger. Its notes stay with their
 owners as they were before, and each such receipt can be challenged, which costs part of the bond.
-The ledger does not show how many there are. Deposits and exits are not lost.
+The ledger does not show how many there are. Every open order ends. Deposits and exits are not lost.
 If you have the sequencers' latest data anywhere, start them on that instead.";
 
 const WAYS_PAST_LOST_BLOCKS: &str = "\
@@ -33,7 +34,7 @@ Start the ledger on its latest data, or load an export that has those blocks wit
 If you have done that, and only an earlier attempt at restoring made those blocks, empty the data directory
 of each node that is named here, and run this again.
 If the blocks are nowhere, you can give them up, with every trade, deposit and withdrawal in them: stop the
-sequencers, builders, gateways and exchanges, empty their data directories, start them, and run this again.";
+sequencers, builders and gateways, empty their data directories, start them, and run this again.";
 
 /// Once it is confirmed, a local cluster's stopped nodes are started first, with the program `veil`.
 pub async fn rebuild(
@@ -91,6 +92,10 @@ pub async fn rebuild(
         status = wait_until_accepting(cluster) => status?,
         status = until_long_accepting(cluster) => status?,
     };
+    OrderTable::of(cluster)?
+        .publish()
+        .await
+        .context("the rebuild is done; run `veil cluster publish`")?;
     let text = format!("The sequencers go on from the ledger, and take trades again.\n\n{status}");
     output.print(&serde_json::json!({"rebuilt": true, "status": status}), text)
 }

@@ -2,15 +2,14 @@
 
 use anyhow::ensure;
 use serde_json::json;
-use toml::{Table, Value};
 use veil_api::ledger::LedgerClient;
 use veil_chain::Decree;
-use veil_rpc::{NodeUrl, Role};
+use veil_rpc::Role;
 
 use super::dir::{ClusterDir, Node};
-use crate::node::CONFIG;
+use super::order_table::OrderTable;
+use crate::Output;
 use crate::operator::{Courier, GovernorKeys};
-use crate::{Output, settings};
 
 /// The list of nodes changes last, so a run that is interrupted can be repeated.
 pub(super) async fn remove(
@@ -19,6 +18,7 @@ pub(super) async fn remove(
     governor: &GovernorKeys,
     output: Output,
 ) -> anyhow::Result<()> {
+    cluster.ensure_upgraded()?;
     let lock = cluster.lock_keys()?;
     let names = Vec::from_iter(names.iter().filter(|it| !cluster.manifest.removed.contains(it)));
     let nodes = names.iter().map(|name| cluster.node(name).cloned());
@@ -44,8 +44,10 @@ pub(super) async fn remove(
     cluster.manifest.removed.extend(nodes.iter().map(|node| node.name.clone()));
     let courier = Courier { cluster, quorum, skipped: Vec::new() };
     courier.spread_trust().await?;
-    unlist_peers(&courier.cluster, &nodes)?;
     courier.cluster.save()?;
+    if nodes.iter().any(|node| node.role == Role::Exchange) {
+        OrderTable::of(&courier.cluster)?.announce_exchanges().await;
+    }
     drop(lock);
 
     let mut text = "No node accepts the certificate any more.".to_owned();
@@ -58,29 +60,6 @@ pub(super) async fn remove(
                  `veil operator rotate-key operator`.";
     }
     output.print(&json!({ "removed": names }), text)
-}
-
-/// Or exchanges would await the marks of removed gateways at each start.
-fn unlist_peers(cluster: &ClusterDir, removed: &[Node]) -> anyhow::Result<()> {
-    let is_removed = |peer: &Value| {
-        let url = peer.as_str().and_then(|text| text.parse::<NodeUrl>().ok());
-        url.is_some_and(|url| {
-            removed.iter().flat_map(Node::addresses).any(|it| it == url.address())
-        })
-    };
-    for member in cluster.with_role(Role::Exchange) {
-        let path = cluster.node_dir(member).join(CONFIG);
-        let mut file: Table = settings::read(&path)?;
-        if let Some(Value::Table(config)) = file.get_mut(member.role.name())
-            && let Some(Value::Array(gateways)) = config.get_mut("gateways")
-            && gateways.iter().any(is_removed)
-            && !gateways.iter().all(is_removed)
-        {
-            gateways.retain(|gateway| !is_removed(gateway));
-            settings::write(&path, &file)?;
-        }
-    }
-    Ok(())
 }
 
 fn check_spare(

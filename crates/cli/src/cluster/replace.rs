@@ -1,6 +1,8 @@
-//! `veil cluster replace`: gives a replica a new address.
+//! `veil cluster replace`: gives a replica or an exchange's member a new address.
 //!
-//! Only files change here. The replica tells its group when it starts, and they tell everyone else.
+//! A replica tells its group when it starts, and they tell everyone else. A member's address goes into
+//! the sequencers' log.
+//!
 //! The list of nodes is saved last, so a run that is interrupted is finished by the next.
 
 use std::path::Path;
@@ -12,10 +14,11 @@ use toml::{Table, Value};
 use veil_chain::Decree;
 use veil_protocol::{Charter, SigningKey};
 use veil_replication::Status;
-use veil_rpc::{Authority, NodeUrl};
+use veil_rpc::{Authority, NodeUrl, Role};
 
 use super::dir::{ClusterDir, Node};
 use super::node_files::interface_for;
+use super::order_table::OrderTable;
 use super::up::{POLL, START_PATIENCE};
 use super::{hosts, restart};
 use crate::node::CONFIG;
@@ -35,12 +38,12 @@ pub async fn replace(
     lost: &[String],
     governor: impl AsyncFnOnce(&ClusterDir) -> anyhow::Result<[SigningKey; 2]>,
 ) -> anyhow::Result<Node> {
-    ensure!(!cluster.needs_upgrade()?, "run `veil cluster upgrade` first");
+    cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
     let old = cluster.node(name)?.clone();
     ensure!(old.group().is_some(), "{name} is not a replica; use `veil cluster add` for a new one");
     ensure!(
-        cluster.members(&old).count() > 1,
+        cluster.members(&old).count() > 1 || old.role == Role::Exchange,
         "{name} has no other member to copy its data from, or to tell of its new address"
     );
     let others = cluster.nodes().iter().filter(|node| node.name != name);
@@ -54,19 +57,41 @@ pub async fn replace(
     if cluster.manifest.local {
         restart::ensure_spare(cluster, &old).await?;
     } else {
-        former_addresses(cluster, &new, &url)?;
-        ensure_moves_finished(cluster, &old, lost).await?;
+        if old.role == Role::Exchange {
+            ensure_standby(cluster, &old).await?;
+        } else {
+            former_addresses(cluster, &new, &url)?;
+            ensure_moves_finished(cluster, &old, lost).await?;
+        }
         renew_certificate(cluster, &old, governor(cluster).await?)?;
     }
     rewrite_configs(cluster, old_url, &new, &url)?;
     cluster.manifest.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| *it = new.clone());
     cluster.save()?;
+    if new.role == Role::Exchange {
+        OrderTable::of(cluster)?.announce_exchanges().await;
+    }
     if cluster.manifest.local {
         cluster.stop(&new).await?;
         cluster.start(veil, &new, true).await?;
         restart::wait_until_ready(cluster, &new, START_PATIENCE).await?;
     }
     Ok(new)
+}
+
+/// Wallets look for the member at its new address from now on, so another must serve them meanwhile.
+async fn ensure_standby(cluster: &ClusterDir, moving: &Node) -> anyhow::Result<()> {
+    let admin = cluster.admin_identity();
+    let asked = cluster.members(moving).map(async |member| {
+        veil_api::trading::status_of(member.url.as_ref()?, &admin).await.map(|_| &member.name)
+    });
+    let working = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+    ensure!(
+        working != [&moving.name] || cluster.members(moving).count() == 1,
+        "{} is its exchange's only working member; start another, and run this again",
+        moving.name
+    );
+    Ok(())
 }
 
 /// The new folder tells the group of every move so far. One that is only prepared would then stop a
@@ -149,14 +174,17 @@ fn rewrite_configs(
     moved: &Node,
     new: &NodeUrl,
 ) -> anyhow::Result<()> {
-    let former = former_addresses(cluster, moved, new)?;
+    let is_replica = moved.role != Role::Exchange;
+    let former = is_replica.then(|| former_addresses(cluster, moved, new)).transpose()?;
     let others = cluster.nodes().iter().filter(|node| node.name != moved.name);
     for node in others.chain([moved]) {
         let mut file = read_config(cluster, node)?;
         let config =
             file.get_mut(node.role.name()).context("a configuration is of another role")?;
         readdress(config, old.address(), new.address());
-        if node.group() == moved.group() {
+        if let Some(former) = &former
+            && node.group() == moved.group()
+        {
             set(config, "replication", "former_addresses", former.clone())?;
         }
         if node.name == moved.name {

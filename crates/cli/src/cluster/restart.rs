@@ -4,8 +4,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use veil_market::OperatorCommand;
+use veil_rpc::Role;
 
 use super::dir::{ClusterDir, Node};
+use super::order_table::OrderTable;
 use super::status::Status;
 use super::up::{POLL, START_PATIENCE};
 
@@ -28,6 +31,11 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
         cluster.stop(node).await?;
         cluster.start(veil, node, true).await?;
         wait_until_ready(cluster, node, START_PATIENCE).await.context("the restart stops here")?;
+        // The restart of a lone sequencer is a break, at which no backup can have come back.
+        let was_break = node.role == Role::Sequencer && cluster.members(node).count() == 1;
+        if was_break && status.verdict.suspended_orders == Some(0) {
+            OrderTable::of(cluster)?.decide_break(OperatorCommand::Resume).await?;
+        }
     }
     Ok(())
 }

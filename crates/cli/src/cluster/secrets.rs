@@ -30,7 +30,7 @@ impl ClusterDir {
         self.keys_dir().join("authority.key")
     }
 
-    /// The copy from which new nodes get theirs. The data key is that of the sequencers.
+    /// The copy from which new nodes get theirs.
     pub fn key_path(&self, kind: KeyKind) -> PathBuf {
         self.keys_dir().join(match kind {
             KeyKind::Operator => OPERATOR_KEY,
@@ -50,7 +50,6 @@ impl ClusterDir {
             (NodeConfig::Sequencer(config), KeyKind::Receipt) => config.receipt_key,
             (NodeConfig::Sequencer(config), KeyKind::Data) => config.data_key,
             (NodeConfig::Gateway(config), KeyKind::Unsealing) => config.unsealing_key,
-            (NodeConfig::Exchange(config), KeyKind::Data) => config.data_key,
             _ => bail!("{} holds no such key", node.name),
         }))
     }

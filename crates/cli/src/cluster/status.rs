@@ -8,6 +8,7 @@ use futures::future::join_all;
 use serde::{Serialize, Serializer};
 use tokio::time::timeout;
 use veil_api::ledger::LedgerClient;
+use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
 use veil_explorer::{Health, Verdict};
 use veil_replication::{Lacks, Need};
@@ -40,7 +41,7 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     pub up: bool,
     pub leader: bool,
-    /// The replicated group that it belongs to: `ledger`, `sequencer`, or an exchange's name.
+    /// The group that it belongs to: `ledger`, `sequencer`, or an exchange's name.
     pub group: Option<String>,
     /// What the node needs before it can take part.
     pub waiting_for: Option<String>,
@@ -74,20 +75,23 @@ impl Status {
             SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
         let ledgers =
             LedgerClient::new(&cluster.urls(Role::Ledger), None)?.with_patience(Duration::ZERO);
+        let table = OrdersClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
         let (listed, admin) = (cluster.listing().nodes, cluster.admin_identity());
         let pids = Vec::from_iter(cluster.nodes().iter().map(|node| cluster.pid(node)));
         let healths = listed.iter().zip(&pids).map(|(node, pid)| {
             Health::of(node, cluster.is_local().then_some(pid.is_some()), &admin)
         });
-        let (healths, sequencer, ledger) = tokio::join!(
+        let (healths, sequencer, table, ledger) = tokio::join!(
             join_all(Vec::from_iter(healths)),
             sequencers.status(),
+            timeout(PATIENCE, table.status(Duration::ZERO)),
             timeout(PATIENCE, ledgers.status())
         );
         let leader = sequencer.ok().filter(|status| status.leader);
         let ledger = ledger.ok().and_then(Result::ok);
+        let table = table.ok().and_then(Result::ok);
         let seen = Vec::from_iter(listed.into_iter().zip(healths));
-        let verdict = Verdict::of(&seen, leader.as_ref(), ledger.as_ref());
+        let verdict = Verdict::of(&seen, leader.as_ref(), table, ledger.as_ref());
         let nodes = cluster.nodes().iter().zip(pids).zip(seen);
         let nodes = Vec::from_iter(
             nodes.map(|((node, pid), (_, health))| NodeStatus::new(cluster, node, pid, health)),

@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use veil_api::gateway::GatewayClient;
+use veil_market::OperatorCommand;
 use veil_rpc::{Role, free_ports};
 
 use super::create::{ChainOptions, Placement, create, unchanged};
 use super::dir::ClusterDir;
+use super::order_table::OrderTable;
 use super::status::Status;
 
 const LEDGERS: usize = 3;
@@ -53,6 +55,9 @@ pub struct Up {
     /// Also run a funded maker, which quotes ETH/USDC and BTC/USDC on both sides.
     #[arg(long)]
     pub maker: bool,
+    /// Let the orders that the stop suspended trade again. Never give it after restoring a backup.
+    #[arg(long)]
+    pub resume_orders: bool,
     #[command(flatten)]
     pub chain: ChainOptions,
 }
@@ -71,6 +76,11 @@ impl Up {
         let starts = cluster.nodes().iter().map(|node| cluster.start(veil, node, self.detach));
         futures::future::try_join_all(starts).await?;
         wait_until_accepting(&cluster).await?;
+        let table = OrderTable::of(&cluster)?;
+        table.publish().await?;
+        if self.resume_orders {
+            table.decide_break(OperatorCommand::Resume).await?;
+        }
         if self.maker || cluster.maker().is_some() {
             cluster.start_maker(veil, self.detach).await?;
         }
@@ -157,7 +167,7 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
         if status.verdict.accepting
             && all_joined
             && gateways_answer(cluster).await?
-            && status.verdict.exchanges.iter().all(|exchange| exchange.trading)
+            && status.verdict.exchanges.iter().all(|exchange| exchange.has_leader)
         {
             return Ok(status);
         }

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use toml::Table;
+use veil_api::orders::DIRECTORY_FILE;
 use veil_chain::legacy::Upgrade;
 use veil_chain::{Call, Transaction, encode};
 use veil_disk::durable;
@@ -14,26 +15,49 @@ use veil_protocol::SigningKey;
 use veil_rpc::{Role, keyfile};
 
 use super::dir::{ClusterDir, Node, UPGRADE};
+use super::market_rules::{MARKET_RULES, SavedRules};
 use super::node_files::{OPERATOR_KEY, RECEIPT_KEY};
 use crate::node::CONFIG;
 use crate::settings;
 
 impl ClusterDir {
-    pub(super) fn needs_upgrade(&self) -> anyhow::Result<bool> {
-        Ok(self.genesis()?.governor.is_none() && !self.path.join(UPGRADE).exists())
+    pub fn ensure_upgraded(&self) -> anyhow::Result<()> {
+        ensure!(!self.needs_upgrade(), "run `veil cluster upgrade` first");
+        Ok(())
+    }
+
+    fn needs_upgrade(&self) -> bool {
+        !self.path.join(DIRECTORY_FILE).exists()
     }
 
     /// Returns whether there was anything to do.
     pub fn upgrade(&self) -> anyhow::Result<bool> {
-        self.copy_listing()?;
-        if !self.needs_upgrade()? {
-            return Ok(false);
+        let is_needed = self.needs_upgrade();
+        if is_needed {
+            self.upgrade_folders()?;
         }
+        self.copy_listing()?;
+        self.update_directory()?;
+        Ok(is_needed)
+    }
+
+    fn upgrade_folders(&self) -> anyhow::Result<()> {
         ensure!(
             self.nodes().iter().all(|node| self.pid(node).is_none()),
             "this cluster is of an earlier release, and old and new nodes cannot run together; \
              stop it with `veil cluster down`, and then run `veil cluster up`"
         );
+        if self.genesis()?.governor.is_none() && !self.path.join(UPGRADE).exists() {
+            self.add_governor()?;
+        }
+        for node in self.with_role(Role::Exchange) {
+            self.upgrade_member(node).with_context(|| format!("in {}", node.name))?;
+        }
+        Ok(())
+    }
+
+    /// For a cluster that began under the first rules.
+    fn add_governor(&self) -> anyhow::Result<()> {
         let upgrade = encode(&self.sign_upgrade()?);
         for node in self.nodes() {
             self.upgrade_node(node, &upgrade).with_context(|| format!("in {}", node.name))?;
@@ -44,7 +68,7 @@ impl ClusterDir {
              and off the servers.",
             self.keys_dir().display()
         );
-        Ok(true)
+        Ok(())
     }
 
     fn sign_upgrade(&self) -> anyhow::Result<Transaction> {
@@ -62,8 +86,7 @@ impl ClusterDir {
     fn upgrade_node(&self, node: &Node, upgrade: &[u8]) -> anyhow::Result<()> {
         let folder = self.node_dir(node);
         let mut file: Table = settings::read(&folder.join(CONFIG))?;
-        let config = file.get_mut(node.role.name()).and_then(toml::Value::as_table_mut);
-        let config = config.with_context(|| format!("{CONFIG} has no [{}] table", node.role))?;
+        let config = table_of(&mut file, node)?;
         let ledgers = toml::Value::try_from(self.urls(Role::Ledger))?;
         match node.role {
             Role::Ledger => {
@@ -95,4 +118,37 @@ impl ClusterDir {
         }
         settings::write(&folder.join(CONFIG), &file)
     }
+
+    /// Up to release 0.4.0, an exchange had a log of its own, and sent its matches to gateways.
+    fn upgrade_member(&self, node: &Node) -> anyhow::Result<()> {
+        let folder = self.node_dir(node);
+        let mut file: Table = settings::read(&folder.join(CONFIG))?;
+        let config = table_of(&mut file, node)?;
+        if let Some(data_key) = config.get("data_key").and_then(toml::Value::as_str) {
+            self.take_over_rules(&folder.join(data_key).with_file_name(MARKET_RULES))?;
+        }
+        for setting in ["data_dir", "data_key", "gateways", "replication"] {
+            config.remove(setting);
+        }
+        config.insert("exchange".into(), node.exchange()?.0.into());
+        config.insert("sequencers".into(), toml::Value::try_from(self.urls(Role::Sequencer))?);
+        settings::write(&folder.join(CONFIG), &file)
+    }
+
+    /// A rule could be set for one exchange alone. A market that was halted anywhere stays halted.
+    fn take_over_rules(&self, members_copy: &Path) -> anyhow::Result<()> {
+        let mut saved = SavedRules::read(&self.market_rules_path())?;
+        for rules in SavedRules::read(members_copy)?.0 {
+            match saved.of(rules.market.pair()) {
+                Some(known) => known.halted |= rules.halted,
+                None => saved.0.push(rules),
+            }
+        }
+        Ok(saved.write(&self.market_rules_path())?)
+    }
+}
+
+fn table_of<'a>(file: &'a mut Table, node: &Node) -> anyhow::Result<&'a mut Table> {
+    let table = file.get_mut(node.role.name()).and_then(toml::Value::as_table_mut);
+    table.with_context(|| format!("{CONFIG} has no [{}] table", node.role))
 }

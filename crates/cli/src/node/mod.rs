@@ -119,9 +119,8 @@ impl Command {
         if let Some((identity, ledgers, group)) = config.as_replica() {
             let (identity, ledgers) = (identity.clone(), ledgers.to_vec());
             let revocation = succession::await_own_revocation(identity.clone(), ledgers.clone());
-            if let Some(caught_up) = group.map(|it| it.caught_up.clone()) {
-                tokio::spawn(succession::revoke_predecessors(identity, ledgers, caught_up));
-            }
+            let caught_up = group.map(|group| group.caught_up.clone());
+            tokio::spawn(succession::revoke_predecessors(identity, ledgers, caught_up));
             let shutdown = shutdown.clone();
             tokio::spawn(async move {
                 tell.send(revocation.await).ok();
@@ -152,7 +151,6 @@ fn has_moved_back(error: &anyhow::Error) -> bool {
     use veil_replication::Error::MovedBack;
     matches!(error.downcast_ref(), Some(veil_ledger::Error::Replication(MovedBack)))
         || matches!(error.downcast_ref(), Some(veil_sequencer::Error::Replication(MovedBack)))
-        || matches!(error.downcast_ref(), Some(veil_exchange::Error::Replication(MovedBack)))
 }
 
 impl NodeConfig {
@@ -163,7 +161,7 @@ impl NodeConfig {
                 Some((&it.identity, &it.replication.members, Some(&it.replication)))
             }
             Self::Sequencer(it) => Some((&it.identity, &it.ledgers, Some(&it.replication))),
-            Self::Exchange(it) => Some((&it.identity, &it.ledgers, it.replication.as_ref())),
+            Self::Exchange(it) => Some((&it.identity, &it.ledgers, None)),
             _ => None,
         }
     }
@@ -172,7 +170,6 @@ impl NodeConfig {
         match self {
             Self::Ledger(config) => Some(&mut config.replication),
             Self::Sequencer(config) => Some(&mut config.replication),
-            Self::Exchange(config) => config.replication.as_mut(),
             _ => None,
         }
     }

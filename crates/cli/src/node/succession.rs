@@ -50,13 +50,15 @@ impl Predecessors {
     }
 }
 
-/// Returns once the ledger has revoked them all.
+/// Returns once the ledger has revoked them all. An exchange's member has no data to catch up on.
 pub async fn revoke_predecessors(
     identity: Identity,
     ledgers: Vec<NodeUrl>,
-    caught_up: CancellationToken,
+    caught_up: Option<CancellationToken>,
 ) {
-    caught_up.cancelled().await;
+    if let Some(caught_up) = caught_up {
+        caught_up.cancelled().await;
+    }
     while let Err(error) = try_to_revoke(&identity, &ledgers).await {
         tracing::warn!("the certificate of this replica's old machine may still work: {error:#}");
         tokio::time::sleep(RETRY).await;

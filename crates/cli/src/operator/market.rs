@@ -1,16 +1,15 @@
-//! `veil operator market`: one market's rules, on every exchange or on the one that is named.
+//! `veil operator market`: one market's rules and its home exchange, which the sequencers' log holds.
 
-use std::collections::BTreeMap;
+use std::fmt;
 use std::num::NonZeroU64;
 
 use anyhow::Context;
-use futures::future::join_all;
-use veil_api::exchange::{RuleChange, Rules, change_rules};
+use veil_market::{Market, OperatorCommand, RuleChange, Rules};
 use veil_wallet::Rollup;
 
-use crate::cluster::ClusterDir;
+use crate::Output;
+use crate::cluster::{ClusterDir, OrderTable};
 use crate::market_rules::RulesRow;
-use crate::{Output, Target};
 
 #[derive(clap::Args)]
 #[command(
@@ -35,58 +34,64 @@ pub struct Command {
     /// End a halt.
     #[arg(long, conflicts_with = "halt")]
     resume: bool,
+    /// The exchange to which wallets send the market's new orders, such as exchange-1.
+    #[arg(long, value_name = "NAME")]
+    home: Option<String>,
 }
 
-/// A change may have been for one exchange, or have missed one.
 #[derive(serde::Serialize)]
-struct Differing<'a> {
-    /// The first exchange's, but halted only if all are.
+struct Report {
     #[serde(flatten)]
     rules: RulesRow,
-    /// By their first members' addresses.
-    exchanges: BTreeMap<&'a str, RulesRow>,
+    /// `None` if the cluster has no exchange.
+    home: Option<String>,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.rules)?;
+        self.home.iter().try_for_each(|home| write!(f, " Its home is {home}."))
+    }
 }
 
 impl Command {
     pub async fn run(
         &self,
-        target: &Target,
+        cluster: &ClusterDir,
         rollup: &Rollup,
         output: Output,
     ) -> anyhow::Result<()> {
         let change = self.change(rollup)?;
-        let dir = target
-            .cluster
-            .as_ref()
-            .context("this needs the admin's certificate: give --cluster DIR")?;
-        let cluster = ClusterDir::open(dir)?;
-        let (admin, exchanges) = (cluster.admin_identity(), target.every_exchange()?);
-        // One that is down must not keep the others from halting.
-        let changed = join_all(exchanges.iter().map(|it| change_rules(it, &admin, change))).await;
-        let mut all = Vec::new();
-        for (members, rules) in exchanges.iter().zip(changed) {
-            let rules = rules.map_err(|status| anyhow::anyhow!("{}", status.message()));
-            let address = members[0].address();
-            let rules = rules.with_context(|| {
-                format!("the exchange at {address} may not have the change; run this again")
-            })?;
-            cluster.save_rules_of(address, rules)?;
-            all.push((address, rules));
+        let pair = change.market.pair();
+        let home = self.home.as_deref().map(|name| cluster.node(name)?.exchange()).transpose()?;
+        let table = OrderTable::of(cluster)?;
+        // Two commands that each read the rules and change one would undo each other.
+        let _turn = cluster.lock_markets().await?;
+        let mut listing = table.listing().await?;
+        let logged = listing.rules.iter().find(|rules| rules.market.pair() == pair);
+        let rules = logged.copied().unwrap_or_else(|| usual_rules(rollup, change.market));
+        let rules = rules.changed(change);
+        if self.changes_rules() {
+            table.operate(OperatorCommand::Rules(rules)).await?;
+            cluster
+                .save_rules(rules)
+                .context("the change is in force, but its copy is not saved")?;
         }
-        if exchanges.len() == cluster.exchanges().count() {
-            let halted = all.iter().any(|(_, rules)| rules.halted);
-            cluster.save_rules_for_new_exchanges(Rules { halted, ..all[0].1 })?;
+        if let Some(home) = home {
+            cluster.ensure_upgraded()?;
+            cluster.choose_home(pair, home)?;
+            table.publish_directory().await?;
+            listing = table.listing().await?;
         }
-        let halted = all.iter().all(|(_, rules)| rules.halted);
-        let rules = RulesRow::new(rollup, &Rules { halted, ..all[0].1 });
-        if all.iter().all(|(_, rules)| *rules == all[0].1) {
-            return output.print(&rules, &rules);
-        }
-        notice!("warning: the exchanges have different rules for this market; set them again");
-        let exchanges =
-            BTreeMap::from_iter(all.iter().map(|(at, it)| (*at, RulesRow::new(rollup, it))));
-        let lines = Vec::from_iter(exchanges.iter().map(|(at, rules)| format!("{at}: {rules}")));
-        output.print(&Differing { rules, exchanges }, lines.join("\n"))
+        let home = listing.directory.home(pair).map(|home| home.to_string());
+        let report = Report { rules: RulesRow::new(rollup, &rules), home };
+        output.print(&report, &report)
+    }
+
+    pub fn changes_rules(&self) -> bool {
+        self.halt
+            || self.resume
+            || [&self.tick, &self.lot, &self.least].into_iter().any(Option::is_some)
     }
 
     fn change(&self, rollup: &Rollup) -> anyhow::Result<RuleChange> {
@@ -109,4 +114,12 @@ impl Command {
             halted: (self.halt || self.resume).then_some(self.halt),
         })
     }
+}
+
+fn usual_rules(rollup: &Rollup, market: Market) -> Rules {
+    let tokens = rollup.tokens();
+    Rules::usual(
+        market,
+        [market.base, market.quote].map(|asset| tokens[usize::from(asset.0)].decimals),
+    )
 }

@@ -3,6 +3,7 @@
 mod courier;
 mod governor;
 mod market;
+mod orders;
 mod rotation;
 
 use anyhow::Context;
@@ -15,7 +16,7 @@ use veil_wallet::Rollup;
 pub(crate) use self::courier::Courier;
 pub use self::governor::GovernorKeys;
 use self::rotation::Key;
-use crate::cluster::{ClusterDir, terms};
+use crate::cluster::{ClusterDir, OrderTable, terms};
 use crate::ledger::pay_from_faucet;
 use crate::{Output, Target};
 
@@ -43,12 +44,15 @@ enum Action {
     },
     /// Announce a new flat fee, which starts 50 blocks later.
     SetFee {
-        /// For each action, in FEE. Two traders share it.
+        /// For each action, in FEE. A fill's taker pays it, and the two sides of a direct swap share it.
         #[arg(value_parser = terms::parse_fee)]
         amount: Fee,
     },
-    /// Set a market's tick, lot and least value, or halt it.
+    /// Set a market's tick, lot, least value and home exchange, or halt it.
     Market(market::Command),
+    /// Decide what becomes of the orders that were suspended when the sequencers stopped.
+    #[command(subcommand)]
+    Orders(orders::Command),
     /// Add fee tokens from the faucet to the bond, for good.
     Bond {
         /// In FEE.
@@ -88,20 +92,32 @@ impl Command {
             Action::Status => session.status().await,
             Action::ListToken { symbol, decimals } => session.list_token(symbol, *decimals).await,
             Action::SetFee { amount } => session.set_fee(*amount).await,
-            Action::Market(market) => {
-                market
-                    .run(&self.target, &session.rollup.at(&session.ledger.status().await?), output)
-                    .await
-            }
+            Action::Market(market) => session.market(market).await,
+            Action::Orders(orders) => orders.run(&self.cluster()?, output).await,
             Action::Bond { amount } => session.add_bond(amount).await,
             Action::Collect { to } => session.collect(*to).await,
             Action::Upgrade => session.upgrade().await,
             Action::RotateKey { key, without } => session.rotate(*key, without).await,
         }
     }
+
+    fn cluster(&self) -> anyhow::Result<ClusterDir> {
+        let dir = self.target.cluster.as_ref();
+        ClusterDir::open(dir.context("this needs the cluster's directory: give --cluster DIR")?)
+    }
 }
 
 impl Session<'_> {
+    async fn market(&self, market: &market::Command) -> anyhow::Result<()> {
+        if self.command.target.exchange.is_some() && market.changes_rules() {
+            notice!(
+                "warning: a market has the same rules at every exchange, so --exchange has no effect"
+            );
+        }
+        let rollup = self.rollup.at(&self.ledger.status().await?);
+        market.run(&self.command.cluster()?, &rollup, self.output).await
+    }
+
     async fn status(&self) -> anyhow::Result<()> {
         let status = self.ledger.status().await?;
         let (charter, height) = (&status.charter, status.finalized.height);
@@ -173,22 +189,31 @@ impl Session<'_> {
 
     /// A chain that has them already is left as it is, so an interrupted run can be repeated.
     async fn upgrade(&self) -> anyhow::Result<()> {
+        // The markets' rules come first, so that a halted market never takes an order.
+        if let Err(error) = self.publish().await {
+            notice!(
+                "warning: the sequencers may lack the exchanges and the markets' rules; run `veil \
+                 cluster publish`. The cause: {error:#}"
+            );
+        }
         let since = match self.ledger.status().await?.charter.since(RulesVersion::Fifth) {
             Some(since) => since,
             None => self.governor().await?.enact(Decree::FifthRules).await?,
         };
         // The nodes' folders need not be at hand for this command.
-        if let Some(Ok(cluster)) = self.command.target.cluster.as_deref().map(ClusterDir::open) {
+        if let Ok(cluster) = self.command.cluster() {
             cluster.warn_of_shared_keys().ok();
         }
         let text = format!("The chain has the fifth rules, from block {since}.");
         self.output.print(&json!({ "from_block": since }), text)
     }
 
+    async fn publish(&self) -> anyhow::Result<()> {
+        OrderTable::of(&self.command.cluster()?)?.publish().await
+    }
+
     async fn rotate(&self, key: Key, without: &[String]) -> anyhow::Result<()> {
-        let dir = self.command.target.cluster.as_ref();
-        let cluster =
-            ClusterDir::open(dir.context("this needs the nodes' folders: give --cluster DIR")?)?;
+        let cluster = self.command.cluster()?;
         without.iter().try_for_each(|name| cluster.node(name).map(drop))?;
         let lock = cluster.lock_keys()?;
         let mut courier =

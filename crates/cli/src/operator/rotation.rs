@@ -27,7 +27,7 @@ pub enum Key {
     Receipt,
     /// Opens the notes behind offers.
     Unsealing,
-    /// Encrypts the sequencers' disks. Each exchange gets a new one too.
+    /// Encrypts the sequencers' disks.
     Data,
     /// Issues certificates. Every node gets a new one.
     Authority,
@@ -54,7 +54,7 @@ pub async fn rotate(courier: &mut Courier, key: Key) -> anyhow::Result<()> {
             let decree = |new: &Secret| Decree::SealingKey(UnsealingKey::from_bytes(new).public());
             replace_named(courier, KeyKind::Unsealing, &with_role(Role::Gateway), decree).await
         }
-        Key::Data => replace_data_keys(courier).await,
+        Key::Data => replace_data_key(courier).await,
         Key::Authority => replace_authority(courier).await,
         Key::Governor => {
             see_moves_through(courier).await?;
@@ -110,16 +110,12 @@ async fn replace_named(
 }
 
 /// Replicas read what their leader encrypts, so all must have a key before any uses it.
-async fn replace_data_keys(courier: &Courier) -> anyhow::Result<()> {
+async fn replace_data_key(courier: &Courier) -> anyhow::Result<()> {
     let (cluster, kind) = (&courier.cluster, KeyKind::Data);
     let new = new_key(&cluster.key_path(kind), false)?;
-    let mut groups = vec![(Vec::from_iter(cluster.with_role(Role::Sequencer)), new.clone())];
-    let exchanges = cluster.exchanges().map(|first| Vec::from_iter(cluster.members(first)));
-    groups.extend(exchanges.map(|members| (members, Secret::new(rand::random()))));
+    let sequencers = Vec::from_iter(cluster.with_role(Role::Sequencer));
     for in_use in [false, true] {
-        for (members, key) in &groups {
-            courier.hand_key(members, kind, key, in_use).await?;
-        }
+        courier.hand_key(&sequencers, kind, &new, in_use).await?;
     }
     Ok(keyfile::add(&cluster.key_path(kind), &new, true).map(drop)?)
 }

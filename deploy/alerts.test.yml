@@ -176,3 +176,19 @@ tests:
         eval_time: 35m
         exp_samples:
           - { labels: '{exchange="a"}', value: 1 }
+
+  - name: suspended orders page until the leader has none, whatever a late follower says
+    interval: 1m
+    input_series:
+      - { series: 'veil_replica_leader{instance="s0"}', values: 1x15 }
+      - { series: 'veil_replica_leader{instance="s1"}', values: 0x15 }
+      - { series: 'veil_orders_suspended{instance="s0"}', values: 0x4 7x4 0x5 }
+      - { series: 'veil_orders_suspended{instance="s1"}', values: 0x4 7x10 }
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname="OrdersSuspended"})
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="OrdersSuspended"}', value: 1 }
+      - expr: group by (alertname) (ALERTS{alertstate="firing",alertname="OrdersSuspended"})
+        eval_time: 12m
+        exp_samples: []

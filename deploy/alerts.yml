@@ -62,14 +62,20 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Exchange {{ $labels.exchange }} has no leader, so it takes no orders and no cancels"
+          summary: "Exchange {{ $labels.exchange }} has no leader, so it takes no orders"
 
       - alert: ExchangePaused
         expr: avg_over_time(veil_exchange_paused[2m]) >= 0.5 and on (instance) veil_replica_leader == 1
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} gets no receipts for its matches; check its links to the gateways"
+          summary: "{{ $labels.instance }} cannot match, as the sequencers refuse its fills"
+
+      - alert: OrdersSuspended
+        expr: max(veil_orders_suspended and on (instance) veil_replica_leader == 1) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} orders are suspended; run `veil operator orders end` if you restored a backup, and `resume` if not"
 
       - alert: LedgerStopped
         expr: absent(changes(veil_ledger_height[90s]) > 0)

@@ -9,7 +9,9 @@ mod directory_file;
 mod following;
 mod leading;
 
-pub use client::{LeadStream, MESSAGE_BYTES_MAX, OPERATOR_PATIENCE, OrdersClient, Stub, TableStatus};
+pub use client::{
+    LeadStream, MESSAGE_BYTES_MAX, OPERATOR_PATIENCE, OrdersClient, Stub, TableStatus,
+};
 pub use directory_file::{DIRECTORY_FILE, read_directory};
 pub use following::{FollowStream, Followed};
 pub use leading::{AnswerPath, FromLog, SignedEntry, ToLog};

@@ -36,7 +36,8 @@ impl<'a> OrderTable<'a> {
 
     /// Resumes or ends the suspended orders, and returns how many there were.
     pub async fn decide_break(&self, decision: fn(Era) -> OperatorCommand) -> anyhow::Result<u64> {
-        let TableStatus { era, suspended } = self.sequencers.status(OPERATOR_PATIENCE).await.map_err(unanswered)?;
+        let TableStatus { era, suspended } =
+            self.sequencers.status(OPERATOR_PATIENCE).await.map_err(unanswered)?;
         self.operate(decision(era)).await?;
         Ok(suspended)
     }

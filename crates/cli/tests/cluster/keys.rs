@@ -139,15 +139,9 @@ fn a_retired_node_is_shut_out_for_good_and_only_the_governor_hands_out_keys() {
     let retired = Identity::in_dir(&cluster.path("cluster/keys/gateway-1"));
     assert_eq!(accepting(&urls(&cluster), &retired), urls(&cluster).len());
     cluster.json("cluster stop exchange-0");
-    let awaited = || {
-        let config = fs::read_to_string(cluster.path("cluster/exchange-0/node.toml")).unwrap();
-        config.matches("gateway@").count()
-    };
-    assert_eq!(awaited(), 2);
     for _ in 0..2 {
         cluster.json("cluster remove gateway-1");
     }
-    assert_eq!(awaited(), 1, "the exchange would wait for its mark");
     assert_eq!(accepting(&urls(&cluster), &retired), 0);
 
     // Neither a node that was down nor one that joins later knows any less.

@@ -27,6 +27,7 @@ mod liar;
 mod light;
 mod load;
 mod operating;
+mod order_table;
 mod outages;
 mod outcomes;
 mod outrunning;

@@ -45,17 +45,18 @@ fn tiny_deposits_that_each_force_a_batch_cost_the_operator_nothing() {
 }
 
 #[test]
-fn the_status_tells_an_exchange_with_no_majority_from_one_with_a_member_down() {
+fn the_status_tells_an_exchange_with_no_member_up_from_one_with_a_single_member_left() {
     let cluster = Cluster::up_with("--sequencers 1 --gateways 1", "--block-time 1s");
     let trading = || cluster.json("cluster status")["exchanges"][0]["trading"] == true;
     cluster.json("cluster stop exchange-0");
+    cluster.json("cluster stop exchange-1");
     eventually("a leader", || trading().then_some(()));
     let passes = || cluster.run("cluster status --check", "").status.success();
     eventually("the check", || passes().then_some(()));
-    cluster.json("cluster stop exchange-1");
+    cluster.json("cluster stop exchange-2");
     eventually("the outage", || (!trading()).then_some(()));
     let text = String::from_utf8(cluster.run("cluster status", "").stdout).unwrap();
-    assert!(text.ends_with("members leads; start exchange-0, exchange-1\n"), "{text}");
+    assert!(text.ends_with("members leads; start exchange-0, exchange-1, exchange-2\n"), "{text}");
     assert!(!text.contains("Taking trades"));
     assert!(!passes() && cluster.json("cluster status")["trading"] == false);
 }

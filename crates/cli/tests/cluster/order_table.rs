@@ -36,7 +36,9 @@ fn a_stop_suspends_orders_until_the_operator_resumes_or_ends_them() {
     let advice = "`veil operator orders resume`";
     assert!(String::from_utf8(cluster.run("cluster status", "").stdout).unwrap().contains(advice));
     let gateway = cluster.nodes().into_iter().find(|node| node["role"] == "gateway").unwrap();
-    eventually("the page", || ask(&gateway, "/api/state").filter(|(_, page)| page.contains(advice)));
+    eventually("the page", || {
+        ask(&gateway, "/api/state").filter(|(_, page)| page.contains(advice))
+    });
     cluster.json("cluster restart sequencer-0");
     assert_eq!(cluster.json(UP)["suspended_orders"], 1, "a restart decided an earlier break");
     assert_eq!(take(), "0");

@@ -195,8 +195,8 @@ async fn ask_sequencer(
 
 async fn ask_table(sequencers: &OrdersClient) -> Option<(TableStatus, veil_market::Directory)> {
     let ask = async { tokio::try_join!(sequencers.status(Duration::ZERO), sequencers.listing()) };
-    let (status, listing) = timeout(PATIENCE, ask).await.ok()?.ok()?;
-    Some((status, listing.directory))
+    let (status, signed) = timeout(PATIENCE, ask).await.ok()?.ok()?;
+    Some((status, signed.listing.directory))
 }
 
 async fn ask_ledger(url: &NodeUrl) -> Option<LedgerNews> {

@@ -25,7 +25,7 @@ impl<'a> OrderTable<'a> {
     }
 
     pub async fn listing(&self) -> anyhow::Result<Listing> {
-        self.sequencers.listing().await.map_err(unanswered)
+        Ok(self.sequencers.listing().await.map_err(unanswered)?.listing)
     }
 
     pub async fn operate(&self, command: OperatorCommand) -> anyhow::Result<()> {
